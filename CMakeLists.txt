@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(poolkv VERSION 0.1.0 LANGUAGES C CXX)
+
+option(POOLKV_CLIENT_ONLY "Build only the client library, which needs no Go" OFF)
+option(POOLKV_SABOTAGE "Let tests switch safety mechanisms off; never for a real fleet" OFF)
+set(POOLKV_SANITIZE "" CACHE STRING "Sanitizers, as -fsanitize takes them")
+
+include(cmake/compiler.cmake)
+include(cmake/libraries.cmake)
+
+add_subdirectory(src/base)
+add_subdirectory(src/protocol)
+foreach(folder src/pool src/client)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()
+
+if(NOT POOLKV_CLIENT_ONLY)
+  enable_testing()
+  foreach(folder src/net src/transfer src/consensus src/owner src/master src/cli bench examples)
+    if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+      add_subdirectory(${folder})
+    endif()
+  endforeach()
+  add_subdirectory(tests)
+endif()

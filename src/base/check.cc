@@ -1,0 +1,13 @@
+#include "base/check.h"
+
+#include <cstdio>
+#include <cstdlib>
+
+namespace poolkv {
+
+void check_failed(const char* condition, const char* file, int line) {
+  std::fprintf(stderr, "poolkv: broken invariant at %s:%d: %s\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace poolkv

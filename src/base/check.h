@@ -1,0 +1,12 @@
+#pragma once
+
+namespace poolkv {
+
+[[noreturn]] void check_failed(const char* condition, const char* file, int line);
+
+}  // namespace poolkv
+
+// An invariant, checked in every build: stopping costs time, going on could cost a right answer.
+// Never for input from another process.
+#define POOLKV_CHECK(condition) \
+  ((condition) ? void() : ::poolkv::check_failed(#condition, __FILE__, __LINE__))

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace poolkv {
+
+// One fleet's key for digests. Nobody outside the fleet can make two keys collide.
+using DigestSecret = std::array<uint64_t, 2>;
+
+// Stands for a key everywhere beyond the client. Every bit is uniform.
+struct Digest {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  friend auto operator<=>(const Digest&, const Digest&) = default;
+
+  template <class Hash>
+  friend Hash AbslHashValue(Hash hash, const Digest& digest) {
+    return Hash::combine(std::move(hash), digest.low);
+  }
+};
+
+Digest digest_of(std::string_view key, const DigestSecret& secret);
+std::string to_hex(const Digest& digest);
+
+// Uses the top half of `high` only, which leaves the other bits to the hash tables.
+constexpr GroupId shard_of(const Digest& digest, uint16_t shards) {
+  return static_cast<GroupId>(1 + (((digest.high >> 32) * shards) >> 32));
+}
+
+}  // namespace poolkv

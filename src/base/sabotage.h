@@ -1,0 +1,33 @@
+// Proof that the checks can fail: a test build switches one safety mechanism off, and expects the
+// tests to notice. In every other build `enforced` is the constant true.
+#pragma once
+
+namespace poolkv {
+
+enum class Safeguard {
+  kNone,
+  kAwaitRevocations,  // A change is visible only after every holder has confirmed.
+  kAwaitOldLeases,    // A new leader waits out its predecessor's serving leases.
+  kLeaderLease,       // Only a leader that is sure of its place answers.
+  kVoidOldEpochs,     // Grants end with their epoch.
+  kFreshNotFound,     // A get never takes not-found from a lookup that was sent before it.
+  kAwaitAllCopies,    // A put commits only with its R-th copy in place.
+  kApplyOnce,         // A retried write applies once.
+  kKeepUndecided,     // A copy stays until the shard has decided its put.
+  kCheckIncarnation,  // A commit that names a fenced incarnation is refused.
+  kCheckRoute,        // A source sends only the very value that was asked for.
+  kHonourReadLeases,  // Leased bytes are not freed.
+  kWithholdVote,      // A restarted master does not vote until it has caught up.
+};
+
+#ifdef POOLKV_SABOTAGE
+inline Safeguard sabotaged = Safeguard::kNone;
+#else
+inline constexpr Safeguard sabotaged = Safeguard::kNone;
+#endif
+
+inline bool enforced(Safeguard safeguard) {
+  return safeguard != sabotaged;
+}
+
+}  // namespace poolkv

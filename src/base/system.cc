@@ -1,0 +1,34 @@
+#include "base/system.h"
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/check.h"
+
+namespace poolkv {
+
+Fd& Fd::operator=(Fd&& other) noexcept {
+  const Fd old(std::exchange(fd_, std::exchange(other.fd_, -1)));
+  return *this;
+}
+
+Fd::~Fd() {
+  if (fd_ >= 0) {
+    close(fd_);
+  }
+}
+
+Error errno_error(std::string_view what) {
+  const std::string reason = std::generic_category().message(errno);
+  return {ErrorCode::kSystem, std::string(what) + ": " + reason};
+}
+
+uint64_t entropy() {
+  uint64_t value = 0;
+  POOLKV_CHECK(getentropy(&value, sizeof value) == 0);
+  return value;
+}
+
+}  // namespace poolkv

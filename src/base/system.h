@@ -1,0 +1,33 @@
+#pragma once
+
+#include <poolkv/result.h>
+
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+namespace poolkv {
+
+// Owns a file descriptor.
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Fd& operator=(Fd&& other) noexcept;
+  ~Fd();
+
+  int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+// "`what`: " and the text of errno.
+Error errno_error(std::string_view what);
+
+// From the kernel: fit for secrets and nonces.
+uint64_t entropy();
+
+}  // namespace poolkv

@@ -1,0 +1,83 @@
+// What the master sees of consensus: many Raft groups in one process, on one thread.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace poolkv::consensus {
+
+// A state frozen at one log index. It shares nothing mutable with its state machine, so another
+// thread may read it.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  // Replaces `chunk` with the next piece, of about 256 KiB at most. False after the last.
+  virtual bool next(Bytes& chunk) = 0;
+};
+
+// Builds a state from a snapshot's chunks, aside. Destroying it unfinished changes nothing.
+class Restoration {
+ public:
+  virtual ~Restoration() = default;
+
+  // Each is false if the chunks make no sense.
+  [[nodiscard]] virtual bool add(ByteSpan chunk) = 0;
+  [[nodiscard]] virtual bool finish() = 0;  // The state machine takes the new state.
+};
+
+// One group's replica. These are never called from inside a call to Groups.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Each committed proposal, once and in order.
+  virtual void apply(LogIndex index, ByteSpan entry, Time now) = 0;
+
+  // This replica leads, and has applied everything from earlier terms. No earlier leader can still
+  // be sure of its place at `now`.
+  virtual void lead(Term term, Time now) = 0;
+  // It leads no longer. Comes before anything from a later term is applied or restored.
+  virtual void follow() = 0;
+
+  virtual std::unique_ptr<Snapshot> snapshot() = 0;  // Takes little time, whatever the size.
+  virtual std::unique_ptr<Restoration> restore() = 0;
+};
+
+class Application {
+ public:
+  virtual ~Application() = default;
+
+  // This master has been given a replica. The new state machine is empty, and lives until `close`.
+  virtual StateMachine& open(GroupId group) = 0;
+  virtual void close(GroupId group) = 0;
+};
+
+// Where a group should be. Its leader moves it there, one safe step at a time.
+struct GroupPlacement {
+  std::vector<MasterId> voters;  // The first that is healthy should lead.
+  std::vector<MasterId> observers;
+};
+
+class Groups {
+ public:
+  virtual ~Groups() = default;
+
+  // False if it cannot be taken now. If taken, it is applied unless `follow` comes first.
+  [[nodiscard]] virtual bool propose(GroupId group, ByteSpan entry) = 0;
+
+  // Whether this master leads the group, and no other can have been elected by `now`.
+  virtual bool is_sure_leader(GroupId group, Time now) const = 0;
+
+  // Every master repeats this for every group whenever it learns of a change.
+  virtual void place(GroupId group, const GroupPlacement& placement) = 0;
+
+  // Whether every replica here has been brought up to date since the process started.
+  virtual bool caught_up() const = 0;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,2 @@
+add_library(poolkv_protocol INTERFACE)
+target_link_libraries(poolkv_protocol INTERFACE poolkv_base)

@@ -1,0 +1,69 @@
+// Between the poolkv tool and a master.
+#pragma once
+
+#include "protocol/fleet.h"
+#include "protocol/value.h"
+
+namespace poolkv::protocol {
+
+// Answered with a MasterStatus. Each master speaks for the groups that it leads, so the fleet's
+// status is the sum of their answers.
+struct AskStatus {};
+
+// From now on, send every Event that this master applies.
+struct Subscribe {};
+
+enum class Action : uint8_t { kDrainOwner, kRemoveOwner, kAddMaster, kRemoveMaster };
+
+// To the root's leader. Answered with an OrderResult once it is committed.
+struct Order {
+  Action action{};
+  std::string name;
+  std::string address;  // Of a new master.
+  uint64_t nonce = 0;
+};
+
+struct OrderResult {
+  uint64_t nonce = 0;
+  std::string error;  // Empty on success.
+};
+
+struct ShardStatus {
+  GroupId shard{};
+  Term term{};
+  uint64_t values = 0;
+  uint64_t under_replicated = 0;  // Counts a value twice if two of its holders are away.
+};
+
+struct OwnerStatus {
+  Member member;
+  OwnerReport report;   // Known to the root's leader only.
+  uint64_t copies = 0;  // Named by the records of the shards that this master leads.
+};
+
+struct MasterStatus {
+  std::string name;
+  bool caught_up = false;
+  bool leads_root = false;
+  uint32_t replicas = 0;  // Groups that it has a replica of.
+  LogIndex version{};     // Of the root's state, which the next three come from.
+  Settings settings;      // Without the secret.
+  std::vector<MasterInfo> masters;
+  std::vector<OwnerStatus> owners;
+  std::vector<ShardStatus> shards;  // Those that it leads, sure of its place.
+};
+
+enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair };
+
+// Every replica reports the same events in the same order. (group, index, ordinal) names one.
+struct Event {
+  GroupId group{};
+  LogIndex index{};
+  uint32_t ordinal = 0;
+  EventKind kind{};
+  Value value;                // Not for a fence.
+  Incarnation incarnation{};  // The one that was fenced, or that took the new copy.
+  std::string owner;          // Its name, if known.
+};
+
+}  // namespace poolkv::protocol

@@ -1,0 +1,24 @@
+// A link to a master carries frames, each a batch of these messages.
+#pragma once
+
+#include <variant>
+
+#include "protocol/admin.h"
+#include "protocol/fleet.h"
+#include "protocol/shard.h"
+
+namespace poolkv::protocol {
+
+// An owner's first message on a link. From then on it is told what this master leads.
+struct Hello {};
+
+struct Leading {
+  GroupId group{};
+  Term term{};
+};
+
+using ToMaster =
+    std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order>;
+using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, OrderResult>;
+
+}  // namespace poolkv::protocol

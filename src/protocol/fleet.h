@@ -1,0 +1,98 @@
+// What the root group knows, and how owners join it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/digest.h"
+#include "base/ids.h"
+
+namespace poolkv::protocol {
+
+// Fixed when the masters' disks are formatted.
+struct Settings {
+  uint8_t replicas = 2;        // R: copies of each value.
+  uint8_t shard_replicas = 5;  // Masters in each shard's group, if there are that many.
+  uint16_t shards = 48;
+  uint32_t max_value_bytes = 64 * kMiB;
+  DigestSecret secret{};  // Drawn by the root's first leader.
+};
+
+enum class OwnerState : uint8_t {
+  kLive,
+  kDraining,  // Serves what it has while its values move away.
+  kSilent,    // May come back with all its copies.
+  kRemoved,   // Fenced by an operator.
+};
+
+// What an owner says of itself when it registers.
+struct OwnerIdentity {
+  std::string name;
+  std::string machine;  // Owners on one machine never count as two copies.
+  std::string address;  // Where other owners reach it.
+  uint64_t pool_bytes = 0;
+  uint64_t nonce = 0;  // Tells this run of the process from any other of the same name.
+};
+
+// The latest incarnation of one owner. All its earlier ones are fenced.
+struct Member {
+  OwnerIdentity identity;
+  Incarnation incarnation{};
+  OwnerState state = OwnerState::kLive;
+  bool leaving = false;  // Asked to drain; remembered through a silence.
+  LogIndex changed_at{};
+};
+
+struct MasterInfo {
+  MasterId id{};
+  std::string name;
+  std::string address;
+};
+
+// How much an owner would like to be sent new values.
+struct OwnerLoad {
+  Incarnation incarnation{};
+  float spare = 0;     // The share of its pool that it can fill without evicting.
+  float turnover = 0;  // Pools a second that it takes in as saved copies.
+};
+
+struct OwnerReport {
+  OwnerLoad load;
+  uint64_t saved_bytes = 0;
+  uint64_t pinned_bytes = 0;
+  uint64_t cached_bytes = 0;
+  uint64_t puts = 0;  // These count from the start of the incarnation.
+  uint64_t refused_puts = 0;
+  uint64_t local_hits = 0;
+  uint64_t remote_hits = 0;
+  uint64_t misses = 0;
+  uint64_t evictions = 0;
+  uint32_t workers = 0;
+  uint32_t oldest_lease_pid = 0;
+  uint32_t oldest_lease_seconds = 0;
+};
+
+// Owner to the root's leader, at every renewal. Answered with a FleetUpdate.
+struct Heartbeat {
+  LogIndex known_version{};
+  OwnerReport report;  // Its incarnation is zero until the owner has registered.
+  bool leaving = false;
+};
+
+// Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a
+// dead process cannot fence its successor.
+struct Register {
+  OwnerIdentity identity;
+  Incarnation replaces{};
+};
+
+struct FleetUpdate {
+  LogIndex version{};
+  Settings settings;
+  std::vector<MasterInfo> masters;
+  std::vector<Member> changed;   // Since the heartbeat's version.
+  std::vector<OwnerLoad> loads;  // A sample, in a large fleet.
+};
+
+}  // namespace poolkv::protocol

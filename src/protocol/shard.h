@@ -1,0 +1,143 @@
+// Between an owner and the leader of a shard. Each message belongs to an epoch. Within one they
+// arrive in order and none is lost; those of an older one are void.
+#pragma once
+
+#include <variant>
+
+#include "base/clock.h"
+#include "protocol/value.h"
+
+namespace poolkv::protocol {
+
+// ---- From the owner.
+
+// Opens or extends a serving lease. It names the leader's term, which proves that the owner has
+// given up every lease of an earlier one.
+struct Renew {
+  Incarnation owner{};
+  Term term{};
+  Time sent;  // On the owner's clock; only echoed.
+};
+
+struct Lookup {
+  Digest key;
+  bool wants_grant = false;
+  bool is_use = false;  // False for audits, which must not keep a value from eviction.
+};
+
+// `floor` is the writer's lowest undecided sequence on this shard, which may forget those below.
+struct Put {
+  Value value;
+  Holders holders{};
+  bool pin = false;
+  bool if_absent = false;
+  uint64_t floor = 0;
+};
+
+struct Delete {
+  WriteId id;
+  Digest key;
+  uint64_t floor = 0;
+};
+
+// Ends a repair: the writer now has the value's bytes, and takes the place of `replaces`.
+struct Adopt {
+  WriteId id;
+  Digest key;
+  WriteId value;
+  Incarnation replaces{};
+  uint64_t floor = 0;
+};
+
+// Decides against a write unless it is decided already. Anyone who holds a copy for it may ask.
+struct Abort {
+  WriteId id;
+  Digest key;
+  Incarnation asker{};
+};
+
+struct Evict {
+  Digest key;
+  WriteId value;
+  uint8_t uses = 0;  // Remembered for the key's next put.
+};
+
+// Confirms the epoch's first `revocations` revocations.
+struct Confirm {
+  uint64_t revocations = 0;
+};
+
+// Gives up the grant on a cached copy. Never sent while a lookup of the key is unanswered.
+struct Forget {
+  Digest key;
+  WriteId value;
+};
+
+// Either way: a worker has read the key. The leader passes it on to the holders.
+struct Touch {
+  Digest key;
+};
+
+struct ShardRequest {
+  GroupId shard{};
+  Epoch epoch{};
+  std::variant<Renew, Lookup, Put, Delete, Adopt, Abort, Evict, Confirm, Forget, Touch> body;
+};
+
+// ---- From the leader.
+
+struct Renewed {
+  Time sent;
+};
+
+// The leader does not know this epoch, or counts it as over.
+struct Lapsed {};
+
+struct Found {
+  Record record;
+  bool granted = false;
+  bool degraded = false;  // Some holder is silent or fenced.
+  // The owner to fetch from first. For a hot value it may itself be still receiving.
+  Incarnation source{};
+};
+
+struct Missing {
+  Digest key;
+};
+
+// The record names this owner. It is also a grant.
+struct Saved {
+  Record record;
+};
+
+// The record does not name this owner any more, so its copy is only a cache.
+struct Released {
+  Digest key;
+  WriteId value;
+};
+
+// The value has ended for good: stop serving it, confirm, and free it when no lease is left.
+struct Revoke {
+  WriteId value;
+};
+
+// A write is decided. If the record names this owner's copy, a Saved came first.
+struct Decided {
+  WriteId id;
+  WriteOutcome outcome{};
+};
+
+// Fetch this value, then send an Adopt.
+struct Repair {
+  Record record;
+  Incarnation replaces{};
+};
+
+struct ShardReply {
+  GroupId shard{};
+  Epoch epoch{};
+  std::variant<Renewed, Lapsed, Found, Missing, Saved, Released, Revoke, Decided, Repair, Touch>
+      body;
+};
+
+}  // namespace poolkv::protocol

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/clock.h"
+
+namespace poolkv::protocol {
+
+// The owner counts a serving lease from when it sent the renewal. The leader counts
+// `with_drift(kServingLease)` from when it got it. Safety rests on this one; the rest cost time.
+inline constexpr Duration kServingLease = 1s;
+
+// How often an owner renews its serving leases and reports to the root.
+inline constexpr Duration kRenewalInterval = 200ms;
+
+// An owner that has not reported for this long is silent, and is routed around.
+inline constexpr Duration kSilentAfter = 1500ms;
+
+// Its values are repaired once it has been silent for this much longer.
+inline constexpr Duration kRepairAfter = 2s;
+
+// How long a copy waits to hear of its put before it asks the shard to decide against it.
+inline constexpr Duration kPlacementLease = 8s;
+
+}  // namespace poolkv::protocol

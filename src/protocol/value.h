@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+
+#include "base/digest.h"
+#include "base/ids.h"
+
+namespace poolkv::protocol {
+
+inline constexpr size_t kMaxReplicas = 4;
+
+// The owners of a value's saved copies: R incarnations, then zeros.
+using Holders = std::array<Incarnation, kMaxReplicas>;
+
+// All that is needed to ask for a value's bytes and to believe them.
+struct Value {
+  Digest key;
+  WriteId id;
+  uint32_t size = 0;
+  uint32_t checksum = 0;
+};
+
+// What a shard keeps for a key.
+struct Record {
+  Value value;
+  Holders holders{};
+  bool pinned = false;
+  uint8_t past_uses = 0;  // How often the key was wanted before this put, as far as is remembered.
+};
+
+// A block's place in the chain that it was saved with. A hint for eviction.
+struct ChainPosition {
+  uint16_t index = 0;
+  uint16_t length = 1;
+};
+
+enum class WriteOutcome : uint8_t {
+  kApplied,
+  kAlreadyThere,  // An `if_absent` put found a value with all its copies.
+  kUnknown,       // Timed out, and may yet take effect.
+  // The rest did not and will not take effect.
+  kPoolFull,
+  kOverBudget,
+  kTooLarge,
+  kNoQuorum,
+  kTooFewMachines,
+  kNoRoomElsewhere,
+  kHolderFenced,
+  kTimedOut,
+  kOverloaded,
+};
+
+}  // namespace poolkv::protocol

@@ -1,0 +1,132 @@
+// Between a worker and its owner. A local hit needs none of this.
+//
+// The owner answers each request once, and by its deadline at the latest.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "protocol/value.h"
+
+namespace poolkv::protocol {
+
+enum class RequestId : uint64_t {};
+
+// The client splits longer batches.
+inline constexpr size_t kMaxBatchKeys = 1024;
+
+enum class ReadMode : uint8_t {
+  kEach,    // Every key on its own.
+  kPrefix,  // Up to the first key that cannot be had. Those after it are kSkipped.
+  kProbe,   // Only whether each is saved: no bytes and no lease.
+};
+
+struct Read {
+  RequestId id{};
+  Time deadline;
+  ReadMode mode{};
+  uint64_t budget_bytes = 0;  // How much more the worker may hold.
+  std::vector<Digest> keys;
+};
+
+enum class ReadStatus : uint8_t {
+  kLocal,    // Leased to the worker; the bytes were here.
+  kFetched,  // Leased to the worker; the bytes came from another owner.
+  kMissing,
+  kSkipped,
+  kPresent,   // A probe found it, with all its copies.
+  kDegraded,  // A probe found it, short of copies.
+  // The rest mean "retry".
+  kNoQuorum,
+  kNoSource,
+  kPoolFull,
+  kOverBudget,
+};
+
+struct ReadResult {
+  ReadStatus status{};
+  SlotId slot{};
+  Extent extent;
+};
+
+struct ReadDone {
+  RequestId id{};
+  std::vector<ReadResult> results;
+};
+
+struct Reserve {
+  RequestId id{};
+  Time deadline;
+  std::vector<uint32_t> sizes;
+};
+
+// With kApplied, the slot is the worker's until it commits it, abandons it or dies.
+struct Reservation {
+  WriteOutcome outcome{};
+  SlotId slot{};
+  Extent extent;
+};
+
+struct Reserved {
+  RequestId id{};
+  std::vector<Reservation> reservations;
+};
+
+struct FilledSlot {
+  SlotId slot{};
+  Digest key;
+  uint32_t checksum = 0;
+  ChainPosition position;
+};
+
+struct Commit {
+  RequestId id{};
+  Time deadline;
+  bool pin = false;
+  bool if_absent = false;
+  std::vector<FilledSlot> slots;
+};
+
+// Has no answer.
+struct Abandon {
+  std::vector<SlotId> slots;
+};
+
+struct Erase {
+  RequestId id{};
+  Time deadline;
+  std::vector<Digest> keys;
+};
+
+// Answers a Commit or an Erase.
+struct WriteDone {
+  RequestId id{};
+  std::vector<WriteOutcome> outcomes;
+};
+
+struct Locate {
+  RequestId id{};
+  Time deadline;
+  Digest key;
+};
+
+struct Located {
+  RequestId id{};
+  ReadStatus status{};  // As for a probe.
+  uint32_t size = 0;
+  bool pinned = false;
+  std::vector<std::string> owners;
+};
+
+using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate>;
+using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located>;
+
+// No worker may hold more than this in reservations, nor more than this in read leases.
+constexpr uint64_t worker_budget(uint64_t pool_bytes) {
+  return pool_bytes / 3;
+}
+
+}  // namespace poolkv::protocol

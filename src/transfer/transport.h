@@ -1,0 +1,78 @@
+// Bytes between owners. The owner that wants a value pulls it, as an RDMA read would.
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "protocol/value.h"
+
+namespace poolkv::transfer {
+
+enum class PullId : uint64_t {};   // Chosen by the receiver's core.
+enum class ServeId : uint64_t {};  // Chosen by the source's transport.
+
+struct Peer {
+  Incarnation incarnation{};
+  std::string address;
+};
+
+// Earlier ones go first.
+enum class Urgency : uint8_t { kSmallRead, kLargeRead, kSave, kRepair };
+
+struct Pull {
+  PullId id{};
+  Peer source;
+  protocol::Value value;
+  Extent into;
+  Urgency urgency{};
+  Duration patience{};  // How long the source may give no sign of life, beyond its round trip.
+};
+
+enum class PullResult : uint8_t {
+  kComplete,  // Every byte is in place, and the checksum matches.
+  kDeclined,  // The source has no such copy.
+  kCorrupt,
+  kUnreachable,  // The connection failed, or the patience ran out.
+  kCancelled,
+};
+
+// What a source is asked for. No offset leaves a machine.
+struct Route {
+  Incarnation source{};
+  Digest key;
+  WriteId value;
+  uint32_t size = 0;
+};
+
+// No call blocks, and none calls TransportEvents before it returns.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // Ends in exactly one `on_pulled`, cancelled or not. After that, `into` is never written.
+  virtual void pull(const Pull& pull) = 0;
+  virtual void cancel(PullId id) = 0;
+
+  // Each `on_asked` gets one of these two, at once or later. `serve` ends in exactly one
+  // `on_served`, within a bounded time, after which no receiver can believe bytes read from `from`.
+  virtual void serve(ServeId id, Extent from) = 0;
+  virtual void decline(ServeId id) = 0;
+
+  // A short note, which may be lost.
+  virtual void post(const Peer& to, ByteSpan note) = 0;
+};
+
+// Called on any of the transport's threads.
+class TransportEvents {
+ public:
+  virtual ~TransportEvents() = default;
+
+  virtual void on_pulled(PullId id, PullResult result) = 0;
+  virtual void on_asked(ServeId id, const Route& route) = 0;
+  virtual void on_served(ServeId id) = 0;
+  virtual void on_note(ByteSpan note) = 0;
+  virtual void on_unreachable(Incarnation peer) = 0;  // Notes to it have probably been lost.
+};
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,1 @@
+poolkv_test(base_test SOURCES checksum_test.cc codec_test.cc LIBRARIES poolkv_protocol)
