@@ -1,0 +1,52 @@
+// The transport over TCP. It runs on a few threads of its own, which sleep when idle.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/system.h"
+#include "transfer/transport.h"
+
+namespace poolkv::net {
+class Credentials;
+}
+
+namespace poolkv::transfer {
+
+// One of the pool's segments. Neither the file nor the mapping is owned.
+struct Segment {
+  int memfd = -1;
+  MutableByteSpan mapping;
+};
+
+struct TcpOptions {
+  unsigned threads = 0;  // Zero chooses by the number of cores.
+  // With credentials, which must outlive the transport, both ends of a link prove who they are.
+  const net::Credentials* credentials = nullptr;
+  bool encrypt = false;  // Needs credentials.
+};
+
+// Totals since the start, except for `connections`.
+struct TcpCounters {
+  uint64_t connections = 0;
+  uint64_t connections_opened = 0;
+  uint64_t bytes_sent = 0;  // Of values.
+  uint64_t bytes_received = 0;
+  uint64_t silent_sources = 0;   // Times that a pull's patience ran out.
+  uint64_t protocol_errors = 0;  // Links closed for what they sent.
+};
+
+class TcpTransport : public Transport {
+ public:
+  // Every segment but the last has the same size. Destroying the transport joins its threads and
+  // tells `events` nothing more, so it must not be done under a lock that the events take.
+  static std::unique_ptr<TcpTransport> create(std::vector<Segment> pool, TransportEvents& events,
+                                              const TcpOptions& options);
+
+  // Lets peers in, through a non-blocking socket that is already listening. Call it once.
+  virtual void accept_from(Fd listener) = 0;
+
+  virtual TcpCounters counters() const = 0;
+};
+
+}  // namespace poolkv::transfer
