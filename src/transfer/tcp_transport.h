@@ -46,6 +46,10 @@ class TcpTransport : public Transport {
   // Lets peers in, through a non-blocking socket that is already listening. Call it once.
   virtual void accept_from(Fd listener) = 0;
 
+  // The calls of Transport only queue their work, since they are made under the core's lock. This
+  // starts it, in batches. Call it each time that lock has been released. It calls no event.
+  virtual void flush() = 0;
+
   virtual TcpCounters counters() const = 0;
 };
 
