@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <vector>
+
+namespace poolkv::bench {
+
+struct CpuUse {
+  double process_seconds = 0;    // Of the watched processes, in user and kernel mode.
+  double interrupt_seconds = 0;  // On the cores that we may run on. Loopback TCP is received here.
+  double machine_seconds = 0;    // Everything on those cores, strangers included.
+
+  // Errs on the high side: some kernels charge an interrupt to the process under it as well.
+  double core_seconds() const { return process_seconds + interrupt_seconds; }
+};
+
+// Counts CPU time from its construction.
+class CpuMeter {
+ public:
+  explicit CpuMeter(const std::vector<pid_t>& processes);
+
+  // Counts a process from its birth, unless it is watched already.
+  void watch(pid_t process);
+  // A process that has ended keeps its last reading, so read now and then if some may.
+  CpuUse read();
+  double seconds_of(pid_t process);
+
+ private:
+  struct Readings {
+    double first = 0;
+    double last = 0;
+  };
+
+  std::map<pid_t, Readings> processes_;
+  CpuUse machine_at_start_;
+};
+
+// The number of cores that this process may run on.
+unsigned usable_cores();
+
+}  // namespace poolkv::bench
