@@ -1,0 +1,6 @@
+file(GLOB models CONFIGURE_DEPENDS *.pml)
+foreach(model ${models})
+  cmake_path(GET model STEM name)
+  add_test(NAME spec_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check.sh ${model})
+  set_tests_properties(spec_${name} PROPERTIES LABELS spec)
+endforeach()

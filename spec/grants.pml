@@ -1,0 +1,268 @@
+/* Commit, revoke, then tell: one key and one owner, under three successive leaders.
+ *
+ * The key's versions are numbered in the order of the log. `told` is the newest that anybody, on
+ * any host, has heard of. The key is linearizable if no get returns a version older than `told` was
+ * when the get began. The other owners appear only as those who are told.
+ *
+ *   BREAK=1   nothing is told until every grant on an ended value is confirmed or has run out
+ *   BREAK=2   a new leader waits for the leases of its predecessors
+ *   BREAK=3   the tombstone is in the log, so that it outlives its leader
+ *   BREAK=4   a clearing takes only the tombstones that had settled when it was proposed
+ *   BREAK=5   a put on a key with no value still waits for the key's tombstone
+ *   BREAK=6   a leader answers only while it is sure of its place
+ *   BREAK=7   a new term starts a new epoch: a renewal gives up all earlier leases
+ *   BREAK=8   what an owner published or was granted in an older epoch is void
+ *   BREAK=9   a confirmation counts only for the epoch and the value that it names
+ *   BREAK=10  a lease that has lapsed is not renewed within its epoch
+ *   BREAK=11  a lease is counted from when its renewal was sent
+ *   BREAK=12  a revocation voids a fetch under way
+ *   BREAK=13  not-found is taken only from a lookup sent after the get began
+ *   BREAK=14  a get that joins an earlier lookup takes its value only while the lease holds
+ *   BREAK=15  a fence does not end a lease: the dead owner's workers go on reading
+ *   BREAK=16  a clearing covers a fence only once that owner's leases have run out
+ *   BREAK=17  a leader renews only owners that are in the roster in its log
+ */
+#ifndef BREAK
+#define BREAK 0
+#endif
+#define RULE(n) (BREAK != n)
+
+#define NONE 255
+#define LAST_VERSION 4
+#define LAST_TERM 2
+#define LAST_EPOCH 3
+#define HAS_VALUE(v) (v % 3 != 0) /* absent, put, overwritten, deleted or evicted, put again */
+
+/* Epochs alternate between two links, so a message can arrive after those of the next epoch. */
+mtype = { Lookup, Answer, Revoke, Confirm };
+chan to_leader[2] = [2] of { mtype, byte, byte }; /* kind, epoch, version */
+chan to_owner[2] = [2] of { mtype, byte, byte };
+
+byte told;
+
+/* The shard's log. */
+byte version;
+byte tombstone; /* the version that last ended a value, or 0 */
+bool enrolled, fenced, fence_cleared;
+byte clearing = NONE; /* proposed and not yet applied: the newest version that it covers, */
+bool clearing_fence;  /* and whether it covers the fence */
+
+/* The leader's soft state. */
+byte term;
+bool inherited;      /* an earlier leader's lease may still run */
+byte session;        /* the owner's epoch, as last heard */
+bool session_leased;
+byte granted = NONE; /* the version on which the owner has a grant */
+bool revoking;
+byte deposed_version; /* what the last leader knew; kept only where rule 6 is left out */
+
+/* The renewal under way, on its own link. */
+mtype = { Idle, Asked, Renewed };
+mtype renewal = Idle;
+byte renewal_term, renewal_epoch;
+
+/* The owner, and what its workers see. */
+byte owner_term, epoch = 1;
+bool leased;
+byte lease_term;
+byte published = NONE, fetching = NONE;
+bool looking;
+byte joined = NONE; /* `told` when a get joined the lookup after it was sent */
+
+#define GRANT_ENDED (granted != NONE && granted != version)
+#define WAITS ((GRANT_ENDED && RULE(1)) || (inherited && RULE(2)))
+#define SETTLED (tombstone == 0 || !WAITS)
+#define MAY_HOLD_LEASE (session_leased || inherited)
+
+inline forget_renewal() {
+  renewal = Idle;
+  renewal_term = 0;
+  renewal_epoch = 0
+}
+
+inline forget_grants() {
+  granted = NONE;
+  revoking = false
+}
+
+/* Time passes, until every lease already given in a term below `bound` has run out. */
+inline outlive_leases(bound) {
+  leased = leased && lease_term >= bound;
+  if
+  :: renewal == Renewed && renewal_term < bound && RULE(11) -> forget_renewal()
+  :: else
+  fi
+}
+
+inline start_epoch() {
+  epoch++;
+  leased = false;
+  looking = false;
+  joined = NONE;
+  if
+  :: RULE(8) -> published = NONE; fetching = NONE
+  :: else
+  fi;
+  do
+  :: to_leader[epoch % 2] ? _, _, _
+  :: to_owner[epoch % 2] ? _, _, _
+  :: empty(to_leader[epoch % 2]) && empty(to_owner[epoch % 2]) -> break
+  od;
+  skip
+}
+
+active proctype shard_log() {
+end:
+  do
+  :: d_step { version < LAST_VERSION ->
+       version++;
+       if
+       :: HAS_VALUE((version - 1)) -> tombstone = version
+       :: else -> tombstone = (RULE(5) -> tombstone : 0)
+       fi }
+  :: d_step { !enrolled -> enrolled = true }
+  :: d_step { enrolled && !fenced ->
+       fenced = true;
+       if
+       :: RULE(15)
+       :: else -> forget_grants()
+       fi }
+  :: d_step { clearing != NONE ->
+       tombstone = (tombstone <= clearing || !RULE(4) -> 0 : tombstone);
+       fence_cleared = fence_cleared || clearing_fence;
+       clearing = NONE;
+       clearing_fence = false }
+  :: d_step { term < LAST_TERM -> /* failover */
+       term++;
+       inherited = enrolled && !fence_cleared;
+       session = 0;
+       session_leased = false;
+       forget_grants();
+       tombstone = (RULE(3) -> tombstone : 0);
+       deposed_version = (RULE(6) -> 0 : version) }
+  od
+}
+
+inline leader_receives(link) {
+  if
+  :: atomic { to_leader[link] ? [Lookup, eval(session), _] && session_leased && SETTLED &&
+              nfull(to_owner[link]) ->
+       to_leader[link] ? _, _, _;
+       told = version;
+       granted = (HAS_VALUE(version) -> version : granted);
+       to_owner[link] ! Answer, session, version }
+  :: atomic { to_leader[link] ? [Confirm, _, _] ->
+       to_leader[link] ? _, its_epoch, its_version;
+       if
+       :: (its_epoch == session && its_version == granted) || !RULE(9) -> forget_grants()
+       :: else
+       fi;
+       its_epoch = 0;
+       its_version = 0 }
+  fi
+}
+
+active proctype leader() {
+  byte its_epoch, its_version;
+end:
+  do
+  :: d_step { SETTLED -> told = version } /* acknowledges a write, or answers another owner */
+  :: d_step { GRANT_ENDED && !revoking && nfull(to_owner[session % 2]) ->
+       revoking = true;
+       to_owner[session % 2] ! Revoke, session, granted }
+  :: d_step { clearing == NONE && SETTLED && (tombstone != 0 || (fenced && !fence_cleared)) ->
+       clearing = tombstone;
+       clearing_fence = fenced && (!MAY_HOLD_LEASE || !RULE(16)) }
+  :: leader_receives(0)
+  :: leader_receives(1)
+  :: d_step { renewal == Asked && renewal_term == term && (enrolled || !RULE(17)) && !fenced &&
+              (renewal_epoch > session ||
+               (renewal_epoch == session && (session_leased || !RULE(10)))) ->
+       if
+       :: renewal_epoch > session -> forget_grants()
+       :: else
+       fi;
+       session = renewal_epoch;
+       session_leased = true;
+       inherited = false;
+       renewal = Renewed }
+  :: d_step { session_leased -> /* the lease lapses */
+       outlive_leases(term + 1);
+       session_leased = false;
+       forget_grants() }
+  :: d_step { inherited -> /* a whole lease has passed since the failover */
+       outlive_leases(term);
+       inherited = false }
+  :: d_step { !RULE(6) && looking && owner_term < term -> assert(deposed_version >= told) }
+  od
+}
+
+inline owner_receives(link) {
+  if
+  :: atomic { to_owner[link] ? [Answer, _, _] ->
+       to_owner[link] ? _, its_epoch, its_version;
+       if
+       :: its_epoch == epoch ->
+            if
+            :: joined != NONE && HAS_VALUE(its_version) && (leased || !RULE(14)) ->
+                 assert(its_version >= joined)
+            :: joined != NONE && !HAS_VALUE(its_version) && !RULE(13) ->
+                 assert(its_version >= joined)
+            :: else /* the get asks again */
+            fi;
+            fetching = (HAS_VALUE(its_version) -> its_version : NONE);
+            looking = false;
+            joined = NONE
+       :: else
+       fi;
+       its_epoch = 0;
+       its_version = 0 }
+  :: atomic { to_owner[link] ? [Revoke, eval(epoch), _] && nfull(to_leader[link]) ->
+       to_owner[link] ? _, _, its_version;
+       published = (published == its_version -> NONE : published);
+       fetching = (fetching == its_version && RULE(12) -> NONE : fetching);
+       to_leader[link] ! Confirm, epoch, its_version;
+       its_version = 0 }
+  fi
+}
+
+active proctype owner() {
+  byte its_epoch, its_version;
+end:
+  do
+  :: d_step { renewal == Idle ->
+       renewal = Asked;
+       renewal_term = owner_term;
+       renewal_epoch = epoch }
+  :: d_step { renewal == Renewed && renewal_epoch == epoch ->
+       leased = true;
+       lease_term = renewal_term;
+       forget_renewal() }
+  :: d_step { renewal != Idle -> forget_renewal() } /* lost or refused */
+  :: d_step { epoch < LAST_EPOCH -> start_epoch() } /* a broken link, or word of a lapse */
+  :: d_step { epoch < LAST_EPOCH && owner_term < term ->
+       owner_term++;
+       if
+       :: RULE(7) -> start_epoch()
+       :: else
+       fi }
+  :: d_step { !looking && fetching == NONE && published == NONE && nfull(to_leader[epoch % 2]) ->
+       looking = true;
+       to_leader[epoch % 2] ! Lookup, epoch, 0 }
+  :: owner_receives(0)
+  :: owner_receives(1)
+  :: d_step { fetching != NONE ->
+       published = fetching;
+       fetching = NONE }
+  od
+}
+
+/* A get begins now. */
+active proctype worker() {
+end:
+  do
+  :: d_step { leased && published != NONE -> assert(published >= told) }
+  :: d_step { leased && fetching != NONE -> assert(fetching >= told) }
+  :: d_step { looking -> joined = told }
+  od
+}
