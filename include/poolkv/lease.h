@@ -1,0 +1,60 @@
+// What a worker holds of its owner's pool. Both kinds may outlive their Client, and may be moved
+// between threads. A forked child has none of their memory, and can only destroy them.
+#pragma once
+
+#include <poolkv/types.h>
+
+#include <cstdint>
+#include <memory>
+
+namespace poolkv {
+
+namespace client {
+class Attachment;
+}
+
+// A read lease. Its bytes do not change until it is destroyed, whatever happens to the key, the
+// owner or the Client.
+class POOLKV_API View {
+ public:
+  View(View&&) noexcept = default;
+  View& operator=(View&& other) noexcept;
+  ~View();
+
+  ByteSpan bytes() const { return bytes_; }
+  bool was_local() const { return was_local_; }  // No byte crossed the network for this read.
+
+ private:
+  friend class client::Attachment;
+  View() = default;
+
+  std::shared_ptr<client::Attachment> attachment_;
+  ByteSpan bytes_;
+  uint32_t slot_ = 0;
+  bool was_local_ = false;
+};
+
+// Room in the pool for one value. Destroying it without a commit aborts the put.
+class POOLKV_API Slot {
+ public:
+  Slot(Slot&&) noexcept = default;
+  Slot& operator=(Slot&& other) noexcept;
+  ~Slot();
+
+  MutableByteSpan buffer() const { return buffer_; }
+
+  // Returns once the value is saved. Whatever the result, the buffer is no longer the caller's.
+  Result<> commit(PutOptions options = {}, Timeout timeout = kDefaultTimeout);
+
+ private:
+  friend class client::Attachment;
+  Slot() = default;
+
+  std::shared_ptr<client::Attachment> attachment_;
+  MutableByteSpan buffer_;
+  uint32_t slot_ = 0;
+  uint64_t key_high_ = 0;
+  uint64_t key_low_ = 0;
+};
+
+}  // namespace poolkv

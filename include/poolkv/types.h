@@ -1,0 +1,48 @@
+#pragma once
+
+#include <poolkv/result.h>
+
+#include <chrono>
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#define POOLKV_API __attribute__((visibility("default")))
+
+namespace poolkv {
+
+using Key = std::string_view;  // 1 to kMaxKeyBytes arbitrary bytes.
+using Keys = std::span<const Key>;
+using ByteSpan = std::span<const std::byte>;
+using MutableByteSpan = std::span<std::byte>;
+using Timeout = std::chrono::nanoseconds;
+
+// One value, as pieces of the caller's memory in order.
+using Gather = std::vector<ByteSpan>;
+using Scatter = std::vector<MutableByteSpan>;
+
+inline constexpr size_t kMaxKeyBytes = 1024;
+inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(5);
+
+struct PutOptions {
+  bool pin = false;        // Never evict the value.
+  bool if_absent = false;  // Leave a value that is there, if it has all its copies.
+};
+
+// Where a value is saved.
+struct Placement {
+  std::string digest;  // The key's name in events, as hex.
+  size_t size = 0;
+  bool pinned = false;
+  std::vector<std::string> owners;
+};
+
+struct Limits {
+  size_t max_value_bytes = 0;
+  size_t pool_bytes = 0;
+  size_t budget_bytes = 0;  // What one Client may hold in views, and again in slots.
+};
+
+}  // namespace poolkv

@@ -1,0 +1,49 @@
+// One worker's read leases: a word for each slot, in memory that only it and its owner map. Every
+// change is one atomic step, so either may die at any instruction.
+//
+// The worker can write anything here. The worst that does is to hold slots, as a lease would.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/ids.h"
+#include "pool/memory.h"
+
+namespace poolkv::pool {
+
+class LeaseTable {
+ public:
+  static uint64_t bytes_for(uint32_t slots);
+
+  LeaseTable(Mapping memory, uint32_t slots);
+
+  // A lease begins as a claim: the owner's for a reply, or the worker's during a local hit. The
+  // worker then drops it or turns it into a view. Views are counted apart so that it can tell the
+  // first and the last on a slot, and charge its budget once for all of them.
+  void claim(SlotId slot);
+  void drop_claim(SlotId slot);
+  bool open_view(SlotId slot);   // True for the first.
+  bool close_view(SlotId slot);  // True for the last.
+  bool holds(SlotId slot) const;
+
+  // The hits that the owner has not collected in time are overwritten.
+  void record_hit(SlotId slot);
+  void collect_hits(std::vector<SlotId>& slots);
+
+  // The worker's word that it will never again read or write the pool. It needs no socket, as a
+  // view can outlive that.
+  void depart();
+  bool has_departed() const;
+
+ private:
+  struct Header;
+
+  Mapping memory_;
+  uint32_t slots_;
+  Header* header_;
+  std::atomic<uint64_t>* counts_;
+  uint32_t hits_collected_ = 0;
+};
+
+}  // namespace poolkv::pool

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "pool/index.h"
+#include "pool/lease_table.h"
+#include "pool/segments.h"
+#include "pool/shelf.h"
+
+namespace poolkv::pool {
+
+// The owner's side of all that it shares with its workers.
+class Pool final : public Shelf {
+ public:
+  // Backs every byte before it returns.
+  static Result<std::unique_ptr<Pool>> create(uint64_t bytes,
+                                              HugePages huge = HugePages::kIfOffered);
+
+  // These are for any thread.
+  uint64_t size() const { return size_; }
+  MutableByteSpan bytes(Extent extent) const;
+  // Each but the last has kSegmentBytes, and the last may reach beyond `size`.
+  const std::vector<SharedMemory>& segments() const { return segments_.memory; }
+  uint64_t huge_page_bytes() const { return segments_.huge_page_bytes; }
+  const Fd& index_file() const { return index_file_; }
+  uint32_t slots_used() const { return slots_used_; }  // Every slot ever shown or lent is below it.
+  void add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases);
+  void remove_worker(WorkerId worker);  // Ends its leases.
+
+  void publish(const IndexEntry& entry) override;
+  void unpublish(const Digest& key) override;
+  void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override;
+  void lend(WorkerId worker, SlotId slot) override;
+  bool is_leased(SlotId slot) const override;
+  void collect_hits(std::vector<SlotId>& slots) override;
+
+ private:
+  struct Worker {
+    WorkerId id;
+    std::shared_ptr<LeaseTable> leases;
+  };
+
+  Pool(uint64_t size, Segments segments, SharedMemory index);
+  void note_used(SlotId slot);
+
+  const uint64_t size_;
+  const Segments segments_;
+  const Fd index_file_;
+  Index index_;
+  std::atomic<uint32_t> slots_used_ = 0;
+
+  mutable std::mutex workers_mutex_;
+  std::vector<Worker> workers_;
+};
+
+}  // namespace poolkv::pool

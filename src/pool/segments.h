@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "pool/memory.h"
+
+namespace poolkv::pool {
+
+enum class HugePages { kIfOffered, kNever };
+
+// The memory that holds the values.
+struct Segments {
+  std::vector<SharedMemory> memory;
+  uint64_t huge_page_bytes = 0;  // How much of it lies in huge pages.
+};
+
+size_t segment_count(uint64_t pool_bytes);
+uint64_t segment_bytes(uint64_t pool_bytes, size_t segment);
+
+// Backs every page now, on all cores, so that too little memory is an error here and not a signal
+// later.
+Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge);
+
+}  // namespace poolkv::pool
