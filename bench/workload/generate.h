@@ -1,0 +1,29 @@
+// The built-in workloads. Their blocks run from 256 KiB to 8 MiB, with a mean near 1 MiB.
+#pragma once
+
+#include "bench/workload/trace.h"
+
+namespace poolkv::bench {
+
+// At load 1. A host of the target fleet carries load 20: in `chat`, 2,000 gets and 500 puts a
+// second.
+inline constexpr double kBlocksPerHostSecond = 125;
+
+struct Recipe {
+  Layout layout;
+  uint64_t capacity =
+      0;  // Bytes of distinct values that the store can hold. Scales reuse distances.
+  double load = 1;
+  Duration length{};  // Zero: as long as it takes the first quarter to fill the capacity, or 20 s.
+  uint64_t seed = 1;
+};
+
+// Conversations that open with one of a few hot system prompts, grow with each turn and move
+// between hosts. About four blocks are read for each that is saved.
+Trace generate_chat(const Recipe& recipe);
+
+// Single blocks whose reuse distances are exponential, with the capacity as their mean: nothing but
+// recency predicts reuse.
+Trace generate_recency(const Recipe& recipe);
+
+}  // namespace poolkv::bench
