@@ -4,30 +4,15 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "owner/space/blocks.h"
+#include "owner/space/clearing.h"
+#include "owner/space/ranking.h"
+#include "owner/space/reserve.h"
+#include "owner/space/tenants.h"
 #include "protocol/fleet.h"
 #include "protocol/value.h"
 
 namespace poolkv::owner {
-
-// What a block of the pool is for, which says how it can be got rid of.
-enum class Tenure : uint8_t {
-  kCached,   // Can be dropped at once, without asking anyone.
-  kPending,  // Part of a put or a repair that is not decided yet.
-  kSaved,    // Goes only by a committed eviction.
-  kPinned,
-  kLeaving,  // Its eviction has been asked for, or it has ended and waits for its last lease.
-};
-
-// The blocks' owner, as Space needs it. Neither call may use Space.
-class Tenants {
- public:
-  virtual ~Tenants() = default;
-
-  // Whether a worker or a transfer is using the block now, so that it can neither go nor move.
-  virtual bool is_busy(SlotId slot) const = 0;
-  // Drops a cached block unless it is busy. If true, Space forgets it without a `release`.
-  virtual bool try_drop(SlotId slot) = 0;
-};
 
 struct Move {
   SlotId slot{};
@@ -64,6 +49,30 @@ class Space {
 
   uint64_t bytes(Tenure tenure) const;       // The values' own, without padding.
   protocol::OwnerLoad load(Time now) const;  // Without the incarnation.
+
+ private:
+  std::optional<uint64_t> make_hole(uint64_t size, Tenure tenure, Time now);
+  std::optional<uint64_t> choose_place(uint64_t size, Tenure tenure) const;
+  void set_standing(SlotId slot, Standing standing, Time now);
+
+  void review(Time now);
+  bool is_short_of_room() const;
+  std::optional<Clearing::Goal> clearing_goal() const;
+  std::optional<SlotId> victim_by_rank(Time now);
+  std::optional<SlotId> victim_in_window(Time now);
+
+  Blocks blocks_;
+  Ranking ranking_;
+  Reserve reserve_;
+  Clearing clearing_{blocks_};
+
+  uint64_t waiting_bytes_ = 0;
+  uint64_t first_waiting_ = 0;  // The footprint of the first in line, or zero.
+  Time none_waited_at_;
+  Time reviewed_at_;
+
+  double intake_ = 0;  // Bytes that became saved, each fading with its age.
+  Time intake_at_;
 };
 
 }  // namespace poolkv::owner

@@ -1,0 +1,121 @@
+#include "owner/space/blocks.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace poolkv::owner {
+
+Tenure tenure_of(Standing standing) {
+  switch (standing) {
+    case Standing::kHeld:
+    case Standing::kSpare:
+    case Standing::kFavoured:
+      return Tenure::kCached;
+    case Standing::kPending:
+      return Tenure::kPending;
+    case Standing::kSaved:
+      return Tenure::kSaved;
+    case Standing::kPinned:
+      return Tenure::kPinned;
+    default:
+      return Tenure::kLeaving;
+  }
+}
+
+void Blocks::add(SlotId slot, Extent extent, Standing standing, Time now) {
+  blocks_[slot] = {
+      .offset = extent.offset, .since = now, .size = extent.size, .standing = standing};
+  layout_.occupy(blocks_[slot].range(), slot);
+  enter_standing(slot);
+}
+
+void Blocks::remove(SlotId slot) {
+  POOLKV_CHECK(!blocks_[slot].moving);
+  leave_standing(slot);
+  layout_.vacate(blocks_[slot].range());
+}
+
+void Blocks::set_standing(SlotId slot, Standing standing, Time now) {
+  leave_standing(slot);
+  blocks_[slot].standing = standing;
+  blocks_[slot].since = now;
+  enter_standing(slot);
+}
+
+bool Blocks::empty_out(Range range, Time now) {
+  while (const auto occupant = layout_.first_in(range)) {
+    const Block& block = blocks_[occupant->slot];
+    POOLKV_CHECK(block.standing == Standing::kSpare);
+    if (block.moving || !tenants_.try_drop(occupant->slot)) {
+      set_standing(occupant->slot, Standing::kHeld, now);
+      return false;
+    }
+    remove(occupant->slot);
+  }
+  return true;
+}
+
+void Blocks::review_held(size_t count, Time now) {
+  for (count = std::min(count, totals_[raw(Standing::kHeld)].count); count > 0; --count) {
+    const SlotId slot = *oldest(Standing::kHeld);
+    set_standing(slot, is_busy(slot) ? Standing::kHeld : Standing::kSpare, now);
+  }
+}
+
+void Blocks::begin_move(SlotId slot, uint64_t to) {
+  Block& block = blocks_[slot];
+  POOLKV_CHECK(!block.moving);
+  block.moving = true;
+  layout_.occupy({to, to + footprint(block.size)}, slot);
+}
+
+void Blocks::end_move(SlotId slot, uint64_t to, bool moved) {
+  Block& block = blocks_[slot];
+  POOLKV_CHECK(block.moving);
+  block.moving = false;
+  if (!moved) {
+    layout_.vacate({to, to + footprint(block.size)});
+    return;
+  }
+  leave_standing(slot);
+  layout_.vacate(block.range());
+  block.offset = to;
+  enter_standing(slot);
+}
+
+uint64_t Blocks::value_bytes(Tenure tenure) const {
+  uint64_t sum = 0;
+  for (size_t standing = 0; standing < kStandings; ++standing) {
+    if (tenure_of(static_cast<Standing>(standing)) == tenure) {
+      sum += totals_[standing].value_bytes;
+    }
+  }
+  return sum;
+}
+
+void Blocks::enter_standing(SlotId slot) {
+  const Block& block = blocks_[slot];
+  Totals& totals = totals_[raw(block.standing)];
+  totals.count += 1;
+  totals.value_bytes += block.size;
+  totals.taken += footprint(block.size);
+  queues_.push_back(raw(block.standing), slot);
+  if (block.standing == Standing::kSpare) {
+    layout_.make_spare(block.range());
+  }
+}
+
+void Blocks::leave_standing(SlotId slot) {
+  const Block& block = blocks_[slot];
+  Totals& totals = totals_[raw(block.standing)];
+  totals.count -= 1;
+  totals.value_bytes -= block.size;
+  totals.taken -= footprint(block.size);
+  queues_.remove(raw(block.standing), slot);
+  if (block.standing == Standing::kSpare) {
+    layout_.keep(block.range());
+  }
+}
+
+}  // namespace poolkv::owner

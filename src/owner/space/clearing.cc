@@ -1,0 +1,182 @@
+#include "owner/space/clearing.h"
+
+#include <algorithm>
+
+namespace poolkv::owner {
+namespace {
+
+constexpr int kRoomsToGrow = 8;
+constexpr uint64_t kBlocksPerSweep = 4096;
+constexpr Duration kPatienceWithWindow = 20ms;
+constexpr Duration kPauseAfterSearch = 1ms;
+// Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
+constexpr Duration kHopelessAfter = 100ms;
+
+bool is_on_its_way_out(const Block& block) {
+  return block.moving || block.standing == Standing::kSpare || block.standing == Standing::kAsked;
+}
+
+}  // namespace
+
+void Clearing::pursue(std::optional<Goal> goal, Time now) {
+  if (!goal) {
+    abandon();
+    return;
+  }
+  if (window_) {
+    const auto room = blocks_.layout().rooms().containing(window_->begin);
+    const bool is_clear = room && room->end >= window_->end;
+    if (*goal == goal_ && !is_clear && now < deadline_) {
+      return;
+    }
+  } else if (*goal == goal_ && now < deadline_ - kPatienceWithWindow + kPauseAfterSearch) {
+    return;
+  }
+  goal_ = *goal;
+  deadline_ = now + kPatienceWithWindow;
+  window_ = cheapest_window();
+  if (!window_ && goal_.urgent) {
+    window_ = sweep_on(now);
+  }
+  if (window_) {
+    cleared_to_ = window_->begin;
+    note_allocated(goal_.size);
+  }
+}
+
+std::optional<SlotId> Clearing::next_block(Time now) {
+  while (window_) {
+    const auto occupant = blocks_.layout().first_in({cleared_to_, window_->end});
+    if (!occupant) {
+      break;
+    }
+    if (is_on_its_way_out(blocks_[occupant->slot])) {
+      cleared_to_ = occupant->range.end;
+    } else if (is_obstacle(occupant->slot, *window_, goal_)) {
+      abandon();
+    } else {
+      deadline_ = now + kPatienceWithWindow;
+      return occupant->slot;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Range> Clearing::destination(uint64_t size) const {
+  return destination(size, *window_, goal_);
+}
+
+void Clearing::note_allocated(uint64_t size) {
+  if (stuck_ && size >= stuck_->size) {
+    stuck_.reset();
+  }
+}
+
+bool Clearing::is_hopeless(uint64_t size, Time now) const {
+  return stuck_ && size >= stuck_->size && stuck_->swept >= blocks_.layout().bytes() &&
+         now - stuck_->since >= kHopelessAfter && !sweep(sweep_from_, {size, true}).window;
+}
+
+// Tries to grow each of the largest rooms that are too small, upwards and downwards.
+std::optional<Range> Clearing::cheapest_window() const {
+  const Layout& layout = blocks_.layout();
+  std::optional<Range> best;
+  uint64_t best_cost = UINT64_MAX;
+  const auto consider = [&](Range window) {
+    const Survey found = survey(window, goal_);
+    if (!found.obstacle && found.cost < best_cost) {
+      best = window;
+      best_cost = found.cost;
+    }
+  };
+  layout.rooms().largest_below(goal_.size, kRoomsToGrow, [&](Range room) {
+    const Range segment = layout.segment_at(room.begin);
+    if (room.begin + goal_.size <= segment.end) {
+      consider({room.begin, room.begin + goal_.size});
+    }
+    if (segment.begin + goal_.size <= room.end) {
+      consider({room.end - goal_.size, room.end});
+    }
+  });
+  return best;
+}
+
+// Goes on round the pool, and keeps track of how long it has been in vain.
+std::optional<Range> Clearing::sweep_on(Time now) {
+  const Sweep found = sweep(sweep_from_, goal_);
+  sweep_from_ = (sweep_from_ + found.distance) % blocks_.layout().bytes();
+  if (!stuck_ || stuck_->size != goal_.size) {
+    stuck_ = Stuck{.size = goal_.size, .since = now};
+  }
+  stuck_->swept += found.distance;
+  return found.window;
+}
+
+// The first window from `from` on that has no obstacle, within a bounded effort.
+Clearing::Sweep Clearing::sweep(uint64_t from, Goal goal) const {
+  const Layout& layout = blocks_.layout();
+  Sweep result;
+  for (uint64_t seen = 0; seen < kBlocksPerSweep && result.distance < layout.bytes() + goal.size;) {
+    const uint64_t begin = (from + result.distance) % layout.bytes();
+    const Range window{begin, begin + goal.size};
+    const Range segment = layout.segment_at(begin);
+    if (window.end > segment.end) {
+      result.distance += segment.end - begin;
+      continue;
+    }
+    const Survey found = survey(window, goal);
+    if (!found.obstacle) {
+      result.window = window;
+      break;
+    }
+    seen += found.blocks_seen;
+    result.distance += found.obstacle->end - begin;
+  }
+  return result;
+}
+
+Clearing::Survey Clearing::survey(Range window, Goal goal) const {
+  Survey result;
+  Range rest = window;
+  while (const auto occupant = blocks_.layout().first_in(rest)) {
+    result.blocks_seen += 1;
+    if (is_obstacle(occupant->slot, window, goal)) {
+      result.obstacle = occupant->range;
+      break;
+    }
+    if (!is_on_its_way_out(blocks_[occupant->slot])) {
+      result.cost += occupant->range.size();
+    }
+    rest.begin = occupant->range.end;
+  }
+  return result;
+}
+
+bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
+  const Block& block = blocks_[slot];
+  const auto can_move = [&] { return destination(footprint(block.size), window, goal); };
+  switch (block.standing) {
+    case Standing::kSpare:
+    case Standing::kAsked:
+      return block.moving;
+    case Standing::kHeld:
+      return !goal.urgent || blocks_.is_busy(slot);
+    case Standing::kFavoured:
+    case Standing::kSaved:
+      return !(goal.urgent || can_move()) || blocks_.is_busy(slot);
+    case Standing::kPinned:
+      return !can_move() || blocks_.is_busy(slot);
+    default:
+      return true;
+  }
+}
+
+std::optional<Range> Clearing::destination(uint64_t size, Range window, Goal goal) const {
+  const RangeSet& rooms = blocks_.layout().rooms();
+  return rooms.best_fit(size, [&](Range room) {
+    // To spoil one large room for the sake of another would never end.
+    return !room.overlaps(window) && room.size() % goal.size >= size;
+  });
+}
+
+}  // namespace poolkv::owner

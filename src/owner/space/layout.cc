@@ -1,0 +1,54 @@
+#include "owner/space/layout.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "pool/shelf.h"
+
+namespace poolkv::owner {
+namespace {
+
+constexpr uint64_t kAlignment = 256;
+constexpr uint64_t kSmallestBlock = 4 * kKiB;
+
+}  // namespace
+
+uint64_t footprint(uint32_t size) {
+  return std::max(kSmallestBlock, (size + kAlignment - 1) / kAlignment * kAlignment);
+}
+
+Layout::Layout(uint64_t pool_bytes) : bytes_(pool_bytes / kAlignment * kAlignment) {
+  for (uint64_t offset = 0; offset < bytes_; offset += pool::kSegmentBytes) {
+    holes_.add(segment_at(offset));
+    rooms_.add(segment_at(offset));
+  }
+}
+
+void Layout::occupy(Range range, SlotId slot) {
+  holes_.remove(range);
+  rooms_.remove(range);
+  by_end_.emplace(range.end, Entry{static_cast<uint32_t>(range.size()), slot});
+}
+
+void Layout::vacate(Range range) {
+  POOLKV_CHECK(by_end_.erase(range.end) == 1);
+  holes_.add(range);
+  rooms_.add(range);
+}
+
+std::optional<Layout::Occupant> Layout::first_in(Range range) const {
+  const auto found = by_end_.upper_bound(range.begin);
+  if (range.begin >= range.end || found == by_end_.end()) {
+    return std::nullopt;
+  }
+  const auto& [end, entry] = *found;
+  const Occupant occupant{{end - entry.size, end}, entry.slot};
+  return occupant.range.overlaps(range) ? std::optional(occupant) : std::nullopt;
+}
+
+Range Layout::segment_at(uint64_t offset) const {
+  const uint64_t begin = offset - offset % pool::kSegmentBytes;
+  return {begin, std::min(bytes_, begin + pool::kSegmentBytes)};
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/ids.h"
+#include "owner/space/range_set.h"
+
+namespace poolkv::owner {
+
+// The bytes that a value of `size` takes up. Starts are aligned as DLPack asks, and nothing is
+// smaller than a page, so that a pool runs out of bytes before it runs out of slots.
+uint64_t footprint(uint32_t size);
+
+// The map of the pool. A *hole* is a stretch with nothing in it. A *room* is one that can be had
+// at once: holes, and the spare cached blocks between them.
+class Layout {
+ public:
+  struct Occupant {
+    Range range;
+    SlotId slot{};
+  };
+
+  explicit Layout(uint64_t pool_bytes);
+
+  void occupy(Range range, SlotId slot);  // Within a hole.
+  void vacate(Range range);               // Of a block that is not spare.
+  void make_spare(Range range) { rooms_.add(range); }
+  void keep(Range range) { rooms_.remove(range); }
+
+  // The lowest block that overlaps `range`.
+  std::optional<Occupant> first_in(Range range) const;
+
+  const RangeSet& holes() const { return holes_; }
+  const RangeSet& rooms() const { return rooms_; }
+  uint64_t bytes() const { return bytes_; }
+  Range segment_at(uint64_t offset) const;
+
+ private:
+  struct Entry {
+    uint32_t size;
+    SlotId slot;
+  };
+
+  uint64_t bytes_;
+  absl::btree_map<uint64_t, Entry> by_end_;
+  RangeSet holes_;
+  RangeSet rooms_;
+};
+
+}  // namespace poolkv::owner

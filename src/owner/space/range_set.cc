@@ -1,0 +1,76 @@
+#include "owner/space/range_set.h"
+
+#include <bit>
+#include <numeric>
+
+#include "base/check.h"
+#include "pool/shelf.h"
+
+namespace poolkv::owner {
+
+void RangeSet::add(Range range) {
+  if (range.begin % pool::kSegmentBytes != 0) {
+    if (const auto before = containing(range.begin - 1)) {
+      POOLKV_CHECK(before->end == range.begin);
+      erase(*before);
+      range.begin = before->begin;
+    }
+  }
+  if (range.end % pool::kSegmentBytes != 0) {
+    if (const auto after = containing(range.end)) {
+      POOLKV_CHECK(after->begin == range.end);
+      erase(*after);
+      range.end = after->end;
+    }
+  }
+  insert(range);
+}
+
+void RangeSet::remove(Range range) {
+  const auto whole = containing(range.begin);
+  POOLKV_CHECK(whole && range.end <= whole->end);
+  erase(*whole);
+  if (whole->begin < range.begin) {
+    insert({whole->begin, range.begin});
+  }
+  if (range.end < whole->end) {
+    insert({range.end, whole->end});
+  }
+}
+
+std::optional<Range> RangeSet::containing(uint64_t offset) const {
+  auto entry = end_by_begin_.upper_bound(offset);
+  if (entry == end_by_begin_.begin() || (--entry)->second <= offset) {
+    return std::nullopt;
+  }
+  return Range{entry->first, entry->second};
+}
+
+uint64_t RangeSet::bytes_from(uint64_t size) const {
+  return std::reduce(bytes_by_width_.begin() + std::bit_width(size), bytes_by_width_.end());
+}
+
+bool RangeSet::fits(uint64_t size, uint64_t count) const {
+  uint64_t found = 0;
+  for (auto entry = by_size_.rbegin();
+       found < count && entry != by_size_.rend() && entry->first >= size; ++entry) {
+    found += entry->first / size;
+  }
+  return found >= count;
+}
+
+void RangeSet::insert(Range range) {
+  POOLKV_CHECK(end_by_begin_.emplace(range.begin, range.end).second);
+  by_size_.emplace(range.size(), range.begin);
+  bytes_by_width_[std::bit_width(range.size())] += range.size();
+  bytes_ += range.size();
+}
+
+void RangeSet::erase(Range range) {
+  end_by_begin_.erase(range.begin);
+  by_size_.erase({range.size(), range.begin});
+  bytes_by_width_[std::bit_width(range.size())] -= range.size();
+  bytes_ -= range.size();
+}
+
+}  // namespace poolkv::owner

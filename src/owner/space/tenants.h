@@ -1,0 +1,27 @@
+#pragma once
+
+#include "base/ids.h"
+
+namespace poolkv::owner {
+
+// What a block of the pool is for, which says how it can be got rid of.
+enum class Tenure : uint8_t {
+  kCached,   // Can be dropped at once, without asking anyone.
+  kPending,  // Part of a put or a repair that is not decided yet.
+  kSaved,    // Goes only by a committed eviction.
+  kPinned,
+  kLeaving,  // Its eviction has been asked for, or it has ended and waits for its last lease.
+};
+
+// The blocks' owner, as Space needs it. Neither call may use Space.
+class Tenants {
+ public:
+  virtual ~Tenants() = default;
+
+  // Whether a worker or a transfer is using the block now, so that it can neither go nor move.
+  virtual bool is_busy(SlotId slot) const = 0;
+  // Drops a cached block unless it is busy. If true, Space forgets it without a `release`.
+  virtual bool try_drop(SlotId slot) = 0;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,92 @@
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "space/test_pool.h"
+
+namespace poolkv::owner {
+namespace {
+
+void fill(TestPool& pool, uint64_t count, uint32_t size, Tenure tenure) {
+  for (uint64_t index = 0; index < count; ++index) {
+    ASSERT_TRUE(pool.add(size, tenure));
+  }
+}
+
+TEST(Space, TakesAnySizeAcrossSegments) {
+  TestPool pool(2 * kGiB + 100 * kMiB);
+  Random random(1);
+  for (int index = 0; index < 10000; ++index) {
+    const auto size = static_cast<uint32_t>(random.below(uint64_t{1} << random.below(27)));
+    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? Tenure::kSaved : Tenure::kCached));
+  }
+  EXPECT_GT(pool.share(Tenure::kSaved), 0.8);
+}
+
+TEST(Space, ATinyPoolGoesOnTakingValues) {
+  TestPool pool(200 * kKiB);
+  Random random(2);
+  for (int index = 0; index < 10000; ++index) {
+    const auto size = static_cast<uint32_t>(random.below(20 * kKiB));
+    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? Tenure::kSaved : Tenure::kCached));
+  }
+  EXPECT_TRUE(pool.add(200 * kKiB, Tenure::kSaved));
+  EXPECT_FALSE(pool.add(200 * kKiB + 1, Tenure::kSaved));
+}
+
+TEST(Space, EmptyValuesNeverOutnumberTheSlots) {
+  TestPool pool(kMiB);
+  fill(pool, 2 * pool::slot_limit(kMiB), 0, Tenure::kSaved);
+  EXPECT_LT(pool.entries().size(), pool::slot_limit(kMiB));
+}
+
+TEST(Space, TheLargestValueFitsAmongTheSmallest) {
+  TestPool pool(160 * kMiB);
+  fill(pool, 50000, 4 * kKiB, Tenure::kSaved);
+  fill(pool, 3, 64 * kMiB, Tenure::kSaved);
+}
+
+TEST(Space, MovesPinsOutOfTheWay) {
+  TestPool pool(256 * kMiB);
+  for (int index = 0; index < 300; ++index) {
+    fill(pool, 1, 256 * kKiB, Tenure::kPinned);
+    fill(pool, 2, 256 * kKiB, Tenure::kSaved);
+  }
+  fill(pool, 100, 8 * kMiB, Tenure::kSaved);
+  EXPECT_EQ(pool.space().bytes(Tenure::kPinned), 256 * kKiB * 300);
+}
+
+TEST(Space, PinsThatFillThePoolRefuseAtOnceUntilOneGoes) {
+  TestPool pool(64 * kMiB);
+  fill(pool, 64, kMiB, Tenure::kPinned);
+  EXPECT_FALSE(pool.space().can_make_room(kMiB));
+  pool.remove(SlotId{7});
+  EXPECT_TRUE(pool.try_add(kMiB, Tenure::kSaved));
+}
+
+TEST(Space, LeasesThatFillThePoolRefuseUntilOneEnds) {
+  for (const Tenure tenure : {Tenure::kSaved, Tenure::kCached}) {
+    TestPool pool(64 * kMiB);
+    while (const auto slot = pool.try_add(kMiB, tenure)) {
+      pool.set_busy(*slot, true);
+    }
+    EXPECT_FALSE(pool.add(kMiB, Tenure::kSaved));
+    EXPECT_FALSE(pool.space().can_make_room(kMiB));
+    pool.set_busy(SlotId{7}, false);
+    EXPECT_TRUE(pool.add(kMiB, Tenure::kSaved));
+  }
+}
+
+TEST(Space, AnOutageOfTheMastersDoesNotEmptyThePool) {
+  TestPool pool(256 * kMiB);
+  fill(pool, 500, kMiB, Tenure::kSaved);
+  pool.masters_answer = false;
+  while (pool.try_add(kMiB, Tenure::kPinned)) {
+  }
+  for (int polls = 0; polls < 5000; ++polls) {
+    pool.poll();
+  }
+  EXPECT_GT(pool.share(Tenure::kSaved), 0.8);
+}
+
+}  // namespace
+}  // namespace poolkv::owner
