@@ -1,0 +1,83 @@
+// One master's replicas of all its groups. It has no I/O, clock, thread or randomness of its own.
+//
+//   Node node(options, network, disk);
+//   Master master(..., node, ...);
+//   node.start(master, now);
+//   after each round of events, and at the time that poll last returned:
+//     node.poll(now);  master.poll(now);  next = node.poll(now);
+//
+// Headway on the disk is an event. A poll with nothing to do costs next to nothing.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "consensus/checkpoints.h"
+#include "consensus/context.h"
+#include "consensus/disk.h"
+#include "consensus/groups.h"
+#include "consensus/network.h"
+#include "consensus/options.h"
+
+namespace poolkv::consensus {
+
+class Replica;
+
+struct NodeStatus {
+  uint32_t replicas = 0;
+  uint32_t rejoining = 0;
+  uint32_t leads = 0;
+  bool disk_stalled = false;
+  uint64_t log_bytes = 0;
+  Counters counters;
+  // Those that must answer before some group can recover from the restart of its majority.
+  std::vector<MasterId> awaited;
+};
+
+class Node final : public Groups {
+ public:
+  Node(Options options, Network& network, Disk& disk);
+  // Calls nothing in the application, which may be gone already.
+  ~Node() override;
+
+  // Reads the disk, and opens a state machine for each replica on it.
+  void start(Application& application, Time now);
+
+  // `now` is read after the frame arrived. False if it is garbage.
+  bool on_frame(MasterId from, ByteSpan frame, Time now);
+
+  // Applies, writes and sends. Returns when to call it again at the latest.
+  Time poll(Time now);
+
+  // Hands over every group that it leads, and takes no more.
+  void leave() { leaving_ = true; }
+
+  NodeStatus status() const;
+
+  bool propose(GroupId group, ByteSpan entry) override;
+  bool is_sure_leader(GroupId group, Time now) const override;
+  void place(GroupId group, const GroupPlacement& placement) override;
+  bool caught_up() const override;
+
+ private:
+  Replica* find(GroupId group) const;
+  Replica& open(GroupId group, Time now);
+  void close(GroupId group);
+  void load_snapshot(GroupId group, Time now);
+  void deliver(MasterId from, Message& message, Time now);
+  void dismiss(GroupId group, const Standing& farewell);
+  void tick(Time now);
+
+  Context context_;
+  Application* application_ = nullptr;
+  Replicas replicas_;
+  Checkpoints checkpoints_;
+  // What was known of each group when its replica here was dismissed. A master with an old disk
+  // may still count this one as a member, and must be told where the group went.
+  std::map<GroupId, Standing> farewells_;
+  Time next_tick_;
+  uint64_t ticks_ = 0;
+  bool leaving_ = false;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace poolkv::consensus {
+
+struct Options {
+  MasterId self{};
+  uint64_t seed = 0;  // Must differ from that of every earlier run of this master.
+
+  // The operator's word that these masters are gone for good, so recovery need not hear from them.
+  std::vector<MasterId> abandoned;
+
+  // The log on disk is kept to about this size, or that of all snapshots if they are larger.
+  uint64_t disk_log_bytes = 64 * kMiB;
+  // How much applied log each replica keeps in memory, for followers that fall behind.
+  uint64_t memory_log_bytes = 2 * kMiB;
+};
+
+}  // namespace poolkv::consensus
