@@ -1,0 +1,36 @@
+#pragma once
+
+#include <poolkv/result.h>
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace poolkv::net {
+
+// An IPv4 or IPv6 address with a port.
+struct Address {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+
+  uint16_t port() const;
+  bool is_loopback() const;
+  bool is_wildcard() const;
+  std::string text() const;
+};
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// These take "HOST:PORT" or "[IPV6]:PORT".
+Result<HostAndPort> split_address(std::string_view text);
+Result<Address> parse_address(std::string_view text);    // Numeric hosts only. Never blocks.
+Result<Address> resolve_address(std::string_view text);  // May wait for a name server.
+
+}  // namespace poolkv::net

@@ -1,0 +1,63 @@
+#include "net/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cerrno>
+
+namespace poolkv::net {
+namespace {
+
+// Accepted sockets inherit these options from their listener.
+Fd open_socket(const Address& address) {
+  Fd fd(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (fd) {
+    const int on = 1;
+    setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    // Also when dialling, so that a port that we were lent never keeps a listener from restarting.
+    setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  }
+  return fd;
+}
+
+}  // namespace
+
+Result<Fd> listen_on(const Address& address) {
+  const std::string what = "cannot listen on " + address.text();
+  Fd fd = open_socket(address);
+  if (fd && bind(fd.get(), address.get(), address.size) == 0 && listen(fd.get(), SOMAXCONN) == 0) {
+    return fd;
+  }
+  const bool in_use = errno == EADDRINUSE;
+  Error error = errno_error(what);
+  error.message += in_use ? "; stop the program that has this port, or choose another"
+                          : "; choose an address of this machine";
+  return error;
+}
+
+Result<Fd> start_connect(const Address& address) {
+  Fd fd = open_socket(address);
+  if (!fd || (connect(fd.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+    return errno_error("cannot connect");
+  }
+  return fd;
+}
+
+Result<> connect_result(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) {
+    errno = error;
+    return errno_error("cannot connect");
+  }
+  return {};
+}
+
+Address local_address(int socket) {
+  Address address;
+  getsockname(socket, address.get(), &address.size);
+  return address;
+}
+
+}  // namespace poolkv::net

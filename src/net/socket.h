@@ -1,0 +1,18 @@
+// TCP sockets. All are non-blocking, close on exec, and send small writes without delay.
+#pragma once
+
+#include "base/system.h"
+#include "net/address.h"
+
+namespace poolkv::net {
+
+// Port 0 picks a free one, which `local_address` tells.
+Result<Fd> listen_on(const Address& address);
+
+// The socket turns writable once the attempt has ended, and `connect_result` says how.
+Result<Fd> start_connect(const Address& address);
+Result<> connect_result(int socket);
+
+Address local_address(int socket);
+
+}  // namespace poolkv::net
