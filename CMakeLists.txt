@@ -18,7 +18,7 @@ endforeach()
 
 if(NOT POOLKV_CLIENT_ONLY)
   enable_testing()
-  foreach(folder src/net src/transfer src/consensus src/owner src/master src/cli bench examples spec)
+  foreach(folder src/net src/service src/admin src/transfer src/consensus src/owner src/master src/cli bench examples spec)
     if(EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
       add_subdirectory(${folder})
     endif()

@@ -1,0 +1,159 @@
+#include "service/daemon.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/check.h"
+#include "net/socket.h"
+
+namespace poolkv::service {
+namespace {
+
+constexpr size_t kMaxNameLength = 64;
+
+Error invalid(std::string message) {
+  return {ErrorCode::kInvalidArgument, std::move(message)};
+}
+
+sigset_t block_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void allow_many_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+Result<> check_name(const std::string& name) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
+  };
+  if (name.empty() || name.size() > kMaxNameLength || !std::ranges::all_of(name, is_plain)) {
+    return invalid(fmt::format("the name '{}' must be 1 to {} letters, digits, '-', '_' or '.'",
+                               name, kMaxNameLength));
+  }
+  return {};
+}
+
+Result<> start_logging(const DaemonOptions& options) {
+  const auto level = spdlog::level::from_str(options.log_level);
+  if (level == spdlog::level::off && options.log_level != "off") {
+    return invalid("--log-level must be debug, info, warning, error or off");
+  }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(options.name));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_level(level);
+  return {};
+}
+
+Result<> open_port(const char* flag, const std::string& text, bool may_leave_loopback, Fd& socket) {
+  const Result<net::Address> address = net::resolve_address(text);
+  if (address && !address->is_loopback() && !may_leave_loopback) {
+    return invalid(
+        fmt::format("{} {} can be reached from other machines, and there are no credentials; give "
+                    "--credentials (see `poolkv credentials`), or --insecure to let anybody in",
+                    flag, text));
+  }
+  Result<Fd> opened = address ? net::listen_on(*address) : address.error();
+  if (!opened) {
+    return Error{opened.error().code, fmt::format("{}: {}", flag, opened.error().message)};
+  }
+  socket = std::move(*opened);
+  return {};
+}
+
+Result<Endpoints> open_endpoints(const DaemonOptions& options) {
+  Endpoints endpoints;
+  if (!options.credentials.empty()) {
+    if (options.insecure) {
+      return invalid("give either --credentials or --insecure, not both");
+    }
+    const Result<net::Credentials> loaded = net::Credentials::load(options.credentials);
+    if (!loaded) {
+      return loaded.error();
+    }
+    endpoints.credentials = *loaded;
+  }
+  const bool open = endpoints.credentials || options.insecure;
+  if (auto done = open_port("--listen", options.listen, open, endpoints.listening); !done) {
+    return done.error();
+  }
+  if (auto done = open_port("--http", options.http, open, endpoints.http); !done) {
+    return done.error();
+  }
+  if (!options.plain_http && !net::local_address(endpoints.http.get()).is_loopback()) {
+    endpoints.http_credentials = endpoints.credentials;
+  }
+  return endpoints;
+}
+
+}  // namespace
+
+void add_daemon_flags(Flags& flags, DaemonOptions& options) {
+  flags.allow_config_file();
+  flags.add("--name", options.name, "this node's name, unique in the fleet").required();
+  flags.add("--listen", options.listen, "HOST:PORT for the rest of the fleet");
+  flags.add("--http", options.http, "HOST:PORT for /metrics, /healthz and /readyz");
+  flags.add("--masters", options.masters, "the masters, each as NAME=HOST:PORT").required();
+  flags.add("--credentials", options.credentials, "this role's folder from `poolkv credentials`");
+  flags.add("--insecure", options.insecure, "listen beyond loopback without credentials");
+  flags.add("--plain-http", options.plain_http, "serve --http without TLS even beyond loopback");
+  flags.add("--log-level", options.log_level, "debug, info, warning, error or off");
+}
+
+Result<std::vector<NamedAddress>> parse_masters(const std::vector<std::string>& masters) {
+  std::vector<NamedAddress> parsed;
+  for (const std::string& text : masters) {
+    const size_t equals = text.find('=');
+    const bool named = equals != std::string::npos;
+    parsed.push_back({named ? text.substr(0, equals) : "", named ? text.substr(equals + 1) : text});
+    if (const auto parts = net::split_address(parsed.back().address); !parts) {
+      return invalid("--masters: " + parts.error().message);
+    }
+  }
+  return parsed;
+}
+
+Result<Endpoints> start_daemon(const DaemonOptions& options) {
+  block_stop_signals();
+  std::signal(SIGPIPE, SIG_IGN);
+  allow_many_descriptors();
+  if (auto done = check_name(options.name); !done) {
+    return done.error();
+  }
+  if (auto done = start_logging(options); !done) {
+    return done.error();
+  }
+  return open_endpoints(options);
+}
+
+StopSignals::StopSignals(net::EventLoop& loop, net::EventLoop::Task task) : loop_(loop) {
+  const sigset_t signals = block_stop_signals();
+  fd_ = Fd(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  POOLKV_CHECK(fd_);
+  loop_.watch(fd_.get(), EPOLLIN, [this, task = std::move(task)](uint32_t) {
+    signalfd_siginfo info{};
+    if (read(fd_.get(), &info, sizeof info) > 0) {
+      task();
+    }
+  });
+}
+
+StopSignals::~StopSignals() {
+  loop_.unwatch(fd_.get());
+}
+
+}  // namespace poolkv::service

@@ -1,0 +1,54 @@
+// What poolkv-master and poolkv-owner have in common as processes.
+#pragma once
+
+#include "net/credentials.h"
+#include "net/event_loop.h"
+#include "service/flags.h"
+
+namespace poolkv::service {
+
+struct DaemonOptions {
+  std::string name;
+  std::string listen;
+  std::string http;
+  std::vector<std::string> masters;
+  std::string credentials;
+  bool insecure = false;
+  bool plain_http = false;
+  std::string log_level = "info";
+};
+
+// Those options' flags, and --config. Set the defaults of `listen` and `http` first.
+void add_daemon_flags(Flags& flags, DaemonOptions& options);
+
+struct NamedAddress {
+  std::string name;  // Empty if none was given.
+  std::string address;
+};
+
+// Each is "HOST:PORT" or "NAME=HOST:PORT".
+Result<std::vector<NamedAddress>> parse_masters(const std::vector<std::string>& masters);
+
+struct Endpoints {
+  net::Credentials credentials;
+  Fd listening;
+  Fd http;
+  net::Credentials http_credentials;  // None on loopback, or with --plain-http.
+};
+
+// Call before any thread starts. Sets up logging (spdlog), signals and limits, loads the
+// credentials and opens both ports. Refuses to listen beyond loopback without credentials.
+Result<Endpoints> start_daemon(const DaemonOptions& options);
+
+// Runs a task on the loop at each SIGTERM or SIGINT, including one that came since `start_daemon`.
+class StopSignals {
+ public:
+  StopSignals(net::EventLoop& loop, net::EventLoop::Task task);
+  ~StopSignals();
+
+ private:
+  net::EventLoop& loop_;
+  Fd fd_;
+};
+
+}  // namespace poolkv::service

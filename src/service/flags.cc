@@ -1,0 +1,154 @@
+#include "service/flags.h"
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+#include "service/config_file.h"
+#include "service/units.h"
+
+namespace poolkv::service {
+namespace {
+
+Error usage_error(std::string message) {
+  return {ErrorCode::kInvalidArgument, std::move(message)};
+}
+
+template <class T>
+Flags::Setter parsed_by(Result<T> (*parse)(std::string_view), T& value) {
+  return [parse, &value](const std::string& text) -> Result<> {
+    const Result<T> parsed = parse(text);
+    if (!parsed) {
+      return parsed.error();
+    }
+    value = *parsed;
+    return {};
+  };
+}
+
+Result<bool> parse_switch(std::string_view text) {
+  if (text != "true" && text != "false") {
+    return usage_error("'" + std::string(text) + "' is neither true nor false");
+  }
+  return text == "true";
+}
+
+CLI::Option* declare(CLI::App& app, const Flags::Flag& flag) {
+  if (flag.type.empty()) {
+    return app.add_flag(flag.name)->description(flag.help);
+  }
+  CLI::Option* option = app.add_option(flag.name)->type_name(flag.type);
+  option->description(flag.help + (flag.is_required ? " (required)" : ""));
+  option->default_str(flag.is_required ? "" : flag.default_text);
+  return flag.is_list ? option->take_all() : option->take_last();
+}
+
+Result<> assign(const Flags::Flag& flag, const std::vector<std::string>& texts) {
+  if (texts.empty() && flag.is_required) {
+    return usage_error(flag.name + " is required: " + flag.help);
+  }
+  for (const std::string& text : texts) {
+    if (const Result<> done = flag.set(text); !done) {
+      return usage_error(flag.name + ": " + done.error().message);
+    }
+  }
+  return {};
+}
+
+Result<> assign_all(const std::vector<Flags::Flag>& flags, const CLI::App& app,
+                    const std::string& config_path) {
+  Result<Config> config = config_path.empty() ? Config() : read_config_file(config_path);
+  if (!config) {
+    return config.error();
+  }
+  for (const auto& [name, texts] : *config) {
+    if (std::ranges::find(flags, name, &Flags::Flag::name) == flags.end()) {
+      return usage_error(config_path + ": unknown key '" + name.substr(2) +
+                         "'; the keys are the flags that --help lists");
+    }
+  }
+  for (const Flags::Flag& flag : flags) {
+    const std::vector<std::string>& given = app.get_option(flag.name)->results();
+    if (auto done = assign(flag, given.empty() ? (*config)[flag.name] : given); !done) {
+      return done;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+int complain(const Error& error) {
+  std::cerr << program_invocation_short_name << ": " << error.message << '\n';
+  return error.code == ErrorCode::kInvalidArgument ? kExitUsage : kExitFailure;
+}
+
+Flags::Flag& Flags::add(std::string name, std::string& value, std::string help) {
+  const Setter set = [&value](const std::string& text) {
+    value = text;
+    return Result<>();
+  };
+  return flags_.emplace_back(Flag{std::move(name), std::move(help), "TEXT", value, set});
+}
+
+Flags::Flag& Flags::add(std::string name, bool& value, std::string help) {
+  return flags_.emplace_back(
+      Flag{std::move(name), std::move(help), "", "", parsed_by(parse_switch, value)});
+}
+
+Flags::Flag& Flags::add(std::string name, Duration& value, std::string help) {
+  return flags_.emplace_back(Flag{std::move(name), std::move(help), "TIME", format_duration(value),
+                                  parsed_by(parse_duration, value)});
+}
+
+Flags::Flag& Flags::add_size(std::string name, uint64_t& bytes, std::string help) {
+  return flags_.emplace_back(Flag{std::move(name), std::move(help), "SIZE", format_size(bytes),
+                                  parsed_by(parse_size, bytes)});
+}
+
+Flags::Flag& Flags::add(std::string name, std::vector<std::string>& values, std::string help) {
+  const Setter set = [&values](const std::string& text) {
+    std::ranges::copy(CLI::detail::split(text, ','), std::back_inserter(values));
+    return Result<>();
+  };
+  return flags_.emplace_back(Flag{std::move(name), std::move(help), "A,B,...", "", set, true});
+}
+
+Flags::Flag& Flags::add_number(Flag flag, uint64_t least, uint64_t most,
+                               std::function<void(uint64_t)> store) {
+  flag.set = [=](const std::string& text) -> Result<> {
+    const std::optional<uint64_t> number = parse_number(text);
+    if (!number || *number < least || *number > most) {
+      return usage_error("'" + text + "' is not a number from " + std::to_string(least) + " to " +
+                         std::to_string(most));
+    }
+    store(*number);
+    return {};
+  };
+  return flags_.emplace_back(std::move(flag));
+}
+
+std::optional<int> Flags::parse(std::vector<std::string> arguments) const {
+  CLI::App app(summary_, program_);
+  app.set_version_flag("--version", "poolkv " POOLKV_VERSION);
+  std::string config_path;
+  if (allows_config_file_) {
+    app.add_option("--config", config_path, "a TOML file with any of these flags as its keys");
+  }
+  for (const Flag& flag : flags_) {
+    declare(app, flag);
+  }
+  try {
+    std::ranges::reverse(arguments);
+    app.parse(arguments);
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::ParseError& error) {
+    return complain(usage_error(error.what() + ("; see `" + program_ + " --help`")));
+  }
+  if (const Result<> done = assign_all(flags_, app, config_path); !done) {
+    return complain(done.error());
+  }
+  return std::nullopt;
+}
+
+}  // namespace poolkv::service

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <poolkv/result.h>
+
+#include <concepts>
+#include <functional>
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace poolkv::service {
+
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitUsage = 2;
+
+// Prints the error for a person, and returns the status to exit with.
+int complain(const Error& error);
+
+// A program's command line. Each flag fills a variable, whose value beforehand is its default.
+class Flags {
+ public:
+  using Setter = std::function<Result<>(const std::string& text)>;
+
+  struct Flag {
+    std::string name;  // "--flag", or "WORD" for an argument that is known by its position.
+    std::string help;
+    std::string type;  // Empty for a switch.
+    std::string default_text;
+    Setter set;
+    bool is_list = false;
+    bool is_required = false;
+
+    void required() { is_required = true; }
+  };
+
+  Flags(std::string program, std::string summary)
+      : program_(std::move(program)), summary_(std::move(summary)) {}
+
+  Flag& add(std::string name, std::string& value, std::string help);
+  Flag& add(std::string name, bool& value, std::string help);
+  Flag& add(std::string name, Duration& value, std::string help);       // "500ms", "30s"
+  Flag& add_size(std::string name, uint64_t& bytes, std::string help);  // "256MiB"
+
+  // Given with commas between, or several times.
+  Flag& add(std::string name, std::vector<std::string>& values, std::string help);
+
+  template <std::unsigned_integral T>
+  Flag& add(std::string name, T& value, std::string help, uint64_t least = 0,
+            uint64_t most = std::numeric_limits<T>::max()) {
+    return add_number({std::move(name), std::move(help), "N", std::to_string(value)}, least, most,
+                      [&value](uint64_t number) { value = static_cast<T>(number); });
+  }
+
+  // Adds --config: a TOML file whose keys are the flags' names. The command line wins over it.
+  void allow_config_file() { allows_config_file_ = true; }
+
+  // `arguments` are without the program's name. If there is a result, then help or an error has
+  // been printed, and the program should exit with that status.
+  std::optional<int> parse(std::vector<std::string> arguments) const;
+  std::optional<int> parse(int argc, char** argv) const { return parse({argv + 1, argv + argc}); }
+
+ private:
+  Flag& add_number(Flag flag, uint64_t least, uint64_t most, std::function<void(uint64_t)> store);
+
+  std::string program_;
+  std::string summary_;
+  std::vector<Flag> flags_;
+  bool allows_config_file_ = false;
+};
+
+}  // namespace poolkv::service

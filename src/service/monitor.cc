@@ -1,0 +1,45 @@
+#include "service/monitor.h"
+
+#include "net/greeting.h"
+
+namespace poolkv::service {
+namespace {
+
+HttpResponse metrics_page(const Vitals& vitals, const net::Credentials& credentials) {
+  Metrics metrics;
+  metrics.gauge("build_info", "Always 1; the labels give the versions.", 1,
+                {{"version", POOLKV_VERSION}, {"wire", std::to_string(net::kWireVersion)}});
+  metrics.gauge("ready", "1 if /readyz says so.", vitals.is_ready() ? 1 : 0);
+  if (credentials) {
+    metrics.gauge("credentials_expiry_timestamp_seconds", "When this node's certificate ends.",
+                  static_cast<double>(credentials.expiry()));
+  }
+  vitals.collect(metrics);
+  return {200, metrics.text(), "text/plain; version=0.0.4; charset=utf-8"};
+}
+
+HttpRoutes routes_for(const Vitals& vitals, const net::Credentials& credentials) {
+  HttpRoutes routes = vitals.pages;
+  routes["/metrics"] = [=] { return metrics_page(vitals, credentials); };
+  routes["/healthz"] = [] { return HttpResponse{200, "ok\n"}; };
+  routes["/readyz"] = [is_ready = vitals.is_ready] {
+    return is_ready() ? HttpResponse{200, "ready\n"} : HttpResponse{503, "not ready\n"};
+  };
+  return routes;
+}
+
+}  // namespace
+
+Monitor::Monitor(Endpoints& endpoints, Vitals vitals)
+    : server_(loop_, std::move(endpoints.http), endpoints.http_credentials,
+              routes_for(vitals, endpoints.credentials)),
+      thread_([this] {
+        pthread_setname_np(pthread_self(), "monitor");
+        loop_.run();
+      }) {}
+
+Monitor::~Monitor() {
+  loop_.stop();
+}
+
+}  // namespace poolkv::service
