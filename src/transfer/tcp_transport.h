@@ -20,10 +20,12 @@ struct Segment {
 };
 
 struct TcpOptions {
-  unsigned threads = 0;  // Zero chooses by the number of cores.
+  unsigned threads = 0;  // The most for small reads, and for large ones. Zero goes by the cores.
   // With credentials, which must outlive the transport, both ends of a link prove who they are.
   const net::Credentials* credentials = nullptr;
   bool encrypt = false;  // Needs credentials.
+  // How long a transfer may take, and a second more for each 4 MB. The same in the whole fleet.
+  Duration lease = 10s;
 };
 
 // Totals since the start, except for `connections`.
@@ -38,8 +40,7 @@ struct TcpCounters {
 
 class TcpTransport : public Transport {
  public:
-  // Every segment but the last has the same size. Destroying the transport joins its threads and
-  // tells `events` nothing more, so it must not be done under a lock that the events take.
+  // Every segment but the last has the same size.
   static std::unique_ptr<TcpTransport> create(std::vector<Segment> pool, TransportEvents& events,
                                               const TcpOptions& options);
 
@@ -49,6 +50,11 @@ class TcpTransport : public Transport {
   // The calls of Transport only queue their work, since they are made under the core's lock. This
   // starts it, in batches. Call it each time that lock has been released. It calls no event.
   virtual void flush() = 0;
+
+  // Joins the threads, so it must not be called under a lock that the events take. No event
+  // follows. The destructor does it too, but by then the events could no longer use their pointer
+  // to this.
+  virtual void stop() = 0;
 
   virtual TcpCounters counters() const = 0;
 };

@@ -1,0 +1,140 @@
+#include "transfer/link.h"
+
+namespace poolkv::transfer {
+namespace {
+
+// Only a peer that has stopped reading lets this much wait.
+constexpr size_t kMaxOutboxBytes = 512 * kKiB;
+
+}  // namespace
+
+void Link::run() {
+  std::unique_lock lock(turn_mutex_);
+  is_scheduled_ = false;
+  wants_turn_ = true;
+  if (std::exchange(in_turn_, true)) {
+    return;
+  }
+  Next next = Next::kAwaitInput;
+  while (std::exchange(wants_turn_, false) && next != Next::kMoreToDo) {
+    lock.unlock();
+    next = turn();
+    if (next == Next::kClose) {
+      close();
+    } else if (next != Next::kMoreToDo) {
+      context_.crew(lane_).watch(channel_->socket(), next == Next::kAwaitRoom, shared_from_this());
+    }
+    lock.lock();
+  }
+  in_turn_ = false;
+  awaits_room_ = next == Next::kAwaitRoom;
+  lock.unlock();
+  if (next == Next::kMoreToDo) {
+    wake();
+  }
+}
+
+void Link::wake() {
+  std::unique_lock lock(turn_mutex_);
+  if (in_turn_) {
+    wants_turn_ = true;
+  } else if (!std::exchange(is_scheduled_, true)) {
+    lock.unlock();
+    context_.crew(lane_).schedule(shared_from_this());
+  }
+}
+
+void Link::wake_if_due(Time now) {
+  if (now >= due_.load()) {
+    wake();
+  }
+}
+
+bool Link::is_behind() {
+  const std::lock_guard lock(turn_mutex_);
+  return in_turn_ || is_scheduled_ || (channel_ && channel_->is_ready(awaits_room_));
+}
+
+Duration Link::round_trip() {
+  const std::lock_guard lock(turn_mutex_);
+  return !in_turn_ && channel_ ? channel_->round_trip() : Duration::zero();
+}
+
+void Link::open(Channel channel) {
+  channel_.emplace(std::move(channel));
+  channel_->set_priority(lane_);
+  ++context_.connections;
+  ++context_.connections_opened;
+}
+
+void Link::move_to(Urgency lane) {
+  context_.crew(lane_).forget(channel_->socket());
+  lane_ = lane;
+  channel_->set_priority(lane);
+}
+
+Link::Next Link::reject() {
+  ++context_.protocol_errors;
+  return Next::kClose;
+}
+
+Link::Next Link::write_outbox(bool more_follows) {
+  while (!outbox_.empty()) {
+    const auto written = channel_->write(outbox_, more_follows);
+    if (!written) {
+      return Next::kClose;
+    }
+    if (*written == 0) {
+      return Next::kAwaitRoom;
+    }
+    outbox_.erase(outbox_.begin(), outbox_.begin() + static_cast<ptrdiff_t>(*written));
+  }
+  return Next::kAwaitInput;
+}
+
+bool Link::begin_turn() {
+  const std::lock_guard lock(turn_mutex_);
+  wants_turn_ = in_turn_;
+  return !std::exchange(in_turn_, true);
+}
+
+void Link::end_short_turn(bool finished) {
+  std::unique_lock lock(turn_mutex_);
+  in_turn_ = false;
+  if (std::exchange(wants_turn_, false) || !finished) {
+    lock.unlock();
+    wake();
+  }
+}
+
+Link::Next Link::turn() {
+  if (!prepare() || !channel_ || outbox_.size() > kMaxOutboxBytes) {
+    return Next::kClose;
+  }
+  if (!is_secure_) {
+    switch (channel_->handshake()) {
+      case Channel::Handshake::kWantsInput:
+        return Next::kAwaitInput;
+      case Channel::Handshake::kWantsRoom:
+        return Next::kAwaitRoom;
+      case Channel::Handshake::kFailed:
+        return Next::kClose;
+      case Channel::Handshake::kDone:
+        is_secure_ = true;
+    }
+  }
+  return exchange();
+}
+
+void Link::close() {
+  if (channel_) {
+    context_.crew(lane_).forget(channel_->socket());
+    channel_.reset();
+    --context_.connections;
+  }
+  is_secure_ = false;
+  outbox_ = Bytes();
+  wind_up();
+}
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,224 @@
+#include "transfer/puller.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/checksum.h"
+
+namespace poolkv::transfer {
+namespace {
+
+// Each piece costs a wake-up at both ends, which a smaller one would not earn back.
+constexpr uint64_t kMinPieceBytes = 256 * kKiB;
+constexpr uint64_t kPageBytes = 4 * kKiB;
+
+// Beyond this, a source gets one link for each lane in use. In a fleet that large, a restore has
+// enough sources to be parallel without stripes.
+constexpr size_t kMaxStripes = 512;
+
+// A note that is older than this when its link fails has arrived, or no longer matters.
+constexpr Duration kNoteLifetime = 10s;
+
+}  // namespace
+
+void Puller::order(Order order) {
+  const std::lock_guard lock(orders_mutex_);
+  orders_.push_back(std::move(order));
+}
+
+void Puller::flush() {
+  if (const std::lock_guard lock(orders_mutex_); orders_.empty()) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  std::unique_lock orders_lock(orders_mutex_);
+  const std::vector<Order> orders = std::exchange(orders_, {});
+  orders_lock.unlock();
+
+  // The whole batch counts when its first pull is cut into pieces.
+  for (const Order& order : orders) {
+    if (const auto* pull = std::get_if<Pull>(&order)) {
+      bytes_under_way_[raw(pull->urgency)] += pull->value.size;
+    }
+  }
+  for (const Order& order : orders) {
+    std::visit([this](const auto& what) { carry_out(what); }, order);
+  }
+  unlock_and_flush(std::move(lock));
+}
+
+bool Puller::tick(Time now) {
+  std::unique_lock lock(mutex_);
+  const bool is_active = !pulls_.empty() || !to_flush_at_tick_.empty();
+  to_flush_ = std::exchange(to_flush_at_tick_, {});
+  absl::flat_hash_set<Incarnation> measured;
+  for (auto& [id, progress] : pulls_) {
+    const auto found = sources_.find(progress.source);
+    if (found == sources_.end() || progress.result != PullResult::kComplete) {
+      continue;
+    }
+    Source& source = found->second;
+    if (measured.insert(progress.source).second) {
+      source.measure_silence(now);
+    }
+    if (source.has_exhausted(progress.patience)) {
+      ++context_.silent_sources;
+      abandon(id, progress, PullResult::kUnreachable);
+    } else if (source.should_ping(progress.started, progress.patience, now)) {
+      progress.links.front()->send(Ping{});
+      to_flush_.push_back(progress.links.front());
+    }
+  }
+  unlock_and_flush(std::move(lock));
+  return is_active;
+}
+
+void Puller::sweep(Time now) {
+  const std::lock_guard lock(mutex_);
+  stripes_ = 0;
+  absl::erase_if(sources_, [&](auto& entry) {
+    entry.second.sweep(now);
+    stripes_ += entry.second.stripes();
+    return !entry.second.has_links();
+  });
+}
+
+void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
+                            uint32_t checksum) {
+  const uint32_t share =
+      crc32c_share(checksum, piece.route.size - piece.offset - piece.into.size());
+  std::unique_lock lock(mutex_);
+  Progress& progress = pulls_.at(piece.pull);
+  bytes_under_way_[raw(progress.lane)] -= piece.into.size();
+  progress.mismatch ^= share;
+  const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
+  to_flush_at_tick_.push_back(std::move(*own));
+  progress.links.erase(own);
+  if (result != PullResult::kComplete) {
+    abandon(piece.pull, progress, result);
+  }
+  if (!progress.links.empty()) {
+    unlock_and_flush(std::move(lock));
+    return;
+  }
+  const bool is_corrupt = progress.result == PullResult::kComplete && progress.mismatch != 0;
+  const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
+  pulls_.erase(piece.pull);
+  lock.unlock();
+  context_.events.on_pulled(piece.pull, outcome);
+}
+
+void Puller::on_closed(PullLink& link) {
+  std::unique_lock lock(mutex_);
+  const auto found = sources_.find(link.peer().incarnation);
+  if (found == sources_.end()) {
+    return;
+  }
+  Source& source = found->second;
+  const PullLinks& notes = source.lane(Urgency::kSave);
+  const bool lost_notes = !notes.empty() && notes.front().get() == &link &&
+                          Clock::now() - source.last_note < kNoteLifetime;
+  source.remove(link);
+  lock.unlock();
+  if (lost_notes) {
+    context_.events.on_unreachable(link.peer().incarnation);
+  }
+}
+
+void Puller::carry_out(const Pull& pull) {
+  POOLKV_CHECK(pull.into.size == pull.value.size && !pulls_.contains(pull.id));
+  Source& source = source_with_lane(pull.source, pull.urgency);
+  Progress& progress = pulls_[pull.id];
+  progress = {.source = pull.source.incarnation,
+              .lane = pull.urgency,
+              .patience = pull.patience,
+              .started = Clock::now(),
+              .mismatch = pull.value.checksum};
+
+  const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
+  const MutableByteSpan into = context_.locate(pull.into).bytes;
+  const uint32_t step = piece_size(pull);
+  const unsigned threads = context_.crew(pull.urgency).max_threads();
+  uint64_t offset = 0;
+  do {
+    const std::shared_ptr<PullLink> link = source.least_loaded(pull.urgency);
+    // The new stripe is for later pulls: this one does not wait for a connection.
+    if (link->bytes_awaited() > 0 && link->last_heard() != Time() && stripes_ < kMaxStripes &&
+        source.lane(pull.urgency).size() < threads) {
+      add_link(source, pull.urgency);
+      ++stripes_;
+    }
+    link->ask({pull.id, route, static_cast<uint32_t>(offset),
+               into.subspan(offset, std::min<size_t>(step, into.size() - offset))});
+    progress.links.push_back(link);
+    to_flush_.push_back(link);
+    offset += step;
+  } while (offset < into.size());
+
+  if (source.has_exhausted(pull.patience)) {
+    abandon(pull.id, progress, PullResult::kUnreachable);
+  }
+}
+
+void Puller::carry_out(const Cancel& cancel) {
+  if (const auto found = pulls_.find(cancel.id); found != pulls_.end()) {
+    abandon(cancel.id, found->second, PullResult::kCancelled);
+  }
+}
+
+void Puller::carry_out(const Post& post) {
+  POOLKV_CHECK(post.note.text.size() <= kMaxNoteBytes);
+  Source& source = source_with_lane(post.to, Urgency::kSave);
+  source.last_note = Clock::now();
+  to_flush_.push_back(source.lane(Urgency::kSave).front());
+  to_flush_.back()->send(post.note);
+}
+
+Source& Puller::source_with_lane(const Peer& peer, Urgency lane) {
+  Source& source = sources_.try_emplace(peer.incarnation, peer).first->second;
+  if (source.lane(lane).empty()) {
+    add_link(source, lane);
+  }
+  return source;
+}
+
+void Puller::add_link(Source& source, Urgency lane) {
+  PullLink::Listener& listener = *this;
+  to_flush_.push_back(std::make_shared<PullLink>(context_, listener, source.peer(), lane));
+  source.lane(lane).push_back(to_flush_.back());
+}
+
+// A value is cut up only to give work to threads that the lane's other pulls leave idle.
+uint32_t Puller::piece_size(const Pull& pull) {
+  const uint64_t threads = context_.crew(pull.urgency).max_threads();
+  const uint64_t share = std::max(kMinPieceBytes, bytes_under_way_[raw(pull.urgency)] / threads);
+  const uint64_t pieces = std::max<uint64_t>(pull.value.size / share, 1);
+  const uint64_t pages = (pull.value.size + kPageBytes - 1) / kPageBytes;
+  return (pages + pieces - 1) / pieces * kPageBytes;
+}
+
+void Puller::abandon(PullId id, Progress& progress, PullResult why) {
+  if (progress.result != PullResult::kComplete) {
+    return;
+  }
+  progress.result = why;
+  for (const auto& link : progress.links) {
+    link->abandon(id, why);
+    to_flush_.push_back(link);
+  }
+}
+
+void Puller::unlock_and_flush(std::unique_lock<std::mutex> lock) {
+  const PullLinks links = std::exchange(to_flush_, {});
+  lock.unlock();
+  absl::flat_hash_set<const PullLink*> flushed;
+  for (const auto& link : links) {
+    if (flushed.insert(link.get()).second) {
+      link->flush();
+    }
+  }
+}
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,75 @@
+// The receiving half of the transport. It cuts pulls into pieces, spreads them over links, puts
+// their checksums together again, and notices sources that have gone silent.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include "transfer/source.h"
+
+namespace poolkv::transfer {
+
+struct Cancel {
+  PullId id{};
+};
+
+struct Post {
+  Peer to;
+  Note note;
+};
+
+using Order = std::variant<Pull, Cancel, Post>;
+
+// Thread-safe. Only its links' turns call the events.
+class Puller : private PullLink::Listener {
+ public:
+  explicit Puller(Context& context) : context_(context) {}
+
+  // Orders take effect in the order of these calls, at the next flush.
+  void order(Order order);
+  void flush();
+
+  // Needed every few milliseconds for as long as it returns true.
+  bool tick(Time now);
+  void sweep(Time now);
+
+ private:
+  struct Progress {
+    Incarnation source{};
+    Urgency lane{};
+    Duration patience{};
+    Time started;
+    uint32_t mismatch = 0;  // The value's checksum, less the shares of the pieces so far.
+    PullResult result = PullResult::kComplete;
+    absl::InlinedVector<std::shared_ptr<PullLink>, 2> links;  // One for each piece under way.
+  };
+
+  void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
+                      uint32_t checksum) override;
+  void on_closed(PullLink& link) override;
+
+  void carry_out(const Pull& pull);
+  void carry_out(const Cancel& cancel);
+  void carry_out(const Post& post);
+  Source& source_with_lane(const Peer& peer, Urgency lane);
+  void add_link(Source& source, Urgency lane);
+  uint32_t piece_size(const Pull& pull);
+  void abandon(PullId id, Progress& progress, PullResult why);
+  void unlock_and_flush(std::unique_lock<std::mutex> lock);
+
+  Context& context_;
+
+  std::mutex orders_mutex_;  // Taken under the core's lock, so never held for long.
+  std::vector<Order> orders_;
+
+  std::mutex mutex_;
+  absl::node_hash_map<Incarnation, Source> sources_;
+  absl::flat_hash_map<PullId, Progress> pulls_;
+  std::array<uint64_t, kLanes> bytes_under_way_{};
+  size_t stripes_ = 0;
+  PullLinks to_flush_;
+  // A Done is in no hurry: it goes with its link's next request, or at the next tick.
+  PullLinks to_flush_at_tick_;
+};
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,88 @@
+// What a link carries. The owner that dialled sends requests, and the source sends replies.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "transfer/transport.h"
+
+namespace poolkv::transfer {
+
+inline constexpr uint16_t kWireVersion = 1;
+inline constexpr size_t kMaxNoteBytes = 4 * kKiB;
+inline constexpr size_t kMaxChunkBytes = kMiB;
+
+enum class AskId : uint64_t {};  // Chosen by the receiver, never twice on a link. Zero is none.
+
+// The kernel may read a source's pool long after `sendfile` has returned, even from a link that is
+// closed. So a receiver believes only bytes that it had within this time of asking, and a source
+// that hears no Done keeps them as they are for longer than that.
+constexpr Duration transfer_lease(Duration base, uint32_t bytes) {
+  return base + bytes * 250ns;
+}
+
+// The first request on a link, and only the first.
+struct Hello {
+  uint16_t version = kWireVersion;
+  Urgency lane{};
+  Duration lease{};  // The base of `transfer_lease`. A source refuses one longer than its own.
+};
+
+// For a piece of a value.
+struct Ask {
+  AskId id{};
+  Route route;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+// The receiver will believe no more bytes for this ask: it has them all, or has given up.
+struct Done {
+  AskId id{};
+};
+
+struct Ping {
+  uint8_t unused = 0;
+};
+
+struct Note {
+  Bytes text;
+};
+
+using Request = std::variant<Hello, Ask, Done, Ping, Note>;
+
+void append_request(const Request& request, Bytes& out);
+
+// Cuts a stream of bytes into requests, in bounded memory.
+class RequestReader {
+ public:
+  // Where the next bytes go. Never empty once `next` has had no more to give.
+  MutableByteSpan room();
+  void received(size_t count) { end_ += count; }
+
+  // Empty when more bytes are needed, or after garbage.
+  std::optional<Request> next();
+  bool saw_garbage() const { return saw_garbage_; }
+
+ private:
+  std::array<std::byte, kMaxNoteBytes + 64> buffer_;
+  size_t begin_ = 0;
+  size_t end_ = 0;
+  bool saw_garbage_ = false;
+};
+
+enum class ReplyKind : uint32_t { kChunk, kDeclined, kPong };
+
+// Of one size, so that the receiver never reads a value's bytes into anything but the pool.
+struct Reply {
+  AskId ask{};
+  ReplyKind kind{};
+  uint32_t size = 0;  // A chunk is followed by this many bytes: the next of its ask's.
+};
+
+using ReplyBytes = std::array<std::byte, sizeof(Reply) + sizeof(uint32_t)>;
+
+void append_reply(const Reply& reply, Bytes& out);
+std::optional<Reply> parse_reply(const ReplyBytes& bytes);
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,159 @@
+// Two honest owners, under each kind of security.
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/random.h"
+#include "transfer/fleet_credentials.h"
+#include "transfer/test_owner.h"
+
+namespace poolkv::transfer {
+namespace {
+
+using State = TestOwner::State;
+
+enum class Security { kNone, kAuthenticated, kEncrypted };
+
+class PullTest : public testing::TestWithParam<Security> {
+ protected:
+  TcpOptions options() const {
+    return {.threads = 4,
+            .credentials = GetParam() == Security::kNone ? nullptr : &fleet_.owner,
+            .encrypt = GetParam() == Security::kEncrypted};
+  }
+
+  void expect_arrival(const Pull& pull) {
+    ASSERT_EQ(receiver_.result_of(pull), PullResult::kComplete);
+    const ByteSpan original = source_.bytes(source_.state().values.at(pull.value.id));
+    EXPECT_TRUE(as_text(receiver_.bytes(pull.into)) == as_text(original));
+  }
+
+  void TearDown() override {
+    EXPECT_TRUE(source_.eventually([](const State& state) { return state.leases == 0; }));
+    EXPECT_EQ(source_.counters().protocol_errors + receiver_.counters().protocol_errors, 0);
+  }
+
+  FleetCredentials fleet_;
+  TestOwner source_{options()};
+  TestOwner receiver_{options()};
+};
+
+TEST_P(PullTest, BringsEverySizeOnEveryLane) {
+  for (const uint32_t size : {0U, 1U, 4097U, 262144U, 524289U, 1048576U, 3000001U}) {
+    const protocol::Value value = source_.store(size);
+    for (const Urgency lane :
+         {Urgency::kSmallRead, Urgency::kLargeRead, Urgency::kSave, Urgency::kRepair}) {
+      expect_arrival(receiver_.pull(source_.peer(), value, lane));
+    }
+  }
+}
+
+TEST_P(PullTest, OpensLinksOnlyWhenNeededAndKeepsThem) {
+  EXPECT_EQ(receiver_.counters().connections, 0);
+  for (int i = 0; i < 20; ++i) {
+    expect_arrival(receiver_.pull(source_.peer(), source_.store(1000)));
+  }
+  EXPECT_EQ(receiver_.counters().connections_opened, 1);
+}
+
+TEST_P(PullTest, StripesALargeValueOverBoundedLinks) {
+  const protocol::Value value = source_.store(4 * kMiB + 5);
+  for (int i = 0; i < 10; ++i) {
+    expect_arrival(receiver_.pull(source_.peer(), value, Urgency::kLargeRead));
+  }
+  EXPECT_THAT(receiver_.counters().connections_opened,
+              testing::AllOf(testing::Gt(1), testing::Le(options().threads)));
+  EXPECT_EQ(receiver_.counters().bytes_received, 10 * value.size);
+}
+
+TEST_P(PullTest, DeclinesAStaleRoute) {
+  protocol::Value value = source_.store(2 * kMiB);
+  Peer predecessor = source_.peer();
+  predecessor.incarnation = Incarnation{999999};
+  EXPECT_EQ(receiver_.result_of(receiver_.pull(predecessor, value)), PullResult::kDeclined);
+  value.size -= 1;
+  EXPECT_EQ(receiver_.result_of(receiver_.pull(source_.peer(), value)), PullResult::kDeclined);
+}
+
+TEST_P(PullTest, FindsOneWrongBitInAnyStripe) {
+  const protocol::Value value = source_.store(2 * kMiB);
+  const MutableByteSpan bytes = source_.bytes(source_.state().values.at(value.id));
+  for (const size_t at : {size_t{0}, kMiB, 2 * kMiB - 1}) {
+    bytes[at] ^= std::byte{1};
+    EXPECT_EQ(receiver_.result_of(receiver_.pull(source_.peer(), value)), PullResult::kCorrupt);
+    ASSERT_TRUE(source_.eventually([](const State& state) { return state.leases == 0; }));
+    bytes[at] ^= std::byte{1};
+  }
+}
+
+TEST_P(PullTest, ALateAnswerHoldsNothingUp) {
+  const protocol::Value late = source_.store(100'000);
+  source_.delay(late);
+  const Pull waiting = receiver_.pull(source_.peer(), late);
+  expect_arrival(receiver_.pull(source_.peer(), source_.store(100'000)));
+  source_.answer_late_asks();
+  expect_arrival(waiting);
+}
+
+TEST_P(PullTest, ALateAnswerIsNotSilence) {
+  const protocol::Value late = source_.store(1000);
+  source_.delay(late);
+  const Pull waiting = receiver_.pull(source_.peer(), late, Urgency::kSmallRead, 1s);
+  std::this_thread::sleep_for(waiting.patience * 3 / 2);
+  source_.answer_late_asks();
+  expect_arrival(waiting);
+}
+
+TEST_P(PullTest, ACancelledPullLeavesItsRoomAlone) {
+  const protocol::Value late = source_.store(kMiB);
+  source_.delay(late);
+  const Pull cancelled = receiver_.pull(source_.peer(), late);
+  ASSERT_TRUE(source_.eventually([](const State& state) { return state.asked > 0; }));
+  receiver_.cancel(cancelled);
+  EXPECT_EQ(receiver_.result_of(cancelled), PullResult::kCancelled);
+  source_.answer_late_asks();
+  expect_arrival(receiver_.pull(source_.peer(), late));
+  EXPECT_EQ(std::ranges::count(receiver_.bytes(cancelled.into), std::byte{}), kMiB);
+}
+
+TEST_P(PullTest, SurvivesManyThreadsPullingAndCancelling) {
+  std::vector<protocol::Value> values;
+  for (uint32_t size = 1; size < 3 * kMiB; size = size * 5 + 3) {
+    values.push_back(source_.store(size));
+  }
+  const auto pull_and_cancel = [&](uint64_t seed) {
+    Random random(seed);
+    for (int i = 0; i < 60; ++i) {
+      const auto lane = static_cast<Urgency>(random.below(4));
+      const Pull pull = receiver_.pull(source_.peer(), values[random.below(values.size())], lane);
+      if (random.below(2) == 0) {
+        expect_arrival(pull);
+        continue;
+      }
+      std::this_thread::sleep_for(random.below(300) * 1us);
+      receiver_.cancel(pull);
+      EXPECT_THAT(receiver_.result_of(pull),
+                  testing::AnyOf(PullResult::kCancelled, PullResult::kComplete));
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    threads.emplace_back(pull_and_cancel, seed);
+  }
+}
+
+TEST_P(PullTest, CarriesNotes) {
+  receiver_.post(source_.peer(), as_bytes("first"));
+  receiver_.post(source_.peer(), Bytes(4096));
+  ASSERT_TRUE(source_.eventually([](const State& state) { return state.notes.size() == 2; }));
+  EXPECT_EQ(as_text(source_.state().notes[0]), "first");
+  EXPECT_EQ(source_.state().notes[1], Bytes(4096));
+}
+
+INSTANTIATE_TEST_SUITE_P(, PullTest,
+                         testing::Values(Security::kNone, Security::kAuthenticated,
+                                         Security::kEncrypted));
+
+}  // namespace
+}  // namespace poolkv::transfer
