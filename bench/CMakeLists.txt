@@ -14,7 +14,7 @@ function(poolkv_bench_command name)
   target_link_libraries(poolkv-bench PRIVATE poolkv_bench_${name})
 endfunction()
 
-foreach(folder workload replay local remote fanout control)
+foreach(folder workload space replay local remote fanout control)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()

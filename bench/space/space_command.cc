@@ -1,0 +1,158 @@
+// Replays a workload on a model of the fleet, in seconds and with no memory to speak of.
+
+#include "bench/common/command.h"
+#include "bench/space/model_fleet.h"
+#include "bench/workload/generate.h"
+#include "bench/workload/ideal_lru.h"
+#include "bench/workload/trace_file.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr uint32_t kSmallest = 256 * kKiB;
+constexpr uint32_t kLargest = 8 * kMiB;
+
+// `progress` is the share of the trace that has gone by when the block first appears.
+uint32_t draw_size(const std::string& mix, double progress, Random& random) {
+  if (mix == "swing") {
+    return static_cast<int>(progress * 8) % 2 == 0 ? kSmallest : kLargest;
+  }
+  const uint32_t least = mix == "large" ? kLargest / 2 : kSmallest;
+  return least + static_cast<uint32_t>(random.below(kLargest - least));
+}
+
+void resize_blocks(Trace& trace, const std::string& mix, Random& random) {
+  std::vector<uint32_t> sizes(trace.keys);
+  for (Request& request : trace.requests) {
+    for (Block& block : request.blocks) {
+      if (sizes[block.key] == 0) {
+        sizes[block.key] = draw_size(mix, 1.0 * request.due / trace.length(), random);
+      }
+      block.size = sizes[block.key];
+    }
+  }
+}
+
+// Follows each request with puts that nobody reads: a flood, or pins until `pin_bytes` are used.
+void add_unread_puts(Trace& trace, uint32_t flood, uint64_t pin_bytes) {
+  std::vector<Request> requests;
+  for (const Request& request : trace.requests) {
+    requests.push_back(request);
+    const uint32_t size = request.blocks.back().size;
+    Request put{.due = request.due, .host = request.host, .op = Op::kPut, .pin = pin_bytes >= size};
+    pin_bytes -= put.pin ? size : 0;
+    for (uint32_t count = put.pin ? 1 : flood; count > 0; --count) {
+      put.blocks.push_back({trace.keys++, size});
+    }
+    requests.push_back(std::move(put));
+  }
+  trace.requests = std::move(requests);
+}
+
+Report report_of(const FleetFigures& figures, double ideal) {
+  const double hits = ratio(figures.hit_bytes, figures.asked_bytes);
+  Report report;
+  report.set("byte_hit_ratio", hits);
+  report.set("ideal_lru_byte_hit_ratio", ideal);
+  report.set("hits_against_lru", ratio(hits, ideal));
+  report.set("local_hit_share", ratio(figures.local_bytes, figures.hit_bytes));
+  report.set("pool_fill", ratio(figures.saved_shares + figures.cached_shares, figures.samples));
+  report.set("saved_fill", ratio(figures.saved_shares, figures.samples));
+  report.set("refused_put_share", ratio(figures.refused_puts, figures.puts));
+  report.set("sent_per_byte_put", ratio(figures.sent_bytes, figures.put_bytes));
+  report.set("moved_per_byte_put", ratio(figures.space.moved_bytes, figures.put_bytes));
+  report.set("fetch_wait_us", figures.space.fetch_waits);
+  report.set("put_wait_us", figures.space.put_waits);
+  return report;
+}
+
+class SpaceCommand : public Command {
+ public:
+  void declare(Flags& flags) override {
+    flags.add_choice("--workload", &workload_, {"chat", "recency"}, "A built-in workload");
+    flags.add("--trace", &trace_path_, "A trace to replay instead");
+    flags.add("--load", &load_, "Multiplies the rate of requests");
+    flags.add("--seconds", &seconds_, "The length of a built-in workload");
+    flags.add_choice("--sizes", &sizes_, {"own", "uniform", "large", "swing"},
+                     "Other sizes: any from 256 KiB or from 4 MiB to 8 MiB, or each end in turn");
+    flags.add("--flood", &flood_, "Blocks that nobody reads, put after each request");
+    flags.add("--pinned", &pinned_, "The share of the memory to pin, in scattered blocks");
+    flags.add("--owners", &owners_, "How many owners there are");
+    flags.add_size("--pool", &pool_, "The mean size of their pools");
+    flags.add("--uneven", &uneven_, "Makes every other pool three times the size of the rest");
+    flags.add("--writers", &writers_, "Lets only this many owners write; 0 for all");
+    flags.add("--joiners", &joiners_, "Owners without workers that join after the warm-up");
+    flags.add("--replicas", &replicas_, "Copies of each value");
+    flags.add("--seed", &seed_, "For the workload and for placement");
+  }
+
+  Result<Report> run() override {
+    if (replicas_ == 0 || owners_ < replicas_ || writers_ > owners_) {
+      return Error{ErrorCode::kInvalidArgument, "--replicas and --writers must be 1 to --owners"};
+    }
+    const uint64_t capacity = usable_capacity(pool_ * (owners_ + joiners_), replicas_);
+    auto trace = make_trace(capacity);
+    if (!trace) {
+      return trace.error();
+    }
+    Random random(seed_);
+    if (sizes_ != "own") {
+      resize_blocks(*trace, sizes_, random);
+    }
+    add_unread_puts(*trace, flood_, static_cast<uint64_t>(pinned_ * static_cast<double>(capacity)));
+    return replay(*trace, ideal_lru_byte_hit_ratio(*trace, capacity));
+  }
+
+ private:
+  Result<Trace> make_trace(uint64_t capacity) const {
+    const Layout layout{.hosts = owners_};
+    if (trace_path_.empty()) {
+      const Recipe recipe{layout, capacity, load_, std::chrono::seconds(seconds_), seed_};
+      return workload_ == "chat" ? generate_chat(recipe) : generate_recency(recipe);
+    }
+    auto trace = read_trace(trace_path_, {.layout = layout, .seed = seed_});
+    if (trace) {
+      trace->fold_into(layout);
+      trace->speed_up(load_);
+    }
+    return trace;
+  }
+
+  Report replay(const Trace& trace, double ideal) const {
+    const auto fleet = std::make_unique<ModelFleet>(replicas_, trace.keys, seed_);
+    for (uint32_t index = 0; index < owners_; ++index) {
+      fleet->add_owner(uneven_ ? pool_ / 2 + pool_ * (index % 2) : pool_);
+    }
+    bool is_warm = false;
+    for (const Request& request : trace.requests) {
+      if (request.due >= trace.warm_up() && !std::exchange(is_warm, true)) {
+        fleet->figures() = {};
+        for (uint32_t count = 0; count < joiners_; ++count) {
+          fleet->add_owner(pool_);
+        }
+      }
+      fleet->start(request, writers_ == 0 ? request.host : request.host % writers_);
+    }
+    return report_of(fleet->figures(), ideal);
+  }
+
+  std::string workload_ = "chat";
+  std::string trace_path_;
+  double load_ = 10;
+  uint32_t seconds_ = 0;
+  std::string sizes_ = "own";
+  uint32_t flood_ = 0;
+  double pinned_ = 0;
+  uint32_t owners_ = 8;
+  uint64_t pool_ = 2 * kGiB;
+  bool uneven_ = false;
+  uint32_t writers_ = 0;
+  uint32_t joiners_ = 0;
+  uint32_t replicas_ = 2;
+  uint64_t seed_ = 1;
+};
+
+const Registration<SpaceCommand> kSpace("space", "Model allocation, eviction and placement");
+
+}  // namespace
+}  // namespace poolkv::bench
