@@ -66,8 +66,11 @@ class Node final : public Groups {
   void load_snapshot(GroupId group, Time now);
   void deliver(MasterId from, Message& message, Time now);
   void dismiss(GroupId group, const Standing& farewell);
+  Standing farewell_of(GroupId group) const;
+  void on_new_run(MasterId master, Time now);
   void tick(Time now);
 
+  Disk& disk_;
   Context context_;
   Application* application_ = nullptr;
   Replicas replicas_;

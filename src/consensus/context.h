@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "base/random.h"
+#include "consensus/groups.h"
+#include "consensus/log.h"
+#include "consensus/options.h"
+#include "consensus/peers.h"
+
+namespace poolkv::consensus {
+
+struct Counters {
+  uint64_t campaigns = 0;  // For want of a leader.
+  uint64_t terms_led = 0;
+  uint64_t handovers = 0;
+  uint64_t snapshots_saved = 0;
+  uint64_t snapshots_received = 0;
+};
+
+// What all the replicas of one master share.
+struct Context {
+  Context(Options given, Network& network, Disk& disk)
+      : options(std::move(given)),
+        random(options.seed),
+        peers(options.self, RunId{random.next() | 1}, network),
+        log(disk) {}
+
+  const Options options;
+  Random random;
+  Peers peers;
+  Log log;
+  std::map<GroupId, GroupPlacement> placements;
+  Counters counters;
+
+  bool would_lead = true;
+  bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
+  Time awake_since;                     // See kOwnStall.
+  Time next_rebalance;
+  int snapshot_streams = 0;
+};
+
+}  // namespace poolkv::consensus

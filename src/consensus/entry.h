@@ -1,0 +1,62 @@
+// What a group's log is made of.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace poolkv::consensus {
+
+// Of two logs, the one whose last id is greater is the more up to date.
+struct EntryId {
+  Term term{};
+  LogIndex index{};
+
+  friend auto operator<=>(const EntryId&, const EntryId&) = default;
+};
+
+// Every group begins with a snapshot of an empty state here, so a replica with no log at all always
+// gets a snapshot first, and learns the members from it.
+inline constexpr EntryId kFoundation{Term{1}, LogIndex{1}};
+
+struct Entry {
+  EntryId id;
+  bool changes_members = false;  // Then the data is a MemberChange.
+  Bytes data;                    // Empty in an entry that only marks a moment.
+};
+
+// The numbers are those of etcd's ConfChangeType.
+enum class Role : uint8_t { kVoter = 0, kNone = 1, kLearner = 3 };
+
+struct MemberChange {
+  Role role{};
+  MasterId master{};
+};
+
+inline bool contains(const std::vector<MasterId>& masters, MasterId master) {
+  return std::ranges::find(masters, master) != masters.end();
+}
+
+struct Membership {
+  std::vector<MasterId> voters;
+  std::vector<MasterId> learners;
+
+  Role role_of(MasterId master) const {
+    if (contains(voters, master)) {
+      return Role::kVoter;
+    }
+    return contains(learners, master) ? Role::kLearner : Role::kNone;
+  }
+
+  void apply(const MemberChange& change) {
+    std::erase(voters, change.master);
+    std::erase(learners, change.master);
+    if (change.role != Role::kNone) {
+      (change.role == Role::kVoter ? voters : learners).push_back(change.master);
+    }
+  }
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,44 @@
+// Package main is a C archive around etcd's raft. It does no I/O and reads no clock: commands go
+// in, and what raft wants done comes out. ../raft.h is its other half.
+package main
+
+// #include <stddef.h>
+// #include <stdint.h>
+import "C"
+
+import (
+	"runtime/cgo"
+	"unsafe"
+)
+
+func goBytes(data unsafe.Pointer, size C.size_t) []byte {
+	return unsafe.Slice((*byte)(data), size)
+}
+
+//export poolkv_raft_new
+func poolkv_raft_new(start unsafe.Pointer, size C.size_t) C.uintptr_t {
+	return C.uintptr_t(cgo.NewHandle(newReplica(&reader{goBytes(start, size)})))
+}
+
+//export poolkv_raft_delete
+func poolkv_raft_delete(handle C.uintptr_t) {
+	cgo.Handle(handle).Delete()
+}
+
+// Returns the size of the output. If that is above `room`, fetch it with poolkv_raft_output.
+//
+//export poolkv_raft_run
+func poolkv_raft_run(handle C.uintptr_t, commands unsafe.Pointer, size C.size_t,
+	output unsafe.Pointer, room C.size_t) C.size_t {
+	r := cgo.Handle(handle).Value().(*replica)
+	r.run(&reader{goBytes(commands, size)})
+	copy(goBytes(output, room), r.output.bytes)
+	return C.size_t(len(r.output.bytes))
+}
+
+//export poolkv_raft_output
+func poolkv_raft_output(handle C.uintptr_t, output unsafe.Pointer, room C.size_t) {
+	copy(goBytes(output, room), cgo.Handle(handle).Value().(*replica).output.bytes)
+}
+
+func main() {}

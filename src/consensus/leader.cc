@@ -1,0 +1,271 @@
+#include "consensus/leader.h"
+
+#include "base/codec.h"
+#include "base/sabotage.h"
+#include "consensus/placement.h"
+#include "consensus/timing.h"
+
+namespace poolkv::consensus {
+namespace {
+
+// A leader that cannot hear its followers may still be heard, and would keep them from electing.
+constexpr Duration kLeaseGrace = 100ms;
+constexpr Duration kHandoverLimit = 300ms;
+// A change of leader costs every owner its grants, so a preferred master first has to stay well.
+constexpr Duration kProbation = 1s;
+// Saving a large snapshot keeps a follower from answering, but it still needs the log.
+constexpr Duration kLogKeptFor = 10s;
+constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
+
+}  // namespace
+
+Leader::Leader(Context& context, GroupId group, StateMachine& machine, Ledger& ledger, Raft& raft,
+               Time now)
+    : context_(context),
+      group_(group),
+      machine_(machine),
+      ledger_(ledger),
+      raft_(raft),
+      term_(ledger.term()),
+      give_up_at_(now + kLeaderLease + kLeaseGrace),
+      applied_at_last_beat_(ledger.applied().index) {
+  ++context_.counters.terms_led;
+  beat(now);
+}
+
+bool Leader::is_sure(Time now) const {
+  return phase_ == Phase::kServing && (now < lease_end_ || !enforced(Safeguard::kLeaderLease));
+}
+
+bool Leader::propose(ByteSpan entry) {
+  if (phase_ != Phase::kServing || ledger_.unapplied_bytes() > kMaxUncommittedBytes ||
+      context_.log.is_backed_up()) {
+    return false;
+  }
+  raft_.propose({.data = Bytes(entry.begin(), entry.end())});
+  return true;
+}
+
+LogIndex Leader::first_needed(Time now) const {
+  LogIndex first = successor(ledger_.applied().index);
+  for (const auto& [master, follower] : followers_) {
+    if (now < follower.promised + kLogKeptFor && !follower.needs_snapshot) {
+      first = std::min(first, follower.needs_from);
+    }
+  }
+  return first;
+}
+
+void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
+  if (promise.term != term_ || promise.sent > now) {
+    return;
+  }
+  Follower& follower = followers_[from];
+  const bool is_unbroken = promise.sent < follower.promised + kLeaderLease;
+  if (!promise.keeps_up || !promise.would_lead) {
+    follower.would_lead_since.reset();
+  } else if (!follower.would_lead_since || !is_unbroken) {
+    follower.would_lead_since = now;
+  }
+  follower.promised = std::max(follower.promised, promise.sent);
+  follower.keeps_up = promise.keeps_up;
+  follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
+  renew_lease();
+}
+
+void Leader::renew_lease() {
+  const std::vector<MasterId>& voters = ledger_.membership().voters;
+  std::vector<Time> ends;
+  for (const MasterId voter : voters) {
+    if (voter == context_.options.self) {
+      ends.push_back(Time::max() - kLeaseGrace);
+    } else {
+      const Time promised = followers_[voter].promised;
+      ends.push_back(promised == Time{} ? Time{} : promised + kLeaderLease);
+    }
+  }
+  std::ranges::sort(ends, std::greater());
+  lease_end_ = ends[voters.size() / 2];
+}
+
+void Leader::on_query(MasterId from, const Query& query) {
+  if (phase_ != Phase::kServing) {
+    return;
+  }
+  if (ledger_.membership().role_of(from) == Role::kNone) {
+    Standing committed = ledger_.standing();
+    committed.last = committed.applied;
+    context_.peers.send(from, {group_, Dismiss{query.life, std::move(committed)}});
+    return;
+  }
+  if (query.admitted) {
+    return;
+  }
+  if (followers_[from].rejoining != query.life) {
+    forget(from);
+    followers_[from].rejoining = query.life;
+    followers_[from].marker_after = ledger_.last().index;
+    raft_.propose({});
+  }
+  admit_if_marked(from, followers_[from]);
+}
+
+void Leader::admit_if_marked(MasterId master, const Follower& follower) {
+  if (follower.rejoining && ledger_.applied().index > follower.marker_after) {
+    context_.peers.send(master, {group_, Admit{*follower.rejoining, ledger_.applied()}});
+  }
+}
+
+void Leader::forget(MasterId follower) {
+  followers_.erase(follower);
+  raft_.forget(follower);
+}
+
+void Leader::on_applied(Time now) {
+  // The voters that elected this replica had all waited out their promises to the last leader.
+  if (phase_ == Phase::kElected && ledger_.applied().term == term_) {
+    phase_ = Phase::kServing;
+    machine_.lead(term_, now);
+  }
+}
+
+void Leader::beat(Time now) {
+  const Membership& members = ledger_.membership();
+  std::erase_if(followers_, [&](const auto& follower) {
+    return members.role_of(follower.first) == Role::kNone;
+  });
+  renew_lease();
+  raft_.heartbeat();
+  const Beat beat{term_, now, std::exchange(applied_at_last_beat_, ledger_.applied().index)};
+  if (phase_ == Phase::kHandingOver) {
+    return;
+  }
+  for (const auto* masters : {&members.voters, &members.learners}) {
+    for (const MasterId master : *masters) {
+      if (master != context_.options.self) {
+        context_.peers.send(master, {group_, beat});
+      }
+    }
+  }
+}
+
+void Leader::tick(Time now) {
+  if (phase_ != Phase::kHandingOver) {
+    give_up_at_ =
+        std::max({give_up_at_, lease_end_ + kLeaseGrace, context_.awake_since + kOwnStall});
+  }
+  if (now >= give_up_at_ && (enforced(Safeguard::kLeaderLease) || phase_ != Phase::kServing)) {
+    raft_.step_down();
+    return;
+  }
+  if (phase_ != Phase::kServing) {
+    return;
+  }
+  for (auto& [master, follower] : followers_) {
+    send_snapshot(master, follower, now);
+  }
+  if (const auto successor = choose_successor(now)) {
+    hand_over(*successor, now);
+  } else {
+    move_toward_placement(now);
+  }
+}
+
+void Leader::on_chunk_taken(MasterId from, const ChunkTaken& taken, Time now) {
+  Follower& follower = followers_[from];
+  if (follower.sender) {
+    follower.sender->on_taken(taken, now);
+  }
+}
+
+void Leader::send_snapshot(MasterId master, Follower& follower, Time now) {
+  if (follower.sender) {
+    if (follower.sender->is_done() || follower.sender->has_failed(now)) {
+      follower.sender.reset();
+      follower.snapshot_sent = now;
+    }
+  } else if (follower.snapshot_sent) {
+    // It answers no beat while it saves a snapshot, and acknowledges the snapshot first.
+    if (follower.promised > *follower.snapshot_sent + 4 * kTick) {
+      follower.snapshot_sent.reset();
+      raft_.snapshot_ended(master);
+    }
+  } else if (follower.needs_snapshot && now < follower.promised + kLeaderLease &&
+             SnapshotSender::has_room(context_)) {
+    follower.needs_snapshot = false;
+    follower.needs_from = successor(ledger_.applied().index);
+    follower.sender =
+        std::make_unique<SnapshotSender>(context_, group_, term_, master, ledger_.snapshot(), now);
+  }
+}
+
+void Leader::move_toward_placement(Time now) {
+  const auto placement = context_.placements.find(group_);
+  if (!context_.placements_are_current || placement == context_.placements.end() ||
+      ledger_.is_changing_members()) {
+    return;
+  }
+  std::vector<MasterId> keeping_up{context_.options.self};
+  for (const auto& [master, follower] : followers_) {
+    if (follower.keeps_up && now < follower.promised + kLeaderLease) {
+      keeping_up.push_back(master);
+    }
+  }
+  const auto change =
+      next_change(ledger_.membership(), placement->second, context_.options.self, keeping_up);
+  if (change) {
+    raft_.propose({.changes_members = true, .data = encode(*change)});
+  }
+}
+
+std::optional<MasterId> Leader::choose_successor(Time now) const {
+  const bool must_go = !context_.would_lead;
+  std::vector<MasterId> candidates;
+  if (const auto placement = context_.placements.find(group_);
+      placement != context_.placements.end() && context_.placements_are_current) {
+    candidates = placement->second.voters;
+  }
+  if (must_go) {
+    const std::vector<MasterId>& voters = ledger_.membership().voters;
+    candidates.insert(candidates.end(), voters.begin(), voters.end());
+  } else if (now < context_.next_rebalance) {
+    return std::nullopt;
+  }
+  for (const MasterId candidate : candidates) {
+    if (candidate == context_.options.self && !must_go) {
+      break;
+    }
+    if (could_lead(candidate, must_go ? Duration{} : kProbation, now)) {
+      return candidate;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {
+  const auto found = followers_.find(master);
+  if (found == followers_.end() || ledger_.membership().role_of(master) != Role::kVoter) {
+    return false;
+  }
+  const Follower& follower = found->second;
+  return follower.would_lead_since && now >= *follower.would_lead_since + proven_for &&
+         now < follower.promised + 6 * kTick;
+}
+
+// The successor's election overrides the followers' promises, however late it comes. So the lease
+// is given up first, and for the rest of the term.
+void Leader::hand_over(MasterId successor, Time now) {
+  stop_serving();
+  raft_.hand_over(successor);
+  give_up_at_ = now + kHandoverLimit;
+  context_.next_rebalance = now + kTick;
+  ++context_.counters.handovers;
+}
+
+void Leader::stop_serving() {
+  if (std::exchange(phase_, Phase::kHandingOver) == Phase::kServing) {
+    machine_.follow();
+  }
+}
+
+}  // namespace poolkv::consensus

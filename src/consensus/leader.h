@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/context.h"
+#include "consensus/ledger.h"
+#include "consensus/raft.h"
+#include "consensus/snapshot_stream.h"
+
+namespace poolkv::consensus {
+
+// What a replica does for one term as leader, besides raft: it keeps a lease, admits those that
+// rejoin, sends snapshots, moves the group toward its placement, and hands over.
+class Leader {
+ public:
+  Leader(Context& context, GroupId group, StateMachine& machine, Ledger& ledger, Raft& raft,
+         Time now);
+
+  Term term() const { return term_; }
+  bool is_sure(Time now) const;
+  bool is_handing_over() const { return phase_ == Phase::kHandingOver; }
+  [[nodiscard]] bool propose(ByteSpan entry);
+
+  // The first log index that some follower within reach has yet to apply.
+  LogIndex first_needed(Time now) const;
+
+  void on_promise(MasterId from, const Promise& promise, Time now);
+  void on_query(MasterId from, const Query& query);
+  void on_chunk_taken(MasterId from, const ChunkTaken& taken, Time now);
+  void on_snapshot_needed(MasterId follower) { followers_[follower].needs_snapshot = true; }
+  // The follower may have lost anything.
+  void forget(MasterId follower);
+  void on_applied(Time now);
+
+  void beat(Time now);
+  void tick(Time now);
+  // Tells the state machine, if it was told to lead.
+  void stop_serving();
+
+ private:
+  enum class Phase { kElected, kServing, kHandingOver };
+
+  struct Follower {
+    Time promised;  // When the latest beat that it answered was sent.
+    bool keeps_up = false;
+    std::optional<Time> would_lead_since;
+    LogIndex needs_from{};
+
+    std::optional<LifeId> rejoining;
+    LogIndex marker_after{};  // Any later entry was made after it asked.
+
+    bool needs_snapshot = false;
+    std::unique_ptr<SnapshotSender> sender;
+    std::optional<Time> snapshot_sent;
+  };
+
+  void renew_lease();
+  void admit_if_marked(MasterId master, const Follower& follower);
+  void send_snapshot(MasterId master, Follower& follower, Time now);
+  void move_toward_placement(Time now);
+  std::optional<MasterId> choose_successor(Time now) const;
+  bool could_lead(MasterId master, Duration proven_for, Time now) const;
+  void hand_over(MasterId successor, Time now);
+
+  Context& context_;
+  const GroupId group_;
+  StateMachine& machine_;
+  Ledger& ledger_;
+  Raft& raft_;
+  const Term term_;
+  Phase phase_ = Phase::kElected;
+  std::map<MasterId, Follower> followers_;
+  Time lease_end_;
+  Time give_up_at_;
+  LogIndex applied_at_last_beat_;
+};
+
+}  // namespace poolkv::consensus

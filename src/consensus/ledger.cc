@@ -1,0 +1,141 @@
+#include "consensus/ledger.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace poolkv::consensus {
+
+Ledger::Ledger(GroupId group, StateMachine& machine, Log& log)
+    : group_(group), machine_(machine), log_(log) {}
+
+bool Ledger::is_changing_members() const {
+  return std::ranges::any_of(unapplied_, &Entry::changes_members);
+}
+
+Standing Ledger::standing() const {
+  Standing standing{term_, last(), applied_, membership_.voters};
+  for (const Entry& entry : unapplied_) {
+    if (entry.changes_members) {
+      const MemberChange change = *decode<MemberChange>(entry.data);
+      if (change.role == Role::kVoter && !contains(standing.voters, change.master)) {
+        standing.voters.push_back(change.master);
+      }
+    }
+  }
+  return standing;
+}
+
+RaftStart Ledger::raft_start(MasterId self) const {
+  return {self, term_, applied_, membership_, {unapplied_.begin(), unapplied_.end()}};
+}
+
+void Ledger::replay(Position position, LogRecord& record, Time now) {
+  note_write(position, position + 1);
+  term_ = std::max(term_, record.term);
+  append(record.term_before_entries, record.entries);
+  if (has(record.applied)) {
+    while (applied_ != record.applied) {
+      apply_next(now);
+    }
+  }
+}
+
+void Ledger::record(Term term, Term term_before_entries, std::vector<Entry> entries) {
+  if (term <= term_ && entries.empty()) {
+    return;
+  }
+  term_ = std::max(term_, term);
+  LogRecord record{group_, term_, applied_, term_before_entries, std::move(entries)};
+  write(record);
+  append(term_before_entries, record.entries);
+}
+
+size_t Ledger::apply_next(Time now) {
+  POOLKV_CHECK(!unapplied_.empty());
+  const Entry entry = std::move(unapplied_.front());
+  unapplied_.pop_front();
+  unapplied_bytes_ -= entry.data.size();
+  applied_ = entry.id;
+  if (entry.changes_members) {
+    membership_.apply(*decode<MemberChange>(entry.data));
+  } else if (!entry.data.empty()) {
+    machine_.apply(entry.id.index, entry.data, now);
+  }
+  return entry.data.size();
+}
+
+std::unique_ptr<Snapshot> Ledger::snapshot() {
+  return with_header({.term = term_, .last = applied_, .membership = membership_},
+                     applied_ == kFoundation ? nullptr : machine_.snapshot());
+}
+
+bool Ledger::install(SnapshotIntake& intake) {
+  if (!intake.finish()) {
+    return false;
+  }
+  truncate_from(LogIndex{});
+  term_ = std::max(term_, intake.header()->term);
+  applied_ = intake.header()->last;
+  membership_ = intake.header()->membership;
+  return true;
+}
+
+Ledger::Checkpoint Ledger::checkpoint() {
+  const Position start = log_.end();
+  if (!unapplied_.empty()) {
+    write({group_, term_, applied_, applied_.term, {unapplied_.begin(), unapplied_.end()}});
+  }
+  return {.applied = applied_, .needs_from = start, .written = written_};
+}
+
+void Ledger::on_saved(const Checkpoint& checkpoint) {
+  needs_from_.reset();
+  if (written_ > checkpoint.needs_from) {
+    needs_from_ = checkpoint.needs_from;
+  }
+}
+
+bool Ledger::has(EntryId id) const {
+  if (id.index <= applied_.index) {
+    return id == applied_;
+  }
+  return id.index <= last().index && unapplied_[raw(id.index) - raw(applied_.index) - 1].id == id;
+}
+
+// On replay the entries may be older than the snapshot, or follow on from some that were lost.
+void Ledger::append(Term term_before_entries, std::vector<Entry>& entries) {
+  if (entries.empty()) {
+    return;
+  }
+  truncate_from(entries.front().id.index);
+  EntryId previous{term_before_entries, LogIndex{raw(entries.front().id.index) - 1}};
+  for (Entry& entry : entries) {
+    if (std::exchange(previous, entry.id) == last()) {
+      unapplied_bytes_ += entry.data.size();
+      unapplied_.push_back(std::move(entry));
+    }
+  }
+}
+
+void Ledger::truncate_from(LogIndex index) {
+  while (!unapplied_.empty() && unapplied_.back().id.index >= index) {
+    unapplied_bytes_ -= unapplied_.back().data.size();
+    unapplied_.pop_back();
+  }
+}
+
+void Ledger::write(const LogRecord& record) {
+  const Position start = log_.end();
+  log_.write(record);
+  note_write(start, log_.end());
+}
+
+void Ledger::note_write(Position start, Position end) {
+  written_ = end;
+  // Without a snapshot to follow on from, nothing in the log would be read back.
+  if (!needs_from_ && applied_ != EntryId{}) {
+    needs_from_ = start;
+  }
+}
+
+}  // namespace poolkv::consensus

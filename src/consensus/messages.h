@@ -1,0 +1,94 @@
+// Between masters. A frame is a FrameHeader and then any number of Messages.
+#pragma once
+
+#include <variant>
+
+#include "base/clock.h"
+#include "consensus/raft.h"
+
+namespace poolkv::consensus {
+
+enum class RunId : uint64_t {};   // One run of one master. Zero is none.
+enum class LifeId : uint64_t {};  // One replica, from when it is opened until it is closed.
+
+// Nothing that was meant for an earlier run, or that was overtaken, is acted on.
+struct FrameHeader {
+  RunId from{};
+  RunId to{};
+  uint64_t sequence = 0;
+};
+
+// ---- The leader's lease.
+
+struct Beat {
+  Term term{};
+  Time sent;          // On the leader's clock; only echoed.
+  LogIndex expected;  // What a follower that keeps up has applied by now.
+};
+
+// The follower will help elect nobody for kPromise.
+struct Promise {
+  Term term{};
+  Time sent;
+  LogIndex applied{};
+  bool keeps_up = false;
+  bool would_lead = false;  // Its disk works, and it is not leaving.
+};
+
+// ---- Rejoining; see rejoin.h.
+
+// To every master, from a replica that is rejoining or that has lost touch with its group.
+struct Query {
+  LifeId life{};
+  uint64_t round = 0;
+  bool admitted = false;
+};
+
+// From the leader: `marker` was committed after the query came, and without the asker.
+struct Admit {
+  LifeId life{};
+  EntryId marker;
+};
+
+// What one master knows of a group. All zero if it knows nothing.
+struct Standing {
+  Term term{};
+  EntryId last;
+  EntryId applied;
+  std::vector<MasterId> voters;  // Counting those that unapplied entries add or remove.
+};
+
+// From anyone but a leader.
+struct Answer {
+  LifeId life{};
+  uint64_t round = 0;
+  Standing standing;
+};
+
+// From the leader: the asker is no member.
+struct Dismiss {
+  LifeId life{};
+  Standing standing;
+};
+
+// ---- Snapshots.
+
+struct Chunk {
+  Term term{};
+  uint64_t stream = 0;
+  uint32_t number = 0;
+  bool is_end = false;  // Then it has no bytes.
+  Bytes bytes;
+};
+
+struct ChunkTaken {
+  uint64_t stream = 0;
+  uint32_t number = 0;
+};
+
+struct Message {
+  GroupId group{};
+  std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Chunk, ChunkTaken> body;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,229 @@
+#include "consensus/node.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "consensus/replica.h"
+#include "consensus/timing.h"
+
+namespace poolkv::consensus {
+namespace {
+
+// Only a leader or a candidate can know that this master is meant to have a replica.
+bool calls_for_replica(const Message& message) {
+  const auto* raft = std::get_if<RaftMessage>(&message.body);
+  return std::holds_alternative<Beat>(message.body) || (raft && raft->type == RaftType::kPreVote);
+}
+
+}  // namespace
+
+Node::Node(Options options, Network& network, Disk& disk)
+    : disk_(disk),
+      context_(std::move(options), network, disk),
+      checkpoints_(context_, disk, replicas_) {}
+
+Node::~Node() = default;
+
+void Node::start(Application& application, Time now) {
+  application_ = &application;
+  for (const GroupId group : disk_.groups_with_snapshots()) {
+    load_snapshot(group, now);
+  }
+  context_.log.replay([&](Position position, LogRecord& record) {
+    if (Replica* replica = find(record.group)) {
+      replica->ledger().replay(position, record, now);
+    }
+  });
+  next_tick_ = now;
+  context_.awake_since = now;
+}
+
+void Node::load_snapshot(GroupId group, Time now) {
+  std::optional<SnapshotHeader> farewell;
+  std::optional<SnapshotIntake> intake;
+  uint64_t bytes = 0;
+  const bool is_whole = disk_.read_snapshot(group, [&](ByteSpan chunk) {
+    bytes += chunk.size();
+    if (!intake) {
+      if (auto header = decode<SnapshotHeader>(chunk); header && header->is_farewell) {
+        farewell = std::move(header);
+        return true;
+      }
+      intake.emplace(open(group, now).machine());
+    }
+    return intake->add(chunk);
+  });
+  if (farewell) {
+    farewells_[group] = {farewell->term, farewell->last, farewell->last,
+                         farewell->membership.voters};
+  } else if (intake && is_whole && find(group)->ledger().install(*intake)) {
+    checkpoints_.on_loaded(group, bytes);
+  } else if (intake) {
+    intake.reset();
+    close(group);
+  }
+}
+
+bool Node::on_frame(MasterId from, ByteSpan frame, Time now) {
+  Decoder decoder(frame);
+  FrameHeader header;
+  if (from == context_.options.self || from == MasterId{} || !decoder.read(header)) {
+    return false;
+  }
+  if (context_.peers.is_new_run(from, header)) {
+    on_new_run(from, now);
+  }
+  const bool is_for_us = context_.peers.accept(from, header);
+  while (is_for_us && !decoder.done()) {
+    Message message;
+    if (!decoder.read(message)) {
+      return false;
+    }
+    const auto* raft = std::get_if<RaftMessage>(&message.body);
+    if (raft && (raft->from != from || !is_well_formed(*raft))) {
+      return false;
+    }
+    deliver(from, message, now);
+  }
+  return true;
+}
+
+// Whatever was meant for the last run is sent to it now, and so never reaches the new one.
+void Node::on_new_run(MasterId master, Time now) {
+  for (const auto& [group, replica] : replicas_) {
+    replica->run(now);
+    if (Leader* leader = replica->leader()) {
+      leader->forget(master);
+    }
+  }
+}
+
+void Node::deliver(MasterId from, Message& message, Time now) {
+  const GroupId group = message.group;
+  Replica* replica = find(group);
+  if (!replica) {
+    if (const auto* query = std::get_if<Query>(&message.body)) {
+      context_.peers.send(from, {group, Answer{query->life, query->round, farewell_of(group)}});
+    } else if (calls_for_replica(message)) {
+      open(group, now);
+    }
+    return;
+  }
+  std::visit(
+      [&]<class Body>(Body& body) {
+        if constexpr (!std::is_same_v<Body, Dismiss>) {
+          replica->on(from, body, now);
+        } else if (replica->is_dismissed_by(body)) {
+          dismiss(group, body.standing);
+        }
+      },
+      message.body);
+}
+
+Time Node::poll(Time now) {
+  context_.log.observe(now);
+  if (now >= next_tick_) {
+    tick(now);
+  }
+  for (const auto& [group, replica] : replicas_) {
+    replica->run(now);
+  }
+  // The leader's followers write while it does.
+  context_.peers.flush();
+  context_.log.flush();
+  return next_tick_;
+}
+
+void Node::tick(Time now) {
+  if (now - next_tick_ > kOwnStall) {
+    context_.awake_since = now;
+  }
+  next_tick_ = now + kTick;
+  // A master that the root has dismissed is no longer part of the fleet.
+  const Replica* root = find(kRootGroup);
+  const bool is_removed = !root && farewells_.contains(kRootGroup);
+  context_.would_lead = !leaving_ && !is_removed && !context_.log.is_stalled();
+  context_.placements_are_current = root && root->caught_up();
+
+  checkpoints_.tick(now);
+  const bool is_beat = ++ticks_ % 2 == 0;
+  for (const auto& [group, replica] : replicas_) {
+    replica->run(now);
+    replica->tick(is_beat, now);
+  }
+}
+
+bool Node::propose(GroupId group, ByteSpan entry) {
+  POOLKV_CHECK(!entry.empty());
+  Replica* replica = find(group);
+  return replica && replica->leader() && replica->leader()->propose(entry);
+}
+
+bool Node::is_sure_leader(GroupId group, Time now) const {
+  Replica* replica = find(group);
+  return replica && replica->leader() && replica->leader()->is_sure(now);
+}
+
+void Node::place(GroupId group, const GroupPlacement& placement) {
+  POOLKV_CHECK(!placement.voters.empty());
+  context_.placements[group] = placement;
+  for (const MasterId voter : placement.voters) {
+    context_.peers.meet(voter);
+  }
+}
+
+bool Node::caught_up() const {
+  for (const auto& [group, placement] : context_.placements) {
+    if (contains(placement.voters, context_.options.self) && !find(group)) {
+      return false;
+    }
+  }
+  return find(kRootGroup) &&
+         std::ranges::all_of(replicas_, [](const auto& item) { return item.second->caught_up(); });
+}
+
+NodeStatus Node::status() const {
+  NodeStatus status{.replicas = static_cast<uint32_t>(replicas_.size()),
+                    .disk_stalled = context_.log.is_stalled(),
+                    .log_bytes = checkpoints_.log_bytes(),
+                    .counters = context_.counters};
+  for (const auto& [group, replica] : replicas_) {
+    status.leads += replica->leader() ? 1 : 0;
+    status.rejoining += replica->caught_up() ? 0 : 1;
+    for (const MasterId master : replica->rejoin().awaited()) {
+      if (!replica->rejoin().floor() && !contains(status.awaited, master)) {
+        status.awaited.push_back(master);
+      }
+    }
+  }
+  return status;
+}
+
+Replica* Node::find(GroupId group) const {
+  const auto found = replicas_.find(group);
+  return found == replicas_.end() ? nullptr : found->second.get();
+}
+
+Replica& Node::open(GroupId group, Time now) {
+  StateMachine& machine = application_->open(group);
+  auto& replica = replicas_[group];
+  replica = std::make_unique<Replica>(context_, group, machine, farewell_of(group), now);
+  return *replica;
+}
+
+void Node::close(GroupId group) {
+  replicas_.erase(group);
+  application_->close(group);
+}
+
+void Node::dismiss(GroupId group, const Standing& farewell) {
+  close(group);
+  farewells_[group] = farewell;
+  checkpoints_.save_farewell(group, farewell);
+}
+
+Standing Node::farewell_of(GroupId group) const {
+  const auto found = farewells_.find(group);
+  return found == farewells_.end() ? Standing{} : found->second;
+}
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+
+#include "consensus/entry.h"
+#include "consensus/groups.h"
+
+namespace poolkv::consensus {
+
+// The next change that takes a group toward its placement, if one is safe now. Newcomers learn
+// before they vote, and a voter goes only once another has come. `keeping_up` includes the leader,
+// which never changes its own role: it hands over first.
+std::optional<MemberChange> next_change(const Membership& members, const GroupPlacement& placement,
+                                        MasterId leader, const std::vector<MasterId>& keeping_up);
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,55 @@
+#include "consensus/rejoin.h"
+
+#include <tuple>
+
+#include "base/sabotage.h"
+
+namespace poolkv::consensus {
+
+Rejoin::Rejoin(MasterId self, LifeId life, std::vector<MasterId> abandoned)
+    : self_(self), life_(life), abandoned_(std::move(abandoned)) {
+  if (!enforced(Safeguard::kWithholdVote)) {
+    floor_ = Floor{.term = kFoundation.term};
+  }
+}
+
+void Rejoin::on_admit(const Admit& admit) {
+  if (admit.life == life_ && !floor_) {
+    floor_ = Floor{.term = admit.marker.term, .last = admit.marker};
+  }
+}
+
+void Rejoin::on_answer(MasterId from, Answer answer) {
+  if (answer.life == life_ && answer.round == round_) {
+    answers_[from] = std::move(answer.standing);
+  }
+}
+
+const std::vector<MasterId>& Rejoin::tally(Standing own) {
+  const Standing* best = &(answers_[self_] = std::move(own));
+  Term term{};
+  for (const auto& [master, standing] : answers_) {
+    term = std::max(term, standing.term);
+    if (std::tie(standing.last, standing.applied) > std::tie(best->last, best->applied)) {
+      best = &standing;
+    }
+  }
+  // The voters are those of the best log. Had the group moved on since, one of them would know.
+  awaited_ = best->voters;
+  std::erase_if(awaited_, [&](MasterId voter) {
+    return answers_.contains(voter) || contains(abandoned_, voter);
+  });
+  if (!awaited_.empty() || best->voters.empty()) {
+    return awaited_;
+  }
+  // The first round only shows that no leader is left that could still use a forgotten promise.
+  // Later floors replace earlier ones, since the best log may end in entries that are lost again.
+  if (round_ > 0) {
+    floor_ = Floor{.term = term, .last = best->last, .is_from_all_voters = true};
+  }
+  ++round_;
+  answers_.clear();
+  return awaited_;
+}
+
+}  // namespace poolkv::consensus

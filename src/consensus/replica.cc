@@ -1,0 +1,276 @@
+#include "consensus/replica.h"
+
+namespace poolkv::consensus {
+
+Replica::Replica(Context& context, GroupId group, StateMachine& machine, Standing farewell,
+                 Time now)
+    : context_(context),
+      group_(group),
+      machine_(machine),
+      farewell_(std::move(farewell)),
+      ledger_(group, machine, context.log),
+      rejoin_(context.options.self, LifeId{context.random.next()}, context.options.abandoned),
+      timer_(context, group, now),
+      memory_log_(context.options.memory_log_bytes) {}
+
+void Replica::on(MasterId /*from*/, const RaftMessage& message, Time now) {
+  const bool asks_for_vote = message.type == RaftType::kVote || message.type == RaftType::kPreVote;
+  if (!raft_ || (asks_for_vote && !may_vote(message, now)) ||
+      (message.type == RaftType::kTimeoutNow && !has_reached_floor()) ||
+      (!message.entries.empty() && context_.log.is_backed_up())) {
+    return;
+  }
+  raft_->step(message);
+}
+
+bool Replica::may_vote(const RaftMessage& request, Time now) const {
+  const bool serves = leader_ && !leader_->is_handing_over();
+  if (!request.ends_handover && (serves || timer_.is_bound(now))) {
+    return false;
+  }
+  if (has_reached_floor()) {
+    return true;
+  }
+  // When no quorum is left to bring it up to date, it has to help elect the best log.
+  const Rejoin::Floor& floor = *rejoin_.floor();
+  return floor.is_from_all_voters && timer_.is_leaderless(now) && request.log >= floor.last;
+}
+
+bool Replica::has_reached_floor() const {
+  return rejoin_.floor() && ledger_.last() >= rejoin_.floor()->last;
+}
+
+void Replica::on(MasterId from, const Beat& beat, Time /*now*/) {
+  if (raft_ && (!unanswered_ || beat.term >= unanswered_->beat.term)) {
+    unanswered_ = {from, beat};
+  }
+}
+
+void Replica::on(MasterId from, const Promise& promise, Time now) {
+  if (leader_) {
+    leader_->on_promise(from, promise, now);
+  }
+}
+
+void Replica::on(MasterId from, const Query& query, Time now) {
+  run(now);  // The answer must reflect every message that came before.
+  if (leader_) {
+    leader_->on_query(from, query);
+  } else {
+    context_.peers.send(from, {group_, Answer{query.life, query.round, standing()}});
+  }
+}
+
+void Replica::on(MasterId /*from*/, const Admit& admit, Time now) {
+  rejoin_.on_admit(admit);
+  start_raft_if_allowed(now);
+}
+
+void Replica::on(MasterId from, Answer& answer, Time /*now*/) {
+  rejoin_.on_answer(from, std::move(answer));
+}
+
+void Replica::on(MasterId from, const Chunk& chunk, Time now) {
+  if (!raft_ || chunk.term != ledger_.term() || leader_) {
+    return;
+  }
+  if (chunk.number == 0) {
+    receiver_.emplace(machine_, from, chunk);
+  }
+  if (!receiver_ || !receiver_->add(chunk)) {
+    receiver_.reset();
+    return;
+  }
+  context_.peers.send(from, {group_, ChunkTaken{chunk.stream, chunk.number}});
+  if (receiver_->is_complete()) {
+    run(now);
+    take_snapshot();
+  }
+}
+
+void Replica::on(MasterId from, const ChunkTaken& taken, Time now) {
+  if (leader_) {
+    leader_->on_chunk_taken(from, taken, now);
+  }
+}
+
+bool Replica::is_dismissed_by(const Dismiss& dismiss) const {
+  return dismiss.life == rejoin_.life() && dismiss.standing.term >= ledger_.term() && !leader_;
+}
+
+Standing Replica::standing() const {
+  Standing standing = ledger_.last() < farewell_.last ? farewell_ : ledger_.standing();
+  standing.term = std::max(standing.term, ledger_.term());
+  return standing;
+}
+
+void Replica::start_raft_if_allowed(Time now) {
+  if (raft_ || awaits_save_ || !rejoin_.floor()) {
+    return;
+  }
+  ledger_.record(rejoin_.floor()->term, {}, {});
+  raft_.emplace(ledger_.raft_start(context_.options.self));
+  memory_log_ = MemoryLog(context_.options.memory_log_bytes);
+  timer_.defer(now);
+  if (snapshot_receipt_) {
+    raft_->step(*std::exchange(snapshot_receipt_, std::nullopt));
+  }
+}
+
+void Replica::tick(bool is_beat, Time now) {
+  if (leader_) {
+    leader_->tick(now);
+    if (is_beat) {
+      leader_->beat(now);
+    }
+  } else if (is_beat) {
+    query(now);
+  }
+  start_raft_if_allowed(now);
+  if (!raft_) {
+    return;
+  }
+  const LogIndex applied = ledger_.applied().index;
+  if (const auto through =
+          memory_log_.trim(applied, leader_ ? leader_->first_needed(now) : successor(applied))) {
+    raft_->compact(*through);
+  }
+  const Membership& members = ledger_.membership();
+  if (!leader_ && held_.empty() && has_reached_floor() &&
+      members.role_of(context_.options.self) == Role::kVoter &&
+      timer_.should_campaign(members, now)) {
+    ++context_.counters.campaigns;
+    raft_->campaign();
+  }
+}
+
+void Replica::query(Time now) {
+  if (rejoin_.floor() && !timer_.is_leaderless(now)) {
+    return;
+  }
+  if (!has_reached_floor()) {
+    for (const MasterId voter : rejoin_.tally(standing())) {
+      context_.peers.meet(voter);
+    }
+  }
+  context_.peers.broadcast({group_, rejoin_.query()});
+}
+
+void Replica::run(Time now) {
+  if (!raft_) {
+    return;
+  }
+  release_durable();
+  while (raft_->has_commands()) {
+    handle(raft_->run(), now);
+    release_durable();
+  }
+  if (unanswered_) {
+    answer_beat(now);
+  }
+}
+
+void Replica::release_durable() {
+  while (!held_.empty() && held_.front().until <= context_.log.durable()) {
+    RaftMessage& message = held_.front().message;
+    const MasterId to = message.to;
+    if (to == context_.options.self) {
+      raft_->step(message);
+    } else {
+      context_.peers.send(to, {group_, std::move(message)});
+    }
+    held_.pop_front();
+  }
+}
+
+void Replica::handle(RaftOutput output, Time now) {
+  const bool leads = output.leader == context_.options.self;
+  if (leader_ && (!leads || output.term != leader_->term())) {
+    leader_->stop_serving();
+    leader_.reset();
+    timer_.on_deposed(now);
+  }
+  if (output.term != ledger_.term()) {
+    timer_.defer(now);
+    receiver_.reset();
+  }
+  known_leader_ = output.leader;
+  ledger_.record(output.term, output.term_before_appended, std::move(output.appended));
+  if (leads && !leader_) {
+    leader_.emplace(context_, group_, machine_, ledger_, *raft_, now);
+  }
+  for (RaftMessage& message : output.messages) {
+    const MasterId to = message.to;
+    if (message.type != RaftType::kSnapshot) {
+      context_.peers.send(to, {group_, std::move(message)});
+    } else if (leader_) {
+      leader_->on_snapshot_needed(to);
+    }
+  }
+  for (RaftMessage& message : output.once_durable) {
+    held_.push_back({ledger_.written(), std::move(message)});
+  }
+  apply(output.committed, now);
+}
+
+void Replica::apply(LogIndex committed, Time now) {
+  while (ledger_.applied().index < committed) {
+    memory_log_.add(ledger_.apply_next(now));
+    if (leader_) {
+      leader_->on_applied(now);
+    }
+  }
+  if (known_leader_ != MasterId{} && ledger_.applied().term == ledger_.term() &&
+      ledger_.applied() >= rejoin_.floor()->last) {
+    caught_up_ = true;
+  }
+}
+
+// After raft has seen the messages that came with the beat, and knows whom it follows.
+void Replica::answer_beat(Time now) {
+  const auto [from, beat] = *std::exchange(unanswered_, std::nullopt);
+  if (beat.term != ledger_.term() || from != known_leader_) {
+    return;
+  }
+  timer_.promise(from, now);
+  const LogIndex applied = ledger_.applied().index;
+  context_.peers.send(from, {group_, Promise{.term = beat.term,
+                                             .sent = beat.sent,
+                                             .applied = applied,
+                                             .keeps_up = caught_up_ && applied >= beat.expected,
+                                             .would_lead = context_.would_lead}});
+}
+
+// Raft is started afresh from the snapshot, as it would be after a restart. An empty append that
+// follows on from the snapshot then makes it tell the leader how far it has come.
+void Replica::take_snapshot() {
+  if (!receiver_) {
+    return;  // The term has moved on.
+  }
+  const EntryId last = receiver_->intake().header()->last;
+  const RaftMessage receipt{.type = RaftType::kAppend,
+                            .from = receiver_->from(),
+                            .to = context_.options.self,
+                            .term = receiver_->term(),
+                            .log = last,
+                            .commit = last.index};
+  if (last <= ledger_.last()) {
+    raft_->step(receipt);
+  } else if (ledger_.install(receiver_->intake())) {
+    ++context_.counters.snapshots_received;
+    raft_.reset();
+    held_.clear();
+    awaits_save_ = true;
+    snapshot_receipt_ = receipt;
+  }
+  receiver_.reset();
+}
+
+void Replica::on_saved(const Ledger::Checkpoint& checkpoint) {
+  ledger_.on_saved(checkpoint);
+  if (checkpoint.applied == ledger_.applied()) {
+    awaits_save_ = false;
+  }
+}
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/context.h"
+#include "consensus/election_timer.h"
+#include "consensus/leader.h"
+#include "consensus/ledger.h"
+#include "consensus/memory_log.h"
+#include "consensus/raft.h"
+#include "consensus/rejoin.h"
+#include "consensus/snapshot_stream.h"
+
+namespace poolkv::consensus {
+
+// One group on one master. It stands between raft and the world, and keeps from raft whatever a
+// rejoin or a promise forbids it to act on.
+class Replica {
+ public:
+  // `farewell` is what was known when an earlier replica of the group was dismissed from here.
+  Replica(Context& context, GroupId group, StateMachine& machine, Standing farewell, Time now);
+
+  StateMachine& machine() { return machine_; }
+  Ledger& ledger() { return ledger_; }
+  Leader* leader() { return leader_ ? &*leader_ : nullptr; }
+  const Rejoin& rejoin() const { return rejoin_; }
+  bool caught_up() const { return caught_up_; }
+
+  void on(MasterId from, const RaftMessage& message, Time now);
+  void on(MasterId from, const Beat& beat, Time now);
+  void on(MasterId from, const Promise& promise, Time now);
+  void on(MasterId from, const Query& query, Time now);
+  void on(MasterId from, const Admit& admit, Time now);
+  void on(MasterId from, Answer& answer, Time now);
+  void on(MasterId from, const Chunk& chunk, Time now);
+  void on(MasterId from, const ChunkTaken& taken, Time now);
+  bool is_dismissed_by(const Dismiss& dismiss) const;
+
+  void tick(bool is_beat, Time now);
+  // Does all that events, ticks and proposals have made due.
+  void run(Time now);
+
+  // It has taken a snapshot from its leader, and is deaf until that is on its own disk.
+  bool awaits_save() const { return awaits_save_; }
+  void on_saved(const Ledger::Checkpoint& checkpoint);
+
+ private:
+  struct Held {
+    Position until = 0;
+    RaftMessage message;
+  };
+  struct Unanswered {
+    MasterId from{};
+    Beat beat;
+  };
+
+  Standing standing() const;
+  void start_raft_if_allowed(Time now);
+  bool has_reached_floor() const;
+  bool may_vote(const RaftMessage& request, Time now) const;
+  void query(Time now);
+  void release_durable();
+  void handle(RaftOutput output, Time now);
+  void apply(LogIndex committed, Time now);
+  void answer_beat(Time now);
+  void take_snapshot();
+
+  Context& context_;
+  const GroupId group_;
+  StateMachine& machine_;
+  const Standing farewell_;
+  Ledger ledger_;
+  Rejoin rejoin_;
+  ElectionTimer timer_;
+  MemoryLog memory_log_;
+
+  std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
+  std::optional<Leader> leader_;
+  MasterId known_leader_{};
+  std::deque<Held> held_;
+  std::optional<Unanswered> unanswered_;
+  std::optional<SnapshotReceiver> receiver_;
+  std::optional<RaftMessage> snapshot_receipt_;
+  bool awaits_save_ = false;
+  bool caught_up_ = false;
+};
+
+}  // namespace poolkv::consensus
