@@ -13,7 +13,7 @@
 
 namespace poolkv::pool {
 
-// An entry as it was at one moment.
+// An entry as it was read, which may be torn unless `still_shows` holds afterwards.
 struct Sighting {
   IndexEntry entry;
   uint64_t version = 0;
@@ -44,10 +44,11 @@ class Index {
   Link& head_of(const Digest& key) const;
 
   Mapping memory_;
+  uint32_t slots_;
   uint32_t head_mask_;
   ServingLease* leases_;
-  Link* heads_;
   Entry* entries_;
+  Link* heads_;
 };
 
 }  // namespace poolkv::pool

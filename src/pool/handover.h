@@ -1,0 +1,51 @@
+// How a worker gets the shared memory. The owner's socket keeps messages whole. Its first one is a
+// Greeting, and if that is a welcome, each of the next ones carries a file: the index, the worker's
+// lease table, its mailboxes, and the segments in order. From then on only the worker sends.
+#pragma once
+
+#include <sys/un.h>
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/system.h"
+#include "protocol/fleet.h"
+
+namespace poolkv::pool {
+
+// Covers everything in shared memory, and protocol/worker.h. Raise it with any change to those.
+inline constexpr uint32_t kLayoutVersion = 1;
+
+inline constexpr size_t kMaxMessageBytes = 32 * kKiB;
+
+struct Greeting {
+  uint32_t layout_version = kLayoutVersion;  // Comes first in every version.
+  std::string refusal;                       // Empty for a welcome.
+  uint64_t pool_bytes = 0;
+  protocol::Settings settings;
+};
+
+// Non-blocking.
+Fd make_socket();
+
+// Also for a path that is too long for sockaddr_un, which it reaches through its open folder.
+class SocketAddress {
+ public:
+  static Result<SocketAddress> of(const std::string& path);
+
+  // These leave the reason in errno.
+  bool bind(const Fd& socket) const;
+  bool connect(const Fd& socket) const;
+
+ private:
+  sockaddr_un address_{};
+  Fd folder_;
+};
+
+// Neither of these waits. Both leave the reason for a failure in errno, and a closed socket is EPIPE.
+bool send_message(const Fd& socket, ByteSpan message, const Fd& file = {});
+// Without `file`, any that was sent along is dropped. A message too long for `buffer` is a failure.
+std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer, Fd* file = nullptr);
+
+}  // namespace poolkv::pool

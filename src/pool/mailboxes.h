@@ -1,0 +1,43 @@
+// Where an owner leaves its replies to one worker. Each request in flight has a mailbox with a futex,
+// so the owner wakes the very thread that waits, and never has to queue for a worker that is stopped.
+//
+// The owner only writes here.
+#pragma once
+
+#include "base/clock.h"
+#include "pool/memory.h"
+#include "protocol/worker.h"
+
+namespace poolkv::pool {
+
+inline constexpr uint32_t kMailboxes = 4096;
+
+constexpr uint32_t mailbox_of(protocol::RequestId id) {
+  return raw(id) % kMailboxes;
+}
+
+class Mailboxes {
+ public:
+  static uint64_t bytes();
+
+  explicit Mailboxes(Mapping memory) : memory_(std::move(memory)) {}
+
+  void deliver(const protocol::WorkerReply& reply);
+
+  // The worker empties a mailbox before it sends a request that names it.
+  void empty(uint32_t mailbox);
+  // Ends the wait for a reply that will not come.
+  void hang_up(uint32_t mailbox);
+  // True once delivered or hung up. A signal ends the wait early.
+  bool wait(uint32_t mailbox, Duration longest) const;
+  std::optional<protocol::WorkerReply> read(uint32_t mailbox) const;
+
+ private:
+  struct Mailbox;
+
+  Mailbox& at(uint32_t mailbox) const;
+
+  Mapping memory_;
+};
+
+}  // namespace poolkv::pool

@@ -1,0 +1,81 @@
+#include "pool/memory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace poolkv::pool {
+namespace {
+
+// Address space for a mapping, starting on a huge page's boundary. `bytes` is in whole pages.
+std::byte* reserve_aligned(uint64_t bytes) {
+  void* range = mmap(nullptr, bytes + kHugePageBytes, PROT_NONE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (range == MAP_FAILED) {
+    return nullptr;
+  }
+  const auto address = reinterpret_cast<uintptr_t>(range);
+  const uint64_t before = round_up(address, kHugePageBytes) - address;
+  std::byte* start = static_cast<std::byte*>(range) + before;
+  if (before > 0) {
+    munmap(range, before);
+  }
+  munmap(start + bytes, kHugePageBytes - before);
+  return start;
+}
+
+}  // namespace
+
+Result<Mapping> Mapping::of(const Fd& file, uint64_t bytes, Access access) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0 || static_cast<uint64_t>(status.st_size) < bytes) {
+    return Error{ErrorCode::kSystem, "the owner's shared memory is smaller than its layout"};
+  }
+  bytes = round_up(bytes, getpagesize());
+  std::byte* start = reserve_aligned(bytes);
+  if (start == nullptr) {
+    return errno_error("cannot find address space for shared memory (see ulimit -v)");
+  }
+  Mapping mapping(MutableByteSpan(start, bytes));
+  const int protection = access == Access::kReadWrite ? PROT_READ | PROT_WRITE : PROT_READ;
+  if (mmap(start, bytes, protection, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED) {
+    return errno_error("cannot map shared memory");
+  }
+  // A child holds no leases, so what it saw here could be recycled under it.
+  madvise(start, bytes, MADV_DONTFORK);
+  // A core file should be neither as large as the pool nor full of users' prompts.
+  madvise(start, bytes, MADV_DONTDUMP);
+  return mapping;
+}
+
+Mapping& Mapping::operator=(Mapping&& other) noexcept {
+  const Mapping old(std::exchange(bytes_, std::exchange(other.bytes_, {})));
+  return *this;
+}
+
+Mapping::~Mapping() {
+  if (!bytes_.empty()) {
+    munmap(bytes_.data(), bytes_.size());
+  }
+}
+
+Result<SharedMemory> share_memory(const char* name, uint64_t bytes, Writers writers,
+                                  unsigned extra_flags) {
+  Fd file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING | extra_flags));
+  if (!file || ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) {
+    return errno_error("cannot create shared memory");
+  }
+  Result<Mapping> mapping = Mapping::of(file, bytes, Access::kReadWrite);
+  if (!mapping) {
+    return mapping.error();
+  }
+  const int no_more_writers = writers == Writers::kCreatorOnly ? F_SEAL_FUTURE_WRITE : 0;
+  const int seals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL | no_more_writers;
+  if (fcntl(file.get(), F_ADD_SEALS, seals) != 0) {
+    return errno_error("cannot seal shared memory (poolkv needs Linux 5.3 or later)");
+  }
+  return SharedMemory{std::move(file), *std::move(mapping)};
+}
+
+}  // namespace poolkv::pool

@@ -1,0 +1,154 @@
+#include "pool/segments.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <optional>
+#include <thread>
+
+#include "pool/available_memory.h"
+#include "pool/shelf.h"
+
+namespace poolkv::pool {
+namespace {
+
+constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which is newer than Debian 12's C library.
+constexpr unsigned kHugetlb2MiB = MFD_HUGETLB | (21U << 26);
+
+// What one thread backs at a time.
+constexpr uint64_t kStepBytes = 32 * kMiB;
+
+// An owner that has just died leaves its pool behind until its workers have unmapped it.
+constexpr Duration kPatienceForMemory = 3s;
+
+Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes, unsigned flags) {
+  std::vector<SharedMemory> segments;
+  for (size_t i = 0; i < segment_count(pool_bytes); ++i) {
+    auto segment = share_memory("poolkv-pool", segment_bytes(pool_bytes, i), Writers::kAnyone, flags);
+    if (!segment) {
+      return segment.error();
+    }
+    segments.push_back(*std::move(segment));
+  }
+  return segments;
+}
+
+Result<> await_memory(uint64_t pool_bytes) {
+  // Page tables and the owner's own records come on top of the pool.
+  const uint64_t needed = pool_bytes + pool_bytes / 64;
+  AvailableMemory available = available_memory();
+  for (uint64_t before = 0; available.bytes < needed; available = available_memory()) {
+    const bool is_growing = available.bytes > before + kStepBytes;
+    if (before > 0 && !is_growing) {
+      return Error{ErrorCode::kSystem,
+                   "not enough memory: the pool needs " + std::to_string(needed / kMiB) +
+                       " MiB, and " + available.limited_by + " has " +
+                       std::to_string(available.bytes / kMiB) +
+                       " MiB available; give a smaller --pool, or free some memory"};
+    }
+    before = available.bytes + 1;
+    std::this_thread::sleep_for(kPatienceForMemory);
+  }
+  return {};
+}
+
+bool allocate(const Fd& file, uint64_t offset, uint64_t bytes) {
+  while (fallocate(file.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(bytes)) != 0) {
+    if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// This works even where shared memory gets no huge pages by default. The kernel collapses only a
+// range that has a page already, and fills the rest of it with zeros.
+bool make_huge_page(const SharedMemory& segment, uint64_t offset) {
+  return allocate(segment.file, offset, 1) &&
+         madvise(segment.mapping.at<void>(offset), kHugePageBytes, kMadviseCollapse) == 0;
+}
+
+// Gives how many of the bytes are in huge pages, or nothing if some are not backed.
+std::optional<uint64_t> back(const SharedMemory& segment, uint64_t offset, bool collapse) {
+  const uint64_t bytes = std::min(kStepBytes, segment.mapping.bytes().size() - offset);
+  uint64_t huge = 0;
+  for (uint64_t page = 0; collapse && page < bytes; page += kHugePageBytes) {
+    huge += make_huge_page(segment, offset + page) ? kHugePageBytes : 0;
+  }
+  // Unlike fallocate, this also clears and maps the pages, and does not lock the whole file.
+  const bool populated = madvise(segment.mapping.at<void>(offset), bytes, MADV_POPULATE_WRITE) == 0;
+  if (!populated && !allocate(segment.file, offset, bytes)) {
+    return std::nullopt;
+  }
+  return huge;
+}
+
+Result<Segments> back_in_parallel(std::vector<SharedMemory> segments, bool collapse) {
+  // Neighbouring steps are in different files, so that the threads share few of the kernel's locks.
+  const uint64_t steps_in_segment = round_up(segments[0].mapping.bytes().size(), kStepBytes) / kStepBytes;
+  const uint64_t steps = steps_in_segment * segments.size();
+  std::atomic<uint64_t> next = 0;
+  std::atomic<uint64_t> huge_bytes = 0;
+  std::atomic<bool> failed = false;
+  const auto work = [&] {
+    for (uint64_t step = next++; step < steps && !failed; step = next++) {
+      const SharedMemory& segment = segments[step % segments.size()];
+      const uint64_t offset = step / segments.size() * kStepBytes;
+      if (offset >= segment.mapping.bytes().size()) {
+        continue;
+      }
+      if (const std::optional<uint64_t> huge = back(segment, offset, collapse)) {
+        huge_bytes += *huge;
+      } else {
+        failed = true;
+      }
+    }
+  };
+  std::vector<std::jthread> helpers;
+  while (helpers.size() + 1 < std::min<uint64_t>(steps, std::thread::hardware_concurrency())) {
+    helpers.emplace_back(work);
+  }
+  work();
+  helpers.clear();
+  if (failed) {
+    return Error{ErrorCode::kSystem,
+                 "not enough memory to back the pool; give a smaller --pool, or free some memory"};
+  }
+  return Segments{std::move(segments), huge_bytes};
+}
+
+}  // namespace
+
+size_t segment_count(uint64_t pool_bytes) {
+  return round_up(pool_bytes, kSegmentBytes) / kSegmentBytes;
+}
+
+uint64_t segment_bytes(uint64_t pool_bytes, size_t segment) {
+  return round_up(std::min(kSegmentBytes, pool_bytes - segment * kSegmentBytes), kHugePageBytes);
+}
+
+Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge) {
+  if (huge == HugePages::kIfOffered) {
+    // Mapping these fails at once unless the operator has set enough of them aside.
+    if (auto reserved = share_segments(pool_bytes, kHugetlb2MiB)) {
+      Result<Segments> segments = back_in_parallel(*std::move(reserved), /*collapse=*/false);
+      if (segments) {
+        segments->huge_page_bytes = round_up(pool_bytes, kHugePageBytes);
+        return segments;
+      }
+    }
+  }
+  if (Result<> enough = await_memory(pool_bytes); !enough) {
+    return enough.error();
+  }
+  auto segments = share_segments(pool_bytes, 0);
+  if (!segments) {
+    return segments.error();
+  }
+  return back_in_parallel(*std::move(segments), huge == HugePages::kIfOffered);
+}
+
+}  // namespace poolkv::pool
