@@ -23,7 +23,8 @@ struct Hierarchy {
 
 constexpr Hierarchy kHierarchies[] = {
     {"::", "sys/fs/cgroup", "memory.max", "memory.current", ""},
-    {":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"},
+    {":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes",
+     "total_"},
 };
 
 std::optional<uint64_t> read_number(const fs::path& file) {
@@ -77,7 +78,8 @@ AvailableMemory available_memory(const fs::path& root) {
   }
   for (const Hierarchy& hierarchy : kHierarchies) {
     for (fs::path group = own_cgroup(root, hierarchy);; group = group.parent_path()) {
-      const uint64_t room = room_in_cgroup(root / hierarchy.mount / group.relative_path(), hierarchy);
+      const uint64_t room =
+          room_in_cgroup(root / hierarchy.mount / group.relative_path(), hierarchy);
       if (room < least.bytes) {
         least = {room, "the cgroup " + group.string()};
       }

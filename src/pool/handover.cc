@@ -3,27 +3,25 @@
 #include <fcntl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <cstring>
 #include <filesystem>
 
 namespace poolkv::pool {
 namespace {
 
-// A message of one piece, with room for one file.
-struct Envelope {
-  Envelope(ByteSpan bytes, bool with_file) : piece{const_cast<std::byte*>(bytes.data()), bytes.size()} {
-    header.msg_iov = &piece;
-    header.msg_iovlen = 1;
-    if (with_file) {
-      header.msg_control = control.data();
-      header.msg_controllen = control.size();
-    }
-  }
+constexpr size_t kFilesInAMessage = 128;
 
-  iovec piece;
-  msghdr header{};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+// A message that carries only files. It has one byte, since an empty one means that the socket
+// closed.
+struct Envelope {
+  char byte = 0;
+  iovec piece{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kFilesInAMessage * sizeof(int))> control{};
+  msghdr header{.msg_iov = &piece,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
 };
 
 }  // namespace
@@ -41,7 +39,8 @@ Result<SocketAddress> SocketAddress::of(const std::string& path) {
     if (!result.folder_) {
       return errno_error("cannot open the folder of the socket " + path);
     }
-    name = "/proc/self/fd/" + std::to_string(result.folder_.get()) / parts.filename();
+    name =
+        "/proc/self/fd/" + std::to_string(result.folder_.get()) + "/" + parts.filename().string();
   }
   if (name.empty() || name.size() >= sizeof address_.sun_path) {
     return Error{ErrorCode::kInvalidArgument, "a socket's file name must have 1 to 80 bytes"};
@@ -56,37 +55,61 @@ bool SocketAddress::bind(const Fd& socket) const {
 }
 
 bool SocketAddress::connect(const Fd& socket) const {
-  return ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address_), sizeof address_) == 0;
+  return ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&address_), sizeof address_) ==
+         0;
 }
 
-bool send_message(const Fd& socket, ByteSpan message, const Fd& file) {
-  Envelope envelope(message, static_cast<bool>(file));
-  if (cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header)) {
-    const int number = file.get();
-    rights->cmsg_len = CMSG_LEN(sizeof number);
+bool send_message(const Fd& socket, ByteSpan message) {
+  return send(socket.get(), message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+}
+
+std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer) {
+  const ssize_t size = recv(socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT | MSG_TRUNC);
+  if (size > 0 && static_cast<size_t>(size) <= buffer.size()) {
+    return buffer.first(size);
+  }
+  if (size >= 0) {
+    errno = size == 0 ? EPIPE : EMSGSIZE;
+  }
+  return std::nullopt;
+}
+
+bool send_files(const Fd& socket, std::span<const Fd* const> files) {
+  while (!files.empty()) {
+    const size_t count = std::min(files.size(), kFilesInAMessage);
+    Envelope envelope;
+    envelope.header.msg_controllen = CMSG_SPACE(count * sizeof(int));
+    cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+    rights->cmsg_len = CMSG_LEN(count * sizeof(int));
     rights->cmsg_level = SOL_SOCKET;
     rights->cmsg_type = SCM_RIGHTS;
-    std::memcpy(CMSG_DATA(rights), &number, sizeof number);
+    std::ranges::transform(files.first(count), reinterpret_cast<int*>(CMSG_DATA(rights)), &Fd::get);
+    if (sendmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
+      return false;
+    }
+    files = files.subspan(count);
   }
-  return sendmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+  return true;
 }
 
-std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer, Fd* file) {
-  Envelope envelope(buffer, file != nullptr);
-  const ssize_t size = recvmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  if (size < 0) {
-    return std::nullopt;
+bool receive_files(const Fd& socket, std::vector<Fd>& files) {
+  Envelope envelope;
+  if (recvmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) {
+    return false;
   }
-  if (const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header)) {
-    int number = -1;
-    std::memcpy(&number, CMSG_DATA(rights), sizeof number);
-    *file = Fd(number);
+  const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+  if (rights != nullptr) {
+    const auto* numbers = reinterpret_cast<const int*>(CMSG_DATA(rights));
+    for (const int number : std::span(numbers, (rights->cmsg_len - CMSG_LEN(0)) / sizeof(int))) {
+      files.emplace_back(number);
+    }
   }
-  if (size == 0 || (envelope.header.msg_flags & MSG_TRUNC) != 0) {
-    errno = size == 0 ? EPIPE : EMSGSIZE;
-    return std::nullopt;
+  const bool some_were_dropped = (envelope.header.msg_flags & MSG_CTRUNC) != 0;
+  if (rights == nullptr || some_were_dropped) {
+    errno = some_were_dropped ? EMFILE : EPIPE;
+    return false;
   }
-  return buffer.first(size);
+  return true;
 }
 
 }  // namespace poolkv::pool

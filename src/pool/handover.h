@@ -1,5 +1,5 @@
 // How a worker gets the shared memory. The owner's socket keeps messages whole. Its first one is a
-// Greeting, and if that is a welcome, each of the next ones carries a file: the index, the worker's
+// Greeting, and if that is a welcome, the next ones carry files: the index, the worker's
 // lease table, its mailboxes, and the segments in order. From then on only the worker sends.
 #pragma once
 
@@ -43,9 +43,12 @@ class SocketAddress {
   Fd folder_;
 };
 
-// Neither of these waits. Both leave the reason for a failure in errno, and a closed socket is EPIPE.
-bool send_message(const Fd& socket, ByteSpan message, const Fd& file = {});
-// Without `file`, any that was sent along is dropped. A message too long for `buffer` is a failure.
-std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer, Fd* file = nullptr);
+// None of these waits. They leave the reason for a failure in errno, and a closed socket is EPIPE.
+bool send_message(const Fd& socket, ByteSpan message);
+// A message too long for `buffer` is a failure. Files that were sent with it are dropped.
+std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer);
+bool send_files(const Fd& socket, std::span<const Fd* const> files);
+// Appends those of one message, which may not be all that were sent.
+bool receive_files(const Fd& socket, std::vector<Fd>& files);
 
 }  // namespace poolkv::pool

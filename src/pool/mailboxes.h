@@ -1,8 +1,11 @@
-// Where an owner leaves its replies to one worker. Each request in flight has a mailbox with a futex,
-// so the owner wakes the very thread that waits, and never has to queue for a worker that is stopped.
+// Where an owner leaves its replies to one worker. Each request in flight has a mailbox with a
+// futex, so the owner wakes the very thread that waits, and never has to queue for a worker that is
+// stopped.
 //
 // The owner only writes here.
 #pragma once
+
+#include <optional>
 
 #include "base/clock.h"
 #include "pool/memory.h"

@@ -27,7 +27,8 @@ constexpr Duration kPatienceForMemory = 3s;
 Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes, unsigned flags) {
   std::vector<SharedMemory> segments;
   for (size_t i = 0; i < segment_count(pool_bytes); ++i) {
-    auto segment = share_memory("poolkv-pool", segment_bytes(pool_bytes, i), Writers::kAnyone, flags);
+    auto segment =
+        share_memory("poolkv-pool", segment_bytes(pool_bytes, i), Writers::kAnyone, flags);
     if (!segment) {
       return segment.error();
     }
@@ -88,7 +89,8 @@ std::optional<uint64_t> back(const SharedMemory& segment, uint64_t offset, bool 
 
 Result<Segments> back_in_parallel(std::vector<SharedMemory> segments, bool collapse) {
   // Neighbouring steps are in different files, so that the threads share few of the kernel's locks.
-  const uint64_t steps_in_segment = round_up(segments[0].mapping.bytes().size(), kStepBytes) / kStepBytes;
+  const uint64_t steps_in_segment =
+      round_up(segments[0].mapping.bytes().size(), kStepBytes) / kStepBytes;
   const uint64_t steps = steps_in_segment * segments.size();
   std::atomic<uint64_t> next = 0;
   std::atomic<uint64_t> huge_bytes = 0;
