@@ -17,7 +17,7 @@ class Attachment;
 // owner or the Client.
 class POOLKV_API View {
  public:
-  View(View&&) noexcept = default;
+  View(View&& other) noexcept = default;
   View& operator=(View&& other) noexcept;
   ~View();
 
@@ -31,17 +31,18 @@ class POOLKV_API View {
   std::shared_ptr<client::Attachment> attachment_;
   ByteSpan bytes_;
   uint32_t slot_ = 0;
+  uint16_t segment_ = 0;
   bool was_local_ = false;
 };
 
 // Room in the pool for one value. Destroying it without a commit aborts the put.
 class POOLKV_API Slot {
  public:
-  Slot(Slot&&) noexcept = default;
+  Slot(Slot&& other) noexcept = default;
   Slot& operator=(Slot&& other) noexcept;
   ~Slot();
 
-  MutableByteSpan buffer() const { return buffer_; }
+  MutableByteSpan buffer() const { return attachment_ ? buffer_ : MutableByteSpan(); }
 
   // Returns once the value is saved. Whatever the result, the buffer is no longer the caller's.
   Result<> commit(PutOptions options = {}, Timeout timeout = kDefaultTimeout);
@@ -53,6 +54,7 @@ class POOLKV_API Slot {
   std::shared_ptr<client::Attachment> attachment_;
   MutableByteSpan buffer_;
   uint32_t slot_ = 0;
+  uint16_t segment_ = 0;
   uint64_t key_high_ = 0;
   uint64_t key_low_ = 0;
 };

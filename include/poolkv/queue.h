@@ -62,9 +62,9 @@ class POOLKV_API Queue {
   std::vector<Ticket> drain();
 
  private:
-  explicit Queue(std::unique_ptr<client::Runner> runner);
+  explicit Queue(std::shared_ptr<client::Runner> runner);
 
-  std::unique_ptr<client::Runner> runner_;
+  std::shared_ptr<client::Runner> runner_;
 };
 
 }  // namespace poolkv

@@ -12,10 +12,17 @@ constexpr uint64_t kClaim = uint64_t{1} << 32;
 
 constexpr uint32_t kHitsKept = 4096;
 
+enum class Presence : uint32_t { kExpected, kArrived, kDeparted };
+
+bool decide(std::atomic<Presence>& presence, Presence outcome) {
+  Presence expected = Presence::kExpected;
+  return presence.compare_exchange_strong(expected, outcome);
+}
+
 }  // namespace
 
 struct alignas(64) LeaseTable::Header {
-  std::atomic<uint32_t> departed;
+  std::atomic<Presence> presence;
   std::atomic<uint32_t> hits_recorded;
   std::array<std::atomic<uint32_t>, kHitsKept> hits;  // A ring of slots plus one.
 };
@@ -67,12 +74,20 @@ void LeaseTable::collect_hits(std::vector<SlotId>& slots) {
   hits_collected_ = end;
 }
 
+bool LeaseTable::arrive() {
+  return decide(header_->presence, Presence::kArrived);
+}
+
+bool LeaseTable::turn_away() {
+  return decide(header_->presence, Presence::kDeparted);
+}
+
 void LeaseTable::depart() {
-  header_->departed = 1;
+  header_->presence = Presence::kDeparted;
 }
 
 bool LeaseTable::has_departed() const {
-  return header_->departed != 0;
+  return header_->presence == Presence::kDeparted;
 }
 
 }  // namespace poolkv::pool

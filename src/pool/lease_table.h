@@ -31,6 +31,10 @@ class LeaseTable {
   void record_hit(SlotId slot);
   void collect_hits(std::vector<SlotId>& slots);
 
+  // A worker arrives before it first uses the pool, and the owner turns away one that hung up
+  // without arriving. Only one of the two succeeds.
+  bool arrive();
+  bool turn_away();
   // The worker's word that it will never again read or write the pool. It needs no socket, as a
   // view can outlive that.
   void depart();

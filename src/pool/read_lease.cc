@@ -1,6 +1,15 @@
 #include "pool/read_lease.h"
 
 namespace poolkv::pool {
+namespace {
+
+// The clock is read between the two looks, so the entry was published while the lease held.
+bool still_holds(const Index& index, const Sighting& sighting, GroupId shard) {
+  const Epoch epoch = sighting.entry.epoch;
+  return epoch != Epoch{} && epoch == index.serving_epoch(shard) && index.still_shows(sighting);
+}
+
+}  // namespace
 
 std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases, const Digest& key,
                                           GroupId shard) {
@@ -8,15 +17,17 @@ std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases
   if (!sighting) {
     return std::nullopt;
   }
-  const IndexEntry& entry = sighting->entry;
-  leases.claim(entry.slot);
-  // The clock is read between the two looks, so the entry was published while the lease held.
-  const bool granted = entry.epoch != Epoch{} && entry.epoch == index.serving_epoch(shard);
-  if (!granted || !index.still_shows(*sighting)) {
-    leases.drop_claim(entry.slot);
+  leases.claim(sighting->entry.slot);
+  if (!still_holds(index, *sighting, shard)) {
+    leases.drop_claim(sighting->entry.slot);
     return std::nullopt;
   }
-  return entry;
+  return sighting->entry;
+}
+
+bool is_published(const Index& index, const Digest& key, GroupId shard) {
+  const std::optional<Sighting> sighting = index.find(key);
+  return sighting && still_holds(index, *sighting, shard);
 }
 
 }  // namespace poolkv::pool

@@ -12,4 +12,7 @@ namespace poolkv::pool {
 std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases, const Digest& key,
                                           GroupId shard);
 
+// The same question, for a worker that does not want the bytes.
+bool is_published(const Index& index, const Digest& key, GroupId shard);
+
 }  // namespace poolkv::pool

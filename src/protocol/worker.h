@@ -46,6 +46,10 @@ enum class ReadStatus : uint8_t {
   kOverBudget,
 };
 
+constexpr bool is_leased(ReadStatus status) {
+  return status == ReadStatus::kLocal || status == ReadStatus::kFetched;
+}
+
 struct ReadResult {
   ReadStatus status{};
   SlotId slot{};

@@ -145,7 +145,7 @@ void SocketGateway::read_request(Worker& worker) {
 void SocketGateway::hang_up(Worker& worker) {
   loop_.unwatch(worker.socket.get());
   worker.socket = {};
-  if (worker.leases->has_departed()) {
+  if (worker.leases->turn_away() || worker.leases->has_departed()) {
     remove(worker);
   }
 }

@@ -1,0 +1,21 @@
+set(sources attachment.cc channel.cc client.cc commits.cc connection.cc deadline.cc errors.cc fork.cc
+            handshake.cc lease.cc lookup.cc queue.cc reads.cc threads.cc writes.cc)
+
+add_library(poolkv_client_objects OBJECT ${sources})
+target_link_libraries(poolkv_client_objects PRIVATE poolkv_pool)
+
+# For programs and modules that should need no library of ours when they run.
+add_library(poolkv_client_static STATIC $<TARGET_OBJECTS:poolkv_client_objects>)
+
+add_library(poolkv_client SHARED $<TARGET_OBJECTS:poolkv_client_objects>)
+set_target_properties(poolkv_client PROPERTIES
+  OUTPUT_NAME poolkv VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+target_link_options(poolkv_client PRIVATE
+  LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map LINKER:--as-needed)
+
+foreach(library poolkv_client poolkv_client_static)
+  target_include_directories(${library} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
+  target_compile_features(${library} PUBLIC cxx_std_20)
+  target_link_libraries(${library} PRIVATE poolkv_pool)
+endforeach()

@@ -1,0 +1,173 @@
+#include "client/channel.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/codec.h"
+#include "pool/handover.h"
+
+namespace poolkv::client {
+
+using protocol::RequestId;
+using protocol::WorkerReply;
+using protocol::WorkerRequest;
+
+Call::~Call() {
+  if (channel_ != nullptr) {
+    channel_->leave_unread(mailbox_);
+  }
+}
+
+std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
+  const pool::Mailboxes& mailboxes = channel_->mailboxes_;
+  if (!deadline.wait([&](Duration longest) { return mailboxes.wait(mailbox_, longest); })) {
+    return std::nullopt;
+  }
+  std::optional<WorkerReply> reply = mailboxes.read(mailbox_);
+  std::exchange(channel_, nullptr)->give_back(mailbox_);
+  return reply;
+}
+
+Channel::Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const Bell> chores)
+    : socket_(std::move(socket)), mailboxes_(std::move(mailboxes)), chores_(std::move(chores)) {}
+
+std::optional<RequestId> Channel::take_mailbox(Deadline& deadline) {
+  std::optional<RequestId> id;
+  const auto take = [&](Duration longest) {
+    std::unique_lock lock(mutex_);
+    const auto can_go_on = [&] { return closed_ || mailboxes_in_use_ < pool::kMailboxes; };
+    if (!mailbox_freed_.wait_for(lock, longest, can_go_on) || closed_) {
+      return closed_.load();
+    }
+    if (free_mailboxes_.empty()) {
+      free_mailboxes_.push_back(mailboxes_touched_++);
+    }
+    const uint32_t mailbox = free_mailboxes_.back();
+    free_mailboxes_.pop_back();
+    ++mailboxes_in_use_;
+    mailboxes_.empty(mailbox);
+    id = RequestId{++requests_ * pool::kMailboxes + mailbox};
+    return true;
+  };
+  if (!deadline.has_passed()) {
+    deadline.wait(take);
+  }
+  return id;
+}
+
+void Channel::give_back(uint32_t mailbox) {
+  const std::lock_guard lock(mutex_);
+  free_mailboxes_.push_back(mailbox);
+  --mailboxes_in_use_;
+  mailbox_freed_.notify_one();
+}
+
+void Channel::leave_unread(uint32_t mailbox) {
+  const std::lock_guard lock(mutex_);
+  unread_mailboxes_.push_back(mailbox);
+  chores_->ring();
+}
+
+std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, Deadline& deadline) {
+  const Bytes message = encode(request);
+  bool sent = try_send(message);
+  if (!sent) {
+    deadline.wait([&](Duration longest) {
+      sent = send_when_there_is_room(message, longest);
+      return sent || closed_;
+    });
+  }
+  if (!sent) {
+    give_back(pool::mailbox_of(id));
+    return std::nullopt;
+  }
+  return Call(*this, pool::mailbox_of(id));
+}
+
+bool Channel::try_send(ByteSpan message) {
+  if (pool::send_message(socket_, message)) {
+    return true;
+  }
+  if (errno != EAGAIN && errno != ENOBUFS && errno != ENOMEM) {
+    close();
+  }
+  return false;
+}
+
+bool Channel::send_when_there_is_room(ByteSpan message, Duration longest) {
+  const Time until = Clock::now() + longest;
+  std::unique_lock lock(mutex_);
+  if (!turn_ended_.wait_for(lock, longest, [&] { return !turn_taken_; })) {
+    return false;
+  }
+  turn_taken_ = true;
+  lock.unlock();
+  pollfd room{socket(), POLLOUT, 0};
+  const bool sent =
+      try_send(message) ||
+      (await_ready({&room, 1}, std::max(until - Clock::now(), Duration())) && try_send(message));
+  lock.lock();
+  turn_taken_ = false;
+  turn_ended_.notify_one();
+  return sent;
+}
+
+void Channel::abandon(SlotId slot) {
+  if (!try_send(encode(WorkerRequest(protocol::Abandon{{slot}})))) {
+    const std::lock_guard lock(mutex_);
+    abandoned_.push_back(slot);
+    chores_->ring();
+  }
+}
+
+std::vector<WorkerReply> Channel::take_late_replies() {
+  std::unique_lock lock(mutex_);
+  const auto answered = std::ranges::partition(
+      unread_mailboxes_, [&](uint32_t mailbox) { return !mailboxes_.wait(mailbox, 0s); });
+  const std::vector<uint32_t> to_read(answered.begin(), answered.end());
+  unread_mailboxes_.erase(answered.begin(), answered.end());
+  lock.unlock();
+
+  std::vector<WorkerReply> replies;
+  for (const uint32_t mailbox : to_read) {
+    if (std::optional<WorkerReply> reply = mailboxes_.read(mailbox)) {
+      replies.push_back(*std::move(reply));
+    }
+    give_back(mailbox);
+  }
+  return replies;
+}
+
+void Channel::send_abandoned() {
+  const std::lock_guard lock(mutex_);
+  while (!abandoned_.empty()) {
+    const size_t count = std::min(abandoned_.size(), protocol::kMaxBatchKeys);
+    const auto first = abandoned_.end() - static_cast<ptrdiff_t>(count);
+    const WorkerRequest request = protocol::Abandon{{first, abandoned_.end()}};
+    if (!pool::send_message(socket_, encode(request))) {
+      return;
+    }
+    abandoned_.erase(first, abandoned_.end());
+  }
+}
+
+bool Channel::has_chores() const {
+  const std::lock_guard lock(mutex_);
+  return !unread_mailboxes_.empty() || !abandoned_.empty();
+}
+
+void Channel::close() {
+  const std::lock_guard lock(mutex_);
+  if (closed_.exchange(true)) {
+    return;
+  }
+  shutdown(socket(), SHUT_RDWR);
+  for (uint32_t mailbox = 0; mailbox < mailboxes_touched_; ++mailbox) {
+    mailboxes_.hang_up(mailbox);
+  }
+  mailbox_freed_.notify_all();
+}
+
+}  // namespace poolkv::client

@@ -1,0 +1,108 @@
+// Requests go to the owner over its socket, and each reply comes back in a mailbox of its own.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "client/deadline.h"
+#include "client/threads.h"
+#include "pool/mailboxes.h"
+
+namespace poolkv::client {
+
+class Channel;
+
+// A request that was sent. If it is dropped unanswered, its reply becomes one of the late ones.
+class Call {
+ public:
+  Call(Channel& channel, uint32_t mailbox) : channel_(&channel), mailbox_(mailbox) {}
+  Call(Call&& other) noexcept
+      : channel_(std::exchange(other.channel_, nullptr)), mailbox_(other.mailbox_) {}
+  ~Call();
+
+  // Empty if the time ran out or the channel closed. Once only.
+  template <class Reply>
+  std::optional<Reply> wait(Deadline& deadline) {
+    std::optional<protocol::WorkerReply> any = wait_for_any(deadline);
+    Reply* reply = any ? std::get_if<Reply>(&*any) : nullptr;
+    return reply != nullptr ? std::optional(std::move(*reply)) : std::nullopt;
+  }
+
+ private:
+  std::optional<protocol::WorkerReply> wait_for_any(Deadline& deadline);
+
+  Channel* channel_;
+  uint32_t mailbox_;
+};
+
+class Channel {
+ public:
+  // Rings `chores` whenever it has been left something that no caller will wait for.
+  Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const Bell> chores);
+
+  // Fills in the request's id and deadline. If empty, the owner never saw it.
+  template <class Request>
+  std::optional<Call> start(Request request, Deadline& deadline) {
+    const std::optional<protocol::RequestId> id = take_mailbox(deadline);
+    if (!id) {
+      return std::nullopt;
+    }
+    request.id = *id;
+    request.deadline = deadline.for_owner();
+    return send(*id, std::move(request), deadline);
+  }
+
+  template <class Reply, class Request>
+  std::optional<Reply> ask(Request request, Deadline& deadline) {
+    std::optional<Call> call = start(std::move(request), deadline);
+    return call ? call->wait<Reply>(deadline) : std::nullopt;
+  }
+
+  // While true, a thread should not start a call when it has another in flight: if all did, none
+  // would get a mailbox.
+  bool is_crowded() const { return mailboxes_in_use_ > pool::kMailboxes / 2; }
+
+  // Never waits.
+  void abandon(SlotId slot);
+
+  // The chores.
+  std::vector<protocol::WorkerReply> take_late_replies();
+  void send_abandoned();
+  bool has_chores() const;
+
+  int socket() const { return socket_.get(); }
+  void close();  // Ends every wait.
+  bool is_closed() const { return closed_; }
+
+ private:
+  friend class Call;
+
+  std::optional<protocol::RequestId> take_mailbox(Deadline& deadline);
+  void give_back(uint32_t mailbox);
+  void leave_unread(uint32_t mailbox);
+  std::optional<Call> send(protocol::RequestId id, const protocol::WorkerRequest& request,
+                           Deadline& deadline);
+  bool try_send(ByteSpan message);
+  bool send_when_there_is_room(ByteSpan message, Duration longest);
+
+  const Fd socket_;
+  pool::Mailboxes mailboxes_;
+  const std::shared_ptr<const Bell> chores_;
+  std::atomic<bool> closed_ = false;
+  std::atomic<uint32_t> mailboxes_in_use_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable mailbox_freed_;
+  std::condition_variable turn_ended_;
+  bool turn_taken_ = false;  // One thread at a time waits for room in the socket.
+  uint64_t requests_ = 0;
+  uint32_t mailboxes_touched_ = 0;
+  std::vector<uint32_t> free_mailboxes_;  // Last in, first out, so that few pages are ever used.
+  std::vector<uint32_t> unread_mailboxes_;
+  std::vector<SlotId> abandoned_;
+};
+
+}  // namespace poolkv::client

@@ -1,0 +1,128 @@
+// Client's calls that move no bytes. The others are in reads.cc and writes.cc.
+#include <poolkv/client.h>
+
+#include "client/commits.h"
+#include "client/errors.h"
+#include "client/lookup.h"
+
+namespace poolkv {
+namespace {
+
+using namespace client;
+
+// For at most one request's worth of valid keys.
+void erase(Connection& connection, Keys keys, std::span<const size_t> indexes, Deadline& deadline,
+           std::span<Result<>> results) {
+  for (bool again = true; again;) {
+    const Result<Visit> visit = connection.visit(deadline);
+    again = false;
+    if (visit) {
+      Attachment& owner = **visit;
+      protocol::Erase request;
+      for (const size_t index : indexes) {
+        request.keys.push_back(owner.digest(keys[index]));
+      }
+      if (std::optional<Call> call = owner.channel().start(std::move(request), deadline)) {
+        await_outcomes(owner, *call, indexes, deadline, results);
+        return;
+      }
+      again = owner.channel().is_closed();
+    }
+    for (const size_t index : indexes) {
+      results[index] =
+          visit ? no_answer_error(ErrorCode::kRefused, again) : as_refusal(visit.error());
+    }
+  }
+}
+
+Result<std::optional<Placement>> to_placement(protocol::Located located, const Digest& key,
+                                              const Limits& limits) {
+  using enum protocol::ReadStatus;
+  if (located.status == kMissing) {
+    return std::optional<Placement>();
+  }
+  if (located.status != kPresent && located.status != kDegraded) {
+    return read_error(located.status, limits);
+  }
+  return std::optional(
+      Placement{to_hex(key), located.size, located.pinned, std::move(located.owners)});
+}
+
+}  // namespace
+
+Client::Client(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+
+Result<Client> Client::connect(const std::string& socket_path, Timeout timeout) {
+  if (socket_path.empty()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "the socket's path is empty; give the owner's --socket"};
+  }
+  Result<std::shared_ptr<Connection>> connection = Connection::open(socket_path, timeout);
+  if (!connection) {
+    return connection.error();
+  }
+  return Client(*std::move(connection));
+}
+
+Result<> Client::delete_(Key key, Timeout timeout) {
+  return delete_many({&key, 1}, timeout).front();
+}
+
+std::vector<Result<>> Client::delete_many(Keys keys, Timeout timeout) {
+  Deadline deadline(timeout);
+  std::vector<Result<>> results;
+  std::vector<size_t> valid;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (results.emplace_back(check_key(keys[i]))) {
+      valid.push_back(i);
+    }
+  }
+  for (size_t first = 0; first < valid.size(); first += protocol::kMaxBatchKeys) {
+    erase(*connection_, keys, batch_at(std::span(valid), first), deadline, results);
+  }
+  return results;
+}
+
+Result<std::optional<Placement>> Client::where(Key key, Timeout timeout) {
+  if (const Result<> valid = check_key(key); !valid) {
+    return valid.error();
+  }
+  Deadline deadline(timeout);
+  while (true) {
+    const Result<Visit> visit = connection_->visit(deadline);
+    if (!visit) {
+      return visit.error();
+    }
+    Attachment& owner = **visit;
+    const protocol::Locate request{.key = owner.digest(key)};
+    if (auto located = owner.channel().ask<protocol::Located>(request, deadline)) {
+      return to_placement(*std::move(located), request.key, owner.limits());
+    }
+    if (!owner.channel().is_closed()) {
+      return no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
+    }
+  }
+}
+
+Result<std::string> Client::digest(Key key, Timeout timeout) {
+  if (const Result<> valid = check_key(key); !valid) {
+    return valid.error();
+  }
+  Deadline deadline(timeout);
+  const Result<Visit> owner = connection_->visit(deadline);
+  if (!owner) {
+    return owner.error();
+  }
+  return to_hex((*owner)->digest(key));
+}
+
+Result<Limits> Client::limits(Timeout timeout) {
+  Deadline deadline(timeout);
+  const Result<Visit> owner = connection_->visit(deadline);
+  if (!owner) {
+    return owner.error();
+  }
+  return (*owner)->limits();
+}
+
+}  // namespace poolkv

@@ -1,0 +1,100 @@
+#include "client/commits.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "client/errors.h"
+
+namespace poolkv::client {
+
+Commits::~Commits() {
+  while (finish_oldest()) {
+  }
+}
+
+protocol::ChainPosition Commits::position_of(size_t index) const {
+  if (!is_chain_) {
+    return {};
+  }
+  return {static_cast<uint16_t>(std::min<size_t>(index, UINT16_MAX - 1)),
+          static_cast<uint16_t>(std::min<size_t>(results_.size(), UINT16_MAX))};
+}
+
+bool Commits::start(Attachment& owner, std::span<Filled> window) {
+  protocol::Commit request{.pin = options_.pin, .if_absent = options_.if_absent};
+  std::vector<size_t> indexes;
+  uint64_t bytes = 0;
+  for (const Filled& filled : window) {
+    request.slots.push_back(Attachment::describe(filled.slot));
+    request.slots.back().checksum = filled.checksum;
+    request.slots.back().position = position_of(filled.index);
+    indexes.push_back(filled.index);
+    bytes += filled.slot.buffer().size();
+  }
+  while (owner.channel().is_crowded() && finish_oldest()) {
+  }
+  Visit visit = owner.visit();
+  std::optional<Call> call =
+      visit ? owner.channel().start(std::move(request), deadline_) : std::nullopt;
+  if (!call) {
+    for (const size_t index : indexes) {
+      results_[index] = no_answer_error(ErrorCode::kRefused, owner.channel().is_closed());
+    }
+    return false;
+  }
+  for (Filled& filled : window) {
+    Attachment::surrender(filled.slot);
+  }
+  bytes_in_flight_ += bytes;
+  in_flight_.push_back(
+      {owner.shared_from_this(), std::move(visit), *std::move(call), std::move(indexes), bytes});
+  return true;
+}
+
+bool Commits::finish_oldest() {
+  if (in_flight_.empty()) {
+    return false;
+  }
+  InFlight& oldest = in_flight_.front();
+  await_outcomes(*oldest.owner, oldest.call, oldest.indexes, deadline_, results_);
+  bytes_in_flight_ -= oldest.bytes;
+  in_flight_.pop_front();
+  return true;
+}
+
+std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, Deadline& deadline) {
+  std::vector<Result<>> results(slots.size());
+  std::optional<Commits> commits(std::in_place, options, /*is_chain=*/true, deadline, results);
+  for (size_t next = 0; next < slots.size();) {
+    const std::shared_ptr<Attachment> owner = Attachment::of(slots[next]);
+    const Result<Visit> visit = Attachment::visit_owner_of(slots[next]);
+    if (!visit) {
+      Attachment::abandon(slots[next]);
+      results[next++] = visit.error();
+      continue;
+    }
+    std::vector<Filled> window;
+    for (uint64_t bytes = 0; next < slots.size() && Attachment::of(slots[next]) == owner &&
+                             has_room(window.size(), bytes);
+         ++next) {
+      const ByteSpan value = slots[next].buffer();
+      window.push_back({next, std::move(slots[next]), crc32c(value)});
+      bytes += value.size();
+    }
+    commits->start(*owner, window);
+  }
+  commits.reset();
+  return results;
+}
+
+void await_outcomes(Attachment& owner, Call& call, std::span<const size_t> indexes,
+                    Deadline& deadline, std::span<Result<>> results) {
+  const auto reply = call.wait<protocol::WriteDone>(deadline);
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    results[indexes[i]] =
+        reply ? write_result(reply->outcomes.at(i), owner.limits())
+              : no_answer_error(ErrorCode::kOutcomeUnknown, owner.channel().is_closed());
+  }
+}
+
+}  // namespace poolkv::client

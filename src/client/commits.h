@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+
+#include "client/attachment.h"
+
+namespace poolkv::client {
+
+// A batch goes to the owner in windows of about this size, so that one window is replicated while
+// the next is being filled.
+inline constexpr uint64_t kWindowBytes = 4 * kMiB;
+
+constexpr bool has_room(size_t values_in_window, uint64_t bytes_in_window) {
+  return values_in_window < protocol::kMaxBatchKeys && bytes_in_window < kWindowBytes;
+}
+
+// A slot with its bytes in place.
+struct Filled {
+  size_t index;  // In the batch.
+  Slot slot;
+  uint32_t checksum;
+};
+
+// The commits of one batch that are on their way. Each one's outcome goes into `results`, by the
+// time that this is destroyed.
+class Commits {
+ public:
+  Commits(PutOptions options, bool is_chain, Deadline& deadline, std::span<Result<>> results)
+      : options_(options), is_chain_(is_chain), deadline_(deadline), results_(results) {}
+  ~Commits();
+
+  // False if the owner never saw it, and so the writes are refused.
+  bool start(Attachment& owner, std::span<Filled> window);
+  // False if there was none.
+  bool finish_oldest();
+  uint64_t bytes_in_flight() const { return bytes_in_flight_; }
+
+ private:
+  struct InFlight {
+    std::shared_ptr<Attachment> owner;
+    Visit visit;
+    Call call;
+    std::vector<size_t> indexes;
+    uint64_t bytes;
+  };
+
+  protocol::ChainPosition position_of(size_t index) const;
+
+  const PutOptions options_;
+  const bool is_chain_;
+  Deadline& deadline_;
+  const std::span<Result<>> results_;
+  std::deque<InFlight> in_flight_;
+  uint64_t bytes_in_flight_ = 0;
+};
+
+// Commits slots that the caller has filled, as one chain.
+std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, Deadline& deadline);
+
+// Waits for the answer to a commit or an erase, and gives its outcomes to `results` at `indexes`.
+void await_outcomes(Attachment& owner, Call& call, std::span<const size_t> indexes,
+                    Deadline& deadline, std::span<Result<>> results);
+
+}  // namespace poolkv::client

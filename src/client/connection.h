@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/attachment.h"
+
+namespace poolkv::client {
+
+// The way to whichever owner listens on a socket now. Its thread is on no call's path: it attaches
+// again when the owner restarts, and cleans up after calls that gave up.
+class Connection {
+ public:
+  static Result<std::shared_ptr<Connection>> open(const std::string& socket_path, Timeout timeout);
+
+  ~Connection();
+
+  // Empty while there is no owner. No lock, and no system call.
+  Visit try_visit();
+  // Waits for an owner.
+  Result<Visit> visit(Deadline& deadline);
+
+ private:
+  Connection(std::string socket_path, Bell bell);
+
+  Result<> attach(Deadline& deadline);
+  void keep_attached();
+  void watch(Attachment& attachment);
+
+  const Birthplace birthplace_;
+  const std::string socket_path_;
+  const std::shared_ptr<const Bell> bell_;
+  std::atomic<Attachment*> current_ = nullptr;
+  std::atomic<bool> closing_ = false;
+
+  std::mutex mutex_;
+  std::condition_variable attached_;
+  std::string why_detached_;
+  // A call may just have read `current_`, so each stays. A retired one holds next to nothing.
+  std::vector<std::shared_ptr<Attachment>> attachments_;
+
+  std::thread thread_;
+};
+
+}  // namespace poolkv::client

@@ -1,0 +1,25 @@
+// The client's words for all that can go wrong.
+#pragma once
+
+#include <poolkv/types.h>
+
+#include "protocol/worker.h"
+
+namespace poolkv::client {
+
+Result<> check_key(Key key);
+Result<> check_value_size(size_t size, const Limits& limits);
+Result<> check_one_for_each_key(Keys keys, size_t count, const char* what);
+
+// For a status that means "retry".
+Error read_error(protocol::ReadStatus status, const Limits& limits);
+Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits);
+
+// `code` says what a silent owner means for this call: retry, refused or unknown.
+Error no_answer_error(ErrorCode code, bool connection_lost);
+// The same error for a write that has not begun.
+Error as_refusal(Error error);
+Error lost_slot_error();
+Error inherited_error();
+
+}  // namespace poolkv::client

@@ -1,0 +1,32 @@
+// A forked child has copies of the client's objects, but not their threads or their shared memory,
+// and their locks may be held. It must neither use nor destroy them.
+#pragma once
+
+#include <cstdint>
+
+namespace poolkv::client {
+
+// Remembers the process that made it. Asking costs no system call.
+class Birthplace {
+ public:
+  Birthplace();
+
+  bool is_this_process() const;
+
+ private:
+  uint32_t forks_;
+};
+
+// A deleter that leaves an inherited object alone.
+struct UnlessInherited {
+  Birthplace birthplace;
+
+  template <class T>
+  void operator()(T* object) const {
+    if (birthplace.is_this_process()) {
+      delete object;
+    }
+  }
+};
+
+}  // namespace poolkv::client

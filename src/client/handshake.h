@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/deadline.h"
+#include "pool/index.h"
+#include "pool/lease_table.h"
+#include "pool/mailboxes.h"
+#include "protocol/fleet.h"
+
+namespace poolkv::client {
+
+// One segment of the pool. Views point into the first mapping, and slots into the second.
+struct SegmentMappings {
+  pool::Mapping readable;
+  pool::Mapping writable;
+};
+
+// All that an owner gives a worker, mapped.
+struct Handover {
+  Fd socket;
+  uint64_t pool_bytes;
+  protocol::Settings settings;
+  pool::Index index;
+  pool::LeaseTable leases;
+  pool::Mailboxes mailboxes;
+  std::vector<SegmentMappings> segments;
+};
+
+// Fails at once if nothing listens, and waits for an owner that is still starting.
+Result<Handover> shake_hands(const std::string& socket_path, Deadline& deadline);
+
+}  // namespace poolkv::client

@@ -1,0 +1,116 @@
+#include "client/lookup.h"
+
+#include "client/errors.h"
+
+namespace poolkv::client {
+namespace {
+
+using protocol::ReadMode;
+using protocol::ReadStatus;
+
+ReadMode mode_for(Want want) {
+  switch (want) {
+    case Want::kEach:
+      return ReadMode::kEach;
+    case Want::kPrefix:
+      return ReadMode::kPrefix;
+    default:
+      return ReadMode::kProbe;
+  }
+}
+
+bool is_open(const Finding& finding) {
+  return finding.status == ReadStatus::kSkipped && !finding.error;
+}
+
+bool find_locally(Attachment& owner, const Digest& key, Want want, Finding& finding) {
+  if (want == Want::kEach || want == Want::kPrefix) {
+    finding.view = owner.hit(key);
+  }
+  if (finding.view || (want == Want::kPresence && owner.has_locally(key))) {
+    finding.status = ReadStatus::kLocal;
+  }
+  return !is_open(finding);
+}
+
+// False if the attachment was retired under it, which leaves the finding open.
+bool take_result(Attachment& owner, const Digest& key, protocol::ReadResult result,
+                 Finding& finding) {
+  using enum ReadStatus;
+  if (is_leased(result.status)) {
+    finding.view = owner.open_view(result.slot, result.extent, result.status == kLocal);
+    if (!finding.view && owner.channel().is_closed()) {
+      return false;
+    }
+    result.status = finding.view ? result.status : kOverBudget;
+  }
+  finding.status = result.status;
+  if (!finding.view && result.status != kMissing && result.status != kPresent &&
+      result.status != kDegraded) {
+    finding.error = read_error(result.status, owner.limits());
+    finding.merely_late = result.status != kOverBudget && owner.is_served(key);
+  }
+  return true;
+}
+
+// False if the owner ended, and some findings are still open.
+bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
+               std::span<Finding> findings) {
+  std::vector<Digest> digests;
+  std::vector<Finding*> asked;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!is_open(findings[i])) {
+      continue;
+    }
+    const Digest key = owner.digest(keys[i]);
+    // A hit beyond a gap in a prefix could use up the budget that the gap needs.
+    const bool may_hit = want != Want::kPrefix || asked.empty();
+    if (!may_hit || !find_locally(owner, key, want, findings[i])) {
+      digests.push_back(key);
+      asked.push_back(&findings[i]);
+    }
+  }
+  if (asked.empty()) {
+    return true;
+  }
+  protocol::Read request{
+      .mode = mode_for(want), .budget_bytes = owner.budget_left(), .keys = digests};
+  const auto reply = owner.channel().ask<protocol::ReadDone>(std::move(request), deadline);
+  if (!reply && owner.channel().is_closed()) {
+    return false;
+  }
+  bool complete = true;
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (reply) {
+      complete &= take_result(owner, digests[i], reply->results.at(i), *asked[i]);
+    } else {
+      asked[i]->error = no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
+      asked[i]->merely_late = owner.is_served(digests[i]);
+    }
+  }
+  return complete;
+}
+
+}  // namespace
+
+std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline) {
+  std::vector<Finding> findings(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (const Result<> valid = check_key(keys[i]); !valid) {
+      findings[i].error = valid.error();
+    }
+  }
+  Result<Visit> owner = connection.visit(deadline);
+  while (owner && !ask_owner(**owner, keys, want, deadline, findings)) {
+    owner->reset();
+    owner = connection.visit(deadline);
+  }
+  for (Finding& finding : findings) {
+    if (is_open(finding)) {
+      finding.error = owner.error();
+    }
+  }
+  return findings;
+}
+
+}  // namespace poolkv::client

@@ -1,0 +1,275 @@
+// Client's puts: reserve, fill, commit.
+#include <poolkv/client.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/checksum.h"
+#include "client/commits.h"
+#include "client/errors.h"
+#include "client/lookup.h"
+
+namespace poolkv {
+namespace {
+
+using namespace client;
+using protocol::WriteOutcome;
+using Pieces = std::span<const ByteSpan>;
+
+// Small enough that the checksum finds in the cache what the copy has just brought there.
+constexpr size_t kChunkBytes = 32 * kKiB;
+
+// Asking which values are there already may take this share of the time. A shard that is silent
+// then leaves time to write to the others.
+constexpr int kProbeShare = 4;
+
+uint32_t fill(MutableByteSpan buffer, Pieces pieces) {
+  uint32_t checksum = 0;
+  for (ByteSpan piece : pieces) {
+    while (!piece.empty()) {
+      const size_t step = std::min(piece.size(), kChunkBytes);
+      std::memcpy(buffer.data(), piece.data(), step);
+      checksum = crc32c(buffer.first(step), checksum);
+      piece = piece.subspan(step);
+      buffer = buffer.subspan(step);
+    }
+  }
+  return checksum;
+}
+
+struct Room {
+  Result<Slot> slot;
+  bool over_budget = false;
+};
+
+// Empty if the owner has ended. For keys and sizes that are valid, and fit one request.
+std::optional<std::vector<Room>> ask_for_room(Attachment& owner, Keys keys,
+                                              std::span<const size_t> sizes, Deadline& deadline) {
+  protocol::Reserve request{.sizes = {sizes.begin(), sizes.end()}};
+  const auto reply = owner.channel().ask<protocol::Reserved>(std::move(request), deadline);
+  std::vector<Room> rooms;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!reply) {
+      rooms.push_back({no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
+    } else if (const auto& given = reply->reservations.at(i);
+               given.outcome != WriteOutcome::kApplied) {
+      rooms.push_back({write_result(given.outcome, owner.limits()).error(),
+                       given.outcome == WriteOutcome::kOverBudget});
+    } else if (std::optional<Slot> slot = owner.open_slot(given, owner.digest(keys[i]))) {
+      rooms.push_back({*std::move(slot)});
+    }
+  }
+  if (owner.channel().is_closed()) {
+    return std::nullopt;
+  }
+  return rooms;
+}
+
+// Gives the indexes of the writes that are valid, and an error in `results` to each of the others.
+template <class T>
+std::vector<size_t> validate(Connection& connection, Keys keys, std::span<const size_t> sizes,
+                             Deadline& deadline, std::vector<Result<T>>& results) {
+  const Result<> paired = check_one_for_each_key(keys, sizes.size(), "values");
+  const Result<Visit> owner = connection.visit(deadline);
+  std::vector<size_t> valid;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    Result<> verdict = paired ? check_key(keys[i]) : paired;
+    if (verdict) {
+      verdict = owner ? check_value_size(sizes[i], (*owner)->limits()) : as_refusal(owner.error());
+    }
+    if (verdict) {
+      valid.push_back(i);
+    }
+    results.emplace_back(verdict ? no_answer_error(ErrorCode::kRefused, false) : verdict.error());
+  }
+  return valid;
+}
+
+// One batch of puts from the caller's buffers.
+class PutBatch {
+ public:
+  PutBatch(Connection& connection, Keys keys, std::vector<Pieces> values, Timeout timeout);
+
+  std::vector<Result<>> run(PutOptions options, bool is_chain) &&;
+
+ private:
+  void skip_those_present();
+  std::vector<size_t> take_window(Attachment& owner, Commits& commits);
+  void put_window(Attachment& owner, Commits& commits);
+
+  Connection& connection_;
+  const Keys keys_;
+  const std::vector<Pieces> values_;
+  std::vector<size_t> sizes_;
+  Deadline deadline_;
+  std::vector<Result<>> results_;  // Of a put that is still waiting: why it has not been made.
+  std::deque<size_t> waiting_;
+};
+
+PutBatch::PutBatch(Connection& connection, Keys keys, std::vector<Pieces> values, Timeout timeout)
+    : connection_(connection), keys_(keys), values_(std::move(values)), deadline_(timeout) {
+  for (const Pieces pieces : values_) {
+    size_t& size = sizes_.emplace_back(0);
+    for (const ByteSpan piece : pieces) {
+      size += piece.size();
+    }
+  }
+  const std::vector<size_t> valid = validate(connection_, keys_, sizes_, deadline_, results_);
+  waiting_.assign(valid.begin(), valid.end());
+}
+
+std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
+  // A pin must reach the shard even if the value is there.
+  if (options.if_absent && !options.pin) {
+    skip_those_present();
+  }
+  std::optional<Commits> commits(std::in_place, options, is_chain, deadline_, results_);
+  while (!waiting_.empty() && !deadline_.has_passed()) {
+    const Result<Visit> owner = connection_.visit(deadline_);
+    if (owner) {
+      put_window(**owner, *commits);
+    } else {
+      for (const size_t index : std::exchange(waiting_, {})) {
+        results_[index] = as_refusal(owner.error());
+      }
+    }
+  }
+  commits.reset();
+  return std::move(results_);
+}
+
+void PutBatch::skip_those_present() {
+  const std::vector<size_t> all(waiting_.begin(), waiting_.end());
+  waiting_.clear();
+  Deadline share(deadline_, kProbeShare);
+  auto index = all.begin();
+  for_each_finding(connection_, pick(keys_, all), Want::kCopies, share, [&](const Finding& found) {
+    if (found.status == protocol::ReadStatus::kPresent) {
+      results_[*index] = {};
+    } else {
+      waiting_.push_back(*index);
+    }
+    ++index;
+    return true;
+  });
+}
+
+// Leaves half of the budget to the worker's other threads, if it can.
+std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
+  const uint64_t share = owner.limits().budget_bytes / 2;
+  std::vector<size_t> window;
+  uint64_t bytes = 0;
+  do {
+    window.push_back(waiting_.front());
+    bytes += sizes_[window.back()];
+    waiting_.pop_front();
+  } while (!waiting_.empty() && has_room(window.size(), bytes) &&
+           bytes + sizes_[waiting_.front()] <= share);
+  while ((commits.bytes_in_flight() + bytes > share || owner.channel().is_crowded()) &&
+         commits.finish_oldest()) {
+  }
+  return window;
+}
+
+void PutBatch::put_window(Attachment& owner, Commits& commits) {
+  const std::vector<size_t> window = take_window(owner, commits);
+  auto rooms = ask_for_room(owner, pick(keys_, window), pick<size_t>(sizes_, window), deadline_);
+  if (!rooms) {
+    waiting_.insert(waiting_.begin(), window.begin(), window.end());
+    return;
+  }
+  std::vector<Filled> filled;
+  std::vector<size_t> unwritten;
+  for (size_t i = 0; i < window.size(); ++i) {
+    Room& room = (*rooms)[i];
+    if (room.slot) {
+      const uint32_t checksum = fill(room.slot->buffer(), values_[window[i]]);
+      filled.push_back({window[i], *std::move(room.slot), checksum});
+    } else {
+      results_[window[i]] = room.slot.error();
+      if (room.over_budget) {
+        unwritten.push_back(window[i]);
+      }
+    }
+  }
+  if (filled.empty()) {
+    // Only the end of some other write can make room in the budget.
+    if (!unwritten.empty() && !commits.finish_oldest()) {
+      deadline_.pause();
+    }
+  } else if (!commits.start(owner, filled)) {
+    std::ranges::transform(filled, std::back_inserter(unwritten), &Filled::index);
+  }
+  waiting_.insert(waiting_.begin(), unwritten.begin(), unwritten.end());
+}
+
+std::vector<Pieces> as_pieces(std::span<const ByteSpan> values) {
+  std::vector<Pieces> pieces;
+  for (const ByteSpan& value : values) {
+    pieces.emplace_back(&value, 1);
+  }
+  return pieces;
+}
+
+std::vector<Pieces> as_pieces(std::span<const Gather> values) {
+  return {values.begin(), values.end()};
+}
+
+}  // namespace
+
+Result<> Client::put(Key key, ByteSpan data, PutOptions options, Timeout timeout) {
+  return put_many({&key, 1}, {&data, 1}, options, timeout).front();
+}
+
+std::vector<Result<>> Client::put_many(Keys keys, std::span<const ByteSpan> values,
+                                       PutOptions options, Timeout timeout) {
+  return PutBatch(*connection_, keys, as_pieces(values), timeout).run(options, /*is_chain=*/false);
+}
+
+std::vector<Result<>> Client::put_many_from(Keys keys, std::span<const Gather> values,
+                                            PutOptions options, Timeout timeout) {
+  return PutBatch(*connection_, keys, as_pieces(values), timeout).run(options, /*is_chain=*/false);
+}
+
+std::vector<Result<>> Client::save(Keys keys, std::span<const ByteSpan> blocks, Timeout timeout) {
+  return PutBatch(*connection_, keys, as_pieces(blocks), timeout)
+      .run({.if_absent = true}, /*is_chain=*/true);
+}
+
+std::vector<Result<>> Client::save_from(Keys keys, std::span<const Gather> blocks,
+                                        Timeout timeout) {
+  return PutBatch(*connection_, keys, as_pieces(blocks), timeout)
+      .run({.if_absent = true}, /*is_chain=*/true);
+}
+
+Result<Slot> Client::reserve(Key key, size_t size, Timeout timeout) {
+  return std::move(reserve_many({&key, 1}, {&size, 1}, timeout).front());
+}
+
+std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t> sizes,
+                                               Timeout timeout) {
+  Deadline deadline(timeout);
+  std::vector<Result<Slot>> results;
+  const std::vector<size_t> valid = validate(*connection_, keys, sizes, deadline, results);
+  for (size_t first = 0; first < valid.size();) {
+    const std::span<const size_t> window = batch_at(std::span(valid), first);
+    const Result<Visit> owner = connection_->visit(deadline);
+    if (!owner) {
+      results[valid[first++]] = as_refusal(owner.error());
+    } else if (auto rooms =
+                   ask_for_room(**owner, pick(keys, window), pick(sizes, window), deadline)) {
+      for (Room& room : *rooms) {
+        results[valid[first++]] = std::move(room.slot);
+      }
+    }
+  }
+  return results;
+}
+
+std::vector<Result<>> Client::commit_many(std::span<Slot> slots, PutOptions options,
+                                          Timeout timeout) {
+  Deadline deadline(timeout);
+  return commit_slots(slots, options, deadline);
+}
+
+}  // namespace poolkv
