@@ -5,6 +5,7 @@
 
 #include <array>
 #include <charconv>
+#include <cstddef>
 #include <cstring>
 
 namespace poolkv::net {
@@ -49,6 +50,13 @@ Result<Address> look_up(std::string_view text, int flags) {
 
 uint16_t Address::port() const {
   return ntohs(is_v4(*this) ? v4(*this).sin_port : v6(*this).sin6_port);
+}
+
+Address Address::with_port(uint16_t port) const {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  Address address = *this;
+  reinterpret_cast<sockaddr_in&>(address.storage).sin_port = htons(port);
+  return address;
 }
 
 bool Address::is_loopback() const {

@@ -18,6 +18,7 @@ struct Address {
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
 
   uint16_t port() const;
+  Address with_port(uint16_t port) const;
   bool is_loopback() const;
   bool is_wildcard() const;
   std::string text() const;

@@ -4,9 +4,12 @@
 #include <netinet/tcp.h>
 
 #include <cerrno>
+#include <optional>
 
 namespace poolkv::net {
 namespace {
+
+std::optional<Address> source;
 
 // Accepted sockets inherit these options from their listener.
 Fd open_socket(const Address& address) {
@@ -18,6 +21,16 @@ Fd open_socket(const Address& address) {
     setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   }
   return fd;
+}
+
+bool bind_source(const Fd& fd, const Address& destination) {
+  if (!source || source->storage.ss_family != destination.storage.ss_family ||
+      source->is_loopback() != destination.is_loopback()) {
+    return true;
+  }
+  const int on = 1;
+  setsockopt(fd.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+  return bind(fd.get(), source->get(), source->size) == 0;
 }
 
 }  // namespace
@@ -37,7 +50,8 @@ Result<Fd> listen_on(const Address& address) {
 
 Result<Fd> start_connect(const Address& address) {
   Fd fd = open_socket(address);
-  if (!fd || (connect(fd.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+  if (!fd || !bind_source(fd, address) ||
+      (connect(fd.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
     return errno_error("cannot connect");
   }
   return fd;
@@ -52,6 +66,10 @@ Result<> connect_result(int socket) {
     return errno_error("cannot connect");
   }
   return {};
+}
+
+void connect_from(const Address& address) {
+  source = address.with_port(0);
 }
 
 Address local_address(int socket) {

@@ -13,6 +13,10 @@ Result<Fd> listen_on(const Address& address);
 Result<Fd> start_connect(const Address& address);
 Result<> connect_result(int socket);
 
+// Makes this process's connections leave from the host of `address`, so that routes and firewalls
+// know a node by one address in both directions. Call it before any thread starts.
+void connect_from(const Address& address);
+
 Address local_address(int socket);
 
 }  // namespace poolkv::net

@@ -94,6 +94,7 @@ Result<Endpoints> open_endpoints(const DaemonOptions& options) {
   if (auto done = open_port("--http", options.http, open, endpoints.http); !done) {
     return done.error();
   }
+  net::connect_from(net::local_address(endpoints.listening.get()));
   if (!options.plain_http && !net::local_address(endpoints.http.get()).is_loopback()) {
     endpoints.http_credentials = endpoints.credentials;
   }
@@ -125,6 +126,12 @@ Result<std::vector<NamedAddress>> parse_masters(const std::vector<std::string>& 
     }
   }
   return parsed;
+}
+
+std::vector<std::string> addresses_of(const std::vector<NamedAddress>& masters) {
+  std::vector<std::string> addresses(masters.size());
+  std::ranges::transform(masters, addresses.begin(), &NamedAddress::address);
+  return addresses;
 }
 
 Result<Endpoints> start_daemon(const DaemonOptions& options) {

@@ -28,6 +28,7 @@ struct NamedAddress {
 
 // Each is "HOST:PORT" or "NAME=HOST:PORT".
 Result<std::vector<NamedAddress>> parse_masters(const std::vector<std::string>& masters);
+std::vector<std::string> addresses_of(const std::vector<NamedAddress>& masters);
 
 struct Endpoints {
   net::Credentials credentials;

@@ -4,7 +4,6 @@
 #include <iostream>
 
 #include "service/config_file.h"
-#include "service/units.h"
 
 namespace poolkv::service {
 namespace {
@@ -38,6 +37,7 @@ CLI::Option* declare(CLI::App& app, const Flags::Flag& flag) {
   }
   CLI::Option* option = app.add_option(flag.name)->type_name(flag.type);
   option->description(flag.help + (flag.is_required ? " (required)" : ""));
+  option->envname(flag.variable);
   option->default_str(flag.is_required ? "" : flag.default_text);
   return flag.is_list ? option->take_all() : option->take_last();
 }
@@ -82,6 +82,12 @@ int complain(const Error& error) {
   return error.code == ErrorCode::kInvalidArgument ? kExitUsage : kExitFailure;
 }
 
+Flags::Flag& Flags::Flag::or_from(std::string environment_variable) {
+  variable = std::move(environment_variable);
+  help += ", or set $" + variable;
+  return *this;
+}
+
 Flags::Flag& Flags::add(std::string name, std::string& value, std::string help) {
   const Setter set = [&value](const std::string& text) {
     value = text;
@@ -100,17 +106,24 @@ Flags::Flag& Flags::add(std::string name, Duration& value, std::string help) {
                                   parsed_by(parse_duration, value)});
 }
 
-Flags::Flag& Flags::add_size(std::string name, uint64_t& bytes, std::string help) {
-  return flags_.emplace_back(Flag{std::move(name), std::move(help), "SIZE", format_size(bytes),
-                                  parsed_by(parse_size, bytes)});
-}
-
 Flags::Flag& Flags::add(std::string name, std::vector<std::string>& values, std::string help) {
   const Setter set = [&values](const std::string& text) {
     std::ranges::copy(CLI::detail::split(text, ','), std::back_inserter(values));
     return Result<>();
   };
   return flags_.emplace_back(Flag{std::move(name), std::move(help), "A,B,...", "", set, true});
+}
+
+Flags::Flag& Flags::add_bytes(Flag flag, uint64_t most, std::function<void(uint64_t)> store) {
+  flag.set = [=](const std::string& text) -> Result<> {
+    const Result<uint64_t> size = parse_size(text);
+    if (!size || *size > most) {
+      return size ? usage_error("must be less than " + format_size(most)) : size.error();
+    }
+    store(*size);
+    return {};
+  };
+  return flags_.emplace_back(std::move(flag));
 }
 
 Flags::Flag& Flags::add_number(Flag flag, uint64_t least, uint64_t most,

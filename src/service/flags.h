@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/clock.h"
+#include "service/units.h"
 
 namespace poolkv::service {
 
@@ -32,8 +32,10 @@ class Flags {
     Setter set;
     bool is_list = false;
     bool is_required = false;
+    std::string variable;
 
     void required() { is_required = true; }
+    Flag& or_from(std::string environment_variable);
   };
 
   Flags(std::string program, std::string summary)
@@ -41,8 +43,7 @@ class Flags {
 
   Flag& add(std::string name, std::string& value, std::string help);
   Flag& add(std::string name, bool& value, std::string help);
-  Flag& add(std::string name, Duration& value, std::string help);       // "500ms", "30s"
-  Flag& add_size(std::string name, uint64_t& bytes, std::string help);  // "256MiB"
+  Flag& add(std::string name, Duration& value, std::string help);  // "500ms", "30s"
 
   // Given with commas between, or several times.
   Flag& add(std::string name, std::vector<std::string>& values, std::string help);
@@ -54,6 +55,14 @@ class Flags {
                       [&value](uint64_t number) { value = static_cast<T>(number); });
   }
 
+  // "256MiB"
+  template <std::unsigned_integral T>
+  Flag& add_size(std::string name, T& bytes, std::string help) {
+    return add_bytes({std::move(name), std::move(help), "SIZE", format_size(bytes)},
+                     std::numeric_limits<T>::max(),
+                     [&bytes](uint64_t size) { bytes = static_cast<T>(size); });
+  }
+
   // Adds --config: a TOML file whose keys are the flags' names. The command line wins over it.
   void allow_config_file() { allows_config_file_ = true; }
 
@@ -63,6 +72,7 @@ class Flags {
   std::optional<int> parse(int argc, char** argv) const { return parse({argv + 1, argv + argc}); }
 
  private:
+  Flag& add_bytes(Flag flag, uint64_t most, std::function<void(uint64_t)> store);
   Flag& add_number(Flag flag, uint64_t least, uint64_t most, std::function<void(uint64_t)> store);
 
   std::string program_;

@@ -1,0 +1,102 @@
+#include "admin/json.h"
+
+#include <nlohmann/json.hpp>
+
+namespace poolkv::admin {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Names come from other processes, and need not be valid UTF-8.
+std::string text_of(const Json& json, int indent) {
+  return json.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+Json describe(const MasterSummary& master) {
+  return {{"name", master.info.name},
+          {"state", name_of(master.state)},
+          {"address", master.info.address},
+          {"leads", master.leads},
+          {"leads_root", master.leads_root}};
+}
+
+Json describe(const protocol::OwnerStatus& owner) {
+  const protocol::OwnerIdentity& identity = owner.member.identity;
+  const protocol::OwnerReport& report = owner.report;
+  return {{"name", identity.name},
+          {"state", name_of(owner.member.state)},
+          {"incarnation", raw(owner.member.incarnation)},
+          {"machine", identity.machine},
+          {"address", identity.address},
+          {"pool_bytes", identity.pool_bytes},
+          {"saved_bytes", report.saved_bytes},
+          {"pinned_bytes", report.pinned_bytes},
+          {"cached_bytes", report.cached_bytes},
+          {"copies", owner.copies},
+          {"puts", report.puts},
+          {"refused_puts", report.refused_puts},
+          {"local_hits", report.local_hits},
+          {"remote_hits", report.remote_hits},
+          {"misses", report.misses},
+          {"evictions", report.evictions},
+          {"workers", report.workers},
+          {"oldest_lease_pid", report.oldest_lease_pid},
+          {"oldest_lease_seconds", report.oldest_lease_seconds}};
+}
+
+template <class T>
+Json describe(const std::vector<T>& nodes) {
+  Json list = Json::array();
+  for (const T& node : nodes) {
+    list.push_back(describe(node));
+  }
+  return list;
+}
+
+std::string_view name_of(protocol::EventKind kind) {
+  switch (kind) {
+    case protocol::EventKind::kEviction:
+      return "eviction";
+    case protocol::EventKind::kLoss:
+      return "loss";
+    case protocol::EventKind::kFence:
+      return "fence";
+    default:
+      return "repair";
+  }
+}
+
+}  // namespace
+
+std::string to_json(const FleetStatus& status) {
+  const std::vector<std::string> problems = status.problems();
+  const Json json = {{"healthy", problems.empty()},
+                     {"problems", problems},
+                     {"values", status.values},
+                     {"under_replicated", status.under_replicated},
+                     {"replicas", status.settings.replicas},
+                     {"shards", status.settings.shards},
+                     {"leaderless_shards", status.leaderless_shards},
+                     {"masters", describe(status.masters)},
+                     {"owners", describe(status.owners)}};
+  return text_of(json, 2);
+}
+
+std::string to_json(const protocol::Event& event) {
+  Json json = {
+      {"event", name_of(event.kind)}, {"group", raw(event.group)}, {"index", raw(event.index)}};
+  if (event.kind != protocol::EventKind::kFence) {
+    json["digest"] = to_hex(event.value.key);
+    json["size"] = event.value.size;
+    json["checksum"] = event.value.checksum;
+    json["value"] =
+        std::to_string(raw(event.value.id.writer)) + "." + std::to_string(event.value.id.sequence);
+  }
+  if (event.incarnation != Incarnation{}) {
+    json["owner"] = event.owner;
+    json["incarnation"] = raw(event.incarnation);
+  }
+  return text_of(json, -1);
+}
+
+}  // namespace poolkv::admin

@@ -1,0 +1,11 @@
+// What `poolkv status --json`, the status page and `poolkv events` give to other programs.
+#pragma once
+
+#include "admin/status.h"
+
+namespace poolkv::admin {
+
+std::string to_json(const FleetStatus& status);
+std::string to_json(const protocol::Event& event);
+
+}  // namespace poolkv::admin

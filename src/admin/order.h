@@ -1,0 +1,10 @@
+#pragma once
+
+#include "admin/session.h"
+
+namespace poolkv::admin {
+
+// Returns once the root group has committed the order, or has said why it will not.
+Result<> give_order(const Access& access, protocol::Order order, Duration patience);
+
+}  // namespace poolkv::admin

@@ -1,0 +1,72 @@
+#include "admin/session.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace poolkv::admin {
+
+Session::Session(const Access& access)
+    : addresses_(access.masters),
+      links_(loop_, {net::Role::kOperator, "operator"}, access.credentials, *this) {
+  links_.dial(addresses_);
+}
+
+void Session::send(LinkId link, const protocol::ToMaster& message) {
+  links_.send(link, encode(message));
+}
+
+void Session::send_to_all(const protocol::ToMaster& message) {
+  for (const auto& [link, peer] : up_) {
+    send(link, message);
+  }
+}
+
+bool Session::has_tried_all() const {
+  return std::ranges::all_of(addresses_, [&](const std::string& address) {
+    const auto is_it = [&](const auto& link) { return link.second.address == address; };
+    return failures_.contains(address) || std::ranges::any_of(up_, is_it);
+  });
+}
+
+std::string Session::trouble() const {
+  std::string lines;
+  for (const auto& [address, reason] : failures_) {
+    lines.append("\n  ").append(address).append(": ").append(reason);
+  }
+  return lines;
+}
+
+void Session::on_link_up(LinkId link, const net::Peer& peer) {
+  up_[link] = peer;
+  on_connected(link);
+}
+
+bool Session::on_frame(LinkId link, ByteSpan payload) {
+  return decode_each<protocol::FromMaster>(payload, [&](const protocol::FromMaster& message) {
+    if (const auto* status = std::get_if<protocol::MasterStatus>(&message)) {
+      discover(status->masters);
+    }
+    on_message(link, message);
+  });
+}
+
+void Session::on_link_down(LinkId link) {
+  up_.erase(link);
+}
+
+void Session::on_trouble(const net::Peer& peer, const std::string& reason) {
+  failures_[peer.address] = reason;
+}
+
+void Session::discover(const std::vector<protocol::MasterInfo>& masters) {
+  for (const protocol::MasterInfo& master : masters) {
+    const auto is_it = [&](const auto& link) { return link.second.name == master.name; };
+    if (std::ranges::none_of(up_, is_it) && std::ranges::count(addresses_, master.address) == 0) {
+      addresses_.push_back(master.address);
+      links_.dial(addresses_);
+    }
+  }
+}
+
+}  // namespace poolkv::admin

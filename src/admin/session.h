@@ -1,0 +1,48 @@
+#pragma once
+
+#include "net/links.h"
+#include "protocol/control.h"
+
+namespace poolkv::admin {
+
+// How an operator reaches a fleet. One master's address is enough to find the others.
+struct Access {
+  std::vector<std::string> masters;
+  net::Credentials credentials;
+};
+
+// An operator's links to every master, run by the calling thread.
+class Session : private net::LinkEvents {
+ public:
+  explicit Session(const Access& access);
+
+  std::function<void(LinkId)> on_connected = [](LinkId) {};
+  std::function<void(LinkId, const protocol::FromMaster&)> on_message;
+
+  void send(LinkId link, const protocol::ToMaster& message);
+  void send_to_all(const protocol::ToMaster& message);
+
+  // See EventLoop::run_until.
+  bool run_until(const std::function<bool()>& done, Time deadline) {
+    return loop_.run_until(done, deadline);
+  }
+
+  size_t connected() const { return up_.size(); }
+  bool has_tried_all() const;   // Each master is connected, or has failed to.
+  std::string trouble() const;  // Those failures, one on each line.
+
+ private:
+  void on_link_up(LinkId link, const net::Peer& peer) override;
+  bool on_frame(LinkId link, ByteSpan payload) override;
+  void on_link_down(LinkId link) override;
+  void on_trouble(const net::Peer& peer, const std::string& reason) override;
+  void discover(const std::vector<protocol::MasterInfo>& masters);
+
+  std::vector<std::string> addresses_;
+  std::map<LinkId, net::Peer> up_;
+  std::map<std::string, std::string> failures_;
+  net::EventLoop loop_;
+  net::Links links_;
+};
+
+}  // namespace poolkv::admin

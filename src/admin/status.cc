@@ -1,0 +1,178 @@
+#include "admin/status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace poolkv::admin {
+namespace {
+
+using protocol::MasterStatus;
+using protocol::OwnerState;
+
+constexpr Duration kAskInterval = 100ms;
+
+// How long a master that leads nothing is waited for, once all the leaders have answered.
+constexpr Duration kPatienceWithFollowers = 500ms;
+
+// A leader that has just been deposed may claim a shard too, with a lower term.
+std::map<GroupId, std::pair<protocol::ShardStatus, std::string>> shards_with_leaders(
+    const std::vector<MasterStatus>& answers) {
+  std::map<GroupId, std::pair<protocol::ShardStatus, std::string>> shards;
+  for (const MasterStatus& answer : answers) {
+    for (const protocol::ShardStatus& shard : answer.shards) {
+      if (auto& known = shards[shard.shard]; shard.term >= known.first.term) {
+        known = {shard, answer.name};
+      }
+    }
+  }
+  return shards;
+}
+
+MasterSummary summarize(const protocol::MasterInfo& info,
+                        const std::vector<MasterStatus>& answers) {
+  const auto answer = std::ranges::find(answers, info.name, &MasterStatus::name);
+  if (answer == answers.end()) {
+    return {.info = info};
+  }
+  return {.info = info,
+          .state = answer->caught_up ? MasterState::kLive : MasterState::kCatchingUp,
+          .leads_root = answer->leads_root};
+}
+
+void sum_copies(const std::vector<MasterStatus>& answers,
+                std::vector<protocol::OwnerStatus>& owners) {
+  std::map<Incarnation, uint64_t> copies;
+  for (const MasterStatus& answer : answers) {
+    for (const protocol::OwnerStatus& owner : answer.owners) {
+      copies[owner.member.incarnation] += owner.copies;
+    }
+  }
+  for (protocol::OwnerStatus& owner : owners) {
+    owner.copies = copies[owner.member.incarnation];
+  }
+}
+
+}  // namespace
+
+std::string_view name_of(MasterState state) {
+  switch (state) {
+    case MasterState::kLive:
+      return "live";
+    case MasterState::kCatchingUp:
+      return "catching_up";
+    default:
+      return "unreachable";
+  }
+}
+
+std::string_view name_of(OwnerState state) {
+  switch (state) {
+    case OwnerState::kLive:
+      return "live";
+    case OwnerState::kDraining:
+      return "draining";
+    case OwnerState::kSilent:
+      return "silent";
+    default:
+      return "removed";
+  }
+}
+
+std::vector<std::string> FleetStatus::problems() const {
+  std::vector<std::string> found;
+  if (!root_has_leader) {
+    found.emplace_back("the root group has no leader, so no owner can join");
+  }
+  if (leaderless_shards > 0) {
+    found.push_back(fmt::format("{} of {} shards have no leader, and their values are not counted",
+                                leaderless_shards, settings.shards));
+  }
+  for (const MasterSummary& master : masters) {
+    if (master.state != MasterState::kLive) {
+      const bool reached = master.state == MasterState::kCatchingUp;
+      found.push_back(fmt::format("master {} is {}", master.info.name,
+                                  reached ? "catching up" : "unreachable"));
+    }
+  }
+  std::vector<std::string> silent;
+  std::set<std::string> machines;
+  for (const protocol::OwnerStatus& owner : owners) {
+    if (owner.member.state == OwnerState::kSilent) {
+      silent.push_back(owner.member.identity.name);
+    } else if (owner.member.state == OwnerState::kLive) {
+      machines.insert(owner.member.identity.machine);
+    }
+  }
+  if (!silent.empty()) {
+    found.push_back(fmt::format("silent owners: {}", fmt::join(silent, ", ")));
+  }
+  if (machines.size() < settings.replicas) {
+    found.push_back(fmt::format("puts need live owners on {} machines, and there are {}",
+                                settings.replicas, machines.size()));
+  }
+  if (under_replicated > 0) {
+    found.push_back(fmt::format("{} values are short of copies", under_replicated));
+  }
+  return found;
+}
+
+FleetStatus combine(const std::vector<MasterStatus>& answers) {
+  const MasterStatus& newest = *std::ranges::max_element(
+      answers, {}, [](const auto& answer) { return std::pair(answer.leads_root, answer.version); });
+  FleetStatus status{
+      .settings = newest.settings, .owners = newest.owners, .root_has_leader = newest.leads_root};
+  sum_copies(answers, status.owners);
+  std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {
+    const std::string& name = owner.member.identity.name;
+    return std::pair<size_t, std::string_view>(name.size(), name);  // So o9 comes before o10.
+  });
+
+  const auto shards = shards_with_leaders(answers);
+  std::map<std::string, uint32_t> leads;
+  for (const auto& [id, led] : shards) {
+    status.values += led.first.values;
+    status.under_replicated += led.first.under_replicated;
+    ++leads[led.second];
+  }
+  status.leaderless_shards =
+      status.settings.shards - std::min<uint32_t>(status.settings.shards, shards.size());
+  for (const protocol::MasterInfo& info : newest.masters) {
+    status.masters.push_back(summarize(info, answers));
+    status.masters.back().leads = leads[info.name];
+  }
+  std::ranges::sort(status.masters, {}, [](const auto& master) { return master.info.name; });
+  return status;
+}
+
+Result<FleetStatus> fetch_status(const Access& access, Duration patience) {
+  Session session(access);
+  std::vector<MasterStatus> answers;
+  std::set<LinkId> answered;
+  session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
+  session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
+    if (const auto* answer = std::get_if<MasterStatus>(&message)) {
+      std::erase_if(answers, [&](const MasterStatus& old) { return old.name == answer->name; });
+      answers.push_back(*answer);
+      answered.insert(link);
+    }
+  };
+  const Time start = Clock::now();
+  const auto is_done = [&] {
+    const bool heard_all = session.has_tried_all() && answered.size() >= session.connected();
+    return (heard_all || Clock::now() > start + kPatienceWithFollowers) && !answers.empty() &&
+           combine(answers).is_complete();
+  };
+  while (!session.run_until(is_done, Clock::now() + kAskInterval) &&
+         Clock::now() < start + patience) {
+    session.send_to_all(protocol::AskStatus{});
+  }
+  if (answers.empty()) {
+    return Error{ErrorCode::kRetry,
+                 "no master answers; check that they run, their addresses and the credentials" +
+                     session.trouble()};
+  }
+  return combine(answers);
+}
+
+}  // namespace poolkv::admin

@@ -1,0 +1,41 @@
+// The state of a whole fleet, put together from what each master says of its own part.
+#pragma once
+
+#include "admin/session.h"
+
+namespace poolkv::admin {
+
+enum class MasterState : uint8_t { kLive, kCatchingUp, kUnreachable };
+
+struct MasterSummary {
+  protocol::MasterInfo info;
+  MasterState state = MasterState::kUnreachable;
+  uint32_t leads = 0;  // Shards.
+  bool leads_root = false;
+};
+
+struct FleetStatus {
+  protocol::Settings settings;
+  std::vector<MasterSummary> masters;
+  std::vector<protocol::OwnerStatus> owners;
+  bool root_has_leader = false;  // Without one, the owners' reports are empty.
+  uint32_t leaderless_shards = 0;
+  uint64_t values = 0;  // These two leave the leaderless shards out.
+  uint64_t under_replicated = 0;
+
+  bool is_complete() const { return root_has_leader && leaderless_shards == 0; }
+
+  // What an operator should look into, in sentences. None means healthy.
+  std::vector<std::string> problems() const;
+};
+
+std::string_view name_of(MasterState state);
+std::string_view name_of(protocol::OwnerState state);
+
+FleetStatus combine(const std::vector<protocol::MasterStatus>& answers);
+
+// Waits for `patience` at most for a complete status, and then gives what it has. It fails only if
+// no master has answered.
+Result<FleetStatus> fetch_status(const Access& access, Duration patience = 2s);
+
+}  // namespace poolkv::admin

@@ -1,0 +1,12 @@
+if(NOT TARGET poolkv_client_static)
+  return()
+endif()
+
+add_library(poolkv_local STATIC local/cluster.cc local/launch.cc local/plan.cc local/process.cc)
+target_link_libraries(poolkv_local PUBLIC poolkv_admin poolkv_client_static
+                                   PRIVATE nlohmann_json::nlohmann_json)
+
+add_executable(poolkv
+  cluster_commands.cc key_commands.cc main.cc member_commands.cc status_text.cc watch_commands.cc
+  with_fleet.cc)
+target_link_libraries(poolkv PRIVATE poolkv_local)

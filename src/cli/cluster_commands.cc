@@ -1,0 +1,130 @@
+#include <fmt/core.h>
+
+#include <iterator>
+#include <sstream>
+
+#include "cli/commands.h"
+#include "cli/local/launch.h"
+#include "net/timer.h"
+#include "service/daemon.h"
+#include "service/units.h"
+
+namespace poolkv::cli {
+namespace {
+
+constexpr unsigned kMaxLocalNodes = 254;
+
+std::vector<std::string> words_of(const std::string& text) {
+  std::istringstream stream(text);
+  return {std::istream_iterator<std::string>(stream), {}};
+}
+
+Result<> parse_pools(const std::vector<std::string>& texts, std::vector<uint64_t>& pools) {
+  if (!texts.empty()) {
+    pools.clear();
+  }
+  for (const std::string& text : texts) {
+    const Result<uint64_t> size = service::parse_size(text);
+    if (!size) {
+      return Error{ErrorCode::kInvalidArgument, "--pool: " + size.error().message};
+    }
+    pools.push_back(*size);
+  }
+  return {};
+}
+
+void announce(const local::Cluster& cluster) {
+  fmt::print("{} masters and {} owners are running.\n", cluster.masters.size(),
+             cluster.owners.size());
+  fmt::print("  to use it:   export POOLKV_SOCKET={}\n", cluster.owners.front().socket);
+  fmt::print("  to watch it: poolkv status --dir {}, or http://{}/\n", cluster.dir,
+             cluster.masters.front().http);
+  fmt::print("  to stop it:  poolkv down --dir {}\n", cluster.dir);
+  std::fflush(stdout);
+}
+
+// Until Ctrl-C, or until `poolkv down` has been run elsewhere.
+Result<> stay_with(const local::Cluster& cluster) {
+  net::EventLoop loop;
+  const service::StopSignals signals(loop, [&] { loop.stop(); });
+  announce(cluster);
+  const net::Timer watch(loop, 200ms, [&] {
+    if (local::find_processes(cluster.nodes()).empty()) {
+      loop.stop();
+    }
+  });
+  loop.run();
+  return local::stop(cluster);
+}
+
+}  // namespace
+
+int up(Flags& flags, const Arguments& arguments) {
+  local::LaunchOptions options;
+  protocol::Settings& settings = options.settings;
+  std::vector<std::string> pools;
+  std::string master_flags;
+  std::string owner_flags;
+  bool no_tls = false;
+  bool detach = false;
+  flags.add("--dir", options.dir, "a folder for the cluster's files").required();
+  flags.add("--masters", options.masters, "how many masters", 1, kMaxLocalNodes);
+  flags.add("--owners", options.owners, "how many owners", 1, kMaxLocalNodes);
+  flags.add("--pool", pools, "each owner's pool, or sizes to take in turn (256MiB)");
+  flags.add("--replicas", settings.replicas, "copies of each value", 1, protocol::kMaxReplicas);
+  flags.add("--detach", detach, "return once puts succeed, and leave the cluster running");
+  flags.add("--shards", settings.shards, "how many shards", 1);
+  flags.add("--shard-replicas", settings.shard_replicas, "masters in each shard's group", 1);
+  flags.add_size("--max-value", settings.max_value_bytes, "the largest value");
+  flags.add("--no-tls", no_tls, "make no credentials");
+  flags.add("--master-flags", master_flags, "more flags for each master, with spaces between");
+  flags.add("--owner-flags", owner_flags, "more flags for each owner, with spaces between");
+  flags.add("--timeout", options.patience, "how long the start may take");
+  if (const auto status = flags.parse(arguments)) {
+    return *status;
+  }
+  if (auto parsed = parse_pools(pools, options.pools); !parsed) {
+    return exit_status(parsed);
+  }
+  options.tls = !no_tls;
+  options.master_flags = words_of(master_flags);
+  options.owner_flags = words_of(owner_flags);
+  options.lifetime = detach ? local::Lifetime::kDetached : local::Lifetime::kWithCaller;
+  const Result<local::Cluster> cluster = local::launch(options);
+  if (!cluster) {
+    return complain(cluster.error());
+  }
+  if (!detach) {
+    return exit_status(stay_with(*cluster));
+  }
+  announce(*cluster);
+  return 0;
+}
+
+int down(Flags& flags, const Arguments& arguments) {
+  std::string dir;
+  flags.add("--dir", dir, "the folder that `poolkv up` was given").required();
+  if (const auto status = flags.parse(arguments)) {
+    return *status;
+  }
+  const Result<local::Cluster> cluster = local::read_cluster(dir);
+  return exit_status(cluster ? local::stop(*cluster) : cluster.error());
+}
+
+int credentials(Flags& flags, const Arguments& arguments) {
+  std::string folder;
+  uint16_t days = 3650;
+  flags.add("FOLDER", folder, "a new folder to write them in").required();
+  flags.add("--days", days, "how long they are good for", 1);
+  if (const auto status = flags.parse(arguments)) {
+    return *status;
+  }
+  const Result<> issued = net::issue_credentials(folder, days);
+  if (issued) {
+    fmt::print("Give {0}/master to the masters and {0}/owner to the owners. Keep {0}/operator.\n",
+               folder);
+  }
+  return exit_status(issued);
+}
+
+}  // namespace poolkv::cli

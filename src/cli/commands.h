@@ -1,0 +1,45 @@
+// The tool's commands. Each declares its flags, parses its arguments and returns its exit status.
+#pragma once
+
+#include "admin/session.h"
+#include "service/flags.h"
+
+namespace poolkv::cli {
+
+using service::complain;
+using service::Flags;
+using Arguments = std::vector<std::string>;
+
+// So that a script can tell "no such key" from a failure.
+inline constexpr int kExitNotFound = 3;
+
+// cluster_commands.cc
+int up(Flags& flags, const Arguments& arguments);
+int down(Flags& flags, const Arguments& arguments);
+int credentials(Flags& flags, const Arguments& arguments);
+
+// key_commands.cc
+int put(Flags& flags, const Arguments& arguments);
+int get(Flags& flags, const Arguments& arguments);
+int erase(Flags& flags, const Arguments& arguments);
+int where(Flags& flags, const Arguments& arguments);
+
+// watch_commands.cc
+int status(Flags& flags, const Arguments& arguments);
+int events(Flags& flags, const Arguments& arguments);
+
+// member_commands.cc
+int drain(Flags& flags, const Arguments& arguments);
+int remove_owner(Flags& flags, const Arguments& arguments);
+int add_master(Flags& flags, const Arguments& arguments);
+int remove_master(Flags& flags, const Arguments& arguments);
+
+inline int exit_status(const Result<>& result) {
+  return result ? 0 : complain(result.error());
+}
+
+// For the commands that talk to the masters: adds the flags that say how, parses, and runs `body`.
+int with_fleet(Flags& flags, const Arguments& arguments,
+               const std::function<Result<>(const admin::Access&)>& body);
+
+}  // namespace poolkv::cli

@@ -1,0 +1,125 @@
+#include <fmt/format.h>
+#include <poolkv/client.h>
+
+#include <fstream>
+#include <iostream>
+
+#include "cli/commands.h"
+
+namespace poolkv::cli {
+namespace {
+
+// What the four commands have in common.
+struct KeyCommand {
+  explicit KeyCommand(Flags& flags) : flags_(flags) {
+    flags.add("KEY", key, "1 to 1024 bytes").required();
+    flags.add("--socket", socket_, "the socket of this host's owner")
+        .or_from("POOLKV_SOCKET")
+        .required();
+    flags.add("--timeout", timeout, "how long to wait");
+  }
+
+  int run(const Arguments& arguments, const std::function<int(Client&)>& body) const {
+    if (const auto status = flags_.parse(arguments)) {
+      return *status;
+    }
+    Result<Client> client = Client::connect(socket_, timeout);
+    return client ? body(*client) : complain(client.error());
+  }
+
+  template <class T>
+  int report_absence(const Result<std::optional<T>>& answer) const {
+    if (!answer) {
+      return complain(answer.error());
+    }
+    fmt::print(stderr, "poolkv: not found: {}\n", key);
+    return kExitNotFound;
+  }
+
+  std::string key;
+  Duration timeout = kDefaultTimeout;
+
+ private:
+  Flags& flags_;
+  std::string socket_;
+};
+
+Result<std::string> read_file(const std::string& path, size_t limit) {
+  std::ifstream file(path == "-" ? "/dev/stdin" : path, std::ios::binary);
+  std::string bytes;
+  std::string piece(kMiB, '\0');
+  while (file && bytes.size() <= limit) {
+    file.read(piece.data(), std::ssize(piece));
+    bytes.append(piece, 0, file.gcount());
+  }
+  if (bytes.size() > limit) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{} is too large for a value, which may have {} bytes at most; split "
+                             "it over several keys",
+                             path, limit)};
+  }
+  if (!file.eof()) {
+    return errno_error("cannot read " + path);
+  }
+  return bytes;
+}
+
+Result<> write_file(const std::string& path, ByteSpan bytes) {
+  std::ofstream file;
+  if (path != "-") {
+    file.open(path, std::ios::binary);
+  }
+  std::ostream& out = path == "-" ? std::cout : file;
+  return out << as_text(bytes) << std::flush ? Result<>() : errno_error("cannot write " + path);
+}
+
+}  // namespace
+
+int put(Flags& flags, const Arguments& arguments) {
+  KeyCommand command(flags);
+  std::string path;
+  PutOptions options;
+  flags.add("FILE", path, "the value, or - for standard input").required();
+  flags.add("--pin", options.pin, "never evict the value");
+  flags.add("--if-absent", options.if_absent, "leave a value that is already there");
+  return command.run(arguments, [&](Client& client) {
+    const Result<Limits> limits = client.limits(command.timeout);
+    const auto value = limits ? read_file(path, limits->max_value_bytes) : limits.error();
+    return exit_status(value ? client.put(command.key, as_bytes(*value), options, command.timeout)
+                             : value.error());
+  });
+}
+
+int get(Flags& flags, const Arguments& arguments) {
+  KeyCommand command(flags);
+  std::string path = "-";
+  flags.add("FILE", path, "where to write the value, or - for standard output");
+  return command.run(arguments, [&](Client& client) {
+    const auto view = client.get(command.key, command.timeout);
+    return view && *view ? exit_status(write_file(path, (*view)->bytes()))
+                         : command.report_absence(view);
+  });
+}
+
+int erase(Flags& flags, const Arguments& arguments) {
+  KeyCommand command(flags);
+  return command.run(arguments, [&](Client& client) {
+    return exit_status(client.delete_(command.key, command.timeout));
+  });
+}
+
+int where(Flags& flags, const Arguments& arguments) {
+  KeyCommand command(flags);
+  return command.run(arguments, [&](Client& client) {
+    const auto found = client.where(command.key, command.timeout);
+    if (!found || !*found) {
+      return command.report_absence(found);
+    }
+    const Placement& placement = **found;
+    fmt::print("owners: {}\nsize:   {}\npinned: {}\ndigest: {}\n", fmt::join(placement.owners, " "),
+               placement.size, placement.pinned ? "yes" : "no", placement.digest);
+    return 0;
+  });
+}
+
+}  // namespace poolkv::cli

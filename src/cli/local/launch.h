@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cli/local/plan.h"
+
+namespace poolkv::local {
+
+// Starts a new cluster, and returns once a put has succeeded through every owner. A stopped one in
+// the same folder is replaced: its values went with its owners. After an error nothing runs.
+Result<Cluster> launch(LaunchOptions options);
+
+// Kills every node at once, also those that somebody has restarted. The files stay.
+Result<> stop(const Cluster& cluster);
+
+}  // namespace poolkv::local

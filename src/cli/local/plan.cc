@@ -1,0 +1,113 @@
+#include "cli/local/plan.h"
+
+#include <fmt/format.h>
+#include <sys/un.h>
+
+#include <filesystem>
+
+#include "net/socket.h"
+
+namespace poolkv::local {
+namespace {
+
+// Below the range that the kernel lends to outgoing connections, so that a stopped node's port is
+// still free when it comes back.
+constexpr unsigned kFirstPort = 10'000;
+constexpr unsigned kPorts = 22'000;
+
+// Each port stays taken while this exists, so none is picked twice.
+class PortPicker {
+ public:
+  std::string pick(const std::string& host) {
+    std::string address;
+    for (unsigned attempt = 0; attempt < kPorts; ++attempt) {
+      address = fmt::format("{}:{}", host, kFirstPort + entropy() % kPorts);
+      if (Result<Fd> socket = net::listen_on(*net::parse_address(address))) {
+        held_.push_back(std::move(*socket));
+        break;
+      }
+    }
+    return address;  // If none was free, the node will say why.
+  }
+
+ private:
+  std::vector<Fd> held_;
+};
+
+void append(std::vector<std::string>& argv, const std::vector<std::string>& words) {
+  argv.insert(argv.end(), words.begin(), words.end());
+}
+
+// Each node listens on a loopback address of its own, by which a test can tell its traffic.
+std::vector<Node> plan_nodes(char letter, unsigned subnet, unsigned count, const std::string& dir,
+                             PortPicker& ports) {
+  std::vector<Node> nodes;
+  for (unsigned i = 0; i < count; ++i) {
+    const std::string name = letter + std::to_string(i);
+    nodes.push_back({.name = name,
+                     .address = ports.pick(fmt::format("127.0.{}.{}", subnet, i + 1)),
+                     .http = ports.pick("127.0.0.1"),
+                     .log = fmt::format("{}/{}.log", dir, name)});
+  }
+  return nodes;
+}
+
+std::vector<std::string> common_argv(const Node& node, net::Role role, const Cluster& cluster,
+                                     const LaunchOptions& options) {
+  std::vector<std::string> masters;
+  for (const Node& master : cluster.masters) {
+    masters.push_back(master.name + "=" + master.address);
+  }
+  const std::string programs = options.programs.empty()
+                                   ? std::filesystem::read_symlink("/proc/self/exe").parent_path()
+                                   : std::filesystem::absolute(options.programs);
+  std::vector<std::string> argv = {fmt::format("{}/poolkv-{}", programs, name_of(role))};
+  append(argv, {"--name", node.name, "--listen", node.address, "--http", node.http});
+  append(argv, {"--masters", fmt::to_string(fmt::join(masters, ","))});
+  if (options.tls) {
+    append(argv, {"--credentials", fmt::format("{}/credentials/{}", cluster.dir, name_of(role))});
+  }
+  return argv;
+}
+
+std::string socket_path(const std::string& dir, const std::string& name) {
+  const std::string path = fmt::format("{}/{}.sock", dir, name);
+  const bool fits = path.size() < sizeof sockaddr_un::sun_path;
+  return fits ? path : fmt::format("/tmp/poolkv-{:016x}-{}.sock", entropy(), name);
+}
+
+}  // namespace
+
+Cluster plan_cluster(const LaunchOptions& options) {
+  PortPicker ports;
+  Cluster cluster{.dir = options.dir,
+                  .credentials = options.tls ? options.dir + "/credentials/operator" : "",
+                  .masters = plan_nodes('m', 1, options.masters, options.dir, ports),
+                  .owners = plan_nodes('o', 2, options.owners, options.dir, ports)};
+  for (Node& master : cluster.masters) {
+    master.data_dir = options.dir + "/" + master.name;
+    master.argv = common_argv(master, net::Role::kMaster, cluster, options);
+    append(master.argv, {"--data-dir", master.data_dir});
+    append(master.argv, options.master_flags);
+  }
+  for (size_t i = 0; i < cluster.owners.size(); ++i) {
+    Node& owner = cluster.owners[i];
+    owner.socket = socket_path(options.dir, owner.name);
+    owner.argv = common_argv(owner, net::Role::kOwner, cluster, options);
+    append(owner.argv, {"--machine", owner.name, "--socket", owner.socket});
+    append(owner.argv, {"--pool", std::to_string(options.pools[i % options.pools.size()])});
+    append(owner.argv, options.owner_flags);
+  }
+  return cluster;
+}
+
+Node plan_format(const Node& master, const protocol::Settings& settings) {
+  Node format = master;
+  append(format.argv, {"--format", "--replicas", std::to_string(settings.replicas)});
+  append(format.argv, {"--shards", std::to_string(settings.shards)});
+  append(format.argv, {"--shard-replicas", std::to_string(settings.shard_replicas)});
+  append(format.argv, {"--max-value", std::to_string(settings.max_value_bytes)});
+  return format;
+}
+
+}  // namespace poolkv::local

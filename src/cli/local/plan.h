@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cli/local/process.h"
+
+namespace poolkv::local {
+
+struct LaunchOptions {
+  std::string dir;
+  unsigned masters = 3;
+  unsigned owners = 4;
+  std::vector<uint64_t> pools = {256 * kMiB};  // The owners take these sizes in turn.
+  protocol::Settings settings;
+  bool tls = true;
+  std::vector<std::string> master_flags;
+  std::vector<std::string> owner_flags;
+  std::string programs;  // The folder with the daemons. By default, that of this program.
+  Lifetime lifetime = Lifetime::kWithCaller;
+  Duration patience = 120s;
+};
+
+// Chooses every node's ports, paths and command line. `options.dir` must be absolute.
+Cluster plan_cluster(const LaunchOptions& options);
+
+// A master's command for formatting its disk. Its own `argv` never does that.
+Node plan_format(const Node& master, const protocol::Settings& settings);
+
+}  // namespace poolkv::local

@@ -1,0 +1,110 @@
+#include "cli/status_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "service/units.h"
+
+namespace poolkv::cli {
+namespace {
+
+using protocol::OwnerReport;
+using protocol::OwnerStatus;
+using service::format_size;
+using Table = std::vector<std::vector<std::string>>;
+
+std::string share(uint64_t part, uint64_t whole) {
+  return whole == 0 ? "-" : fmt::format("{:.1f}%", 100.0 * part / whole);
+}
+
+std::string hit_ratio(const OwnerReport& report) {
+  const uint64_t hits = report.local_hits + report.remote_hits;
+  return share(hits, hits + report.misses);
+}
+
+std::string lay_out(const Table& table) {
+  std::vector<size_t> widths(table.front().size());
+  for (const auto& row : table) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text = "\n";
+  for (const auto& row : table) {
+    for (size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+std::string verdict(const admin::FleetStatus& status) {
+  const std::vector<std::string> problems = status.problems();
+  return problems.empty() ? "Healthy.\n"
+                          : fmt::format("Needs attention:\n  {}\n", fmt::join(problems, "\n  "));
+}
+
+std::string totals(const admin::FleetStatus& status) {
+  uint64_t pool_bytes = 0;
+  OwnerReport sum;
+  for (const auto& [member, report, copies] : status.owners) {
+    if (member.state != protocol::OwnerState::kLive &&
+        member.state != protocol::OwnerState::kDraining) {
+      continue;
+    }
+    pool_bytes += member.identity.pool_bytes;
+    for (const auto field :
+         {&OwnerReport::saved_bytes, &OwnerReport::pinned_bytes, &OwnerReport::cached_bytes,
+          &OwnerReport::puts, &OwnerReport::refused_puts, &OwnerReport::local_hits,
+          &OwnerReport::remote_hits, &OwnerReport::misses}) {
+      sum.*field += report.*field;
+    }
+  }
+  const uint64_t hits = sum.local_hits + sum.remote_hits;
+  return lay_out({
+      {"values", fmt::format("{}, with {} copies each; {} under-replicated", status.values,
+                             status.settings.replicas, status.under_replicated)},
+      {"pools", fmt::format("{} of {} full: {} saved, of which {} pinned, and {} cached",
+                            share(sum.saved_bytes + sum.cached_bytes, pool_bytes),
+                            format_size(pool_bytes), format_size(sum.saved_bytes),
+                            format_size(sum.pinned_bytes), format_size(sum.cached_bytes))},
+      {"gets", fmt::format("{}; hit ratio {}; local share of hits {}", hits + sum.misses,
+                           hit_ratio(sum), share(sum.local_hits, hits))},
+      {"puts", fmt::format("{} saved, {} refused", sum.puts, sum.refused_puts)},
+  });
+}
+
+std::string masters(const admin::FleetStatus& status) {
+  Table table = {{"MASTER", "STATE", "ADDRESS", "LEADS"}};
+  for (const admin::MasterSummary& master : status.masters) {
+    table.push_back(
+        {master.info.name, std::string(admin::name_of(master.state)), master.info.address,
+         fmt::format("{} shards{}", master.leads, master.leads_root ? " and the root" : "")});
+  }
+  return lay_out(table);
+}
+
+std::string owners(const admin::FleetStatus& status) {
+  Table table = {{"OWNER", "STATE", "POOL", "FULL", "COPIES", "HITS", "WORKERS", "OLDEST LEASE"}};
+  for (const auto& [member, report, copies] : status.owners) {
+    const uint64_t pool_bytes = member.identity.pool_bytes;
+    const std::string oldest_lease =
+        fmt::format("{} s, by pid {}", report.oldest_lease_seconds, report.oldest_lease_pid);
+    table.push_back({member.identity.name, std::string(admin::name_of(member.state)),
+                     format_size(pool_bytes),
+                     share(report.saved_bytes + report.cached_bytes, pool_bytes),
+                     std::to_string(copies), hit_ratio(report), std::to_string(report.workers),
+                     report.oldest_lease_pid == 0 ? "-" : oldest_lease});
+  }
+  return lay_out(table);
+}
+
+}  // namespace
+
+std::string status_text(const admin::FleetStatus& status) {
+  return verdict(status) + totals(status) + masters(status) + owners(status);
+}
+
+}  // namespace poolkv::cli

@@ -1,0 +1,198 @@
+#include "owner/daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "owner/daemon/metrics.h"
+#include "service/units.h"
+
+namespace poolkv::owner {
+namespace {
+
+constexpr Duration kChoreInterval = 100ms;
+
+std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
+  std::vector<transfer::Segment> segments;
+  for (const pool::SharedMemory& segment : pool.segments()) {
+    segments.push_back({segment.file.get(), segment.mapping.bytes()});
+  }
+  return segments;
+}
+
+}  // namespace
+
+Daemon::Daemon(const Options& options, Parts parts)
+    : drain_timeout_(options.drain_timeout),
+      parts_(std::move(parts)),
+      gateway_(*parts_.gateway),
+      links_(loop_, {net::Role::kOwner, parts_.identity.name}, parts_.credentials, *this),
+      outbox_(links_),
+      core_timer_(loop_, [this] { take_turn([](Time) {}); }),
+      transport_(transfer::TcpTransport::create(
+          segments_of(*parts_.pool), *this,
+          {.threads = options.transfer_threads,
+           .credentials = parts_.credentials ? &parts_.credentials : nullptr,
+           .encrypt = options.encrypt_data})),
+      core_(parts_.identity, {*this, *parts_.pool, *transport_}, entropy()),
+      mover_thread_([this] {
+        pthread_setname_np(pthread_self(), "mover");
+        mover_.run();
+      }) {}
+
+// The gateway goes last: until they have stopped, the other threads may reply through it.
+Daemon::~Daemon() {
+  transport_->stop();
+  mover_.stop();
+  mover_thread_.join();
+  parts_.gateway.reset();
+}
+
+template <class Event>
+void Daemon::take_turn(Event event) {
+  std::unique_lock lock(mutex_);
+  const Time now = Clock::now();
+  event(now);
+  const Time next = core_.poll(now);
+  const auto replies = std::exchange(replies_, {});
+  lock.unlock();
+
+  for (const auto& [worker, reply] : replies) {
+    gateway_.reply(worker, reply);
+  }
+  transport_->flush();
+  outbox_.flush();
+  core_timer_.ring_by(next);
+}
+
+Daemon::Ending Daemon::run() {
+  const service::StopSignals signals(loop_, [this] { on_stop_signal(); });
+  const net::Timer chores(loop_, kChoreInterval, [this] { do_chores(); });
+  links_.dial(parts_.masters);
+  loop_.run();
+  return ending_;
+}
+
+bool Daemon::is_ready() {
+  const std::lock_guard lock(mutex_);
+  return core_.is_ready(Clock::now());
+}
+
+void Daemon::collect(service::Metrics& metrics) {
+  std::unique_lock lock(mutex_);
+  const protocol::OwnerReport report = core_.report(Clock::now());
+  lock.unlock();
+  metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
+  add_metrics(*parts_.pool, metrics);
+  add_metrics(report, metrics);
+  add_metrics(transport_->counters(), metrics);
+}
+
+void Daemon::on_stop_signal() {
+  if (leave_by_) {
+    spdlog::warn("stopping at once");
+    loop_.stop();
+    return;
+  }
+  spdlog::info("moving values away for {} at most; a second signal stops at once",
+               service::format_duration(drain_timeout_));
+  leave_by_ = Clock::now() + drain_timeout_;
+  take_turn([&](Time) { core_.leave(); });
+}
+
+void Daemon::do_chores() {
+  const WorkerFacts facts = gateway_.facts();
+  bool has_left = false;
+  take_turn([&](Time) {
+    core_.set_worker_facts(facts.workers, facts.oldest_lease_pid, facts.oldest_lease_seconds);
+    has_left = core_.has_left();
+  });
+  if (leave_by_ && has_left) {
+    spdlog::info("stopping: nothing is left to move");
+    loop_.stop();
+  } else if (leave_by_ && Clock::now() >= *leave_by_) {
+    spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");
+    loop_.stop();
+  }
+}
+
+// What the core asks for, during a turn.
+
+void Daemon::send_to_master(LinkId link, ByteSpan batch) {
+  outbox_.add(link, batch);
+}
+
+void Daemon::set_masters(const std::vector<std::string>& addresses) {
+  loop_.post([this, addresses] { links_.dial(addresses); });
+}
+
+void Daemon::reply(WorkerId worker, const protocol::WorkerReply& reply) {
+  replies_.emplace_back(worker, reply);
+}
+
+void Daemon::start_move(const Move& move) {
+  mover_.post([this, move] {
+    std::ranges::copy(parts_.pool->bytes(move.from), parts_.pool->bytes(move.to).begin());
+    take_turn([&](Time now) { core_.on_moved(move, now); });
+  });
+}
+
+void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
+  loop_.post([this, incarnation, settings] {
+    transport_->accept_from(std::move(parts_.listening));
+    gateway_.admit(*parts_.pool, settings, *this);
+    spdlog::info("joined the fleet as incarnation {}", raw(incarnation));
+  });
+}
+
+void Daemon::on_fenced() {
+  ending_ = Ending::kFenced;
+  loop_.stop();
+}
+
+// Events, each on the thread of the part that it comes from.
+
+void Daemon::on_link_up(LinkId link, const net::Peer& peer) {
+  spdlog::info("linked to {} at {}", peer.name, peer.address);
+  ++master_links_;
+  take_turn([&](Time now) { core_.on_link_up(link, now); });
+}
+
+bool Daemon::on_frame(LinkId link, ByteSpan payload) {
+  bool understood = true;
+  take_turn([&](Time now) { understood = core_.on_master_batch(link, payload, now); });
+  return understood;
+}
+
+void Daemon::on_link_down(LinkId link) {
+  --master_links_;
+  take_turn([&](Time now) { core_.on_link_down(link, now); });
+}
+
+void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request) {
+  take_turn([&](Time now) { core_.on_request(worker, request, now); });
+}
+
+void Daemon::on_worker_gone(WorkerId worker) {
+  take_turn([&](Time now) { core_.on_worker_gone(worker, now); });
+}
+
+void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result) {
+  take_turn([&](Time now) { core_.on_pulled(id, result, now); });
+}
+
+void Daemon::on_asked(transfer::ServeId id, const transfer::Route& route) {
+  take_turn([&](Time now) { core_.on_asked(id, route, now); });
+}
+
+void Daemon::on_served(transfer::ServeId id) {
+  take_turn([&](Time now) { core_.on_served(id, now); });
+}
+
+void Daemon::on_note(ByteSpan note) {
+  take_turn([&](Time now) { core_.on_note(note, now); });
+}
+
+void Daemon::on_unreachable(Incarnation peer) {
+  take_turn([&](Time now) { core_.on_unreachable(peer, now); });
+}
+
+}  // namespace poolkv::owner

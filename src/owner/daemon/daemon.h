@@ -1,0 +1,91 @@
+#pragma once
+
+#include <thread>
+
+#include "net/links.h"
+#include "owner/core/owner.h"
+#include "owner/daemon/options.h"
+#include "owner/daemon/outbox.h"
+#include "service/metrics.h"
+#include "transfer/tcp_transport.h"
+
+namespace poolkv::owner {
+
+// Joins the owner's core to the real world. The core has no thread: whichever thread has an event
+// takes a turn at it under one mutex, and then makes the system calls that the turn asked for.
+// Handing events to a thread of its own would add a wake-up to each, which costs more than a turn.
+//
+// The threads are the gateway's, the transport's, the mover, and the caller of `run`. That one has
+// only the timers and the masters' links, so no transfer can delay the renewal of a lease.
+class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEvents {
+ public:
+  struct Parts {
+    protocol::OwnerIdentity identity;
+    std::vector<std::string> masters;
+    net::Credentials credentials;
+    Fd listening;
+    std::unique_ptr<pool::Pool> pool;
+    std::unique_ptr<Gateway> gateway;
+  };
+
+  enum class Ending : uint8_t { kStopped, kFenced };
+
+  Daemon(const Options& options, Parts parts);
+  ~Daemon() override;
+
+  Ending run();
+
+  // For any thread.
+  bool is_ready();
+  void collect(service::Metrics& metrics);
+
+ private:
+  template <class Event>
+  void take_turn(Event event);
+
+  void on_stop_signal();
+  void do_chores();
+
+  void send_to_master(LinkId link, ByteSpan batch) override;
+  void set_masters(const std::vector<std::string>& addresses) override;
+  void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
+  void start_move(const Move& move) override;
+  void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
+  void on_fenced() override;
+
+  void on_link_up(LinkId link, const net::Peer& peer) override;
+  bool on_frame(LinkId link, ByteSpan payload) override;
+  void on_link_down(LinkId link) override;
+
+  void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
+  void on_worker_gone(WorkerId worker) override;
+
+  void on_pulled(transfer::PullId id, transfer::PullResult result) override;
+  void on_asked(transfer::ServeId id, const transfer::Route& route) override;
+  void on_served(transfer::ServeId id) override;
+  void on_note(ByteSpan note) override;
+  void on_unreachable(Incarnation peer) override;
+
+  const Duration drain_timeout_;
+  Parts parts_;
+  Gateway& gateway_;  // Also good while it is being destroyed, when its thread may be in a turn.
+
+  net::EventLoop loop_;
+  net::Links links_;
+  Outbox outbox_;
+  net::Timer core_timer_;
+  std::optional<Time> leave_by_;
+  std::atomic<uint32_t> master_links_ = 0;
+  std::atomic<Ending> ending_ = Ending::kStopped;
+
+  std::unique_ptr<transfer::TcpTransport> transport_;
+
+  std::mutex mutex_;
+  Owner core_;
+  std::vector<std::pair<WorkerId, protocol::WorkerReply>> replies_;
+
+  net::EventLoop mover_;
+  std::jthread mover_thread_;
+};
+
+}  // namespace poolkv::owner

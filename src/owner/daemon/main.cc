@@ -1,0 +1,79 @@
+#include <spdlog/spdlog.h>
+
+#include "net/socket.h"
+#include "owner/daemon/daemon.h"
+#include "service/monitor.h"
+#include "service/units.h"
+
+namespace poolkv::owner {
+namespace {
+
+// A supervisor should not restart after this: the two owners of one name would fence each other.
+constexpr int kExitFenced = 3;
+
+// The pool comes last, since it takes long and the other mistakes should be told first.
+Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& endpoints) {
+  if (options.encrypt_data && !endpoints.credentials) {
+    return Error{ErrorCode::kInvalidArgument, "--encrypt-data needs --credentials"};
+  }
+  const auto masters = service::parse_masters(options.daemon.masters);
+  if (!masters) {
+    return masters.error();
+  }
+  const auto identity = identity_of(options, net::local_address(endpoints.listening.get()));
+  if (!identity) {
+    return identity.error();
+  }
+  const Result<GatewayOptions> door = gateway_options(options);
+  auto gateway = door ? Gateway::open(*door) : door.error();
+  if (!gateway) {
+    return gateway.error();
+  }
+  auto pool =
+      pool::Pool::create(options.pool_bytes, options.no_huge_pages ? pool::HugePages::kNever
+                                                                   : pool::HugePages::kIfOffered);
+  if (!pool) {
+    return pool.error();
+  }
+  return Daemon::Parts{*identity,
+                       service::addresses_of(*masters),
+                       endpoints.credentials,
+                       std::move(endpoints.listening),
+                       std::move(*pool),
+                       std::move(*gateway)};
+}
+
+int run(const Options& options) {
+  Result<service::Endpoints> endpoints = service::start_daemon(options.daemon);
+  auto parts = endpoints ? gather_parts(options, *endpoints) : endpoints.error();
+  if (!parts) {
+    return service::complain(parts.error());
+  }
+  spdlog::info("started with a pool of {}; owners reach it at {}, and workers at {}",
+               service::format_size(options.pool_bytes), parts->identity.address, options.socket);
+  Daemon daemon(options, std::move(*parts));
+  const service::Monitor monitor(
+      *endpoints, {.is_ready = [&] { return daemon.is_ready(); },
+                   .collect = [&](service::Metrics& metrics) { daemon.collect(metrics); }});
+  if (daemon.run() == Daemon::Ending::kFenced) {
+    spdlog::error(
+        "fenced: another owner has registered under this name, or an operator has removed it; "
+        "starting again joins with an empty pool");
+    return kExitFenced;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace poolkv::owner
+
+int main(int argc, char** argv) {
+  poolkv::owner::Options options;
+  poolkv::service::Flags flags("poolkv-owner",
+                               "Holds one host's part of the pool, and serves its workers.");
+  add_flags(flags, options);
+  if (const auto status = flags.parse(argc, argv)) {
+    return *status;
+  }
+  return poolkv::owner::run(options);
+}

@@ -1,0 +1,43 @@
+#include "owner/daemon/metrics.h"
+
+namespace poolkv::owner {
+
+void add_metrics(const pool::Pool& pool, service::Metrics& out) {
+  out.gauge("owner_pool_bytes", "The size of the pool.", pool.size());
+  out.gauge("owner_huge_page_bytes", "How much of the pool is in huge pages.",
+            pool.huge_page_bytes());
+}
+
+void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
+  out.gauge("owner_saved_bytes", "Copies that count towards R.", report.saved_bytes);
+  out.gauge("owner_pinned_bytes", "Those of them that are never evicted.", report.pinned_bytes);
+  out.gauge("owner_cached_bytes", "Copies kept only for this host's reads.", report.cached_bytes);
+
+  const std::string gets = "Keys that this host's workers have read, by what came of it.";
+  out.counter("owner_gets_total", gets, report.local_hits, {{"result", "local_hit"}});
+  out.counter("owner_gets_total", gets, report.remote_hits, {{"result", "remote_hit"}});
+  out.counter("owner_gets_total", gets, report.misses, {{"result", "miss"}});
+  const std::string puts = "Values that this host's workers have put, by what came of it.";
+  out.counter("owner_puts_total", puts, report.puts, {{"result", "saved"}});
+  out.counter("owner_puts_total", puts, report.refused_puts, {{"result", "refused"}});
+  out.counter("owner_evictions_total", "Values evicted to make room here.", report.evictions);
+
+  out.gauge("owner_workers", "Workers that are attached.", report.workers);
+  out.gauge("owner_oldest_lease_seconds", "The age of the oldest read lease.",
+            report.oldest_lease_seconds);
+}
+
+void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {
+  out.gauge("transfer_connections", "Open connections with other owners.", counters.connections);
+  out.counter("transfer_connections_opened_total", "Connections opened with other owners.",
+              counters.connections_opened);
+  out.counter("transfer_sent_bytes_total", "Bytes of values sent.", counters.bytes_sent);
+  out.counter("transfer_received_bytes_total", "Bytes of values received.",
+              counters.bytes_received);
+  out.counter("transfer_silent_sources_total", "Times that a source gave no sign of life.",
+              counters.silent_sources);
+  out.counter("transfer_protocol_errors_total", "Connections closed for what they sent.",
+              counters.protocol_errors);
+}
+
+}  // namespace poolkv::owner

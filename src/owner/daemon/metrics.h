@@ -1,0 +1,14 @@
+#pragma once
+
+#include "pool/pool.h"
+#include "protocol/fleet.h"
+#include "service/metrics.h"
+#include "transfer/tcp_transport.h"
+
+namespace poolkv::owner {
+
+void add_metrics(const pool::Pool& pool, service::Metrics& out);
+void add_metrics(const protocol::OwnerReport& report, service::Metrics& out);
+void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out);
+
+}  // namespace poolkv::owner

@@ -1,0 +1,72 @@
+#include "owner/daemon/options.h"
+
+#include <grp.h>
+#include <unistd.h>
+
+#include <climits>
+
+namespace poolkv::owner {
+namespace {
+
+constexpr unsigned kMaxTransferThreads = 64;
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+}  // namespace
+
+void add_flags(service::Flags& flags, Options& options) {
+  options.machine = host_name();
+  service::add_daemon_flags(flags, options.daemon);
+  flags.add("--socket", options.socket, "the path of the workers' Unix socket").required();
+  flags.add_size("--pool", options.pool_bytes, "how much memory to hold values in").required();
+  flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
+  flags.add("--machine", options.machine, "owners that share this never count as two copies");
+  flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");
+  flags.add("--encrypt-data", options.encrypt_data, "encrypt values between owners");
+  flags.add("--no-huge-pages", options.no_huge_pages, "leave the host's huge pages to others");
+  flags.add("--transfer-threads", options.transfer_threads, "0 chooses by the number of cores", 0,
+            kMaxTransferThreads);
+  flags.add("--drain-timeout", options.drain_timeout, "how long to move values away after SIGTERM");
+}
+
+Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening) {
+  std::string address = options.advertise;
+  if (address.empty()) {
+    address = listening.is_wildcard() ? host_name() + ":" + std::to_string(listening.port())
+                                      : listening.text();
+  }
+  // Resolved here, once: an address belongs to one incarnation, and peers never wait for a name.
+  const Result<net::Address> resolved = net::resolve_address(address);
+  if (!resolved) {
+    return Error{ErrorCode::kInvalidArgument, "--advertise: " + resolved.error().message};
+  }
+  if (options.advertise.empty() && resolved->is_loopback() && !listening.is_loopback()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "this host's name stands for " + resolved->text() +
+                     ", which other owners cannot reach; give --advertise"};
+  }
+  return protocol::OwnerIdentity{.name = options.daemon.name,
+                                 .machine = options.machine,
+                                 .address = resolved->text(),
+                                 .pool_bytes = options.pool_bytes,
+                                 .nonce = entropy()};
+}
+
+Result<GatewayOptions> gateway_options(const Options& options) {
+  GatewayOptions gateway{.socket_path = options.socket};
+  if (!options.socket_group.empty()) {
+    const group* found = getgrnam(options.socket_group.c_str());
+    if (found == nullptr) {
+      return Error{ErrorCode::kInvalidArgument, "--socket-group: there is no group '" +
+                                                    options.socket_group + "'; create it first"};
+    }
+    gateway.group = found->gr_gid;
+  }
+  return gateway;
+}
+
+}  // namespace poolkv::owner
