@@ -13,7 +13,13 @@ struct AskStatus {};
 // From now on, send every Event that this master applies.
 struct Subscribe {};
 
-enum class Action : uint8_t { kDrainOwner, kRemoveOwner, kAddMaster, kRemoveMaster };
+enum class Action : uint8_t {
+  kDrainOwner,
+  kRemoveOwner,
+  kAddMaster,
+  kRemoveMaster,  // Moves its shards away. It stays reachable meanwhile.
+  kForgetMaster,  // Once it has no shards left, or is gone for good.
+};
 
 // To the root's leader. Answered with an OrderResult once it is committed.
 struct Order {
@@ -45,7 +51,7 @@ struct MasterStatus {
   std::string name;
   bool caught_up = false;
   bool leads_root = false;
-  uint32_t replicas = 0;  // Groups that it has a replica of.
+  uint32_t replicas = 0;  // Shards that it has a replica of.
   LogIndex version{};     // Of the root's state, which the next three come from.
   Settings settings;      // Without the secret.
   std::vector<MasterInfo> masters;

@@ -48,6 +48,7 @@ struct MasterInfo {
   MasterId id{};
   std::string name;
   std::string address;
+  bool leaving = false;  // Its replicas are moving to the others.
 };
 
 // How much an owner would like to be sent new values.

@@ -14,7 +14,6 @@ namespace poolkv::protocol {
 // Opens or extends a serving lease. It names the leader's term, which proves that the owner has
 // given up every lease of an earlier one.
 struct Renew {
-  Incarnation owner{};
   Term term{};
   Time sent;  // On the owner's clock; only echoed.
 };
@@ -80,6 +79,7 @@ struct Touch {
 
 struct ShardRequest {
   GroupId shard{};
+  Incarnation owner{};
   Epoch epoch{};
   std::variant<Renew, Lookup, Put, Delete, Adopt, Abort, Evict, Confirm, Forget, Touch> body;
 };

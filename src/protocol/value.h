@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <span>
 
 #include "base/digest.h"
 #include "base/ids.h"
@@ -11,6 +13,14 @@ inline constexpr size_t kMaxReplicas = 4;
 
 // The owners of a value's saved copies: R incarnations, then zeros.
 using Holders = std::array<Incarnation, kMaxReplicas>;
+
+inline std::span<const Incarnation> named(const Holders& holders) {
+  return {holders.begin(), std::ranges::find(holders, Incarnation{})};
+}
+
+inline bool names(const Holders& holders, Incarnation owner) {
+  return std::ranges::count(named(holders), owner) > 0;
+}
 
 // All that is needed to ask for a value's bytes and to believe them.
 struct Value {

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+
+#include "base/random.h"
+#include "consensus/groups.h"
+#include "master/core/fleet_state.h"
+#include "protocol/control.h"
+#include "protocol/outbox.h"
+
+namespace poolkv::master {
+
+// What the groups of one master share.
+struct Context {
+  consensus::Groups& groups;
+  Random random;
+  FleetState fleet;  // The root's state, as far as it has reached this master.
+  protocol::Outbox<protocol::FromMaster> outbox;
+  std::set<LinkId> owners;
+  std::set<LinkId> subscribers;
+
+  void announce(const protocol::Leading& leading) {
+    for (const LinkId link : owners) {
+      outbox.send(link, leading);
+    }
+  }
+
+  void publish(const protocol::Event& event) {
+    for (const LinkId link : subscribers) {
+      outbox.send(link, event);
+    }
+  }
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "master/core/roster.h"
+
+namespace poolkv::master {
+
+// The owners that cache each value, in the order in which they asked. The leader's soft state.
+// A value's holders are not listed: they are told of its end in any case.
+class Grants {
+ public:
+  using Owners = absl::InlinedVector<Incarnation, 4>;
+
+  // Returns the owner that `owner` should fetch the value from.
+  Incarnation grant(const protocol::Record& record, Incarnation owner, const Roster& roster);
+  void forget(const Digest& key, Incarnation owner);
+  Owners take(const Digest& key);
+
+ private:
+  using Table = absl::flat_hash_map<Digest, Owners>;
+
+  Table& table_of(const Digest& key) { return tables_[key.high % tables_.size()]; }
+
+  std::array<Table, 64> tables_;  // Many, so that growing one is a small step.
+};
+
+}  // namespace poolkv::master

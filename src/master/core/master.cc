@@ -1,0 +1,128 @@
+#include "master/core/master.h"
+
+#include "base/overloaded.h"
+
+namespace poolkv::master {
+
+Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
+               uint64_t seed)
+    : name_(std::move(name)),
+      fresh_secret_(fresh_secret),
+      host_(host),
+      context_{groups, Random(seed)},
+      root_(std::in_place, context_, fresh_secret) {}
+
+bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
+  context_.outbox.open(link);
+  const Overloaded handle{
+      [&](const protocol::ShardRequest& request) {
+        const Shard* replica = shard(request.shard);
+        if (replica != nullptr && replica->leader() != nullptr) {
+          replica->leader()->on_request(link, request, now);
+        }
+      },
+      [&](const protocol::Hello&) { greet(link); },
+      [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
+      [&](const protocol::Register& request) { root_->on_register(request); },
+      [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
+      [&](const protocol::Subscribe&) { context_.subscribers.insert(link); },
+      [&](const protocol::Order& order) { root_->on_order(link, order); },
+  };
+  return decode_each<protocol::ToMaster>(
+      batch, [&](const protocol::ToMaster& message) { std::visit(handle, message); });
+}
+
+void Master::on_link_down(LinkId link) {
+  // Its leases run on: a dead owner's workers can hit its index until the deadline.
+  context_.outbox.close(link);
+  context_.owners.erase(link);
+  context_.subscribers.erase(link);
+}
+
+void Master::poll(Time now) {
+  if (root_->take_masters_changed()) {
+    follow_shard_map();
+  }
+  root_->poll(now);
+  for (const auto& [id, shard] : shards_) {
+    if (ShardLeader* leader = shard.leader()) {
+      leader->poll(now);
+    }
+  }
+  context_.outbox.flush(now, [&](LinkId link, ByteSpan batch) { host_.send(link, batch); });
+}
+
+protocol::MasterStatus Master::status(Time now) const {
+  const FleetState::Facts& facts = context_.fleet.facts();
+  protocol::MasterStatus status{
+      .name = name_,
+      .caught_up = context_.groups.caught_up(),
+      .leads_root = root_->leading_term() && context_.groups.is_sure_leader(kRootGroup, now),
+      .replicas = static_cast<uint32_t>(shards_.size()),
+      .version = facts.version,
+      .settings = facts.settings,
+      .masters = facts.masters,
+  };
+  status.settings.secret = {};
+  absl::flat_hash_map<Incarnation, uint64_t> copies;
+  for (const auto& [id, shard] : shards_) {
+    if (shard.leader() == nullptr || !shard.leader()->is_sure(now)) {
+      continue;
+    }
+    const ShardState& state = shard.state();
+    status.shards.push_back(
+        {id, shard.leader()->term(), state.records().size(), state.under_replicated()});
+    for (const auto& [owner, count] : state.copies()) {
+      copies[owner] += count;
+    }
+  }
+  for (const protocol::Member& member : facts.members) {
+    status.owners.push_back(
+        {member, root_->report_of(member.incarnation), copies[member.incarnation]});
+  }
+  return status;
+}
+
+const Shard* Master::shard(GroupId id) const {
+  const auto found = shards_.find(id);
+  return found != shards_.end() ? &found->second : nullptr;
+}
+
+consensus::StateMachine& Master::open(GroupId group) {
+  close(group);
+  if (group == kRootGroup) {
+    return *root_;
+  }
+  return shards_.try_emplace(group, group, context_).first->second;
+}
+
+void Master::close(GroupId group) {
+  if (group == kRootGroup) {
+    context_.fleet = {};
+    root_.emplace(context_, fresh_secret_);
+  } else {
+    shards_.erase(group);
+  }
+}
+
+void Master::greet(LinkId link) {
+  context_.owners.insert(link);
+  if (const std::optional<Term> term = root_->leading_term()) {
+    context_.outbox.send(link, protocol::Leading{kRootGroup, *term});
+  }
+  for (const auto& [id, shard] : shards_) {
+    if (const ShardLeader* leader = shard.leader()) {
+      context_.outbox.send(link, protocol::Leading{id, leader->term()});
+    }
+  }
+}
+
+void Master::follow_shard_map() {
+  const FleetState::Facts& facts = context_.fleet.facts();
+  host_.set_masters(facts.masters);
+  for (size_t group = 0; group < facts.shard_map.size(); ++group) {
+    context_.groups.place(static_cast<GroupId>(group), facts.shard_map[group]);
+  }
+}
+
+}  // namespace poolkv::master

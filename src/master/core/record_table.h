@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/value.h"
+
+namespace poolkv::master {
+
+// One shard's records, in small pages, so that nothing ever touches all of them in one step. It
+// grows by linear hashing, one page at a time, and a snapshot shares the pages until they change.
+class RecordTable {
+ public:
+  // Remembers about four evicted keys for each record: 13 bits of the key, and 3 for its uses.
+  using Ghosts = std::array<uint16_t, 512>;
+
+  struct Page {
+    uint64_t generation = 0;     // A page from before the last `freeze` is copied to be changed.
+    std::vector<uint16_t> tags;  // Of each record's key: a search reads these, then one record.
+    std::vector<protocol::Record> records;
+    Ghosts ghosts{};
+  };
+
+  RecordTable() { append_page({}, {}); }
+  // With no pages, for a restoration to append them.
+  static RecordTable blank();
+
+  size_t size() const { return size_; }
+
+  // The pointer lasts until the next change.
+  const protocol::Record* find(const Digest& key) const;
+  void put(const protocol::Record& record);
+  void erase(const Digest& key);
+
+  void remember_evicted(const Digest& key, uint8_t uses);
+  // Zero if the key is not remembered.
+  uint8_t evicted_uses(const Digest& key) const;
+
+  // Growth moves records only to a later page, so a walk in order misses none.
+  size_t page_count() const { return pages_.size(); }
+  std::span<const protocol::Record> page(size_t index) const { return pages_[index]->records; }
+
+  // The pages as they are now, which will never change again.
+  std::vector<std::shared_ptr<const Page>> freeze();
+  void append_page(std::vector<protocol::Record> records, const Ghosts& ghosts);
+
+ private:
+  size_t page_of(const Digest& key) const;
+  Page& writable(size_t index);
+  void split_next_page();
+
+  std::vector<std::shared_ptr<Page>> pages_;
+  uint64_t generation_ = 0;
+  size_t size_ = 0;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "master/core/context.h"
+#include "master/core/proposals.h"
+
+namespace poolkv::master {
+
+// The replica of the root group. While it leads, it registers owners, notices their silence and
+// carries out the operator's orders.
+class Root : public consensus::StateMachine {
+ public:
+  Root(Context& context, DigestSecret fresh_secret)
+      : context_(context), fresh_secret_(fresh_secret) {}
+
+  std::optional<Term> leading_term() const;
+  protocol::OwnerReport report_of(Incarnation owner) const;
+  // Whether the masters or the shard map have changed since the last call.
+  bool take_masters_changed() { return std::exchange(masters_changed_, false); }
+
+  void on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now);
+  void on_register(const protocol::Register& request);
+  void on_order(LinkId link, const protocol::Order& order);
+  void poll(Time now);
+
+  void apply(LogIndex index, ByteSpan entry, Time now) override;
+  void lead(Term term, Time now) override;
+  void follow() override { leader_.reset(); }
+  std::unique_ptr<consensus::Snapshot> snapshot() override;
+  std::unique_ptr<consensus::Restoration> restore() override;
+
+ private:
+  struct Watch {
+    std::optional<Time> last_heard;
+    protocol::Heartbeat heartbeat;
+    Time proposed_until;  // Its health has just been proposed; give that time to apply.
+  };
+
+  struct Leader {
+    Term term{};
+    Proposals<RootCommand> proposals;
+    Time listening_since;  // An outage of the masters is not the owners' silence.
+    absl::btree_map<Incarnation, Watch> watches;
+    absl::btree_map<uint64_t, LinkId> orders;  // By nonce.
+    Ticker reviews{50ms};
+  };
+
+  void review_health(Time now);
+  std::vector<protocol::OwnerLoad> sample_loads();
+
+  Context& context_;
+  DigestSecret fresh_secret_;
+  bool masters_changed_ = false;
+  std::unique_ptr<Leader> leader_;
+};
+
+}  // namespace poolkv::master

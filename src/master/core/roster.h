@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/fleet.h"
+#include "protocol/value.h"
+
+namespace poolkv::master {
+
+// The root's members as one shard sees them. Each shard copies it into its own log, so that every
+// replica checks a commit against the same fences.
+struct Roster {
+  struct Entry {
+    Incarnation incarnation{};
+    protocol::OwnerState state{};
+    uint32_t machine = 0;  // A hash of its name.
+  };
+
+  LogIndex version{};          // In the root's log.
+  Incarnation newest{};        // Later ones are not known here yet, and so are not fenced.
+  std::vector<Entry> entries;  // Those that are not fenced, in order.
+
+  const Entry* find(Incarnation owner) const;
+  bool is_fenced(Incarnation owner) const;
+  bool is_away(Incarnation owner) const;  // Fenced or silent.
+
+  bool is_degraded(const protocol::Holders& holders) const;  // Some holder is away.
+  bool is_lost(const protocol::Holders& holders) const;      // Every holder is fenced.
+  // Whether `owner` in the place of `replaces` would leave the holders on distinct machines.
+  bool can_replace(const protocol::Holders& holders, Incarnation replaces, Incarnation owner) const;
+};
+
+}  // namespace poolkv::master

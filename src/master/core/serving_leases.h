@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "master/core/context.h"
+
+namespace poolkv::master {
+
+// The owners' serving leases on one shard in one term, and the revocations that each still owes.
+// Calls that can clear a debt append its key to `cleared`.
+class ServingLeases {
+ public:
+  using Body = decltype(protocol::ShardReply::body);
+
+  ServingLeases(GroupId shard, Context& context) : shard_(shard), context_(context) {}
+
+  // A later epoch proves that the owner has voided all its earlier grants.
+  void open(Incarnation owner, Epoch epoch, LinkId link, Time now, std::vector<Digest>& cleared);
+  // False while a revocation is overdue, so that a wedged owner cannot hold up a key for ever.
+  [[nodiscard]] bool extend(Incarnation owner, Time now);
+  void expire(Time now, std::vector<Digest>& cleared);
+
+  bool is_open(Incarnation owner) const;
+  bool is_open(Incarnation owner, Epoch epoch) const;
+
+  // These do nothing unless the owner's lease is open. The owner audits its copies in the next.
+  void send(Incarnation owner, const Body& body);
+  void send_lazily(Incarnation owner, const Body& body);
+  // True if the owner now owes a confirmation. With `awaited`, that will clear the value's key.
+  bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, Time now);
+  void confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared);
+
+ private:
+  struct Revocation {
+    std::optional<Digest> awaited_by;
+    Time sent;
+  };
+
+  struct Lease {
+    Epoch epoch{};
+    LinkId link{};
+    Time expires;
+    bool open = false;  // Once closed, an epoch stays closed: its revocations were skipped.
+    uint64_t confirmed = 0;
+    std::deque<Revocation> owed;
+  };
+
+  Lease* find_open(Incarnation owner);
+  static void clear(Lease& lease, size_t count, std::vector<Digest>& cleared);
+
+  GroupId shard_;
+  Context& context_;
+  absl::btree_map<Incarnation, std::unique_ptr<Lease>> leases_;
+};
+
+}  // namespace poolkv::master

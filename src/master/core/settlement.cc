@@ -1,0 +1,90 @@
+#include "master/core/settlement.h"
+
+#include "base/sabotage.h"
+#include "protocol/timing.h"
+
+namespace poolkv::master {
+
+Settlement::Settlement(const ShardState& state, Time now)
+    : state_(state),
+      in_doubt_(enforced(Safeguard::kAwaitOldLeases)),
+      old_leases_end_(now + with_drift(protocol::kServingLease)),
+      fenced_leases_end_(old_leases_end_) {
+  for (const Roster::Entry& entry : state.roster().entries) {
+    unheard_.insert(entry.incarnation);
+  }
+  if (state.unsettled_fence() != LogIndex{}) {
+    unheard_.insert(Incarnation{});  // Stands for the fenced, who will never be heard from.
+  }
+  std::vector<Question> none;
+  for (const Tombstone& tombstone : state.tombstones()) {
+    if (begin(tombstone.key, tombstone.index)) {
+      clear(tombstone.key, none);
+    }
+  }
+}
+
+bool Settlement::begin(const Digest& key, LogIndex index) {
+  if (!unsettled_.try_emplace(key, Unsettled{.since = index, .debts = 1}).second) {
+    return false;
+  }
+  if (in_doubt_) {
+    await(key);
+    doubted_.push_back(key);
+  }
+  return true;
+}
+
+void Settlement::clear(const Digest& key, std::vector<Question>& freed) {
+  Unsettled& unsettled = unsettled_.at(key);
+  if (--unsettled.debts == 0) {
+    freed.insert(freed.end(), unsettled.questions.begin(), unsettled.questions.end());
+    unsettled_.erase(key);
+  }
+}
+
+bool Settlement::withhold(const Question& question) {
+  const auto found = unsettled_.find(question.key);
+  if (found == unsettled_.end()) {
+    return false;
+  }
+  found->second.questions.push_back(question);
+  return true;
+}
+
+void Settlement::on_fence(Time now) {
+  fenced_leases_end_ = now + with_drift(protocol::kServingLease);
+}
+
+void Settlement::end_inherited_doubt(Time now, std::vector<Question>& freed) {
+  if (!in_doubt_ || (!unheard_.empty() && now < old_leases_end_)) {
+    return;
+  }
+  in_doubt_ = false;
+  for (const Digest& key : std::exchange(doubted_, {})) {
+    clear(key, freed);
+  }
+}
+
+std::optional<Settle> Settlement::progress(Time now) {
+  Settle settle = proposed_;
+  for (const Tombstone& tombstone : state_.tombstones()) {
+    const auto found = unsettled_.find(tombstone.key);
+    if (found != unsettled_.end() && found->second.since <= tombstone.index) {
+      // One entry can end many values, and is settled only when all of them are.
+      settle.tombstones = LogIndex{raw(tombstone.index) - 1};
+      break;
+    }
+    settle.tombstones = tombstone.index;
+  }
+  if (now >= fenced_leases_end_) {
+    settle.fences = std::max(settle.fences, state_.unsettled_fence());
+  }
+  if (settle.tombstones <= proposed_.tombstones && settle.fences == proposed_.fences) {
+    return std::nullopt;
+  }
+  proposed_ = settle;
+  return settle;
+}
+
+}  // namespace poolkv::master

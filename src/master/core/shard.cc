@@ -1,0 +1,47 @@
+#include "master/core/shard.h"
+
+#include "base/check.h"
+#include "master/core/shard_snapshot.h"
+
+namespace poolkv::master {
+
+void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
+  uint32_t ordinal = 0;
+  const bool understood = decode_each<ShardCommand>(entry, [&](const ShardCommand& command) {
+    const Effect effect = state_.apply(index, command);
+    if (effect.event && !context_.subscribers.empty()) {
+      publish_event(index, ordinal, effect);
+    }
+    if (leader_) {
+      leader_->on_applied(index, effect, now);
+    }
+    ++ordinal;
+  });
+  // A replica that skipped what its peers applied would give wrong answers.
+  POOLKV_CHECK(understood);
+}
+
+void Shard::lead(Term term, Time now) {
+  leader_ = std::make_unique<ShardLeader>(id_, term, state_, context_, now);
+  context_.announce({id_, term});
+}
+
+std::unique_ptr<consensus::Snapshot> Shard::snapshot() {
+  return std::make_unique<ShardSnapshot>(state_);
+}
+
+std::unique_ptr<consensus::Restoration> Shard::restore() {
+  return std::make_unique<ShardRestoration>(state_);
+}
+
+void Shard::publish_event(LogIndex index, uint32_t ordinal, const Effect& effect) {
+  const protocol::Record& record =
+      effect.ended ? *effect.ended : *state_.records().find(*effect.key);
+  protocol::Event event{id_, index, ordinal, *effect.event, record.value, effect.asker};
+  if (const protocol::Member* member = context_.fleet.find(effect.asker)) {
+    event.owner = member->identity.name;
+  }
+  context_.publish(event);
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "master/core/shard_leader.h"
+
+namespace poolkv::master {
+
+// One replica of a shard: its replicated state, and its leader for as long as it leads.
+class Shard : public consensus::StateMachine {
+ public:
+  Shard(GroupId id, Context& context) : id_(id), context_(context) {}
+
+  const ShardState& state() const { return state_; }
+  ShardLeader* leader() const { return leader_.get(); }
+
+  void apply(LogIndex index, ByteSpan entry, Time now) override;
+  void lead(Term term, Time now) override;
+  void follow() override { leader_.reset(); }
+  std::unique_ptr<consensus::Snapshot> snapshot() override;
+  std::unique_ptr<consensus::Restoration> restore() override;
+
+ private:
+  void publish_event(LogIndex index, uint32_t ordinal, const Effect& effect);
+
+  GroupId id_;
+  Context& context_;
+  ShardState state_;
+  std::unique_ptr<ShardLeader> leader_;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "master/core/roster.h"
+
+namespace poolkv::master {
+
+// Which writes a shard has decided, so that each applies at most once however often it is sent.
+class WriteLedger {
+ public:
+  struct Decision {
+    uint64_t sequence = 0;
+    protocol::WriteOutcome outcome{};
+  };
+
+  struct Account {
+    uint64_t floor = 0;               // All below are decided, and the writer knows how.
+    std::vector<Decision> decisions;  // From the floor up, in order.
+  };
+
+  // Empty if the write is undecided. Below the floor it is kUnknown: the writer no longer asks.
+  std::optional<protocol::WriteOutcome> outcome(WriteId id) const;
+  void record(WriteId id, protocol::WriteOutcome outcome, uint64_t floor);
+
+  // A fenced writer can commit nothing, so it needs no account.
+  void close_fenced(const Roster& roster);
+
+  const absl::btree_map<Incarnation, Account>& accounts() const { return accounts_; }
+  void restore(Incarnation writer, Account account) { accounts_[writer] = std::move(account); }
+
+ private:
+  absl::btree_map<Incarnation, Account> accounts_;
+};
+
+}  // namespace poolkv::master
