@@ -63,7 +63,8 @@ struct OwnerReport {
   uint64_t saved_bytes = 0;
   uint64_t pinned_bytes = 0;
   uint64_t cached_bytes = 0;
-  uint64_t puts = 0;  // These count from the start of the incarnation.
+  uint64_t passing_bytes = 0;  // Reserved, undecided, being evicted, or ended but still leased.
+  uint64_t puts = 0;           // These count from the start of the incarnation.
   uint64_t refused_puts = 0;
   uint64_t local_hits = 0;
   uint64_t remote_hits = 0;

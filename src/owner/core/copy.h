@@ -1,0 +1,79 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "owner/space/space.h"
+
+namespace poolkv::owner {
+
+enum class Role : uint8_t {
+  kCached,
+  kPending,  // A write that may name it is undecided.
+  kSaved,    // The record names it.
+};
+
+// One value's bytes on this owner, from the moment they are wanted until they are freed.
+struct Copy {
+  SlotId slot{};
+  protocol::Value value;  // A reservation has only the size.
+  Role role = Role::kCached;
+
+  std::optional<Extent> extent;  // Empty until there is room.
+  bool whole = false;            // The bytes are in place, and will never change.
+
+  Epoch grant{};       // May be served while this is its shard's epoch.
+  bool ended = false;  // Nothing can find it any more. It goes with its last hold and lease.
+  bool pinned = false;
+  bool evicting = false;
+
+  // Where to fetch it from, as last heard.
+  protocol::Holders holders{};
+  Incarnation source{};
+
+  protocol::ChainPosition position;
+  Time quiet_until;  // Its holders have recently been told of a read.
+
+  // Kept by Copies.
+  uint32_t holds = 0;
+  Tenure tenure = Tenure::kCached;
+  bool published = false;
+  bool in_use = false;  // False while the slot is free.
+  bool in_review = false;
+};
+
+// Keeps a copy from being freed, dropped or moved: the owner's own form of a read lease.
+class Hold {
+ public:
+  Hold() = default;
+  Hold(Copy& copy, std::vector<SlotId>& review) : copy_(&copy), review_(&review) { ++copy.holds; }
+  Hold(const Hold& other) : copy_(other.copy_), review_(other.review_) {
+    if (copy_ != nullptr) {
+      ++copy_->holds;
+    }
+  }
+  Hold(Hold&& other) noexcept
+      : copy_(std::exchange(other.copy_, nullptr)), review_(other.review_) {}
+  Hold& operator=(Hold other) noexcept {
+    std::swap(copy_, other.copy_);
+    std::swap(review_, other.review_);
+    return *this;
+  }
+  // Freeing is left to the next poll, so that letting go never runs other code.
+  ~Hold() {
+    if (copy_ != nullptr && --copy_->holds == 0 && !std::exchange(copy_->in_review, true)) {
+      review_->push_back(copy_->slot);
+    }
+  }
+
+  explicit operator bool() const { return copy_ != nullptr; }
+  Copy& operator*() const { return *copy_; }
+  Copy* operator->() const { return copy_; }
+
+ private:
+  Copy* copy_ = nullptr;
+  std::vector<SlotId>* review_ = nullptr;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,52 @@
+#include "owner/core/evictor.h"
+
+namespace poolkv::owner {
+
+void Evictor::poll() {
+  Space& space = copies_.space();
+  while (const std::optional<SlotId> victim = space.next_victim(context_.now)) {
+    const Hold copy = copies_.at(*victim);
+    copy->evicting = true;
+    copy->tenure = Tenure::kLeaving;
+    asked_.insert(copy->value.id);
+    ++context_.counters.evictions;
+    links_.send(context_.shard_of(copy->value.key),
+                protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim)});
+  }
+  if (moving_) {
+    return;
+  }
+  if (const std::optional<Move> move = space.plan_move(context_.now)) {
+    moving_ = copies_.at(move->slot);
+    context_.host.start_move(*move);
+  }
+}
+
+void Evictor::collect_hits() {
+  hits_.clear();
+  context_.shelf.collect_hits(hits_);
+  for (const SlotId slot : hits_) {
+    if (const Hold copy = copies_.at(slot); copy && copy->published) {
+      ++context_.counters.local_hits;
+      copies_.note_read(*copy, true);
+    }
+  }
+}
+
+void Evictor::on_moved(const Move& move) {
+  const Hold copy = std::exchange(moving_, {});
+  copies_.space().finish_move(move, copies_.relocate(*copy, move.to));
+}
+
+void Evictor::on_cut_off(GroupId shard) {
+  for (auto value = asked_.begin(); value != asked_.end();) {
+    const Hold copy = copies_.find(*value);
+    if (copy && context_.shard_of(copy->value.key) == shard) {
+      copy->evicting = false;
+      copies_.refresh(*copy);
+    }
+    value = copy && copy->evicting ? std::next(value) : asked_.erase(value);
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+
+#include "owner/core/copies.h"
+
+namespace poolkv::owner {
+
+// Makes room ahead of need, as Space advises: asks shards to evict values, and moves blocks.
+class Evictor {
+ public:
+  Evictor(Context& context, MasterLinks& links, Copies& copies)
+      : context_(context), links_(links), copies_(copies) {}
+
+  void poll();
+  // Passes the workers' local hits on to Space, and to the values' other holders.
+  void collect_hits();
+
+  void on_moved(const Move& move);
+  // The value has ended, or is no longer saved here.
+  void on_gone(WriteId value) { asked_.erase(value); }
+  // The evictions asked of this shard may be lost, so room must be found elsewhere.
+  void on_cut_off(GroupId shard);
+
+ private:
+  Context& context_;
+  MasterLinks& links_;
+  Copies& copies_;
+  std::set<WriteId> asked_;
+  Hold moving_;
+  std::vector<SlotId> hits_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "owner/core/fleet.h"
+#include "owner/core/waiting_room.h"
+
+namespace poolkv::owner {
+
+enum class FetchResult : uint8_t { kWhole, kNoRoom, kNoSource };
+
+// Brings a copy's bytes here, once however many want them, from the first source that delivers.
+class Fetcher {
+ public:
+  using Done = std::function<void(FetchResult)>;
+
+  Fetcher(Context& context, Fleet& fleet, Copies& copies, WaitingRoom& room)
+      : context_(context), fleet_(fleet), copies_(copies), room_(room) {}
+
+  // From the copy's `source`, or failing that its holders. May call `done` at once.
+  void fetch(const Hold& copy, transfer::Urgency urgency, Done done);
+  // From this peer alone, which the fleet may not have heard of yet.
+  void fetch_from(const Hold& copy, transfer::Peer source, Done done);
+
+  void on_pulled(transfer::PullId id, transfer::PullResult result);
+
+ private:
+  struct Fetch {
+    Hold copy;
+    transfer::Urgency urgency{};
+    std::vector<transfer::Peer> sources;  // In the order in which to try them.
+    size_t first_round = 0;  // Those after these were passed over once, and are given more time.
+    size_t tried = 0;
+    std::vector<Done> waiters;
+  };
+
+  // Null if a fetch was under way already, or none is needed.
+  Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done);
+  void find_room(SlotId slot);
+  void pull_next(Fetch& fetch);
+  void finish(SlotId slot, FetchResult result);
+
+  Context& context_;
+  Fleet& fleet_;
+  Copies& copies_;
+  WaitingRoom& room_;
+  absl::node_hash_map<SlotId, Fetch> fetches_;
+  absl::flat_hash_map<transfer::PullId, SlotId> pulls_;
+  transfer::PullId last_pull_{};
+};
+
+}  // namespace poolkv::owner

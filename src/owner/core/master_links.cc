@@ -1,0 +1,120 @@
+#include "owner/core/master_links.h"
+
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+using protocol::ShardRequest;
+
+void MasterLinks::on_link_up(LinkId link) {
+  outbox_.open(link);
+  outbox_.send(link, protocol::Hello{});
+}
+
+void MasterLinks::on_link_down(LinkId link) {
+  outbox_.close(link);
+  // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
+  for (size_t id = 0; id < groups_.size(); ++id) {
+    if (groups_[id].link == link) {
+      groups_[id].link = LinkId{};
+      events_.cut_off(static_cast<GroupId>(id));
+    }
+  }
+}
+
+void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
+  groups_.resize(std::max<size_t>(groups_.size(), raw(leading.group) + 1));
+  Group& group = groups_[raw(leading.group)];
+  if (leading.term < group.term || (leading.term == group.term && link == group.link)) {
+    return;
+  }
+  group.term = leading.term;
+  group.link = link;
+  if (leading.group != kRootGroup) {
+    start_epoch(leading.group);
+  }
+}
+
+bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) const {
+  const Group& shard = group(reply.shard);
+  return reply.shard != kRootGroup && raw(reply.shard) <= context_.settings.shards &&
+         context_.self != Incarnation{} && link == shard.link && reply.epoch == shard.epoch;
+}
+
+void MasterLinks::on_renewed(GroupId shard, Time sent) {
+  Group& group = groups_[raw(shard)];
+  const bool was_serving = can_ask(shard);
+  group.deadline = std::max(group.deadline, std::min(sent, context_.now) + protocol::kServingLease);
+  context_.shelf.set_serving_lease(shard, group.epoch, group.deadline);
+  if (!was_serving && can_ask(shard)) {
+    events_.serving(shard);
+  }
+}
+
+void MasterLinks::confirm_revocation(GroupId shard) {
+  Group& group = groups_[raw(shard)];
+  ++group.revocations;
+  if (!std::exchange(group.owes_confirmation, true)) {
+    owing_.push_back(shard);
+  }
+}
+
+bool MasterLinks::can_ask(GroupId shard) const {
+  return group(shard).link != LinkId{} && has_lease(shard, context_.now);
+}
+
+void MasterLinks::send(GroupId shard, const Request& request) {
+  outbox_.send(group(shard).link, ShardRequest{shard, context_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_lazily(GroupId shard, const Request& request) {
+  outbox_.send_lazily(group(shard).link, ShardRequest{shard, context_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_to_root(const protocol::ToMaster& message) {
+  outbox_.send(group(kRootGroup).link, message);
+}
+
+void MasterLinks::renew(bool all) {
+  for (size_t id = 1; id < groups_.size(); ++id) {
+    if (all || context_.now >= groups_[id].deadline) {
+      renew_lease(static_cast<GroupId>(id));
+    }
+  }
+}
+
+void MasterLinks::flush() {
+  for (const GroupId shard : owing_) {
+    Group& group = groups_[raw(shard)];
+    group.owes_confirmation = false;
+    send(shard, protocol::Confirm{group.revocations});
+  }
+  owing_.clear();
+  outbox_.flush(context_.now,
+                [&](LinkId link, ByteSpan batch) { context_.host.send_to_master(link, batch); });
+}
+
+const MasterLinks::Group& MasterLinks::group(GroupId id) const {
+  static constexpr Group kUnheardOf;
+  return raw(id) < groups_.size() ? groups_[raw(id)] : kUnheardOf;
+}
+
+void MasterLinks::start_epoch(GroupId shard) {
+  Group& group = groups_[raw(shard)];
+  group.epoch = successor(group.epoch);
+  group.revocations = 0;
+  // Before the leader hears of the new epoch, since it takes that as proof that the old is void.
+  if (std::exchange(group.deadline, Time{}) != Time{}) {
+    context_.shelf.set_serving_lease(shard, group.epoch, group.deadline);
+  }
+  events_.cut_off(shard);
+  renew_lease(shard);
+}
+
+void MasterLinks::renew_lease(GroupId shard) {
+  if (context_.self != Incarnation{}) {
+    send(shard, protocol::Renew{group(shard).term, context_.now});
+  }
+}
+
+}  // namespace poolkv::owner

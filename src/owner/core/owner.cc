@@ -1,0 +1,255 @@
+#include "owner/core/owner.h"
+
+#include "base/overloaded.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+// Nothing tells the owner that a worker has released a lease, so while room is short it looks.
+constexpr Duration kPollWhileShortOfRoom = 1ms;
+
+}  // namespace
+
+Owner::Owner(protocol::OwnerIdentity identity, Surroundings surroundings, uint64_t seed)
+    : context_{surroundings, std::move(identity), Random(seed)},
+      links_(context_, {.cut_off = [this](GroupId shard) { on_cut_off(shard); },
+                        .serving = [this](GroupId shard) { on_serving(shard); }}) {}
+
+void Owner::on_link_up(LinkId link, Time now) {
+  context_.now = now;
+  links_.on_link_up(link);
+}
+
+void Owner::on_link_down(LinkId link, Time now) {
+  context_.now = now;
+  links_.on_link_down(link);
+}
+
+bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
+  context_.now = now;
+  const Overloaded handle{
+      [&](const protocol::ShardReply& reply) {
+        if (links_.is_current(link, reply)) {
+          on_shard_reply(reply);
+        }
+      },
+      [&](const protocol::Leading& leading) { links_.on_leading(link, leading); },
+      [&](const protocol::FleetUpdate& update) { fleet_.on_update(update); },
+      [&](const auto& /*meant for the tool*/) {},
+  };
+  return decode_each<protocol::FromMaster>(
+      batch, [&](const protocol::FromMaster& message) { std::visit(handle, message); });
+}
+
+void Owner::on_shard_reply(const protocol::ShardReply& reply) {
+  const GroupId shard = reply.shard;
+  const Overloaded handle{
+      [&](const protocol::Renewed& renewed) { links_.on_renewed(shard, renewed.sent); },
+      [&](const protocol::Lapsed&) { links_.on_lapsed(shard); },
+      [&](const protocol::Found& found) {
+        lookups_.on_found(found);
+        if (protocol::names(found.record.holders, context_.self)) {
+          replicas_.on_committed(found.record.value.id);
+        }
+      },
+      [&](const protocol::Missing& missing) { lookups_.on_missing(missing.key); },
+      [&](const protocol::Saved& saved) { on_saved(saved.record); },
+      [&](const protocol::Released& released) {
+        evictor_.on_gone(released.value);
+        if (const Hold copy = copies_.find(released.value)) {
+          auditor_.keep_as_cache(*copy, Role::kSaved);
+        }
+      },
+      [&](const protocol::Revoke& revoke) { on_revoked(shard, revoke.value); },
+      [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
+      [&](const protocol::Repair& repair) { repairs_.on_repair(repair); },
+      [&](const protocol::Touch& touch) {
+        if (const Hold copy = copies_.granted(touch.key)) {
+          copies_.note_read(*copy, false);
+        }
+      },
+  };
+  std::visit(handle, reply.body);
+}
+
+void Owner::on_saved(const protocol::Record& record) {
+  if (const Hold copy = copies_.find(record.value.id)) {
+    copies_.apply_record(*copy, record, true);
+  }
+  replicas_.on_committed(record.value.id);
+}
+
+void Owner::on_revoked(GroupId shard, WriteId value) {
+  if (const Hold copy = copies_.find(value)) {
+    copies_.end(*copy);
+  }
+  replicas_.on_committed(value);
+  evictor_.on_gone(value);
+  links_.confirm_revocation(shard);
+}
+
+void Owner::on_cut_off(GroupId shard) {
+  lookups_.on_cut_off(shard);
+  writes_.on_cut_off(shard);
+  evictor_.on_cut_off(shard);
+}
+
+void Owner::on_serving(GroupId shard) {
+  lookups_.on_serving(shard);
+  writes_.on_serving(shard);
+  auditor_.start_lap();
+}
+
+void Owner::on_request(WorkerId worker, const protocol::WorkerRequest& request, Time now) {
+  context_.now = now;
+  const Overloaded handle{
+      [&](const protocol::Read& read) {
+        if (read.keys.size() <= protocol::kMaxBatchKeys) {
+          reads_.start(worker, read);
+        }
+      },
+      [&](const protocol::Locate& locate) { reads_.locate(worker, locate); },
+      [&](const protocol::Reserve& reserve) { reservations_.reserve(worker, reserve); },
+      [&](const protocol::Commit& commit) { puts_.start(worker, commit); },
+      [&](const protocol::Erase& erase) { deletes_.start(worker, erase); },
+      [&](const protocol::Abandon& abandon) {
+        for (const SlotId slot : abandon.slots) {
+          reservations_.take(worker, slot);
+        }
+      },
+  };
+  std::visit(handle, request);
+}
+
+void Owner::on_worker_gone(WorkerId worker, Time now) {
+  context_.now = now;
+  reads_.on_worker_gone(worker);
+  reservations_.on_worker_gone(worker);
+}
+
+void Owner::on_pulled(transfer::PullId id, transfer::PullResult result, Time now) {
+  context_.now = now;
+  fetcher_.on_pulled(id, result);
+}
+
+void Owner::on_asked(transfer::ServeId id, const transfer::Route& route, Time now) {
+  context_.now = now;
+  sender_.on_asked(id, route);
+}
+
+void Owner::on_served(transfer::ServeId id, Time now) {
+  context_.now = now;
+  sender_.on_served(id);
+}
+
+void Owner::on_note(ByteSpan note, Time now) {
+  context_.now = now;
+  const Overloaded handle{
+      [&](const protocol::Store& store) { replicas_.on_store(store); },
+      [&](const protocol::Stored& stored) { puts_.on_stored(stored); },
+      [&](const protocol::Discard& discard) {
+        if (discard.target == context_.self) {
+          replicas_.discard(discard.value);
+        }
+      },
+  };
+  if (const auto message = decode<protocol::PeerNote>(note)) {
+    std::visit(handle, *message);
+  }
+}
+
+void Owner::on_unreachable(Incarnation peer, Time now) {
+  context_.now = now;
+  puts_.on_unreachable(peer);
+}
+
+void Owner::on_moved(const Move& move, Time now) {
+  context_.now = now;
+  evictor_.on_moved(move);
+}
+
+Time Owner::poll(Time now) {
+  context_.now = now;
+  context_.alarms.ring(now);
+  if (chores_.due(now)) {
+    do_chores();
+  }
+  repairs_.poll();
+  do {
+    reads_.poll();
+    if (room_.empty()) {
+      copies_.sweep();
+    } else {
+      copies_.sweep_leased();
+    }
+    room_.poll();
+  } while (reads_.has_work());
+  sender_.poll();
+  evictor_.poll();
+  for (const protocol::Forget& forget : copies_.take_forgotten()) {
+    // The leader would apply it after the lookup, and so forget a grant that it has just given.
+    if (!lookups_.is_pending(forget.key)) {
+      links_.send_lazily(context_.shard_of(forget.key), forget);
+    }
+  }
+  links_.flush();
+  const Time next = std::min(chores_.next(), context_.alarms.next());
+  return room_.empty() ? next : std::min(next, now + kPollWhileShortOfRoom);
+}
+
+void Owner::do_chores() {
+  const bool is_registered = context_.self != Incarnation{};
+  const bool is_renewal_due = renewals_.due(context_.now);
+  if (is_renewal_due || !is_registered) {
+    fleet_.send_heartbeat(report(context_.now));
+  }
+  if (!is_registered) {
+    return;
+  }
+  links_.renew(is_renewal_due);
+  if (is_renewal_due) {
+    lookups_.drop_expired();
+  }
+  evictor_.collect_hits();
+  copies_.sweep_leased();
+  auditor_.step();
+}
+
+bool Owner::has_left() const {
+  const Space& space = copies_.space();
+  const uint64_t kept =
+      space.bytes(Tenure::kSaved) + space.bytes(Tenure::kPinned) + space.bytes(Tenure::kPending);
+  return !fleet_.is_live(context_.self) &&
+         (kept == 0 || fleet_.live_machines() < context_.settings.replicas);
+}
+
+void Owner::set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid,
+                             uint32_t oldest_lease_seconds) {
+  context_.counters.workers = workers;
+  context_.counters.oldest_lease_pid = oldest_lease_pid;
+  context_.counters.oldest_lease_seconds = oldest_lease_seconds;
+}
+
+bool Owner::is_ready(Time now) const {
+  for (size_t shard = 1; shard <= context_.settings.shards; ++shard) {
+    if (!links_.has_lease(static_cast<GroupId>(shard), now)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+protocol::OwnerReport Owner::report(Time now) const {
+  const Space& space = copies_.space();
+  protocol::OwnerReport report = context_.counters;
+  report.load = space.load(now);
+  report.load.incarnation = context_.self;
+  report.pinned_bytes = space.bytes(Tenure::kPinned);
+  report.saved_bytes = space.bytes(Tenure::kSaved) + report.pinned_bytes;
+  report.cached_bytes = space.bytes(Tenure::kCached);
+  report.passing_bytes = space.bytes(Tenure::kPending) + space.bytes(Tenure::kLeaving);
+  return report;
+}
+
+}  // namespace poolkv::owner

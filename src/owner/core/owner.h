@@ -1,0 +1,84 @@
+#pragma once
+
+#include "base/ticker.h"
+#include "owner/core/deletes.h"
+#include "owner/core/evictor.h"
+#include "owner/core/puts.h"
+#include "owner/core/reads.h"
+#include "owner/core/repairs.h"
+#include "owner/core/sender.h"
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+// All of an owner's decisions, with no I/O, clock or randomness of its own.
+//
+// Not thread-safe. The daemon keeps it behind one mutex, and whichever thread has an event runs it,
+// which saves a wake-up for each event.
+class Owner {
+ public:
+  Owner(protocol::OwnerIdentity identity, Surroundings surroundings, uint64_t seed);
+
+  void on_link_up(LinkId link, Time now);
+  void on_link_down(LinkId link, Time now);
+  // False if the batch is garbage: close the link.
+  [[nodiscard]] bool on_master_batch(LinkId link, ByteSpan batch, Time now);
+
+  void on_request(WorkerId worker, const protocol::WorkerRequest& request, Time now);
+  // Only once the worker can no longer write to its reservations.
+  void on_worker_gone(WorkerId worker, Time now);
+
+  void on_pulled(transfer::PullId id, transfer::PullResult result, Time now);
+  void on_asked(transfer::ServeId id, const transfer::Route& route, Time now);
+  void on_served(transfer::ServeId id, Time now);
+  void on_note(ByteSpan note, Time now);
+  void on_unreachable(Incarnation peer, Time now);
+  void on_moved(const Move& move, Time now);
+
+  // Does what events have made possible, runs timers, and sends. Call it after each event or batch
+  // of events, and again at the time that it returns.
+  Time poll(Time now);
+
+  // Asks the masters to move this owner's values away.
+  void leave() { fleet_.leave(); }
+  // Whether nothing is saved here any more, or nobody is left to take it.
+  bool has_left() const;
+
+  void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);
+  // Whether it has a serving lease on every shard.
+  bool is_ready(Time now) const;
+  protocol::OwnerReport report(Time now) const;
+  const Copies& copies() const { return copies_; }
+
+ private:
+  void on_shard_reply(const protocol::ShardReply& reply);
+  void on_saved(const protocol::Record& record);
+  void on_revoked(GroupId shard, WriteId value);
+  void on_cut_off(GroupId shard);
+  void on_serving(GroupId shard);
+  void do_chores();
+
+  // Each part uses only those above it.
+  Context context_;
+  MasterLinks links_;
+  Fleet fleet_{context_, links_};
+  Copies copies_{context_, links_};
+  WaitingRoom room_{context_, copies_};
+  Evictor evictor_{context_, links_, copies_};
+  Lookups lookups_{context_, links_, copies_};
+  Auditor auditor_{context_, links_, copies_, lookups_};
+  Fetcher fetcher_{context_, fleet_, copies_, room_};
+  Sender sender_{context_, copies_, lookups_};
+  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_};
+  ShardWrites writes_{context_, links_};
+  Reservations reservations_{context_, copies_, room_};
+  Puts puts_{context_, fleet_, copies_, reservations_, writes_, auditor_};
+  Deletes deletes_{context_, writes_};
+  Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
+  Repairs repairs_{context_, copies_, fetcher_, writes_, replicas_, auditor_};
+
+  Ticker chores_{25ms};
+  Ticker renewals_{protocol::kRenewalInterval};
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "owner/core/waiting_room.h"
+
+namespace poolkv::owner {
+
+// Slots that workers are writing. No clock ends one: a stopped writer could still write to it.
+class Reservations {
+ public:
+  Reservations(Context& context, Copies& copies, WaitingRoom& room)
+      : context_(context), copies_(copies), room_(room) {}
+
+  void reserve(WorkerId worker, const protocol::Reserve& message);
+  // Ends the reservation. Empty if the worker has no such slot.
+  Hold take(WorkerId id, SlotId slot);
+  void on_worker_gone(WorkerId worker) { workers_.erase(worker); }
+
+ private:
+  struct Worker {
+    std::map<SlotId, Hold> slots;  // Those that wait for room too.
+    uint64_t bytes = 0;
+  };
+
+  struct Request {
+    WorkerId worker{};
+    protocol::Reserved reply;
+    size_t open = 0;
+  };
+
+  protocol::WriteOutcome admit(Worker& worker, uint32_t size, Hold& copy);
+  void on_room(Request& request, size_t index, const Copy* copy);
+  void close_one(Request& request);
+
+  Context& context_;
+  Copies& copies_;
+  WaitingRoom& room_;
+  std::map<WorkerId, Worker> workers_;
+};
+
+}  // namespace poolkv::owner

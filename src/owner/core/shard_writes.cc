@@ -1,0 +1,89 @@
+#include "owner/core/shard_writes.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+// For each shard. The window bounds the master's queues, and the backlog this owner's.
+constexpr size_t kWindow = 128;
+constexpr size_t kBacklog = 4096;
+
+}  // namespace
+
+WriteId ShardWrites::begin(const Digest& key) {
+  const WriteId id{context_.self, ++last_sequence_};
+  shards_[context_.shard_of(key)].undecided[id] = {};
+  return id;
+}
+
+void ShardWrites::submit(const Digest& key, WriteId id, const Write& write, Done done) {
+  Shard& shard = shards_[context_.shard_of(key)];
+  Entry& entry = shard.undecided[id];
+  entry.done = std::move(done);
+  if (!entry.write) {
+    entry.write = write;
+    shard.queued.insert(id);
+    send_queued(context_.shard_of(key));
+  }
+}
+
+bool ShardWrites::withdraw(const Digest& key, WriteId id) {
+  Shard& shard = shards_[context_.shard_of(key)];
+  Entry& entry = shard.undecided.at(id);
+  if (entry.ever_sent) {
+    entry.write = protocol::Abort{id, key, context_.self};
+    return false;
+  }
+  shard.undecided.erase(id);
+  shard.queued.erase(id);
+  return true;
+}
+
+bool ShardWrites::is_overloaded(const Digest& key) {
+  return shards_[context_.shard_of(key)].undecided.size() >= kBacklog;
+}
+
+void ShardWrites::on_decided(GroupId id, const protocol::Decided& decided) {
+  Shard& shard = shards_[id];
+  const auto found = shard.undecided.find(decided.id);
+  if (found == shard.undecided.end() || !found->second.ever_sent) {
+    return;
+  }
+  const Entry entry = std::move(found->second);
+  shard.undecided.erase(found);
+  shard.queued.erase(decided.id);
+  shard.in_flight -= entry.in_flight ? 1 : 0;
+  send_queued(id);
+  entry.done(decided.outcome);
+}
+
+void ShardWrites::on_cut_off(GroupId id) {
+  Shard& shard = shards_[id];
+  shard.in_flight = 0;
+  for (auto& [write, entry] : shard.undecided) {
+    if (std::exchange(entry.in_flight, false)) {
+      shard.queued.insert(write);
+    }
+  }
+}
+
+void ShardWrites::send_queued(GroupId id) {
+  Shard& shard = shards_[id];
+  // Only under a lease, so that without a quorum a write stays unsent and can be refused outright.
+  while (!shard.queued.empty() && shard.in_flight < kWindow && links_.can_ask(id)) {
+    Entry& entry = shard.undecided.at(shard.queued.extract(shard.queued.begin()).value());
+    entry.ever_sent = true;
+    entry.in_flight = true;
+    ++shard.in_flight;
+    std::visit(
+        [&](auto& write) {
+          if constexpr (requires { write.floor; }) {
+            write.floor = shard.undecided.lower_bound({context_.self, 0})->first.sequence;
+          }
+          links_.send(id, write);
+        },
+        *entry.write);
+  }
+}
+
+}  // namespace poolkv::owner
