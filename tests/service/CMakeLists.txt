@@ -1,0 +1,1 @@
+poolkv_test(service_test SOURCES flags_test.cc http_test.cc status_test.cc LIBRARIES poolkv_admin)
