@@ -70,7 +70,8 @@ std::string_view name_of(protocol::EventKind kind) {
 
 std::string to_json(const FleetStatus& status) {
   const std::vector<std::string> problems = status.problems();
-  const Json json = {{"healthy", problems.empty()},
+  const Json json = {{"time_ms", std::chrono::system_clock::now().time_since_epoch() / 1ms},
+                     {"healthy", problems.empty()},
                      {"problems", problems},
                      {"values", status.values},
                      {"under_replicated", status.under_replicated},

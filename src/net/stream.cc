@@ -76,6 +76,12 @@ Result<uint32_t> Stream::handshake() {
   return uint32_t{kind == SSL_ERROR_WANT_READ ? EPOLLIN : EPOLLOUT};
 }
 
+bool Stream::peer_may_act_as(Role role) const {
+  // A master asks the others as an operator would, for its status page.
+  return !authenticated_ || peer_role_ == role ||
+         (peer_role_ == Role::kMaster && role == Role::kOperator);
+}
+
 Result<size_t> Stream::read(MutableByteSpan into) {
   if (!tls_) {
     const ssize_t moved = recv(fd(), into.data(), into.size(), 0);

@@ -26,7 +26,7 @@ class Stream {
   Result<uint32_t> handshake();
 
   // Once the handshake is over. Without credentials a peer may act in any role.
-  bool peer_may_act_as(Role role) const { return !authenticated_ || peer_role_ == role; }
+  bool peer_may_act_as(Role role) const;
 
   // Both return how many bytes moved: zero if the socket is not ready. The end of the stream is an
   // error. The next `write` after a short one must begin with all the bytes that were left.
