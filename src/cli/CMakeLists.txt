@@ -1,7 +1,3 @@
-if(NOT TARGET poolkv_client_static)
-  return()
-endif()
-
 add_library(poolkv_local STATIC local/cluster.cc local/launch.cc local/plan.cc local/process.cc)
 target_link_libraries(poolkv_local PUBLIC poolkv_admin poolkv_client_static
                                    PRIVATE nlohmann_json::nlohmann_json)
