@@ -1,34 +1,100 @@
 # Each target installs what it is missing. After that, `cmake --preset` and `ninja` work directly.
+#
+#   make build              programs in build/bin, and the Python package in .venv
+#   make demo               the main job on a local cluster
+#   make test               unit tests, models, the simulator, and real clusters with faults
+#   make test-integrations  LMCache, SGLang, vLLM and transformers; downloads about 3 GB
+#   make lint, make format
+#
+# PRESET=asan, tsan or sabotage builds and tests in build/PRESET instead.
 
 PYTHON ?= python3
 PRESET ?= release
 JOBS ?= $(shell nproc)
 
-VENV := $(CURDIR)/.venv
 BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
-PROGRAMS := $(patsubst %/CMakeLists.txt,%/all,$(wildcard $(addsuffix /CMakeLists.txt,src/base src/owner src/master src/cli bench)))
+VENV := $(CURDIR)/.venv
+ENGINES := $(CURDIR)/build/engines
+WHEEL := build/wheel/built
+WHEEL_SOURCES := pyproject.toml $(shell find cmake include python src/base src/client src/pool \
+                                             src/protocol -type f -not -name '*.pyc')
 
-.PHONY: build demo test packages clean
+# A test's cluster wants about four cores.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) > 32 ? 8 : ($(JOBS) + 3) / 4 )))
+PYTEST = POOLKV_BUILD=$(CURDIR)/$(BUILD) $(1)/bin/pytest -q -ra
+PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 
-build: $(BUILD)/build.ninja
-	ninja -C $(BUILD) -j $(JOBS) $(PROGRAMS)
+.PHONY: build demo test test-units test-e2e test-faults test-integrations lint format clean
+.PHONY: programs python everything engines packages tools-test tools-lint
 
-demo: build
+build:
+	@$(MAKE) --no-print-directory -j2 programs python
+
+demo: programs
 	$(BUILD)/bin/poolkv-bench replay --workload chat
 
 test: build
-	@scripts/install-packages scripts/packages-test.txt
-	ninja -C $(BUILD) -j $(JOBS)
-	ctest --test-dir $(BUILD) --output-on-failure
+	@$(MAKE) --no-print-directory -j1 test-units test-e2e test-faults
+
+test-units: everything
+	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS) $(CTEST_FLAGS)
+
+test-e2e: programs python tools-test
+	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
+
+test-faults: everything python
+	$(if $(wildcard tests/faults),$(call PYTEST,$(VENV)) tests/faults)
+
+test-integrations: programs engines
+	PATH="$(ENGINES)/bin:$$PATH" $(call PYTEST,$(ENGINES)) -n $(TEST_JOBS) --dist loadfile \
+	  tests/integrations
+
+lint: tools-lint python $(BUILD)/build.ninja
+	JOBS=$(JOBS) scripts/lint
+
+format: tools-lint $(BUILD)/build.ninja
+	scripts/lint --fix
 
 clean:
 	rm -rf build $(VENV)
 
+programs: $(BUILD)/build.ninja
+	ninja -C $(BUILD) -j $(JOBS) programs
+
+everything: tools-test $(BUILD)/build.ninja
+	ninja -C $(BUILD) -j $(JOBS)
+
+python: $(VENV)/has-poolkv
+
+engines: $(ENGINES)/has-poolkv
+
 packages:
 	@scripts/install-packages scripts/packages.txt
 
-$(VENV)/pyvenv.cfg: | packages
-	$(PYTHON) -m venv $(VENV)
+tools-test tools-lint: tools-%: $(VENV)/requirements-%
+	@scripts/install-packages scripts/packages-$*.txt
 
-$(BUILD)/build.ninja: | $(VENV)/pyvenv.cfg
+$(BUILD)/build.ninja: | $(VENV)/requirements-build
 	go=$$(scripts/find-go $(VENV)) && cmake --preset $(PRESET) -DPOOLKV_GO="$$go"
+
+$(VENV)/pyvenv.cfg $(ENGINES)/pyvenv.cfg: | packages
+	$(PYTHON) -m venv $(@D)
+
+$(VENV)/requirements-%: scripts/requirements-%.txt | $(VENV)/pyvenv.cfg
+	$(VENV)/bin/python $(PIP_INSTALL) -r $<
+	@touch $@
+
+$(ENGINES)/requirements: scripts/requirements-engines.txt | $(ENGINES)/pyvenv.cfg
+	$(ENGINES)/bin/python $(PIP_INSTALL) --no-deps --no-compile -r $<
+	@touch $@
+
+$(WHEEL): $(WHEEL_SOURCES) $(VENV)/requirements-build
+	@rm -rf $(@D)
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(VENV)/bin/python -m pip wheel --quiet --no-deps \
+	  --no-build-isolation --config-settings build-dir=build/python --wheel-dir $(@D) .
+	@touch $@
+
+$(ENGINES)/has-poolkv: $(ENGINES)/requirements
+$(VENV)/has-poolkv $(ENGINES)/has-poolkv: $(WHEEL)
+	$(@D)/bin/python $(PIP_INSTALL) --no-deps --force-reinstall $(<D)/*.whl
+	@touch $@

@@ -1,0 +1,84 @@
+// One call of the client, in three steps: made with the GIL, run without it, and settled with it.
+#pragma once
+
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+#include <poolkv/client.h>
+
+#include "binding/errors.h"
+#include "binding/memory.h"
+
+namespace poolkv::python {
+
+class Call {
+ public:
+  virtual ~Call() = default;
+
+  virtual void run(Timeout timeout) = 0;
+  // Gives the caller's buffers back, and makes the result a Python object.
+  virtual void settle() = 0;
+
+  bool is_settled() const { return result_.is_valid(); }
+
+  nb::object result() const {
+    if (PyExceptionInstance_Check(result_.ptr())) {
+      // A copy, since the traceback may refer to what holds this call.
+      raise(result_.type()(*result_.attr("args")));
+    }
+    return result_;
+  }
+
+ protected:
+  nb::object result_;
+};
+
+// The client's results as Python objects. An error becomes an exception, which is not yet raised.
+struct ToPython {
+  template <class T>
+  nb::object operator()(T value) const {
+    return nb::cast(std::move(value));
+  }
+
+  nb::object operator()(std::monostate) const { return nb::none(); }
+  nb::object operator()(View view) const { return nb::cast(PyView(std::move(view))); }
+
+  template <class T>
+  nb::object operator()(std::optional<T> value) const {
+    return value ? (*this)(*std::move(value)) : nb::none();
+  }
+
+  template <class T>
+  nb::object operator()(Result<T> result) const {
+    return result ? (*this)(*std::move(result)) : to_exception(result.error());
+  }
+
+  template <class T>
+  nb::object operator()(std::vector<T> values) const {
+    nb::list list;
+    for (T& value : values) {
+      list.append((*this)(std::move(value)));
+    }
+    return list;
+  }
+};
+
+template <class Work>
+class CallOf final : public Call {
+ public:
+  CallOf(Client client, Work work) : client_(std::move(client)), work_(std::move(work)) {}
+
+  void run(Timeout timeout) override { outcome_.emplace((*work_)(*client_, timeout)); }
+
+  void settle() override {
+    result_ = ToPython()(*std::move(outcome_));
+    work_.reset();
+    client_.reset();
+  }
+
+ private:
+  std::optional<Client> client_;
+  std::optional<Work> work_;
+  std::optional<std::invoke_result_t<Work&, Client&, Timeout>> outcome_;
+};
+
+}  // namespace poolkv::python

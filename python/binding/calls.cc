@@ -1,0 +1,190 @@
+#include "binding/calls.h"
+
+#include <algorithm>
+
+#include "binding/slot.h"
+
+namespace poolkv::python {
+namespace {
+
+using namespace nb::literals;
+
+// Each of these adapts the client's methods of one shape.
+
+template <auto method>
+nb::object with_key(Calls& self, nb::handle key, Seconds seconds) {
+  auto work = [key = to_key(key)](Client& client, Timeout timeout) {
+    return (client.*method)(key, timeout);
+  };
+  return self.call(to_timeout(seconds), std::move(work));
+}
+
+template <auto method>
+nb::object with_keys(Calls& self, nb::handle keys, Seconds seconds) {
+  auto work = [list = KeyList(keys)](Client& client, Timeout timeout) {
+    return (client.*method)(list.keys(), timeout);
+  };
+  return self.call(to_timeout(seconds), std::move(work));
+}
+
+template <auto method, class Buffers>
+nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds) {
+  KeyList list(keys);
+  Buffers lent(buffers, list, std::is_same_v<Buffers, Sources> ? "blocks" : "buffers");
+  auto work = [list = std::move(list), lent = std::move(lent)](Client& client, Timeout timeout) {
+    return (client.*method)(list.keys(), lent.values(), timeout);
+  };
+  return self.call(to_timeout(seconds), std::move(work));
+}
+
+auto putting(nb::handle keys, nb::handle values, PutOptions options) {
+  KeyList list(keys);
+  Sources lent(values, list, "values");
+  return
+      [list = std::move(list), lent = std::move(lent), options](Client& client, Timeout timeout) {
+        return client.put_many_from(list.keys(), lent.values(), options, timeout);
+      };
+}
+
+auto reserving(nb::handle keys, const std::vector<int64_t>& sizes) {
+  KeyList list(keys);
+  list.check_count(sizes.size(), "sizes");
+  if (std::ranges::any_of(sizes, [](int64_t size) { return size < 0; })) {
+    raise_invalid("size must be 0 or more bytes");
+  }
+  std::vector<size_t> bytes(sizes.begin(), sizes.end());
+  return [list = std::move(list), bytes = std::move(bytes)](Client& client, Timeout timeout) {
+    std::vector<Result<PySlot>> slots;
+    for (Result<Slot>& slot : client.reserve_many(list.keys(), bytes, timeout)) {
+      const Key key = list.keys()[slots.size()];
+      if (slot) {
+        slots.emplace_back(PySlot({client, std::string(key), *std::move(slot)}));
+      } else {
+        slots.emplace_back(slot.error());
+      }
+    }
+    return slots;
+  };
+}
+
+// Makes a batch of one give its only result.
+template <class Work>
+auto single(Work batch) {
+  return [batch = std::move(batch)](Client& client, Timeout timeout) {
+    return std::move(batch(client, timeout).front());
+  };
+}
+
+nb::object put(Calls& self, nb::handle key, nb::handle data, bool pin, bool if_absent,
+               Seconds seconds) {
+  return self.call(to_timeout(seconds),
+                   single(putting(nb::make_tuple(key), nb::make_tuple(data), {pin, if_absent})));
+}
+
+nb::object put_many(Calls& self, nb::handle keys, nb::handle values, bool pin, bool if_absent,
+                    Seconds seconds) {
+  return self.call(to_timeout(seconds), putting(keys, values, {pin, if_absent}));
+}
+
+nb::object reserve(Calls& self, nb::handle key, int64_t size, Seconds seconds) {
+  return self.call(to_timeout(seconds), single(reserving(nb::make_tuple(key), {size})));
+}
+
+nb::object reserve_many(Calls& self, nb::handle keys, const std::vector<int64_t>& sizes,
+                        Seconds seconds) {
+  return self.call(to_timeout(seconds), reserving(keys, sizes));
+}
+
+nb::object commit_many(Calls& self, nb::handle slots, bool pin, bool if_absent, Seconds seconds) {
+  // What can raise comes before the slots are taken.
+  const Timeout timeout = to_timeout(seconds);
+  self.client();
+  auto work = [commit = Commit(slots), pin, if_absent](Client& client, Timeout left) mutable {
+    return commit.run(client, {pin, if_absent}, left);
+  };
+  return self.call(timeout, std::move(work));
+}
+
+nb::object limits(Calls& self, Seconds seconds) {
+  return self.call(to_timeout(seconds),
+                   [](Client& client, Timeout timeout) { return client.limits(timeout); });
+}
+
+void bind_single_keys(nb::class_<Calls>& calls) {
+  calls.def("put", &put, "key"_a, "data"_a, "pin"_a = false, "if_absent"_a = false,
+            timeout_argument(),
+            R"(Returns once the bytes are on R machines and their placement is committed.
+
+A value with `pin` is never evicted. `if_absent` leaves a value that is there.)");
+  calls.def("reserve", &reserve, "key"_a, "size"_a, timeout_argument(),
+            "A Slot of `size` bytes, to be filled in place and committed.");
+  calls.def("get", &Calls::get, "key"_a, timeout_argument(),
+            "A View of the key's value, or None if it has none.");
+  calls.def("delete", &with_key<&Client::delete_>, "key"_a, timeout_argument(),
+            "Returns once no get can find the key's value.");
+  calls.def("where", &with_key<&Client::where>, "key"_a, timeout_argument(),
+            "The Placement of the key's value, or None if it has none.");
+  calls.def("digest", &with_key<&Client::digest>, "key"_a, timeout_argument(),
+            "The name that `poolkv events` gives this key.");
+}
+
+void bind_chains(nb::class_<Calls>& calls) {
+  calls.def("match", &with_keys<&Client::match>, "keys"_a, timeout_argument(),
+            "The length of the longest saved prefix of `keys`. Moves no bytes.");
+  calls.def("restore", &with_keys<&Client::restore>, "keys"_a, timeout_argument(),
+            "Views of the longest saved prefix, or as much as came in time and fits the budget.");
+  calls.def("restore_into", &with_buffers<&Client::restore_into, Targets>, "keys"_a, "buffers"_a,
+            timeout_argument(),
+            "Copies the longest saved prefix to `buffers`, and gives its blocks' sizes.");
+  for (const char* name : {"save", "save_from"}) {
+    calls.def(name, &with_buffers<&Client::save_from, Sources>, "keys"_a, "blocks"_a,
+              timeout_argument(), "Puts a chain, each block if absent. None or an Error for each.");
+  }
+}
+
+void bind_batches(nb::class_<Calls>& calls) {
+  calls.def("get_many", &with_keys<&Client::get_many>, "keys"_a, timeout_argument(),
+            "A View, None or an Error for each key.");
+  calls.def("get_many_into", &with_buffers<&Client::get_many_into, Targets>, "keys"_a, "buffers"_a,
+            timeout_argument(),
+            "Copies values to `buffers`. The value's size, None or an Error for each key.");
+  calls.def("contains_many", &with_keys<&Client::contains_many>, "keys"_a, timeout_argument(),
+            "True, False or an Error for each key. Moves no bytes.");
+  for (const char* name : {"put_many", "put_many_from"}) {
+    calls.def(name, &put_many, "keys"_a, "values"_a, "pin"_a = false, "if_absent"_a = false,
+              timeout_argument(), "Puts values at the same time. None or an Error for each key.");
+  }
+  calls.def("delete_many", &with_keys<&Client::delete_many>, "keys"_a, timeout_argument(),
+            "None or an Error for each key.");
+  calls.def("reserve_many", &reserve_many, "keys"_a, "sizes"_a, timeout_argument(),
+            "A Slot or an Error for each key.");
+  calls.def("commit_many", &commit_many, "slots"_a, "pin"_a = false, "if_absent"_a = false,
+            timeout_argument(),
+            "Commits slots as a chain; see Slot.commit. None or an Error for each.");
+}
+
+}  // namespace
+
+nb::object Calls::get(nb::handle key, Seconds seconds) {
+  return with_key<&Client::get>(*this, key, seconds);
+}
+
+Client& Calls::client() {
+  if (!client_) {
+    raise_invalid("this client or queue is closed; connect again");
+  }
+  return *client_;
+}
+
+void bind_calls(nb::module_& module) {
+  nb::class_<Calls> calls(module, "Calls", "The operations of a Client and of a Queue.");
+  bind_single_keys(calls);
+  bind_chains(calls);
+  bind_batches(calls);
+  calls.def("limits", &limits, timeout_argument(), "The Limits of the cluster and of this owner.");
+  calls.def("close", &Calls::close,
+            "Views and slots stay valid. A Queue interrupts its calls, and waits for them.");
+  bind_context_manager(calls, &Calls::close);
+}
+
+}  // namespace poolkv::python

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "binding/arguments.h"
+#include "binding/call.h"
+
+namespace poolkv::python {
+
+// The operations, which a Client waits for and a Queue only starts.
+class Calls {
+ public:
+  explicit Calls(Client client) : client_(std::move(client)) {}
+  virtual ~Calls() = default;
+
+  // `work` takes the client and a timeout. It runs without the GIL.
+  template <class Work>
+  nb::object call(Timeout timeout, Work work) {
+    return start(std::make_shared<CallOf<Work>>(client(), std::move(work)), timeout);
+  }
+
+  virtual nb::object get(nb::handle key, Seconds seconds);
+  virtual void close() { client_.reset(); }
+
+  // Raises once this is closed.
+  Client& client();
+
+ private:
+  virtual nb::object start(std::shared_ptr<Call> call, Timeout timeout) = 0;
+
+  std::optional<Client> client_;
+};
+
+void bind_calls(nb::module_& module);
+
+}  // namespace poolkv::python

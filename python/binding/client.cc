@@ -1,0 +1,79 @@
+#include "binding/client.h"
+
+#include <nanobind/stl/filesystem.h>
+
+#include <cstdlib>
+
+#include "binding/calls.h"
+#include "binding/queue.h"
+#include "binding/waiting.h"
+
+namespace poolkv::python {
+namespace {
+
+using namespace nb::literals;
+
+class PyClient final : public Calls {
+ public:
+  using Calls::Calls;
+
+  // A local hit keeps the GIL: getting it back from a busy thread would take milliseconds.
+  nb::object get(nb::handle key, Seconds seconds) override {
+    if (std::optional<View> view = client().get_if_local(to_key(key))) {
+      return ToPython()(*std::move(view));
+    }
+    return Calls::get(key, seconds);
+  }
+
+ private:
+  nb::object start(std::shared_ptr<Call> call, Timeout timeout) override {
+    wait_without_gil([&] { call->run(timeout); });
+    call->settle();
+    return call->result();
+  }
+};
+
+std::string socket_from_environment() {
+  const char* path = std::getenv("POOLKV_SOCKET");
+  if (path == nullptr) {
+    raise_invalid("name the owner's socket: pass its path, or set POOLKV_SOCKET");
+  }
+  return path;
+}
+
+PyClient connect(const std::optional<std::filesystem::path>& socket_path, Seconds seconds) {
+  const std::string path = socket_path ? socket_path->string() : socket_from_environment();
+  const Timeout timeout = to_timeout(seconds);
+  std::optional<Result<Client>> client;
+  wait_without_gil([&] { client = Client::connect(path, timeout); });
+  return PyClient(value_or_raise(*std::move(client)));
+}
+
+}  // namespace
+
+void bind_client(nb::module_& module) {
+  nb::class_<PyClient, Calls>(module, "Client", R"(A connection to the owner on this host.
+
+It is thread-safe, and survives a restart of the owner. A forked child must connect for itself.)")
+      .def(
+          "queue",
+          [](PyClient& self, size_t max_threads) { return open_queue(self.client(), max_threads); },
+          "max_threads"_a = 64, "A Queue: the same operations, without blocking.");
+
+  module.def("connect", &connect, "socket_path"_a = nb::none(), timeout_argument(),
+             "Connects to the owner at `socket_path`, or else at $POOLKV_SOCKET.");
+
+  nb::class_<Placement>(module, "Placement", "Where a value is saved.")
+      .def_ro("digest", &Placement::digest, "The key's name in events, as hex.")
+      .def_ro("size", &Placement::size)
+      .def_ro("pinned", &Placement::pinned)
+      .def_ro("owners", &Placement::owners, "The names of the owners that hold its copies.");
+
+  nb::class_<Limits>(module, "Limits", "Sizes, in bytes.")
+      .def_ro("max_value_bytes", &Limits::max_value_bytes)
+      .def_ro("pool_bytes", &Limits::pool_bytes)
+      .def_ro("budget_bytes", &Limits::budget_bytes,
+              "What one client may hold in views, and again in slots.");
+}
+
+}  // namespace poolkv::python

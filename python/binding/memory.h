@@ -1,0 +1,65 @@
+#pragma once
+
+#include <nanobind/nanobind.h>
+#include <poolkv/lease.h>
+#include <unistd.h>
+
+namespace poolkv::python {
+
+namespace nb = nanobind;
+
+// Bytes of the pool as Python sees them, with a share of the lease that keeps them there.
+//
+// Every memoryview, array or tensor made from a Memory refers to a copy of it. So the lease ends
+// only with the last of them, and none can be left on recycled bytes.
+class Memory {
+ public:
+  size_t size() const { return bytes_.size(); }
+
+  // Gives up this object's share.
+  void release() { lease_.reset(); }
+
+  // The buffer protocol, and DLPack.
+  void lend(Py_buffer* buffer, int flags);
+  nb::object to_dlpack(const nb::kwargs& options) const;
+
+ protected:
+  Memory(std::shared_ptr<void> lease, ByteSpan bytes, bool writable)
+      : lease_(std::move(lease)), bytes_(bytes), writable_(writable) {}
+
+  // Raises if it was released, or if this is a forked child.
+  const std::shared_ptr<void>& lease() const;
+
+ private:
+  nb::object share() const;
+
+  std::shared_ptr<void> lease_;
+  std::shared_ptr<void> kept_for_numpy_;
+  ByteSpan bytes_;
+  bool writable_;
+  pid_t process_ = getpid();
+};
+
+class PyView : public Memory {
+ public:
+  explicit PyView(View view) : PyView(std::make_shared<View>(std::move(view))) {}
+
+  bool was_local() const { return was_local_; }
+
+ private:
+  explicit PyView(const std::shared_ptr<View>& view)
+      : Memory(view, view->bytes(), /*writable=*/false), was_local_(view->was_local()) {}
+
+  bool was_local_;
+};
+
+// Makes `with` call `finish` at the end of its block.
+template <class Class, class Finish>
+void bind_context_manager(Class& type, Finish finish) {
+  type.def("__enter__", [](nb::handle self) { return nb::borrow(self); });
+  type.def("__exit__", [finish](typename Class::Type& self, const nb::args&) { (self.*finish)(); });
+}
+
+void bind_memory(nb::module_& module);
+
+}  // namespace poolkv::python

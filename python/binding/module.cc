@@ -1,0 +1,17 @@
+#include "binding/calls.h"
+#include "binding/client.h"
+#include "binding/queue.h"
+#include "binding/slot.h"
+
+NB_MODULE(_core, module) {
+  using namespace poolkv::python;
+
+  // A daemon thread's objects are never destroyed, and that is not a leak worth a report at exit.
+  nb::set_leak_warnings(false);
+
+  bind_memory(module);
+  bind_slot(module);
+  bind_calls(module);
+  bind_queue(module);
+  bind_client(module);
+}

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <poolkv/client.h>
+
+#include "binding/memory.h"
+
+namespace poolkv::python {
+
+struct Reservation {
+  Client client;
+  std::string key;
+  Slot slot;
+};
+
+class PySlot : public Memory {
+ public:
+  explicit PySlot(Reservation reservation)
+      : PySlot(std::make_shared<Reservation>(std::move(reservation))) {}
+
+  std::shared_ptr<Reservation> reservation() const {
+    return std::static_pointer_cast<Reservation>(lease());
+  }
+
+ private:
+  explicit PySlot(const std::shared_ptr<Reservation>& reservation)
+      : Memory(reservation, reservation->slot.buffer(), /*writable=*/true) {}
+};
+
+// Slots taken from Python, to be committed without the GIL.
+//
+// An array that outlives the commit could write to published bytes. So a slot that something
+// still refers to is copied to a new one, and the old one stays private until that is gone.
+class Commit {
+ public:
+  explicit Commit(nb::handle slots);
+
+  std::vector<Result<>> run(Client& client, PutOptions options, Timeout timeout);
+
+ private:
+  struct Taken {
+    std::shared_ptr<Reservation> reservation;
+    bool is_referred_to = false;
+  };
+
+  std::vector<Taken> taken_;
+};
+
+void bind_slot(nb::module_& module);
+
+}  // namespace poolkv::python

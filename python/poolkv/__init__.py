@@ -1,0 +1,31 @@
+"""The client of poolkv. A worker reads and writes the pool of the owner on its host, in place.
+
+    with poolkv.connect("/run/poolkv/owner.sock") as store:
+        store.put("key", b"value")
+        with store.get("key") as view:
+            print(bytes(view))
+
+A key is 1 to 1,024 bytes, or a str. A value is anything contiguous with the buffer protocol or
+DLPack, or a list of such pieces. Timeouts are in seconds. Batches give a result for each key, in
+which an Error is returned and not raised.
+"""
+
+from poolkv._core import Client, Limits, Pending, Placement, Queue, Slot, View, connect
+from poolkv.errors import Error, InvalidArgument, OutcomeUnknown, Refused, Retry, SystemFailure
+
+__all__ = [
+    "Client",
+    "Error",
+    "InvalidArgument",
+    "Limits",
+    "OutcomeUnknown",
+    "Pending",
+    "Placement",
+    "Queue",
+    "Refused",
+    "Retry",
+    "Slot",
+    "SystemFailure",
+    "View",
+    "connect",
+]

@@ -1,0 +1,1 @@
+"""Backends for inference engines. Each module is named after the engine that loads it."""

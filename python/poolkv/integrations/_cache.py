@@ -1,0 +1,133 @@
+"""The store as an engine wants it: a cache, in which whatever goes wrong is a miss."""
+
+from __future__ import annotations
+
+import logging
+import time
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+import poolkv
+
+T = TypeVar("T")
+Name = str | bytes
+Block = Sequence[memoryview]  # Its pieces, in the engine's own memory.
+
+_REST_SECONDS = 1.0
+
+_log = logging.getLogger("poolkv")
+
+
+class Deadline:
+    def __init__(self, seconds: float) -> None:
+        self._end = time.monotonic() + seconds
+
+    def left(self) -> float:
+        return max(0.0, self._end - time.monotonic())
+
+
+class BlockCache:
+    """Thread-safe. No method raises for the store's sake, or outlasts its deadline.
+
+    The arguments are the settings that every engine's configuration takes: see docs/python.md.
+    """
+
+    def __init__(
+        self,
+        socket: str | None = None,
+        namespace: str = "",
+        lookup_timeout: float = 0.5,
+        timeout: float = 2.0,
+    ) -> None:
+        self.lookup_timeout = lookup_timeout
+        self.timeout = timeout
+        self._socket = socket
+        self._prefix = f"{namespace}\0".encode()
+        self._client: poolkv.Client | None = None
+        self._resting_until = 0.0
+        self._warned_at = -_REST_SECONDS
+        try:
+            self._client = poolkv.connect(socket, timeout)
+        except poolkv.InvalidArgument:
+            raise  # The configuration is wrong, and time will not mend it.
+        except poolkv.Error as error:
+            self._warn(error)
+
+    def match(self, names: Sequence[Name], deadline: Deadline) -> int:
+        """The length of the saved prefix."""
+        keys = self._keys(names)
+        return self._ask(lambda store: store.match(keys, deadline.left()), deadline, 0)
+
+    def contains(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
+        def look_up(store: poolkv.Client) -> list[bool]:
+            found = store.contains_many(self._keys(names), deadline.left())
+            if found and all(isinstance(each, poolkv.Error) for each in found):
+                raise poolkv.Retry(found[0])
+            return [each is True for each in found]
+
+        return self._ask(look_up, deadline, [False] * len(names))
+
+    def load(
+        self, names: Sequence[Name], blocks: Sequence[Block], deadline: Deadline
+    ) -> list[bool]:
+        """Whether each block was filled. A value of another size is a miss."""
+
+        def read(store: poolkv.Client) -> list[bool]:
+            keys = self._keys(names)
+            sizes: list[object] = list(store.restore_into(keys, blocks, deadline.left()))
+            # Engines can use blocks beyond a gap: those of another layer group, say.
+            rest = slice(len(sizes), None)
+            if keys[rest]:
+                sizes += store.get_many_into(keys[rest], blocks[rest], deadline.left())
+            wanted = [sum(piece.nbytes for piece in block) for block in blocks]
+            return [size == full for size, full in zip(sizes, wanted, strict=True)]
+
+        return self._ask(read, deadline, [False] * len(names))
+
+    def save(
+        self, names: Sequence[Name], blocks: Sequence[Block], deadline: Deadline
+    ) -> list[bool]:
+        def write(store: poolkv.Client) -> list[bool]:
+            return self._succeeded(store.save(self._keys(names), blocks, deadline.left()))
+
+        return self._ask(write, deadline, [False] * len(names))
+
+    def delete(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
+        def write(store: poolkv.Client) -> list[bool]:
+            return self._succeeded(store.delete_many(self._keys(names), deadline.left()))
+
+        return self._ask(write, deadline, [False] * len(names))
+
+    def close(self) -> None:
+        self._resting_until = float("inf")
+        self._client = None
+
+    def _keys(self, names: Sequence[Name]) -> list[bytes]:
+        return [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
+
+    def _ask(self, call: Callable[[poolkv.Client], T], deadline: Deadline, miss: T) -> T:
+        if deadline.left() == 0 or time.monotonic() < self._resting_until:
+            return miss
+        try:
+            client = self._client
+            if client is None:
+                client = self._client = poolkv.connect(self._socket, deadline.left())
+            return call(client)
+        except poolkv.InvalidArgument as error:
+            self._warn(error)
+        except poolkv.Error as error:
+            self._warn(error)
+            # Engines look up one request at a time, and each would wait out its whole deadline.
+            self._resting_until = max(self._resting_until, time.monotonic() + _REST_SECONDS)
+        return miss
+
+    def _succeeded(self, results: list[poolkv.Error | None]) -> list[bool]:
+        for error in filter(None, results):
+            self._warn(error)
+        return [result is None for result in results]
+
+    def _warn(self, error: poolkv.Error) -> None:
+        now = time.monotonic()
+        if now - self._warned_at >= _REST_SECONDS:
+            self._warned_at = now
+            _log.warning("going on without poolkv: %s: %s", type(error).__name__, error)

@@ -1,0 +1,117 @@
+"""A secondary tier for vLLM's offloading connector. See docs/vllm.md."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from vllm.v1.kv_offload.async_lookup import AsyncLookupManager
+from vllm.v1.kv_offload.base import LookupResult, Medium, OffloadKey, ReqContext
+from vllm.v1.kv_offload.file_mapper import FileMapper
+from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, TransferJob
+
+from poolkv.integrations._cache import Block, BlockCache, Deadline
+from poolkv.integrations._jobs import Jobs
+
+
+class _Lookups(AsyncLookupManager):
+    """vLLM's own batching: each step's keys are looked up together, on another thread."""
+
+    def __init__(self, tier_type: str, contains: Callable[[list[OffloadKey]], list[bool]]) -> None:
+        super().__init__(tier_type)
+        self._contains = contains
+
+    def batch_lookup(self, keys: list[OffloadKey], req_context: ReqContext) -> list[bool]:
+        return self._contains(keys)
+
+
+class PoolKVTier(SecondaryTierManager):
+    medium = Medium.STORAGE
+
+    def __init__(
+        self,
+        offloading_spec: Any,
+        parent_ctx: Any,
+        tier_type: str,
+        backpressure_detector: Any = None,
+        access_mode: str = "readwrite",
+        threads: int = 8,
+        **settings: Any,
+    ) -> None:
+        super().__init__(offloading_spec, parent_ctx, tier_type, backpressure_detector, access_mode)
+        # vLLM's own name for all that decides a chunk's bytes: model, dtype, layout and ranks.
+        layout = FileMapper.from_offloading_spec(
+            "vllm", offloading_spec, offloading_spec.blocks_per_chunk, parallel_agnostic=True
+        )
+        self._prefix = f"{layout.base_path}/{layout.rank}/{self.block_size_bytes}/".encode()
+        self._cache = BlockCache(**settings)
+        self._lookups = _Lookups(tier_type, self._contains)
+        self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads)
+
+    def lookup(self, key: OffloadKey, req_context: ReqContext) -> LookupResult:
+        found = self._lookups.lookup(key, req_context)
+        if found is None:
+            return LookupResult.RETRY
+        return LookupResult.HIT if found else LookupResult.MISS
+
+    def submit_store(self, job_metadata: TransferJob) -> None:
+        self._submit(job_metadata, self._cache.save)
+
+    def submit_load(self, job_metadata: TransferJob) -> None:
+        self._submit(job_metadata, self._cache.load)
+
+    def get_finished_jobs(self) -> Iterable[JobResult]:
+        return [self._finish(job, keys, flags) for (job, keys), flags in self._jobs.take_finished()]
+
+    def on_schedule_end(self, context: Any) -> None:
+        self._lookups.flush()
+
+    def on_request_finished(self, req_context: ReqContext) -> None:
+        self._lookups.cleanup(req_context.req_id)
+
+    def drain_jobs(self) -> None:
+        self._jobs.wait_for_all()
+
+    def shutdown(self) -> None:
+        self._cache.close()
+        self._lookups.shutdown()
+        self._jobs.close()
+
+    def _names(self, keys: list[OffloadKey]) -> list[bytes]:
+        return [self._prefix + key for key in keys]
+
+    def _contains(self, keys: list[OffloadKey]) -> list[bool]:
+        return self._cache.contains(self._names(keys), Deadline(self._cache.lookup_timeout))
+
+    def _submit(
+        self, job: TransferJob, move: Callable[[list[bytes], list[Block], Deadline], list[bool]]
+    ) -> None:
+        # A load for which the CPU tier has no room moves nothing, and must report success.
+        if not job.materialize():
+            self._jobs.submit((job, []), 0, list)
+            return
+        keys = list(job.keys)
+        chunks = [int(chunk) for chunk in job.chunk_ids]
+        deadline = Deadline(self._cache.timeout)
+
+        def transfer() -> list[bool]:
+            blocks: list[Block] = [[self._primary_kv_view[chunk : chunk + 1]] for chunk in chunks]
+            return move(self._names(keys), blocks, deadline)
+
+        self._jobs.submit((job, keys), len(keys), transfer)
+
+    def _finish(self, job: TransferJob, keys: list[OffloadKey], flags: list[bool]) -> JobResult:
+        moved = [key for key, flag in zip(keys, flags, strict=True) if flag]
+        if job.is_promotion:
+            # Otherwise the scheduler would go on asking for chunks that cannot be had.
+            self._lookups.mark_miss(set(keys).difference(moved))
+        else:
+            self._lookups.mark_present(moved)
+        return JobResult(
+            job_id=job.job_id,
+            success=all(flags),
+            successful_keys=moved if job.is_promotion and not all(flags) else None,
+            transfer_time=time.monotonic() - job.submit_time,
+            transfer_bytes=len(moved) * self.block_size_bytes,
+        )
