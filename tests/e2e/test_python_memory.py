@@ -1,0 +1,49 @@
+"""No array is copied, and none is ever left on recycled or published bytes."""
+
+import numpy as np
+import pytest
+
+import poolkv
+from arrays import assert_arrays_are_safe
+from harness import MIB, PATIENCE, payload, read
+
+AS_ARRAY = {
+    "asarray": np.asarray,
+    "frombuffer": lambda memory: np.frombuffer(memory, np.uint8),
+    "from_dlpack": np.from_dlpack,
+    "ndarray": lambda memory: np.ndarray(len(memory), np.uint8, buffer=memory),
+    "memoryview": lambda memory: np.ndarray(len(memory), np.uint8, buffer=memoryview(memory)),
+}
+
+
+@pytest.mark.parametrize("as_array", AS_ARRAY.values(), ids=AS_ARRAY)
+def test_a_view_is_read_only_and_not_copied(store, key, as_array):
+    store.put(key, payload(key, MIB))
+    with store.get(key) as view:
+        array = as_array(view)
+        assert np.shares_memory(array, as_array(view))
+        assert not array.flags.writeable
+
+
+def test_arrays_outlive_their_views_and_slots(start_cluster):
+    assert_arrays_are_safe(start_cluster(owners=2, pool_mib=64), AS_ARRAY)
+
+
+def test_a_released_view_lends_nothing(store, key):
+    store.put(key, b"value")
+    view = store.get(key)
+    view.release()
+    with pytest.raises(poolkv.InvalidArgument, match="released"):
+        memoryview(view)
+
+
+def test_a_released_view_gives_its_bytes_back(start_cluster):
+    store = start_cluster(owners=2, pool_mib=64).connect(0)
+    released = []
+    for index in range(100):
+        value = payload(index, MIB)
+        store.put("key", value, timeout=PATIENCE)
+        with store.get("key") as view:
+            assert np.frombuffer(view, np.uint8)[-1] == value[-1]
+        released.append(view)
+    assert read(store, "key") == value

@@ -1,0 +1,178 @@
+"""Real clusters for tests, started with `poolkv up`. POOLKV_BUILD chooses the build."""
+
+from __future__ import annotations
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import textwrap
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import poolkv
+
+ROOT = Path(__file__).resolve().parent.parent
+BIN = Path(os.environ.get("POOLKV_BUILD", ROOT / "build")).resolve() / "bin"
+
+KIB = 1024
+MIB = 1024 * KIB
+
+# Seconds. Only a failing test waits this long.
+PATIENCE = 60
+
+
+def payload(seed: object, size: int) -> bytes:
+    return random.Random(str(seed)).randbytes(size)
+
+
+def read(store: poolkv.Client, key: str | bytes) -> bytes | None:
+    view = store.get(key, timeout=PATIENCE)
+    if view is None:
+        return None
+    with view:
+        return bytes(view)
+
+
+def wait_until(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.02)
+
+
+def put_eventually(store: poolkv.Client, key: str, data: bytes, pin: bool = False) -> None:
+    """For after a fault, when puts may be refused for a while."""
+
+    def saved() -> bool:
+        with suppress(poolkv.Refused, poolkv.OutcomeUnknown):
+            store.put(key, data, pin=pin)
+            return True
+        return False
+
+    wait_until(saved, f"{key} is saved")
+
+
+def run(program: str, *arguments: object, **options) -> subprocess.CompletedProcess[bytes]:
+    command = [str(part) for part in (BIN / program, *arguments)]
+    options.setdefault("timeout", 2 * PATIENCE)
+    return subprocess.run(command, capture_output=True, **options)
+
+
+def output_of(program: str, *arguments: object, **options) -> bytes:
+    done = run(program, *arguments, **options)
+    assert done.returncode == 0, done.stderr.decode()
+    return done.stdout
+
+
+@contextmanager
+def worker(script: str, *arguments: object) -> Iterator[subprocess.Popen[str]]:
+    """Runs Python in another process, which is killed at the end."""
+    command = [sys.executable, "-u", "-c", textwrap.dedent(script), *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def _state_of(pid: int) -> str:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except OSError:
+        return "Z"
+
+
+class Node:
+    def __init__(self, entry: dict, directory: Path) -> None:
+        self.name: str = entry["name"]
+        self.pid: int = entry["pid"]
+        self.argv: list[str] = entry["argv"]
+        self.http: str = entry["http"]
+        self.socket: str = entry.get("socket", "")
+        self._log = directory / f"{self.name}.restarted.log"
+        self._child: subprocess.Popen[bytes] | None = None
+        self._killed = False
+
+    def is_running(self) -> bool:
+        return not self._killed and _state_of(self.pid) != "Z"
+
+    def died_by_itself(self) -> bool:
+        return not self._killed and not self.is_running()
+
+    def kill(self) -> None:
+        if self.is_running():
+            os.kill(self.pid, signal.SIGKILL)
+            # The main thread is a zombie before the others have closed the process's sockets.
+            threads = Path(f"/proc/{self.pid}/task")
+            wait_until(
+                lambda: not self.is_running() and len(list(threads.glob("*"))) <= 1,
+                f"{self.name} is dead",
+            )
+        self._killed = True
+        if self._child:
+            self._child.wait()
+
+    def restart(self, argv: list[str] | None = None) -> None:
+        self.kill()
+        with self._log.open("ab") as log:
+            self._child = subprocess.Popen(argv or self.argv, stdout=log, stderr=log)
+        self.pid = self._child.pid
+        self._killed = False
+
+    def argv_with(self, flag: str, value: object) -> list[str]:
+        argv = list(self.argv)
+        argv[argv.index(flag) + 1] = str(value)
+        return argv
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        os.kill(self.pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda: _state_of(self.pid) == "T", f"{self.name} is stopped")
+            yield
+        finally:
+            os.kill(self.pid, signal.SIGCONT)
+
+
+class Cluster:
+    def __init__(self, masters: int = 3, owners: int = 4, replicas: int = 2, pool_mib: int = 128):
+        # Not pytest's own folder, whose path is too long for a socket.
+        self.dir = Path(tempfile.mkdtemp(prefix="poolkv-"))
+        self.pool_bytes = pool_mib * MIB
+        self._clients: list[poolkv.Client] = []
+        shape = ["--masters", masters, "--owners", owners, "--replicas", replicas]
+        output_of("poolkv", "up", "--dir", self.dir, "--detach", "--pool", f"{pool_mib}MiB", *shape)
+        nodes = json.loads((self.dir / "cluster.json").read_text())
+        self.masters = [Node(entry, self.dir) for entry in nodes["masters"]]
+        self.owners = [Node(entry, self.dir) for entry in nodes["owners"]]
+
+    def connect(self, owner: int) -> poolkv.Client:
+        self._clients.append(poolkv.connect(self.owners[owner].socket, timeout=PATIENCE))
+        return self._clients[-1]
+
+    def connect_to_all(self) -> list[poolkv.Client]:
+        return [self.connect(owner) for owner in range(len(self.owners))]
+
+    def status(self) -> dict:
+        return json.loads(output_of("poolkv", "status", "--json", "--dir", self.dir))
+
+    def close(self) -> None:
+        """Fails if a node crashed, as it does at a broken invariant or a sanitizer's finding."""
+        for client in self._clients:
+            client.close()
+        nodes = self.masters + self.owners
+        crashed = [node.name for node in nodes if node.died_by_itself()]
+        for node in nodes:
+            node.kill()
+        for log in sorted(self.dir.rglob("*.log")):
+            # pytest shows this only for a test that failed.
+            print(f"--- {log.name}\n{log.read_bytes()[-6000:].decode(errors='replace')}")
+        shutil.rmtree(self.dir)
+        assert not crashed, f"crashed: {crashed}"

@@ -1,0 +1,20 @@
+"""The tests use the configuration that the documents tell people to paste."""
+
+import json
+import re
+
+from harness import ROOT
+
+
+def documented_config(engine: str, socket: str, **settings: object) -> dict:
+    """The JSON in the first command of the engine's page, with poolkv's settings replaced."""
+    page = (ROOT / "docs" / f"{engine}.md").read_text()
+    text = re.search(r"'(\{.*?\})'", page, re.DOTALL)[1]
+    replacement = json.dumps({"socket": socket, **settings})[1:-1]
+    return json.loads(text.replace('"socket": "/run/poolkv/owner.sock"', replacement))
+
+
+# For tests in which everything should hit, however busy the machine is.
+PATIENT = {"lookup_timeout": 60, "timeout": 60}
+# For tests in which the store is down.
+HASTY = {"lookup_timeout": 0.2, "timeout": 0.2}

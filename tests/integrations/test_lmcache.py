@@ -1,0 +1,146 @@
+"""LMCache's own checker and benchmark, and its adapter on two owners."""
+
+import argparse
+import json
+import re
+import select
+import subprocess
+import sys
+from contextlib import ExitStack, closing
+
+import pytest
+import torch
+from lmcache.v1.distributed.api import ObjectKey
+from lmcache.v1.distributed.l2_adapters import create_l2_adapter
+from lmcache.v1.distributed.l2_adapters.config import parse_args_to_l2_adapters_config
+from lmcache.v1.memory_management import MemoryFormat, MemoryObjMetadata, TensorMemoryObj
+from lmcache.v1.platform import consume_fd
+
+from engines import HASTY, PATIENT, documented_config
+from harness import MIB, PATIENCE, wait_until
+
+
+def run_tool(module, *arguments, socket):
+    adapter = json.dumps(documented_config("lmcache", socket, **PATIENT))
+    command = [sys.executable, "-m", module, *arguments, "--l2-adapter", adapter]
+    output = subprocess.check_output(command, text=True)
+    print(output)
+    return output
+
+
+def test_its_checker(cluster):
+    arguments = ["--mode", "test_l2_adapter", "--num-keys", "16", "--obj-size", "262144"]
+    output = run_tool(
+        "lmcache.inprocess.v1.basic_check", *arguments, socket=cluster.owners[0].socket
+    )
+    # It exits with 0 whatever it finds.
+    assert re.findall(r"Validation.*: (\d+/\d+)", output) == ["16/16"] * 4
+    assert "Batch store OK" in output
+
+
+def test_its_benchmark_with_verification(cluster):
+    arguments = ["bench", "l2", "--no-skip-verify", "--rounds", "3", "--lookup-max-hit-rate", "1"]
+    output = run_tool("lmcache.cli.main", *arguments, socket=cluster.owners[0].socket)
+    assert re.findall(r"Total success:\s+(\d+)", output) == ["96"] * 3
+    assert "[Verify] All 32 keys data verified OK" in output
+
+
+class Adapter:
+    """LMCache's adapter, made by its factory, with calls that wait."""
+
+    def __init__(self, socket, **settings):
+        spec = json.dumps(documented_config("lmcache", socket, **settings))
+        (config,) = parse_args_to_l2_adapters_config(argparse.Namespace(l2_adapter=[spec])).adapters
+        self.real = create_l2_adapter(config)
+
+    def close(self):
+        self.real.close()
+
+    def store(self, keys, tensors):
+        task = self.real.submit_store_task(keys, list(map(memory_object, tensors)))
+        wait_for(self.real.get_store_event_fd())
+        return self.real.pop_completed_store_tasks()[task].is_successful()
+
+    def look_up(self, keys):
+        task = self.real.submit_lookup_and_lock_task(keys, {})
+        wait_for(self.real.get_lookup_and_lock_event_fd())
+        return list(map(self.real.query_lookup_and_lock_result(task).test, range(len(keys))))
+
+    def load(self, keys, tensors):
+        task = self.real.submit_load_task(keys, list(map(memory_object, tensors)))
+        wait_for(self.real.get_load_event_fd())
+        return list(map(self.real.query_load_result(task).test, range(len(keys))))
+
+
+def wait_for(fd):
+    assert select.select([fd], [], [], PATIENCE)[0]
+    consume_fd(fd)
+
+
+def memory_object(tensor):
+    metadata = MemoryObjMetadata(
+        shape=tensor.shape,
+        dtype=tensor.dtype,
+        address=tensor.data_ptr(),
+        phy_size=tensor.nbytes,
+        fmt=MemoryFormat.KV_2LTD,
+        ref_count=1,
+    )
+    return TensorMemoryObj(tensor, metadata, parent_allocator=None)
+
+
+def chunk_keys(count, model, rank=0):
+    return [ObjectKey(ObjectKey.IntHash2Bytes(index), model, rank) for index in range(count)]
+
+
+@pytest.fixture
+def adapter():
+    with ExitStack() as stack:
+        yield lambda socket, **settings: stack.enter_context(closing(Adapter(socket, **settings)))
+
+
+def test_chunks_stored_on_one_owner_load_on_another(cluster, adapter):
+    writer = adapter(cluster.owners[0].socket, **PATIENT)
+    reader = adapter(cluster.owners[3].socket, **PATIENT)
+    keys, chunks = chunk_keys(4, "model"), torch.randn(4, MIB // 4)
+    assert writer.store(keys, chunks)
+    writer.real.delete(keys[1:2])
+
+    loaded = torch.zeros_like(chunks)
+    assert reader.look_up(keys) == reader.load(keys, loaded) == [True, False, True, True]
+    assert torch.equal(loaded[[0, 2, 3]], chunks[[0, 2, 3]])
+
+    assert reader.look_up(chunk_keys(1, "other") + chunk_keys(1, "model", rank=1)) == [False] * 2
+    for wrong_size in (MIB // 8, MIB // 2):
+        assert reader.load(keys[:1], torch.zeros(1, wrong_size)) == [False]
+
+
+def test_the_largest_chunks(start_cluster, adapter):
+    cluster = start_cluster(owners=3, pool_mib=512)
+    keys, chunks = chunk_keys(8, "large"), torch.randn(8, 32 * MIB // 4)
+    assert adapter(cluster.owners[0].socket, **PATIENT).store(keys, chunks)
+    loaded = torch.zeros_like(chunks)
+    assert all(adapter(cluster.owners[2].socket, **PATIENT).load(keys, loaded))
+    assert torch.equal(loaded, chunks)
+
+
+def test_a_store_that_is_down_is_a_miss_until_it_is_back(start_cluster, adapter):
+    cluster = start_cluster()
+    owner = cluster.owners[0]
+    keys, chunks = chunk_keys(2, "model"), torch.randn(2, 1024)
+    assert adapter(cluster.owners[1].socket, **PATIENT).store(keys, chunks)
+
+    def assert_misses(engine):
+        assert not engine.store(chunk_keys(2, "new"), chunks)
+        assert engine.look_up(keys) == engine.load(keys, chunks.clone()) == [False, False]
+
+    started_before = adapter(owner.socket, **HASTY)
+    with owner.paused():
+        assert_misses(started_before)
+    owner.kill()
+    started_during = adapter(owner.socket, **HASTY)
+    assert_misses(started_during)
+
+    owner.restart()
+    for engine in (started_before, started_during):
+        wait_until(lambda engine=engine: all(engine.load(keys, chunks.clone())), "it hits again")

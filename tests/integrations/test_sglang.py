@@ -1,0 +1,156 @@
+"""SGLang's own HiCacheController, with its threads and pools on the CPU, loads the backend."""
+
+import threading
+from array import array
+from contextlib import ExitStack
+
+import pytest
+import torch
+from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.mem_cache.allocator import TokenToKVPoolAllocator
+from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolName, PoolTransfer
+from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
+from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
+from sglang.srt.runtime_context import get_context, get_parallel
+
+from engines import HASTY, PATIENT, documented_config
+from harness import PATIENCE
+
+PAGE = 16
+LAYERS = 3
+PAGES = 130  # More than one of SGLang's batches.
+CAPACITY = 2 * PAGES * PAGE
+PROMPT = array("q", range(PAGES * PAGE))
+
+
+def host_pool(layout):
+    device = MHATokenToKVPool(CAPACITY, PAGE, torch.bfloat16, 2, 64, LAYERS, "cpu", False)
+    host = MHATokenToKVPoolHost(
+        device.get_device_pool_infos()[0].buffer_info,
+        host_to_device_ratio=2,
+        host_size=0,
+        page_size=PAGE,
+        layout=layout,
+        pin_memory=False,
+        device_capacity_tokens=CAPACITY,
+        start_layer=0,
+        end_layer=LAYERS,
+    )
+    host.kv_buffer.normal_()
+    return device, host
+
+
+class Rank:
+    """Does to a controller what SGLang's scheduler does."""
+
+    def __init__(self, config, model, layout="page_first", tp_rank=0):
+        device, self.pool = host_pool(layout)
+        place = {"tp_rank": tp_rank, "tp_size": 2, "pp_rank": 0, "pp_size": 1, "attn_dcp_rank": 0}
+        with get_parallel().override(**place):
+            self.controller = HiCacheController(
+                TokenToKVPoolAllocator(CAPACITY, torch.bfloat16, "cpu", device, False),
+                self.pool,
+                PAGE,
+                torch.distributed.group.WORLD,
+                threading.Event(),
+                storage_backend="dynamic",
+                model_name=model,
+                storage_backend_extra_config=config,
+            )
+        self.backend = self.controller.storage_backend
+
+    def pages_at(self, indices):
+        return [self.pool.get_data_page(int(index)).clone() for index in indices[::PAGE]]
+
+    def back_up(self):
+        indices = self.pool.alloc(len(PROMPT))
+        hashes = self.controller.get_hash_str(PROMPT, None, PAGE)
+        self.controller.write_storage(indices, PROMPT, hashes)
+        operation = self.controller.ack_backup_queue.get(timeout=PATIENCE)
+        return self.pages_at(indices[: operation.completed_tokens])
+
+    def prefetch(self, tokens=PROMPT):
+        self.controller.prefetch("request", tokens)
+        operation = self.controller.prefetch_hit_queue.get(timeout=PATIENCE)
+        if operation.storage_hit_count == 0:
+            return []
+        self.pool.alloc(3 * PAGE)  # So that the pages land elsewhere than they came from.
+        operation.host_indices = self.pool.alloc(operation.storage_hit_count)
+        self.controller.prefetch_buffer.put(operation)
+        completed = 0
+        while not (ack := self.controller.ack_prefetch_queue.get(timeout=PATIENCE)).completed_req:
+            completed = ack.completed_tokens
+        return self.pages_at(operation.host_indices[:completed])
+
+
+@pytest.fixture(scope="module", autouse=True)
+def sglang_process():
+    store = torch.distributed.HashStore()
+    torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
+    with get_context().override_server_args():
+        yield
+    torch.distributed.destroy_process_group()
+
+
+@pytest.fixture
+def rank(key):
+    def start(owner, settings=PATIENT, model=key, **options):
+        started = Rank(documented_config("sglang", owner.socket, **settings), model, **options)
+        stack.callback(started.controller.detach_storage_backend)
+        return started
+
+    with ExitStack() as stack:
+        yield start
+
+
+@pytest.mark.parametrize(
+    ("layout", "interface_v1"),
+    [("page_first", 1), ("page_first_direct", 1), ("layer_first", 1), ("page_first", 0)],
+)
+def test_pages_backed_up_on_one_owner_are_prefetched_on_another(
+    cluster, rank, layout, interface_v1
+):
+    settings = {**PATIENT, "interface_v1": interface_v1}
+    saved = rank(cluster.owners[0], settings, layout=layout).back_up()
+    loaded = rank(cluster.owners[3], settings, layout=layout).prefetch(PROMPT + PROMPT[:PAGE])
+    assert len(saved) == len(loaded) == PAGES
+    assert all(map(torch.equal, saved, loaded))
+
+
+def test_models_ranks_and_layouts_are_kept_apart(cluster, rank):
+    owner = cluster.owners[0]
+    assert len(rank(owner).back_up()) == PAGES
+    for difference in ({"model": "other"}, {"tp_rank": 1}, {"layout": "layer_first"}):
+        assert rank(owner, **difference).prefetch() == []
+
+
+def test_a_sliding_window_limits_the_prefix(cluster, rank, chain):
+    writer, reader = rank(cluster.owners[0]), rank(cluster.owners[3])
+    source, target = host_pool("page_first")[1], host_pool("page_first")[1]
+    writer.backend.register_mem_host_pool_v2(source, PoolName.SWA)
+    reader.backend.register_mem_host_pool_v2(target, PoolName.SWA)
+    indices = torch.arange(2 * PAGE)
+    window = PoolTransfer(
+        PoolName.SWA, indices, keys=chain[3:5], hit_policy=PoolHitPolicy.TRAILING_PAGES
+    )
+    assert all(writer.backend.batch_set_v1(chain, torch.arange(8 * PAGE)))
+    assert writer.backend.batch_set_v2([window]) == {PoolName.SWA: [True, True]}
+
+    found = reader.backend.batch_exists_v2(chain, [window])
+    assert (found.kv_hit_pages, found.restorable_prefix_pages) == (5, [5])
+    assert reader.backend.batch_get_v2([window]) == {PoolName.SWA: [True, True]}
+    assert torch.equal(target.kv_buffer[:, indices], source.kv_buffer[:, indices])
+
+
+def test_a_store_that_is_down_is_a_miss(start_cluster, rank):
+    cluster = start_cluster()
+    owner = cluster.owners[0]
+    assert len(rank(cluster.owners[1]).back_up()) == PAGES
+
+    started_before = rank(owner, HASTY)
+    with owner.paused():
+        assert started_before.back_up() == started_before.prefetch() == []
+    owner.kill()
+    started_during = rank(owner, HASTY)
+    assert started_during.back_up() == started_during.prefetch() == []
+    assert started_before.controller.dead_storage_workers() == []

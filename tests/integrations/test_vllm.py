@@ -1,0 +1,147 @@
+"""vLLM's own offloading spec builds the tier, and its tiering manager drives it."""
+
+import os
+import uuid
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+from vllm.v1.kv_offload import config as offloading
+from vllm.v1.kv_offload.base import (
+    LookupResult,
+    ReqContext,
+    ScheduleEndContext,
+    StoreTrigger,
+    make_offload_key,
+)
+from vllm.v1.kv_offload.factory import OffloadingSpecFactory
+
+from engines import HASTY, PATIENT, documented_config
+from harness import KIB, wait_until
+
+CHUNK_BYTES = 256 * KIB
+
+
+def offloading_config(extra_config, model, tp_size):
+    return offloading.OffloadingConfig(
+        groups=(offloading.OffloadingGroupConfig(16, ("layer",), group_id=0),),
+        worker_kv_bytes_per_block=CHUNK_BYTES // tp_size,
+        enable_kv_cache_events=False,
+        extra_config={**extra_config, "cpu_bytes_to_use": 64 * CHUNK_BYTES, "block_size": 16},
+        engine_id=str(uuid.uuid4()),
+        model=offloading.OffloadingModelConfig(model, "bfloat16"),
+        cache=offloading.OffloadingCacheConfig(tokens_per_hash=16, blocks_per_chunk=1),
+        parallel=offloading.OffloadingParallelConfig(
+            rank=0,
+            world_size=tp_size,
+            local_world_size=tp_size,
+            tp_size=tp_size,
+            pp_size=1,
+            pcp_size=1,
+            dcp_size=1,
+            data_parallel_index=0,
+            data_parallel_size=1,
+            data_parallel_rank_local=None,
+            is_parallelism_agnostic=False,
+        ),
+    )
+
+
+class Engine:
+    """Does to the manager what vLLM's scheduler does, and to the CPU tier what its workers do."""
+
+    def __init__(self, config, model, tp_size=1):
+        extra_config = config["kv_connector_extra_config"]
+        spec = OffloadingSpecFactory.create_spec(offloading_config(extra_config, model, tp_size))
+        self.manager = spec.get_manager()
+        self.manager.on_workers_ready()
+
+    def chunks(self):
+        return np.asarray(self.manager.primary_tier.get_kv_memoryview()).view(np.uint8)
+
+    def new_request(self):
+        request = ReqContext(str(uuid.uuid4()))
+        self.manager.on_new_request(request)
+        return request
+
+    def step(self, request):
+        """Whether transfers are still under way."""
+        return self.manager.on_schedule_end(ScheduleEndContext((), (), [request.req_id]))
+
+    def store(self, keys):
+        request, why = self.new_request(), StoreTrigger.ON_COMPUTE
+        plan = self.manager.prepare_store(keys, request, trigger=why)
+        data = np.random.default_rng().integers(256, size=(len(keys), CHUNK_BYTES), dtype=np.uint8)
+        self.chunks()[plan.store_spec.chunk_ids] = data
+        self.manager.complete_store(keys, request, trigger=why)
+        wait_until(lambda: not self.step(request), "the store is done")
+        return data
+
+    def look_up(self, keys, request):
+        """The prefix that hits."""
+        results = []
+
+        def is_answered():
+            results[:] = [self.manager.lookup(key, request) for key in keys]
+            self.step(request)
+            return LookupResult.RETRY not in results
+
+        wait_until(is_answered, "the lookups are answered")
+        return keys[: [*results, LookupResult.MISS].index(LookupResult.MISS)]
+
+    def load(self, keys, after_lookup=lambda: None):
+        request = self.new_request()
+        hits = self.look_up(keys, request)
+        after_lookup()
+        self.manager.commit_hits(hits, request)
+        wait_until(lambda: not self.step(request), "the load is done")
+        hits = self.look_up(keys, request)
+        return self.chunks()[self.manager.prepare_load(hits, request).chunk_ids]
+
+
+@pytest.fixture
+def engine():
+    def start(owner, settings=PATIENT, model="model", **options):
+        started = Engine(documented_config("vllm", owner.socket, **settings), model, **options)
+        stack.callback(started.manager.shutdown)
+        return started
+
+    with ExitStack() as stack:
+        yield start
+
+
+@pytest.fixture
+def keys():
+    return [make_offload_key(os.urandom(32), 0) for _ in range(12)]
+
+
+def test_chunks_stored_on_one_owner_load_on_another(cluster, engine, keys):
+    stored = engine(cluster.owners[0]).store(keys[:10])
+    assert np.array_equal(engine(cluster.owners[3]).load(keys), stored)
+
+
+def test_models_ranks_and_namespaces_are_kept_apart(cluster, engine, keys):
+    owner = cluster.owners[0]
+    engine(owner).store(keys)
+    assert len(engine(owner).load(keys)) == len(keys)
+    assert len(engine(owner, model="other").load(keys)) == 0
+    assert len(engine(owner, tp_size=2).load(keys)) == 0
+    assert len(engine(owner, {**PATIENT, "namespace": "other"}).load(keys)) == 0
+
+
+def test_a_store_that_goes_down_is_a_miss(start_cluster, engine, keys):
+    cluster = start_cluster()
+    owner = cluster.owners[0]
+    engine(cluster.owners[1]).store(keys)
+
+    def kill_owners():
+        for each in cluster.owners:
+            each.kill()
+
+    # The lookup hits and the load fails, which must not be tried again for ever.
+    started_before = engine(owner, {**PATIENT, "timeout": 2})
+    assert len(started_before.load(keys, after_lookup=kill_owners)) == 0
+
+    started_during = engine(owner, HASTY)
+    assert len(started_during.load(keys)) == 0
+    started_during.store(keys)
