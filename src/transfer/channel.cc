@@ -12,6 +12,8 @@
 namespace poolkv::transfer {
 namespace {
 
+using namespace std::string_view_literals;
+
 // A request that stays unacknowledged this long ends its link, so that a healed network is found
 // by a new connection and not by TCP's ever slower retries.
 constexpr int kUnacknowledgedMilliseconds = 3000;
@@ -43,7 +45,13 @@ Channel::Channel(Fd socket, net::Side side, const TcpOptions& options)
               options.credentials != nullptr ? *options.credentials : net::Credentials()),
       side_(side),
       authenticates_(options.credentials != nullptr && *options.credentials),
-      encrypts_(authenticates_ && options.encrypt) {}
+      encrypts_(authenticates_ && options.encrypt) {
+  for (const std::string_view name : {std::string_view(options.congestion_control), "reno"sv}) {
+    if (setsockopt(stream_.fd(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) {
+      break;
+    }
+  }
+}
 
 std::optional<Channel> Channel::dial(const std::string& address, const TcpOptions& options) {
   const auto resolved = net::resolve_address(address);
@@ -127,11 +135,14 @@ std::optional<size_t> Channel::write(ByteSpan bytes, bool more_follows) {
 }
 
 std::optional<size_t> Channel::write(const PoolRange& range) {
-  if (encrypts_) {
-    return write(range.bytes, false);
+  if (!encrypts_) {
+    auto offset = static_cast<off_t>(range.file_offset);
+    const ssize_t moved = sendfile(socket(), range.memfd, &offset, range.bytes.size());
+    if (moved >= 0 || errno != EINVAL) {  // As it is for a pool in reserved huge pages.
+      return outcome(moved);
+    }
   }
-  auto offset = static_cast<off_t>(range.file_offset);
-  return outcome(sendfile(socket(), range.memfd, &offset, range.bytes.size()));
+  return write(range.bytes, false);
 }
 
 std::optional<size_t> Channel::outcome(ssize_t moved) {

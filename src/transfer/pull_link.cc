@@ -191,6 +191,7 @@ bool PullLink::start_reply(const Reply& reply) {
 
 void PullLink::take_chunk_bytes(ByteSpan bytes) {
   chunk_left_ -= bytes.size();
+  bytes_received_ += bytes.size();
   context_.bytes_received += bytes.size();
   const auto found = receipts_.find(chunk_ask_);
   if (found == receipts_.end()) {

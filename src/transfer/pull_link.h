@@ -41,8 +41,11 @@ class PullLink : public Link {
   void retire();
 
   const Peer& peer() const { return peer_; }
-  Time last_heard() const { return last_heard_; }  // Time() until the source has first answered.
+  bool is_connecting() const { return last_heard() == Time(); }
+  Time last_heard() const { return last_heard_; }
   Time last_used() const { return last_used_; }
+  bool is_within_chunk() const { return chunk_left_ > 0; }
+  uint64_t bytes_received() const { return bytes_received_; }
   uint64_t bytes_awaited() const { return bytes_awaited_; }
 
  private:
@@ -70,6 +73,8 @@ class PullLink : public Link {
   std::atomic<Time> last_heard_{};
   std::atomic<Time> last_used_ = Clock::now();
   std::atomic<uint64_t> bytes_awaited_ = 0;
+  std::atomic<uint64_t> bytes_received_ = 0;
+  std::atomic<uint32_t> chunk_left_ = 0;
   std::atomic<bool> is_retired_ = false;
 
   std::mutex inbox_mutex_;
@@ -85,7 +90,6 @@ class PullLink : public Link {
   ReplyBytes reply_bytes_{};
   size_t reply_bytes_read_ = 0;
   AskId chunk_ask_{};
-  uint32_t chunk_left_ = 0;
 };
 
 }  // namespace poolkv::transfer

@@ -6,13 +6,10 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "transfer/striping.h"
 
 namespace poolkv::transfer {
 namespace {
-
-// Each piece costs a wake-up at both ends, which a smaller one would not earn back.
-constexpr uint64_t kMinPieceBytes = 256 * kKiB;
-constexpr uint64_t kPageBytes = 4 * kKiB;
 
 // Beyond this, a source gets one link for each lane in use. In a fleet that large, a restore has
 // enough sources to be parallel without stripes.
@@ -53,17 +50,20 @@ bool Puller::tick(Time now) {
   std::unique_lock lock(mutex_);
   const bool is_active = !pulls_.empty() || !to_flush_at_tick_.empty();
   to_flush_ = std::exchange(to_flush_at_tick_, {});
-  absl::flat_hash_set<Incarnation> measured;
+  absl::flat_hash_set<Source*> in_use;
+  for (const auto& [id, progress] : pulls_) {
+    in_use.insert(progress.source.get());
+  }
+  for (Source* source : in_use) {
+    source->measure(context_.bytes_received, in_use.size(), now);
+  }
   for (auto& [id, progress] : pulls_) {
-    const auto found = sources_.find(progress.source);
-    if (found == sources_.end() || progress.result != PullResult::kComplete) {
+    Source& source = *progress.source;
+    if (progress.result != PullResult::kComplete) {
       continue;
     }
-    Source& source = found->second;
-    if (measured.insert(progress.source).second) {
-      source.measure_silence(now);
-    }
-    if (source.has_exhausted(progress.patience)) {
+    if (source.is_silent(progress.patience) ||
+        (source.is_slow(progress.patience) && now - progress.started > progress.patience)) {
       ++context_.silent_sources;
       abandon(id, progress, PullResult::kUnreachable);
     } else if (source.should_ping(progress.started, progress.patience, now)) {
@@ -79,9 +79,9 @@ void Puller::sweep(Time now) {
   const std::lock_guard lock(mutex_);
   stripes_ = 0;
   absl::erase_if(sources_, [&](auto& entry) {
-    entry.second.sweep(now);
-    stripes_ += entry.second.stripes();
-    return !entry.second.has_links();
+    entry.second->sweep(now);
+    stripes_ += entry.second->stripes();
+    return !entry.second->has_links();
   });
 }
 
@@ -116,7 +116,7 @@ void Puller::on_closed(PullLink& link) {
   if (found == sources_.end()) {
     return;
   }
-  Source& source = found->second;
+  Source& source = *found->second;
   const PullLinks& notes = source.lane(Urgency::kSave);
   const bool lost_notes = !notes.empty() && notes.front().get() == &link &&
                           Clock::now() - source.last_note < kNoteLifetime;
@@ -131,7 +131,7 @@ void Puller::carry_out(const Pull& pull) {
   POOLKV_CHECK(pull.into.size == pull.value.size && !pulls_.contains(pull.id));
   Source& source = source_with_lane(pull.source, pull.urgency);
   Progress& progress = pulls_[pull.id];
-  progress = {.source = pull.source.incarnation,
+  progress = {.source = sources_.at(pull.source.incarnation),
               .lane = pull.urgency,
               .patience = pull.patience,
               .started = Clock::now(),
@@ -139,17 +139,12 @@ void Puller::carry_out(const Pull& pull) {
 
   const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
   const MutableByteSpan into = context_.locate(pull.into).bytes;
-  const uint32_t step = piece_size(pull);
-  const unsigned threads = context_.crew(pull.urgency).max_threads();
+  const uint64_t share =
+      link_share(bytes_under_way_[raw(pull.urgency)], context_.crew(pull.urgency).max_threads());
+  const uint64_t step = piece_size(pull.value.size, share);
   uint64_t offset = 0;
   do {
-    const std::shared_ptr<PullLink> link = source.least_loaded(pull.urgency);
-    // The new stripe is for later pulls: this one does not wait for a connection.
-    if (link->bytes_awaited() > 0 && link->last_heard() != Time() && stripes_ < kMaxStripes &&
-        source.lane(pull.urgency).size() < threads) {
-      add_link(source, pull.urgency);
-      ++stripes_;
-    }
+    const std::shared_ptr<PullLink> link = choose_link(source, pull.urgency, share - share / 4);
     link->ask({pull.id, route, static_cast<uint32_t>(offset),
                into.subspan(offset, std::min<size_t>(step, into.size() - offset))});
     progress.links.push_back(link);
@@ -157,7 +152,7 @@ void Puller::carry_out(const Pull& pull) {
     offset += step;
   } while (offset < into.size());
 
-  if (source.has_exhausted(pull.patience)) {
+  if (source.is_silent(pull.patience)) {
     abandon(pull.id, progress, PullResult::kUnreachable);
   }
 }
@@ -177,11 +172,14 @@ void Puller::carry_out(const Post& post) {
 }
 
 Source& Puller::source_with_lane(const Peer& peer, Urgency lane) {
-  Source& source = sources_.try_emplace(peer.incarnation, peer).first->second;
-  if (source.lane(lane).empty()) {
-    add_link(source, lane);
+  std::shared_ptr<Source>& source = sources_[peer.incarnation];
+  if (!source) {
+    source = std::make_shared<Source>(peer);
   }
-  return source;
+  if (source->lane(lane).empty()) {
+    add_link(*source, lane);
+  }
+  return *source;
 }
 
 void Puller::add_link(Source& source, Urgency lane) {
@@ -190,13 +188,20 @@ void Puller::add_link(Source& source, Urgency lane) {
   source.lane(lane).push_back(to_flush_.back());
 }
 
-// A value is cut up only to give work to threads that the lane's other pulls leave idle.
-uint32_t Puller::piece_size(const Pull& pull) {
-  const uint64_t threads = context_.crew(pull.urgency).max_threads();
-  const uint64_t share = std::max(kMinPieceBytes, bytes_under_way_[raw(pull.urgency)] / threads);
-  const uint64_t pieces = std::max<uint64_t>(pull.value.size / share, 1);
-  const uint64_t pages = (pull.value.size + kPageBytes - 1) / kPageBytes;
-  return (pages + pieces - 1) / pieces * kPageBytes;
+// The first links are filled first: their windows are open, and the last can fall idle and close.
+std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint64_t full) {
+  const PullLinks& links = source.lane(lane);
+  const auto chosen = *std::ranges::min_element(links, {}, [&](const auto& link) {
+    const uint64_t load = link->bytes_awaited();
+    return std::pair(link->is_connecting(), load < full ? 0 : load);
+  });
+  // A new stripe is for later pulls: this one does not wait for a connection.
+  if (chosen->bytes_awaited() >= full && !chosen->is_connecting() && stripes_ < kMaxStripes &&
+      links.size() < context_.crew(lane).max_threads()) {
+    add_link(source, lane);
+    ++stripes_;
+  }
+  return chosen;
 }
 
 void Puller::abandon(PullId id, Progress& progress, PullResult why) {

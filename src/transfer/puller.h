@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include "transfer/source.h"
 
@@ -35,7 +34,7 @@ class Puller : private PullLink::Listener {
 
  private:
   struct Progress {
-    Incarnation source{};
+    std::shared_ptr<Source> source;
     Urgency lane{};
     Duration patience{};
     Time started;
@@ -53,7 +52,7 @@ class Puller : private PullLink::Listener {
   void carry_out(const Post& post);
   Source& source_with_lane(const Peer& peer, Urgency lane);
   void add_link(Source& source, Urgency lane);
-  uint32_t piece_size(const Pull& pull);
+  std::shared_ptr<PullLink> choose_link(Source& source, Urgency lane, uint64_t full);
   void abandon(PullId id, Progress& progress, PullResult why);
   void unlock_and_flush(std::unique_lock<std::mutex> lock);
 
@@ -63,7 +62,7 @@ class Puller : private PullLink::Listener {
   std::vector<Order> orders_;
 
   std::mutex mutex_;
-  absl::node_hash_map<Incarnation, Source> sources_;
+  absl::flat_hash_map<Incarnation, std::shared_ptr<Source>> sources_;
   absl::flat_hash_map<PullId, Progress> pulls_;
   std::array<uint64_t, kLanes> bytes_under_way_{};
   size_t stripes_ = 0;

@@ -12,6 +12,9 @@ constexpr Duration kKeepStripes = 30s;
 // A pull waits this part of its patience before the ping, and the rest for the answer.
 constexpr int kPartBeforePing = 5;
 
+// A source that needs a pull's whole patience to send this much is as good as silent.
+constexpr uint64_t kLeastPace = 256 * kKiB;
+
 }  // namespace
 
 void Source::remove(const PullLink& link) {
@@ -33,13 +36,6 @@ size_t Source::stripes() const {
   return count;
 }
 
-const std::shared_ptr<PullLink>& Source::least_loaded(Urgency urgency) {
-  return *std::ranges::min_element(lane(urgency), {}, [](const auto& link) {
-    const bool is_connecting = link->last_heard() == Time();
-    return std::pair(is_connecting, link->bytes_awaited());
-  });
-}
-
 bool Source::should_ping(Time since, Duration patience, Time now) {
   if (awaits_pong() || now - std::max(since, last_heard()) < patience / kPartBeforePing) {
     return false;
@@ -49,21 +45,12 @@ bool Source::should_ping(Time since, Duration patience, Time now) {
   return true;
 }
 
-void Source::measure_silence(Time now) {
-  if (!awaits_pong()) {
-    return;
-  }
-  Duration round_trip{};
-  for (const auto& link : std::views::join(lanes_)) {
-    if (link->is_behind()) {
-      return;
-    }
-    round_trip = std::max(round_trip, link->round_trip());
-  }
-  silence_ = now - pinged_at_ - round_trip;
+void Source::measure(uint64_t bytes_from_all, size_t sources, Time now) {
+  measure_silence(now);
+  measure_pace(bytes_from_all, sources, now);
 }
 
-bool Source::has_exhausted(Duration patience) const {
+bool Source::is_silent(Duration patience) const {
   return silence_ > patience - patience / kPartBeforePing && awaits_pong();
 }
 
@@ -78,6 +65,44 @@ void Source::sweep(Time now) {
       links.pop_back();
     }
   }
+}
+
+void Source::measure_silence(Time now) {
+  if (!awaits_pong() || is_receiver_behind()) {
+    return;
+  }
+  Duration round_trip{};
+  for (const auto& link : std::views::join(lanes_)) {
+    round_trip = std::max(round_trip, link->round_trip());
+  }
+  silence_ = now - pinged_at_ - round_trip;
+}
+
+// Only time within a chunk counts: between chunks, the source may be waiting for bytes itself.
+void Source::measure_pace(uint64_t bytes_from_all, size_t sources, Time now) {
+  uint64_t bytes = 0;
+  bool is_within_chunk = false;
+  for (const auto& link : std::views::join(lanes_)) {
+    bytes += link->bytes_received();
+    is_within_chunk |= link->is_within_chunk();
+  }
+  const Mark mark = kept_up_.value_or(Mark{now, bytes, bytes_from_all});
+  const uint64_t brought = bytes - mark.bytes;
+  const uint64_t brought_by_all = bytes_from_all - mark.bytes_from_all;
+  // Many sources that fill our own link get little through each, and none is to blame.
+  const bool has_its_share =
+      brought_by_all >= kLeastPace && brought * sources * 4 >= brought_by_all;
+  if (!is_within_chunk || brought >= kLeastPace || has_its_share || is_receiver_behind()) {
+    kept_up_.reset();
+    trickled_ = {};
+  } else {
+    kept_up_ = mark;
+    trickled_ = now - mark.time;
+  }
+}
+
+bool Source::is_receiver_behind() const {
+  return std::ranges::any_of(std::views::join(lanes_), &Link::is_behind);
 }
 
 Time Source::last_heard() const {

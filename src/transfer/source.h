@@ -20,15 +20,13 @@ class Source {
   bool has_links() const;
   size_t stripes() const;
 
-  // The link that would bring a piece soonest. The lane must have one.
-  const std::shared_ptr<PullLink>& least_loaded(Urgency urgency);
-
   // Whether to send a ping now, for a pull that has waited since `since`.
   bool should_ping(Time since, Duration patience, Time now);
-  // Looks for other reasons why the ping has had no answer, before it counts the wait as silence.
-  void measure_silence(Time now);
-  // As last measured. It outlasts the pulls, so that the next ones need not find it out again.
-  bool has_exhausted(Duration patience) const;
+  // Takes stock, given what all of the `sources` in use have brought since the start.
+  void measure(uint64_t bytes_from_all, size_t sources, Time now);
+  // As last measured. Silence outlasts the pulls, so that the next ones need not find it out again.
+  bool is_silent(Duration patience) const;
+  bool is_slow(Duration patience) const { return trickled_ > patience; }
 
   // Wakes the links with a deadline past, and retires those that have long been idle.
   void sweep(Time now);
@@ -36,6 +34,16 @@ class Source {
   Time last_note{};
 
  private:
+  // When the source was last seen to keep up, and the counts of bytes then.
+  struct Mark {
+    Time time;
+    uint64_t bytes = 0;
+    uint64_t bytes_from_all = 0;
+  };
+
+  void measure_silence(Time now);
+  void measure_pace(uint64_t bytes_from_all, size_t sources, Time now);
+  bool is_receiver_behind() const;
   Time last_heard() const;
   bool awaits_pong() const { return pinged_at_ > last_heard(); }
 
@@ -43,6 +51,8 @@ class Source {
   std::array<PullLinks, kLanes> lanes_;
   Time pinged_at_{};
   Duration silence_{};
+  std::optional<Mark> kept_up_;
+  Duration trickled_{};
 };
 
 }  // namespace poolkv::transfer

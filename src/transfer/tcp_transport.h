@@ -26,6 +26,9 @@ struct TcpOptions {
   bool encrypt = false;  // Needs credentials.
   // How long a transfer may take, and a second more for each 4 MB. The same in the whole fleet.
   Duration lease = 10s;
+  // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every
+  // burst as if the link were new: see journal/congestion-control.md.
+  std::string congestion_control = "cubic";
 };
 
 // Totals since the start, except for `connections`.

@@ -26,7 +26,7 @@ struct Pull {
   protocol::Value value;
   Extent into;
   Urgency urgency{};
-  Duration patience{};  // How long the source may give no sign of life, beyond its round trip.
+  Duration patience{};  // How long the source may be silent or trickle, beyond its round trip.
 };
 
 enum class PullResult : uint8_t {
