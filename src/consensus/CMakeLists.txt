@@ -15,3 +15,8 @@ add_library(poolkv_consensus STATIC
   placement.cc raft.cc rejoin.cc replica.cc snapshot.cc snapshot_stream.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)
 target_link_libraries(poolkv_consensus PUBLIC poolkv_base PRIVATE ${binding})
+
+add_library(poolkv_file_disk STATIC
+  files/file_disk.cc files/file_log.cc files/record_file.cc files/segment_stock.cc
+  files/snapshot_files.cc)
+target_link_libraries(poolkv_file_disk PUBLIC poolkv_base)

@@ -18,7 +18,7 @@ struct SaveResult {
 };
 
 // One log for all groups, and one snapshot for each. Nothing that writes ever blocks. What is read
-// back may be old or cut short, but it is never damaged.
+// back may be old or incomplete, but it is never damaged.
 class Disk {
  public:
   virtual ~Disk() = default;
@@ -27,10 +27,11 @@ class Disk {
   virtual std::vector<GroupId> groups_with_snapshots() = 0;
   // False if the snapshot is damaged, or `add` returned false.
   virtual bool read_snapshot(GroupId group, const std::function<bool(ByteSpan chunk)>& add) = 0;
-  // Passes on each append up to the first that is torn or damaged. Returns where the log goes on.
+  // Passes on the appends in order, but for any that are lost. Returns where the log goes on.
   virtual Position read_log(const std::function<void(Position start, ByteSpan)>& add) = 0;
 
-  // Appends become durable whole and in order. A disk that is full or failing just makes no headway.
+  // Appends become durable whole and in order. A disk that is full or failing just makes no
+  // headway.
   virtual void append(Bytes bytes) = 0;
   virtual Position durable() const = 0;
   // Nothing before `position` is needed any more.

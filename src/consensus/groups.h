@@ -16,7 +16,8 @@ class Snapshot {
  public:
   virtual ~Snapshot() = default;
 
-  // Replaces `chunk` with the next piece, of about 256 KiB at most. False after the last.
+  // Replaces `chunk` with the next piece: not empty, and about 256 KiB at most. False if none is
+  // left.
   virtual bool next(Bytes& chunk) = 0;
 };
 

@@ -37,6 +37,11 @@ bool Leader::is_sure(Time now) const {
   return phase_ == Phase::kServing && (now < lease_end_ || !enforced(Safeguard::kLeaderLease));
 }
 
+bool Leader::has_heir(Time now) const {
+  return std::ranges::any_of(ledger_.membership().voters,
+                             [&](MasterId voter) { return could_lead(voter, {}, now); });
+}
+
 bool Leader::propose(ByteSpan entry) {
   if (phase_ != Phase::kServing || ledger_.unapplied_bytes() > kMaxUncommittedBytes ||
       context_.log.is_backed_up()) {

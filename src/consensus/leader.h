@@ -19,6 +19,7 @@ class Leader {
   Term term() const { return term_; }
   bool is_sure(Time now) const;
   bool is_handing_over() const { return phase_ == Phase::kHandingOver; }
+  bool has_heir(Time now) const;
   [[nodiscard]] bool propose(ByteSpan entry);
 
   // The first log index that some follower within reach has yet to apply.

@@ -181,6 +181,13 @@ bool Node::caught_up() const {
          std::ranges::all_of(replicas_, [](const auto& item) { return item.second->caught_up(); });
 }
 
+bool Node::can_hand_over(Time now) const {
+  return std::ranges::any_of(replicas_, [&](const auto& item) {
+    const Leader* leader = item.second->leader();
+    return leader && leader->has_heir(now);
+  });
+}
+
 NodeStatus Node::status() const {
   NodeStatus status{.replicas = static_cast<uint32_t>(replicas_.size()),
                     .disk_stalled = context_.log.is_stalled(),

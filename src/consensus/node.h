@@ -51,6 +51,8 @@ class Node final : public Groups {
 
   // Hands over every group that it leads, and takes no more.
   void leave() { leaving_ = true; }
+  // Whether it still leads a group that another master could take.
+  bool can_hand_over(Time now) const;
 
   NodeStatus status() const;
 

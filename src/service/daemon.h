@@ -1,6 +1,8 @@
 // What poolkv-master and poolkv-owner have in common as processes.
 #pragma once
 
+#include <csignal>
+
 #include "net/credentials.h"
 #include "net/event_loop.h"
 #include "service/flags.h"
@@ -36,6 +38,9 @@ struct Endpoints {
   Fd http;
   net::Credentials http_credentials;  // None on loopback, or with --plain-http.
 };
+
+// Keeps SIGTERM and SIGINT for StopSignals, in this thread and those that it starts.
+sigset_t block_stop_signals();
 
 // Call before any thread starts. Sets up logging (spdlog), signals and limits, loads the
 // credentials and opens both ports. Refuses to listen beyond loopback without credentials.

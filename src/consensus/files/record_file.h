@@ -1,0 +1,43 @@
+// The files of a master are rows of records: a size, a CRC32C and the bytes. The checksum also
+// covers a `place` that is not written down, so a record is believed only where it was meant to be.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/system.h"
+
+namespace poolkv::consensus {
+
+using Path = std::filesystem::path;
+
+void append_record(uint64_t place, ByteSpan payload, Bytes& out);
+
+class RecordReader {
+ public:
+  // A file that cannot be opened has no records.
+  explicit RecordReader(const Path& path);
+
+  // Valid until the next call. Empty at the end, or if the record is torn or damaged.
+  std::optional<ByteSpan> next(uint64_t place);
+
+ private:
+  bool read(void* into, size_t size);
+
+  Fd file_;
+  uint64_t offset_ = 0;
+  uint64_t file_size_ = 0;
+  Bytes payload_;
+};
+
+Result<Fd> open_for_writing(const Path& path);
+Result<> write_at(const Fd& file, uint64_t offset, ByteSpan bytes);
+Result<> sync(const Fd& file);
+// Renames, and makes that durable.
+Result<> rename_durably(const Path& from, const Path& to);
+
+// The numbers of the files that are named `prefix` and a number, in order.
+std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix);
+
+}  // namespace poolkv::consensus

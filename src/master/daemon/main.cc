@@ -1,0 +1,83 @@
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "consensus/files/file_disk.h"
+#include "master/daemon/format.h"
+#include "master/daemon/vitals.h"
+
+namespace poolkv::master {
+namespace {
+
+constexpr Duration kHandoverDeadline = 2s;
+
+// Go's runtime starts its threads before main, and they must inherit this: a stop signal that went
+// to one of them would end the process on the spot.
+[[gnu::constructor(101)]] void block_stop_signals_before_go_starts() {
+  service::block_stop_signals();
+}
+
+// A failing disk fails again at every retry.
+void log_disk_trouble(const Error& error) {
+  static std::atomic<Time> next_report;
+  if (const Time now = Clock::now(); now >= next_report.load()) {
+    next_report = now + 5s;
+    spdlog::error(error.message);
+  }
+}
+
+[[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints) {
+  Vitals vitals;
+  const service::Monitor monitor(endpoints, vitals.for_monitor());
+  std::optional<Time> exit_by;
+  const service::StopSignals signals(loop, [&] {
+    spdlog::info("stopping: handing over the groups that this master leads");
+    server.node().leave();
+    exit_by = exit_by ? Clock::now() : Clock::now() + kHandoverDeadline;
+  });
+  while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
+    loop.run_once(server.poll());
+    vitals.update(server, Clock::now());
+  }
+  server.poll();
+  spdlog::info("stopped");
+  // Nothing depends on a tidy end, and a stalled disk's threads could never be joined.
+  _exit(0);
+}
+
+Result<> run(const Options& options) {
+  const auto masters = listed_masters(options);
+  if (!masters) {
+    return masters.error();
+  }
+  auto endpoints = service::start_daemon(options.daemon);
+  if (!endpoints) {
+    return endpoints.error();
+  }
+  net::EventLoop loop;
+  const auto wake = [&loop] { loop.post([] {}); };
+  const auto disk =
+      consensus::FileDisk::open(options.data_dir, options.daemon.name, {wake, log_disk_trouble});
+  if (!disk) {
+    return disk.error();
+  }
+  Server server(options, *masters, loop, **disk, *endpoints);
+  spdlog::info("read {} groups from {}; listening on {}", server.node().status().replicas,
+               options.data_dir, options.daemon.listen);
+  serve(server, loop, *endpoints);
+}
+
+}  // namespace
+}  // namespace poolkv::master
+
+int main(int argc, char** argv) {
+  using namespace poolkv;
+  service::Flags flags("poolkv-master",
+                       "Keeps the members of a poolkv fleet and where each value is.");
+  master::Options options;
+  master::add_flags(flags, options);
+  if (const auto status = flags.parse(argc, argv)) {
+    return *status;
+  }
+  const Result<> result = options.format ? master::format_disk(options) : master::run(options);
+  return result ? 0 : service::complain(result.error());
+}

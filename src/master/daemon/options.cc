@@ -1,0 +1,45 @@
+#include "master/daemon/options.h"
+
+#include "master/core/founding.h"
+#include "protocol/value.h"
+
+namespace poolkv::master {
+
+void add_flags(service::Flags& flags, Options& options) {
+  service::add_daemon_flags(flags, options.daemon);
+  flags.add("--data-dir", options.data_dir, "the folder for its log and snapshots").required();
+  flags.add_size("--log-size", options.log_bytes,
+                 "keep the log to about this size, or that of the snapshots if they are larger");
+  flags.add("--recover-without", options.recover_without,
+            "masters that are gone for good, and that recovery after a majority has restarted must "
+            "not wait for; what only they knew is lost");
+
+  protocol::Settings& settings = options.settings;
+  flags.add("--format", options.format,
+            "found a new fleet on this empty disk, and exit; do so once on each of --masters");
+  flags.add("--replicas", settings.replicas, "with --format: copies of each value", 1,
+            protocol::kMaxReplicas);
+  flags.add("--shards", settings.shards, "with --format: Raft groups that share the keys", 1, 1024);
+  flags.add("--shard-replicas", settings.shard_replicas, "with --format: masters in each shard", 1,
+            9);
+  flags.add_size("--max-value", options.max_value_bytes, "with --format: the largest value");
+}
+
+Result<std::vector<protocol::MasterInfo>> listed_masters(const Options& options) {
+  const auto listed = service::parse_masters(options.daemon.masters);
+  if (!listed) {
+    return listed.error();
+  }
+  std::vector<protocol::MasterInfo> masters;
+  for (const auto& [name, address] : *listed) {
+    const MasterId id = master_id(name);
+    if (name.empty() || std::ranges::count(masters, id, &protocol::MasterInfo::id) > 0) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "--masters: give " + address + " a name of its own, as NAME=HOST:PORT"};
+    }
+    masters.push_back({.id = id, .name = name, .address = address});
+  }
+  return masters;
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "protocol/fleet.h"
+#include "service/daemon.h"
+
+namespace poolkv::master {
+
+struct Options {
+  service::DaemonOptions daemon{.listen = "127.0.0.1:7100", .http = "127.0.0.1:9100"};
+  std::string data_dir;
+  std::vector<std::string> recover_without;
+  uint64_t log_bytes = 64 * kMiB;
+
+  bool format = false;
+  protocol::Settings settings;
+  uint64_t max_value_bytes = settings.max_value_bytes;
+};
+
+void add_flags(service::Flags& flags, Options& options);
+
+Result<std::vector<protocol::MasterInfo>> listed_masters(const Options& options);
+
+}  // namespace poolkv::master

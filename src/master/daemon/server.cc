@@ -1,0 +1,96 @@
+#include "master/daemon/server.h"
+
+#include "base/system.h"
+#include "master/core/founding.h"
+
+namespace poolkv::master {
+namespace {
+
+constexpr Duration kCorePollInterval = 10ms;
+
+// Raft sends again what is lost, so nothing is gained by queueing for a master that does not read.
+constexpr size_t kMaxRaftBacklog = 32 * kMiB;
+
+consensus::Options node_options(const Options& options) {
+  consensus::Options node{.self = master_id(options.daemon.name),
+                          .seed = entropy(),
+                          .disk_log_bytes = options.log_bytes};
+  for (const std::string& name : options.recover_without) {
+    node.abandoned.push_back(master_id(name));
+  }
+  return node;
+}
+
+}  // namespace
+
+Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
+               net::EventLoop& loop, consensus::Disk& disk, service::Endpoints& endpoints)
+    : self_(master_id(options.daemon.name)),
+      listed_(listed),
+      links_(loop, {net::Role::kMaster, options.daemon.name}, endpoints.credentials, *this),
+      node_(node_options(options), *this, disk),
+      master_(options.daemon.name, {entropy(), entropy()}, node_, *this, entropy()) {
+  node_.start(master_, Clock::now());
+  set_masters(listed_);
+  links_.accept_from(std::move(endpoints.listening));
+}
+
+Time Server::poll() {
+  node_.poll(Clock::now());
+  master_.poll(Clock::now());
+  const Time now = Clock::now();
+  return std::min(node_.poll(now), now + kCorePollInterval);
+}
+
+std::string Server::name_of(MasterId master) const {
+  const auto found = names_.find(master);
+  return found != names_.end() ? found->second : "master " + std::to_string(raw(master));
+}
+
+void Server::on_link_up(LinkId link, const net::Peer& peer) {
+  if (peer.role == net::Role::kMaster) {
+    const MasterId master = master_id(peer.name);
+    raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
+  }
+}
+
+bool Server::on_frame(LinkId link, ByteSpan payload) {
+  const auto raft = raft_links_.find(link);
+  return raft != raft_links_.end() ? node_.on_frame(raft->second.master, payload, Clock::now())
+                                   : master_.on_batch(link, payload, Clock::now());
+}
+
+void Server::on_link_down(LinkId link) {
+  if (raft_links_.erase(link) == 0) {
+    master_.on_link_down(link);
+  }
+}
+
+void Server::send(MasterId to, ByteSpan frame) {
+  LinkId chosen{};
+  bool is_preferred = false;
+  for (const auto& [link, raft] : raft_links_) {
+    if (raft.master == to && (raft.is_preferred || !is_preferred)) {
+      chosen = link;
+      is_preferred = raft.is_preferred;
+    }
+  }
+  if (links_.backlog(chosen) < kMaxRaftBacklog) {
+    links_.send(chosen, frame);
+  }
+}
+
+// The command line's address wins, so that a master can be moved to another machine.
+void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
+  std::vector<std::string> addresses;
+  for (const protocol::MasterInfo& master : masters) {
+    names_[master.id] = master.name;
+    const auto listed = std::ranges::find(listed_, master.id, &protocol::MasterInfo::id);
+    if (master.id != self_) {
+      addresses.push_back(listed != listed_.end() ? listed->address : master.address);
+    }
+  }
+  links_.dial(addresses);
+}
+
+}  // namespace poolkv::master

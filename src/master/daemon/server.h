@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/node.h"
+#include "master/core/master.h"
+#include "master/daemon/options.h"
+#include "net/links.h"
+
+namespace poolkv::master {
+
+// Joins the master's core and its consensus node to the links and the clock, on one thread.
+class Server final : net::LinkEvents, consensus::Network, Host {
+ public:
+  Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
+         net::EventLoop& loop, consensus::Disk& disk, service::Endpoints& endpoints);
+
+  // Does what is due, and returns when to call it again.
+  Time poll();
+
+  consensus::Node& node() { return node_; }
+  const Master& master() const { return master_; }
+  std::string name_of(MasterId master) const;
+
+ private:
+  void on_link_up(LinkId link, const net::Peer& peer) override;
+  bool on_frame(LinkId link, ByteSpan payload) override;
+  void on_link_down(LinkId link) override;
+  void send(MasterId to, ByteSpan frame) override;
+  void send(LinkId link, ByteSpan batch) override { links_.send(link, batch); }
+  void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
+
+  // Two masters dial each other, since either may be the one that knows the other's address.
+  struct RaftLink {
+    MasterId master{};
+    bool is_preferred = false;  // By both sides, so that replies carry TCP's acknowledgements.
+  };
+
+  const MasterId self_;
+  const std::vector<protocol::MasterInfo> listed_;
+  std::map<MasterId, std::string> names_;
+  net::Links links_;
+  std::map<LinkId, RaftLink> raft_links_;
+  consensus::Node node_;
+  Master master_;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,106 @@
+#include "master/daemon/vitals.h"
+
+#include <spdlog/spdlog.h>
+
+namespace poolkv::master {
+namespace {
+
+constexpr Duration kUpdateInterval = 250ms;
+constexpr Duration kComplaintInterval = 5s;
+
+void explain_wait(const Server& server, const consensus::NodeStatus& node) {
+  std::string names;
+  for (const MasterId master : node.awaited) {
+    names += (names.empty() ? "" : ",") + server.name_of(master);
+  }
+  if (node.replicas == 0) {
+    spdlog::warn(
+        "the disk is empty, and no other master has called; a new fleet needs --format first, and "
+        "a "
+        "new master must be added with the poolkv tool");
+  } else if (!names.empty()) {
+    spdlog::warn(
+        "no quorum is left that did not restart, so recovery waits for {0}; only if that is gone "
+        "for "
+        "good, restart the others with --recover-without {0}",
+        names);
+  } else {
+    spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);
+  }
+}
+
+}  // namespace
+
+void Vitals::update(Server& server, Time now) {
+  if (now < next_update_) {
+    return;
+  }
+  next_update_ = now + kUpdateInterval;
+  protocol::MasterStatus status = server.master().status(now);
+  consensus::NodeStatus node = server.node().status();
+  log_changes(server, node, status.caught_up, now);
+  const std::lock_guard lock(mutex_);
+  status_ = std::move(status);
+  node_ = std::move(node);
+}
+
+void Vitals::log_changes(const Server& server, const consensus::NodeStatus& node, bool caught_up,
+                         Time now) {
+  if (caught_up && !status_.caught_up) {
+    spdlog::info("caught up in all {} groups", node.replicas);
+  }
+  if (node.leads != node_.leads) {
+    spdlog::info("leads {} groups", node.leads);
+  }
+  if (node.disk_stalled != node_.disk_stalled) {
+    spdlog::warn(node.disk_stalled ? "the disk is stalled or full, so this master gives up leading"
+                                   : "the disk works again");
+  }
+  if (caught_up) {
+    next_complaint_.reset();
+  } else if (!next_complaint_ || now >= *next_complaint_) {
+    if (next_complaint_) {
+      explain_wait(server, node);
+    }
+    next_complaint_ = now + kComplaintInterval;
+  }
+}
+
+service::Vitals Vitals::for_monitor() {
+  const auto is_ready = [this] {
+    const std::lock_guard lock(mutex_);
+    return status_.caught_up;
+  };
+  return {.is_ready = is_ready, .collect = [this](service::Metrics& metrics) { collect(metrics); }};
+}
+
+void Vitals::collect(service::Metrics& metrics) {
+  const std::lock_guard lock(mutex_);
+  uint64_t values = 0;
+  uint64_t under_replicated = 0;
+  for (const protocol::ShardStatus& shard : status_.shards) {
+    values += shard.values;
+    under_replicated += shard.under_replicated;
+  }
+  const auto gauge = [&](const char* name, const char* help, uint64_t value) {
+    metrics.gauge(std::string("master_") + name, help, static_cast<double>(value));
+  };
+  const auto counter = [&](const char* name, const char* help, uint64_t value) {
+    metrics.counter(std::string("master_") + name + "_total", help, static_cast<double>(value));
+  };
+  gauge("values", "Values in the shards that it leads", values);
+  gauge("under_replicated", "Those of them that are short of copies", under_replicated);
+  gauge("groups", "Groups that it has a replica of", node_.replicas);
+  gauge("groups_led", "Groups that it leads", node_.leads);
+  gauge("groups_rejoining", "Groups in which it has yet to catch up", node_.rejoining);
+  gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
+  gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
+  const consensus::Counters& counters = node_.counters;
+  counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
+  counter("terms_led", "Terms that it was elected for", counters.terms_led);
+  counter("handovers", "Times that it passed a group to another master", counters.handovers);
+  counter("snapshots_saved", "Snapshots written to disk", counters.snapshots_saved);
+  counter("snapshots_received", "Snapshots taken from a leader", counters.snapshots_received);
+}
+
+}  // namespace poolkv::master
