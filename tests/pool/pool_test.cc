@@ -1,0 +1,148 @@
+#include "pool/pool.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "base/random.h"
+#include "pool/read_lease.h"
+
+namespace poolkv::pool {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr uint64_t kPoolBytes = 8 * kMiB;
+constexpr uint32_t kSlots = slot_limit(kPoolBytes);
+constexpr GroupId kShard{1};
+constexpr WorkerId kWorker{1};
+constexpr Digest kKey{1, 2};
+constexpr SlotId kSlot{7};
+
+// The owner's side, and one worker's through mappings of its own.
+class PoolTest : public testing::Test {
+ protected:
+  PoolTest() {
+    pool_->add_worker(kWorker, std::make_shared<LeaseTable>(std::move(table_.mapping), kSlots));
+    pool_->set_serving_lease(kShard, Epoch{1}, Time::max());
+  }
+
+  std::optional<IndexEntry> claim(const Digest& key = kKey) {
+    return claim_published(index_, leases_, key, kShard);
+  }
+
+  std::unique_ptr<Pool> pool_ = *Pool::create(kPoolBytes);
+  SharedMemory table_ = *share_memory("test", LeaseTable::bytes_for(kSlots), Writers::kAnyone);
+  Index index_{*Mapping::of(pool_->index_file(), Index::bytes_for(kSlots), Access::kReadOnly),
+               kSlots};
+  LeaseTable leases_{*Mapping::of(table_.file, LeaseTable::bytes_for(kSlots), Access::kReadWrite),
+                     kSlots};
+};
+
+TEST_F(PoolTest, ALeaseOutlastsItsEntry) {
+  pool_->publish({kKey, kSlot, {4096, 100}, Epoch{1}});
+  ASSERT_EQ(claim().value().extent.offset, 4096);
+  EXPECT_TRUE(leases_.open_view(kSlot));
+  pool_->unpublish(kKey);
+  EXPECT_FALSE(claim());
+  EXPECT_TRUE(pool_->is_leased(kSlot));
+  EXPECT_TRUE(leases_.close_view(kSlot));
+  EXPECT_FALSE(pool_->is_leased(kSlot));
+}
+
+TEST_F(PoolTest, ALoanIsALeaseUntilTheWorkerIsRemoved) {
+  pool_->lend(kWorker, kSlot);
+  pool_->lend(kWorker, kSlot);
+  EXPECT_TRUE(leases_.open_view(kSlot));
+  EXPECT_TRUE(leases_.close_view(kSlot));
+  EXPECT_TRUE(pool_->is_leased(kSlot));
+  pool_->remove_worker(kWorker);
+  EXPECT_FALSE(pool_->is_leased(kSlot));
+}
+
+TEST_F(PoolTest, NothingIsServedAfterTheDeadlineOrFromAnOldEpoch) {
+  pool_->publish({kKey, kSlot, {}, Epoch{1}});
+  pool_->set_serving_lease(kShard, Epoch{1}, Clock::now());
+  EXPECT_FALSE(claim());
+  pool_->set_serving_lease(kShard, Epoch{2}, Time::max());
+  EXPECT_FALSE(claim());
+  EXPECT_FALSE(pool_->is_leased(kSlot));
+  pool_->publish({kKey, kSlot, {}, Epoch{2}});
+  EXPECT_TRUE(claim());
+}
+
+TEST_F(PoolTest, AnEntryThatCameBackIsNotTheOneThatWasSeen) {
+  pool_->publish({kKey, kSlot, {}, Epoch{1}});
+  const Sighting sighting = index_.find(kKey).value();
+  pool_->publish({kKey, kSlot, {}, Epoch{1}});
+  EXPECT_FALSE(index_.still_shows(sighting));
+}
+
+TEST_F(PoolTest, CollidingKeysComeAndGoAsInAMap) {
+  Random random(1);
+  std::map<Digest, SlotId> model;
+  for (int step = 0; step < 100'000; ++step) {
+    const uint32_t number = random.below(100);
+    const Digest key{number, number % 4};
+    const auto found = index_.find(key);
+    ASSERT_EQ(found.has_value(), model.contains(key));
+    ASSERT_TRUE(!found || found->entry.slot == model[key]);
+    if (random.below(2) == 0) {
+      model[key] = SlotId(2 * number + random.below(2));
+      pool_->publish({key, model[key], {}, Epoch{1}});
+    } else {
+      model.erase(key);
+      pool_->unpublish(key);
+    }
+  }
+}
+
+TEST_F(PoolTest, HitsAreCollectedOnceAndNonsenseIsDropped) {
+  leases_.record_hit(kSlot);
+  leases_.record_hit(SlotId{kSlots});
+  std::vector<SlotId> hits;
+  pool_->collect_hits(hits);
+  pool_->collect_hits(hits);
+  EXPECT_THAT(hits, ElementsAre(kSlot));
+}
+
+TEST_F(PoolTest, TheIndexCannotBeWrittenThroughItsFile) {
+  const int file = pool_->index_file().get();
+  EXPECT_EQ(mmap(nullptr, 4096, PROT_WRITE, MAP_SHARED, file, 0), MAP_FAILED);
+  EXPECT_NE(pwrite(file, "x", 1, 0), 1);
+  EXPECT_NE(fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 4096), 0);
+  const Mapping readable = *Mapping::of(pool_->index_file(), 4096, Access::kReadOnly);
+  EXPECT_NE(mprotect(readable.bytes().data(), 4096, PROT_READ | PROT_WRITE), 0);
+}
+
+TEST_F(PoolTest, NoFileCanBeResizedOrSealedFurther) {
+  for (const int file :
+       {pool_->index_file().get(), pool_->segments()[0].file.get(), table_.file.get()}) {
+    EXPECT_NE(ftruncate(file, 0), 0);
+    EXPECT_NE(ftruncate(file, kGiB), 0);
+    EXPECT_NE(fcntl(file, F_ADD_SEALS, F_SEAL_FUTURE_WRITE), 0);
+  }
+}
+
+TEST(Pool, IsBackedInFullWithOrWithoutHugePages) {
+  for (const HugePages huge : {HugePages::kIfOffered, HugePages::kNever}) {
+    const auto pool = *Pool::create(67 * kMiB + 1, huge);
+    struct stat status {};
+    ASSERT_EQ(fstat(pool->segments()[0].file.get(), &status), 0);
+    EXPECT_GE(status.st_blocks * 512, pool->size());
+  }
+}
+
+TEST(Pool, SaysWhenThereIsTooLittleMemory) {
+  const auto pool = Pool::create(8192 * kGiB);
+  ASSERT_FALSE(pool);
+  EXPECT_THAT(pool.error().message, HasSubstr("give a smaller --pool"));
+}
+
+}  // namespace
+}  // namespace poolkv::pool
