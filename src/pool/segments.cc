@@ -21,9 +21,6 @@ constexpr unsigned kHugetlb2MiB = MFD_HUGETLB | (21U << 26);
 // What one thread backs at a time.
 constexpr uint64_t kStepBytes = 32 * kMiB;
 
-// An owner that has just died leaves its pool behind until its workers have unmapped it.
-constexpr Duration kPatienceForMemory = 3s;
-
 Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes, unsigned flags) {
   std::vector<SharedMemory> segments;
   for (size_t i = 0; i < segment_count(pool_bytes); ++i) {
@@ -37,21 +34,21 @@ Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes, unsigned f
   return segments;
 }
 
+// Waits only while memory is coming back, as it does from the pool of an owner that has just ended.
 Result<> await_memory(uint64_t pool_bytes) {
   // Page tables and the owner's own records come on top of the pool.
   const uint64_t needed = pool_bytes + pool_bytes / 64;
   AvailableMemory available = available_memory();
-  for (uint64_t before = 0; available.bytes < needed; available = available_memory()) {
-    const bool is_growing = available.bytes > before + kStepBytes;
-    if (before > 0 && !is_growing) {
+  while (available.bytes < needed) {
+    std::this_thread::sleep_for(500ms);
+    const uint64_t before = std::exchange(available, available_memory()).bytes;
+    if (available.bytes < std::min(needed, before + 4 * kStepBytes)) {
       return Error{ErrorCode::kSystem,
                    "not enough memory: the pool needs " + std::to_string(needed / kMiB) +
                        " MiB, and " + available.limited_by + " has " +
                        std::to_string(available.bytes / kMiB) +
                        " MiB available; give a smaller --pool, or free some memory"};
     }
-    before = available.bytes + 1;
-    std::this_thread::sleep_for(kPatienceForMemory);
   }
   return {};
 }
