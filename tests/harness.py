@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import logging
 import os
 import random
 import shutil
@@ -173,6 +174,6 @@ class Cluster:
             node.kill()
         for log in sorted(self.dir.rglob("*.log")):
             # pytest shows this only for a test that failed.
-            print(f"--- {log.name}\n{log.read_bytes()[-6000:].decode(errors='replace')}")
+            logging.info("%s:\n%s", log.name, log.read_bytes()[-6000:].decode(errors="replace"))
         shutil.rmtree(self.dir)
         assert not crashed, f"crashed: {crashed}"

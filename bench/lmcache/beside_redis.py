@@ -1,0 +1,93 @@
+"""Runs LMCache's own benchmark on poolkv and on its Redis backend, in turn, and prints a table.
+
+    make test-integrations
+    PYTHONPATH=tests:tests/integrations build/engines/bin/python bench/lmcache/beside_redis.py
+"""
+
+import argparse
+import json
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
+from contextlib import closing
+
+from engines import documented_config
+from harness import Cluster, wait_until
+
+KEYS_AND_KIB = [(32, 256), (32, 1024), (8, 8192)]
+ROUNDS = 10
+
+
+def bench(adapter: dict, keys: int, kib: int, *flags: str) -> dict[str, float]:
+    """Each operation's mean time for a batch, in milliseconds."""
+    with tempfile.NamedTemporaryFile() as report:
+        command = [sys.executable, "-m", "lmcache.cli.main", "bench", "l2", "--no-skip-verify"]
+        command += ["--num-keys", keys, "--data-size-kb", kib, "--rounds", ROUNDS]
+        command += ["--lookup-max-hit-rate", 1, "--l2-adapter", json.dumps(adapter)]
+        command += ["--format", "json", "--output", report.name, *flags]
+        subprocess.run(list(map(str, command)), check=True, capture_output=True)
+        sections = json.load(report)["metrics"].values()
+    operations = [section for section in sections if "operation" in section]
+    assert all(each["total_success"] == each["total_keys"] for each in operations)
+    return {each["operation"]: each["duration_avg_ms"] for each in operations}
+
+
+def bench_poolkv(keys: int, kib: int) -> dict[str, float]:
+    with closing(Cluster(owners=6, pool_mib=1024)) as cluster:
+        first, last = (documented_config("lmcache", cluster.owners[i].socket) for i in (0, -1))
+        times = bench(first, keys, kib)
+        # The benchmark loads where it stored, which for poolkv is a local hit.
+        times["Load elsewhere"] = bench(last, keys, kib, "--only", "load")["Load"]
+        return times
+
+
+def bench_redis(keys: int, kib: int) -> dict[str, float]:
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        address = free.getsockname()
+
+    def is_listening() -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(address) == 0
+
+    command = ["redis-server", "--bind", address[0], "--port", str(address[1]), "--save", ""]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as server:
+        try:
+            wait_until(is_listening, "Redis listens")
+            return bench({"type": "resp", "host": address[0], "port": address[1]}, keys, kib)
+        finally:
+            server.kill()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--runs", type=int, default=3)
+    runs = parser.parse_args().runs
+
+    columns = ["Store", "Lookup", "Load", "Load elsewhere"]
+    rows = [["Batch", "Backend", *columns], ["---"] * (2 + len(columns))]
+    for keys, kib in KEYS_AND_KIB:
+        times = defaultdict(lambda: defaultdict(list))
+        for _ in range(runs):
+            for backend, run in (("poolkv", bench_poolkv), ("Redis", bench_redis)):
+                for operation, milliseconds in run(keys, kib).items():
+                    times[backend][operation].append(milliseconds)
+        for backend, samples in times.items():
+            cells = [describe(samples[column]) for column in columns]
+            rows.append([f"{keys} x {kib} KiB", backend, *cells])
+
+    print("Milliseconds for a batch: the median of the runs, and their range.\n")
+    for row in rows:
+        print("|", " | ".join(row), "|")
+
+
+def describe(samples: list[float]) -> str:
+    if not samples:
+        return ""
+    return f"{statistics.median(samples):.1f} ({min(samples):.1f}-{max(samples):.1f})"
+
+
+if __name__ == "__main__":
+    main()
