@@ -19,8 +19,9 @@ namespace poolkv::bench {
 // The command line, without the parser's heavy header. A target's value is the flag's default.
 class Flags {
  public:
-  using Target = std::variant<bool*, uint32_t*, uint64_t*, double*, std::string*,
-                              std::vector<uint32_t>*, std::vector<double>*>;
+  using Target =
+      std::variant<bool*, uint32_t*, uint64_t*, double*, std::string*, std::vector<uint32_t>*,
+                   std::vector<double>*, std::vector<std::string>*>;
 
   virtual void add(const std::string& name, Target target, const std::string& help) = 0;
   // Takes units, as in 256KiB.

@@ -43,6 +43,7 @@ Child Child::exec(const std::vector<std::string>& argv, const std::string& log_p
     if (!log || dup2(log.get(), STDOUT_FILENO) < 0 || dup2(log.get(), STDERR_FILENO) < 0) {
       return errno_error(log_path);
     }
+    setsid();  // Like poolkv's own daemons: the scheduler shares cores out by session.
     std::vector<char*> words;
     for (const std::string& word : argv) {
       words.push_back(const_cast<char*>(word.c_str()));

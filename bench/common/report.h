@@ -23,8 +23,10 @@ class Report {
   ~Report();
 
   void set(const std::string& path, double value);
-  void set(const std::string& path, std::integral auto value) { set_integer(path, value); }
-  void set(const std::string& path, std::same_as<bool> auto value) { set_flag(path, value); }
+  template <std::integral T>
+  void set(const std::string& path, T value) {
+    std::same_as<T, bool> ? set_flag(path, value) : set_integer(path, value);
+  }
   void set(const std::string& path, const std::string& value);
   // Sets `path`.{count, mean, p50, p90, p99, p999, max}, in microseconds.
   void set(const std::string& path, const Histogram& waits);

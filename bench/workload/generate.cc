@@ -73,10 +73,10 @@ constexpr uint64_t kMostTurnBlocks = 3;
 constexpr size_t kMostConversationBlocks = 48;
 constexpr double kChanceOfAnotherTurn = 0.85;
 constexpr double kChanceOfMoving = 0.5;
-constexpr double kMeanChatBlocks = 13;  // Follows from the five above it.
+constexpr double kMeanChatBlocks = 12.8;  // Follows from the five above it.
 // The pause before a conversation's next turn is log-normal. It is counted in requests, and in
 // proportion to the capacity, so that a store of any size sees some come back too late.
-constexpr double kMedianPausePerMib = 0.045;
+constexpr double kMedianPausePerMib = 0.036;
 constexpr double kPauseSpread = 1.1;
 
 struct Conversation {

@@ -30,6 +30,16 @@ Layout Trace::layout() const {
   return needed;
 }
 
+std::vector<uint32_t> Trace::largest_sizes() const {
+  std::vector<uint32_t> sizes(keys);
+  for (const Request& request : requests) {
+    for (const Block& block : request.blocks) {
+      sizes[block.key] = std::max(sizes[block.key], block.size);
+    }
+  }
+  return sizes;
+}
+
 void Trace::speed_up(double factor) {
   for_each_line(*this, [&](auto& line) { line.due = duration_cast<Duration>(line.due / factor); });
 }

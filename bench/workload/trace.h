@@ -65,6 +65,8 @@ struct Trace {
   Duration warm_up() const;
   // The smallest layout with room for every host and worker named.
   Layout layout() const;
+  // For each key, the largest value that it is ever given.
+  std::vector<uint32_t> largest_sizes() const;
 
   void speed_up(double factor);
   void cut_at(Duration end);

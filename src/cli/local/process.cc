@@ -110,6 +110,20 @@ std::vector<Fd> find_processes(const std::vector<Node>& nodes) {
   return found;
 }
 
+void refresh_pids(Cluster& cluster) {
+  for (std::vector<Node>* nodes : {&cluster.masters, &cluster.owners}) {
+    for (Node& node : *nodes) {
+      node.pid = 0;
+      for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+        const auto pid = service::parse_number(entry.path().filename().string());
+        if (pid && runs_one_of(entry.path(), {node})) {
+          node.pid = static_cast<pid_t>(*pid);
+        }
+      }
+    }
+  }
+}
+
 Result<> kill_nodes(const std::vector<Node>& nodes) {
   const std::vector<Fd> processes = find_processes(nodes);
   for (const Fd& process : processes) {

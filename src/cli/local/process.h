@@ -22,6 +22,9 @@ Result<> await_success(const Node& node);
 // pids would miss a node that was restarted, and may by now belong to something else.
 std::vector<Fd> find_processes(const std::vector<Node>& nodes);
 
+// Sets each node's pid to that of the process that runs it now, or to 0.
+void refresh_pids(Cluster& cluster);
+
 // Returns once they are gone.
 Result<> kill_nodes(const std::vector<Node>& nodes);
 

@@ -1,0 +1,169 @@
+#include "bench/replay/experiment.h"
+
+#include <algorithm>
+#include <fmt/core.h>
+
+#include <filesystem>
+#include <iterator>
+#include <sstream>
+
+#include "base/system.h"
+#include "bench/replay/figures.h"
+#include "bench/replay/stores/stores.h"
+#include "bench/workload/generate.h"
+#include "bench/workload/ideal_lru.h"
+#include "bench/workload/trace_file.h"
+
+namespace poolkv::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kDefaultWorkers = 4;
+constexpr uint32_t kMostWorkersUnasked = 32;
+
+// A fresh folder for a store's files, kept if they may explain what went wrong.
+struct Scratch {
+  Scratch() { fs::create_directory(path); }
+  Scratch(const Scratch&) = delete;
+  ~Scratch() {
+    std::error_code ignored;
+    if (keep && !fs::is_empty(path, ignored)) {
+      fmt::print(stderr, "The store's logs are in {}\n", path.string());
+    } else {
+      fs::remove_all(path, ignored);
+    }
+  }
+
+  fs::path path = fs::temp_directory_path() / fmt::format("poolkv-bench-{:08x}", entropy() >> 32);
+  bool keep = true;
+};
+
+Result<> check(const Experiment& experiment, const std::string& store_name, double load) {
+  const StoreOptions& store = experiment.store_options;
+  const std::pair<bool, const char*> rules[] = {
+      {experiment.workload.empty() != experiment.trace_path.empty(),
+       "give either --workload chat or --trace FILE"},
+      {std::ranges::count(kStoreNames, store_name) > 0, "the stores are poolkv, redis and mooncake"},
+      {load > 0, "--load must be above 0"},
+      {experiment.seconds >= 0, "--duration cannot be negative"},
+      {experiment.block_size <= INT32_MAX, "--block-size must be under 2 GiB"},
+      {experiment.threads > 0, "--threads must be at least 1"},
+      {store.replicas > 0 && store.replicas <= store.hosts,
+       "--replicas must be from 1 to the number of --owners"},
+      {experiment.dir.empty() || store_name == "poolkv",
+       "--dir names a poolkv cluster; for another store give --owners and --pool instead"},
+  };
+  for (const auto& [holds, message] : rules) {
+    if (!holds) {
+      return Error{ErrorCode::kInvalidArgument, message};
+    }
+  }
+  return {};
+}
+
+Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const std::string& name,
+                                          const Scratch& scratch) {
+  if (!experiment.dir.empty()) {
+    return attach_poolkv(experiment.dir);
+  }
+  StoreOptions options = experiment.store_options;
+  options.scratch = scratch.path;
+  std::istringstream flags(experiment.server_flags);
+  options.server_flags.assign(std::istream_iterator<std::string>(flags), {});
+  const auto start = name == "redis" ? start_redis : name == "mooncake" ? start_mooncake : start_poolkv;
+  return start(options);
+}
+
+Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double load) {
+  const Layout layout{shape.hosts, experiment.workers > 0 ? experiment.workers : kDefaultWorkers};
+  const auto length = duration_cast<Duration>(experiment.seconds * 1s);
+  Result<Trace> trace;
+  if (experiment.trace_path.empty()) {
+    const auto generate = experiment.workload == "chat" ? generate_chat : generate_recency;
+    trace = generate({layout, usable_capacity(shape.total_pool_bytes, shape.replicas), load, length,
+                      experiment.seed});
+  } else {
+    trace = read_trace(experiment.trace_path,
+                       {static_cast<uint32_t>(experiment.block_size), layout, experiment.seed});
+    if (!trace) {
+      return trace;
+    }
+    trace->speed_up(load);
+    trace->cut_at(length > 0s ? length : trace->length());
+  }
+  if (experiment.requests > 0 && experiment.requests < trace->requests.size()) {
+    trace->cut_at(trace->requests[experiment.requests - 1].due);
+  }
+  return trace;
+}
+
+// Unless told otherwise, each worker of the trace gets a process of its own, within reason.
+Layout layout_for(const Trace& trace, uint32_t hosts, uint32_t workers) {
+  const Layout wanted = trace.layout();
+  const uint64_t needed = uint64_t{wanted.workers} * ((wanted.hosts - 1) / hosts + 1);
+  return {hosts, workers > 0 ? workers : static_cast<uint32_t>(std::min<uint64_t>(needed, kMostWorkersUnasked))};
+}
+
+}  // namespace
+
+void Experiment::declare(Flags& flags) {
+  flags.add_choice("--workload", &workload, {"chat", "recency"}, "A built-in workload");
+  flags.add("--trace", &trace_path, "A trace, in poolkv's format or Mooncake's");
+  flags.add_size("--block-size", &block_size, "For a trace that gives no sizes");
+  flags.add("--duration", &seconds,
+            "Seconds to run. 0: all of a trace; a built-in workload for 20, or until its first "
+            "quarter has filled the pools");
+  flags.add("--requests", &requests, "Stop after this many. 0: no limit");
+  flags.add("--seed", &seed, "Of the traffic. Keys and bytes are new in every run");
+  flags.add("--workers", &workers, "Processes on each host. 0: as the trace has them, or 4");
+  flags.add("--threads", &threads, "Requests that one worker can have under way");
+  flags.add("--dir", &dir, "Use the cluster that `poolkv up` started there");
+  flags.add("--masters", &store_options.masters, "In the benchmark's own cluster");
+  flags.add("--owners", &store_options.hosts, "In the benchmark's own cluster");
+  flags.add_size("--pool", &store_options.pool_bytes, "Of each of those owners");
+  flags.add("--replicas", &store_options.replicas, "Copies of each value there");
+  flags.add("--server-flags", &server_flags, "For its owners, each Redis, or Mooncake's master");
+  flags.add("--programs", &store_options.programs, "A folder with other builds of the daemons");
+  flags.add("--python", &store_options.python, "An interpreter that has Mooncake's wheel");
+}
+
+Result<Report> Experiment::run(const std::string& store_name, double load) const {
+  if (const Result<> checked = check(*this, store_name, load); !checked) {
+    return checked.error();
+  }
+  Scratch scratch;
+  const Result<std::unique_ptr<Store>> opened = open_store(*this, store_name, scratch);
+  if (!opened) {
+    return opened.error();
+  }
+  Store& store = **opened;
+  const StoreShape shape = store.shape();
+  Result<Trace> trace = make_trace(*this, shape, load);
+  if (!trace) {
+    scratch.keep = false;
+    return trace.error();
+  }
+  const Layout layout = layout_for(*trace, shape.hosts, workers);
+  trace->fold_into(layout);
+  const Result<Recording> recording =
+      direct(*trace, store, layout, threads, fmt::format("{} at load {:.4g}", store_name, load));
+  if (!recording) {
+    return recording.error();
+  }
+  Report report;
+  report.set("store", store_name);
+  report.set("workload", workload.empty() ? fs::path(trace_path).filename().string() : workload);
+  report.set("load", load);
+  report.set("seed", seed);
+  report.set("masters", shape.masters);
+  report.set("hosts", shape.hosts);
+  report.set("workers_per_host", layout.workers);
+  report.set("total_pool_bytes", shape.total_pool_bytes);
+  report.set("replicas", shape.replicas);
+  add_figures(*trace, *recording, shape, store.keeps_pins(), report);
+  scratch.keep = report.number("wrong_answers") > 0;
+  return report;
+}
+
+}  // namespace poolkv::bench

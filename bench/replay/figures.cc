@@ -1,0 +1,245 @@
+#include "bench/replay/figures.h"
+
+#include <algorithm>
+
+#include "bench/workload/ideal_lru.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr Duration kAftermath = 10s;
+constexpr int kTimelineSteps = 40;
+constexpr uint64_t kPrefixClasses[] = {0, kMiB, 4 * kMiB, 16 * kMiB, 64 * kMiB, UINT64_MAX};
+
+struct Played {
+  const Request* request;
+  const Outcome* outcome;
+};
+
+// Some of the requests that were run, in order of time.
+class Sample {
+ public:
+  Sample(const Trace& trace, const SharedArray<Outcome>& outcomes) {
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      if (outcomes[index].state != Outcome::State::kNotRun) {
+        played_.push_back({&trace.requests[index], &outcomes[index]});
+      }
+    }
+  }
+
+  size_t size() const { return played_.size(); }
+
+  Sample where(const std::function<bool(const Request&, const Outcome&)>& wanted) const {
+    Sample some;
+    std::ranges::copy_if(played_, std::back_inserter(some.played_),
+                         [&](Played one) { return wanted(*one.request, *one.outcome); });
+    return some;
+  }
+  Sample of(Op op) const {
+    return where([&](auto& request, auto&) { return request.op == op; });
+  }
+  Sample in(Outcome::State state) const {
+    return where([&](auto&, auto& outcome) { return outcome.state == state; });
+  }
+  Sample due(Duration from, Duration until = Duration::max()) const {
+    return where([&](auto& request, auto&) { return request.due >= from && request.due < until; });
+  }
+
+  // `field` is a member of Outcome, or a function of one.
+  uint64_t sum(const auto& field) const {
+    uint64_t total = 0;
+    for (const Played one : played_) {
+      total += std::invoke(field, *one.outcome);
+    }
+    return total;
+  }
+  Histogram waits(const auto& field) const {
+    Histogram waits;
+    for (const Played one : played_) {
+      waits.record(std::invoke(field, *one.outcome));
+    }
+    return waits;
+  }
+  uint64_t bytes_named() const {
+    uint64_t total = 0;
+    for (const Played one : played_) {
+      for (const Block& block : one.request->blocks) {
+        total += block.size;
+      }
+    }
+    return total;
+  }
+
+ private:
+  Sample() = default;
+
+  std::vector<Played> played_;
+};
+
+// In a trace without restores, its gets and puts stand in for restores and saves.
+Sample restores_of(const Sample& sample) {
+  const Sample restores = sample.of(Op::kRestore);
+  return restores.size() > 0 ? restores : sample.of(Op::kGet);
+}
+
+Sample saves_of(const Sample& sample) {
+  const Sample saves =
+      sample.of(Op::kRestore).where([](auto&, auto& outcome) { return outcome.puts > 0; });
+  return saves.size() > 0 ? saves : sample.of(Op::kPut);
+}
+
+void add_waits(const Sample& timed, Report& report) {
+  report.set("restore_us", restores_of(timed).waits(&Outcome::read));
+  report.set("restore_and_verify_us", restores_of(timed).waits(&Outcome::verified));
+  report.set("save_us", saves_of(timed).waits(&Outcome::write));
+  report.set("get_us", timed.of(Op::kGet).waits(&Outcome::read));
+  report.set("put_us", timed.of(Op::kPut).waits(&Outcome::write));
+  report.set("delete_us", timed.of(Op::kDelete).waits(&Outcome::write));
+  report.set("queued_us", timed.waits(&Outcome::queued));
+  report.set("lateness_us", timed.waits([](auto& one) { return one.started - one.queued; }));
+}
+
+void add_prefix_classes(const Sample& restores, Report& report) {
+  uint64_t least = 0;
+  for (const uint64_t most : kPrefixClasses) {
+    const Sample some = restores.where([&](auto&, auto& outcome) {
+      return outcome.verified_bytes >= least && outcome.verified_bytes <= most;
+    });
+    if (some.size() > 0) {
+      Report row;
+      row.set("prefix", most == 0            ? "none"
+                        : most == UINT64_MAX ? "over " + size_text(least - 1)
+                                             : "to " + size_text(most));
+      row.set("mean_bytes", ratio(some.sum(&Outcome::verified_bytes), some.size()));
+      row.set("restore_us", some.waits(&Outcome::read));
+      report.add_row("by_prefix_size", row);
+    }
+    least = most + 1;
+  }
+}
+
+void add_answers(const Sample& all, bool losses_are_wrong, Report& report) {
+  const uint64_t corrupt = all.sum(&Outcome::corrupt) + all.sum(&Outcome::changed_while_held);
+  const uint64_t stale = all.sum(&Outcome::stale);
+  const uint64_t lost = all.sum(&Outcome::lost);
+  report.set("wrong_answers", corrupt + stale + (losses_are_wrong ? lost : 0));
+  report.set("corrupt_values", corrupt);
+  report.set("stale_values", stale);
+  report.set("lost_pinned_values", lost);
+}
+
+void add_hits_and_puts(const Sample& timed, double seconds, Report& report) {
+  const uint64_t asked = timed.of(Op::kRestore).bytes_named() + timed.of(Op::kGet).bytes_named();
+  const uint64_t hits = timed.sum(&Outcome::hits);
+  const uint64_t puts = timed.sum(&Outcome::puts);
+  report.set("byte_hit_ratio", ratio(timed.sum(&Outcome::hit_bytes), asked));
+  report.set("local_hit_share", ratio(timed.sum(&Outcome::local_hits), hits));
+  report.set("refused_put_share", ratio(timed.sum(&Outcome::refused_puts), puts));
+  report.set("unknown_put_share", ratio(timed.sum(&Outcome::unknown_puts), puts));
+  report.set("hits_per_second", ratio(hits, seconds));
+  report.set("puts_per_second", ratio(puts, seconds));
+  report.set("saved_gb_per_second", ratio(timed.sum(&Outcome::written_bytes), seconds) / 1e9);
+}
+
+// A backlog grows if the run's last requests take far longer than its first.
+void add_service(const Trace& trace, const Sample& timed, Report& report) {
+  const Duration span = 3 * trace.warm_up();
+  const Sample first = timed.due(0s, trace.warm_up() + span / 4);
+  const Sample last = timed.due(trace.warm_up() + span * 9 / 10);
+  const double first_us = first.waits(&Outcome::ended).percentile_us(0.5);
+  const double last_us = last.waits(&Outcome::ended).percentile_us(0.5);
+  const bool backlog_grows = last_us > 1.5 * first_us + 100'000;
+  const double served = ratio(timed.in(Outcome::State::kServed).size(), timed.size());
+  report.set("timed_requests", timed.size());
+  report.set("failed_requests", timed.in(Outcome::State::kFailed).size());
+  report.set("abandoned_requests", timed.in(Outcome::State::kAbandoned).size());
+  report.set("served_share", served);
+  report.set("backlog_grows", backlog_grows);
+  report.set("kept_up", served >= 0.99 && !backlog_grows);
+}
+
+void add_cpu(const Sample& timed, const Recording& recording, Report& report) {
+  const double seconds = in_seconds(recording.timed);
+  const double gigabytes = static_cast<double>(timed.sum(&Outcome::verified_bytes)) / 1e9;
+  report.set("verified_gb_per_second", ratio(gigabytes, seconds));
+  report.set("verified_gb_per_core_second", ratio(gigabytes, recording.cpu.core_seconds()));
+  report.set("cores.total", ratio(recording.cpu.core_seconds(), seconds));
+  for (const auto& [kind, used] : recording.cpu_seconds_by_kind) {
+    report.set("cores." + kind, ratio(used, seconds));
+  }
+  report.set("cores.interrupts", ratio(recording.cpu.interrupt_seconds, seconds));
+  report.set("cores.busy_on_machine", ratio(recording.cpu.machine_seconds, seconds));
+  report.set("cores.available", usable_cores());
+}
+
+void add_faults(const Sample& restores, const Recording& recording, Report& report) {
+  if (recording.faults.empty()) {
+    return;
+  }
+  const Sample calm = restores.due(0s, recording.faults.front().fault.due);
+  report.set("calm_restore_us", calm.waits(&Outcome::read));
+  for (const auto& [fault, node, host, error] : recording.faults) {
+    const Sample others = restores.due(fault.due, fault.due + kAftermath)
+                              .where([host = host](auto& request, auto&) { return request.host != host; });
+    Report row;
+    row.set("at_s", in_seconds(fault.due));
+    row.set("what", kMishapNames[static_cast<size_t>(fault.what)]);
+    row.set("role", kRoleNames[static_cast<size_t>(fault.role)]);
+    row.set("node", node);
+    row.set("other_hosts_restore_us", others.waits(&Outcome::read));
+    row.set("error", error);
+    report.add_row("faults", row);
+  }
+}
+
+void add_timeline(const Trace& trace, const Sample& restores, Report& report) {
+  const Duration step = trace.length() / kTimelineSteps + 1ns;
+  for (Duration from{}; from <= trace.length(); from += step) {
+    const Sample some = restores.due(from, from + step);
+    if (some.size() > 0) {
+      const Histogram waits = some.waits(&Outcome::read);
+      Report row;
+      row.set("at_s", in_seconds(from));
+      row.set("p50_us", waits.percentile_us(0.5));
+      row.set("p99_us", waits.percentile_us(0.99));
+      row.set("byte_hit_ratio", ratio(some.sum(&Outcome::hit_bytes), some.bytes_named()));
+      report.add_row("timeline", row);
+    }
+  }
+}
+
+size_t owners_ended(const Trace& trace) {
+  size_t kills = 0;
+  size_t restarts = 0;
+  for (const Fault& fault : trace.faults) {
+    const bool is_restart = fault.what == Mishap::kRestart || fault.what == Mishap::kRestartEmpty;
+    kills += fault.role == Role::kOwner && fault.what == Mishap::kKill ? 1 : 0;
+    restarts += fault.role == Role::kOwner && is_restart ? 1 : 0;
+  }
+  return std::max(kills, restarts);
+}
+
+}  // namespace
+
+void add_figures(const Trace& trace, const Recording& recording, StoreShape shape, bool keeps_pins,
+                 Report& report) {
+  const Sample all(trace, recording.outcomes);
+  const Sample timed = all.due(trace.warm_up());
+  const uint64_t capacity = usable_capacity(shape.total_pool_bytes, shape.replicas);
+  report.set("timed_seconds", in_seconds(recording.timed));
+  report.set("requests", trace.requests.size());
+  report.set("requests_of_dead_workers", trace.requests.size() - all.size());
+  add_service(trace, timed, report);
+  add_answers(all, keeps_pins && owners_ended(trace) < shape.replicas, report);
+  add_waits(timed, report);
+  report.set("ideal_lru_byte_hit_ratio", ideal_lru_byte_hit_ratio(trace, capacity));
+  add_hits_and_puts(timed, in_seconds(recording.timed), report);
+  report.set("pool_fill", recording.mean_fill.all);
+  report.set("saved_fill", recording.mean_fill.saved);
+  add_cpu(timed, recording, report);
+  add_prefix_classes(restores_of(timed), report);
+  add_faults(restores_of(timed), recording, report);
+  add_timeline(trace, restores_of(all), report);
+}
+
+}  // namespace poolkv::bench

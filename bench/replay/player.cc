@@ -1,0 +1,119 @@
+#include "bench/replay/player.h"
+
+#include <algorithm>
+#include "bench/common/payload.h"
+
+namespace poolkv::bench {
+namespace {
+
+Ledger::Kind kind_of(PutOptions options) {
+  if (options.if_absent) {
+    return Ledger::Kind::kPutIfAbsent;
+  }
+  return options.pin ? Ledger::Kind::kPinnedPut : Ledger::Kind::kPut;
+}
+
+void count(Verdict verdict, Outcome& outcome) {
+  outcome.corrupt += verdict == Verdict::kCorrupt ? 1 : 0;
+  outcome.stale += verdict == Verdict::kStale ? 1 : 0;
+  outcome.lost += verdict == Verdict::kLost ? 1 : 0;
+}
+
+}  // namespace
+
+Player::Batch::Batch(std::span<const Block> blocks, const Ledger& ledger) {
+  for (const Block& block : blocks) {
+    names.push_back(ledger.name_of(block.key));
+    sizes.push_back(block.size);
+    largest_sizes.push_back(ledger.largest_size(block.key));
+  }
+  keys.assign(names.begin(), names.end());
+}
+
+Outcome::State Player::play(const Request& request, Time due, Outcome& outcome) {
+  bool answered = true;
+  if (request.op == Op::kPut) {
+    answered = put(request.blocks, {.pin = request.pin}, outcome);
+  } else if (request.op == Op::kDelete) {
+    answered = erase(request.blocks);
+  } else {
+    answered = read(request, due, outcome);
+  }
+  if (request.op == Op::kRestore && outcome.hits < request.blocks.size()) {
+    const auto rest = std::span(request.blocks).subspan(outcome.hits);
+    answered &= put(rest, {.pin = request.pin, .if_absent = true}, outcome);
+  }
+  outcome.ended = Clock::now() - due;
+  outcome.write = outcome.ended - outcome.verified;
+  return answered ? Outcome::State::kServed : Outcome::State::kFailed;
+}
+
+bool Player::read(const Request& request, Time due, Outcome& outcome) {
+  const Batch batch(request.blocks, ledger_);
+  std::vector<Ledger::Before> before;
+  for (const Block& block : request.blocks) {
+    before.push_back(ledger_.begin_read(block.key));
+  }
+  const bool prefix = request.op == Op::kRestore;
+  Reading reading = session_.read(batch.keys, batch.largest_sizes, prefix);
+  outcome.read = Clock::now() - due;
+
+  for (size_t index = 0; index < reading.values.size(); ++index) {
+    const Block& block = request.blocks[index];
+    const std::optional<Found>& value = reading.values[index];
+    if (value) {
+      count(ledger_.judge_value(block.key, before[index], value->bytes), outcome);
+      outcome.hits += 1;
+      outcome.local_hits += value->local ? 1 : 0;
+      outcome.hit_bytes += block.size;
+      outcome.verified_bytes += value->bytes.size();
+    } else if (!reading.failed) {
+      count(ledger_.judge_miss(block.key, before[index]), outcome);
+    }
+  }
+  outcome.verified = Clock::now() - due;
+
+  const bool answered = !reading.failed;
+  if (request.hold > 0s) {
+    holder_.hold(std::move(reading), due + outcome.read + request.hold, outcome);
+  }
+  return answered;
+}
+
+bool Player::put(std::span<const Block> blocks, PutOptions options, Outcome& outcome) {
+  const Batch batch(blocks, ledger_);
+  const auto numbers = begin_writes(blocks, kind_of(options));
+  const std::vector<Written> results =
+      session_.write(batch.keys, batch.sizes, options, [&](size_t index, MutableByteSpan buffer) {
+        fill_payload(buffer, ledger_.stamp_of(numbers[index]));
+      });
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    ledger_.end_write(numbers[index], results[index]);
+    outcome.puts += 1;
+    outcome.refused_puts += results[index] == Written::kRefused ? 1 : 0;
+    outcome.unknown_puts += results[index] == Written::kUnknown ? 1 : 0;
+    outcome.written_bytes += results[index] == Written::kDone ? blocks[index].size : 0;
+  }
+  return outcome.unknown_puts == 0;
+}
+
+bool Player::erase(std::span<const Block> blocks) {
+  const Batch batch(blocks, ledger_);
+  const auto numbers = begin_writes(blocks, Ledger::Kind::kDelete);
+  const std::vector<Written> results = session_.erase(batch.keys);
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    ledger_.end_write(numbers[index], results[index]);
+  }
+  return std::ranges::count(results, Written::kUnknown) == 0;
+}
+
+std::vector<Ledger::WriteNumber> Player::begin_writes(std::span<const Block> blocks,
+                                                      Ledger::Kind kind) {
+  std::vector<Ledger::WriteNumber> numbers;
+  for (const Block& block : blocks) {
+    numbers.push_back(ledger_.begin_write(block, kind));
+  }
+  return numbers;
+}
+
+}  // namespace poolkv::bench

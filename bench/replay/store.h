@@ -1,0 +1,109 @@
+// What the replay needs of a store. poolkv and its peers stand behind the same two interfaces, so
+// that all are timed and verified by the same code.
+#pragma once
+
+#include <poolkv/client.h>
+#include <sys/types.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/bytes.h"
+#include "bench/workload/trace.h"
+
+namespace poolkv::bench {
+
+inline constexpr Duration kRequestTimeout = 5s;
+
+struct Found {
+  ByteSpan bytes;
+  bool local = false;  // It crossed no network.
+};
+
+struct Reading {
+  // For each key, in order. Those of a prefix end at the first miss.
+  std::vector<std::optional<Found>> values;
+  bool failed = false;         // Some key had no answer, so a miss proves nothing.
+  std::shared_ptr<void> hold;  // Keeps the bytes as they are.
+};
+
+enum class Written : uint8_t { kDone, kRefused, kUnknown };
+
+// Writes the value of the key with this index into the buffer.
+using Filler = std::function<void(size_t index, MutableByteSpan buffer)>;
+
+// A worker's connection, used by several of its threads at once.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  // No value can be larger than its entry in `sizes`.
+  virtual Reading read(Keys keys, std::span<const size_t> sizes, bool prefix) = 0;
+  virtual std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
+                                     const Filler& fill) = 0;
+  virtual std::vector<Written> erase(Keys keys) = 0;
+};
+
+// What a worker will ask of its session.
+struct Needs {
+  uint32_t host = 0;
+  uint32_t threads = 1;
+  size_t largest_request = 0;  // In bytes.
+};
+
+struct StoreShape {
+  uint32_t masters = 0;
+  uint32_t hosts = 0;
+  uint64_t total_pool_bytes = 0;
+  uint32_t replicas = 0;
+};
+
+// Shares of the pools that values' own bytes fill.
+struct Fill {
+  double all = 0;
+  double saved = 0;
+};
+
+struct StoreProcess {
+  std::string kind;  // "masters" or "owners".
+  pid_t pid = 0;
+};
+
+struct Victim {
+  std::string name;
+  std::optional<uint32_t> host;  // None for a master.
+};
+
+// For a store that the benchmark starts itself. Its files go into `scratch`.
+struct StoreOptions {
+  uint32_t masters = 3;
+  uint32_t hosts = 4;
+  uint64_t pool_bytes = 256 * kMiB;  // On each host.
+  uint32_t replicas = 2;
+  std::vector<std::string> server_flags;  // For poolkv's owners, each Redis, or Mooncake's master.
+  std::string python = "python3";  // The interpreter that has Mooncake's wheel.
+  std::string programs;  // The folder with poolkv's daemons, if not this program's.
+  std::string scratch;
+};
+
+// A running store. It keeps no threads, since the replay forks.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual StoreShape shape() const = 0;
+  virtual std::vector<StoreProcess> processes() const = 0;
+  // Called in a forked worker.
+  virtual Result<std::unique_ptr<Session>> connect(const Needs& needs) const = 0;
+  // Empty while the store cannot say.
+  virtual std::optional<Fill> fill() const = 0;
+
+  virtual bool keeps_pins() const { return false; }
+  virtual Result<Victim> inflict(const Fault& /*fault*/) {
+    return Error{ErrorCode::kInvalidArgument, "only --store poolkv takes faults of its nodes"};
+  }
+  // Called often, for faults that take upkeep. They end with the Store, except for kills.
+  virtual void sustain_faults() {}
+};
+
+}  // namespace poolkv::bench

@@ -1,0 +1,51 @@
+#include "bench/replay/stores/buffers.h"
+
+#include <sys/mman.h>
+
+#include <cstring>
+
+#include "base/check.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr size_t kHugePage = 2 * kMiB;
+constexpr size_t kMostTouchedAhead = 48 * kMiB;
+
+}  // namespace
+
+Buffers::Buffers(size_t largest_request, Allocator allocator)
+    : buffer_bytes_((largest_request / kHugePage + 1) * kHugePage),
+      allocator_(std::move(allocator)),
+      free_{allocator_(buffer_bytes_)} {
+  std::memset(free_.front(), 0, std::min(buffer_bytes_, kMostTouchedAhead));
+}
+
+Buffers::Loan Buffers::borrow(std::span<const size_t> sizes) {
+  const std::lock_guard lock(mutex_);
+  if (free_.empty()) {
+    free_.push_back(allocator_(buffer_bytes_));
+  }
+  std::byte* next = free_.back();
+  free_.pop_back();
+  Loan loan;
+  loan.hold = {next, [this](std::byte* buffer) {
+                 const std::lock_guard lock(mutex_);
+                 free_.push_back(buffer);
+               }};
+  for (const size_t size : sizes) {
+    loan.pieces.emplace_back(next, size);
+    next += size;
+  }
+  return loan;
+}
+
+std::byte* allocate_private(size_t bytes) {
+  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  POOLKV_CHECK(memory != MAP_FAILED);
+  madvise(memory, bytes, MADV_HUGEPAGE);
+  return static_cast<std::byte*>(memory);
+}
+
+}  // namespace poolkv::bench

@@ -1,0 +1,88 @@
+#include "bench/replay/stores/loopback.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <sstream>
+
+namespace poolkv::bench {
+namespace {
+
+constexpr Duration kLongestStart = 60s;
+constexpr size_t kLogTailBytes = 1000;
+
+template <class Call>
+Result<Fd> socket_for(uint16_t port, Call bind_or_connect) {
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  Fd fd(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind_or_connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    return errno_error(fmt::format("127.0.0.1:{}", port));
+  }
+  return fd;
+}
+
+std::string tail_of(const std::string& path) {
+  std::ostringstream content;
+  content << std::ifstream(path).rdbuf();
+  const std::string text = content.str();
+  return text.substr(text.size() - std::min(text.size(), kLogTailBytes));
+}
+
+}  // namespace
+
+uint16_t free_port() {
+  while (true) {
+    const auto port = static_cast<uint16_t>(20000 + entropy() % 10000);
+    if (socket_for(port, bind)) {
+      return port;
+    }
+  }
+}
+
+Result<Fd> connect_to(uint16_t port) {
+  Result<Fd> fd = socket_for(port, connect);
+  if (fd) {
+    const int on = 1;
+    const timeval patience{.tv_sec = 2};
+    setsockopt(fd->get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    setsockopt(fd->get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
+  }
+  return fd;
+}
+
+Result<Child> start_server(const std::vector<std::string>& argv, uint16_t port,
+                           const std::string& log_path) {
+  Child server = Child::exec(argv, log_path);
+  const Time deadline = Clock::now() + kLongestStart;
+  while (!connect_to(port)) {
+    if (!server.is_running() || Clock::now() > deadline) {
+      return Error{ErrorCode::kSystem,
+                   fmt::format("{} did not start; see docs/benchmark.md for what it needs:\n{}",
+                               argv.front(), tail_of(log_path))};
+    }
+    sleep_until(Clock::now() + 10ms);
+  }
+  return server;
+}
+
+std::optional<double> ask_number(uint16_t port, std::string_view request, std::string_view label) {
+  const Result<Fd> fd = connect_to(port);
+  if (!fd || write(fd->get(), request.data(), request.size()) < 0) {
+    return std::nullopt;
+  }
+  std::string answer;
+  std::array<char, 4096> piece{};
+  for (ssize_t got = 0; (got = read(fd->get(), piece.data(), piece.size())) > 0;) {
+    answer.append(piece.data(), got);
+  }
+  const size_t place = answer.find(label);
+  if (place == std::string::npos) {
+    return std::nullopt;
+  }
+  return std::strtod(answer.c_str() + place + label.size(), nullptr);
+}
+
+}  // namespace poolkv::bench

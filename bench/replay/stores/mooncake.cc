@@ -1,0 +1,137 @@
+#include <fmt/core.h>
+
+#include <fstream>
+
+#include "bench/common/report.h"
+#include "bench/replay/stores/loopback.h"
+#include "bench/replay/stores/mooncake_session.h"
+#include "bench/replay/stores/stores.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr const char* kFindWheel = R"(
+import mooncake, os, sysconfig
+print(sysconfig.get_config_var("INSTSONAME"))
+print(os.path.dirname(mooncake.__path__[0]))
+)";
+
+// journal/peers.md tells how these were chosen. The caller's environment overrides them.
+constexpr std::pair<const char*, const char*> kEnvironment[] = {
+    {"MC_TCP_BIND_ADDRESS", "127.0.0.1"},
+    {"MC_FORCE_TCP", "1"},
+    {"MC_TCP_ENABLE_CONNECTION_POOL", "1"},
+    {"MC_STORE_CLIENT_METRIC", "0"},
+    {"MC_LOG_LEVEL", "ERROR"},
+    {"GLOG_minloglevel", "3"},
+};
+
+class MooncakeStore final : public Store {
+ public:
+  explicit MooncakeStore(const StoreOptions& options)
+      : options_(options), client_{.master_port = free_port(), .replicas = options.replicas} {}
+
+  Result<> start() {
+    for (const auto& [name, value] : kEnvironment) {
+      setenv(name, value, /*replace=*/0);
+    }
+    Result<> started = find_wheel();
+    started = started ? start_master() : started;
+    while (started && service_ports_.size() < options_.hosts) {
+      started = start_service();
+    }
+    return started;
+  }
+
+  StoreShape shape() const override {
+    return {1, options_.hosts, options_.pool_bytes * options_.hosts, options_.replicas};
+  }
+
+  std::vector<StoreProcess> processes() const override {
+    std::vector<StoreProcess> processes;
+    for (const Child& server : servers_) {
+      processes.push_back({processes.empty() ? "masters" : "owners", server.pid()});
+    }
+    return processes;
+  }
+
+  Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
+    MooncakeClientOptions client = client_;
+    client.service_port = service_ports_[needs.host];
+    return connect_mooncake(client, needs);
+  }
+
+  std::optional<Fill> fill() const override {
+    const auto bytes = ask_number(metrics_port_, "GET /metrics HTTP/1.1\r\nConnection: close\r\n\r\n",
+                                  "\nmaster_allocated_bytes ");
+    if (!bytes) {
+      return std::nullopt;
+    }
+    const double share = ratio(*bytes, shape().total_pool_bytes);
+    return Fill{share, share};
+  }
+
+ private:
+  Result<> find_wheel() {
+    const std::string answer_path = options_.scratch + "/wheel.txt";
+    if (!Child::exec({options_.python, "-c", kFindWheel}, answer_path).join()) {
+      return Error{ErrorCode::kSystem,
+                   fmt::format("{} cannot import mooncake: pip install "
+                               "mooncake-transfer-engine-non-cuda, or pass --python",
+                               options_.python)};
+    }
+    std::ifstream answer(answer_path);
+    std::getline(answer, client_.libpython);
+    std::getline(answer, client_.site_packages);
+    return {};
+  }
+
+  Result<> start_master() {
+    std::vector<std::string> flags{
+        "--rpc_address=127.0.0.1", fmt::format("--rpc_port={}", client_.master_port),
+        "--metrics_host=127.0.0.1", fmt::format("--metrics_port={}", metrics_port_),
+        // A block that was read cannot be evicted for this long. The default is most of a run.
+        "--default_kv_lease_ttl=1000", "--eviction_high_watermark_ratio=0.95",
+        "--eviction_ratio=0.02"};
+    flags.insert(flags.end(), options_.server_flags.begin(), options_.server_flags.end());
+    return start_program("mooncake_master", client_.master_port, flags);
+  }
+
+  Result<> start_service() {
+    const uint16_t port = service_ports_.emplace_back(free_port());
+    return start_program(
+        "mooncake_client", port,
+        {"--host=127.0.0.1", fmt::format("--port={}", port), "--protocol=tcp", "--threads=32",
+         "--metadata_server=P2PHANDSHAKE", "--start_offload_rpc_server=false",
+         fmt::format("--master_server_address=127.0.0.1:{}", client_.master_port),
+         fmt::format("--global_segment_size={}", options_.pool_bytes)});
+  }
+
+  Result<> start_program(const char* name, uint16_t port, std::vector<std::string> argv) {
+    argv.insert(argv.begin(), fmt::format("{}/mooncake/{}", client_.site_packages, name));
+    Result<Child> server = start_server(argv, port, fmt::format("{}/{}.log", options_.scratch, port));
+    if (!server) {
+      return server.error();
+    }
+    servers_.push_back(std::move(*server));
+    return {};
+  }
+
+  StoreOptions options_;
+  MooncakeClientOptions client_;
+  uint16_t metrics_port_ = free_port();
+  std::vector<uint16_t> service_ports_;
+  std::vector<Child> servers_;  // The master comes first.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> start_mooncake(const StoreOptions& options) {
+  auto store = std::make_unique<MooncakeStore>(options);
+  if (const Result<> started = store->start(); !started) {
+    return started.error();
+  }
+  return {std::move(store)};
+}
+
+}  // namespace poolkv::bench

@@ -1,0 +1,106 @@
+#include "bench/replay/stores/poolkv_session.h"
+
+#include <algorithm>
+
+namespace poolkv::bench {
+namespace {
+
+constexpr Duration kLongestConnect = 30s;
+
+Written written(const Result<>& result) {
+  if (result) {
+    return Written::kDone;
+  }
+  const ErrorCode code = result.error().code;
+  return code == ErrorCode::kRefused || code == ErrorCode::kInvalidArgument ? Written::kRefused
+                                                                            : Written::kUnknown;
+}
+
+class PoolkvSession final : public Session {
+ public:
+  PoolkvSession(Client client, size_t budget_bytes)
+      : client_(std::move(client)), window_bytes_(budget_bytes / 2) {}
+
+  Reading read(Keys keys, std::span<const size_t> /*sizes*/, bool prefix) override {
+    Reading reading;
+    auto views = std::make_shared<std::vector<View>>();
+    reading.hold = views;
+    const auto add = [&](View& view) {
+      reading.values.emplace_back(Found{view.bytes(), view.was_local()});
+      views->push_back(std::move(view));
+    };
+    if (prefix) {
+      const Time deadline = Clock::now() + kRequestTimeout;
+      Result<std::vector<View>> restored = client_.restore(keys, kRequestTimeout);
+      reading.failed = !restored || Clock::now() >= deadline;
+      if (restored) {
+        std::ranges::for_each(*restored, add);
+      }
+      return reading;
+    }
+    for (Result<std::optional<View>>& got : client_.get_many(keys, kRequestTimeout)) {
+      reading.failed |= !got;
+      if (got && *got) {
+        add(**got);
+      } else {
+        reading.values.emplace_back();
+      }
+    }
+    return reading;
+  }
+
+  // A worker may reserve only so much at once, so a long chain goes in parts.
+  std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
+                             const Filler& fill) override {
+    const Time deadline = Clock::now() + kRequestTimeout;
+    std::vector<Written> results(keys.size(), Written::kRefused);
+    for (size_t first = 0, end = 0; first < keys.size() && Clock::now() < deadline; first = end) {
+      size_t bytes = sizes[end++];
+      while (end < keys.size() && bytes + sizes[end] <= window_bytes_) {
+        bytes += sizes[end++];
+      }
+      std::vector<Result<Slot>> reserved = client_.reserve_many(
+          keys.subspan(first, end - first), sizes.subspan(first, end - first), deadline - Clock::now());
+      std::vector<Slot> slots;
+      std::vector<size_t> indexes;
+      for (size_t index = first; index < end; ++index) {
+        if (Result<Slot>& slot = reserved[index - first]) {
+          fill(index, slot->buffer());
+          slots.push_back(std::move(*slot));
+          indexes.push_back(index);
+        }
+      }
+      const std::vector<Result<>> committed = client_.commit_many(slots, options, kRequestTimeout);
+      for (size_t slot = 0; slot < slots.size(); ++slot) {
+        results[indexes[slot]] = written(committed[slot]);
+      }
+    }
+    return results;
+  }
+
+  std::vector<Written> erase(Keys keys) override {
+    std::vector<Written> results;
+    std::ranges::transform(client_.delete_many(keys, kRequestTimeout), std::back_inserter(results), written);
+    return results;
+  }
+
+ private:
+  Client client_;
+  size_t window_bytes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Session>> connect_poolkv(const std::string& socket_path) {
+  Result<Client> client = Client::connect(socket_path, kLongestConnect);
+  if (!client) {
+    return client.error();
+  }
+  const Result<Limits> limits = client->limits(kLongestConnect);
+  if (!limits) {
+    return limits.error();
+  }
+  return {std::make_unique<PoolkvSession>(std::move(*client), limits->budget_bytes)};
+}
+
+}  // namespace poolkv::bench

@@ -1,0 +1,3 @@
+poolkv_test(bench_test
+  SOURCES histogram_test.cc ledger_test.cc payload_test.cc replay_test.cc workload_test.cc
+  LIBRARIES poolkv_bench_replayer)
