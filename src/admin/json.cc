@@ -13,11 +13,10 @@ std::string text_of(const Json& json, int indent) {
 }
 
 Json describe(const MasterSummary& master) {
-  return {{"name", master.info.name},
-          {"state", name_of(master.state)},
-          {"address", master.info.address},
-          {"leads", master.leads},
-          {"leads_root", master.leads_root}};
+  return {{"name", master.info.name},        {"state", name_of(master.state)},
+          {"address", master.info.address},  {"leads", master.leads},
+          {"leads_root", master.leads_root}, {"replicas", master.replicas},
+          {"leaving", master.info.leaving}};
 }
 
 Json describe(const protocol::OwnerStatus& owner) {
@@ -32,6 +31,7 @@ Json describe(const protocol::OwnerStatus& owner) {
           {"saved_bytes", report.saved_bytes},
           {"pinned_bytes", report.pinned_bytes},
           {"cached_bytes", report.cached_bytes},
+          {"passing_bytes", report.passing_bytes},
           {"copies", owner.copies},
           {"puts", report.puts},
           {"refused_puts", report.refused_puts},
@@ -83,9 +83,15 @@ std::string to_json(const FleetStatus& status) {
   return text_of(json, 2);
 }
 
-std::string to_json(const protocol::Event& event) {
-  Json json = {
-      {"event", name_of(event.kind)}, {"group", raw(event.group)}, {"index", raw(event.index)}};
+std::string to_json(const EventOrGap& item) {
+  if (const auto* gap = std::get_if<Gap>(&item)) {
+    return text_of({{"event", "gap"}, {"group", raw(gap->group)}, {"missed", gap->events}}, -1);
+  }
+  const auto& event = std::get<protocol::Event>(item);
+  Json json = {{"event", name_of(event.kind)},
+               {"group", raw(event.group)},
+               {"sequence", event.sequence},
+               {"index", raw(event.index)}};
   if (event.kind != protocol::EventKind::kFence) {
     json["digest"] = to_hex(event.value.key);
     json["size"] = event.value.size;

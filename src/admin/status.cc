@@ -37,6 +37,7 @@ MasterSummary summarize(const protocol::MasterInfo& info,
   }
   return {.info = info,
           .state = answer->caught_up ? MasterState::kLive : MasterState::kCatchingUp,
+          .replicas = answer->replicas,
           .leads_root = answer->leads_root};
 }
 
@@ -88,6 +89,10 @@ std::vector<std::string> FleetStatus::problems() const {
     found.push_back(fmt::format("{} of {} shards have no leader, and their values are not counted",
                                 leaderless_shards, settings.shards));
   }
+  if (lagging_shards > 0) {
+    found.push_back(
+        fmt::format("{} shards have yet to hear of a change of members", lagging_shards));
+  }
   for (const MasterSummary& master : masters) {
     if (master.state != MasterState::kLive) {
       const bool reached = master.state == MasterState::kCatchingUp;
@@ -133,6 +138,7 @@ FleetStatus combine(const std::vector<MasterStatus>& answers) {
   for (const auto& [id, led] : shards) {
     status.values += led.first.values;
     status.under_replicated += led.first.under_replicated;
+    status.lagging_shards += led.first.roster_version < newest.version ? 1 : 0;
     ++leads[led.second];
   }
   status.leaderless_shards =

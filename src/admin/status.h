@@ -11,6 +11,7 @@ struct MasterSummary {
   protocol::MasterInfo info;
   MasterState state = MasterState::kUnreachable;
   uint32_t leads = 0;  // Shards.
+  uint32_t replicas = 0;
   bool leads_root = false;
 };
 
@@ -19,11 +20,14 @@ struct FleetStatus {
   std::vector<MasterSummary> masters;
   std::vector<protocol::OwnerStatus> owners;
   bool root_has_leader = false;  // Without one, the owners' reports are empty.
+  uint32_t lagging_shards = 0;   // Have yet to hear of the latest change of members.
   uint32_t leaderless_shards = 0;
   uint64_t values = 0;  // These two leave the leaderless shards out.
   uint64_t under_replicated = 0;
 
-  bool is_complete() const { return root_has_leader && leaderless_shards == 0; }
+  bool is_complete() const {
+    return root_has_leader && leaderless_shards == 0 && lagging_shards == 0;
+  }
 
   // What an operator should look into, in sentences. None means healthy.
   std::vector<std::string> problems() const;

@@ -12,61 +12,77 @@ namespace {
 using protocol::Action;
 
 constexpr Duration kOrderPatience = 10s;
+constexpr Duration kMovePatience = 10min;
 constexpr Duration kPollInterval = 100ms;
 
-// Nothing until every shard has been heard, and has heard of the drain.
-std::optional<uint64_t> copies_left(const admin::FleetStatus& status, const std::string& name) {
-  for (const protocol::OwnerStatus& owner : status.owners) {
-    if (owner.member.identity.name == name && status.is_complete() &&
-        owner.member.state != protocol::OwnerState::kLive) {
-      return owner.copies;
+// What a change is still waiting for, in words. Empty once it is done.
+using Obstacle = std::string (*)(const admin::FleetStatus& status, const std::string& name);
+
+std::string copies_left(const admin::FleetStatus& status, const std::string& name) {
+  for (const auto& [member, report, copies] : status.owners) {
+    if (member.identity.name == name && copies > 0) {
+      return fmt::format("it holds {} copies, and other machines must have room for them", copies);
     }
   }
-  return std::nullopt;
+  return "";
 }
 
-Result<> await_drained(const admin::Access& access, const std::string& name, Duration patience) {
+std::string replicas_left(const admin::FleetStatus& status, const std::string& name) {
+  for (const admin::MasterSummary& master : status.masters) {
+    if (master.info.name == name && (master.replicas > 0 || master.leads_root)) {
+      return fmt::format("it has replicas of {} shards", master.replicas);
+    }
+  }
+  return "";
+}
+
+Result<> order_and_wait(const admin::Access& access, const protocol::Order& order,
+                        Obstacle obstacle, Duration patience) {
+  if (auto given = admin::give_order(access, order, kOrderPatience); !given) {
+    return given;
+  }
   const Time deadline = Clock::now() + patience;
   while (true) {
     const auto status = admin::fetch_status(access);
-    const std::optional<uint64_t> left = status ? copies_left(*status, name) : std::nullopt;
-    if (left == 0U) {
-      fmt::print("{} holds no saved values any more, and may be stopped.\n", name);
+    const std::string waiting_for =
+        status && status->is_complete() ? obstacle(*status, order.name) : "not every shard answers";
+    if (waiting_for.empty()) {
       return {};
     }
     if (Clock::now() > deadline) {
       return Error{ErrorCode::kOutcomeUnknown,
-                   fmt::format("{} goes on draining, and still holds {} copies; see in `poolkv "
-                               "status` whether enough other machines have room for them",
-                               name, left ? std::to_string(*left) : "some")};
+                   fmt::format("{} is still leaving: {}. Run this again to go on waiting",
+                               order.name, waiting_for)};
     }
     std::this_thread::sleep_for(kPollInterval);
   }
 }
 
-int send_order(Flags& flags, const Arguments& arguments, const protocol::Order& order) {
-  return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    return admin::give_order(access, order, kOrderPatience);
-  });
+Result<> tell_if_done(Result<> result, const std::string& name) {
+  if (result) {
+    fmt::print("Nothing depends on {} any more. It may be stopped.\n", name);
+  }
+  return result;
 }
 
 }  // namespace
 
 int drain(Flags& flags, const Arguments& arguments) {
   protocol::Order order{.action = Action::kDrainOwner};
-  Duration patience = 10min;
+  Duration patience = kMovePatience;
   flags.add("NAME", order.name, "the owner").required();
   flags.add("--timeout", patience, "how long to wait for its last copy to move");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    const Result<> given = admin::give_order(access, order, kOrderPatience);
-    return given ? await_drained(access, order.name, patience) : given;
+    return tell_if_done(order_and_wait(access, order, copies_left, patience), order.name);
   });
 }
 
 int remove_owner(Flags& flags, const Arguments& arguments) {
   protocol::Order order{.action = Action::kRemoveOwner};
   flags.add("NAME", order.name, "the owner; values that only it holds are lost").required();
-  return send_order(flags, arguments, order);
+  return with_fleet(flags, arguments, [&](const admin::Access& access) {
+    return admin::give_order(access, order, kOrderPatience);
+  });
 }
 
 int add_master(Flags& flags, const Arguments& arguments) {
@@ -81,8 +97,15 @@ int add_master(Flags& flags, const Arguments& arguments) {
 
 int remove_master(Flags& flags, const Arguments& arguments) {
   protocol::Order order{.action = Action::kRemoveMaster};
+  Duration patience = kMovePatience;
   flags.add("NAME", order.name, "the master").required();
-  return send_order(flags, arguments, order);
+  flags.add("--timeout", patience, "how long to wait for its last replica to move");
+  return with_fleet(flags, arguments, [&](const admin::Access& access) {
+    const Result<> moved = order_and_wait(access, order, replicas_left, patience);
+    order.action = Action::kForgetMaster;
+    return tell_if_done(moved ? admin::give_order(access, order, kOrderPatience) : moved,
+                        order.name);
+  });
 }
 
 }  // namespace poolkv::cli

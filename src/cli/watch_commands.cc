@@ -22,21 +22,11 @@ int status(Flags& flags, const Arguments& arguments) {
 }
 
 int events(Flags& flags, const Arguments& arguments) {
-  return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
-    admin::Session session(access);
-    std::set<std::tuple<GroupId, LogIndex, uint32_t>> seen;
-    session.on_connected = [&](LinkId link) {
-      session.send(link, protocol::Subscribe{});
-      session.send(link, protocol::AskStatus{});
-    };
-    session.on_message = [&](LinkId, const protocol::FromMaster& message) {
-      const auto* event = std::get_if<protocol::Event>(&message);
-      if (event != nullptr && seen.emplace(event->group, event->index, event->ordinal).second) {
-        fmt::print("{}\n", admin::to_json(*event));
-      }
-    };
-    session.run_until([] { return std::fflush(stdout) != 0; }, Time::max());
-    return {};
+  const auto print = [](const admin::EventOrGap& item) { std::puts(admin::to_json(item).c_str()); };
+  const auto flush = [] { return std::fflush(stdout) == 0; };
+  const auto announce = [] { fmt::print(stderr, "poolkv: following every shard\n"); };
+  return with_fleet(flags, arguments, [&](const admin::Access& access) {
+    return admin::follow_events(access, print, flush, announce);
   });
 }
 

@@ -10,8 +10,17 @@ namespace poolkv::protocol {
 // status is the sum of their answers.
 struct AskStatus {};
 
-// From now on, send every Event that this master applies.
-struct Subscribe {};
+// How many events a group has had.
+struct EventCount {
+  GroupId group{};
+  uint64_t events = 0;
+};
+
+// From now on, send every Event that this master applies. Answered with those after `seen` that it
+// still has, and then with an EventCount for each of its groups.
+struct Subscribe {
+  std::vector<EventCount> seen;
+};
 
 enum class Action : uint8_t {
   kDrainOwner,
@@ -39,6 +48,7 @@ struct ShardStatus {
   Term term{};
   uint64_t values = 0;
   uint64_t under_replicated = 0;  // Counts a value twice if two of its holders are away.
+  LogIndex roster_version{};      // How much it has heard of the root's state.
 };
 
 struct OwnerStatus {
@@ -61,11 +71,11 @@ struct MasterStatus {
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair };
 
-// Every replica reports the same events in the same order. (group, index, ordinal) names one.
+// Every replica reports the same events in the same order.
 struct Event {
   GroupId group{};
   LogIndex index{};
-  uint32_t ordinal = 0;
+  uint64_t sequence = 0;  // Counts the group's events, from 1.
   EventKind kind{};
   Value value;                // Not for a fence.
   Incarnation incarnation{};  // The one that was fenced, or that took the new copy.

@@ -19,6 +19,7 @@ struct Leading {
 
 using ToMaster =
     std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order>;
-using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, OrderResult>;
+using FromMaster =
+    std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult>;
 
 }  // namespace poolkv::protocol

@@ -1,1 +1,3 @@
-poolkv_test(service_test SOURCES flags_test.cc http_test.cc status_test.cc LIBRARIES poolkv_admin)
+poolkv_test(service_test
+  SOURCES event_merger_test.cc flags_test.cc http_test.cc status_test.cc
+  LIBRARIES poolkv_admin)

@@ -1,5 +1,5 @@
 add_library(poolkv_master_core STATIC
-  fleet_state.cc
+  event_feed.cc fleet_state.cc
   founding.cc
   grants.cc
   master.cc

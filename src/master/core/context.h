@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "consensus/groups.h"
+#include "master/core/event_feed.h"
 #include "master/core/fleet_state.h"
 #include "protocol/control.h"
 #include "protocol/outbox.h"
@@ -17,7 +18,7 @@ struct Context {
   FleetState fleet;  // The root's state, as far as it has reached this master.
   protocol::Outbox<protocol::FromMaster> outbox;
   std::set<LinkId> owners;
-  std::set<LinkId> subscribers;
+  EventFeed events;
 
   void announce(const protocol::Leading& leading) {
     for (const LinkId link : owners) {
@@ -25,11 +26,7 @@ struct Context {
     }
   }
 
-  void publish(const protocol::Event& event) {
-    for (const LinkId link : subscribers) {
-      outbox.send(link, event);
-    }
-  }
+  void publish(const protocol::Event& event) { events.publish(event, outbox); }
 };
 
 }  // namespace poolkv::master

@@ -14,6 +14,9 @@ RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   facts_.version = index;
   RootEffect effect;
   std::visit([&](const auto& body) { carry_out(body, effect); }, command);
+  if (effect.fenced) {
+    ++facts_.events;
+  }
   if (effect.masters_changed) {
     facts_.shard_map = balance(std::move(facts_.shard_map), facts_.settings, facts_.masters);
   }

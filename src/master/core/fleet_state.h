@@ -48,6 +48,7 @@ class FleetState {
     ShardMap shard_map;
     std::vector<protocol::Member> members;  // One for each name.
     Incarnation newest{};
+    uint64_t events = 0;
   };
 
   RootEffect apply(LogIndex index, const RootCommand& command);

@@ -25,7 +25,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
       [&](const protocol::Register& request) { root_->on_register(request); },
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
-      [&](const protocol::Subscribe&) { context_.subscribers.insert(link); },
+      [&](const protocol::Subscribe& request) { subscribe(link, request); },
       [&](const protocol::Order& order) { root_->on_order(link, order); },
   };
   return decode_each<protocol::ToMaster>(
@@ -36,7 +36,7 @@ void Master::on_link_down(LinkId link) {
   // Its leases run on: a dead owner's workers can hit its index until the deadline.
   context_.outbox.close(link);
   context_.owners.erase(link);
-  context_.subscribers.erase(link);
+  context_.events.unsubscribe(link);
 }
 
 void Master::poll(Time now) {
@@ -70,8 +70,8 @@ protocol::MasterStatus Master::status(Time now) const {
       continue;
     }
     const ShardState& state = shard.state();
-    status.shards.push_back(
-        {id, shard.leader()->term(), state.records().size(), state.under_replicated()});
+    status.shards.push_back({id, shard.leader()->term(), state.records().size(),
+                             state.under_replicated(), state.roster().version});
     for (const auto& [owner, count] : state.copies()) {
       copies[owner] += count;
     }
@@ -114,6 +114,14 @@ void Master::greet(LinkId link) {
     if (const ShardLeader* leader = shard.leader()) {
       context_.outbox.send(link, protocol::Leading{id, leader->term()});
     }
+  }
+}
+
+void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
+  context_.events.subscribe(link, request, context_.outbox);
+  context_.outbox.send(link, protocol::EventCount{kRootGroup, context_.fleet.facts().events});
+  for (const auto& [id, shard] : shards_) {
+    context_.outbox.send(link, protocol::EventCount{id, shard.state().events()});
   }
 }
 

@@ -39,6 +39,7 @@ class Master : public consensus::Application {
 
  private:
   void greet(LinkId link);
+  void subscribe(LinkId link, const protocol::Subscribe& request);
   void follow_shard_map();
 
   std::string name_;

@@ -153,16 +153,15 @@ std::vector<protocol::OwnerLoad> Root::sample_loads() {
 }
 
 void Root::apply(LogIndex index, ByteSpan entry, Time now) {
-  uint32_t ordinal = 0;
   const bool understood = decode_each<RootCommand>(entry, [&](const RootCommand& command) {
     const Incarnation newest = context_.fleet.facts().newest;
     const RootEffect effect = context_.fleet.apply(index, command);
     masters_changed_ = masters_changed_ || effect.masters_changed;
     if (effect.fenced) {
-      context_.publish({kRootGroup, index, ordinal, protocol::EventKind::kFence, protocol::Value{},
-                        effect.fenced->incarnation, effect.fenced->identity.name});
+      context_.publish({kRootGroup, index, context_.fleet.facts().events,
+                        protocol::EventKind::kFence, protocol::Value{}, effect.fenced->incarnation,
+                        effect.fenced->identity.name});
     }
-    ++ordinal;
     if (!leader_) {
       return;
     }

@@ -6,16 +6,14 @@
 namespace poolkv::master {
 
 void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
-  uint32_t ordinal = 0;
   const bool understood = decode_each<ShardCommand>(entry, [&](const ShardCommand& command) {
     const Effect effect = state_.apply(index, command);
-    if (effect.event && !context_.subscribers.empty()) {
-      publish_event(index, ordinal, effect);
+    if (effect.event) {
+      publish_event(index, effect);
     }
     if (leader_) {
       leader_->on_applied(index, effect, now);
     }
-    ++ordinal;
   });
   // A replica that skipped what its peers applied would give wrong answers.
   POOLKV_CHECK(understood);
@@ -34,10 +32,10 @@ std::unique_ptr<consensus::Restoration> Shard::restore() {
   return std::make_unique<ShardRestoration>(state_);
 }
 
-void Shard::publish_event(LogIndex index, uint32_t ordinal, const Effect& effect) {
+void Shard::publish_event(LogIndex index, const Effect& effect) {
   const protocol::Record& record =
       effect.ended ? *effect.ended : *state_.records().find(*effect.key);
-  protocol::Event event{id_, index, ordinal, *effect.event, record.value, effect.asker};
+  protocol::Event event{id_, index, state_.events(), *effect.event, record.value, effect.asker};
   if (const protocol::Member* member = context_.fleet.find(effect.asker)) {
     event.owner = member->identity.name;
   }

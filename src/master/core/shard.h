@@ -19,7 +19,7 @@ class Shard : public consensus::StateMachine {
   std::unique_ptr<consensus::Restoration> restore() override;
 
  private:
-  void publish_event(LogIndex index, uint32_t ordinal, const Effect& effect);
+  void publish_event(LogIndex index, const Effect& effect);
 
   GroupId id_;
   Context& context_;

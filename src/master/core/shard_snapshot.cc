@@ -12,6 +12,7 @@ constexpr size_t kChunkBytes = 192 * kKiB;
 struct Summary {
   Roster roster;
   LogIndex unsettled_fence{};
+  uint64_t events = 0;
   uint64_t pages = 0;
 };
 
@@ -37,7 +38,7 @@ ShardSnapshot::ShardSnapshot(ShardState& state) : chunks_(1), pages_(state.recor
     }
     encode(piece, chunks_.back());
   };
-  add(Summary{state.roster_, state.unsettled_fence_, pages_.size()});
+  add(Summary{state.roster_, state.unsettled_fence_, state.events_, pages_.size()});
   for (const auto& [writer, account] : state.ledger_.accounts()) {
     add(SavedAccount{writer, account});
   }
@@ -70,6 +71,7 @@ bool ShardRestoration::add(ByteSpan chunk) {
       [&](Summary& summary) {
         state_.roster_ = std::move(summary.roster);
         state_.unsettled_fence_ = summary.unsettled_fence;
+        state_.events_ = summary.events;
         expected_pages_ = summary.pages;
       },
       [&](SavedAccount& saved) { state_.ledger_.restore(saved.writer, std::move(saved.account)); },

@@ -15,6 +15,9 @@ Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
   if (effect.ended) {
     tombstones_.push_back({index, *effect.key});
   }
+  if (effect.event) {
+    ++events_;
+  }
   if (effect.fenced) {
     unsettled_fence_ = index;
   }

@@ -59,6 +59,7 @@ class ShardState {
   // How many records name each incarnation.
   const absl::btree_map<Incarnation, uint64_t>& copies() const { return copies_; }
   uint64_t under_replicated() const;
+  uint64_t events() const { return events_; }
 
  private:
   friend class ShardSnapshot;
@@ -85,6 +86,7 @@ class ShardState {
   WriteLedger ledger_;
   std::deque<Tombstone> tombstones_;
   LogIndex unsettled_fence_{};
+  uint64_t events_ = 0;
   absl::btree_map<Incarnation, uint64_t> copies_;
 };
 

@@ -12,6 +12,8 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.gauge("owner_saved_bytes", "Copies that count towards R.", report.saved_bytes);
   out.gauge("owner_pinned_bytes", "Those of them that are never evicted.", report.pinned_bytes);
   out.gauge("owner_cached_bytes", "Copies kept only for this host's reads.", report.cached_bytes);
+  out.gauge("owner_passing_bytes", "Reserved, undecided, or on their way out.",
+            report.passing_bytes);
 
   const std::string gets = "Keys that this host's workers have read, by what came of it.";
   out.counter("owner_gets_total", gets, report.local_hits, {{"result", "local_hit"}});

@@ -1,0 +1,98 @@
+#include "admin/event_stream.h"
+
+#include "admin/status.h"
+
+namespace poolkv::admin {
+namespace {
+
+constexpr Duration kReviewInterval = 500ms;
+constexpr int kReviewsBeforeAskingAgain = 2;
+constexpr int kReviewsBeforeGivingUp = 10;
+
+}  // namespace
+
+void EventMerger::on_count(const protocol::EventCount& count) {
+  learn(count.group, count.events, count.events);
+}
+
+void EventMerger::on_event(const protocol::Event& event) {
+  Group& group = learn(event.group, event.sequence - 1, event.sequence);
+  if (event.sequence > group.told) {
+    group.early.emplace(event.sequence, event);
+    tell_those_due(group);
+  }
+}
+
+bool EventMerger::review() {
+  bool ask_again = false;
+  for (auto& [id, group] : groups_) {
+    if (group.told == group.known) {
+      continue;
+    }
+    ask_again = ++group.reviews_without_progress == kReviewsBeforeAskingAgain || ask_again;
+    if (group.reviews_without_progress >= kReviewsBeforeGivingUp) {
+      const uint64_t last_lost = group.early.empty() ? group.known : group.early.begin()->first - 1;
+      sink_(Gap{id, last_lost - group.told});
+      group.told = last_lost;
+      group.reviews_without_progress = 0;
+      tell_those_due(group);
+    }
+  }
+  return ask_again;
+}
+
+protocol::Subscribe EventMerger::subscription() const {
+  protocol::Subscribe request;
+  for (const auto& [id, group] : groups_) {
+    request.seen.push_back({id, group.told});
+  }
+  return request;
+}
+
+EventMerger::Group& EventMerger::learn(GroupId id, uint64_t start, uint64_t known) {
+  Group& group = groups_.try_emplace(id, Group{.told = start}).first->second;
+  group.known = std::max(group.known, known);
+  return group;
+}
+
+void EventMerger::tell_those_due(Group& group) {
+  while (const auto next = group.early.extract(group.told + 1)) {
+    sink_(next.mapped());
+    ++group.told;
+    group.reviews_without_progress = 0;
+  }
+}
+
+Result<> follow_events(const Access& access, const EventMerger::Sink& sink,
+                       const std::function<bool()>& flush,
+                       const std::function<void()>& on_following) {
+  const Result<FleetStatus> status = fetch_status(access);
+  if (!status) {
+    return status.error();
+  }
+  Session session(access);
+  EventMerger merger(sink);
+  session.on_connected = [&](LinkId link) {
+    session.send(link, merger.subscription());
+    session.send(link, protocol::AskStatus{});  // Its answer names the other masters.
+  };
+  session.on_message = [&](LinkId, const protocol::FromMaster& message) {
+    const size_t groups_before = merger.groups();
+    if (const auto* event = std::get_if<protocol::Event>(&message)) {
+      merger.on_event(*event);
+    } else if (const auto* count = std::get_if<protocol::EventCount>(&message)) {
+      merger.on_count(*count);
+    }
+    if (merger.groups() > groups_before && groups_before == status->settings.shards) {
+      on_following();
+    }
+  };
+  while (!session.run_until([&] { return !flush(); }, Clock::now() + kReviewInterval)) {
+    if (merger.review()) {
+      session.send_to_all(merger.subscription());
+    }
+  }
+  return {};
+}
+
+}  // namespace poolkv::admin
