@@ -32,6 +32,11 @@ void erase_if_names(absl::flat_hash_map<Key, SlotId>& index, const Key& key, Slo
 Copies::Copies(Context& context, MasterLinks& links)
     : context_(context), links_(links), space_(context.identity.pool_bytes, *this) {}
 
+const Copy* Copies::peek(WriteId value) const {
+  const auto found = by_value_.find(value);
+  return found != by_value_.end() ? &copies_[raw(found->second)] : nullptr;
+}
+
 Hold Copies::at(SlotId slot) {
   if (raw(slot) >= copies_.size() || !copies_[raw(slot)].in_use) {
     return {};

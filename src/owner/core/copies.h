@@ -18,6 +18,9 @@ class Copies : private Tenants {
   Space& space() { return space_; }
   const Space& space() const { return space_; }
   size_t slot_count() const { return copies_.size(); }
+  size_t size() const { return copies_.size() - free_slots_.size(); }
+  // For inspection only. Null if there is no such copy.
+  const Copy* peek(WriteId value) const;
 
   // Each of these gives an empty Hold if there is no such copy, or no slot for a new one.
   Hold at(SlotId slot);

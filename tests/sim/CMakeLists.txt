@@ -1,0 +1,23 @@
+# The thread sanitizer cannot see into Go, and the cores have no threads.
+if(POOLKV_SANITIZE STREQUAL "thread")
+  return()
+endif()
+
+add_executable(poolkv-sim main.cc master_process.cc nemesis.cc network.cc oracle.cc
+                          owner_process.cc simulation.cc worker.cc world.cc)
+target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
+                                         poolkv_owner_core CLI11::CLI11)
+set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+
+if(POOLKV_SABOTAGE)
+  foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
+                    await-all-copies apply-once keep-undecided check-incarnation check-route
+                    honour-read-leases withhold-vote)
+    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000 --without ${safeguard})
+    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage)
+  endforeach()
+elseif(POOLKV_SANITIZE)
+  add_test(NAME sim COMMAND poolkv-sim --seeds 100)
+else()
+  add_test(NAME sim COMMAND poolkv-sim --seeds 2000)
+endif()

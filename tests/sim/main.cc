@@ -1,0 +1,132 @@
+// poolkv-sim: runs the real master, consensus and owner cores under seeded faults.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <cinttypes>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "base/sabotage.h"
+#include "sim/simulation.h"
+
+namespace poolkv::sim {
+namespace {
+
+struct Options {
+  uint64_t first = 1;
+  uint64_t seeds = 1;
+  unsigned jobs = std::thread::hardware_concurrency();
+  bool verbose = false;
+  bool expect_failure = false;
+};
+
+constexpr uint64_t kReplayEvery = 50;
+constexpr uint64_t kMostFailures = 10;
+
+thread_local std::array<char, 64> last_words;
+
+void name_the_seed(int /*signal*/) {
+  std::ignore = write(STDERR_FILENO, last_words.data(), strlen(last_words.data()));
+}
+
+class Campaign {
+ public:
+  explicit Campaign(const Options& options) : options_(options) {}
+
+  bool run() {
+    std::vector<std::thread> threads;
+    for (unsigned job = 0; job < options_.jobs; ++job) {
+      threads.emplace_back([this] { work(); });
+    }
+    for (std::thread& thread : threads) {
+      thread.join();
+    }
+    std::printf("%" PRIu64 " seeds, %" PRIu64 " failed: %" PRIu64 " faults, %" PRIu64
+                " operations, %" PRIu64 " views, %" PRIu64 " puts, %" PRIu64 " evictions, %" PRIu64
+                " repairs, %" PRIu64 " events\n",
+                finished_, failures_.load(), total_.faults, total_.operations, total_.hits,
+                total_.puts, total_.evictions, total_.repairs, total_.events);
+    return (failures_ > 0) == options_.expect_failure;
+  }
+
+ private:
+  void work() {
+    const uint64_t enough_failures = options_.expect_failure ? 1 : kMostFailures;
+    for (uint64_t taken = taken_++; taken < options_.seeds && failures_ < enough_failures;
+         taken = taken_++) {
+      run_seed(options_.first + taken);
+    }
+  }
+
+  void run_seed(uint64_t seed) {
+    std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
+    Simulation simulation(seed, options_.verbose);
+    const World& world = simulation.run();
+    std::string failure = world.failure();
+    if (failure.empty() && seed % kReplayEvery == 0 &&
+        Simulation(seed, false).run().fingerprint() != world.fingerprint()) {
+      failure = "the replay differs";
+    }
+    const std::lock_guard lock(mutex_);
+    ++finished_;
+    total_ += world.tally;
+    if (!failure.empty()) {
+      ++failures_;
+      std::printf("seed %" PRIu64 ": %s\n", seed, failure.c_str());
+      std::fflush(stdout);
+    }
+  }
+
+  Options options_;
+  std::atomic<uint64_t> taken_ = 0;
+  std::atomic<uint64_t> failures_ = 0;
+  std::mutex mutex_;
+  uint64_t finished_ = 0;
+  Tally total_;
+};
+
+#ifdef POOLKV_SABOTAGE
+void add_sabotage_flag(CLI::App& app, Options& options) {
+  static const std::map<std::string, Safeguard> kSafeguards{
+      {"await-revocations", Safeguard::kAwaitRevocations},
+      {"await-old-leases", Safeguard::kAwaitOldLeases},
+      {"leader-lease", Safeguard::kLeaderLease},
+      {"void-old-epochs", Safeguard::kVoidOldEpochs},
+      {"fresh-not-found", Safeguard::kFreshNotFound},
+      {"await-all-copies", Safeguard::kAwaitAllCopies},
+      {"apply-once", Safeguard::kApplyOnce},
+      {"keep-undecided", Safeguard::kKeepUndecided},
+      {"check-incarnation", Safeguard::kCheckIncarnation},
+      {"check-route", Safeguard::kCheckRoute},
+      {"honour-read-leases", Safeguard::kHonourReadLeases},
+      {"withhold-vote", Safeguard::kWithholdVote},
+  };
+  const auto switch_off = [&options](const std::string& name) {
+    sabotaged = kSafeguards.at(name);
+    options.expect_failure = true;
+  };
+  app.add_option_function<std::string>("--without", switch_off,
+                                       "Switch a safeguard off; succeed only if that is caught")
+      ->check(CLI::IsMember(kSafeguards));
+}
+#endif
+
+}  // namespace
+}  // namespace poolkv::sim
+
+int main(int argc, char** argv) {
+  poolkv::sim::Options options;
+  CLI::App app("Runs poolkv's cores under seeded faults, and checks the promises.");
+  app.add_option("--seed", options.first, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many to run");
+  app.add_option("--jobs", options.jobs, "How many to run at once");
+  app.add_flag("--verbose", options.verbose, "Tell the story of each run");
+#ifdef POOLKV_SABOTAGE
+  poolkv::sim::add_sabotage_flag(app, options);
+#endif
+  CLI11_PARSE(app, argc, argv);
+  std::signal(SIGABRT, poolkv::sim::name_the_seed);
+  return poolkv::sim::Campaign(options).run() ? 0 : 1;
+}

@@ -1,0 +1,121 @@
+#include "sim/master_process.h"
+
+#include "master/core/founding.h"
+
+namespace poolkv::sim {
+
+// Shows the oracle each entry on its way to the real state machine.
+class MasterProcess::Witness : public consensus::StateMachine {
+ public:
+  Witness(MasterProcess& process, GroupId group, StateMachine& real)
+      : process_(process), group_(group), real_(real) {}
+
+  void apply(LogIndex index, ByteSpan entry, Time now) override {
+    process_.cluster_.oracle.on_applied(group_, index, entry);
+    real_.apply(index, entry, now);
+  }
+  void lead(Term term, Time now) override {
+    process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
+                        " in term " + std::to_string(raw(term)));
+    real_.lead(term, now);
+  }
+  void follow() override { real_.follow(); }
+  std::unique_ptr<consensus::Snapshot> snapshot() override { return real_.snapshot(); }
+  std::unique_ptr<consensus::Restoration> restore() override { return real_.restore(); }
+
+ private:
+  MasterProcess& process_;
+  GroupId group_;
+  StateMachine& real_;
+};
+
+MasterProcess::MasterProcess(Cluster& cluster, const std::string& name)
+    : Process(cluster.world, name), cluster_(cluster), id_(master::master_id(name)) {}
+
+protocol::MasterInfo MasterProcess::info() const {
+  return {id_, name(), name()};
+}
+
+void MasterProcess::stall_disk(bool stalled) {
+  is_disk_stalled_ = stalled;
+}
+
+std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive receive) {
+  const auto on_down = [this, id] {
+    clients_.erase(id);
+    master_->on_link_down(id);
+  };
+  auto link =
+      std::make_shared<Link>(world_, cluster_.network, std::move(client), Link::End{this, on_down});
+  clients_[id] = {link, std::move(receive)};
+  return link;
+}
+
+void MasterProcess::on_batch(LinkId link, ByteSpan batch) {
+  world_.require(master_->on_batch(link, batch, clock()), "a master could not read a batch");
+}
+
+void MasterProcess::on_start() {
+  // Small logs, so that snapshots are taken and sent in every run.
+  const consensus::Options options{.self = id_,
+                                   .seed = world_.random.next(),
+                                   .disk_log_bytes = 8 * kKiB << world_.random.below(6),
+                                   .memory_log_bytes = kKiB << world_.random.below(6)};
+  node_.emplace(options, static_cast<consensus::Network&>(*this), disk_);
+  master_.emplace(name(), DigestSecret{world_.random.next(), 1}, *node_,
+                  static_cast<master::Host&>(*this), world_.random.next());
+  node_->start(*this, clock());
+}
+
+void MasterProcess::on_kill() {
+  for (const auto& [id, client] : std::exchange(clients_, {})) {
+    client.link->break_off();
+  }
+  node_.reset();
+  witnesses_.clear();
+  master_.reset();
+  is_syncing_ = false;
+  disk_.crash(world_.random);
+}
+
+Time MasterProcess::poll() {
+  node_->poll(clock());
+  master_->poll(clock());
+  const Time next = node_->poll(clock());
+  if (disk_.has_work() && !is_disk_stalled_ && !std::exchange(is_syncing_, true)) {
+    after(world_.between(100us, world_.chance(0.01) ? 50ms : 2ms), [this] {
+      is_syncing_ = false;
+      disk_.sync();
+    });
+  }
+  return std::min(next, clock() + 20ms);
+}
+
+void MasterProcess::send(LinkId link, ByteSpan batch) {
+  if (const auto client = clients_.find(link); client != clients_.end()) {
+    client->second.link->send(
+        *this, [receive = client->second.receive, bytes = Bytes(batch.begin(), batch.end())] {
+          receive(bytes);
+        });
+  }
+}
+
+void MasterProcess::send(MasterId to, ByteSpan frame) {
+  MasterProcess* peer = *std::ranges::find(cluster_.masters, to, &MasterProcess::id_);
+  cluster_.network.send(*this, *peer,
+                        [peer, from = id_, bytes = Bytes(frame.begin(), frame.end())] {
+                          peer->world_.require(peer->node_->on_frame(from, bytes, peer->clock()),
+                                               "a master could not read a frame");
+                        });
+}
+
+consensus::StateMachine& MasterProcess::open(GroupId group) {
+  return *(witnesses_[group] = std::make_unique<Witness>(*this, group, master_->open(group)));
+}
+
+void MasterProcess::close(GroupId group) {
+  witnesses_.erase(group);
+  master_->close(group);
+}
+
+}  // namespace poolkv::sim

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "consensus/memory_disk.h"
+#include "consensus/node.h"
+#include "master/core/master.h"
+#include "sim/cluster.h"
+
+namespace poolkv::sim {
+
+// The real master core and the real consensus, on a simulated disk and network.
+class MasterProcess : public Process,
+                      private master::Host,
+                      private consensus::Network,
+                      private consensus::Application {
+ public:
+  using Receive = std::function<void(ByteSpan batch)>;
+
+  MasterProcess(Cluster& cluster, const std::string& name);
+
+  protocol::MasterInfo info() const;
+  consensus::MemoryDisk& disk() { return disk_; }
+  void stall_disk(bool stalled);
+  bool is_caught_up() const { return is_running() && node_->caught_up(); }
+  protocol::MasterStatus status() const { return master_->status(clock()); }
+
+  // `client` has dialled this master.
+  std::shared_ptr<Link> accept(LinkId id, Link::End client, Receive receive);
+  void on_batch(LinkId link, ByteSpan batch);
+
+ private:
+  class Witness;
+
+  struct Client {
+    std::shared_ptr<Link> link;
+    Receive receive;
+  };
+
+  void on_start() override;
+  void on_kill() override;
+  Time poll() override;
+
+  void send(LinkId link, ByteSpan batch) override;
+  void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
+  void send(MasterId to, ByteSpan frame) override;
+  consensus::StateMachine& open(GroupId group) override;
+  void close(GroupId group) override;
+
+  Cluster& cluster_;
+  MasterId id_;
+  consensus::MemoryDisk disk_;
+  bool is_disk_stalled_ = false;
+  bool is_syncing_ = false;
+  std::optional<consensus::Node> node_;
+  std::optional<master::Master> master_;
+  std::map<GroupId, std::unique_ptr<consensus::StateMachine>> witnesses_;
+  std::map<LinkId, Client> clients_;
+};
+
+}  // namespace poolkv::sim

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "sim/master_process.h"
+#include "sim/worker.h"
+
+namespace poolkv::sim {
+
+// Causes faults at random, and undoes each some time later. Its one restraint is the promises' own:
+// only a minority of the masters may be missing what their disks once held.
+class Nemesis {
+ public:
+  Nemesis(Cluster& cluster, std::deque<Worker>& workers)
+      : cluster_(cluster), world_(cluster.world), workers_(workers) {}
+
+  void start(Duration mean_gap);
+  // Undoes all that is still wrong, and causes no more.
+  void stop();
+
+ private:
+  void strike();
+  void undo_later(const std::string& fault, Action undo);
+
+  Process& any_process();
+  MasterProcess& any_master();
+  OwnerProcess& any_owner();
+
+  void pause();
+  void partition();
+  void roughen_network();
+  void kill_worker();
+  void restart_owner();
+  void drain_owner();
+  void restart_master();
+  void restart_all_masters();
+  void spoil_disk(MasterProcess& master);
+  void hinder_disk();
+
+  Cluster& cluster_;
+  World& world_;
+  std::deque<Worker>& workers_;
+  std::optional<Duration> mean_gap_;
+  std::map<uint64_t, Action> undos_;
+  std::map<std::string, consensus::MemoryDisk> backups_;
+  std::vector<MasterProcess*> spoiled_;  // And not yet caught up.
+};
+
+}  // namespace poolkv::sim

@@ -1,0 +1,166 @@
+#include "sim/oracle.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+
+namespace poolkv::sim {
+
+using protocol::EventKind;
+using protocol::named;
+
+namespace {
+
+std::string name_of(const Digest& key) {
+  return "key " + to_hex(key).substr(0, 8);
+}
+
+}  // namespace
+
+void Oracle::fill(Tag tag, MutableByteSpan bytes) {
+  for (size_t at = 0; at < bytes.size(); at += sizeof tag) {
+    const uint64_t word = tag + (at << 32);
+    std::memcpy(&bytes[at], &word, std::min(sizeof word, bytes.size() - at));
+  }
+}
+
+void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
+  Group& group = groups_[id];
+  const uint32_t checksum = crc32c(entry);
+  if (!group.checksums.empty() && index <= group.checksums.rbegin()->first) {
+    const auto first = group.checksums.find(index);
+    world_.require(first != group.checksums.end() && first->second == checksum,
+                   "two replicas applied different entries at one index");
+    return;
+  }
+  group.checksums[index] = checksum;
+  world_.note(checksum);
+  if (id != kRootGroup) {
+    const auto take = [&](const master::ShardCommand& command) { apply(group, index, command); };
+    world_.require(decode_each<master::ShardCommand>(entry, take), "an entry is garbage");
+  }
+}
+
+void Oracle::for_each_record(const std::function<void(const protocol::Record&)>& visit) const {
+  for (const auto& [id, group] : groups_) {
+    const master::RecordTable& records = group.state.records();
+    for (size_t page = 0; page < records.page_count(); ++page) {
+      std::ranges::for_each(records.page(page), std::cref(visit));
+    }
+  }
+}
+
+void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& command) {
+  const master::Effect effect = group.state.apply(index, command);
+  const protocol::Record* record = effect.key ? group.state.records().find(*effect.key) : nullptr;
+  const auto* put = std::get_if<protocol::Put>(&command);
+  if (put != nullptr && effect.record_changed &&
+      effect.decided.outcome == protocol::WriteOutcome::kApplied) {
+    on_put(*put, group.state.roster());
+  } else if (effect.ended) {
+    on_ended(effect);
+  } else if (effect.event == EventKind::kRepair) {
+    ++world_.tally.repairs;
+    check_holders(record->holders, group.state.roster());
+  }
+}
+
+void Oracle::on_put(const protocol::Put& command, const master::Roster& roster) {
+  const protocol::Value& value = command.value;
+  Key& key = keys_[value.key];
+  const auto tag = std::ranges::find_if(key.puts, [&](Tag candidate) {
+    return puts_[candidate].checksum == value.checksum && puts_[candidate].size == value.size;
+  });
+  world_.require(tag != key.puts.end(), "a value was committed that nobody put");
+  if (tag == key.puts.end()) {
+    return;
+  }
+  Put& put = puts_[*tag];
+  world_.require(!put.version, "a put applied twice");
+  world_.require(!put.refused, "a refused put took effect");
+  for (const Incarnation holder : named(command.holders)) {
+    world_.require(!roster.is_fenced(holder), "a put was committed on a fenced incarnation");
+  }
+  check_holders(command.holders, roster);
+  put.version = key.versions.size();
+  key.versions.push_back(*tag);
+  ++world_.tally.puts;
+  world_.log(name_of(value.key) + " version " + std::to_string(*put.version) + " is put");
+}
+
+void Oracle::on_ended(const master::Effect& effect) {
+  Key& key = keys_[*effect.key];
+  if (effect.event == EventKind::kEviction) {
+    ++world_.tally.evictions;
+    world_.require(!puts_[key.versions.back()].pin && !effect.ended->pinned,
+                   "a pinned value was evicted");
+  } else if (effect.event == EventKind::kLoss) {
+    world_.require(std::ranges::all_of(named(effect.ended->holders), facts_.is_gone),
+                   "a value was given up while one of its holders ran");
+  } else {
+    world_.require(deletes_.insert(effect.decided.id).second, "a delete applied twice");
+  }
+  world_.log(name_of(*effect.key) + " version " + std::to_string(key.versions.size()) + " is none");
+  key.versions.push_back(kAbsent);
+}
+
+void Oracle::check_holders(const protocol::Holders& holders, const master::Roster& roster) {
+  world_.require(named(holders).size() == replicas_, "a record does not name R holders");
+  std::set<std::string> machines;
+  for (const Incarnation holder : named(holders)) {
+    world_.require(roster.is_fenced(holder) || machines.insert(facts_.machine_of(holder)).second,
+                   "two copies are on one machine");
+  }
+}
+
+Oracle::Tag Oracle::begin_put(const Digest& key, uint32_t size, bool pin) {
+  const Tag tag = puts_.size();
+  Bytes bytes(size);
+  fill(tag, bytes);
+  puts_.push_back({key, size, crc32c(bytes), pin});
+  keys_[key].puts.push_back(tag);
+  return tag;
+}
+
+void Oracle::saw_bytes(const Digest& key, Version floor, ByteSpan bytes) {
+  Tag tag = kAbsent;
+  std::memcpy(&tag, bytes.data(), std::min(sizeof tag, bytes.size()));
+  const bool is_exact = tag != kAbsent && tag < puts_.size() && puts_[tag].key == key &&
+                        puts_[tag].size == bytes.size() && puts_[tag].checksum == crc32c(bytes);
+  world_.require(is_exact, "a get of " + name_of(key) + " gave wrong bytes");
+  if (is_exact) {
+    saw_saved(tag, floor);
+  }
+}
+
+void Oracle::saw_presence(const Digest& key, Version floor, bool present) {
+  // The earliest version that fits asks the least of later operations.
+  const std::vector<Tag>& versions = keys_[key].versions;
+  Version version = floor;
+  while (version < versions.size() && (versions[version] != kAbsent) != present) {
+    ++version;
+  }
+  world_.require(version < versions.size(),
+                 name_of(key) + (present ? " was found after it ended" : " was wrongly not found"));
+  saw(key, floor, version);
+}
+
+void Oracle::saw_saved(Tag tag, Version floor) {
+  const Put& put = puts_[tag];
+  world_.require(put.version.has_value(), "a put was seen that is not committed");
+  saw(put.key, floor, put.version.value_or(floor));
+}
+
+void Oracle::saw_refusal(Tag tag) {
+  puts_[tag].refused = true;
+  world_.require(!puts_[tag].version, "a put took effect and was refused");
+}
+
+void Oracle::saw(const Digest& key, Version floor, Version version) {
+  if (version < floor) {
+    world_.require(false, "stale: " + name_of(key) + " gave version " + std::to_string(version) +
+                              " after " + std::to_string(floor));
+  }
+  keys_[key].seen = std::max(keys_[key].seen, version);
+}
+
+}  // namespace poolkv::sim

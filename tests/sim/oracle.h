@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "master/core/shard_state.h"
+#include "sim/world.h"
+
+namespace poolkv::sim {
+
+// Knows what has been committed, and holds every worker's answers against it.
+//
+// A key's committed changes give its versions in order. The key is linearizable if no operation
+// sees an earlier version than one that was seen by an operation that had ended before it began.
+class Oracle {
+ public:
+  using Tag = uint64_t;  // Names one put. Its bytes are made from it.
+  using Version = size_t;
+
+  struct Facts {
+    std::function<bool(Incarnation)> is_gone;  // Its process has ended.
+    std::function<std::string(Incarnation)> machine_of;
+  };
+
+  Oracle(World& world, size_t replicas, Facts facts)
+      : world_(world), replicas_(replicas), facts_(std::move(facts)) {}
+
+  static void fill(Tag tag, MutableByteSpan bytes);
+
+  // Every replica reports every entry that it applies.
+  void on_applied(GroupId group, LogIndex index, ByteSpan entry);
+  void for_each_record(const std::function<void(const protocol::Record&)>& visit) const;
+
+  Tag begin_put(const Digest& key, uint32_t size, bool pin);
+  // What an operation that starts now must not go behind.
+  Version seen(const Digest& key) { return keys_[key].seen; }
+
+  void saw_bytes(const Digest& key, Version floor, ByteSpan bytes);
+  void saw_presence(const Digest& key, Version floor, bool present);
+  void saw_saved(Tag tag, Version floor);
+  void saw_refusal(Tag tag);
+
+ private:
+  static constexpr Tag kAbsent = 0;
+
+  struct Put {
+    Digest key;
+    uint32_t size = 0;
+    uint32_t checksum = 0;
+    bool pin = false;
+    bool refused = false;
+    std::optional<Version> version;
+  };
+
+  struct Key {
+    std::vector<Tag> versions{kAbsent};
+    Version seen = 0;
+    std::vector<Tag> puts;
+  };
+
+  struct Group {
+    std::map<LogIndex, uint32_t> checksums;
+    master::ShardState state;
+  };
+
+  void apply(Group& group, LogIndex index, const master::ShardCommand& command);
+  void on_put(const protocol::Put& put, const master::Roster& roster);
+  void on_ended(const master::Effect& effect);
+  void check_holders(const protocol::Holders& holders, const master::Roster& roster);
+  void saw(const Digest& key, Version floor, Version version);
+
+  World& world_;
+  size_t replicas_;
+  Facts facts_;
+  std::map<GroupId, Group> groups_;
+  std::map<Digest, Key> keys_;
+  std::vector<Put> puts_{Put{}};  // By tag.
+  std::set<WriteId> deletes_;
+};
+
+}  // namespace poolkv::sim

@@ -1,0 +1,201 @@
+#include "sim/owner_process.h"
+
+#include "base/checksum.h"
+#include "sim/master_process.h"
+
+namespace poolkv::sim {
+
+using transfer::PullId;
+using transfer::PullResult;
+using transfer::ServeId;
+
+namespace {
+
+constexpr Duration kSocketLatency = 50us;
+constexpr Duration kTransferLease = 2s;
+
+}  // namespace
+
+OwnerProcess::OwnerProcess(Cluster& cluster, const std::string& name, std::string machine,
+                           uint64_t pool_bytes)
+    : Process(cluster.world, name),
+      cluster_(cluster),
+      identity_{name, std::move(machine), name, pool_bytes} {}
+
+bool OwnerProcess::has(const protocol::Value& value) const {
+  const owner::Copy* copy = core_->copies().peek(value.id);
+  return copy != nullptr && copy->whole && crc32c(pool_->bytes(*copy->extent)) == value.checksum;
+}
+
+void OwnerProcess::request(WorkerId worker, protocol::WorkerRequest request) {
+  after(kSocketLatency, [this, worker, request = std::move(request)] {
+    core_->on_request(worker, request, clock());
+  });
+}
+
+void OwnerProcess::on_worker_died(WorkerId worker) {
+  workers_.erase(worker);
+  after(kSocketLatency, [this, worker] {
+    pool_->release_all(worker);
+    core_->on_worker_gone(worker, clock());
+  });
+}
+
+void OwnerProcess::on_start() {
+  identity_.nonce = world_.random.next();
+  pool_ = std::make_shared<MemoryPool>(identity_.pool_bytes, cluster_.settings.shards);
+  core_.emplace(identity_, owner::Surroundings{*this, *pool_, *this}, world_.random.next());
+  for (MasterProcess* master : cluster_.masters) {
+    dial(*master);
+  }
+}
+
+void OwnerProcess::on_kill() {
+  for (const auto& [id, link] : std::exchange(links_, {})) {
+    link.second->break_off();
+  }
+  core_.reset();
+  incarnation_ = Incarnation{};
+  workers_.clear();
+  pulls_.clear();
+  asks_.clear();
+}
+
+void OwnerProcess::dial(MasterProcess& master) {
+  after(world_.between(1ms, 100ms), [this, &master] {
+    const sim::Network& network = cluster_.network;
+    if (!master.is_running() || network.is_cut(*this, master) || network.is_cut(master, *this)) {
+      dial(master);
+      return;
+    }
+    const LinkId id{++cluster_.last_id};
+    const auto on_down = [this, id, &master] {
+      links_.erase(id);
+      core_->on_link_down(id, clock());
+      dial(master);
+    };
+    const auto receive = [this, id](ByteSpan batch) {
+      world_.require(core_->on_master_batch(id, batch, clock()), "an owner could not read a batch");
+    };
+    links_[id] = {&master, master.accept(id, {this, on_down}, receive)};
+    core_->on_link_up(id, clock());
+  });
+}
+
+void OwnerProcess::send_to_master(LinkId id, ByteSpan batch) {
+  const auto& [master, link] = links_.at(id);
+  link->send(*this, [master = master, id, bytes = Bytes(batch.begin(), batch.end())] {
+    master->on_batch(id, bytes);
+  });
+}
+
+void OwnerProcess::reply(WorkerId worker, const protocol::WorkerReply& reply) {
+  if (const auto found = workers_.find(worker); found != workers_.end()) {
+    world_.after(kSocketLatency, [receive = found->second, reply] { receive(reply); });
+  }
+}
+
+void OwnerProcess::start_move(const owner::Move& move) {
+  after(world_.between(10us, 2ms), [this, move] {
+    std::ranges::copy(pool_->bytes(move.from), pool_->bytes(move.to).begin());
+    core_->on_moved(move, clock());
+  });
+}
+
+void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) {
+  incarnation_ = incarnation;
+  incarnations_.insert(incarnation);
+  world_.log(name() + " is incarnation " + std::to_string(raw(incarnation)));
+}
+
+void OwnerProcess::on_fenced() {
+  world_.require(false, name() + " was fenced, with no successor and no operator");
+}
+
+void OwnerProcess::pull(const transfer::Pull& pull) {
+  pulls_[pull.id] = pull;
+  std::ranges::fill(pool_->bytes(pull.into), std::byte{0xdd});
+  OwnerProcess& source = at(pull.source.address);
+  const transfer::Route route{pull.source.incarnation, pull.value.key, pull.value.id,
+                              pull.value.size};
+  cluster_.network.send(*this, source, [&source, route, asked = Asked{this, run(), pull.id}] {
+    if (source.incarnation_ != Incarnation{}) {
+      const ServeId id{++source.cluster_.last_id};
+      source.asks_[id] = asked;
+      source.core_->on_asked(id, route, source.clock());
+    }
+  });
+  after(pull.patience + 1ms, [this, id = pull.id] { end_pull(id, PullResult::kUnreachable); });
+}
+
+void OwnerProcess::cancel(PullId id) {
+  after(10us, [this, id] { end_pull(id, PullResult::kCancelled); });
+}
+
+void OwnerProcess::serve(ServeId id, Extent from) {
+  const Asked asked = asks_.extract(id).mapped();
+  const auto is_leased = std::make_shared<bool>(true);
+  const auto end_lease = [this, id, is_leased] {
+    if (std::exchange(*is_leased, false)) {
+      core_->on_served(id, clock());
+    }
+  };
+  after(kTransferLease, end_lease);
+  // As with sendfile, the bytes are read when they arrive, however long after this call.
+  cluster_.network.send(*this, *asked.receiver, [=, this, pool = pool_, run = run()] {
+    if (*is_leased && asked.receiver->run() == asked.receiver_run) {
+      asked.receiver->receive(asked.pull, pool->bytes(from));
+      cluster_.network.send(*asked.receiver, *this, [=, this] { deliver(run, end_lease); });
+    }
+  });
+}
+
+void OwnerProcess::decline(ServeId id) {
+  const Asked asked = asks_.extract(id).mapped();
+  cluster_.network.send(*this, *asked.receiver, [asked] {
+    if (asked.receiver->run() == asked.receiver_run) {
+      asked.receiver->end_pull(asked.pull, PullResult::kDeclined);
+    }
+  });
+}
+
+void OwnerProcess::post(const transfer::Peer& to, ByteSpan note) {
+  OwnerProcess& peer = at(to.address);
+  if (!peer.is_running()) {
+    after(1ms, [this, gone = to.incarnation] { core_->on_unreachable(gone, clock()); });
+  }
+  cluster_.network.send(*this, peer, [&peer, bytes = Bytes(note.begin(), note.end())] {
+    if (peer.incarnation_ != Incarnation{}) {
+      peer.core_->on_note(bytes, peer.clock());
+    }
+  });
+}
+
+OwnerProcess& OwnerProcess::at(const std::string& address) const {
+  return **std::ranges::find(cluster_.owners, address, &OwnerProcess::name);
+}
+
+void OwnerProcess::end_pull(PullId id, PullResult result) {
+  if (pulls_.erase(id) > 0) {
+    core_->on_pulled(id, result, clock());
+  }
+}
+
+void OwnerProcess::receive(PullId id, ByteSpan bytes) {
+  const auto found = pulls_.find(id);
+  if (found == pulls_.end()) {
+    return;
+  }
+  if (cluster_.network.loses()) {
+    end_pull(id, PullResult::kCorrupt);
+    return;
+  }
+  // The real transport's checksum would hide this, so here it is not allowed to be needed.
+  const transfer::Pull& pull = found->second;
+  world_.require(crc32c(bytes) == pull.value.checksum, "a source sent other bytes than were asked");
+  std::ranges::copy(bytes.first(std::min<size_t>(bytes.size(), pull.into.size)),
+                    pool_->bytes(pull.into).begin());
+  end_pull(id, PullResult::kComplete);
+}
+
+}  // namespace poolkv::sim

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "owner/core/owner.h"
+#include "sim/cluster.h"
+#include "sim/memory_pool.h"
+
+namespace poolkv::sim {
+
+// The real owner core, with a simulated pool, transport and workers' socket.
+class OwnerProcess : public Process, private owner::Host, private transfer::Transport {
+ public:
+  using Receive = std::function<void(const protocol::WorkerReply&)>;
+
+  OwnerProcess(Cluster& cluster, const std::string& name, std::string machine, uint64_t pool_bytes);
+
+  const std::string& machine() const { return identity_.machine; }
+  Incarnation incarnation() const { return incarnation_; }  // Zero unless it runs, registered.
+  bool was(Incarnation incarnation) const { return incarnations_.contains(incarnation); }
+  owner::Owner& core() { return *core_; }
+  const std::shared_ptr<MemoryPool>& pool() const { return pool_; }
+
+  // Whether the value's exact bytes are here.
+  bool has(const protocol::Value& value) const;
+
+  // A worker's socket. It must have been attached in this run.
+  void attach(WorkerId worker, Receive receive) { workers_[worker] = std::move(receive); }
+  void request(WorkerId worker, protocol::WorkerRequest request);
+  void on_worker_died(WorkerId worker);
+
+ private:
+  struct Asked {
+    OwnerProcess* receiver = nullptr;
+    uint64_t receiver_run = 0;
+    transfer::PullId pull{};
+  };
+
+  void on_start() override;
+  void on_kill() override;
+  Time poll() override { return core_->poll(clock()); }
+  void dial(MasterProcess& master);
+
+  void send_to_master(LinkId link, ByteSpan batch) override;
+  void set_masters(const std::vector<std::string>& /*addresses*/) override {}
+  void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
+  void start_move(const owner::Move& move) override;
+  void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
+  void on_fenced() override;
+
+  void pull(const transfer::Pull& pull) override;
+  void cancel(transfer::PullId id) override;
+  void serve(transfer::ServeId id, Extent from) override;
+  void decline(transfer::ServeId id) override;
+  void post(const transfer::Peer& to, ByteSpan note) override;
+  OwnerProcess& at(const std::string& address) const;
+  void end_pull(transfer::PullId id, transfer::PullResult result);
+  void receive(transfer::PullId id, ByteSpan bytes);
+
+  Cluster& cluster_;
+  protocol::OwnerIdentity identity_;
+  Incarnation incarnation_{};
+  std::set<Incarnation> incarnations_;
+  std::shared_ptr<MemoryPool> pool_;
+  std::optional<owner::Owner> core_;
+
+  std::map<LinkId, std::pair<MasterProcess*, std::shared_ptr<Link>>> links_;
+  std::map<WorkerId, Receive> workers_;
+  std::map<transfer::PullId, transfer::Pull> pulls_;
+  std::map<transfer::ServeId, Asked> asks_;
+};
+
+}  // namespace poolkv::sim

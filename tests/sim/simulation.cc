@@ -1,0 +1,190 @@
+#include "sim/simulation.h"
+
+#include "consensus/format.h"
+#include "master/core/founding.h"
+
+namespace poolkv::sim {
+
+namespace {
+
+constexpr Duration kTimeToHeal = 40s;
+constexpr Duration kCalmTimeout = 5s;
+
+protocol::Settings draw_settings(World& world) {
+  return {.replicas = static_cast<uint8_t>(world.chance(0.7) ? 2 : 1 + world.random.below(3)),
+          .shard_replicas = static_cast<uint8_t>(world.chance(0.5) ? 3 : 5),
+          .shards = static_cast<uint16_t>(1 + world.random.below(3))};
+}
+
+std::vector<Digest> draw_keys(World& world, size_t count) {
+  std::vector<Digest> keys(count);
+  for (Digest& key : keys) {
+    key = {world.random.next(), world.random.next()};
+  }
+  return keys;
+}
+
+}  // namespace
+
+Simulation::Simulation(uint64_t seed, bool verbose)
+    : world_(seed),
+      settings_(draw_settings(world_)),
+      oracle_(world_, settings_.replicas,
+              {.is_gone = [this](Incarnation owner) { return running_as(owner) == nullptr; },
+               .machine_of =
+                   [this](Incarnation owner) {
+                     const auto was = [&](const OwnerProcess& process) {
+                       return process.was(owner);
+                     };
+                     return std::ranges::find_if(owners_, was)->machine();
+                   }}) {
+  world_.verbose = verbose;
+  found_masters(world_.chance(0.8) ? 3 : 5);
+  add_owners(settings_.replicas + 1 + world_.random.below(world_.chance(0.2) ? 6 : 2));
+  keys_ = {draw_keys(world_, 2 + world_.random.below(5)), draw_keys(world_, 20 * owners_.size())};
+}
+
+const World& Simulation::run() {
+  watch_saved_copies();
+  for (Worker& worker : workers_) {
+    worker.start_traffic(world_.between(5ms, 60ms));
+  }
+  world_.run_for(world_.between(0s, 2s));
+  nemesis_.start(world_.between(200ms, 1500ms));
+  world_.run_for(world_.between(3s, 10s));
+  nemesis_.stop();
+  network_.set_roughness(0, 0);
+  world_.log("healing");
+  world_.run_for(1s);
+  for (Worker& worker : workers_) {
+    worker.stop_traffic();
+  }
+  await([this] { return what_is_unhealed(); });
+  use_and_empty_the_store();
+  await([this] { return what_has_leaked(); });
+  return world_;
+}
+
+void Simulation::found_masters(size_t count) {
+  std::vector<protocol::MasterInfo> founders;
+  for (size_t index = 0; index < count; ++index) {
+    cluster_.masters.push_back(&masters_.emplace_back(cluster_, "m" + std::to_string(index)));
+    founders.push_back(masters_.back().info());
+  }
+  for (MasterProcess& master : masters_) {
+    for (const master::FoundingGroup& group : master::founding_groups(settings_, founders)) {
+      if (std::ranges::count(group.placement.voters, master.info().id) > 0) {
+        consensus::found_group(master.disk(), group.group, group.placement, group.first_entry);
+      }
+    }
+    master.disk().sync();
+    master.disk().crash(world_.random);
+    master.start();
+  }
+}
+
+void Simulation::add_owners(size_t count) {
+  const size_t machines = world_.chance(0.3) ? count - 1 : count;
+  for (size_t index = 0; index < count; ++index) {
+    OwnerProcess& owner = owners_.emplace_back(cluster_, "o" + std::to_string(index),
+                                               std::to_string(index % machines),
+                                               (192 + 64 * world_.random.below(3)) * kKiB);
+    cluster_.owners.push_back(&owner);
+    owner.start();
+    workers_.emplace_back(cluster_, owner, keys_);
+    workers_.emplace_back(cluster_, owner, keys_);
+  }
+}
+
+OwnerProcess* Simulation::running_as(Incarnation incarnation) {
+  const auto found = std::ranges::find(owners_, incarnation, &OwnerProcess::incarnation);
+  return found != owners_.end() ? &*found : nullptr;
+}
+
+// At every moment, every running owner that a committed record names has its exact bytes.
+void Simulation::watch_saved_copies() {
+  oracle_.for_each_record([&](const protocol::Record& record) {
+    for (const Incarnation holder : protocol::named(record.holders)) {
+      const OwnerProcess* owner = running_as(holder);
+      if (owner != nullptr && !owner->has(record.value)) {
+        world_.require(false,
+                       owner->name() + " lacks its saved copy of " + to_hex(record.value.key));
+      }
+    }
+  });
+  world_.after(world_.between(0ms, 300ms), [this] { watch_saved_copies(); });
+}
+
+std::string Simulation::what_is_unhealed() {
+  for (const MasterProcess& master : masters_) {
+    if (!master.is_caught_up()) {
+      return master.name() + " has not caught up";
+    }
+  }
+  if (!std::ranges::all_of(workers_, &Worker::is_idle)) {
+    return "a worker's call has not ended";
+  }
+  std::map<Incarnation, uint64_t> named_bytes;
+  oracle_.for_each_record([&](const protocol::Record& record) {
+    for (const Incarnation holder : protocol::named(record.holders)) {
+      named_bytes[holder] += record.value.size;
+    }
+  });
+  for (OwnerProcess& owner : owners_) {
+    const protocol::OwnerReport report = owner.core().report(owner.clock());
+    if (!owner.core().is_ready(owner.clock())) {
+      return owner.name() + " lacks a serving lease";
+    }
+    if (report.passing_bytes > 0 || report.saved_bytes != named_bytes[owner.incarnation()]) {
+      return owner.name() + " keeps bytes that no record names";
+    }
+    named_bytes.erase(owner.incarnation());
+  }
+  return named_bytes.empty() ? "" : "a value is short of copies";
+}
+
+std::string Simulation::what_has_leaked() {
+  for (OwnerProcess& owner : owners_) {
+    const protocol::OwnerReport report = owner.core().report(owner.clock());
+    if (report.saved_bytes + report.cached_bytes + report.passing_bytes > 0 ||
+        owner.core().copies().size() > 0 || !owner.pool()->is_empty()) {
+      return owner.name() + " is not empty after every key was deleted";
+    }
+  }
+  return "";
+}
+
+void Simulation::await(const std::function<std::string()>& what_is_wrong) {
+  if (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
+    world_.require(false, "long after healing, " + what_is_wrong());
+  }
+}
+
+void Simulation::await_success(Worker& worker, const std::string& call) {
+  for (const Duration end = world_.now() + 2 * kCalmTimeout;
+       !worker.is_idle() && world_.now() < end;) {
+    world_.run_for(2ms);
+  }
+  world_.require(worker.succeeded(), "after healing, " + call + " failed");
+}
+
+void Simulation::use_and_empty_the_store() {
+  world_.log("healed");
+  // Long enough for every owner to hear of every other.
+  world_.run_for(3 * protocol::kRenewalInterval);
+  std::vector<Digest> keys = keys_.hot;
+  keys.insert(keys.end(), keys_.cold.begin(), keys_.cold.end());
+  for (size_t index = 0; index < keys.size() && world_.failure().empty(); ++index) {
+    Worker& worker = workers_[index % workers_.size()];
+    worker.read({keys[index]}, protocol::ReadMode::kEach, kCalmTimeout);
+    await_success(worker, "a get");
+    if (index < workers_.size()) {
+      worker.put(keys[index], false, false, kCalmTimeout);
+      await_success(worker, "a put");
+    }
+    worker.erase(keys[index], kCalmTimeout);
+    await_success(worker, "a delete");
+  }
+}
+
+}  // namespace poolkv::sim

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "sim/nemesis.h"
+
+namespace poolkv::sim {
+
+// One run: a cluster of a random shape takes traffic and faults, heals, and is then emptied.
+class Simulation {
+ public:
+  Simulation(uint64_t seed, bool verbose);
+
+  // The world then tells what happened.
+  const World& run();
+
+ private:
+  void found_masters(size_t count);
+  void add_owners(size_t count);
+  OwnerProcess* running_as(Incarnation incarnation);
+
+  void watch_saved_copies();
+  // Each is empty when all is well, and otherwise says what is not yet.
+  std::string what_is_unhealed();
+  std::string what_has_leaked();
+  void await(const std::function<std::string()>& what_is_wrong);
+  void await_success(Worker& worker, const std::string& call);
+  void use_and_empty_the_store();
+
+  World world_;
+  Network network_{world_};
+  protocol::Settings settings_;
+  Oracle oracle_;
+  Cluster cluster_{world_, network_, oracle_, settings_};
+  std::deque<MasterProcess> masters_;
+  std::deque<OwnerProcess> owners_;
+  Worker::Keys keys_;
+  std::deque<Worker> workers_;
+  Nemesis nemesis_{cluster_, workers_};
+};
+
+}  // namespace poolkv::sim

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "sim/owner_process.h"
+
+namespace poolkv::sim {
+
+// Does what the client library does, one call at a time, and tells the oracle what it saw.
+class Worker {
+ public:
+  struct Keys {
+    std::vector<Digest> hot;   // Overwritten and deleted all the time, and sometimes pinned.
+    std::vector<Digest> cold;  // Several times what the pools hold.
+  };
+
+  Worker(Cluster& cluster, OwnerProcess& owner, const Keys& keys)
+      : cluster_(cluster), world_(cluster.world), owner_(owner), keys_(keys) {}
+
+  // Makes random calls until it is told to stop.
+  void start_traffic(Duration mean_pause);
+  void stop_traffic() { mean_pause_.reset(); }
+  // Its leases and reservations are left for the owner to take back. Another takes its place.
+  void die();
+
+  bool is_idle() const { return !on_reply_ && views_ == 0; }
+  // Whether the last call had a definite answer.
+  bool succeeded() const { return succeeded_; }
+
+  void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout);
+  void put(const Digest& key, bool pin, bool if_absent, Duration timeout);
+  void erase(const Digest& key, Duration timeout);
+
+ private:
+  using OnReply = std::function<void(const protocol::WorkerReply&)>;
+
+  void take_turn();
+  void make_random_call();
+  void look_after_owner();
+  void call(protocol::WorkerRequest request, OnReply on_reply);
+  void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
+  void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent);
+  void commit(const protocol::Commit& request, Oracle::Tag tag, Oracle::Version floor);
+
+  Cluster& cluster_;
+  World& world_;
+  OwnerProcess& owner_;
+  const Keys& keys_;
+  std::optional<Duration> mean_pause_;
+
+  WorkerId id_{};
+  std::shared_ptr<MemoryPool> pool_;  // Null while it is not attached.
+  uint64_t owner_run_ = 0;
+  OnReply on_reply_;
+  bool succeeded_ = false;
+  size_t views_ = 0;
+  uint64_t life_ = 0;
+};
+
+}  // namespace poolkv::sim

@@ -1,0 +1,118 @@
+// Time, chance and processes, all from one seed.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/random.h"
+
+namespace poolkv::sim {
+
+using Action = std::function<void()>;
+
+struct Tally {
+  uint64_t operations = 0;
+  uint64_t hits = 0;
+  uint64_t puts = 0;
+  uint64_t evictions = 0;
+  uint64_t repairs = 0;
+  uint64_t faults = 0;
+  uint64_t events = 0;
+
+  void operator+=(const Tally& other) {
+    operations += other.operations;
+    hits += other.hits;
+    puts += other.puts;
+    evictions += other.evictions;
+    repairs += other.repairs;
+    faults += other.faults;
+    events += other.events;
+  }
+};
+
+class World {
+ public:
+  explicit World(uint64_t seed) : random(seed) {}
+
+  Duration now() const { return now_; }
+  void after(Duration delay, Action action);
+  void run_for(Duration span);
+  // False if `limit` passes first, or a promise is broken.
+  bool run_until(const std::function<bool()>& condition, Duration limit);
+
+  bool chance(double probability) { return random.fraction() < probability; }
+  Duration between(Duration low, Duration high);
+
+  // The first broken promise ends the run.
+  void require(bool promise, const std::string& otherwise);
+  const std::string& failure() const { return failure_; }
+
+  // Mixes a fact into the run's fingerprint, which a replay must reproduce.
+  void note(uint64_t fact) { fingerprint_ = (fingerprint_ ^ fact) * 0x9e3779b97f4a7c15 + 1; }
+  uint64_t fingerprint() const { return fingerprint_; }
+  void log(const std::string& line) const;
+
+  Random random;
+  Tally tally;
+  bool verbose = false;
+
+ private:
+  struct Event {
+    Duration when;
+    uint64_t order = 0;
+    Action action;
+  };
+
+  Duration now_{};
+  uint64_t scheduled_ = 0;
+  std::vector<Event> events_;  // A heap.
+  std::string failure_;
+  uint64_t fingerprint_ = 0;
+};
+
+// A daemon on a machine with a clock of its own. It can be stopped, killed and started again.
+class Process {
+ public:
+  Process(World& world, std::string name);
+  virtual ~Process() = default;
+
+  const std::string& name() const { return name_; }
+  Time clock() const;
+  bool is_running() const { return running_; }
+  bool is_paused() const { return paused_; }
+  uint64_t run() const { return run_; }
+
+  void start();
+  void kill();
+  void pause() { paused_ = running_; }
+  void resume();
+
+  // Runs `action` in this run of the process, when it is not paused. Lost if the run has ended.
+  void after(Duration delay, Action action);
+  void deliver(uint64_t run, Action action);
+
+ protected:
+  virtual void on_start() = 0;
+  virtual void on_kill() = 0;
+  // Returns when to poll again, on this process's clock.
+  virtual Time poll() = 0;
+
+  World& world_;
+
+ private:
+  void poll_and_rearm();
+
+  std::string name_;
+  Duration clock_offset_;
+  double clock_rate_;
+  uint64_t run_ = 0;
+  bool running_ = false;
+  bool paused_ = false;
+  std::vector<Action> backlog_;
+  bool is_poll_due_ = false;
+  Time armed_for_ = Time::max();
+};
+
+}  // namespace poolkv::sim
