@@ -15,7 +15,7 @@ void found_group(Disk& disk, GroupId group, const GroupPlacement& placement, Byt
                     .data = Bytes(first_entry.begin(), first_entry.end())};
   disk.append(encode(LogRecord{.group = group,
                                .term = term,
-                               .applied = first.id,
+                               .committed = first.id,
                                .term_before_entries = term,
                                .entries = {first}}));
 }

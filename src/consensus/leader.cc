@@ -98,9 +98,9 @@ void Leader::on_query(MasterId from, const Query& query) {
     return;
   }
   if (ledger_.membership().role_of(from) == Role::kNone) {
-    Standing committed = ledger_.standing();
-    committed.last = committed.applied;
-    context_.peers.send(from, {group_, Dismiss{query.life, std::move(committed)}});
+    const Standing farewell{term_, ledger_.applied(), ledger_.applied(),
+                            ledger_.membership().voters};
+    context_.peers.send(from, {group_, Dismiss{query.life, farewell}});
     return;
   }
   if (query.admitted) {
@@ -163,11 +163,12 @@ void Leader::tick(Time now) {
     raft_.step_down();
     return;
   }
-  if (phase_ != Phase::kServing) {
-    return;
-  }
+  // Before it serves too: the followers that it needs for its first commit may be far behind.
   for (auto& [master, follower] : followers_) {
     send_snapshot(master, follower, now);
+  }
+  if (phase_ != Phase::kServing) {
+    return;
   }
   if (const auto successor = choose_successor(now)) {
     hand_over(*successor, now);

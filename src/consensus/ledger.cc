@@ -12,8 +12,9 @@ bool Ledger::is_changing_members() const {
   return std::ranges::any_of(unapplied_, &Entry::changes_members);
 }
 
-Standing Ledger::standing() const {
-  Standing standing{term_, last(), applied_, membership_.voters};
+Standing Ledger::standing(MasterId self) const {
+  Standing standing{term_, last(), applied_, membership_.voters,
+                    contains(membership_.voters, self)};
   for (const Entry& entry : unapplied_) {
     if (entry.changes_members) {
       const MemberChange change = *decode<MemberChange>(entry.data);
@@ -33,19 +34,30 @@ void Ledger::replay(Position position, LogRecord& record, Time now) {
   note_write(position, position + 1);
   term_ = std::max(term_, record.term);
   append(record.term_before_entries, record.entries);
-  if (has(record.applied)) {
-    while (applied_ != record.applied) {
+  if (has(record.committed)) {
+    while (applied_ != record.committed) {
       apply_next(now);
     }
   }
 }
 
-void Ledger::record(Term term, Term term_before_entries, std::vector<Entry> entries) {
-  if (term <= term_ && entries.empty()) {
+void Ledger::raise_term(Term term) {
+  if (term > term_) {
+    term_ = term;
+    write({group_, term_, applied_});
+  }
+}
+
+// What is committed goes into the same record, since raft relies on a replica that holds one change
+// of members knowing that the one before is committed.
+void Ledger::record(Term term_before_entries, std::vector<Entry> entries, LogIndex committed) {
+  if (entries.empty()) {
     return;
   }
-  term_ = std::max(term_, term);
-  LogRecord record{group_, term_, applied_, term_before_entries, std::move(entries)};
+  const uint64_t first = raw(entries.front().id.index);
+  const EntryId committed_id =
+      raw(committed) >= first ? entries[raw(committed) - first].id : id_at(committed);
+  LogRecord record{group_, term_, committed_id, term_before_entries, std::move(entries)};
   write(record);
   append(term_before_entries, record.entries);
 }
@@ -96,10 +108,12 @@ void Ledger::on_saved(const Checkpoint& checkpoint) {
 }
 
 bool Ledger::has(EntryId id) const {
-  if (id.index <= applied_.index) {
-    return id == applied_;
-  }
-  return id.index <= last().index && unapplied_[raw(id.index) - raw(applied_.index) - 1].id == id;
+  return id.index >= applied_.index && id.index <= last().index && id_at(id.index) == id;
+}
+
+EntryId Ledger::id_at(LogIndex index) const {
+  return index == applied_.index ? applied_
+                                 : unapplied_.at(raw(index) - raw(applied_.index) - 1).id;
 }
 
 // On replay the entries may be older than the snapshot, or follow on from some that were lost.

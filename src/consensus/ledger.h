@@ -26,13 +26,15 @@ class Ledger {
   EntryId last() const { return unapplied_.empty() ? applied_ : unapplied_.back().id; }
   const Membership& membership() const { return membership_; }
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
+  bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool is_changing_members() const;
-  Standing standing() const;
+  Standing standing(MasterId self) const;
   RaftStart raft_start(MasterId self) const;
 
   void replay(Position position, LogRecord& record, Time now);
-  // Writes to the log what is new in these.
-  void record(Term term, Term term_before_entries, std::vector<Entry> entries);
+  // These write to the log what is new.
+  void raise_term(Term term);
+  void record(Term term_before_entries, std::vector<Entry> entries, LogIndex committed);
   // Returns the size of the entry.
   size_t apply_next(Time now);
   // Everything that this replica has written lies before here.
@@ -47,7 +49,7 @@ class Ledger {
   std::optional<Position> needs_from() const { return needs_from_; }
 
  private:
-  bool has(EntryId id) const;
+  EntryId id_at(LogIndex index) const;
   void append(Term term_before_entries, std::vector<Entry>& entries);
   void truncate_from(LogIndex index);
   void write(const LogRecord& record);

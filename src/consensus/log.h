@@ -10,7 +10,7 @@ namespace poolkv::consensus {
 struct LogRecord {
   GroupId group{};
   Term term{};
-  EntryId applied;
+  EntryId committed;
   Term term_before_entries{};
   std::vector<Entry> entries;
 };

@@ -56,6 +56,7 @@ struct Standing {
   EntryId last;
   EntryId applied;
   std::vector<MasterId> voters;  // Counting those that unapplied entries add or remove.
+  bool can_campaign = false;     // It is a voter, as far as it has applied.
 };
 
 // From anyone but a leader.

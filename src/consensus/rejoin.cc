@@ -27,9 +27,11 @@ void Rejoin::on_answer(MasterId from, Answer answer) {
 
 const std::vector<MasterId>& Rejoin::tally(Standing own) {
   const Standing* best = &(answers_[self_] = std::move(own));
-  Term term{};
+  Floor floor{.is_from_all_voters = true};
   for (const auto& [master, standing] : answers_) {
-    term = std::max(term, standing.term);
+    floor.term = std::max(floor.term, standing.term);
+    // What only a learner has is not committed, and nobody could ever be elected with it.
+    floor.last = std::max(floor.last, standing.can_campaign ? standing.last : standing.applied);
     if (std::tie(standing.last, standing.applied) > std::tie(best->last, best->applied)) {
       best = &standing;
     }
@@ -45,7 +47,7 @@ const std::vector<MasterId>& Rejoin::tally(Standing own) {
   // The first round only shows that no leader is left that could still use a forgotten promise.
   // Later floors replace earlier ones, since the best log may end in entries that are lost again.
   if (round_ > 0) {
-    floor_ = Floor{.term = term, .last = best->last, .is_from_all_voters = true};
+    floor_ = floor;
   }
   ++round_;
   answers_.clear();

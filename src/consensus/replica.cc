@@ -99,7 +99,8 @@ bool Replica::is_dismissed_by(const Dismiss& dismiss) const {
 }
 
 Standing Replica::standing() const {
-  Standing standing = ledger_.last() < farewell_.last ? farewell_ : ledger_.standing();
+  Standing standing =
+      ledger_.last() < farewell_.last ? farewell_ : ledger_.standing(context_.options.self);
   standing.term = std::max(standing.term, ledger_.term());
   return standing;
 }
@@ -108,7 +109,7 @@ void Replica::start_raft_if_allowed(Time now) {
   if (raft_ || awaits_save_ || !rejoin_.floor()) {
     return;
   }
-  ledger_.record(rejoin_.floor()->term, {}, {});
+  ledger_.raise_term(rejoin_.floor()->term);
   raft_.emplace(ledger_.raft_start(context_.options.self));
   memory_log_ = MemoryLog(context_.options.memory_log_bytes);
   timer_.defer(now);
@@ -195,7 +196,8 @@ void Replica::handle(RaftOutput output, Time now) {
     receiver_.reset();
   }
   known_leader_ = output.leader;
-  ledger_.record(output.term, output.term_before_appended, std::move(output.appended));
+  ledger_.raise_term(output.term);
+  ledger_.record(output.term_before_appended, std::move(output.appended), output.committed);
   if (leads && !leader_) {
     leader_.emplace(context_, group_, machine_, ledger_, *raft_, now);
   }
@@ -254,7 +256,7 @@ void Replica::take_snapshot() {
                             .term = receiver_->term(),
                             .log = last,
                             .commit = last.index};
-  if (last <= ledger_.last()) {
+  if (last.index <= ledger_.applied().index || ledger_.has(last)) {
     raft_->step(receipt);
   } else if (ledger_.install(receiver_->intake())) {
     ++context_.counters.snapshots_received;

@@ -68,6 +68,7 @@ func newReplica(start *reader) *replica {
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          1 << 20,
 		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		Logger:                    quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 	}))}
 }

@@ -1,0 +1,62 @@
+// A state machine that is only the list of what it applied, and the checks on all its replicas.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "consensus/groups.h"
+
+namespace poolkv::consensus {
+
+struct Applied {
+  LogIndex index{};
+  uint64_t value = 0;
+
+  friend bool operator==(const Applied&, const Applied&) = default;
+};
+
+// All that any replica has ever applied, and the first sign that they disagree.
+struct History {
+  void fail(std::string what) { violation = violation.empty() ? std::move(what) : violation; }
+
+  std::map<GroupId, std::vector<Applied>> groups;
+  std::string violation;
+};
+
+class ListMachine final : public StateMachine {
+ public:
+  ListMachine(History& history, GroupId group) : history_(history), group_(group) {}
+
+  bool leads() const { return leads_; }
+  bool is_current() const { return list_.size() == history_.groups[group_].size(); }
+
+  void apply(LogIndex index, ByteSpan entry, Time now) override;
+  void lead(Term term, Time now) override;
+  void follow() override;
+  std::unique_ptr<Snapshot> snapshot() override;
+  std::unique_ptr<Restoration> restore() override;
+
+ private:
+  void check(size_t position);
+
+  History& history_;
+  GroupId group_;
+  std::vector<Applied> list_;
+  bool leads_ = false;
+};
+
+class Lists final : public Application {
+ public:
+  explicit Lists(History& history) : history_(history) {}
+
+  const ListMachine* find(GroupId group) const;
+
+  StateMachine& open(GroupId group) override;
+  void close(GroupId group) override { machines_.erase(group); }
+
+ private:
+  History& history_;
+  std::map<GroupId, ListMachine> machines_;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,200 @@
+#include <gmock/gmock.h>
+
+#include "consensus/fleet.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr GroupId kShard{1};
+
+// Three masters unless a test says otherwise. The shard is led by master 1.
+class NodeTest : public testing::Test {
+ protected:
+  void SetUp() override { begin(3, 3); }
+  void TearDown() override { EXPECT_EQ(fleet_->history().violation, ""); }
+
+  void begin(int masters, int voters) {
+    fleet_.emplace(1, masters, 3, voters);
+    ASSERT_TRUE(commits());
+    ASSERT_TRUE(settles());
+  }
+
+  bool settles() {
+    fleet_->set_writing(false);
+    const bool settled = fleet_->run_until([&] { return fleet_->is_settled(); });
+    fleet_->set_writing(true);
+    return settled;
+  }
+
+  bool commits(size_t count = 20, Duration limit = 30s) {
+    const size_t goal = fleet_->committed(kShard) + count;
+    return fleet_->run_until([&] { return fleet_->committed(kShard) >= goal; }, limit);
+  }
+
+  Duration time_to_new_leader() {
+    const Duration start = fleet_->elapsed();
+    fleet_->run_until([&] { return fleet_->sure_leader(kShard).value_or(1) != 1; });
+    return fleet_->elapsed() - start;
+  }
+
+  Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
+
+  std::optional<Fleet> fleet_;
+};
+
+TEST_F(NodeTest, ALeaderThatIsKilledPausedOrCutOffIsReplacedInHalfASecond) {
+  const std::vector<std::function<void()>> faults{
+      [&] { fleet_->crash(1); }, [&] { machine(1).is_paused = true; }, [&] { fleet_->isolate(1); }};
+  for (const auto& fault : faults) {
+    fault();
+    EXPECT_LT(time_to_new_leader(), 500ms);
+    fleet_->heal();
+    ASSERT_TRUE(settles());
+  }
+}
+
+TEST_F(NodeTest, ALeaderThatIsHeardButCannotHearStepsDown) {
+  fleet_->cut(0, 1);
+  fleet_->cut(2, 1);
+  EXPECT_LT(time_to_new_leader(), 1100ms);
+}
+
+TEST_F(NodeTest, ALeavingLeaderHandsOverAtOnce) {
+  machine(1).node->leave();
+  EXPECT_LT(time_to_new_leader(), 100ms);
+}
+
+TEST_F(NodeTest, AFollowersTroublesCostNoTerm) {
+  fleet_->place(kRootGroup, {1, 0, 2});
+  fleet_->place(GroupId{2}, {1, 0, 2});
+  ASSERT_TRUE(settles());
+  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  fleet_->isolate(0);
+  fleet_->run(3s);
+  fleet_->heal();
+  fleet_->run(1s);
+  fleet_->crash(2);
+  machine(2).disk = {};
+  fleet_->start(2);
+  ASSERT_TRUE(settles());
+  EXPECT_EQ(machine(1).node->status().counters.terms_led, terms);
+}
+
+TEST_F(NodeTest, AStallOfTheWholeMachineCausesNoElection) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int master = 0; master < 3; ++master) {
+    machine(master).is_paused = true;
+  }
+  fleet_->run(3s);
+  fleet_->heal();
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
+TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
+  machine(1).disk.set_full(true);
+  EXPECT_TRUE(commits(10, 900ms));
+  EXPECT_LT(time_to_new_leader(), 2s);
+  EXPECT_TRUE(commits(200));
+  EXPECT_NE(fleet_->sure_leader(kShard), 1);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, TheLogOnDiskStaysBounded) {
+  ASSERT_TRUE(commits(300));
+  for (int master = 0; master < 3; ++master) {
+    EXPECT_LT(machine(master).disk.log_bytes(), 32 * kKiB);
+  }
+}
+
+// Masters 1 and 2 commit while 0 is cut off. Then 2 forgets it all, and only 0 and 2 can talk.
+TEST_F(NodeTest, AnOldDiskDoesNotHelpElectAStaleLog) {
+  const MemoryDisk old_disk = machine(2).disk;
+  fleet_->isolate(0);
+  ASSERT_TRUE(commits());
+  fleet_->crash(2);
+  machine(2).disk = old_disk;
+  fleet_->heal();
+  fleet_->isolate(1);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_FALSE(machine(2).node->caught_up());
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+  }
+  machine(0).disk = {};
+  fleet_->start(0);
+  fleet_->start(1);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_THAT(machine(1).node->status().awaited, testing::ElementsAre(Fleet::id_of(2)));
+  fleet_->start(2);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AnOperatorCanRecoverWithoutAVoter) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+    machine(master).abandoned = {Fleet::id_of(2)};
+  }
+  fleet_->start(0);
+  fleet_->start(1);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(NodeTest, EmptyDisksFoundNothing) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+    machine(master).disk = {};
+  }
+  fleet_->heal();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kRootGroup), std::nullopt);
+  EXPECT_EQ(machine(0).node->status().replicas, 0);
+}
+
+TEST_F(NodeTest, AnOldDiskDoesNotReviveAGroupWhereItUsedToBe) {
+  begin(6, 3);
+  const MemoryDisk old_disk = machine(1).disk;
+  fleet_->place(kShard, {4, 5, 0});
+  ASSERT_TRUE(settles());
+  ASSERT_TRUE(commits());
+  for (int master = 0; master < 6; ++master) {
+    fleet_->crash(master);
+  }
+  machine(1).disk = old_disk;
+  for (const int former_voter : {1, 2, 3}) {
+    fleet_->start(former_voter);
+  }
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, ADeadVoterIsReplaced) {
+  begin(4, 3);
+  fleet_->crash(3);
+  fleet_->place(kShard, {1, 2, 0});
+  fleet_->run(3s);
+  fleet_->crash(2);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(NodeTest, ASingleMasterGrowsIntoThree) {
+  begin(3, 1);
+  fleet_->crash(1);
+  fleet_->start(1);
+  ASSERT_TRUE(commits());
+  fleet_->place(kShard, {2, 0, 1});
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace poolkv::consensus
