@@ -54,6 +54,11 @@ CpuUse read_machine() {
 
 }  // namespace
 
+double CpuUse::own_interrupt_seconds() const {
+  const double work = machine_seconds - interrupt_seconds;
+  return work > process_seconds ? interrupt_seconds * process_seconds / work : interrupt_seconds;
+}
+
 CpuMeter::CpuMeter(const std::vector<pid_t>& processes) : machine_at_start_(read_machine()) {
   for (const pid_t process : processes) {
     const double used = process_seconds(process);

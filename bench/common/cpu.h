@@ -12,8 +12,10 @@ struct CpuUse {
   double interrupt_seconds = 0;  // On the cores that we may run on. Loopback TCP is received here.
   double machine_seconds = 0;    // Everything on those cores, strangers included.
 
+  // On a shared machine, interrupts are ours in proportion to our part of the other work.
+  double own_interrupt_seconds() const;
   // Errs on the high side: some kernels charge an interrupt to the process under it as well.
-  double core_seconds() const { return process_seconds + interrupt_seconds; }
+  double core_seconds() const { return process_seconds + own_interrupt_seconds(); }
 };
 
 // Counts CPU time from its construction.

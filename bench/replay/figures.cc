@@ -167,7 +167,7 @@ void add_cpu(const Sample& timed, const Recording& recording, Report& report) {
   for (const auto& [kind, used] : recording.cpu_seconds_by_kind) {
     report.set("cores." + kind, ratio(used, seconds));
   }
-  report.set("cores.interrupts", ratio(recording.cpu.interrupt_seconds, seconds));
+  report.set("cores.interrupts", ratio(recording.cpu.own_interrupt_seconds(), seconds));
   report.set("cores.busy_on_machine", ratio(recording.cpu.machine_seconds, seconds));
   report.set("cores.available", usable_cores());
 }
@@ -179,8 +179,10 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
   const Sample calm = restores.due(0s, recording.faults.front().fault.due);
   report.set("calm_restore_us", calm.waits(&Outcome::read));
   for (const auto& [fault, node, host, error] : recording.faults) {
-    const Sample others = restores.due(fault.due, fault.due + kAftermath)
-                              .where([host = host](auto& request, auto&) { return request.host != host; });
+    const Sample others =
+        restores.due(fault.due, fault.due + kAftermath).where([host = host](auto& request, auto&) {
+          return request.host != host;
+        });
     Report row;
     row.set("at_s", in_seconds(fault.due));
     row.set("what", kMishapNames[static_cast<size_t>(fault.what)]);

@@ -35,7 +35,8 @@ def connect(address, master, service, replicas):
     def allocate(memory, size):
         if dummy:
             memory = store.alloc_from_mem_pool(size)
-        return memory if store.register_buffer(memory, size) == 0 else 0
+        # Registering fails while many workers do it at once.
+        return memory if any(store.register_buffer(memory, size) == 0 for _ in range(50)) else 0
 
     def call(operation, joined_keys, addresses, sizes, results):
         keys = joined_keys.decode().split()
