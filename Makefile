@@ -45,9 +45,10 @@ test-e2e: programs python tools-test
 test-faults: everything python
 	$(if $(wildcard tests/faults),$(call PYTEST,$(VENV)) tests/faults)
 
+# Each process would otherwise spend most of its time compiling the engines' Python.
+test-integrations: export PYTHONDONTWRITEBYTECODE =
 test-integrations: programs engines
-	PATH="$(ENGINES)/bin:$$PATH" $(call PYTEST,$(ENGINES)) -n $(TEST_JOBS) --dist loadfile \
-	  tests/integrations
+	$(call PYTEST,$(ENGINES)) -n $(TEST_JOBS) --dist loadfile tests/integrations
 
 lint: tools-lint python $(BUILD)/build.ninja
 	JOBS=$(JOBS) scripts/lint

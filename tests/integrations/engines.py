@@ -2,8 +2,11 @@
 
 import json
 import re
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
-from harness import ROOT
+from harness import ROOT, Node
 
 
 def documented_config(engine: str, socket: str, **settings: object) -> dict:
@@ -18,3 +21,10 @@ def documented_config(engine: str, socket: str, **settings: object) -> dict:
 PATIENT = {"lookup_timeout": 60, "timeout": 60}
 # For tests in which the store is down.
 HASTY = {"lookup_timeout": 0.2, "timeout": 0.2}
+
+
+@contextmanager
+def frozen(owner: Node) -> Iterator[None]:
+    with owner.paused():
+        time.sleep(1.1)  # Until its serving lease ends, workers rightly go on hitting its copies.
+        yield

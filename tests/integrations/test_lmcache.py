@@ -16,7 +16,7 @@ from lmcache.v1.distributed.l2_adapters.config import parse_args_to_l2_adapters_
 from lmcache.v1.memory_management import MemoryFormat, MemoryObjMetadata, TensorMemoryObj
 from lmcache.v1.platform import consume_fd
 
-from engines import HASTY, PATIENT, documented_config
+from engines import HASTY, PATIENT, documented_config, frozen
 from harness import MIB, PATIENCE, wait_until
 
 
@@ -135,7 +135,7 @@ def test_a_store_that_is_down_is_a_miss_until_it_is_back(start_cluster, adapter)
         assert engine.look_up(keys) == engine.load(keys, chunks.clone()) == [False, False]
 
     started_before = adapter(owner.socket, **HASTY)
-    with owner.paused():
+    with frozen(owner):
         assert_misses(started_before)
     owner.kill()
     started_during = adapter(owner.socket, **HASTY)

@@ -13,7 +13,7 @@ from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.runtime_context import get_context, get_parallel
 
-from engines import HASTY, PATIENT, documented_config
+from engines import HASTY, PATIENT, documented_config, frozen
 from harness import PATIENCE
 
 PAGE = 16
@@ -45,8 +45,8 @@ class Rank:
 
     def __init__(self, config, model, layout="page_first", tp_rank=0):
         device, self.pool = host_pool(layout)
-        place = {"tp_rank": tp_rank, "tp_size": 2, "pp_rank": 0, "pp_size": 1, "attn_dcp_rank": 0}
-        with get_parallel().override(**place):
+        ranks = {"tp_rank": tp_rank, "attn_tp_rank": tp_rank, "pp_rank": 0, "attn_dcp_rank": 0}
+        with get_parallel().override(tp_size=2, attn_tp_size=2, moe_tp_size=2, **ranks):
             self.controller = HiCacheController(
                 TokenToKVPoolAllocator(CAPACITY, torch.bfloat16, "cpu", device, False),
                 self.pool,
@@ -148,7 +148,7 @@ def test_a_store_that_is_down_is_a_miss(start_cluster, rank):
     assert len(rank(cluster.owners[1]).back_up()) == PAGES
 
     started_before = rank(owner, HASTY)
-    with owner.paused():
+    with frozen(owner):
         assert started_before.back_up() == started_before.prefetch() == []
     owner.kill()
     started_during = rank(owner, HASTY)

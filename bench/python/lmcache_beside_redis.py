@@ -1,7 +1,8 @@
 """Runs LMCache's own benchmark on poolkv and on its Redis backend, in turn, and prints a table.
 
-    make test-integrations
-    PYTHONPATH=tests:tests/integrations build/engines/bin/python bench/lmcache/beside_redis.py
+make test-integrations
+export PYTHONPATH=tests:tests/integrations
+build/engines/bin/python bench/python/lmcache_beside_redis.py
 """
 
 import argparse
