@@ -1,7 +1,7 @@
 #include "transfer/channel.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
@@ -40,17 +40,21 @@ Channel::Handshake refuse(std::string_view why) {
 
 }  // namespace
 
+void choose_congestion_control(int socket, const TcpOptions& options) {
+  for (const std::string_view name : {std::string_view(options.congestion_control), "reno"sv}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) {
+      break;
+    }
+  }
+}
+
 Channel::Channel(Fd socket, net::Side side, const TcpOptions& options)
     : stream_(std::move(socket), side,
               options.credentials != nullptr ? *options.credentials : net::Credentials()),
       side_(side),
       authenticates_(options.credentials != nullptr && *options.credentials),
       encrypts_(authenticates_ && options.encrypt) {
-  for (const std::string_view name : {std::string_view(options.congestion_control), "reno"sv}) {
-    if (setsockopt(stream_.fd(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) {
-      break;
-    }
-  }
+  choose_congestion_control(stream_.fd(), options);
 }
 
 std::optional<Channel> Channel::dial(const std::string& address, const TcpOptions& options) {
@@ -158,12 +162,13 @@ bool Channel::is_ready(bool also_for_writing) const {
   return poll(&query, 1, 0) == 1;
 }
 
+// The least one seen. The average counts the 40 ms for which a stopped peer's kernel delays its
+// acknowledgements.
 Duration Channel::round_trip() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  const bool is_measured = info.tcpi_rtt != 0;
-  return std::chrono::microseconds(is_measured ? info.tcpi_rtt + 2 * info.tcpi_rttvar : 0);
+  return std::chrono::microseconds(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
 }
 
 // These are the first, middle and last band of the kernel's own queues.

@@ -8,6 +8,8 @@
 
 namespace poolkv::transfer {
 
+void choose_congestion_control(int socket, const TcpOptions& options);
+
 class Channel {
  public:
   enum class Handshake { kWantsInput, kWantsRoom, kDone, kFailed };
@@ -31,7 +33,7 @@ class Channel {
   bool may_expose_pool() const { return !encrypts_ && !was_hung_up_; }
 
   bool is_ready(bool also_for_writing) const;
-  Duration round_trip() const;  // With a margin for its variation.
+  Duration round_trip() const;
   void set_priority(Urgency lane);
 
  private:

@@ -1,6 +1,7 @@
 #include "transfer/puller.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -107,6 +108,10 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
   pulls_.erase(piece.pull);
   lock.unlock();
+  // `poolkv-bench fanout` rebuilds the relay trees from these lines.
+  spdlog::debug("{} {} bytes of value {}:{} from incarnation {}",
+                outcome == PullResult::kComplete ? "pulled" : "failed to pull", piece.route.size,
+                raw(piece.route.value.writer), piece.route.value.sequence, raw(piece.route.source));
   context_.events.on_pulled(piece.pull, outcome);
 }
 

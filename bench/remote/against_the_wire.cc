@@ -1,0 +1,144 @@
+#include <algorithm>
+#include <list>
+
+#include "bench/common/cpu.h"
+#include "bench/remote/scenarios.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr uint64_t kStockBytes = 768 * kMiB;  // More than the caches hold.
+constexpr uint64_t kLeastStreamBytes = 128 * kKiB;
+constexpr uint64_t kMostStreamBytes = 8 * kMiB;
+// Connections, stripes and windows open during these.
+constexpr uint32_t kUntimedSamples = 20;
+
+struct Case {
+  uint64_t block_bytes = 0;
+  size_t blocks = 1;
+  uint32_t samples = 0;
+
+  uint64_t bytes() const { return block_bytes * blocks; }
+};
+
+struct BareWay {
+  unsigned streams = 0;
+  Sending sending{};
+  Histogram waits;
+};
+
+struct Timings {
+  Histogram poolkv;
+  Histogram round_trip;
+  std::list<BareWay> bare;
+  double daemon_seconds = 0;
+
+  const BareWay& best(Sending sending, double fraction) const {
+    return *std::ranges::min_element(bare, {}, [&](const BareWay& way) {
+      return std::pair(way.sending != sending, way.waits.percentile_us(fraction));
+    });
+  }
+
+  double best_us(Sending sending, double fraction) const {
+    return best(sending, fraction).waits.percentile_us(fraction);
+  }
+};
+
+std::list<BareWay> ways_to_copy(uint64_t bytes) {
+  std::list<BareWay> ways;
+  for (unsigned streams = 1; streams <= BareTcp::kMaxStreams; streams *= 2) {
+    if (bytes / streams >= kLeastStreamBytes && bytes / streams <= kMostStreamBytes) {
+      ways.push_back({streams, Sending::kCopy});
+      ways.push_back({streams, Sending::kSendfile});
+    }
+  }
+  return ways;
+}
+
+Result<> take_sample(Testbed& testbed, BareTcp& bare, Blocks blocks, Timings& timings) {
+  std::vector<pid_t> daemons;
+  for (const local::Node& node : testbed.cluster().nodes()) {
+    daemons.push_back(node.pid);
+  }
+  CpuMeter meter(daemons);
+  std::this_thread::sleep_for(kPause);
+  const Result<Duration> wait = testbed.restore_unseen(blocks);
+  if (!wait) {
+    return wait.error();
+  }
+  timings.poolkv.record(*wait);
+  std::this_thread::sleep_for(kPause);
+  timings.daemon_seconds += meter.read().process_seconds;
+
+  timings.round_trip.record(bare.round_trip());
+  for (BareWay& way : timings.bare) {
+    std::this_thread::sleep_for(kPause);
+    way.waits.record(bare.copy(blocks.size() * blocks[0].size, way.streams, way.sending));
+  }
+  return {};
+}
+
+Result<> take_samples(Testbed& testbed, BareTcp& bare, const Case& what, Timings& timings) {
+  timings.bare = ways_to_copy(what.bytes());
+  while (timings.poolkv.count() < what.samples) {
+    const size_t samples =
+        std::min(what.samples - timings.poolkv.count(), kStockBytes / what.bytes());
+    const auto stock = testbed.stock(samples * what.blocks, what.block_bytes);
+    if (!stock) {
+      return stock.error();
+    }
+    for (Blocks left = *stock; !left.empty(); left = left.subspan(what.blocks)) {
+      if (Result<> taken = take_sample(testbed, bare, left.first(what.blocks), timings); !taken) {
+        return taken;
+      }
+    }
+    testbed.remove(*stock);
+  }
+  return {};
+}
+
+void add_rows(const Case& what, const Timings& timings, Report& report) {
+  for (const auto& [name, fraction] : {std::pair("p50", 0.5), std::pair("p99", 0.99)}) {
+    const double wait = timings.poolkv.percentile_us(fraction);
+    const double copy = timings.best_us(Sending::kCopy, fraction);
+    const double round_trip = timings.round_trip.percentile_us(fraction);
+    Report row;
+    row.set("block", size_text(what.block_bytes));
+    row.set("at", std::string(name));
+    row.set("poolkv_us", wait);
+    row.set("bare_us", copy);
+    row.set("streams", timings.best(Sending::kCopy, fraction).streams);
+    row.set("bare_sendfile_us", timings.best_us(Sending::kSendfile, fraction));
+    if (what.blocks == 1) {
+      row.set("round_trip_us", round_trip);
+      row.set("goal_us", 1.25 * copy + 3 * round_trip);
+    } else {
+      row.set("gb_per_second", ratio(what.bytes(), wait * 1e3));
+      row.set("share_of_bare_rate", ratio(copy, wait));
+    }
+    row.set("daemon_cpu_us", ratio(timings.daemon_seconds * 1e6, what.samples));
+    report.add_row(what.blocks == 1 ? "get" : "restore_of_32", row);
+  }
+}
+
+}  // namespace
+
+Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
+                                  Report& report) {
+  const uint32_t fewer = std::max(samples / 4, 1U);
+  for (const Case& what : {Case{256 * kKiB, 1, samples}, Case{kMiB, 1, samples},
+                           Case{8 * kMiB, 1, fewer}, Case{kMiB, 32, fewer}}) {
+    const auto untimed = std::make_unique<Timings>();
+    const auto timings = std::make_unique<Timings>();
+    const Case warm_up{what.block_bytes, what.blocks, std::min(kUntimedSamples, samples)};
+    Result<> taken = take_samples(testbed, bare, warm_up, *untimed);
+    taken = taken ? take_samples(testbed, bare, what, *timings) : taken;
+    if (!taken) {
+      return taken;
+    }
+    add_rows(what, *timings, report);
+  }
+  return {};
+}
+
+}  // namespace poolkv::bench

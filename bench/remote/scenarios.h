@@ -1,0 +1,23 @@
+// Each of these adds its rows to the report.
+#pragma once
+
+#include "bench/common/report.h"
+#include "bench/remote/bare_tcp.h"
+#include "bench/remote/testbed.h"
+
+namespace poolkv::bench {
+
+// Between two timings, long enough for every thread to fall asleep.
+inline constexpr Duration kPause = 300us;
+
+// Gets and restores of unseen blocks, in turns with the bare copies of the same bytes.
+Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
+                                  Report& report);
+
+// Small gets while large restores and saves go as fast as they can.
+Result<> measure_small_behind_large(Testbed& testbed, uint32_t samples, Report& report);
+
+// Gets of blocks that have one copy on an owner that is slow, stopped or dead. That owner ends.
+Result<> measure_bad_source(Testbed& testbed, uint32_t samples, Report& report);
+
+}  // namespace poolkv::bench

@@ -1,0 +1,120 @@
+#include "bench/remote/testbed.h"
+
+#include <algorithm>
+
+#include "bench/common/payload.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr uint64_t kBytesPerSave = 32 * kMiB;
+
+std::vector<Key> keys_of(Blocks blocks) {
+  std::vector<Key> keys;
+  for (const Block& block : blocks) {
+    keys.emplace_back(block.key);
+  }
+  return keys;
+}
+
+Result<std::vector<View>> read(Client& reader, Keys keys) {
+  if (keys.size() > 1) {
+    return reader.restore(keys);
+  }
+  Result<std::optional<View>> view = reader.get(keys[0]);
+  if (!view) {
+    return view.error();
+  }
+  std::vector<View> views;
+  if (*view) {
+    views.push_back(std::move(**view));
+  }
+  return views;
+}
+
+}  // namespace
+
+Result<std::vector<Block>> Testbed::save(size_t host, size_t count, uint64_t size,
+                                         PutOptions options) {
+  std::vector<Block> blocks;
+  while (blocks.size() < count) {
+    const uint64_t stamp = entropy();
+    blocks.push_back({"block-" + std::to_string(stamp), stamp, size});
+  }
+  std::vector<Slot> slots;
+  for (auto& slot : clients_[host].reserve_many(keys_of(blocks), std::vector(count, size))) {
+    if (!slot) {
+      return slot.error();
+    }
+    fill_payload(slot->buffer(), blocks[slots.size()].stamp);
+    slots.push_back(*std::move(slot));
+  }
+  for (const Result<>& saved : clients_[host].commit_many(slots, options)) {
+    if (!saved) {
+      return saved.error();
+    }
+  }
+  return blocks;
+}
+
+Result<std::vector<Block>> Testbed::stock(size_t count, uint64_t size) {
+  std::vector<Block> kept;
+  for (size_t turn = 0; kept.size() < count; ++turn) {
+    const size_t host = 1 + turn % (clients_.size() - 1);
+    const size_t batch = std::clamp<size_t>(kBytesPerSave / size, 1, 8);
+    Result<std::vector<Block>> blocks = save(host, batch, size, {.pin = true});
+    if (!blocks) {
+      return blocks.error();
+    }
+    for (Block& block : *blocks) {
+      const auto placement = clients_[host].where(block.key);
+      if (!placement || !*placement) {
+        return Error{ErrorCode::kRetry, "a value that was just saved cannot be located"};
+      }
+      block.owners = (*placement)->owners;
+      if (kept.size() < count &&
+          std::ranges::count(block.owners, cluster_.owners[kReaderHost].name) == 0) {
+        kept.push_back(std::move(block));
+      } else {
+        remove({&block, 1});
+      }
+    }
+  }
+  return kept;
+}
+
+void Testbed::remove(Blocks blocks) {
+  clients_.back().delete_many(keys_of(blocks));
+}
+
+Result<Testbed::Restored> Testbed::restore(Client& reader, Blocks blocks) {
+  const std::vector<Key> keys = keys_of(blocks);
+  const Time start = Clock::now();
+  const Result<std::vector<View>> views = read(reader, keys);
+  Restored restored{Clock::now() - start};
+  if (!views) {
+    return views.error();
+  }
+  if (views->size() < blocks.size()) {
+    return Error{ErrorCode::kRetry, "a restore of pinned blocks came back short"};
+  }
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const ByteSpan bytes = (*views)[index].bytes();
+    wrong_answers_ += bytes.size() != blocks[index].size || !is_payload(bytes, blocks[index].stamp);
+    restored.remote_bytes += (*views)[index].was_local() ? 0 : bytes.size();
+  }
+  return restored;
+}
+
+Result<Duration> Testbed::restore_unseen(Blocks blocks) {
+  const Result<Restored> restored = restore(clients_[kReaderHost], blocks);
+  if (!restored) {
+    return restored.error();
+  }
+  if (restored->remote_bytes != blocks.size() * blocks[0].size) {
+    return Error{ErrorCode::kRetry, "a block that should have been remote was a local hit"};
+  }
+  return restored->wait;
+}
+
+}  // namespace poolkv::bench

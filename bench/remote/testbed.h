@@ -1,0 +1,57 @@
+// A cluster of its own, one host that reads, and values that this host has never seen.
+#pragma once
+
+#include <poolkv/client.h>
+
+#include <atomic>
+
+#include "base/clock.h"
+#include "bench/common/scratch_cluster.h"
+
+namespace poolkv::bench {
+
+struct Block {
+  std::string key;
+  uint64_t stamp = 0;
+  uint64_t size = 0;
+  std::vector<std::string> owners;
+};
+
+using Blocks = std::span<const Block>;
+
+// Thread-safe.
+class Testbed {
+ public:
+  static constexpr size_t kReaderHost = 0;
+
+  // A client for each of the cluster's owners.
+  Testbed(const local::Cluster& cluster, std::vector<Client> clients)
+      : cluster_(cluster), clients_(std::move(clients)) {}
+
+  const local::Cluster& cluster() const { return cluster_; }
+  Client& client(size_t host) { return clients_[host]; }
+
+  // Saves new values through a host.
+  Result<std::vector<Block>> save(size_t host, size_t count, uint64_t size, PutOptions options);
+  // Pinned values with no copy on the reader's host.
+  Result<std::vector<Block>> stock(size_t count, uint64_t size);
+  void remove(Blocks blocks);
+
+  struct Restored {
+    Duration wait{};
+    uint64_t remote_bytes = 0;
+  };
+  // A get if there is one block. Every byte is checked once the clock has stopped.
+  Result<Restored> restore(Client& reader, Blocks blocks);
+  // The same through the reader's own client. An error if any block did not cross the network.
+  Result<Duration> restore_unseen(Blocks blocks);
+
+  uint64_t wrong_answers() const { return wrong_answers_; }
+
+ private:
+  const local::Cluster& cluster_;
+  std::vector<Client> clients_;
+  std::atomic<uint64_t> wrong_answers_ = 0;
+};
+
+}  // namespace poolkv::bench
