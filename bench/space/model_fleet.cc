@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "owner/space/trial.h"
 #include "protocol/timing.h"
 
 namespace poolkv::bench {
@@ -34,6 +35,7 @@ struct ModelFleet::Put {
   std::vector<std::pair<uint32_t, SlotId>> copies;  // The writer's comes first.
   size_t missing = 0;
   bool refused = false;
+  uint64_t seed = 0;
 };
 
 ModelFleet::ModelFleet(uint32_t replicas, uint32_t keys, uint64_t seed)
@@ -135,6 +137,10 @@ void ModelFleet::save(const Request& request, size_t first, uint32_t writer) {
         continue;
       }
     }
+    put->seed =
+        request.blocks[first + (index - first) / int(TRIAL(RUN, 1)) * int(TRIAL(RUN, 1))].key *
+            7919 +
+        request.due.count();
     figures_.puts += 1;
     figures_.put_bytes += block.size;
     owners_[writer].allocate(block, Tenure::kPending, [=, this](std::optional<SlotId> slot) {
@@ -156,6 +162,7 @@ void ModelFleet::replicate(const std::shared_ptr<Put>& put) {
     }
   };
   put->missing = 1;
+  Random random(put->seed);
   const owner::Candidate self{owners_[put->writer].space().load(agenda_.now()),
                               known_[put->writer].pool_bytes};
   if (owners_.size() == replicas_ || owner::should_hold_locally(self, known_, random_)) {
@@ -165,7 +172,7 @@ void ModelFleet::replicate(const std::shared_ptr<Put>& put) {
     return index != put->writer && std::ranges::count(put->holders, index) == 0;
   };
   while (put->holders.size() < replicas_) {
-    const auto holder = static_cast<uint32_t>(*owner::choose_holder(known_, is_allowed, random_));
+    const auto holder = static_cast<uint32_t>(*owner::choose_holder(known_, is_allowed, random));
     put->holders.push_back(holder);
     put->missing += 1;
     figures_.sent_bytes += put->block.size;

@@ -56,6 +56,7 @@ struct OwnerLoad {
   Incarnation incarnation{};
   float spare = 0;     // The share of its pool that it can fill without evicting.
   float turnover = 0;  // Pools a second that it takes in as saved copies.
+  float age = 0;
 };
 
 struct OwnerReport {

@@ -7,8 +7,7 @@ namespace {
 
 constexpr int kRoomsToGrow = 8;
 constexpr uint64_t kBlocksPerSweep = 4096;
-constexpr Duration kPatienceWithWindow = 20ms;
-constexpr Duration kPauseAfterSearch = 1ms;
+constexpr Duration kLookAgainAfter = 1ms;
 // Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
 constexpr Duration kHopelessAfter = 100ms;
 
@@ -25,15 +24,18 @@ void Clearing::pursue(std::optional<Goal> goal, Time now) {
   }
   if (window_) {
     const auto room = blocks_.layout().rooms().containing(window_->begin);
-    const bool is_clear = room && room->end >= window_->end;
-    if (*goal == goal_ && !is_clear && now < deadline_) {
+    if (*goal == goal_ && !(room && room->end >= window_->end)) {
+      if (now - looked_at_ >= kLookAgainAfter) {
+        looked_at_ = now;
+        cleared_to_ = window_->begin;  // Some block that was leaving may have stayed.
+      }
       return;
     }
-  } else if (*goal == goal_ && now < deadline_ - kPatienceWithWindow + kPauseAfterSearch) {
+  } else if (*goal == goal_ && now - looked_at_ < kLookAgainAfter) {
     return;
   }
   goal_ = *goal;
-  deadline_ = now + kPatienceWithWindow;
+  looked_at_ = now;
   window_ = cheapest_window();
   if (!window_ && goal_.urgent) {
     window_ = sweep_on(now);
@@ -44,7 +46,7 @@ void Clearing::pursue(std::optional<Goal> goal, Time now) {
   }
 }
 
-std::optional<SlotId> Clearing::next_block(Time now) {
+std::optional<SlotId> Clearing::next_block() {
   while (window_) {
     const auto occupant = blocks_.layout().first_in({cleared_to_, window_->end});
     if (!occupant) {
@@ -55,7 +57,6 @@ std::optional<SlotId> Clearing::next_block(Time now) {
     } else if (is_obstacle(occupant->slot, *window_, goal_)) {
       abandon();
     } else {
-      deadline_ = now + kPatienceWithWindow;
       return occupant->slot;
     }
   }

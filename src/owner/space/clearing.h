@@ -19,12 +19,12 @@ class Clearing {
 
   explicit Clearing(const Blocks& blocks) : blocks_(blocks) {}
 
-  // Keeps the window while it serves the goal and gets emptier; otherwise looks for another.
+  // Keeps the window while it serves the goal and has no obstacle; otherwise looks for another.
   void pursue(std::optional<Goal> goal, Time now);
   void abandon() { window_.reset(); }
 
   // The lowest block in the window that is not on its way out yet.
-  std::optional<SlotId> next_block(Time now);
+  std::optional<SlotId> next_block();
   // The room that a block of `size` should move to, if there is one.
   std::optional<Range> destination(uint64_t size) const;
 
@@ -65,7 +65,7 @@ class Clearing {
   Goal goal_;
   std::optional<Range> window_;
   uint64_t cleared_to_ = 0;  // Blocks in the window below this are on their way out.
-  Time deadline_;            // For the window's next progress, or else for the next search.
+  Time looked_at_;
   uint64_t sweep_from_ = 0;
   std::optional<Stuck> stuck_;
 };

@@ -1,5 +1,6 @@
 #include "owner/space/range_set.h"
 
+#include <algorithm>
 #include <bit>
 #include <numeric>
 
@@ -7,6 +8,16 @@
 #include "pool/shelf.h"
 
 namespace poolkv::owner {
+namespace {
+
+// Four classes for each doubling, up to a segment.
+size_t size_class(uint64_t size) {
+  const uint64_t bounded = std::clamp<uint64_t>(size, 4, pool::kSegmentBytes);
+  const size_t shift = std::bit_width(bounded) - 3;
+  return 4 * shift + (bounded >> shift);
+}
+
+}  // namespace
 
 void RangeSet::add(Range range) {
   if (range.begin % pool::kSegmentBytes != 0) {
@@ -47,7 +58,7 @@ std::optional<Range> RangeSet::containing(uint64_t offset) const {
 }
 
 uint64_t RangeSet::bytes_from(uint64_t size) const {
-  return std::reduce(bytes_by_width_.begin() + std::bit_width(size), bytes_by_width_.end());
+  return std::reduce(bytes_by_class_.begin() + size_class(size), bytes_by_class_.end());
 }
 
 bool RangeSet::fits(uint64_t size, uint64_t count) const {
@@ -62,14 +73,14 @@ bool RangeSet::fits(uint64_t size, uint64_t count) const {
 void RangeSet::insert(Range range) {
   POOLKV_CHECK(end_by_begin_.emplace(range.begin, range.end).second);
   by_size_.emplace(range.size(), range.begin);
-  bytes_by_width_[std::bit_width(range.size())] += range.size();
+  bytes_by_class_[size_class(range.size())] += range.size();
   bytes_ += range.size();
 }
 
 void RangeSet::erase(Range range) {
   end_by_begin_.erase(range.begin);
   by_size_.erase({range.size(), range.begin});
-  bytes_by_width_[std::bit_width(range.size())] -= range.size();
+  bytes_by_class_[size_class(range.size())] -= range.size();
   bytes_ -= range.size();
 }
 

@@ -49,7 +49,7 @@ class RangeSet {
 
   uint64_t largest() const { return by_size_.empty() ? 0 : by_size_.rbegin()->first; }
   uint64_t bytes() const { return bytes_; }
-  // The bytes of the ranges that are at least as large as `size` rounded down to a power of two.
+  // The bytes of the ranges that are at least as large as `size` or a fifth less.
   uint64_t bytes_from(uint64_t size) const;
   // Whether `count` blocks of `size` would fit at once.
   bool fits(uint64_t size, uint64_t count) const;
@@ -64,7 +64,7 @@ class RangeSet {
 
   absl::btree_map<uint64_t, uint64_t> end_by_begin_;
   absl::btree_set<SizeAndBegin> by_size_;
-  std::array<uint64_t, 65> bytes_by_width_{};
+  std::array<uint64_t, 128> bytes_by_class_{};
   uint64_t bytes_ = 0;
 };
 

@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
+#include "owner/space/trial.h"
+
 namespace poolkv::owner {
 namespace {
 
 constexpr uint64_t kRequestsPerRound = 512;
 constexpr uint64_t kRequestsInMean = 64;
-constexpr uint64_t kMostLargeRooms = 8;
 
 }  // namespace
 
-void Reserve::note_request(uint64_t size) {
+void Reserve::note_request(uint64_t size, uint64_t in_flight) {
+  burst_ = std::max<double>(in_flight, burst_ * (1 - 1.0 / 2048));
   if (++requests_ % kRequestsPerRound == 0) {
     largest_before_ = largest_;
     largest_ = 0;
@@ -22,7 +24,10 @@ void Reserve::note_request(uint64_t size) {
 }
 
 uint64_t Reserve::bytes() const {
-  return std::clamp(3 * large_size(), pool_bytes_ / 32, pool_bytes_ / 8);
+  return std::clamp(
+      uint64_t(TRIAL(NL, 2) * large_size()),
+      uint64_t(std::clamp(burst_, pool_bytes_ / TRIAL(RES, 64), pool_bytes_ / TRIAL(FRES, 28))),
+      pool_bytes_ / 8);
 }
 
 uint64_t Reserve::large_size() const {
@@ -30,7 +35,7 @@ uint64_t Reserve::large_size() const {
 }
 
 uint64_t Reserve::large_count() const {
-  return large_size() == 0 ? 0 : std::min(kMostLargeRooms, bytes() / 2 / large_size());
+  return large_size() == 0 ? 0 : std::min(uint64_t(TRIAL(ROOMS, 8)), bytes() / 2 / large_size());
 }
 
 }  // namespace poolkv::owner

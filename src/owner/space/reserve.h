@@ -9,7 +9,7 @@ class Reserve {
  public:
   explicit Reserve(uint64_t pool_bytes) : pool_bytes_(pool_bytes) {}
 
-  void note_request(uint64_t size);
+  void note_request(uint64_t size, uint64_t in_flight);
 
   uint64_t bytes() const;
   // A room much smaller than this is of little use.
@@ -21,6 +21,7 @@ class Reserve {
  private:
   uint64_t pool_bytes_;
   double mean_size_ = 0;
+  double burst_ = 0;
   uint64_t largest_ = 0;  // In this round of requests.
   uint64_t largest_before_ = 0;
   uint64_t requests_ = 0;

@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "owner/space/tidying.h"
+#include "owner/space/trial.h"
 
 namespace poolkv::owner {
 namespace {
@@ -19,7 +21,6 @@ constexpr size_t kHeldWhenShort = 64;
 constexpr Duration kOverdueAfter = 20ms;
 // When allocations have queued for this long, moves are not keeping up.
 constexpr Duration kPatienceWithMoves = 5ms;
-constexpr Duration kIntakeMemory = 2s;
 
 // Shares of the pool, as divisors.
 constexpr uint64_t kFavouredShare = 64;
@@ -41,7 +42,7 @@ Standing first_standing(Tenure tenure) {
 }
 
 double fading(Duration age) {
-  return std::exp(-in_seconds(age) / in_seconds(kIntakeMemory));
+  return std::exp(-in_seconds(age) / TRIAL(TAU, 2));
 }
 
 }  // namespace
@@ -57,8 +58,12 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, Tenure tenure,
   }
   const Extent extent{*offset, size};
   blocks_.add(slot, extent, first_standing(tenure), now);
+  if (tenure == Tenure::kPending) {
+    head_ = (*offset + footprint(size)) % blocks_.layout().bytes();
+  }
   ranking_.reset(slot);
-  reserve_.note_request(footprint(size));
+  reserve_.note_request(footprint(size),
+                        2 * blocks_.taken(Standing::kHeld) + blocks_.taken(Standing::kPending));
   clearing_.note_allocated(footprint(size));
   return extent;
 }
@@ -84,6 +89,10 @@ std::optional<uint64_t> Space::make_hole(uint64_t size, Tenure tenure, Time now)
 
 std::optional<uint64_t> Space::choose_place(uint64_t size, Tenure tenure) const {
   const Layout& layout = blocks_.layout();
+  if (TRIAL(RING, 0) && tenure == Tenure::kPending) {
+    const auto room = layout.rooms().containing(head_);
+    return room && room->end >= head_ + size ? std::optional(head_) : std::nullopt;
+  }
   const auto is_open = [&](Range room) { return !clearing_.claims(room, size); };
   // A cached block leaves a room as large as it was, so it may as well spare the other cached ones.
   // A block that stays takes the tightest room, unless there is plenty of empty space.
@@ -166,6 +175,14 @@ std::optional<SlotId> Space::next_victim(Time now) {
   if (blocks_.taken(Standing::kOverdue) > pool_bytes / kOverdueShare + first_waiting_) {
     return std::nullopt;  // The masters are not answering; asking for more would empty the pool.
   }
+  if (TRIAL(RING, 0) == 2) {
+    const auto tail = ring_tail(now);
+    if (!tail || blocks_[*tail].standing != Standing::kSaved || ranking_.was_read(*tail)) {
+      return std::nullopt;
+    }
+    set_standing(*tail, Standing::kAsked, now);
+    return tail;
+  }
   auto victim = is_short_of_room() ? victim_by_rank(now) : std::nullopt;
   if (!victim) {
     victim = victim_in_window(now);
@@ -204,14 +221,21 @@ void Space::review(Time now) {
 bool Space::is_short_of_room() const {
   const Layout& layout = blocks_.layout();
   const uint64_t coming =
-      layout.rooms().bytes_from(reserve_.usual_size() / 2) + blocks_.taken(Standing::kAsked);
+      std::max<int64_t>(layout.rooms().bytes_from(reserve_.usual_size() / TRIAL(USE, 2)),
+                        layout.rooms().bytes() - layout.bytes() / TRIAL(SLIV, 32) -
+                            TRIAL(ESC, 1) * waiting_bytes_) +
+      blocks_.taken(Standing::kAsked);
   // Held blocks are the reserve at work, and most come back in a moment; but some never do.
-  const uint64_t lent = std::min(blocks_.taken(Standing::kHeld), reserve_.bytes() / 2);
+  const uint64_t lent =
+      std::min(blocks_.taken(Standing::kHeld), uint64_t(reserve_.bytes() * TRIAL(LENT, 0.5)));
   return coming + lent < reserve_.bytes() + std::min(waiting_bytes_, layout.bytes() / 8);
 }
 
 std::optional<Clearing::Goal> Space::clearing_goal() const {
   const RangeSet& rooms = blocks_.layout().rooms();
+  if (TRIAL(RING, 0)) {
+    return std::nullopt;
+  }
   if (first_waiting_ > rooms.largest()) {
     return Clearing::Goal{.size = first_waiting_, .urgent = true};
   }
@@ -237,7 +261,7 @@ std::optional<SlotId> Space::victim_by_rank(Time now) {
 
 std::optional<SlotId> Space::victim_in_window(Time now) {
   while (clearing_.is_urgent()) {
-    const auto slot = clearing_.next_block(now);
+    const auto slot = clearing_.next_block();
     if (!slot || blocks_[*slot].standing == Standing::kPinned) {
       break;
     }
@@ -246,16 +270,76 @@ std::optional<SlotId> Space::victim_in_window(Time now) {
       set_standing(*slot, Standing::kSpare, now);
       continue;
     }
-    const bool can_wait = now - none_waited_at_ < kPatienceWithMoves;
+    const bool can_wait = now - none_waited_at_ < kPatienceWithMoves && !TRIAL(NOMOVE, 0);
     return can_wait && clearing_.destination(footprint(block.size)) ? std::nullopt : slot;
   }
   return std::nullopt;
 }
 
+// RING=1 keeps one gap that travels round the pool, and moves every block that it meets to its
+// other end. RING=2 evicts them instead, unless they were read since the last lap. NOMOVE=1 only
+// evicts.
+std::optional<SlotId> Space::ring_tail(Time now) {
+  const Layout& layout = blocks_.layout();
+  uint64_t from = head_;
+  for (int tries = 0; tries < 4096; ++tries) {
+    const Range segment = layout.segment_at(head_);
+    const uint64_t wanted = std::max(reserve_.bytes() / 2, first_waiting_);
+    const auto next = layout.first_in({from, std::min(segment.end, head_ + wanted)});
+    if (!next && head_ + std::max(first_waiting_, reserve_.usual_size()) > segment.end) {
+      from = head_ = segment.end % layout.bytes();
+      continue;
+    }
+    if (!next) {
+      break;
+    }
+    const Standing standing = blocks_[next->slot].standing;
+    from = next->range.end;
+    if (standing == Standing::kFavoured ||
+        (standing == Standing::kHeld && !blocks_.is_busy(next->slot))) {
+      set_standing(next->slot, Standing::kSpare, now);
+    } else if (standing == Standing::kSpare || standing == Standing::kAsked ||
+               (blocks_[next->slot].moving && next->range.begin > head_)) {
+    } else if ((standing == Standing::kSaved || standing == Standing::kPinned) &&
+               !blocks_.is_busy(next->slot)) {
+      return next->slot;
+    } else {
+      from = head_ = next->range.end % layout.bytes();
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Move> Space::plan_move(Time now) {
+  if (TRIAL(NOMOVE, 0)) {
+    return std::nullopt;
+  }
+  for (int tries = 0; TRIAL(RING, 0); ++tries) {
+    const auto slot = ring_tail(now);
+    if (!slot || tries == 64) {
+      return std::nullopt;
+    }
+    const Block& block = blocks_[*slot];
+    const Range to{head_, head_ + footprint(block.size)};
+    const auto room = blocks_.layout().rooms().containing(head_);
+    if (TRIAL(RING, 0) == 2 && block.standing == Standing::kSaved && !ranking_.was_read(*slot)) {
+      return std::nullopt;
+    }
+    if (room && room->end >= to.end && blocks_.empty_out(to, now)) {
+      ranking_.forget_reads(*slot);
+      blocks_.begin_move(*slot, to.begin);
+      head_ = to.end;
+      return Move{.slot = *slot, .from = block.extent(), .to = {to.begin, block.size}};
+    }
+    if (TRIAL(RING, 0) == 2 && blocks_.oldest(Standing::kAsked)) {
+      return std::nullopt;
+    }
+    ranking_.forget_reads(*slot);
+    head_ = block.range().end % blocks_.layout().bytes();
+  }
   clearing_.pursue(clearing_goal(), now);
   for (int tries = 0; tries < kPlacesToTry; ++tries) {
-    const auto slot = clearing_.next_block(now);
+    const auto slot = clearing_.next_block();
     if (!slot) {
       break;
     }
@@ -268,6 +352,22 @@ std::optional<Move> Space::plan_move(Time now) {
       blocks_.begin_move(*slot, room->begin);
       return Move{.slot = *slot, .from = block.extent(), .to = {room->begin, block.size}};
     }
+  }
+  const RangeSet& rooms = blocks_.layout().rooms();
+  if (now >= tidy_at_ &&
+      blocks_.layout().holes().bytes() > blocks_.layout().bytes() / TRIAL(EMPTY, 22) &&
+      rooms.bytes() - rooms.bytes_from(reserve_.usual_size() / TRIAL(USE, 2)) >
+          blocks_.layout().bytes() / TRIAL(TIDY, 96) &&
+      !clearing_.is_urgent() && rooms.bytes() < blocks_.layout().bytes() / 4) {
+    if (const auto found = best_tidying(blocks_, reserve_)) {
+      const Block& block = blocks_[found->slot];
+      if (!clearing_.claims({found->to, found->to + block.size}, 0) &&
+          blocks_.empty_out({found->to, found->to + footprint(block.size)}, now)) {
+        blocks_.begin_move(found->slot, found->to);
+        return Move{.slot = found->slot, .from = block.extent(), .to = {found->to, block.size}};
+      }
+    }
+    tidy_at_ = now + 1ms;
   }
   return std::nullopt;
 }
@@ -294,10 +394,13 @@ uint64_t Space::bytes(Tenure tenure) const {
 protocol::OwnerLoad Space::load(Time now) const {
   const Layout& layout = blocks_.layout();
   const auto pool = static_cast<double>(layout.bytes());
-  const auto droppable = static_cast<double>(layout.rooms().bytes());
-  const double spare = std::max(0.0, droppable - 2 * static_cast<double>(reserve_.bytes()));
-  const double rate = intake_ * fading(now - intake_at_) / in_seconds(kIntakeMemory);
-  return {.spare = static_cast<float>(spare / pool), .turnover = static_cast<float>(rate / pool)};
+  const auto droppable =
+      static_cast<double>(layout.rooms().bytes_from(reserve_.usual_size() / TRIAL(USE, 2)));
+  const double spare = std::max(0.0, droppable - static_cast<double>(reserve_.bytes()));
+  const double rate = intake_ * fading(now - intake_at_) / TRIAL(TAU, 2);
+  return {.spare = static_cast<float>(spare / pool),
+          .turnover = static_cast<float>(rate / pool),
+          .age = static_cast<float>(const_cast<Ranking&>(ranking_).margin(now))};
 }
 
 }  // namespace poolkv::owner

@@ -70,6 +70,9 @@ class Space {
   uint64_t first_waiting_ = 0;  // The footprint of the first in line, or zero.
   Time none_waited_at_;
   Time reviewed_at_;
+  Time tidy_at_;
+  uint64_t head_ = 0;
+  std::optional<SlotId> ring_tail(Time now);
 
   double intake_ = 0;  // Bytes that became saved, each fading with its age.
   Time intake_at_;
