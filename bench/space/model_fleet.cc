@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "owner/space/trial.h"
 #include "protocol/timing.h"
 
 namespace poolkv::bench {
@@ -35,7 +34,6 @@ struct ModelFleet::Put {
   std::vector<std::pair<uint32_t, SlotId>> copies;  // The writer's comes first.
   size_t missing = 0;
   bool refused = false;
-  uint64_t seed = 0;
 };
 
 ModelFleet::ModelFleet(uint32_t replicas, uint32_t keys, uint64_t seed)
@@ -137,10 +135,6 @@ void ModelFleet::save(const Request& request, size_t first, uint32_t writer) {
         continue;
       }
     }
-    put->seed =
-        request.blocks[first + (index - first) / int(TRIAL(RUN, 1)) * int(TRIAL(RUN, 1))].key *
-            7919 +
-        request.due.count();
     figures_.puts += 1;
     figures_.put_bytes += block.size;
     owners_[writer].allocate(block, Tenure::kPending, [=, this](std::optional<SlotId> slot) {
@@ -162,17 +156,16 @@ void ModelFleet::replicate(const std::shared_ptr<Put>& put) {
     }
   };
   put->missing = 1;
-  Random random(put->seed);
   const owner::Candidate self{owners_[put->writer].space().load(agenda_.now()),
                               known_[put->writer].pool_bytes};
-  if (owners_.size() == replicas_ || owner::should_hold_locally(self, known_, random_)) {
+  if (owners_.size() == replicas_ || owner::should_hold_locally(self, known_)) {
     put->holders.push_back(put->writer);
   }
   const auto is_allowed = [&](size_t index) {
     return index != put->writer && std::ranges::count(put->holders, index) == 0;
   };
   while (put->holders.size() < replicas_) {
-    const auto holder = static_cast<uint32_t>(*owner::choose_holder(known_, is_allowed, random));
+    const auto holder = static_cast<uint32_t>(*owner::choose_holder(known_, is_allowed, random_));
     put->holders.push_back(holder);
     put->missing += 1;
     figures_.sent_bytes += put->block.size;
@@ -233,11 +226,13 @@ void ModelFleet::end(KeyNumber key) {
 
 void ModelFleet::exchange_reports() {
   known_ = reported_;
+  const protocol::Worths worths = owner::agreed_worths(known_);
   double pools = 0;
   double saved = 0;
   double cached = 0;
   for (size_t index = 0; index < owners_.size(); ++index) {
-    const owner::Space& space = owners_[index].space();
+    owner::Space& space = owners_[index].space();
+    space.go_by(worths);
     reported_[index].load = space.load(agenda_.now());
     pools += static_cast<double>(reported_[index].pool_bytes);
     saved += static_cast<double>(space.bytes(Tenure::kSaved) + space.bytes(Tenure::kPinned));

@@ -1,6 +1,7 @@
 // What the root group knows, and how owners join it.
 #pragma once
 
+#include <array>
 #include <string>
 #include <vector>
 
@@ -51,12 +52,16 @@ struct MasterInfo {
   bool leaving = false;  // Its replicas are moving to the others.
 };
 
+// For each kind of value, how much more often it is read than the average one.
+inline constexpr size_t kValueKinds = 16;
+using Worths = std::array<float, kValueKinds>;
+
 // How much an owner would like to be sent new values.
 struct OwnerLoad {
   Incarnation incarnation{};
   float spare = 0;     // The share of its pool that it can fill without evicting.
   float turnover = 0;  // Pools a second that it takes in as saved copies.
-  float age = 0;
+  Worths worths{};     // As it has learned them from those copies.
 };
 
 struct OwnerReport {

@@ -10,6 +10,7 @@
 namespace poolkv::protocol {
 
 inline constexpr size_t kMaxReplicas = 4;
+inline constexpr uint8_t kMostUses = 7;  // Uses of a key are counted no further.
 
 // The owners of a value's saved copies: R incarnations, then zeros.
 using Holders = std::array<Incarnation, kMaxReplicas>;

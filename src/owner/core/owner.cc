@@ -210,6 +210,7 @@ void Owner::do_chores() {
   links_.renew(is_renewal_due);
   if (is_renewal_due) {
     lookups_.drop_expired();
+    copies_.space().go_by(agreed_worths(fleet_.candidates()));
   }
   evictor_.collect_hits();
   copies_.sweep_leased();

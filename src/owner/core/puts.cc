@@ -46,7 +46,7 @@ void Puts::start_one(Put fresh, Time deadline) {
     give_up(put, put.submitted ? WriteOutcome::kNoQuorum : WriteOutcome::kTimedOut);
   });
   const Candidate self{copies_.space().load(context_.now), context_.identity.pool_bytes};
-  if (should_hold_locally(self, fleet_.candidates(), context_.random)) {
+  if (should_hold_locally(self, fleet_.candidates())) {
     hold_locally(put);
   }
   remind_later(put);

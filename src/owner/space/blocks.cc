@@ -1,7 +1,5 @@
 #include "owner/space/blocks.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 
 namespace poolkv::owner {
@@ -15,6 +13,7 @@ Tenure tenure_of(Standing standing) {
     case Standing::kPending:
       return Tenure::kPending;
     case Standing::kSaved:
+    case Standing::kPassedOver:
       return Tenure::kSaved;
     case Standing::kPinned:
       return Tenure::kPinned;
@@ -54,13 +53,6 @@ bool Blocks::empty_out(Range range, Time now) {
     remove(occupant->slot);
   }
   return true;
-}
-
-void Blocks::review_held(size_t count, Time now) {
-  for (count = std::min(count, totals_[raw(Standing::kHeld)].count); count > 0; --count) {
-    const SlotId slot = *oldest(Standing::kHeld);
-    set_standing(slot, is_busy(slot) ? Standing::kHeld : Standing::kSpare, now);
-  }
 }
 
 void Blocks::begin_move(SlotId slot, uint64_t to) {

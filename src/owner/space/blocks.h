@@ -17,6 +17,7 @@ enum class Standing : uint8_t {
   kFavoured,  // Cached, and read again since it was fetched.
   kPending,
   kSaved,
+  kPassedOver,  // Saved, and busy when its turn to go came.
   kPinned,
   kAsked,    // Its eviction should come any moment.
   kOverdue,  // Its eviction is slow in coming, as in a failover.
@@ -50,8 +51,6 @@ class Blocks {
 
   // Makes a hole of a part of a room. False if a block there is busy after all, and now kHeld.
   bool empty_out(Range range, Time now);
-  // Looks at up to `count` held blocks in turn, and makes the idle ones spare.
-  void review_held(size_t count, Time now);
 
   // In between, the block has both places.
   void begin_move(SlotId slot, uint64_t to);
@@ -62,6 +61,7 @@ class Blocks {
   std::optional<SlotId> oldest(Standing standing) const { return queues_.front(raw(standing)); }
   std::optional<SlotId> next_oldest(SlotId slot) const { return queues_.behind(slot); }
 
+  size_t count(Standing standing) const { return totals_[raw(standing)].count; }
   uint64_t taken(Standing standing) const { return totals_[raw(standing)].taken; }  // Padded.
   uint64_t value_bytes(Tenure tenure) const;
   const Layout& layout() const { return layout_; }

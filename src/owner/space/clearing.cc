@@ -164,6 +164,7 @@ bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
       return !goal.urgent || blocks_.is_busy(slot);
     case Standing::kFavoured:
     case Standing::kSaved:
+    case Standing::kPassedOver:
       return !(goal.urgent || can_move()) || blocks_.is_busy(slot);
     case Standing::kPinned:
       return !can_move() || blocks_.is_busy(slot);

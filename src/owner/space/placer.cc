@@ -3,60 +3,88 @@
 #include <algorithm>
 #include <cmath>
 
-#include "owner/space/trial.h"
-
 namespace poolkv::owner {
 namespace {
 
-// How much more an owner could take, as a share of its pool, before it evicts as young as the
-// fleet.
-struct Fleet {
-  double turnover = 0;
-  double age = 0;
-  double spare = 0;
-  explicit Fleet(std::span<const Candidate> candidates) {
-    double pools = 0;
+// In seconds. Both must exceed the age of the loads, or the writers would stampede to and fro.
+constexpr double kLookAhead = 1.5;
+constexpr double kTimeToEvenOut = 1;
+
+// The share of its pool by which a writer may get ahead before it stops holding its own puts.
+constexpr double kTolerance = 0.025;
+
+// Times an owner's fair share. More would bury a new owner under the whole fleet's puts.
+constexpr double kMostShare = 3;
+constexpr double kLeastShare = 0.1;
+
+double size_of(const Candidate& candidate) {
+  return static_cast<double>(candidate.pool_bytes);
+}
+
+struct MeanLoad {
+  explicit MeanLoad(std::span<const Candidate> candidates) {
+    double pools = 1;
     for (const Candidate& candidate : candidates) {
-      const auto pool = static_cast<double>(candidate.pool_bytes);
-      turnover += candidate.load.turnover * pool;
-      age += candidate.load.age * pool;
-      spare += candidate.load.spare * pool;
-      pools += pool;
+      spare += candidate.load.spare * size_of(candidate);
+      turnover += candidate.load.turnover * size_of(candidate);
+      pools += size_of(candidate);
     }
-    turnover /= pools;
-    age /= pools;
     spare /= pools;
+    turnover /= pools;
   }
-  double slack(const Candidate& c) const {
-    return TRIAL(KS, 1) * (c.load.spare - spare) + TRIAL(KT, 1.5) * (turnover - c.load.turnover) +
-           (age > 0 ? TRIAL(KA, 0) * (c.load.age / age - 1) : 0);
+
+  // How much more of its pool than the mean an owner will have spare, if all go on as they do.
+  double slack(const Candidate& candidate) const {
+    return candidate.load.spare - spare - (candidate.load.turnover - turnover) * kLookAhead;
   }
+
+  double spare = 0;
+  double turnover = 0;
 };
 
 }  // namespace
 
-bool should_hold_locally(const Candidate& self, std::span<const Candidate> candidates, Random&) {
-  return Fleet(candidates).slack(self) > -TRIAL(TOL, 0.025);
+bool should_hold_locally(const Candidate& self, std::span<const Candidate> candidates) {
+  const MeanLoad mean(candidates);
+  const bool has_room_for_now = self.load.spare > 0.5;
+  return has_room_for_now || mean.slack(self) > -kTolerance;
 }
 
 std::optional<size_t> choose_holder(std::span<const Candidate> candidates,
                                     const std::function<bool(size_t)>& allowed, Random& random) {
-  const Fleet fleet(candidates);
+  const MeanLoad mean(candidates);
+  // In a slow fleet, slack too small to matter must not decide everything.
+  const double intake = std::max(mean.turnover * kTimeToEvenOut, kTolerance);
   std::optional<size_t> chosen;
-  double total = 0;
+  double earliest = 0;
   for (size_t index = 0; index < candidates.size(); ++index) {
-    if (allowed(index)) {
-      const double weight =
-          candidates[index].pool_bytes *
-          std::clamp(1 + fleet.slack(candidates[index]) / (1e-6 + fleet.turnover * TRIAL(H, 1)),
-                     0.1, 3.0);
-      total += weight;
-      if (random.fraction() * total <= weight) {
-        chosen = index;
-      }
+    const Candidate& candidate = candidates[index];
+    const double share = std::clamp(1 + mean.slack(candidate) / intake, kLeastShare, kMostShare);
+    // A race of exponential times, which each wins in proportion to its weight.
+    const double time = -std::log(1 - random.fraction()) / (share * size_of(candidate));
+    if ((!chosen || time < earliest) && allowed(index)) {
+      chosen = index;
+      earliest = time;
     }
   }
   return chosen;
+}
+
+protocol::Worths agreed_worths(std::span<const Candidate> candidates) {
+  std::array<double, protocol::kValueKinds> logs{};
+  double votes = 1;  // Of bytes a second, as an owner learns from what it takes in.
+  for (const Candidate& candidate : candidates) {
+    const double vote = candidate.load.turnover * size_of(candidate);
+    for (size_t kind = 0; vote > 0 && kind < logs.size(); ++kind) {
+      logs[kind] += vote * std::log(candidate.load.worths[kind]);
+    }
+    votes += vote;
+  }
+  protocol::Worths worths;
+  for (size_t kind = 0; kind < logs.size(); ++kind) {
+    worths[kind] = static_cast<float>(std::exp(logs[kind] / votes));
+  }
+  return worths;
 }
 
 }  // namespace poolkv::owner

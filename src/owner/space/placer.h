@@ -1,3 +1,9 @@
+// What an owner decides from the whole fleet's loads. `candidates` are the live owners, this one
+// among them.
+//
+// Placement evens out the age at which owners evict. An eviction frees a value on all its holders,
+// so an owner that takes in too little shows it as spare room, and one that takes in too much shows
+// it, sooner, in its turnover.
 #pragma once
 
 #include <functional>
@@ -14,15 +20,15 @@ struct Candidate {
   uint64_t pool_bytes = 0;
 };
 
-// Placement evens out the age at which owners evict. `candidates` are the live owners, this one
-// among them.
-
 // Whether a put's own owner should be one of its holders, which saves one transfer.
-bool should_hold_locally(const Candidate& self, std::span<const Candidate> candidates,
-                         Random& random);
+bool should_hold_locally(const Candidate& self, std::span<const Candidate> candidates);
 
 // The index of an owner for one more copy. `allowed(index)` rules out those that cannot take it.
 std::optional<size_t> choose_holder(std::span<const Candidate> candidates,
                                     const std::function<bool(size_t)>& allowed, Random& random);
+
+// The mean of what the owners have learned. All must go by the same worths, since a chain lasts
+// only as long as the owner that thinks least of it allows.
+protocol::Worths agreed_worths(std::span<const Candidate> candidates);
 
 }  // namespace poolkv::owner

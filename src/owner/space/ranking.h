@@ -2,79 +2,57 @@
 
 #include <absl/container/btree_set.h>
 
-#include <algorithm>
-#include <array>
 #include <optional>
-#include <utility>
 
-#include "base/clock.h"
 #include "owner/space/slot_queues.h"
-#include "protocol/value.h"
+#include "owner/space/worths.h"
 
 namespace poolkv::owner {
 
-// POLICY: 0 LRU, 1 SIEVE, 2 S3-FIFO, 3 fixed weights, 4 learned weights, 5 hit density.
+// Says which saved value is worth least. It is LRU in which each kind of value ages at its own
+// pace: one that is read twice as often may go unread for twice as long. Where kinds tell nothing,
+// their worths come out equal and it is plain LRU.
 class Ranking {
  public:
-  Ranking();
-  void reset(SlotId slot) {
-    entries_[slot] = {};
-    slots_ = std::max(slots_, raw(slot) + 1);
-  }
+  Ranking() { worths_.fill(1); }
+
+  void reset(SlotId slot);
   void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
   void touch(SlotId slot, Time now);
-  uint8_t uses(SlotId slot) const;
+  uint8_t uses(SlotId slot) const { return entries_[slot].uses; }
 
+  // A value that leaves and enters again keeps its age.
   void enter(SlotId slot, Time now);
   void leave(SlotId slot);
   std::optional<SlotId> least_worth(Time now);
 
-  double margin(Time now) {
-    const auto s = least_worth(now);
-    return s ? in_seconds(now - entries_[*s].used) / weights_[entries_[*s].kind] : 0;
-  }
-  bool was_read(SlotId slot) const { return entries_[slot].visits > 0; }
-  void forget_reads(SlotId slot) { entries_[slot].visits = 0; }
+  // What this owner has learned, and what it is to go by.
+  const protocol::Worths& learned() const { return learner_.worths(); }
+  void go_by(const protocol::Worths& worths);
 
  private:
-  static constexpr size_t kKinds = 32;
-  static constexpr size_t kAges = 64;
-
   struct Entry {
-    Time used;
-    Time key;
+    std::optional<Time> used;
+    Time ages_from;
     protocol::ChainPosition position;
     uint8_t uses = 1;
-    uint8_t kind = 0;
-    uint8_t visits = 0;
+    Kind kind = 0;
     bool ranked = false;
   };
-  struct Cell {
-    double hits = 0;
-    double seen = 0;
-  };
 
-  uint8_t kind_of(const Entry& entry) const;
-  void sample(Time now);
-  void learn();
-  std::optional<SlotId> sieve();
-  std::optional<SlotId> s3_fifo();
+  void use(Entry& entry, Time now);
+  void learn(Time now);
 
   SlotTable<Entry> entries_;
-  SlotQueues queues_{kKinds};
-  std::array<absl::btree_set<std::pair<Time, SlotId>>, kKinds> order_;
-  double margin_ = 0;
-  std::array<size_t, kKinds> counts_{};
-  size_t count_ = 0;
+  std::array<absl::btree_set<std::pair<Time, SlotId>>, protocol::kValueKinds> oldest_first_;
+  size_t ranked_ = 0;
+  protocol::Worths worths_;
+  Duration lifetime_ = 2s;  // How long a value of worth one has lately been kept unread.
+
+  WorthLearner learner_;
   uint32_t slots_ = 0;
-  uint32_t cursor_ = 0;
-  size_t since_learning_ = 0;
-  std::optional<SlotId> hand_;
-  std::array<std::array<Cell, kAges>, kKinds> cells_{};
-  std::array<double, kKinds> weights_;
-  std::array<double, kKinds> ratios_;
-  std::array<std::array<double, kAges>, kKinds> density_{};
-  double typical_age_ = 0;
+  uint32_t next_sample_ = 0;
+  size_t uses_since_fit_ = 0;
 };
 
 }  // namespace poolkv::owner

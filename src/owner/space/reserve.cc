@@ -2,40 +2,68 @@
 
 #include <algorithm>
 
-#include "owner/space/trial.h"
-
 namespace poolkv::owner {
 namespace {
 
-constexpr uint64_t kRequestsPerRound = 512;
-constexpr uint64_t kRequestsInMean = 64;
+// How many allocations back each estimate looks.
+constexpr uint64_t kLargestMemory = 512;
+constexpr uint64_t kMeanMemory = 64;
+constexpr double kBurstMemory = 2048;
+
+// Shares of the pool, as divisors.
+constexpr uint64_t kLeastReserve = 64;
+constexpr uint64_t kMostForBursts = 28;
+constexpr uint64_t kMostLargeRoom = 16;
+constexpr uint64_t kMostForWaiters = 8;
+constexpr uint64_t kMostSlivers = 32;
+
+constexpr uint64_t kMostLargeRooms = 8;
 
 }  // namespace
 
-void Reserve::note_request(uint64_t size, uint64_t in_flight) {
-  burst_ = std::max<double>(in_flight, burst_ * (1 - 1.0 / 2048));
-  if (++requests_ % kRequestsPerRound == 0) {
+void Reserve::note_allocated(uint64_t size) {
+  if (++allocations_ % kLargestMemory == 0) {
     largest_before_ = largest_;
     largest_ = 0;
   }
   largest_ = std::max(largest_, size);
   mean_size_ += (static_cast<double>(size) - mean_size_) /
-                static_cast<double>(std::min(requests_, kRequestsInMean));
+                static_cast<double>(std::min(allocations_, kMeanMemory));
+  // Fetches count twice: their waits matter most, and their copies put the reserve to use.
+  const uint64_t in_flight = 2 * blocks_.taken(Standing::kHeld) + blocks_.taken(Standing::kPending);
+  burst_ = std::max(static_cast<double>(in_flight), burst_ * (1 - 1 / kBurstMemory));
 }
 
 uint64_t Reserve::bytes() const {
-  return std::clamp(
-      uint64_t(TRIAL(NL, 2) * large_size()),
-      uint64_t(std::clamp(burst_, pool_bytes_ / TRIAL(RES, 64), pool_bytes_ / TRIAL(FRES, 28))),
-      pool_bytes_ / 8);
+  const uint64_t pool = blocks_.layout().bytes();
+  return std::max(2 * large_size(), std::clamp(static_cast<uint64_t>(burst_), pool / kLeastReserve,
+                                               pool / kMostForBursts));
+}
+
+bool Reserve::is_short(uint64_t waiting_bytes) const {
+  const uint64_t pool = blocks_.layout().bytes();
+  // When blocks grow, every eviction leaves a sliver. That calls for moves, not for more evictions,
+  // unless the moves fall behind.
+  const uint64_t ignored = std::min(sliver_bytes(), pool / kMostSlivers + waiting_bytes);
+  // Held blocks are the reserve at work, and most come back in a moment; but some never do.
+  const uint64_t lent = std::min(blocks_.taken(Standing::kHeld), bytes() / 2);
+  const uint64_t coming =
+      blocks_.layout().rooms().bytes() - ignored + lent + blocks_.taken(Standing::kAsked);
+  return coming < bytes() + std::min(waiting_bytes, pool / kMostForWaiters);
+}
+
+uint64_t Reserve::sliver_bytes() const {
+  return blocks_.layout().rooms().bytes() - usable_bytes();
 }
 
 uint64_t Reserve::large_size() const {
-  return std::min(std::max(largest_, largest_before_), pool_bytes_ / 16);
+  return std::min(std::max(largest_, largest_before_), blocks_.layout().bytes() / kMostLargeRoom);
 }
 
-uint64_t Reserve::large_count() const {
-  return large_size() == 0 ? 0 : std::min(uint64_t(TRIAL(ROOMS, 8)), bytes() / 2 / large_size());
+bool Reserve::lacks_large_rooms() const {
+  const uint64_t size = large_size();
+  return size > 0 &&
+         !blocks_.layout().rooms().fits(size, std::min(kMostLargeRooms, bytes() / 2 / size));
 }
 
 }  // namespace poolkv::owner

@@ -2,29 +2,37 @@
 
 #include <cstdint>
 
+#include "owner/space/blocks.h"
+
 namespace poolkv::owner {
 
-// How much room to keep ready, and in what shape, judging by the sizes asked for lately.
+// How much room to keep ready, and in what shape, judging by what was asked for lately.
 class Reserve {
  public:
-  explicit Reserve(uint64_t pool_bytes) : pool_bytes_(pool_bytes) {}
+  explicit Reserve(const Blocks& blocks) : blocks_(blocks) {}
 
-  void note_request(uint64_t size, uint64_t in_flight);
-
+  void note_allocated(uint64_t size);
   uint64_t bytes() const;
-  // A room much smaller than this is of little use.
-  uint64_t usual_size() const { return static_cast<uint64_t>(mean_size_); }
-  // The reserve should be able to take `large_count` blocks of `large_size` at once.
+
+  // Whether more must go, beyond the evictions already asked for.
+  bool is_short(uint64_t waiting_bytes) const;
+
+  // A *sliver* is a room that is too small for most blocks.
+  uint64_t sliver_size() const { return static_cast<uint64_t>(mean_size_ * 2 / 3); }
+  uint64_t sliver_bytes() const;
+  uint64_t usable_bytes() const { return blocks_.layout().rooms().bytes_from(sliver_size()); }
+
+  // A few rooms are kept large enough for the largest blocks.
   uint64_t large_size() const;
-  uint64_t large_count() const;
+  bool lacks_large_rooms() const;
 
  private:
-  uint64_t pool_bytes_;
+  const Blocks& blocks_;
+  uint64_t allocations_ = 0;
   double mean_size_ = 0;
   double burst_ = 0;
-  uint64_t largest_ = 0;  // In this round of requests.
+  uint64_t largest_ = 0;  // In this round of allocations.
   uint64_t largest_before_ = 0;
-  uint64_t requests_ = 0;
 };
 
 }  // namespace poolkv::owner

@@ -9,6 +9,7 @@
 #include "owner/space/ranking.h"
 #include "owner/space/reserve.h"
 #include "owner/space/tenants.h"
+#include "owner/space/tidying.h"
 #include "protocol/fleet.h"
 #include "protocol/value.h"
 
@@ -36,10 +37,13 @@ class Space {
   void touch(SlotId slot, Time now);
   // What the key's next put should get as `past_uses`: at least 1, and at most 7.
   uint8_t uses(SlotId slot) const;
+  // The worths that the fleet has agreed on, from those in each owner's `load`.
+  void go_by(const protocol::Worths& worths) { ranking_.go_by(worths); }
 
   // The allocations that are waiting for room: their sum, and the size of the first in line.
   void set_demand(uint64_t total_bytes, uint32_t first_bytes);
   // The next value to evict, which becomes kLeaving. Empty while enough room is on its way.
+  // Also finds out which leases have ended, so call it at every poll.
   std::optional<SlotId> next_victim(Time now);
   // A move worth making. Until it is finished, its block is not released, dropped or moved again.
   std::optional<Move> plan_move(Time now);
@@ -56,23 +60,23 @@ class Space {
   void set_standing(SlotId slot, Standing standing, Time now);
 
   void review(Time now);
-  bool is_short_of_room() const;
+  void review_busy(Standing busy, Standing idle, size_t count, Time now);
+  bool favours_too_many() const;
   std::optional<Clearing::Goal> clearing_goal() const;
   std::optional<SlotId> victim_by_rank(Time now);
   std::optional<SlotId> victim_in_window(Time now);
+  std::optional<Relocation> next_relocation(Time now);
 
   Blocks blocks_;
   Ranking ranking_;
-  Reserve reserve_;
+  Reserve reserve_{blocks_};
   Clearing clearing_{blocks_};
 
   uint64_t waiting_bytes_ = 0;
   uint64_t first_waiting_ = 0;  // The footprint of the first in line, or zero.
   Time none_waited_at_;
   Time reviewed_at_;
-  Time tidy_at_;
-  uint64_t head_ = 0;
-  std::optional<SlotId> ring_tail(Time now);
+  Time next_tidying_;
 
   double intake_ = 0;  // Bytes that became saved, each fading with its age.
   Time intake_at_;

@@ -1,56 +1,68 @@
 #include "owner/space/tidying.h"
 
-#include "owner/space/trial.h"
-
 namespace poolkv::owner {
 namespace {
 
 constexpr int kSliversToTry = 24;
+constexpr double kLeastYield = 0.1;  // Bytes won for each byte moved.
 
-bool can_be_moved(Standing standing) {
+// Shares of the pool.
+constexpr double kAcceptablyEmpty = 0.045;
+constexpr double kFarFromFull = 0.25;
+constexpr double kAcceptableSlivers = 0.01;
+
+bool is_here_to_stay(Standing standing) {
   return standing == Standing::kSaved || standing == Standing::kPinned ||
          standing == Standing::kFavoured;
 }
 
 }  // namespace
 
+bool is_untidy(const Blocks& blocks, const Reserve& reserve) {
+  const Layout& layout = blocks.layout();
+  const auto share = [&](uint64_t bytes) {
+    return static_cast<double>(bytes) / static_cast<double>(layout.bytes());
+  };
+  return share(layout.holes().bytes()) > kAcceptablyEmpty &&
+         share(layout.rooms().bytes()) < kFarFromFull &&
+         share(reserve.sliver_bytes()) > kAcceptableSlivers;
+}
+
 std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& reserve) {
   const Layout& layout = blocks.layout();
-  const auto waste = [&](uint64_t room) {
-    return room < reserve.usual_size() / TRIAL(WASTE, 1.5) ? room : 0;
-  };
+  const auto waste = [&](uint64_t room) { return room < reserve.sliver_size() ? room : 0; };
   const auto waste_at = [&](uint64_t offset) {
     const auto room = layout.rooms().containing(offset);
     return room ? waste(room->size()) : 0;
   };
 
   std::optional<Relocation> best;
-  double best_yield = TRIAL(YIELD, 0.1);  // Bytes won for each byte moved.
+  double best_yield = kLeastYield;
   const auto consider = [&](uint64_t offset) {
     const auto occupant = layout.first_in({offset, offset + 1});
-    if (!occupant || !can_be_moved(blocks[occupant->slot].standing)) {
+    if (!occupant || !is_here_to_stay(blocks[occupant->slot].standing)) {
       return;
     }
     const Range from = occupant->range;
     const auto to = layout.rooms().best_fit(
         from.size(), [&](Range room) { return room.end != from.begin && room.begin != from.end; });
     if (!to || to->size() % reserve.large_size() < from.size()) {
-      return;
+      return;  // It would spoil a large room.
     }
     const uint64_t beside = waste_at(from.begin - 1) + waste_at(from.end);
-    const uint64_t before = beside + waste(to->size());
-    const uint64_t after = waste(beside + from.size()) + waste(to->size() - from.size());
-    const double yield = (1.0 * before - 1.0 * after) / static_cast<double>(from.size());
+    const auto before = static_cast<double>(beside + waste(to->size()));
+    const auto after =
+        static_cast<double>(waste(beside + from.size()) + waste(to->size() - from.size()));
+    const double yield = (before - after) / static_cast<double>(from.size());
     if (yield > best_yield && !blocks.is_busy(occupant->slot)) {
-      best = {occupant->slot, to->begin};
+      best = {occupant->slot, *to};
       best_yield = yield;
     }
   };
-  layout.rooms().largest_below(reserve.usual_size() / TRIAL(WASTE, 1.5), kSliversToTry,
-                               [&](Range sliver) {
-                                 consider(sliver.begin - 1);
-                                 consider(sliver.end);
-                               });
+  layout.rooms().largest_below(reserve.sliver_size(), kSliversToTry, [&](Range sliver) {
+    consider(sliver.begin - 1);
+    consider(sliver.end);
+  });
   return best;
 }
 

@@ -9,12 +9,14 @@ namespace poolkv::owner {
 
 struct Relocation {
   SlotId slot{};
-  uint64_t to = 0;  // Where a room begins.
+  Range room;  // The block goes to its low end.
 };
 
-// Wins back slivers, the rooms too small to be of use. It looks for a block beside one that would
-// fit tightly into another room, so that its place and the sliver become one. Empty if no move
-// gains enough to pay for itself.
+// Whether so much of the pool lies empty, and so much of that in slivers, that moves would pay.
+bool is_untidy(const Blocks& blocks, const Reserve& reserve);
+
+// Looks for a block beside a sliver that would fit tightly into another room, so that its place and
+// the sliver become one. Empty if no move gains enough.
 std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& reserve);
 
 }  // namespace poolkv::owner
