@@ -17,6 +17,15 @@ MutableByteSpan bytes_in(const pool::Mapping& segment, Extent extent) {
   return segment.bytes().subspan(extent.offset % pool::kSegmentBytes, extent.size);
 }
 
+// Without huge pages, a worker's first write to each page would be a fault. A read that faults maps
+// the pages around it as well, and maps them writable.
+void map_ahead(ByteSpan buffer) {
+  constexpr size_t kFaultAroundBytes = 64 * kKiB;
+  for (size_t offset = 0; offset < buffer.size(); offset += kFaultAroundBytes) {
+    [[maybe_unused]] const volatile std::byte touched = buffer[offset];
+  }
+}
+
 }  // namespace
 
 void EndVisit::operator()(Attachment* attachment) const {
@@ -135,6 +144,7 @@ std::optional<Slot> Attachment::open_slot(const protocol::Reservation& reservati
   Slot slot;
   slot.attachment_ = shared_from_this();
   slot.buffer_ = bytes_in(segments_[segment].mappings.writable, extent);
+  map_ahead(slot.buffer_);
   slot.slot_ = raw(reservation.slot);
   slot.segment_ = segment;
   slot.key_high_ = key.high;
