@@ -22,13 +22,14 @@ bool decide(std::atomic<Presence>& presence, Presence outcome) {
 }  // namespace
 
 struct alignas(64) LeaseTable::Header {
+  std::atomic<uint64_t> guard;  // Stays zero, as does the word after the last slot's.
   std::atomic<Presence> presence;
   std::atomic<uint32_t> hits_recorded;
   std::array<std::atomic<uint32_t>, kHitsKept> hits;  // A ring of slots plus one.
 };
 
 uint64_t LeaseTable::bytes_for(uint32_t slots) {
-  return sizeof(Header) + slots * sizeof(uint64_t);
+  return sizeof(Header) + (slots + 1) * sizeof(uint64_t);
 }
 
 LeaseTable::LeaseTable(Mapping memory, uint32_t slots)
@@ -88,6 +89,10 @@ void LeaseTable::depart() {
 
 bool LeaseTable::has_departed() const {
   return header_->presence == Presence::kDeparted;
+}
+
+bool LeaseTable::is_intact() const {
+  return header_->guard == 0 && counts_[slots_] == 0;
 }
 
 }  // namespace poolkv::pool

@@ -40,6 +40,9 @@ class LeaseTable {
   void depart();
   bool has_departed() const;
 
+  // False once something has written over the table's ends, which no client does.
+  bool is_intact() const;
+
  private:
   struct Header;
 

@@ -48,9 +48,9 @@ void Pool::add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases) {
   workers_.push_back({worker, std::move(leases)});
 }
 
-void Pool::remove_worker(WorkerId worker) {
+bool Pool::remove_worker(WorkerId worker) {
   const std::lock_guard lock(workers_mutex_);
-  std::erase_if(workers_, [&](const Worker& other) { return other.id == worker; });
+  return std::erase_if(workers_, [&](const Worker& other) { return other.id == worker; }) > 0;
 }
 
 void Pool::note_used(SlotId slot) {

@@ -27,7 +27,7 @@ class Pool final : public Shelf {
   const Fd& index_file() const { return index_file_; }
   uint32_t slots_used() const { return slots_used_; }  // Every slot ever shown or lent is below it.
   void add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases);
-  void remove_worker(WorkerId worker);  // Ends its leases.
+  bool remove_worker(WorkerId worker);  // Ends its leases. False if it was removed already.
 
   void publish(const IndexEntry& entry) override;
   void unpublish(const Digest& key) override;

@@ -34,6 +34,7 @@ class SocketGateway final : public Gateway {
   Result<> attach(Fd& socket);
   void read_request(Worker& worker);
   void hang_up(Worker& worker);
+  void disown(Worker& worker);
   void remove(Worker& worker);
   void survey();
 
@@ -150,6 +151,18 @@ void SocketGateway::hang_up(Worker& worker) {
   }
 }
 
+// Garbage in a table says nothing of what the worker reads, and would hold the whole pool. Its
+// reservations stay, since it can still write to those.
+void SocketGateway::disown(Worker& worker) {
+  if (pool_->remove_worker(worker.id)) {
+    spdlog::warn("the worker with pid {} has overwritten its lease table, and lost its leases",
+                 worker.peer.pid);
+  }
+  if (worker.socket) {
+    hang_up(worker);
+  }
+}
+
 void SocketGateway::remove(Worker& worker) {
   const WorkerId id = worker.id;
   if (worker.socket) {
@@ -171,6 +184,10 @@ void SocketGateway::survey() {
     Worker& worker = *(next++)->second;
     if (worker.leases->has_departed()) {
       remove(worker);
+      continue;
+    }
+    if (!worker.leases->is_intact()) {
+      disown(worker);
       continue;
     }
     const auto seconds = worker.watch.oldest(*worker.leases, pool_->slots_used(), now) / 1s;
