@@ -1,0 +1,1 @@
+poolkv_bench_command(local SOURCES hits.cc local_command.cc pool_command.cc touch.cc)

@@ -1,0 +1,140 @@
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/check.h"
+#include "base/system.h"
+#include "bench/common/command.h"
+#include "bench/common/cpu.h"
+#include "bench/common/process.h"
+#include "bench/common/progress.h"
+#include "bench/common/scratch_cluster.h"
+#include "bench/local/hits.h"
+#include "bench/local/touch.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr std::array kBlockSizes = {4 * kKiB, 256 * kKiB, kMiB, 8 * kMiB};
+constexpr uint32_t kMostKeys = 1000;
+
+// The least that a hit would cost if it had to ask a daemon.
+Histogram measure_socket_round_trips() {
+  std::array<int, 2> ends{};
+  POOLKV_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0);
+  const Fd near(ends[0]);
+  const Fd far(ends[1]);
+  char byte = 0;
+  const Child echo = Child::fork([&] {
+    while (read(far.get(), &byte, 1) == 1 && write(far.get(), &byte, 1) == 1) {
+    }
+    return Result<>();
+  });
+  Histogram round_trips;
+  while (round_trips.count() < 2000) {
+    std::this_thread::sleep_for(200us);  // Until the other process is asleep.
+    const Time start = Clock::now();
+    POOLKV_CHECK(write(near.get(), &byte, 1) == 1 && read(near.get(), &byte, 1) == 1);
+    round_trips.record(Clock::now() - start);
+  }
+  return round_trips;
+}
+
+class LocalCommand final : public Command {
+ public:
+  void declare(Flags& flags) override {
+    flags.add("--workers", &workers_, "Processes that read");
+    flags.add("--seconds", &seconds_, "For each block size and pattern");
+    flags.add_size("--pool", &pool_bytes_, "Of each of the two owners");
+    flags.add("--no-huge-pages", &no_huge_pages_, "As on a host that offers none");
+  }
+
+  Result<Report> run() override {
+    local::LaunchOptions options{.owners = 2, .pools = {pool_bytes_}};
+    if (no_huge_pages_) {
+      options.owner_flags = {"--no-huge-pages"};
+    }
+    const auto cluster = ScratchCluster::launch(options);
+    if (!cluster) {
+      return cluster.error();
+    }
+    socket_ = (*cluster)->nodes().owners[0].socket;
+
+    report_.set("workers", workers_);
+    report_.set("cores", usable_cores());
+    report_.set("socket_round_trip_us", measure_socket_round_trips());
+    const Result<Report> touch = measure_first_touch(socket_, 100);
+    if (!touch) {
+      return touch.error();
+    }
+    report_.set("first_touch_us_per_mib", *touch);
+    Result<> done = fill_pools();
+    done = done ? measure_every_case() : done;
+    if (!done) {
+      return done.error();
+    }
+    return std::move(report_);
+  }
+
+ private:
+  // So that every put from now on evicts.
+  Result<> fill_pools() const {
+    Result<Client> client = Client::connect(socket_);
+    return client ? put_ballast(*client, pool_bytes_ / kMiB, kMiB) : client.error();
+  }
+
+  Result<> measure_every_case() {
+    std::vector<HitRun> runs;
+    const auto length = std::chrono::duration_cast<Duration>(seconds_ * 1.0s);
+    for (const uint64_t size : kBlockSizes) {
+      const uint32_t many = std::clamp<uint64_t>(pool_bytes_ / 4 / size, 1, kMostKeys);
+      runs.push_back({socket_, workers_, size, 1, length});
+      runs.push_back({socket_, workers_, size, many, length});
+    }
+    Progress progress("local hits");
+    double worst_p99 = 0;
+    uint64_t wrong_answers = 0;
+    for (size_t i = 0; i < runs.size(); ++i) {
+      progress.show(ratio(i, runs.size()), size_text(runs[i].block_bytes));
+      const Result<HitFigures> figures = measure_hits(runs[i]);
+      if (!figures) {
+        return figures.error();
+      }
+      report_.add_row("hits", row_of(runs[i], *figures));
+      worst_p99 = std::max(worst_p99, figures->hits.percentile_us(0.99));
+      wrong_answers += figures->wrong_answers;
+    }
+    report_.set("worst_p99_us", worst_p99);
+    report_.set("round_trip_p50_over_worst_p99",
+                ratio(report_.number("socket_round_trip_us.p50"), worst_p99));
+    report_.set("wrong_answers", wrong_answers);
+    return {};
+  }
+
+  static Report row_of(const HitRun& run, const HitFigures& figures) {
+    Report row;
+    row.set("block", size_text(run.block_bytes));
+    row.set("keys", run.keys);
+    row.set("hits", figures.hits.count());
+    row.set("p50_us", figures.hits.percentile_us(0.5));
+    row.set("p99_us", figures.hits.percentile_us(0.99));
+    row.set("p999_us", figures.hits.percentile_us(0.999));
+    row.set("asked_owner", figures.other_gets);
+    row.set("puts", figures.puts);
+    return row;
+  }
+
+  uint32_t workers_ = 24;
+  double seconds_ = 2;
+  uint64_t pool_bytes_ = kGiB;
+  bool no_huge_pages_ = false;
+  std::string socket_;
+  Report report_;
+};
+
+const Registration<LocalCommand> kLocal("local", "Time local hits while puts and evictions run");
+
+}  // namespace
+}  // namespace poolkv::bench

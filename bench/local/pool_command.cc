@@ -1,0 +1,215 @@
+// What one pool costs its host: time to start, attach and restart, memory beyond it, and idle CPU.
+#include <atomic>
+#include <fstream>
+#include <thread>
+
+#include "base/system.h"
+#include "bench/common/command.h"
+#include "bench/common/cpu.h"
+#include "bench/common/payload.h"
+#include "bench/common/process.h"
+#include "bench/common/scratch_cluster.h"
+#include "bench/local/touch.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr Duration kPatience = 300s;
+constexpr Duration kIdleTime = 5s;
+constexpr double kShareFilled = 0.9;
+
+enum class Step : uint32_t { kNone, kAttach, kFill, kTouchAll, kPutAgain };
+
+struct Progress {
+  std::atomic<Step> done;
+  Duration took;
+};
+
+// A field of /proc/PID/status.
+double mebibytes_of(pid_t process, const std::string& field) {
+  std::ifstream status("/proc/" + std::to_string(process) + "/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(field + ":")) {
+      return std::stod(line.substr(field.size() + 1)) / kKiB;
+    }
+  }
+  return 0;
+}
+
+// Worker processes that take each step together.
+class Crew {
+ public:
+  Crew(std::string socket, uint32_t workers, uint64_t blocks)
+      : socket_(std::move(socket)), blocks_(blocks), progress_(workers) {
+    for (uint32_t worker = 0; worker < workers; ++worker) {
+      children_.push_back(Child::fork([&] { return work(worker); }));
+    }
+  }
+
+  // Gives the slowest worker's time.
+  Result<Duration> take(Step step) {
+    order_[0] = step;
+    Duration longest{};
+    for (size_t worker = 0; worker < children_.size(); ++worker) {
+      while (progress_[worker].done != step) {
+        if (!children_[worker].is_running()) {
+          return Error{ErrorCode::kSystem, "a worker failed"};
+        }
+        std::this_thread::sleep_for(1ms);
+      }
+      longest = std::max(longest, progress_[worker].took);
+    }
+    return longest;
+  }
+
+  pid_t first_pid() const { return children_[0].pid(); }
+
+ private:
+  Result<> work(uint32_t worker) {
+    for (Progress& progress = progress_[worker];; std::this_thread::sleep_for(10ms)) {
+      const Step step = order_[0];
+      if (step == progress.done) {
+        continue;
+      }
+      const Time start = Clock::now();
+      if (Result<> taken = perform(step, worker); !taken) {
+        return taken;
+      }
+      progress.took = Clock::now() - start;
+      progress.done = step;
+    }
+  }
+
+  Result<> perform(Step step, uint32_t worker) {
+    Result<> result;
+    if (step == Step::kAttach) {
+      Result<Client> client = Client::connect(socket_, kPatience);
+      if (!client) {
+        return client.error();
+      }
+      client_ = *std::move(client);
+    } else if (step == Step::kPutAgain) {
+      result = put(blocks_ + worker);
+    } else if (step == Step::kFill) {
+      for (uint64_t block = worker; result && block < blocks_; block += progress_.size()) {
+        result = put(block);
+      }
+    } else {
+      for (uint64_t block = 0; result && block < blocks_; ++block) {
+        result = touch(block, /*verify=*/block % progress_.size() == worker);
+      }
+    }
+    return result;
+  }
+
+  Result<> put(uint64_t block) {
+    fill_payload(buffer_, first_stamp_ + block);
+    return client_->put(std::to_string(block), buffer_, {}, kPatience);
+  }
+
+  Result<> touch(uint64_t block, bool verify) {
+    const auto view = client_->get(std::to_string(block), kPatience);
+    if (!view || !*view) {
+      return view ? Result<>() : view.error();  // It may have been evicted.
+    }
+    touch_pages((*view)->bytes());
+    if (verify && !is_payload((*view)->bytes(), first_stamp_ + block)) {
+      return Error{ErrorCode::kSystem, "wrong answer: a value was not read as it was put"};
+    }
+    return {};
+  }
+
+  const std::string socket_;
+  const uint64_t blocks_;
+  const uint64_t first_stamp_ = entropy();
+  const SharedArray<std::atomic<Step>> order_{1};
+  const SharedArray<Progress> progress_;
+  std::vector<Child> children_;
+
+  std::optional<Client> client_;  // These two are each worker's own.
+  Bytes buffer_ = Bytes(kMiB);
+};
+
+class PoolCommand final : public Command {
+ public:
+  void declare(Flags& flags) override {
+    flags.add("--workers", &workers_, "Processes that attach");
+    flags.add_size("--pool", &pool_bytes_, "Of the one owner");
+    flags.add("--no-huge-pages", &no_huge_pages_, "As on a host that offers none");
+  }
+
+  Result<Report> run() override {
+    local::LaunchOptions options{.owners = 1, .pools = {pool_bytes_}, .settings = {.replicas = 1}};
+    if (no_huge_pages_) {
+      options.owner_flags = {"--no-huge-pages"};
+    }
+    const Time start = Clock::now();
+    const auto cluster = ScratchCluster::launch(options);
+    if (!cluster) {
+      return cluster.error();
+    }
+    report_.set("pool_bytes", pool_bytes_);
+    report_.set("seconds.start_cluster_to_first_put", in_seconds(Clock::now() - start));
+    if (const Result<> measured = measure((*cluster)->nodes().owners[0]); !measured) {
+      return measured.error();
+    }
+    return std::move(report_);
+  }
+
+ private:
+  Result<> measure(local::Node owner) {
+    Crew crew(owner.socket, workers_,
+              static_cast<uint64_t>(kShareFilled * ratio(pool_bytes_, kMiB)));
+    for (const auto& [step, name] :
+         {std::pair(Step::kAttach, "attach_all_at_once"), std::pair(Step::kFill, "fill"),
+          std::pair(Step::kTouchAll, "touch_every_page")}) {
+      const Result<Duration> took = crew.take(step);
+      if (!took) {
+        return took.error();
+      }
+      report_.set(std::string("seconds.") + name, in_seconds(*took));
+    }
+    report_memory(owner.pid, crew.first_pid());
+
+    CpuMeter meter({owner.pid});
+    std::this_thread::sleep_for(kIdleTime);
+    report_.set("idle_owner_share_of_a_core", meter.read().process_seconds / in_seconds(kIdleTime));
+
+    const Result<Report> touch = measure_first_touch(owner.socket, 100);
+    if (!touch) {
+      return touch.error();
+    }
+    report_.set("first_touch_us_per_mib", *touch);
+    return measure_restart(owner, crew);
+  }
+
+  void report_memory(pid_t owner, pid_t worker) {
+    const double shared = mebibytes_of(owner, "RssShmem") - ratio(pool_bytes_, kMiB);
+    report_.set("mib_beyond_pool.index_and_tables", shared);
+    report_.set("mib_beyond_pool.owner_heap", mebibytes_of(owner, "RssAnon"));
+    report_.set("mib_beyond_pool.owner_page_tables", mebibytes_of(owner, "VmPTE"));
+    report_.set("mib_beyond_pool.each_workers_page_tables", mebibytes_of(worker, "VmPTE"));
+  }
+
+  Result<> measure_restart(local::Node& owner, Crew& crew) {
+    const Time start = Clock::now();
+    Result<> restarted = local::kill_nodes({owner});
+    restarted = restarted ? local::start_node(owner, local::Lifetime::kWithCaller) : restarted;
+    const Result<Duration> put = restarted ? crew.take(Step::kPutAgain) : restarted.error();
+    if (!put) {
+      return put.error();
+    }
+    report_.set("seconds.kill_to_every_worker_putting", in_seconds(Clock::now() - start));
+    return {};
+  }
+
+  uint32_t workers_ = 24;
+  uint64_t pool_bytes_ = 4 * kGiB;
+  bool no_huge_pages_ = false;
+  Report report_;
+};
+
+const Registration<PoolCommand> kPool("pool", "Measure what one large pool costs its host");
+
+}  // namespace
+}  // namespace poolkv::bench

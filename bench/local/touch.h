@@ -1,0 +1,16 @@
+#pragma once
+
+#include <poolkv/client.h>
+
+#include "bench/common/report.h"
+
+namespace poolkv::bench {
+
+// What it costs a worker to use memory that it has never touched: the time to read one byte of each
+// page of a MiB, and to reserve and write a MiB, each the first time and once more.
+Result<Report> measure_first_touch(const std::string& socket, uint64_t blocks);
+
+// Makes the kernel map all of it.
+void touch_pages(ByteSpan bytes);
+
+}  // namespace poolkv::bench
