@@ -1,0 +1,260 @@
+// poolkv-bench control: real masters under synthetic owners that leave out only the bytes.
+#include <sys/resource.h>
+
+#include "admin/status.h"
+#include "bench/common/command.h"
+#include "bench/common/cpu.h"
+#include "bench/common/process.h"
+#include "bench/common/scratch_cluster.h"
+#include "bench/control/control_report.h"
+#include "bench/control/pod.h"
+#include "bench/replay/stores/node_faults.h"
+
+namespace poolkv::bench::control {
+namespace {
+
+constexpr Duration kLongestPhase = 900s;
+constexpr uint32_t kFewestOwnersInPod = 8;
+constexpr double kCachedShareOfPool = 0.08;
+
+class ControlCommand final : public Command {
+ public:
+  void declare(Flags& flags) override {
+    flags.add("--owners", &owners_, "Synthetic owners");
+    flags.add("--load", &load_, "Times the user's 2,000 lookups and 500 puts a second on each");
+    flags.add("--keys", &keys_, "Live keys");
+    flags.add("--duration", &calm_seconds_, "Seconds to measure for, before any fault");
+    flags.add("--threads", &threads_, "Threads that run the owners");
+    flags.add("--masters", &masters_, "Masters to start, each shard on three of them");
+    flags.add("--shards", &shards_, "Shards of those masters");
+    flags.add("--no-tls", &no_tls_, "Start those masters without credentials");
+    flags.add("--programs", &programs_, "The folder with the daemons, if not this program's");
+    flags.add_choice("--fault", &fault_, {"none", "kill", "pause", "isolate"},
+                     "What then happens to the master that leads most");
+    flags.add("--fault-duration", &fault_seconds_, "Seconds to go on for after the calm");
+    flags.add("--restart-owners", &restarting_, "Owners that restart at that moment");
+    flags.add("--lose-owners", &lost_, "Owners that go for good at that moment");
+    flags.add("--burst", &burst_, "Placements that are ready to commit at that moment");
+    flags.add("--connect", &addresses_, "Use these running masters, and start none");
+    flags.add("--credentials", &credentials_, "An owner's, for those masters");
+    flags.add("--echo", &echo_, "Where `poolkv-bench echo` runs beside one of them");
+    flags.add("--name", &name_, "Starts the owners' names; differs between machines");
+    flags.add("--start-at", &start_at_, "Unix time at which to start the load, once filled");
+  }
+
+  Result<Report> run() override {
+    if (Result<> ready = prepare(); !ready) {
+      return ready.error();
+    }
+    std::vector<std::jthread> threads;
+    for (Pod& pod : pods_) {
+      threads.emplace_back([&] { pod.run(phase_); });
+    }
+    Report report;
+    report.set("measures", std::string("the control plane only"));
+    const Result<> done = conduct(report);
+    phase_ = Phase::kOver;
+    threads.clear();
+    if (!done) {
+      return done.error();
+    }
+    conclude(report);
+    return report;
+  }
+
+ private:
+  Result<> prepare() {
+    if (owners_ < kFewestOwnersInPod || 2 * (restarting_ + lost_) > owners_) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "--owners must be at least 8, and twice those that restart or are lost"};
+    }
+    rlimit files{};
+    getrlimit(RLIMIT_NOFILE, &files);
+    files.rlim_cur = files.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &files);
+    if (addresses_.empty()) {
+      if (Result<> started = start_masters(); !started) {
+        return started;
+      }
+    }
+    const auto credentials =
+        credentials_.empty() ? net::Credentials() : net::Credentials::load(credentials_);
+    if (!credentials) {
+      return credentials.error();
+    }
+    const uint32_t pods = std::clamp(threads_, 1U, owners_ / kFewestOwnersInPod);
+    for (uint32_t pod = 0; pod < pods; ++pod) {
+      const auto share = [&](uint64_t total) { return (total + pods - 1 - pod) / pods; };
+      const auto cached = static_cast<size_t>(kCachedShareOfPool * 2 * ratio(keys_, owners_));
+      pods_.emplace_back(Pod::Options{
+          .owner = {name_ + std::to_string(pod) + "-", addresses_, *credentials, cached},
+          .owners = share(owners_),
+          .keys = share(keys_),
+          .load = load_,
+          .restarting = share(restarting_),
+          .lost = share(lost_),
+          .burst = share(burst_)});
+    }
+    return {};
+  }
+
+  Result<> start_masters() {
+    // Two real owners come with a cluster. Their pools are too small to be chosen for anything.
+    auto launched = ScratchCluster::launch(
+        {.masters = masters_,
+         .owners = 2,
+         .pools = {16 * kMiB},
+         .settings = {.shard_replicas = 3, .shards = static_cast<uint16_t>(shards_)},
+         .tls = !no_tls_,
+         .programs = programs_});
+    if (!launched) {
+      return launched.error();
+    }
+    scratch_ = std::move(*launched);
+    cluster_ = scratch_->nodes();
+    for (const local::Node& master : cluster_.masters) {
+      addresses_.push_back(master.address);
+    }
+    credentials_ = no_tls_ ? "" : cluster_.dir + "/credentials/owner";
+    auto echo = EchoServer::start("127.0.0.1:0", cluster_.dir);
+    if (!echo) {
+      return echo.error();
+    }
+    echo_server_ = std::move(*echo);
+    echo_ = echo_server_->address();
+    return {};
+  }
+
+  Result<> conduct(Report& report) {
+    Result<> done = complete(Phase::kJoining, "join_seconds", report);
+    if (done) {
+      done = complete(Phase::kFilling, "fill_seconds", report);
+    }
+    if (done) {
+      std::this_thread::sleep_until(std::chrono::system_clock::from_time_t(time_t(start_at_)));
+      phase_ = Phase::kWarming;
+      std::this_thread::sleep_for(3s);
+      done = measure_calm(report);
+    }
+    if (done && has_fault()) {
+      done = measure_fault();
+    }
+    if (done) {
+      done = complete(Phase::kSettling, "settle_seconds", report);
+    }
+    return done ? complete(Phase::kSweeping, "sweep_seconds", report) : done;
+  }
+
+  Result<> complete(Phase phase, const std::string& figure, Report& report) {
+    const Time start = Clock::now();
+    phase_ = phase;
+    while (!std::ranges::all_of(pods_, [&](const Pod& pod) { return pod.has_finished(phase); })) {
+      if (Clock::now() - start > kLongestPhase) {
+        return Error{ErrorCode::kSystem, "the masters stopped answering, at " + figure};
+      }
+      std::this_thread::sleep_for(20ms);
+    }
+    report.set(figure, in_seconds(Clock::now() - start));
+    return {};
+  }
+
+  Result<> measure_calm(Report& report) {
+    std::vector<pid_t> pids;
+    for (const local::Node& master : cluster_.masters) {
+      pids.push_back(master.pid);
+    }
+    CpuMeter masters(pids);
+    CpuMeter driver({getpid()});
+    const Time end = Clock::now() + std::chrono::seconds(calm_seconds_);
+    phase_ = Phase::kCalm;
+    Result<> measured = echo_.empty() ? Result<>() : measure_yardsticks(echo_, end, yardsticks_);
+    sleep_until(end);
+    phase_ = Phase::kWarming;
+    report.set("cores.owners", driver.read().process_seconds / calm_seconds_);
+    if (scratch_) {
+      const Footprint footprint = footprint_of(cluster_);
+      report.set("cores.masters", masters.read().process_seconds / calm_seconds_);
+      report.set("masters.memory_bytes", footprint.memory_bytes);
+      report.set("masters.memory_bytes_per_replica",
+                 ratio(footprint.memory_bytes, keys_ * std::min(masters_, 3U)));
+      report.set("masters.disk_bytes", footprint.disk_bytes);
+    }
+    return measured;
+  }
+
+  Result<> measure_fault() {
+    NodeFaults faults(cluster_, local::Lifetime::kWithCaller);
+    fault_began_ = Clock::now();
+    phase_ = Phase::kFault;
+    if (fault_ != "none") {
+      const auto what = std::ranges::find(kMishapNames, fault_) - std::begin(kMishapNames);
+      const auto hit = faults.inflict({.what = Mishap(what), .role = Role::kMasterLeader});
+      if (!hit) {
+        return hit.error();
+      }
+    }
+    sleep_until(fault_began_ + std::chrono::seconds(fault_seconds_ > 0 ? fault_seconds_ : 10));
+    faults.end();
+    return {};
+  }
+
+  bool has_fault() const {
+    return fault_ != "none" || fault_seconds_ + restarting_ + lost_ + burst_ > 0;
+  }
+
+  void conclude(Report& report) {
+    const auto tally = std::make_unique<Tally>();
+    for (const Pod& pod : pods_) {
+      tally->merge(pod.tally());
+    }
+    report_calm(*tally, yardsticks_, calm_seconds_, report);
+    if (has_fault()) {
+      report_fault(*tally, fault_began_, report);
+    }
+    report.set("keys.saved", tally->saved_keys);
+    report.set("keys.doubtful", tally->doubtful_keys);
+    const Result<admin::Access> access = cluster_.access();
+    if (scratch_ && access) {
+      if (const auto status = admin::fetch_status(*access, 10s); status && status->is_complete()) {
+        const uint64_t known = tally->saved_keys + tally->doubtful_keys;
+        report.set("keys.on_masters", status->values);
+        report.set("keys.leaked", status->values - std::min(status->values, known));
+      }
+    }
+    report.set("checked_answers", tally->checked_answers);
+    report.set("wrong_answers", tally->wrong_answers);
+  }
+
+  uint32_t owners_ = 60;
+  double load_ = 1;
+  uint64_t keys_ = 2'000'000;
+  uint32_t calm_seconds_ = 20;
+  uint32_t threads_ = std::max(1U, usable_cores() / 3);
+  uint32_t masters_ = 3;
+  uint32_t shards_ = protocol::Settings{}.shards;
+  bool no_tls_ = false;
+  std::string programs_;
+  std::string fault_ = "none";
+  uint32_t fault_seconds_ = 0;
+  uint32_t restarting_ = 0;
+  uint32_t lost_ = 0;
+  uint64_t burst_ = 0;
+  std::vector<std::string> addresses_;
+  std::string credentials_;
+  std::string echo_;
+  std::string name_ = "s";
+  uint64_t start_at_ = 0;
+
+  std::unique_ptr<ScratchCluster> scratch_;
+  local::Cluster cluster_;
+  std::unique_ptr<EchoServer> echo_server_;
+  std::atomic<Phase> phase_ = Phase::kJoining;
+  std::deque<Pod> pods_;
+  Yardsticks yardsticks_;
+  Time fault_began_;
+};
+
+const Registration<ControlCommand> kControl("control", "Load the masters with synthetic owners");
+
+}  // namespace
+}  // namespace poolkv::bench::control

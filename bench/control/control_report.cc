@@ -1,0 +1,84 @@
+#include "bench/control/control_report.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+
+namespace poolkv::bench::control {
+namespace {
+
+void report_waits(const std::string& path, const Waits& waits, Report& report) {
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    report.set(path + "." + kKindNames[kind] + "_us", waits[kind]);
+  }
+}
+
+}  // namespace
+
+void Tally::merge(const Tally& other) {
+  for (size_t kind = 0; kind < kKinds; ++kind) {
+    calm[kind].merge(other.calm[kind]);
+    affected[kind].merge(other.affected[kind]);
+    others[kind].merge(other.others[kind]);
+  }
+  for (const auto count :
+       {&Tally::wrong_answers, &Tally::checked_answers, &Tally::refusals, &Tally::leases_lost,
+        &Tally::elections, &Tally::asked_again, &Tally::repairs, &Tally::frames_sent,
+        &Tally::burst_sent, &Tally::burst_committed, &Tally::burst_aborted, &Tally::saved_keys,
+        &Tally::doubtful_keys}) {
+    this->*count += other.*count;
+  }
+  burst_ended = std::max(burst_ended, other.burst_ended);
+}
+
+Footprint footprint_of(const local::Cluster& cluster) {
+  Footprint footprint;
+  for (const local::Node& master : cluster.masters) {
+    uint64_t mapped_pages = 0;
+    uint64_t resident_pages = 0;
+    std::ifstream("/proc/" + std::to_string(master.pid) + "/statm") >> mapped_pages >>
+        resident_pages;
+    footprint.memory_bytes += resident_pages * getpagesize();
+    std::error_code gone;
+    for (const auto& file : std::filesystem::directory_iterator(master.data_dir, gone)) {
+      const uint64_t size = file.file_size(gone);
+      footprint.disk_bytes += gone ? 0 : size;
+    }
+  }
+  return footprint;
+}
+
+void report_calm(const Tally& tally, const Yardsticks& yardsticks, double seconds, Report& report) {
+  report.set("per_second.lookups", ratio(tally.calm[kLookup].count(), seconds));
+  report.set("per_second.puts", ratio(tally.calm[kPut].count(), seconds));
+  report.set("per_second.evictions", ratio(tally.calm[kEviction].count(), seconds));
+  report.set("per_second.refusals", ratio(tally.refusals, seconds));
+  report.set("per_second.frames_to_masters", ratio(tally.frames_sent, seconds));
+  report.set("leases_lost", tally.leases_lost);
+  report.set("elections_heard", tally.elections);
+  report_waits("calm", tally.calm, report);
+  report.set("bare.round_trip_us", yardsticks.round_trip);
+  report.set("bare.fdatasync_us", yardsticks.fdatasync);
+  const double round_trip = yardsticks.round_trip.percentile_us(0.99);
+  report.set("p99_over_bare.lookup", ratio(tally.calm[kLookup].percentile_us(0.99), round_trip));
+  report.set("p99_over_bare.commit", ratio(tally.calm[kPut].percentile_us(0.99),
+                                           round_trip + yardsticks.fdatasync.percentile_us(0.99)));
+}
+
+void report_fault(const Tally& tally, Time began, Report& report) {
+  report_waits("affected_shards", tally.affected, report);
+  report_waits("other_shards", tally.others, report);
+  report.set("other_shards.lookup_p99_over_calm", ratio(tally.others[kLookup].percentile_us(0.99),
+                                                        tally.calm[kLookup].percentile_us(0.99)));
+  report.set("asked_again", tally.asked_again);
+  report.set("repairs", tally.repairs);
+  if (tally.burst_committed + tally.burst_aborted > 0) {
+    report.set("burst.sent_at_once", tally.burst_sent);
+    report.set("burst.committed", tally.burst_committed);
+    report.set("burst.aborted", tally.burst_aborted);
+    report.set("burst.seconds", in_seconds(tally.burst_ended - began));
+  }
+}
+
+}  // namespace poolkv::bench::control

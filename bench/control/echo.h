@@ -1,0 +1,39 @@
+// The yardsticks: a bare round trip to a master's machine, and an fdatasync on it.
+#pragma once
+
+#include <poolkv/result.h>
+
+#include <thread>
+
+#include "base/system.h"
+#include "bench/common/histogram.h"
+
+namespace poolkv::bench::control {
+
+class EchoServer {
+ public:
+  // Its scratch file goes in `folder`, which should be on the masters' disk.
+  static Result<std::unique_ptr<EchoServer>> start(const std::string& address,
+                                                   const std::string& folder);
+
+  EchoServer(Fd socket, Fd file);
+
+  std::string address() const;
+
+ private:
+  void serve(const std::stop_token& stop) const;
+
+  Fd socket_;
+  Fd file_;
+  std::jthread thread_;
+};
+
+struct Yardsticks {
+  Histogram round_trip;
+  Histogram fdatasync;
+};
+
+// Takes a sample every few milliseconds until `end`.
+Result<> measure_yardsticks(const std::string& echo_address, Time end, Yardsticks& into);
+
+}  // namespace poolkv::bench::control

@@ -1,0 +1,216 @@
+#include "bench/control/pod.h"
+
+#include <cmath>
+
+#include "base/system.h"
+
+namespace poolkv::bench::control {
+
+using State = KeyLedger::State;
+
+namespace {
+
+// A host's share: 2,000 lookups and 500 puts a second, in restores of 16 blocks and saves of 4.
+constexpr double kRequestsPerHostSecond = 125;
+constexpr uint64_t kMeanLookups = 16;
+constexpr uint64_t kMeanPuts = 4;
+constexpr double kChangesPerRequest = 0.04;
+
+constexpr Duration kTickInterval = 25ms;
+constexpr size_t kBatchPerOwner = 512;  // While filling and sweeping.
+
+}  // namespace
+
+Pod::Pod(Options options)
+    : options_(std::move(options)),
+      random_(entropy()),
+      commons_{.ledger = KeyLedger(entropy())},
+      owners_(options_.owners) {}
+
+void Pod::run(const std::atomic<Phase>& phase) {
+  for (size_t index = 0; index < owners_.size(); ++index) {
+    start_owner(index);
+  }
+  while (commons_.phase != Phase::kOver) {
+    if (const Phase next = phase; next != commons_.phase) {
+      enter(next);
+    }
+    const Time now = Clock::now();
+    tick_owners(now);
+    if (work(now)) {
+      finished_ = static_cast<int>(commons_.phase) + 1;
+    }
+    flush();
+    commons_.loop.run_once(next_tick_);
+  }
+  commons_.tally.saved_keys = commons_.ledger.count(State::kSaved);
+  commons_.tally.doubtful_keys = commons_.ledger.count(State::kDoubtful);
+}
+
+void Pod::start_owner(size_t index) {
+  SyntheticOwner::Options owner = options_.owner;
+  owner.name += std::to_string(index);
+  owners_[index] = std::make_unique<SyntheticOwner>(commons_, owner);
+}
+
+SyntheticOwner* Pod::draw_owner() {
+  while (true) {
+    // Uneven: the busiest hosts have about twice the traffic of the quietest.
+    const double place = std::pow(random_.fraction(), 1.2) * static_cast<double>(owners_.size());
+    SyntheticOwner* owner = owners_[static_cast<size_t>(place)].get();
+    if (owner != nullptr && registered_.contains(owner->incarnation())) {
+      return owner;
+    }
+  }
+}
+
+size_t Pod::unanswered() const {
+  size_t count = 0;
+  for (const auto& [incarnation, owner] : registered_) {
+    count += owner->unanswered();
+  }
+  return count;
+}
+
+void Pod::enter(Phase phase) {
+  commons_.phase = phase;
+  if (phase == Phase::kWarming) {
+    next_request_ = Clock::now();
+  }
+  if (phase != Phase::kFault) {
+    return;
+  }
+  for (size_t gone = 0; gone < options_.restarting + options_.lost; ++gone) {
+    const size_t index = owners_.size() - 1 - gone;
+    registered_.erase(owners_[index]->incarnation());
+    owners_[index].reset();
+    if (gone < options_.restarting) {
+      start_owner(index);
+    }
+  }
+  for (uint64_t count = 0; count < options_.burst; ++count) {
+    put(*draw_owner(), commons_.ledger.add(), Clock::now(), true);
+  }
+  for (const auto& [incarnation, owner] : registered_) {
+    commons_.tally.burst_sent += options_.burst > 0 ? owner->writes_in_flight() : 0;
+  }
+}
+
+bool Pod::work(Time now) {
+  switch (commons_.phase) {
+    case Phase::kJoining:
+      return registered_.size() == owners_.size();
+    case Phase::kFilling:
+      return fill();
+    case Phase::kSettling:
+      return unanswered() == 0;
+    case Phase::kSweeping:
+      return sweep();
+    case Phase::kOver:
+      return true;
+    default:
+      make_due_requests(now);
+      evict_surplus(now);
+      return true;
+  }
+}
+
+bool Pod::fill() {
+  KeyLedger& ledger = commons_.ledger;
+  const auto missing = [&] {
+    return ledger.count(State::kSaved) + ledger.count(State::kChanging) < options_.keys;
+  };
+  for (const auto& owner : owners_) {
+    for (size_t count = owner->unanswered() == 0 ? kBatchPerOwner : 0; count > 0 && missing();
+         --count) {
+      put(*owner, ledger.add(), Clock::now());
+    }
+  }
+  return ledger.count(State::kSaved) >= options_.keys;
+}
+
+// Every acknowledged put must be there, and every ended value gone.
+bool Pod::sweep() {
+  const KeyLedger& ledger = commons_.ledger;
+  next_to_sweep_ = std::max(next_to_sweep_, ledger.first());
+  for (const auto& [incarnation, owner] : registered_) {
+    for (size_t count = owner->unanswered() == 0 ? kBatchPerOwner : 0;
+         count > 0 && next_to_sweep_ < ledger.end(); --count) {
+      owner->look_up(next_to_sweep_++, Clock::now());
+    }
+  }
+  return next_to_sweep_ == ledger.end() && unanswered() == 0;
+}
+
+void Pod::make_due_requests(Time now) {
+  const double rate = kRequestsPerHostSecond * options_.load * static_cast<double>(owners_.size());
+  // A pod that has fallen behind still reads its answers in between.
+  for (size_t made = 0; next_request_ <= now && made < 4 * owners_.size(); ++made) {
+    make_request(next_request_);
+    const double gap = -std::log(1 - random_.fraction()) / rate;
+    next_request_ += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(gap));
+  }
+  alarm_.ring_by(next_request_);
+}
+
+void Pod::make_request(Time due) {
+  KeyLedger& ledger = commons_.ledger;
+  SyntheticOwner& owner = *draw_owner();
+  for (uint64_t count = 1 + random_.below(2 * kMeanLookups - 1); count > 0; --count) {
+    owner.look_up(ledger.draw(random_), due);
+  }
+  for (uint64_t count = random_.below(2 * kMeanPuts + 1); count > 0; --count) {
+    put(owner, ledger.add(), due);
+  }
+  if (const uint64_t key = ledger.draw(random_);
+      random_.fraction() < kChangesPerRequest && ledger.entry(key).state == State::kSaved) {
+    random_.below(2) == 0 ? put(owner, key, due) : owner.erase(key, due);
+  }
+  // So that a pod that is behind does not batch more than a real host could.
+  owner.flush();
+}
+
+void Pod::put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst) {
+  const SyntheticOwner* other = &writer;
+  while (other == &writer) {
+    other = draw_owner();
+  }
+  writer.put(key, other->incarnation(), due, is_burst);
+}
+
+void Pod::evict_surplus(Time now) {
+  KeyLedger& ledger = commons_.ledger;
+  for (size_t made = 0; ledger.count(State::kSaved) > options_.keys && made < 64; ++made) {
+    const std::optional<uint64_t> key = ledger.take_oldest();
+    if (!key) {
+      return;
+    }
+    const auto [first, second] = ledger.entry(*key).holders;
+    const bool by_first = !ledger.is_gone(first) && (ledger.is_gone(second) || *key % 2 == 0);
+    registered_.at(by_first ? first : second)->evict(*key, now);
+  }
+}
+
+// One owner at a time, so that their renewals are spread out as in a real fleet.
+void Pod::tick_owners(Time now) {
+  next_tick_ = std::max(next_tick_, now - kTickInterval);
+  for (; next_tick_ <= now; next_tick_ += kTickInterval / static_cast<int>(owners_.size())) {
+    SyntheticOwner* owner = owners_[next_to_tick_++ % owners_.size()].get();
+    if (owner == nullptr) {
+      continue;
+    }
+    owner->tick();
+    if (!registered_.contains(owner->incarnation()) && owner->is_ready()) {
+      registered_[owner->incarnation()] = owner;
+    }
+  }
+}
+
+void Pod::flush() {
+  for (SyntheticOwner* owner : commons_.busy) {
+    owner->flush();
+  }
+  commons_.busy.clear();
+}
+
+}  // namespace poolkv::bench::control

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <atomic>
+
+#include "bench/control/synthetic_owner.h"
+#include "net/timer.h"
+
+namespace poolkv::bench::control {
+
+// Some owners on one thread. They read and hold only each other's keys, so that one ledger with no
+// lock knows every right answer. The masters cannot tell.
+class Pod {
+ public:
+  struct Options {
+    SyntheticOwner::Options owner;  // Its name is a prefix.
+    size_t owners = 0;
+    uint64_t keys = 0;
+    double load = 1;  // Times the user's rate for each host.
+    // When the fault phase begins:
+    size_t restarting = 0;
+    size_t lost = 0;
+    uint64_t burst = 0;
+  };
+
+  explicit Pod(Options options);
+
+  // Follows `phase` until it is kOver.
+  void run(const std::atomic<Phase>& phase);
+  // The latest phase whose work is done.
+  bool has_finished(Phase phase) const { return finished_ > static_cast<int>(phase); }
+  const Tally& tally() const { return commons_.tally; }
+
+ private:
+  void start_owner(size_t index);
+  SyntheticOwner* draw_owner();
+  size_t unanswered() const;
+
+  void enter(Phase phase);
+  bool work(Time now);
+  bool fill();
+  bool sweep();
+  void make_due_requests(Time now);
+  void make_request(Time due);
+  void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
+  void evict_surplus(Time now);
+  void tick_owners(Time now);
+  void flush();
+
+  Options options_;
+  Random random_;
+  Commons commons_;
+  net::Timer alarm_{commons_.loop, [] {}};
+  std::vector<std::unique_ptr<SyntheticOwner>> owners_;
+  absl::flat_hash_map<Incarnation, SyntheticOwner*> registered_;
+
+  std::atomic<int> finished_ = 0;
+  Time next_request_;
+  Time next_tick_;
+  size_t next_to_tick_ = 0;
+  uint64_t next_to_sweep_ = 0;
+};
+
+}  // namespace poolkv::bench::control

@@ -1,0 +1,310 @@
+#include "bench/control/synthetic_owner.h"
+
+#include "base/overloaded.h"
+#include "base/system.h"
+#include "protocol/timing.h"
+
+namespace poolkv::bench::control {
+
+using protocol::WriteOutcome;
+using State = KeyLedger::State;
+
+namespace {
+
+constexpr size_t kMostLookups = 2048;
+constexpr uint64_t kPoolBytes = 64 * kGiB;
+
+}  // namespace
+
+SyntheticOwner::SyntheticOwner(Commons& commons, const Options& options)
+    : commons_(commons),
+      ledger_(commons.ledger),
+      cached_copies_(options.cached_copies),
+      context_{.identity = {options.name, options.name, "127.0.0.1:1", kPoolBytes, entropy()}},
+      masters_(context_, *this,
+               {.cut_off = [this](GroupId shard) { on_cut_off(shard); },
+                .serving = [this](GroupId shard) { on_serving(shard); }}),
+      links_(commons.loop, {net::Role::kOwner, options.name}, options.credentials, *this),
+      renewals_(protocol::kRenewalInterval) {
+  links_.dial(options.masters);
+}
+
+SyntheticOwner::~SyntheticOwner() {
+  std::erase(commons_.busy, this);
+  ledger_.on_owner_gone(context_.self);
+  for (const uint64_t key : writing_) {
+    ledger_.set(key, State::kDoubtful);
+  }
+  for (const auto& [value, eviction] : evictions_) {
+    ledger_.set(eviction.key, State::kDoubtful);
+  }
+}
+
+bool SyntheticOwner::is_ready() const {
+  return masters_.has_every_lease(Clock::now());
+}
+
+void SyntheticOwner::look_up(uint64_t key, Time due) {
+  wake();
+  const Digest digest = ledger_.digest(key);
+  if (lookups_.size() >= kMostLookups) {
+    commons_.tally.refusals += commons_.phase == Phase::kCalm ? 1 : 0;
+  } else if (const auto [entry, is_new] = lookups_.try_emplace(digest, Asked{key, due}); is_new) {
+    entry->second.then = ledger_.entry(key);
+    send_lookup(digest, entry->second);
+  }
+}
+
+void SyntheticOwner::put(uint64_t key, Incarnation other_holder, Time due, bool is_burst) {
+  const bool is_new = ledger_.entry(key).state == State::kChanging;
+  const State unchanged = is_new ? State::kAbsent : State::kSaved;
+  if (refuses_write(key, unchanged)) {
+    commons_.tally.burst_aborted += is_burst ? 1 : 0;
+    return;
+  }
+  const Digest digest = ledger_.digest(key);
+  const WriteId id = writes_.begin(digest);
+  const protocol::Value value{digest, id, kMiB, KeyLedger::checksum(digest, id)};
+  writes_.submit(digest, id, protocol::Put{value, {id.writer, other_holder}},
+                 [=, this](WriteOutcome outcome) {
+                   writing_.erase(key);
+                   Tally& tally = commons_.tally;
+                   if (outcome == WriteOutcome::kApplied) {
+                     ledger_.set(key, {id, {id.writer, other_holder}, State::kSaved});
+                   } else {
+                     ledger_.set(key, unchanged);
+                   }
+                   if (is_burst) {
+                     ++(outcome == WriteOutcome::kApplied ? tally.burst_committed
+                                                          : tally.burst_aborted);
+                     tally.burst_ended = context_.now;
+                   } else {
+                     record(is_new ? kPut : kChange, digest, due);
+                   }
+                 });
+}
+
+void SyntheticOwner::erase(uint64_t key, Time due) {
+  if (refuses_write(key, State::kSaved)) {
+    return;
+  }
+  const Digest digest = ledger_.digest(key);
+  const WriteId id = writes_.begin(digest);
+  writes_.submit(digest, id, protocol::Delete{id, digest}, [=, this](WriteOutcome outcome) {
+    writing_.erase(key);
+    ledger_.set(key, outcome == WriteOutcome::kApplied ? State::kAbsent : State::kSaved);
+    record(kChange, digest, due);
+  });
+}
+
+void SyntheticOwner::evict(uint64_t key, Time due) {
+  wake();
+  const KeyLedger::Entry entry = ledger_.entry(key);
+  ledger_.set(key, State::kChanging);
+  send_eviction(evictions_[entry.value] = {key, due, entry});
+}
+
+void SyntheticOwner::tick() {
+  wake();
+  const bool is_renewal_due = renewals_.due(context_.now);
+  if (is_renewal_due) {
+    masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.load = {context_.self}}});
+  }
+  masters_.renew(is_renewal_due);
+}
+
+void SyntheticOwner::flush() {
+  is_busy_ = false;
+  masters_.flush();
+}
+
+void SyntheticOwner::on_link_up(LinkId link, const net::Peer& /*peer*/) {
+  wake();
+  masters_.on_link_up(link);
+}
+
+bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
+  wake();
+  const Overloaded handle{
+      [&](const protocol::ShardReply& reply) {
+        if (masters_.is_current(link, reply)) {
+          on_reply(reply);
+        }
+      },
+      [&](const protocol::Leading& leading) {
+        commons_.tally.elections += commons_.phase == Phase::kCalm ? 1 : 0;
+        masters_.on_leading(link, leading);
+      },
+      [&](const protocol::FleetUpdate& update) { on_update(update); },
+      [&](const auto& /*meant for the tool*/) {},
+  };
+  return decode_each<protocol::FromMaster>(
+      payload, [&](const protocol::FromMaster& message) { std::visit(handle, message); });
+}
+
+void SyntheticOwner::on_link_down(LinkId link) {
+  wake();
+  masters_.on_link_down(link);
+}
+
+void SyntheticOwner::send_to_master(LinkId link, ByteSpan batch) {
+  commons_.tally.frames_sent += commons_.phase == Phase::kCalm ? 1 : 0;
+  links_.send(link, batch);
+}
+
+void SyntheticOwner::wake() {
+  if (!std::exchange(is_busy_, true)) {
+    context_.now = Clock::now();
+    commons_.busy.push_back(this);
+  }
+}
+
+void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
+  fleet_version_ = std::max(fleet_version_, update.version);
+  if (context_.self != Incarnation{}) {
+    return;
+  }
+  context_.settings = update.settings;
+  for (const protocol::Member& member : update.changed) {
+    if (member.identity.nonce == context_.identity.nonce) {
+      context_.self = member.incarnation;
+      return;
+    }
+    if (member.identity.name == context_.identity.name) {
+      predecessor_ = member.incarnation;
+    }
+  }
+  masters_.send_to_root(protocol::Register{context_.identity, predecessor_});
+}
+
+void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
+  const GroupId shard = reply.shard;
+  const Overloaded handle{
+      [&](const protocol::Renewed& renewed) { masters_.on_renewed(shard, renewed.sent); },
+      [&](const protocol::Lapsed&) { masters_.on_lapsed(shard); },
+      [&](const protocol::Found& found) { on_answer(found.record.value.key, &found); },
+      [&](const protocol::Missing& missing) { on_answer(missing.key, nullptr); },
+      [&](const protocol::Released& released) { on_evicted(released.value); },
+      [&](const protocol::Revoke& revoke) {
+        on_evicted(revoke.value);
+        masters_.confirm_revocation(shard, revoke);
+      },
+      [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
+      [&](const protocol::Repair& repair) {
+        const protocol::Value& value = repair.record.value;
+        const WriteId id = writes_.begin(value.key);
+        writes_.submit(value.key, id, protocol::Adopt{id, value.key, value.id, repair.replaces},
+                       [this](WriteOutcome outcome) {
+                         commons_.tally.repairs += outcome == WriteOutcome::kApplied ? 1 : 0;
+                       });
+      },
+      [&](const auto& /*about the bytes*/) {},
+  };
+  std::visit(handle, reply.body);
+}
+
+void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* found) {
+  const auto entry = lookups_.extract(digest);
+  Tally& tally = commons_.tally;
+  if (!entry) {
+    ++tally.wrong_answers;
+    return;
+  }
+  const auto& [key, due, then, is_sent] = entry.mapped();
+  record(kLookup, digest, due);
+  const WriteId value = found != nullptr ? found->record.value.id : WriteId{};
+  bool is_right = !found || found->record.value.checksum == KeyLedger::checksum(digest, value);
+  const KeyLedger::Entry now = ledger_.entry(key);
+  if (then.state == State::kAbsent || (then.state == State::kSaved && now.state == State::kSaved &&
+                                       then.value == now.value)) {
+    ++tally.checked_answers;
+    is_right = is_right && value == (then.state == State::kSaved ? then.value : WriteId{});
+  }
+  tally.wrong_answers += is_right ? 0 : 1;
+  if (found == nullptr || !found->granted) {
+    return;
+  }
+  cache_.push_back({digest, value});
+  if (cache_.size() > cached_copies_) {
+    masters_.send_lazily(context_.shard_of(cache_.front().key), cache_.front());
+    cache_.pop_front();
+  }
+}
+
+void SyntheticOwner::on_evicted(WriteId value) {
+  if (const auto entry = evictions_.extract(value)) {
+    ledger_.set(entry.mapped().key, State::kAbsent);
+    record(kEviction, ledger_.digest(entry.mapped().key), entry.mapped().due);
+  }
+}
+
+void SyntheticOwner::on_cut_off(GroupId shard) {
+  writes_.on_cut_off(shard);
+  if (commons_.phase >= Phase::kCalm && context_.self != Incarnation{}) {
+    affected_.insert(shard);
+  }
+  const auto unsend = [&](Asked& asked) {
+    if (context_.shard_of(ledger_.digest(asked.key)) == shard) {
+      commons_.tally.asked_again += std::exchange(asked.is_sent, false) ? 1 : 0;
+    }
+  };
+  for (auto& [digest, asked] : lookups_) {
+    unsend(asked);
+  }
+  for (auto& [value, asked] : evictions_) {
+    unsend(asked);
+  }
+}
+
+void SyntheticOwner::on_serving(GroupId shard) {
+  commons_.tally.leases_lost += commons_.phase == Phase::kCalm ? 1 : 0;
+  writes_.on_serving(shard);
+  for (auto& [digest, asked] : lookups_) {
+    send_lookup(digest, asked);
+  }
+  for (auto& [value, asked] : evictions_) {
+    send_eviction(asked);
+  }
+}
+
+void SyntheticOwner::send_lookup(const Digest& digest, Asked& asked) {
+  const GroupId shard = context_.shard_of(digest);
+  if (!asked.is_sent && masters_.can_ask(shard)) {
+    asked.is_sent = true;
+    const bool is_use = commons_.phase != Phase::kSweeping;
+    masters_.send(shard, protocol::Lookup{digest, is_use, is_use});
+  }
+}
+
+void SyntheticOwner::send_eviction(Asked& asked) {
+  const Digest digest = ledger_.digest(asked.key);
+  const GroupId shard = context_.shard_of(digest);
+  if (!asked.is_sent && masters_.can_ask(shard)) {
+    asked.is_sent = true;
+    masters_.send(shard, protocol::Evict{digest, asked.then.value, 1});
+  }
+}
+
+bool SyntheticOwner::refuses_write(uint64_t key, State back_to) {
+  wake();
+  const bool refuses = writes_.is_overloaded(ledger_.digest(key));
+  ledger_.set(key, refuses ? back_to : State::kChanging);
+  if (refuses) {
+    commons_.tally.refusals += commons_.phase == Phase::kCalm ? 1 : 0;
+  } else {
+    writing_.insert(key);
+  }
+  return refuses;
+}
+
+void SyntheticOwner::record(Kind kind, const Digest& digest, Time due) {
+  Tally& tally = commons_.tally;
+  const Duration wait = Clock::now() - due;
+  if (commons_.phase == Phase::kCalm) {
+    tally.calm[kind].record(wait);
+  } else if (commons_.phase == Phase::kFault) {
+    (affected_.contains(context_.shard_of(digest)) ? tally.affected : tally.others)[kind].record(wait);
+  }
+}
+
+}  // namespace poolkv::bench::control

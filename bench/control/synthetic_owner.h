@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "bench/control/key_ledger.h"
+#include "bench/control/tally.h"
+#include "net/links.h"
+#include "owner/core/shard_writes.h"
+
+namespace poolkv::bench::control {
+
+class SyntheticOwner;
+
+// What the owners of one pod share.
+struct Commons {
+  net::EventLoop loop;
+  KeyLedger ledger;
+  Tally tally;
+  Phase phase = Phase::kJoining;
+  std::vector<SyntheticOwner*> busy;  // They have something to send.
+};
+
+// An owner with no pool and no workers. Its links, leases and writes are the real owner's code.
+class SyntheticOwner : private net::LinkEvents, private owner::MasterLinks::Surface {
+ public:
+  struct Options {
+    std::string name;
+    std::vector<std::string> masters;
+    net::Credentials credentials;
+    size_t cached_copies = 0;
+  };
+
+  SyntheticOwner(Commons& commons, const Options& options);
+  ~SyntheticOwner() override;
+
+  Incarnation incarnation() const { return context_.self; }
+  bool is_ready() const;
+  size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
+  size_t writes_in_flight() const { return writes_.in_flight(); }
+
+  void look_up(uint64_t key, Time due);
+  // `key` is new, or saved and to be overwritten.
+  void put(uint64_t key, Incarnation other_holder, Time due, bool is_burst);
+  void erase(uint64_t key, Time due);
+  void evict(uint64_t key, Time due);
+
+  void tick();
+  void flush();
+
+ private:
+  struct Asked {
+    uint64_t key = 0;
+    Time due;
+    KeyLedger::Entry then;
+    bool is_sent = false;
+  };
+
+  void on_link_up(LinkId link, const net::Peer& peer) override;
+  bool on_frame(LinkId link, ByteSpan payload) override;
+  void on_link_down(LinkId link) override;
+  void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
+  void send_to_master(LinkId link, ByteSpan batch) override;
+  void set_serving_lease(GroupId /*shard*/, Epoch /*epoch*/, Time /*deadline*/) override {}
+
+  void wake();
+  void on_update(const protocol::FleetUpdate& update);
+  void on_reply(const protocol::ShardReply& reply);
+  void on_answer(const Digest& digest, const protocol::Found* found);
+  void on_evicted(WriteId value);
+  void on_cut_off(GroupId shard);
+  void on_serving(GroupId shard);
+
+  void send_lookup(const Digest& digest, Asked& asked);
+  void send_eviction(Asked& asked);
+  bool refuses_write(uint64_t key, KeyLedger::State back_to);
+  void record(Kind kind, const Digest& digest, Time due);
+
+  Commons& commons_;
+  KeyLedger& ledger_;
+  size_t cached_copies_;
+  owner::Context context_;
+  owner::MasterLinks masters_;
+  owner::ShardWrites writes_{context_, masters_};
+  net::Links links_;
+
+  LogIndex fleet_version_{};
+  Incarnation predecessor_{};
+  Ticker renewals_;
+  bool is_busy_ = false;
+  absl::flat_hash_set<GroupId> affected_;
+
+  absl::flat_hash_map<Digest, Asked> lookups_;
+  absl::flat_hash_map<WriteId, Asked> evictions_;
+  absl::flat_hash_set<uint64_t> writing_;
+  std::deque<protocol::Forget> cache_;
+};
+
+}  // namespace poolkv::bench::control

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+
+#include "bench/common/histogram.h"
+
+namespace poolkv::bench::control {
+
+enum class Phase : uint8_t { kJoining, kFilling, kWarming, kCalm, kFault, kSettling, kSweeping, kOver };
+
+enum Kind : uint8_t { kLookup, kPut, kEviction, kChange, kKinds };
+inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "eviction",
+                                                            "overwrite_or_delete"};
+
+// Waits, each counted from when its request was due.
+using Waits = std::array<Histogram, kKinds>;
+
+struct Tally {
+  Waits calm;
+  Waits affected;  // After the fault, on shards whose leader changed.
+  Waits others;    // After the fault, on the rest.
+
+  uint64_t wrong_answers = 0;
+  uint64_t checked_answers = 0;  // Those for which only one answer was right.
+  uint64_t refusals = 0;         // While calm, by an owner whose queue was full.
+  uint64_t leases_lost = 0;      // While calm.
+  uint64_t elections = 0;        // While calm, once for each owner that heard of one.
+  uint64_t asked_again = 0;      // Lookups and evictions that had to be repeated in a new epoch.
+  uint64_t repairs = 0;
+  uint64_t frames_sent = 0;  // While calm.
+
+  uint64_t burst_sent = 0;  // Of the burst, those that had left their owner when the fault came.
+  uint64_t burst_committed = 0;
+  uint64_t burst_aborted = 0;
+  Time burst_ended;
+
+  uint64_t saved_keys = 0;  // At the end.
+  uint64_t doubtful_keys = 0;
+
+  void merge(const Tally& other);
+};
+
+}  // namespace poolkv::bench::control
