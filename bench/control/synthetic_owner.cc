@@ -20,9 +20,11 @@ SyntheticOwner::SyntheticOwner(Commons& commons, const Options& options)
     : commons_(commons),
       ledger_(commons.ledger),
       cached_copies_(options.cached_copies),
-      context_{.identity = {options.name, options.name, "127.0.0.1:1", kPoolBytes, entropy()}},
-      masters_(context_, *this,
-               {.cut_off = [this](GroupId shard) { on_cut_off(shard); },
+      situation_{.identity = {options.name, options.name, "127.0.0.1:1", kPoolBytes, entropy()}},
+      masters_(situation_,
+               {.transmit = [this](LinkId link, ByteSpan batch) { transmit(link, batch); },
+                .show_lease = [](GroupId, Epoch, Time) {},
+                .cut_off = [this](GroupId shard) { on_cut_off(shard); },
                 .serving = [this](GroupId shard) { on_serving(shard); }}),
       links_(commons.loop, {net::Role::kOwner, options.name}, options.credentials, *this),
       renewals_(protocol::kRenewalInterval) {
@@ -31,7 +33,7 @@ SyntheticOwner::SyntheticOwner(Commons& commons, const Options& options)
 
 SyntheticOwner::~SyntheticOwner() {
   std::erase(commons_.busy, this);
-  ledger_.on_owner_gone(context_.self);
+  ledger_.on_owner_gone(situation_.self);
   for (const uint64_t key : writing_) {
     ledger_.set(key, State::kDoubtful);
   }
@@ -65,23 +67,22 @@ void SyntheticOwner::put(uint64_t key, Incarnation other_holder, Time due, bool 
   const Digest digest = ledger_.digest(key);
   const WriteId id = writes_.begin(digest);
   const protocol::Value value{digest, id, kMiB, KeyLedger::checksum(digest, id)};
-  writes_.submit(digest, id, protocol::Put{value, {id.writer, other_holder}},
-                 [=, this](WriteOutcome outcome) {
-                   writing_.erase(key);
-                   Tally& tally = commons_.tally;
-                   if (outcome == WriteOutcome::kApplied) {
-                     ledger_.set(key, {id, {id.writer, other_holder}, State::kSaved});
-                   } else {
-                     ledger_.set(key, unchanged);
-                   }
-                   if (is_burst) {
-                     ++(outcome == WriteOutcome::kApplied ? tally.burst_committed
-                                                          : tally.burst_aborted);
-                     tally.burst_ended = context_.now;
-                   } else {
-                     record(is_new ? kPut : kChange, digest, due);
-                   }
-                 });
+  writes_.submit(
+      digest, id, protocol::Put{value, {id.writer, other_holder}}, [=, this](WriteOutcome outcome) {
+        writing_.erase(key);
+        Tally& tally = commons_.tally;
+        if (outcome == WriteOutcome::kApplied) {
+          ledger_.set(key, {id, {id.writer, other_holder}, State::kSaved});
+        } else {
+          ledger_.set(key, unchanged);
+        }
+        if (is_burst) {
+          ++(outcome == WriteOutcome::kApplied ? tally.burst_committed : tally.burst_aborted);
+          tally.burst_ended = situation_.now;
+        } else {
+          record(is_new ? kPut : kChange, digest, due);
+        }
+      });
 }
 
 void SyntheticOwner::erase(uint64_t key, Time due) {
@@ -106,9 +107,9 @@ void SyntheticOwner::evict(uint64_t key, Time due) {
 
 void SyntheticOwner::tick() {
   wake();
-  const bool is_renewal_due = renewals_.due(context_.now);
+  const bool is_renewal_due = renewals_.due(situation_.now);
   if (is_renewal_due) {
-    masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.load = {context_.self}}});
+    masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.load = {situation_.self}}});
   }
   masters_.renew(is_renewal_due);
 }
@@ -147,34 +148,34 @@ void SyntheticOwner::on_link_down(LinkId link) {
   masters_.on_link_down(link);
 }
 
-void SyntheticOwner::send_to_master(LinkId link, ByteSpan batch) {
+void SyntheticOwner::transmit(LinkId link, ByteSpan batch) {
   commons_.tally.frames_sent += commons_.phase == Phase::kCalm ? 1 : 0;
   links_.send(link, batch);
 }
 
 void SyntheticOwner::wake() {
   if (!std::exchange(is_busy_, true)) {
-    context_.now = Clock::now();
+    situation_.now = Clock::now();
     commons_.busy.push_back(this);
   }
 }
 
 void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
   fleet_version_ = std::max(fleet_version_, update.version);
-  if (context_.self != Incarnation{}) {
+  if (situation_.self != Incarnation{}) {
     return;
   }
-  context_.settings = update.settings;
+  situation_.settings = update.settings;
   for (const protocol::Member& member : update.changed) {
-    if (member.identity.nonce == context_.identity.nonce) {
-      context_.self = member.incarnation;
+    if (member.identity.nonce == situation_.identity.nonce) {
+      situation_.self = member.incarnation;
       return;
     }
-    if (member.identity.name == context_.identity.name) {
+    if (member.identity.name == situation_.identity.name) {
       predecessor_ = member.incarnation;
     }
   }
-  masters_.send_to_root(protocol::Register{context_.identity, predecessor_});
+  masters_.send_to_root(protocol::Register{situation_.identity, predecessor_});
 }
 
 void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
@@ -187,8 +188,9 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Released& released) { on_evicted(released.value); },
       [&](const protocol::Revoke& revoke) {
         on_evicted(revoke.value);
-        masters_.confirm_revocation(shard, revoke);
+        masters_.confirm_revocation(shard);
       },
+      [&](const protocol::Hurry&) { masters_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
       [&](const protocol::Repair& repair) {
         const protocol::Value& value = repair.record.value;
@@ -215,8 +217,8 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
   const WriteId value = found != nullptr ? found->record.value.id : WriteId{};
   bool is_right = !found || found->record.value.checksum == KeyLedger::checksum(digest, value);
   const KeyLedger::Entry now = ledger_.entry(key);
-  if (then.state == State::kAbsent || (then.state == State::kSaved && now.state == State::kSaved &&
-                                       then.value == now.value)) {
+  if (then.state == State::kAbsent ||
+      (then.state == State::kSaved && now.state == State::kSaved && then.value == now.value)) {
     ++tally.checked_answers;
     is_right = is_right && value == (then.state == State::kSaved ? then.value : WriteId{});
   }
@@ -226,7 +228,7 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
   }
   cache_.push_back({digest, value});
   if (cache_.size() > cached_copies_) {
-    masters_.send_lazily(context_.shard_of(cache_.front().key), cache_.front());
+    masters_.send_lazily(situation_.shard_of(cache_.front().key), cache_.front());
     cache_.pop_front();
   }
 }
@@ -240,11 +242,11 @@ void SyntheticOwner::on_evicted(WriteId value) {
 
 void SyntheticOwner::on_cut_off(GroupId shard) {
   writes_.on_cut_off(shard);
-  if (commons_.phase >= Phase::kCalm && context_.self != Incarnation{}) {
+  if (commons_.phase >= Phase::kCalm && situation_.self != Incarnation{}) {
     affected_.insert(shard);
   }
   const auto unsend = [&](Asked& asked) {
-    if (context_.shard_of(ledger_.digest(asked.key)) == shard) {
+    if (situation_.shard_of(ledger_.digest(asked.key)) == shard) {
       commons_.tally.asked_again += std::exchange(asked.is_sent, false) ? 1 : 0;
     }
   };
@@ -268,7 +270,7 @@ void SyntheticOwner::on_serving(GroupId shard) {
 }
 
 void SyntheticOwner::send_lookup(const Digest& digest, Asked& asked) {
-  const GroupId shard = context_.shard_of(digest);
+  const GroupId shard = situation_.shard_of(digest);
   if (!asked.is_sent && masters_.can_ask(shard)) {
     asked.is_sent = true;
     const bool is_use = commons_.phase != Phase::kSweeping;
@@ -278,10 +280,10 @@ void SyntheticOwner::send_lookup(const Digest& digest, Asked& asked) {
 
 void SyntheticOwner::send_eviction(Asked& asked) {
   const Digest digest = ledger_.digest(asked.key);
-  const GroupId shard = context_.shard_of(digest);
+  const GroupId shard = situation_.shard_of(digest);
   if (!asked.is_sent && masters_.can_ask(shard)) {
     asked.is_sent = true;
-    masters_.send(shard, protocol::Evict{digest, asked.then.value, 1});
+    masters_.send(shard, protocol::Evict{digest, asked.then.value, 1, situation_.self});
   }
 }
 
@@ -303,7 +305,8 @@ void SyntheticOwner::record(Kind kind, const Digest& digest, Time due) {
   if (commons_.phase == Phase::kCalm) {
     tally.calm[kind].record(wait);
   } else if (commons_.phase == Phase::kFault) {
-    (affected_.contains(context_.shard_of(digest)) ? tally.affected : tally.others)[kind].record(wait);
+    (affected_.contains(situation_.shard_of(digest)) ? tally.affected : tally.others)[kind].record(
+        wait);
   }
 }
 

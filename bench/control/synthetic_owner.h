@@ -22,7 +22,7 @@ struct Commons {
 };
 
 // An owner with no pool and no workers. Its links, leases and writes are the real owner's code.
-class SyntheticOwner : private net::LinkEvents, private owner::MasterLinks::Surface {
+class SyntheticOwner : private net::LinkEvents {
  public:
   struct Options {
     std::string name;
@@ -34,7 +34,7 @@ class SyntheticOwner : private net::LinkEvents, private owner::MasterLinks::Surf
   SyntheticOwner(Commons& commons, const Options& options);
   ~SyntheticOwner() override;
 
-  Incarnation incarnation() const { return context_.self; }
+  Incarnation incarnation() const { return situation_.self; }
   bool is_ready() const;
   size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
   size_t writes_in_flight() const { return writes_.in_flight(); }
@@ -60,9 +60,8 @@ class SyntheticOwner : private net::LinkEvents, private owner::MasterLinks::Surf
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
   void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
-  void send_to_master(LinkId link, ByteSpan batch) override;
-  void set_serving_lease(GroupId /*shard*/, Epoch /*epoch*/, Time /*deadline*/) override {}
 
+  void transmit(LinkId link, ByteSpan batch);
   void wake();
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);
@@ -79,9 +78,9 @@ class SyntheticOwner : private net::LinkEvents, private owner::MasterLinks::Surf
   Commons& commons_;
   KeyLedger& ledger_;
   size_t cached_copies_;
-  owner::Context context_;
+  owner::Situation situation_;
   owner::MasterLinks masters_;
-  owner::ShardWrites writes_{context_, masters_};
+  owner::ShardWrites writes_{situation_, masters_};
   net::Links links_;
 
   LogIndex fleet_version_{};

@@ -6,7 +6,16 @@
 
 namespace poolkv::bench::control {
 
-enum class Phase : uint8_t { kJoining, kFilling, kWarming, kCalm, kFault, kSettling, kSweeping, kOver };
+enum class Phase : uint8_t {
+  kJoining,
+  kFilling,
+  kWarming,
+  kCalm,
+  kFault,
+  kSettling,
+  kSweeping,
+  kOver
+};
 
 enum Kind : uint8_t { kLookup, kPut, kEviction, kChange, kKinds };
 inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "eviction",

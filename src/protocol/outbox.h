@@ -17,18 +17,32 @@ class Outbox {
   // Messages to a link that is not open are dropped.
   void close(LinkId link) { queues_.erase(link); }
 
-  void send(LinkId link, const Message& message) { add(link, message, &Queue::urgent, urgent_); }
+  void send(LinkId link, const Message& message) {
+    if (Queue* queue = add(link, message); queue && !std::exchange(queue->is_urgent, true)) {
+      urgent_.push_back(link);
+    }
+  }
 
-  // For hints, which ride with the link's next urgent message if one comes soon enough.
-  void send_lazily(LinkId link, const Message& message) { add(link, message, &Queue::lazy, lazy_); }
+  // For what nobody is waiting for. It rides with the link's next urgent message, and costs a send
+  // of its own only if the link stays quiet for a whole turn.
+  void send_lazily(LinkId link, const Message& message) {
+    if (Queue* queue = add(link, message); queue && !std::exchange(queue->is_lazy, true)) {
+      lazy_.push_back(link);
+    }
+  }
 
   // Calls `transmit(link, batch)` for all that is due.
   template <class Transmit>
   void flush(Time now, Transmit&& transmit) {
-    flush(&Queue::urgent, urgent_, transmit);
     if (lazy_turn_.due(now)) {
-      flush(&Queue::lazy, lazy_, transmit);
+      std::erase_if(lazy_, [&](LinkId link) { return !may_wait_longer(link); });
     }
+    for (const LinkId link : urgent_) {
+      if (Queue* queue = find(link)) {
+        empty(*queue, [&](ByteSpan batch) { transmit(link, batch); });
+      }
+    }
+    urgent_.clear();
   }
 
  private:
@@ -38,53 +52,56 @@ class Outbox {
   struct Queue {
     Bytes bytes;
     std::vector<size_t> cuts;
-    bool urgent = false;
-    bool lazy = false;
+    bool is_urgent = false;
+    bool is_lazy = false;
+    bool has_waited = false;  // Through a lazy turn.
   };
 
-  void add(LinkId link, const Message& message, bool Queue::*listed, std::vector<LinkId>& list) {
+  Queue* find(LinkId link) {
     const auto found = queues_.find(link);
-    if (found == queues_.end()) {
-      return;
-    }
-    Queue& queue = found->second;
-    if (queue.bytes.size() - (queue.cuts.empty() ? 0 : queue.cuts.back()) >= kBatchBytes) {
-      queue.cuts.push_back(queue.bytes.size());
-    }
-    encode(message, queue.bytes);
-    if (!std::exchange(queue.*listed, true)) {
-      list.push_back(link);
-    }
+    return found != queues_.end() ? &found->second : nullptr;
   }
 
-  template <class Transmit>
-  void flush(bool Queue::*listed, std::vector<LinkId>& list, Transmit& transmit) {
-    for (const LinkId link : list) {
-      const auto found = queues_.find(link);
-      if (found == queues_.end()) {
-        continue;
+  Queue* add(LinkId link, const Message& message) {
+    Queue* queue = find(link);
+    if (queue != nullptr) {
+      if (queue->bytes.size() - (queue->cuts.empty() ? 0 : queue->cuts.back()) >= kBatchBytes) {
+        queue->cuts.push_back(queue->bytes.size());
       }
-      Queue& queue = found->second;
-      queue.*listed = false;
-      if (queue.bytes.empty()) {
-        continue;
-      }
-      queue.cuts.push_back(queue.bytes.size());
-      size_t start = 0;
-      for (const size_t cut : queue.cuts) {
-        transmit(link, ByteSpan(queue.bytes).subspan(start, cut - start));
-        start = cut;
-      }
-      queue.cuts.clear();
-      queue.bytes.clear();
+      encode(message, queue->bytes);
     }
-    list.clear();
+    return queue;
+  }
+
+  bool may_wait_longer(LinkId link) {
+    Queue* queue = find(link);
+    if (queue == nullptr) {
+      return false;
+    }
+    queue->is_lazy = !queue->bytes.empty() && !std::exchange(queue->has_waited, true);
+    if (!queue->is_lazy && !queue->bytes.empty() && !std::exchange(queue->is_urgent, true)) {
+      urgent_.push_back(link);
+    }
+    return queue->is_lazy;
+  }
+
+  static void empty(Queue& queue, auto transmit) {
+    queue.cuts.push_back(queue.bytes.size());
+    size_t start = 0;
+    for (const size_t cut : queue.cuts) {
+      transmit(ByteSpan(queue.bytes).subspan(start, cut - start));
+      start = cut;
+    }
+    queue.cuts.clear();
+    queue.bytes.clear();
+    queue.is_urgent = false;
+    queue.has_waited = false;
   }
 
   std::unordered_map<LinkId, Queue> queues_;
   std::vector<LinkId> urgent_;
   std::vector<LinkId> lazy_;
-  Ticker lazy_turn_{40ms};
+  Ticker lazy_turn_{20ms};
 };
 
 }  // namespace poolkv::protocol

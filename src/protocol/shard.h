@@ -58,7 +58,8 @@ struct Abort {
 struct Evict {
   Digest key;
   WriteId value;
-  uint8_t uses = 0;  // Remembered for the key's next put.
+  uint8_t uses = 0;     // Remembered for the key's next put.
+  Incarnation asker{};  // Hears of the eviction at once, since it needs the room.
 };
 
 // Confirms the epoch's first `revocations` revocations.
@@ -121,6 +122,9 @@ struct Revoke {
   WriteId value;
 };
 
+// Somebody is waiting for this owner's confirmations, which otherwise ride with other traffic.
+struct Hurry {};
+
 // A write is decided. If the record names this owner's copy, a Saved came first.
 struct Decided {
   WriteId id;
@@ -136,7 +140,8 @@ struct Repair {
 struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
-  std::variant<Renewed, Lapsed, Found, Missing, Saved, Released, Revoke, Decided, Repair, Touch>
+  std::variant<Renewed, Lapsed, Found, Missing, Saved, Released, Revoke, Hurry, Decided, Repair,
+               Touch>
       body;
 };
 

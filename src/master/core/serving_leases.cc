@@ -68,12 +68,17 @@ void ServingLeases::send_lazily(Incarnation owner, const Body& body) {
 }
 
 bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool awaited,
-                           Time now) {
+                           bool urgent, Time now) {
   Lease* lease = find_open(owner);
   if (lease == nullptr) {
     return false;
   }
-  context_.outbox.send(lease->link, ShardReply{shard_, lease->epoch, protocol::Revoke{value.id}});
+  const ShardReply revocation{shard_, lease->epoch, protocol::Revoke{value.id}};
+  if (urgent) {
+    context_.outbox.send(lease->link, revocation);
+  } else {
+    context_.outbox.send_lazily(lease->link, revocation);
+  }
   lease->owed.push_back({awaited ? std::optional(value.key) : std::nullopt, now});
   return true;
 }

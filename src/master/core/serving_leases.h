@@ -30,7 +30,7 @@ class ServingLeases {
   void send(Incarnation owner, const Body& body);
   void send_lazily(Incarnation owner, const Body& body);
   // True if the owner now owes a confirmation. With `awaited`, that will clear the value's key.
-  bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, Time now);
+  bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, bool urgent, Time now);
   void confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared);
 
  private:

@@ -25,14 +25,22 @@ Settlement::Settlement(const ShardState& state, Time now)
 }
 
 bool Settlement::begin(const Digest& key, LogIndex index) {
-  if (!unsettled_.try_emplace(key, Unsettled{.since = index, .debts = 1}).second) {
+  const auto [entry, was_settled] = unsettled_.try_emplace(key);
+  if (!was_settled) {
     return false;
   }
+  entry->second.since = index;
+  entry->second.debts = in_doubt_ ? 2 : 1;
   if (in_doubt_) {
-    await(key);
     doubted_.push_back(key);
   }
   return true;
+}
+
+void Settlement::await(const Digest& key, Incarnation debtor) {
+  Unsettled& unsettled = unsettled_.at(key);
+  ++unsettled.debts;
+  unsettled.unhurried.push_back(debtor);
 }
 
 void Settlement::clear(const Digest& key, std::vector<Question>& freed) {
@@ -43,13 +51,13 @@ void Settlement::clear(const Digest& key, std::vector<Question>& freed) {
   }
 }
 
-bool Settlement::withhold(const Question& question) {
+std::optional<Grants::Owners> Settlement::withhold(const Question& question) {
   const auto found = unsettled_.find(question.key);
   if (found == unsettled_.end()) {
-    return false;
+    return std::nullopt;
   }
   found->second.questions.push_back(question);
-  return true;
+  return std::exchange(found->second.unhurried, {});
 }
 
 void Settlement::on_fence(Time now) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "master/core/grants.h"
 #include "master/core/shard_state.h"
 
 namespace poolkv::master {
@@ -27,11 +28,11 @@ class Settlement {
   // granted, and its revocations need not be awaited.
   [[nodiscard]] bool begin(const Digest& key, LogIndex index);
   // `begin` and each `await` are undone by one `clear`.
-  void await(const Digest& key) { ++unsettled_.at(key).debts; }
+  void await(const Digest& key, Incarnation debtor);
   void clear(const Digest& key, std::vector<Question>& freed);
 
-  // Keeps the question if its key is unsettled.
-  [[nodiscard]] bool withhold(const Question& question);
+  // Keeps the question if its key is unsettled, and then returns the debtors to hurry.
+  [[nodiscard]] std::optional<Grants::Owners> withhold(const Question& question);
 
   void on_renewed(Incarnation owner) { unheard_.erase(owner); }
   void on_fence(Time now);
@@ -44,6 +45,7 @@ class Settlement {
   struct Unsettled {
     LogIndex since{};
     uint32_t debts = 0;
+    Grants::Owners unhurried;
     std::vector<Question> questions;
   };
 

@@ -103,7 +103,7 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   }
   const Digest& key = *effect.key;
   if (effect.ended) {
-    revoke_everywhere(*effect.ended, index, now);
+    revoke_everywhere(*effect.ended, index, effect.evictor, now);
   }
   if (effect.dismissed != Incarnation{}) {
     // It may still be serving the value, now as a cache.
@@ -120,7 +120,8 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   }
 }
 
-void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Time now) {
+void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Incarnation evictor,
+                                    Time now) {
   const Digest& key = record.value.key;
   const bool was_settled = settlement_.begin(key, index);
   const bool awaited = was_settled && enforced(Safeguard::kAwaitRevocations);
@@ -129,8 +130,8 @@ void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Time n
     owners.push_back(holder);
   }
   for (const Incarnation owner : owners) {
-    if (leases_.revoke(owner, record.value, awaited, now) && awaited) {
-      settlement_.await(key);
+    if (leases_.revoke(owner, record.value, awaited, owner == evictor, now) && awaited) {
+      settlement_.await(key, owner);
     }
   }
   if (was_settled) {
@@ -177,10 +178,11 @@ void ShardLeader::do_chores(Time now) {
 }
 
 void ShardLeader::ask(const Question& question, Time now) {
-  if (settlement_.withhold(question)) {
-    return;
-  }
-  if (!is_sure(now)) {
+  if (const std::optional<Grants::Owners> debtors = settlement_.withhold(question)) {
+    for (const Incarnation debtor : *debtors) {
+      leases_.send(debtor, protocol::Hurry{});
+    }
+  } else if (!is_sure(now)) {
     until_sure_.push_back(question);
   } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
     answer_lookup(question, *lookup, now);
@@ -227,7 +229,7 @@ void ShardLeader::tell_decision(const Question& question, const protocol::Decide
   if (const Record* record = state_.records().find(question.key)) {
     for (const Incarnation holder : named(record->holders)) {
       if (question.tell_holders || holder == question.asker) {
-        leases_.send(holder, protocol::Saved{*record});
+        leases_.send_lazily(holder, protocol::Saved{*record});
       }
     }
   }

@@ -26,7 +26,8 @@ class ShardLeader {
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
   void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 
-  void revoke_everywhere(const protocol::Record& record, LogIndex index, Time now);
+  void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
+                         Time now);
   void clear_debts(Time now);
   void do_chores(Time now);
 

@@ -121,6 +121,7 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
   }
   end_value(*record, effect);
   records_.remember_evicted(evict.key, evict.uses);
+  effect.evictor = evict.asker;
   effect.event = EventKind::kEviction;
 }
 

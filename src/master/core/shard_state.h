@@ -36,6 +36,7 @@ struct Effect {
   Incarnation dismissed{};      // A holder that the record names no longer.
   Incarnation asker{};          // Who is waiting for `decided`, if anyone.
   protocol::Decided decided;
+  Incarnation evictor{};
   std::optional<protocol::EventKind> event;
   bool fenced = false;
 };

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "owner/core/context.h"
 #include "owner/core/copy.h"
 #include "owner/core/master_links.h"
 

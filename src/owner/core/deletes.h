@@ -1,5 +1,6 @@
 #pragma once
 
+#include "owner/core/context.h"
 #include "owner/core/shard_writes.h"
 #include "owner/core/write_receipt.h"
 

@@ -10,8 +10,9 @@ void Evictor::poll() {
     copy->tenure = Tenure::kLeaving;
     asked_.insert(copy->value.id);
     ++context_.counters.evictions;
-    links_.send(context_.shard_of(copy->value.key),
-                protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim)});
+    links_.send(
+        context_.shard_of(copy->value.key),
+        protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim), context_.self});
   }
   if (moving_) {
     return;

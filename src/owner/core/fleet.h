@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "owner/core/context.h"
 #include "owner/core/master_links.h"
 #include "owner/space/placer.h"
 #include "protocol/peer.h"

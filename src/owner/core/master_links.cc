@@ -17,7 +17,7 @@ void MasterLinks::on_link_down(LinkId link) {
   for (size_t id = 0; id < groups_.size(); ++id) {
     if (groups_[id].link == link) {
       groups_[id].link = LinkId{};
-      events_.cut_off(static_cast<GroupId>(id));
+      hooks_.cut_off(static_cast<GroupId>(id));
     }
   }
 }
@@ -37,17 +37,18 @@ void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
 
 bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) const {
   const Group& shard = group(reply.shard);
-  return reply.shard != kRootGroup && raw(reply.shard) <= context_.settings.shards &&
-         context_.self != Incarnation{} && link == shard.link && reply.epoch == shard.epoch;
+  return reply.shard != kRootGroup && raw(reply.shard) <= situation_.settings.shards &&
+         situation_.self != Incarnation{} && link == shard.link && reply.epoch == shard.epoch;
 }
 
 void MasterLinks::on_renewed(GroupId shard, Time sent) {
   Group& group = groups_[raw(shard)];
   const bool was_serving = can_ask(shard);
-  group.deadline = std::max(group.deadline, std::min(sent, context_.now) + protocol::kServingLease);
-  context_.shelf.set_serving_lease(shard, group.epoch, group.deadline);
+  group.deadline =
+      std::max(group.deadline, std::min(sent, situation_.now) + protocol::kServingLease);
+  hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {
-    events_.serving(shard);
+    hooks_.serving(shard);
   }
 }
 
@@ -59,16 +60,30 @@ void MasterLinks::confirm_revocation(GroupId shard) {
   }
 }
 
+void MasterLinks::confirm_now(GroupId shard) {
+  send(shard, protocol::Confirm{group(shard).revocations});
+}
+
+bool MasterLinks::has_every_lease(Time now) const {
+  for (size_t shard = 1; shard <= situation_.settings.shards; ++shard) {
+    if (!has_lease(static_cast<GroupId>(shard), now)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 bool MasterLinks::can_ask(GroupId shard) const {
-  return group(shard).link != LinkId{} && has_lease(shard, context_.now);
+  return group(shard).link != LinkId{} && has_lease(shard, situation_.now);
 }
 
 void MasterLinks::send(GroupId shard, const Request& request) {
-  outbox_.send(group(shard).link, ShardRequest{shard, context_.self, epoch(shard), request});
+  outbox_.send(group(shard).link, ShardRequest{shard, situation_.self, epoch(shard), request});
 }
 
 void MasterLinks::send_lazily(GroupId shard, const Request& request) {
-  outbox_.send_lazily(group(shard).link, ShardRequest{shard, context_.self, epoch(shard), request});
+  outbox_.send_lazily(group(shard).link,
+                      ShardRequest{shard, situation_.self, epoch(shard), request});
 }
 
 void MasterLinks::send_to_root(const protocol::ToMaster& message) {
@@ -77,7 +92,7 @@ void MasterLinks::send_to_root(const protocol::ToMaster& message) {
 
 void MasterLinks::renew(bool all) {
   for (size_t id = 1; id < groups_.size(); ++id) {
-    if (all || context_.now >= groups_[id].deadline) {
+    if (all || situation_.now >= groups_[id].deadline) {
       renew_lease(static_cast<GroupId>(id));
     }
   }
@@ -87,11 +102,10 @@ void MasterLinks::flush() {
   for (const GroupId shard : owing_) {
     Group& group = groups_[raw(shard)];
     group.owes_confirmation = false;
-    send(shard, protocol::Confirm{group.revocations});
+    send_lazily(shard, protocol::Confirm{group.revocations});
   }
   owing_.clear();
-  outbox_.flush(context_.now,
-                [&](LinkId link, ByteSpan batch) { context_.host.send_to_master(link, batch); });
+  outbox_.flush(situation_.now, hooks_.transmit);
 }
 
 const MasterLinks::Group& MasterLinks::group(GroupId id) const {
@@ -105,15 +119,15 @@ void MasterLinks::start_epoch(GroupId shard) {
   group.revocations = 0;
   // Before the leader hears of the new epoch, since it takes that as proof that the old is void.
   if (std::exchange(group.deadline, Time{}) != Time{}) {
-    context_.shelf.set_serving_lease(shard, group.epoch, group.deadline);
+    hooks_.show_lease(shard, group.epoch, group.deadline);
   }
-  events_.cut_off(shard);
+  hooks_.cut_off(shard);
   renew_lease(shard);
 }
 
 void MasterLinks::renew_lease(GroupId shard) {
-  if (context_.self != Incarnation{}) {
-    send(shard, protocol::Renew{group(shard).term, context_.now});
+  if (situation_.self != Incarnation{}) {
+    send(shard, protocol::Renew{group(shard).term, situation_.now});
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "owner/core/context.h"
+#include "owner/core/situation.h"
 #include "protocol/control.h"
 #include "protocol/outbox.h"
 
@@ -13,14 +13,18 @@ class MasterLinks {
  public:
   using Request = decltype(protocol::ShardRequest::body);
 
-  struct Events {
+  struct Hooks {
+    std::function<void(LinkId, ByteSpan batch)> transmit;
+    // Workers must see this before anything more is transmitted.
+    std::function<void(GroupId, Epoch, Time deadline)> show_lease;
     // What was asked of the shard will not be answered. May come twice in a row.
     std::function<void(GroupId)> cut_off;
     // The shard can be asked again.
     std::function<void(GroupId)> serving;
   };
 
-  MasterLinks(Context& context, Events events) : context_(context), events_(std::move(events)) {}
+  MasterLinks(const Situation& situation, Hooks hooks)
+      : situation_(situation), hooks_(std::move(hooks)) {}
 
   void on_link_up(LinkId link);
   void on_link_down(LinkId link);
@@ -31,9 +35,11 @@ class MasterLinks {
   void on_lapsed(GroupId shard) { start_epoch(shard); }
   // Call it once the value is unpublished.
   void confirm_revocation(GroupId shard);
+  void confirm_now(GroupId shard);
 
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
   bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
+  bool has_every_lease(Time now) const;
   bool can_ask(GroupId shard) const;
 
   void send(GroupId shard, const Request& request);
@@ -58,8 +64,8 @@ class MasterLinks {
   void start_epoch(GroupId shard);
   void renew_lease(GroupId shard);
 
-  Context& context_;
-  Events events_;
+  const Situation& situation_;
+  Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;

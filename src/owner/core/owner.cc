@@ -12,9 +12,12 @@ constexpr Duration kPollWhileShortOfRoom = 1ms;
 }  // namespace
 
 Owner::Owner(protocol::OwnerIdentity identity, Surroundings surroundings, uint64_t seed)
-    : context_{surroundings, std::move(identity), Random(seed)},
-      links_(context_, {.cut_off = [this](GroupId shard) { on_cut_off(shard); },
-                        .serving = [this](GroupId shard) { on_serving(shard); }}) {}
+    : context_{{std::move(identity)}, surroundings, Random(seed)},
+      links_(context_,
+             {.transmit = std::bind_front(&Host::send_to_master, &context_.host),
+              .show_lease = std::bind_front(&pool::Shelf::set_serving_lease, &context_.shelf),
+              .cut_off = [this](GroupId shard) { on_cut_off(shard); },
+              .serving = [this](GroupId shard) { on_serving(shard); }}) {}
 
 void Owner::on_link_up(LinkId link, Time now) {
   context_.now = now;
@@ -62,6 +65,7 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
         }
       },
       [&](const protocol::Revoke& revoke) { on_revoked(shard, revoke.value); },
+      [&](const protocol::Hurry&) { links_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
       [&](const protocol::Repair& repair) { repairs_.on_repair(repair); },
       [&](const protocol::Touch& touch) {
@@ -233,12 +237,7 @@ void Owner::set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid,
 }
 
 bool Owner::is_ready(Time now) const {
-  for (size_t shard = 1; shard <= context_.settings.shards; ++shard) {
-    if (!links_.has_lease(static_cast<GroupId>(shard), now)) {
-      return false;
-    }
-  }
-  return true;
+  return links_.has_every_lease(now);
 }
 
 protocol::OwnerReport Owner::report(Time now) const {

@@ -11,27 +11,27 @@ constexpr size_t kBacklog = 4096;
 }  // namespace
 
 WriteId ShardWrites::begin(const Digest& key) {
-  const WriteId id{context_.self, ++last_sequence_};
-  shards_[context_.shard_of(key)].undecided[id] = {};
+  const WriteId id{situation_.self, ++last_sequence_};
+  shards_[situation_.shard_of(key)].undecided[id] = {};
   return id;
 }
 
 void ShardWrites::submit(const Digest& key, WriteId id, const Write& write, Done done) {
-  Shard& shard = shards_[context_.shard_of(key)];
+  Shard& shard = shards_[situation_.shard_of(key)];
   Entry& entry = shard.undecided[id];
   entry.done = std::move(done);
   if (!entry.write) {
     entry.write = write;
     shard.queued.insert(id);
-    send_queued(context_.shard_of(key));
+    send_queued(situation_.shard_of(key));
   }
 }
 
 bool ShardWrites::withdraw(const Digest& key, WriteId id) {
-  Shard& shard = shards_[context_.shard_of(key)];
+  Shard& shard = shards_[situation_.shard_of(key)];
   Entry& entry = shard.undecided.at(id);
   if (entry.ever_sent) {
-    entry.write = protocol::Abort{id, key, context_.self};
+    entry.write = protocol::Abort{id, key, situation_.self};
     return false;
   }
   shard.undecided.erase(id);
@@ -40,7 +40,15 @@ bool ShardWrites::withdraw(const Digest& key, WriteId id) {
 }
 
 bool ShardWrites::is_overloaded(const Digest& key) {
-  return shards_[context_.shard_of(key)].undecided.size() >= kBacklog;
+  return shards_[situation_.shard_of(key)].undecided.size() >= kBacklog;
+}
+
+size_t ShardWrites::in_flight() const {
+  size_t count = 0;
+  for (const auto& [id, shard] : shards_) {
+    count += shard.in_flight;
+  }
+  return count;
 }
 
 void ShardWrites::on_decided(GroupId id, const protocol::Decided& decided) {
@@ -78,7 +86,7 @@ void ShardWrites::send_queued(GroupId id) {
     std::visit(
         [&](auto& write) {
           if constexpr (requires { write.floor; }) {
-            write.floor = shard.undecided.lower_bound({context_.self, 0})->first.sequence;
+            write.floor = shard.undecided.lower_bound({situation_.self, 0})->first.sequence;
           }
           links_.send(id, write);
         },

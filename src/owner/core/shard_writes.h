@@ -14,7 +14,8 @@ class ShardWrites {
   using Write = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort>;
   using Done = std::function<void(protocol::WriteOutcome)>;
 
-  ShardWrites(Context& context, MasterLinks& links) : context_(context), links_(links) {}
+  ShardWrites(const Situation& situation, MasterLinks& links)
+      : situation_(situation), links_(links) {}
 
   // An id for a write of this key. It must be submitted or withdrawn.
   WriteId begin(const Digest& key);
@@ -26,6 +27,7 @@ class ShardWrites {
   [[nodiscard]] bool withdraw(const Digest& key, WriteId id);
   // Whether so many wait for the key's shard that a new write should be refused.
   bool is_overloaded(const Digest& key);
+  size_t in_flight() const;
 
   void on_decided(GroupId id, const protocol::Decided& decided);
   void on_cut_off(GroupId id);
@@ -47,7 +49,7 @@ class ShardWrites {
 
   void send_queued(GroupId id);
 
-  Context& context_;
+  const Situation& situation_;
   MasterLinks& links_;
   std::map<GroupId, Shard> shards_;
   uint64_t last_sequence_ = 0;
