@@ -1,0 +1,1 @@
+"""An independent check of poolkv's promises, on real processes under faults."""

@@ -1,0 +1,1 @@
+"""Holds a record against the promises. Needs no cluster."""

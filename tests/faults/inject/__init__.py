@@ -1,0 +1,1 @@
+"""A cluster on one machine, and the faults that can be done to it."""

@@ -1,0 +1,107 @@
+"""Masters, owners and workers as real processes, started as an operator would start them."""
+
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from faults.inject.disk import Disk
+from faults.inject.network import make_network
+from faults.inject.process import Daemon, Process
+from faults.record.tool import Tool, wait_for
+
+
+@dataclass(frozen=True)
+class Shape:
+    masters: int = 3
+    owners: int = 5  # The first two share a machine, and so must never count as two copies.
+    replicas: int = 2
+    pool: str = "64MiB"
+
+
+class Master(Daemon):
+    disk: Disk
+
+
+class Owner(Daemon):
+    machine: str
+    socket: str
+
+
+class Cluster:
+    def __init__(self, shape: Shape, programs: Path, record: Path, scratch: Path):
+        self.shape = shape
+        self.workers: list[Process] = []
+        self._programs, self._record, self._scratch = programs, record, scratch
+        master_names = [f"m{index}" for index in range(shape.masters)]
+        owner_names = [f"o{index}" for index in range(shape.owners)]
+        self.network = make_network(master_names + owner_names)
+
+        self._addresses = {name: self.network.new_address(name) for name in master_names}
+        self._masters = ",".join(f"{name}={address}" for name, address in self._addresses.items())
+        self._credentials = scratch / "credentials"
+        self.masters = [self._master(name) for name in master_names]
+        self.owners = [self._owner(name, max(1, index)) for index, name in enumerate(owner_names)]
+        self.daemons = self.masters + self.owners
+        self.tool = Tool(str(programs / "poolkv"), self._common_flags("admin"))
+
+    def start(self):
+        subprocess.run(
+            [self._programs / "poolkv", "credentials", "--dir", self._credentials],
+            check=True,
+            capture_output=True,
+        )
+        for master in self.masters:
+            settings = ["--replicas", str(self.shape.replicas), "--max-value", "8MiB"]
+            subprocess.run([*master.argv, "--format", *settings], check=True, capture_output=True)
+        for daemon in self.daemons:
+            daemon.start()
+        self.await_health()
+
+    def add_worker(self, owner: Owner, *flags) -> Process:
+        argv = [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]
+        name = f"{owner.name}w{len(self.workers)}"
+        self.workers.append(Process(name, [*argv, "--name", name, *flags], self._record))
+        self.workers[-1].start()
+        return self.workers[-1]
+
+    def await_health(self):
+        def complaint():
+            for process in self.daemons + self.workers:
+                process.check_alive()
+            unready = [daemon.name for daemon in self.daemons if daemon.page("/readyz") is None]
+            return f"{unready} not ready" if unready else self.tool.ailment()
+
+        wait_for("health", complaint)
+
+    def leaders(self) -> list[Master]:
+        """The masters, from the one that leads most."""
+        status = self.tool.status() or {"masters": []}
+        leads = {master["name"]: master["leads"] for master in status["masters"]}
+        return sorted(self.masters, key=lambda master: -leads.get(master.name, 0))
+
+    def kill(self):
+        for process in self.workers + self.daemons:
+            process.kill()
+
+    def _common_flags(self, name: str) -> list[str]:
+        return ["--masters", self._masters, "--credentials", str(self._credentials / name)]
+
+    def _argv(self, program: str, name: str, listen: str) -> list:
+        launch = [*self.network.launcher(name), self._programs / program]
+        return [*launch, "--listen", listen, *self._common_flags(name)]
+
+    def _master(self, name: str) -> Master:
+        disk = Disk(self._scratch / name)
+        argv = [*self._argv("poolkv-master", name, self._addresses[name]), "--data-dir", disk.data]
+        master = Master(name, argv, self._record, self.network.new_address(name))
+        master.disk = disk
+        return master
+
+    def _owner(self, name: str, machine_number: int) -> Owner:
+        machine, socket = f"machine{machine_number}", str(self._scratch / f"{name}.socket")
+        argv = self._argv("poolkv-owner", name, self.network.new_address(name))
+        argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
+        owner = Owner(name, argv, self._record, self.network.new_address(name))
+        owner.machine, owner.socket = machine, socket
+        return owner

@@ -1,0 +1,87 @@
+"""A network namespace for each node, all routed through the sandbox's own, where nftables rules.
+
+The operator's tool runs in the middle, so no partition cuts it off.
+"""
+
+import contextlib
+import itertools
+import socket
+from pathlib import Path
+
+from faults.inject import sandbox
+from faults.inject.sandbox import Unsupported, shell
+
+
+class Network:
+    def __init__(self, nodes: list[str]):
+        self._hosts = {node: f"10.213.{index}.2" for index, node in enumerate(nodes)}
+        self._numbers = itertools.count(7000)
+        sandbox.require()
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        shell("ip", "link", "set", "lo", "up")
+        for node, host in self._hosts.items():
+            router = host[:-1] + "1"
+            outside = f"""netns add {node}
+                link add {node} type veth peer name eth0 netns {node}
+                address add {router}/24 dev {node}
+                link set {node} up"""
+            inside = f"""address add {host}/24 dev eth0
+                link set eth0 up
+                link set lo up
+                route add default via {router}"""
+            shell("ip", "-batch", "-", stdin=outside)
+            shell("ip", "-netns", node, "-batch", "-", stdin=inside)
+
+    def new_address(self, node: str) -> str:
+        return f"{self._hosts[node]}:{next(self._numbers)}"
+
+    def launcher(self, node: str) -> list[str]:
+        return ["nsenter", f"--net=/run/netns/{node}"]
+
+    @contextlib.contextmanager
+    def treat(self, paths: list[tuple[str, str]], *actions: str):
+        """Applies nftables statements to what is sent along each (from, to)."""
+        table = f"ip fault{next(self._numbers)}"
+        pairs = ", ".join(f"{self._hosts[a]} . {self._hosts[b]}" for a, b in paths)
+        rules = "".join(f"ip saddr . ip daddr {{ {pairs} }} {action}\n" for action in actions)
+        chain = f"chain forward {{ type filter hook forward priority 0;\n{rules}}}"
+        shell("nft", "-f", "-", stdin=f"table {table} {{\n{chain}\n}}")
+        try:
+            yield
+        finally:
+            shell("nft", f"delete table {table}")
+
+    @contextlib.contextmanager
+    def throttle(self, node: str, rate: str):
+        """Slows what the node receives."""
+        shell(*f"tc qdisc add dev {node} root tbf rate {rate} burst 128k latency 50ms".split())
+        try:
+            yield
+        finally:
+            shell(*f"tc qdisc del dev {node} root".split())
+
+
+class Loopback:
+    """Stands in where there can be no namespaces. It has no faults."""
+
+    def __init__(self, why: Unsupported):
+        self._why = why
+
+    def new_address(self, node: str) -> str:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            return f"127.0.0.1:{probe.getsockname()[1]}"
+
+    def launcher(self, node: str) -> list[str]:
+        return []
+
+    def treat(self, *_):
+        raise self._why
+
+    throttle = treat
+
+
+def make_network(nodes: list[str]) -> Network | Loopback:
+    try:
+        return Network(nodes)
+    except Unsupported as why:
+        return Loopback(why)

@@ -1,0 +1,89 @@
+"""Faults of the network. They claim no process, so they combine with anything."""
+
+from faults.inject.rig import Rig
+
+# Bytes from the start of the TCP header: the first few fall on poolkv's own framing.
+FLIP_OFFSETS = (32, 33, 36, 40, 44, 52, 60, 72, 90, 150, 250)
+
+
+def one_way(senders: list, receivers: list) -> list[tuple[str, str]]:
+    return [(a.name, b.name) for a in senders for b in receivers if a is not b]
+
+
+def both_ways(side: list, other: list) -> list[tuple[str, str]]:
+    return one_way(side, other) + one_way(other, side)
+
+
+def cut(rig: Rig, victims: list, paths: list[tuple[str, str]], *actions: str):
+    with rig.cluster.network.treat(paths, *actions or ["drop"]):
+        yield victims
+
+
+def some_nodes(rig: Rig) -> tuple[list, list]:
+    nodes = rig.random.sample(rig.cluster.daemons, len(rig.cluster.daemons))
+    count = rig.random.randint(1, len(nodes) - 1)
+    return nodes[:count], nodes[count:]
+
+
+def isolate_leader(rig: Rig):
+    leader = [rig.leader()]
+    yield from cut(rig, leader, both_ways(leader, rig.cluster.daemons))
+
+
+def isolate_owner(rig: Rig):
+    owner = [rig.any(rig.cluster.owners)]
+    yield from cut(rig, owner, both_ways(owner, rig.cluster.daemons))
+
+
+def strand_leader_with_owner(rig: Rig):
+    """A deposed leader that is not told so, and an owner that hears nobody else."""
+    side = [rig.leader(), rig.any(rig.cluster.owners)]
+    yield from cut(rig, side, both_ways(side, [d for d in rig.cluster.daemons if d not in side]))
+
+
+def cut_owner_from_leader(rig: Rig):
+    """It keeps its place in the root group, and hears none of that leader's revocations."""
+    owner, leader = rig.any(rig.cluster.owners), rig.leader()
+    yield from cut(rig, [owner, leader], both_ways([owner], [leader]))
+
+
+def split(rig: Rig):
+    side, other = some_nodes(rig)
+    yield from cut(rig, side, both_ways(side, other))
+
+
+def split_one_way(rig: Rig):
+    side, other = some_nodes(rig)
+    yield from cut(rig, side, one_way(side, other))
+
+
+def cut_random_paths(rig: Rig):
+    paths = one_way(rig.cluster.daemons, rig.cluster.daemons)
+    yield from cut(rig, rig.cluster.daemons, rig.random.sample(paths, len(paths) // 6))
+
+
+def reset_connections(rig: Rig):
+    side, other = some_nodes(rig)
+    reset = "meta l4proto tcp numgen random mod 200 == 0 reject with tcp reset"
+    yield from cut(rig, side, both_ways(side, other), reset)
+
+
+def lose_packets(rig: Rig):
+    side, other = some_nodes(rig)
+    yield from cut(rig, side, both_ways(side, other), "numgen random mod 10 == 0 drop")
+
+
+def flip_bytes(rig: Rig):
+    """TCP's checksum is not verified between namespaces, so the damage reaches poolkv."""
+    flips = []
+    for offset in FLIP_OFFSETS:
+        byte, bit = f"@th,{8 * offset},8", 1 << rig.random.randrange(8)
+        flips.append(f"meta l4proto tcp numgen random mod 1000 == 0 {byte} set {byte} ^ {bit}")
+    nodes = rig.random.choice([rig.cluster.owners, rig.cluster.daemons])
+    yield from cut(rig, nodes, one_way(nodes, nodes), *flips)
+
+
+def throttle(rig: Rig, node=None):
+    node = node or rig.any(rig.cluster.daemons)
+    with rig.claim([node]), rig.cluster.network.throttle(node.name, "20mbit"):
+        yield [node]

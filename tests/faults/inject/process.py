@@ -1,0 +1,62 @@
+"""A program that the run starts, signals and starts again. Any other end of it is a violation."""
+
+import signal
+import subprocess
+import urllib.request
+from pathlib import Path
+
+from faults.record.tool import PATIENCE, Stuck
+
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Process:
+    def __init__(self, name: str, argv: list, output: Path):
+        self.name = name
+        self.argv = [str(word) for word in argv]
+        self._output = output / f"{name}.log"
+        self._child: subprocess.Popen | None = None
+
+    def start(self):
+        with self._output.open("a") as output:
+            self._child = subprocess.Popen(self.argv, stdout=output, stderr=output)
+
+    @property
+    def has_exited(self) -> bool:
+        return self._child is not None and self._child.poll() is not None
+
+    def check_alive(self):
+        if self.has_exited:
+            raise Stuck(f"{self.name} ended by itself ({self._child.returncode}): {self._output}")
+
+    def signal(self, number: int):
+        self.check_alive()
+        self._child.send_signal(number)
+
+    def kill(self):
+        if self._child is not None:
+            self._child.kill()
+            self._child.wait()
+            self._child = None
+
+    def await_clean_exit(self):
+        try:
+            code = self._child.wait(PATIENCE)
+        except subprocess.TimeoutExpired:
+            raise Stuck(f"{self.name} outlived SIGTERM by {PATIENCE} s: {self._output}") from None
+        if code not in (0, -signal.SIGTERM):
+            raise Stuck(f"{self.name} ended with {code} on SIGTERM: {self._output}")
+        self._child = None
+
+
+class Daemon(Process):
+    def __init__(self, name: str, argv: list, output: Path, http: str):
+        super().__init__(name, [*argv, "--name", name, "--http", http], output)
+        self._http = http
+
+    def page(self, path: str) -> str | None:
+        try:
+            with DIRECT.open(f"http://{self._http}{path}", timeout=5) as response:
+                return response.read().decode()
+        except OSError:
+            return None

@@ -1,0 +1,97 @@
+"""A fault is a generator: it strikes, yields its victims, and heals."""
+
+import contextlib
+import signal
+
+from faults.inject.rig import Rig
+from faults.record import audit
+
+
+@contextlib.contextmanager
+def dead(victims: list):
+    for victim in victims:
+        victim.signal(signal.SIGKILL)
+    for victim in victims:
+        victim.kill()
+    yield
+    for victim in victims:
+        victim.start()
+
+
+def kill(rig: Rig, victims: list):
+    with rig.claim(victims), dead(victims):
+        yield victims
+
+
+def stop(rig: Rig, victims: list):
+    with rig.claim(victims):
+        for victim in victims:
+            victim.signal(signal.SIGSTOP)
+        yield victims
+        for victim in victims:
+            victim.signal(signal.SIGCONT)
+
+
+def terminate(rig: Rig, victim):
+    with rig.claim([victim]):
+        victim.signal(signal.SIGTERM)
+        yield [victim]
+        victim.await_clean_exit()
+        victim.start()
+
+
+def majority(rig: Rig) -> list:
+    return rig.random.sample(rig.cluster.masters, len(rig.cluster.masters) // 2 + 1)
+
+
+def kill_worker(rig: Rig):
+    yield from kill(rig, [rig.any(rig.cluster.workers)])
+
+
+def stop_worker(rig: Rig):
+    yield from stop(rig, [rig.any(rig.cluster.workers)])
+
+
+def kill_machine(rig: Rig, owners: list | None = None):
+    owners = owners or rig.machine()
+    with rig.claim(owners):
+        rig.lose_pool(owners[0])
+        with dead(owners):
+            yield owners
+
+
+def stop_owner(rig: Rig):
+    yield from stop(rig, [rig.any(rig.cluster.owners)])
+
+
+def terminate_owner(rig: Rig):
+    owner = rig.any(rig.cluster.owners)
+    rig.lose_pool(owner)
+    yield from terminate(rig, owner)
+
+
+def kill_leader(rig: Rig):
+    yield from kill(rig, [rig.leader()])
+
+
+def stop_leader(rig: Rig):
+    yield from stop(rig, [rig.leader()])
+
+
+def terminate_leader(rig: Rig):
+    yield from terminate(rig, rig.leader())
+
+
+def kill_majority(rig: Rig):
+    yield from kill(rig, majority(rig))
+
+
+def stop_majority(rig: Rig):
+    yield from stop(rig, majority(rig))
+
+
+def fill_pools(rig: Rig):
+    """Not healed here, since deletes can be refused until every other fault is."""
+    rig.has_ballast = True
+    audit.fill(rig.stores)
+    yield rig.cluster.owners

@@ -1,0 +1,108 @@
+"""A cluster under test, with the account of what has been done to it."""
+
+import contextlib
+import random
+import time
+
+from faults.inject.cluster import Cluster, Master, Owner
+from faults.inject.process import Process
+from faults.inject.sandbox import Unsupported
+from faults.record import audit
+from faults.record.log import Log
+from faults.record.store import RecordedStore
+from faults.record.workloads import BALLAST, COLD, STEADY
+
+
+class Unsuitable(Exception):
+    """The fault has no victim now, or would go beyond what poolkv promises to survive."""
+
+
+class Rig:
+    def __init__(self, cluster: Cluster, log: Log, stores: list[RecordedStore], seed: int):
+        self.cluster = cluster
+        self.log = log
+        self.stores = stores  # The run's own client on each owner.
+        self.random = random.Random(seed)
+        self.losable_machines = cluster.shape.replicas - 1
+        self.has_ballast = False
+        self._busy: set[Process] = set()
+        self._lost_machines: set[str] = set()
+        self._damaged_disks: set[Master] = set()
+
+    def pause(self, low: float, high: float):
+        time.sleep(self.random.uniform(low, high))
+
+    def free(self, processes: list) -> list:
+        free = [process for process in processes if process not in self._busy]
+        if not free:
+            raise Unsuitable
+        return free
+
+    def any(self, processes: list):
+        return self.random.choice(self.free(processes))
+
+    def leader(self) -> Master:
+        return self.free(self.cluster.leaders())[0]
+
+    def machine(self) -> list[Owner]:
+        machine = self.any(self.cluster.owners).machine
+        return [owner for owner in self.cluster.owners if owner.machine == machine]
+
+    @contextlib.contextmanager
+    def claim(self, victims: list):
+        """One fault at a time for each process."""
+        if self._busy.intersection(victims):
+            raise Unsuitable
+        for victim in victims:
+            victim.check_alive()
+        self._busy.update(victims)
+        try:
+            yield
+        finally:
+            self._busy.difference_update(victims)
+
+    def lose_pool(self, owner: Owner):
+        if len(self._lost_machines | {owner.machine}) > self.losable_machines:
+            raise Unsuitable
+        self._lost_machines.add(owner.machine)
+        self.log.write("pool_lost", machine=owner.machine)
+
+    def damage_disk(self, master: Master):
+        if 2 * len(self._damaged_disks | {master}) >= len(self.cluster.masters):
+            raise Unsuitable
+        self._damaged_disks.add(master)
+
+    @contextlib.contextmanager
+    def inject(self, fault, *arguments):
+        """Says whether the fault could be done, and heals it at the end."""
+        name, began = fault.__name__, self.log.clock.earliest()
+        with contextlib.ExitStack() as stack:
+            try:
+                victims = stack.enter_context(contextlib.contextmanager(fault)(self, *arguments))
+            except Unsuitable:
+                victims = None
+            except Unsupported as why:
+                self.log.write("skipped", name=name, why=str(why))
+                victims = None
+            if victims is None:
+                yield []
+                return
+            nodes = [victim.name for victim in victims]
+            self.log.write("fault", t=began, name=name, nodes=nodes)
+            yield victims
+        self.log.write("healed", name=name, nodes=nodes)
+
+    def await_service(self, avoiding: list):
+        pairs = zip(self.cluster.owners, self.stores, strict=True)
+        store = self.random.choice([store for owner, store in pairs if owner not in avoiding])
+        audit.await_service(store)
+        audit.read(store, STEADY + self.random.sample(COLD, 200))
+
+    def await_recovery(self):
+        if self.has_ballast:
+            audit.delete(self.stores[0], BALLAST)
+            self.has_ballast = False
+        self.cluster.await_health()
+        self.log.write("repaired")
+        self._lost_machines.clear()
+        self._damaged_disks.clear()

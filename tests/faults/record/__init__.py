@@ -1,0 +1,1 @@
+"""Clients that write down all that they send and get."""

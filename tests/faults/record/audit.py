@@ -1,0 +1,104 @@
+"""What must be true of a cluster once its faults are healed and its workers have stopped."""
+
+import itertools
+
+from faults.record.store import RecordedStore, fresh_value
+from faults.record.tool import Tool, wait_for
+from faults.record.workloads import ALL_KEYS, BALLAST, family
+
+PROBES = family("probe", 200)  # Enough to touch every shard.
+BALLAST_BYTES = 1 << 20
+
+
+def batches(keys: list[str], size: int = 16):
+    return (keys[start : start + size] for start in range(0, len(keys), size))
+
+
+def insist(what: str, keys: list[str], attempt):
+    """Repeats `attempt`, which gives an outcome for each key, on the keys that had no answer."""
+    left = keys
+
+    def complaint():
+        nonlocal left
+        words = itertools.chain.from_iterable(map(attempt, batches(left)))
+        failed = {k: w for k, w in zip(left, words, strict=True) if w in NO_ANSWER}
+        left = [*failed]
+        return failed and f"{len(failed)} keys fail, such as {next(iter(failed.items()))}"
+
+    wait_for(what, complaint)
+
+
+NO_ANSWER = ("retry", "refused", "unknown")
+
+
+def read(store: RecordedStore, keys: list[str]):
+    insist("gets to be answered", keys, lambda some: [word for word, _ in store.get(some)])
+
+
+def delete(store: RecordedStore, keys: list[str]):
+    insist("deletes to succeed", keys, store.delete)
+
+
+def await_service(store: RecordedStore):
+    insist("puts to succeed", PROBES, lambda some: store.put(some, [fresh_value(64) for _ in some]))
+    read(store, PROBES)
+
+
+def fill(stores: list[RecordedStore]) -> int:
+    """Pins values until every owner refuses one, and counts them."""
+    keys, writers, saved = iter(BALLAST), list(stores), 0
+    while writers:
+        for store in list(writers):
+            if store.put([next(keys)], [fresh_value(BALLAST_BYTES)], pin=True) == ["ok"]:
+                saved += 1
+            else:
+                writers.remove(store)
+    return saved
+
+
+def check_copies(store: RecordedStore, tool: Tool, replicas: int):
+    """Every value has R holders on distinct machines, and the owners hold exactly those bytes."""
+
+    def complaint():
+        status = tool.status()
+        machines = {owner["name"]: owner["machine"] for owner in status["owners"]}
+        expected, values = dict.fromkeys(machines, 0), 0
+        for key in ALL_KEYS + PROBES:
+            if (placement := store.client.where(key)) is None:
+                continue
+            if len({machines.get(name) for name in placement.owners} - {None}) != replicas:
+                return f"{key} is on {placement.owners}"
+            values += 1
+            for name in placement.owners:
+                expected[name] += placement.size
+        held = {owner["name"]: owner["saved_bytes"] for owner in status["owners"]}
+        if (held, status["values"]) != (expected, values):
+            return f"{status['values']} values in {held}, but the keys have {values} in {expected}"
+        return None
+
+    wait_for("R copies of every value", complaint)
+
+
+def check_nothing_is_left(store: RecordedStore, tool: Tool):
+    def complaint():
+        status = tool.status()
+        used = {owner["name"]: owner["used_bytes"] for owner in status["owners"]}
+        return (status["values"] or any(used.values())) and f"{status['values']} values in {used}"
+
+    delete(store, ALL_KEYS + PROBES)
+    wait_for("empty pools", complaint)
+
+
+def audit(stores: list[RecordedStore], tool: Tool, replicas: int):
+    wait_for("health", tool.ailment)
+    for store in stores:
+        await_service(store)
+        read(store, ALL_KEYS)
+    check_copies(stores[0], tool, replicas)
+    check_nothing_is_left(stores[0], tool)
+    stores[0].log.write("audited")
+
+
+def write_setup(store: RecordedStore, replicas: int):
+    digests = {store.client.digest(key): key for key in ALL_KEYS + PROBES}
+    store.log.write("setup", replicas=replicas, digests=digests)

@@ -1,0 +1,135 @@
+"""The public client, with every call written down before it is made and after it returns."""
+
+import hashlib
+import itertools
+import random
+
+import poolkv
+
+from faults.record.log import Log
+
+NOISE = random.Random(0).randbytes(9 << 20)
+ERRORS = {poolkv.Retry: "retry", poolkv.Refused: "refused", poolkv.OutcomeUnknown: "unknown"}
+
+
+def fresh_value(size: int) -> bytes:
+    """Differs all along its length from any other, so that a torn value matches none."""
+    start = random.randrange(len(NOISE) - size)
+    return (random.randbytes(16) + NOISE[start : start + size])[:size]
+
+
+def name_of(data) -> str:
+    with memoryview(data) as view:
+        return f"{hashlib.sha1(view).hexdigest()[:20]}:{view.nbytes}"
+
+
+def outcome(result, nothing: str) -> str:
+    """A word, or the name of the bytes. An error that no promise allows is raised."""
+    if result is None:
+        return nothing
+    if isinstance(result, Exception):
+        if type(result) not in ERRORS:
+            raise result
+        return ERRORS[type(result)]
+    return name_of(result)
+
+
+class RecordedStore:
+    def __init__(self, socket: str, log: Log, timeout: float):
+        self.client = poolkv.connect(socket, timeout=60)
+        self.log = log
+        self.timeout = timeout
+        self._numbers = itertools.count()
+
+    def put(self, keys: list[str], values: list[bytes], **options) -> list[str]:
+        def send():
+            if len(keys) == 1:
+                self.client.put(keys[0], values[0], timeout=self.timeout, **options)
+                return [None]
+            return self.client.put_many(keys, values, timeout=self.timeout, **options)
+
+        return self._write("put", keys, send, values=[*map(name_of, values)], **options)
+
+    def save(self, keys: list[str], values: list[bytes]) -> list[str]:
+        def send():
+            return self.client.save(keys, values, timeout=self.timeout)
+
+        return self._write("put", keys, send, values=[*map(name_of, values)], if_absent=True)
+
+    def put_in_place(self, key: str, value: bytes, pin: bool, commits) -> None:
+        """Fills a slot, and commits it if `commits()`, which may take its time, says so."""
+        fields = {"values": [name_of(value)], "pin": pin}
+        try:
+            slot = self.client.reserve(key, len(value), timeout=self.timeout)
+        except (poolkv.Refused, poolkv.Retry):
+            return
+
+        def send():
+            slot.commit(pin=pin, timeout=self.timeout)
+            return [None]
+
+        with slot:
+            slot.buffer[:] = value
+            wanted = commits()
+            self.log.write("held", key=key, was=name_of(value), now=name_of(slot.buffer))
+            if wanted:
+                self._write("put", [key], send, **fields)
+
+    def delete(self, keys: list[str]) -> list[str]:
+        def send():
+            if len(keys) == 1:
+                self.client.delete(keys[0], timeout=self.timeout)
+                return [None]
+            return self.client.delete_many(keys, timeout=self.timeout)
+
+        return self._write("delete", keys, send)
+
+    def get(self, keys: list[str]) -> list[tuple[str, object]]:
+        """The outcome for each key, and its view if it has one."""
+
+        def send():
+            if len(keys) == 1:
+                return [self.client.get(keys[0], timeout=self.timeout)]
+            return self.client.get_many(keys, timeout=self.timeout)
+
+        return self._call("get", keys, send, lambda view: outcome(view, "absent"))
+
+    def restore(self, keys: list[str]) -> list[tuple[str, object]]:
+        """A short prefix says nothing of the keys beyond it: they may only have been late."""
+
+        def send():
+            return self.client.restore(keys, timeout=self.timeout)
+
+        return self._call("get", keys, send, lambda view: outcome(view, "absent"))
+
+    def match(self, keys: list[str]) -> None:
+        def send():
+            length = self.client.match(keys, timeout=self.timeout)
+            return (["present"] * length + ["absent"])[: len(keys)]
+
+        self._call("get", keys, send, lambda word: word if type(word) is str else outcome(word, ""))
+
+    def release(self, key: str, name: str, view, copy: bool = False) -> None:
+        with view:
+            self.log.write("held", key=key, was=name, now=name_of(bytes(view) if copy else view))
+
+    def _write(self, op: str, keys: list[str], send, **fields) -> list[str]:
+        results = self._call(op, keys, send, lambda error: outcome(error, "ok"), **fields)
+        return [word for word, _ in results]
+
+    def _call(self, op: str, keys: list[str], send, describe, **fields):
+        number, clock = next(self._numbers), self.log.clock
+        called = clock.earliest()
+        self.log.write("call", t=called, n=number, op=op, keys=keys, timeout=self.timeout, **fields)
+        try:
+            results = send()
+        except poolkv.Error as error:
+            results = [error.with_traceback(None)] * len(keys)
+        returned = clock.latest()
+        words = [describe(result) for result in results]
+        why = next((str(result) for result in results if isinstance(result, Exception)), None)
+        self.log.write("return", t=returned, n=number, results=words, why=why)
+        return [
+            (word, result if ":" in word else None)
+            for word, result in zip(words, results, strict=True)
+        ]

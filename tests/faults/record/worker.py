@@ -1,0 +1,45 @@
+"""One worker process: several threads on one client, which lasts through its owner's restarts."""
+
+import math
+import os
+import signal
+import threading
+import time
+import traceback
+
+from faults.record.store import RecordedStore
+from faults.record.workloads import WORKLOADS
+
+HEARTBEAT = 0.1
+
+
+def work(store: RecordedStore, workload: str, threads: int, pause: float, seed: str, seconds: float):
+    """Runs for `seconds`, or until SIGTERM."""
+    stop = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
+
+    def run(index: int):
+        try:
+            load = WORKLOADS[workload](store, f"{seed}/{index}")
+            while not stop.wait(load.random.expovariate(1 / pause)):
+                load.step()
+            load.release(math.inf)
+        except Exception:
+            store.log.write("violation", promise="errors", text=traceback.format_exc())
+            os._exit(1)
+
+    running = [threading.Thread(target=run, args=[index]) for index in range(threads)]
+    deadline = time.monotonic() + seconds
+    for thread in running:
+        thread.start()
+    store.log.write("started", threads=threads)
+
+    # A call cannot keep its timeout while its process is stopped, so such times are written down.
+    awake = store.log.clock.earliest()
+    while any(thread.is_alive() for thread in running):
+        time.sleep(HEARTBEAT)
+        asleep, awake = awake, store.log.clock.earliest()
+        if awake - asleep > 3 * HEARTBEAT * 1e9:
+            store.log.write("stalled", since=asleep)
+        if time.monotonic() > deadline:
+            stop.set()

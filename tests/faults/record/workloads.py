@@ -1,0 +1,162 @@
+"""What the workers do. Each instance is one thread's; `step` makes a call or two."""
+
+import heapq
+import random
+import time
+
+from faults.record.store import RecordedStore, fresh_value
+
+KIB = 1024
+
+
+def family(name: str, count: int) -> list[str]:
+    return [f"{name}/{index}" for index in range(count)]
+
+
+# Few keys, so that calls race. Those in STEADY are pinned and never deleted, so that nothing at all
+# excuses a not-found; those in COLD are seldom written, so that one value meets many faults.
+STEADY = family("steady", 8)
+PINNED = family("pinned", 8)
+LOOSE = family("loose", 8)
+EITHER = family("either", 8)
+EMPTY = family("empty", 8)
+COLD = family("cold", 2000)
+CHAINS = [family(f"chain{index}", 6) for index in range(120)]
+PREFIX = family("prefix", 6)
+BALLAST = family("ballast", 1000)
+ALL_KEYS = sum([STEADY, PINNED, LOOSE, EITHER, EMPTY, COLD, PREFIX, BALLAST, *CHAINS], [])
+
+
+class Workload:
+    def __init__(self, store: RecordedStore, seed: str):
+        self.store = store
+        self.random = random.Random(seed)
+        self._held = []
+
+    def hold(self, keys: list[str], results, seconds: float):
+        for key, (name, view) in zip(keys, results, strict=False):
+            if view is not None:
+                heapq.heappush(self._held, (time.monotonic() + seconds, id(view), key, name, view))
+
+    def release(self, until: float):
+        while self._held and self._held[0][0] <= until:
+            self.store.release(*heapq.heappop(self._held)[2:])
+
+    def size(self, low: int, high: int) -> int:
+        return int(low * (high / low) ** self.random.random())
+
+    def chance(self, share: float) -> bool:
+        return self.random.random() < share
+
+
+class Mixed(Workload):
+    """Every kind of call, on more bytes than the pools can hold."""
+
+    def step(self):
+        weights = {
+            self.read_hot: 60,
+            self.write_hot: 10,
+            self.write_in_place: 2,
+            self.delete: 3,
+            self.batch: 2,
+            self.cold: 8,
+            self.chain: 10,
+            self.empty: 1,
+        }
+        self.random.choices([*weights], [*weights.values()])[0]()
+        self.release(time.monotonic())
+
+    def hot_key(self) -> str:
+        return self.random.choice(STEADY + PINNED + LOOSE + EITHER)
+
+    def pins(self, key: str) -> bool:
+        return self.chance(0.5) if key in EITHER else key not in LOOSE
+
+    def read(self, keys: list[str]):
+        results = self.store.get(keys)
+        if self.chance(0.02):
+            self.hold(keys, results, self.random.expovariate(0.5))
+
+    def read_hot(self):
+        self.read([self.hot_key()])
+
+    def write_hot(self):
+        key, value = self.hot_key(), fresh_value(self.size(16, 512 * KIB))
+        self.store.put([key], [value], pin=self.pins(key), if_absent=self.chance(0.25))
+
+    def write_in_place(self):
+        def commits():
+            time.sleep(self.random.expovariate(50))
+            return self.chance(0.7)
+
+        key = self.hot_key()
+        self.store.put_in_place(key, fresh_value(self.size(16, 512 * KIB)), self.pins(key), commits)
+
+    def delete(self):
+        self.store.delete(self.random.sample(PINNED + LOOSE + EITHER, self.random.choice([1, 3])))
+
+    def batch(self):
+        keys = self.random.sample(STEADY + PINNED, 4)
+        self.store.put(keys, [fresh_value(self.size(16, 64 * KIB)) for _ in keys], pin=True)
+        self.read(keys + self.random.sample(LOOSE + COLD, 4))
+
+    def cold(self):
+        key = self.random.choice(COLD)
+        if self.chance(0.3):
+            self.store.put([key], [fresh_value(self.size(16, 16 * KIB))], pin=True)
+        else:
+            self.read([key])
+
+    def chain(self):
+        keys = CHAINS[self.size(8, len(CHAINS) + 8) - 8]
+        if self.chance(0.3):
+            self.store.match(keys)
+            return
+        restored = sum(view is not None for _, view in self.store.restore(keys))
+        if missing := keys[restored:]:
+            self.store.save(missing, [fresh_value(self.size(64 * KIB, 3000 * KIB)) for _ in missing])
+
+    def empty(self):
+        key = self.random.choice(EMPTY)
+        if self.chance(0.1):
+            self.store.put([key], [b""], pin=True)
+        self.read([key])
+
+
+class Refill(Workload):
+    """Blocks of one size, so that a restarted owner puts new ones exactly where the old ones lay."""
+
+    def step(self):
+        key = self.random.choice(COLD[:100])
+        if self.chance(0.3):
+            self.store.put([key], [fresh_value(256 * KIB)], pin=True)
+        else:
+            self.store.get([key])
+
+
+class PrefixReader(Workload):
+    def step(self):
+        results = self.store.restore(PREFIX)
+        time.sleep(self.random.uniform(0, 4))
+        for key, (name, view) in zip(PREFIX, results, strict=False):
+            if view is not None:
+                self.store.release(key, name, view, copy=True)
+
+
+class PrefixWriter(Workload):
+    def step(self):
+        blocks = [fresh_value(self.size(16 * KIB, 64 * KIB)) for _ in PREFIX]
+        self.store.save(PREFIX, blocks)
+        time.sleep(self.random.uniform(0, 1))
+        if self.chance(0.5):
+            self.store.put(PREFIX, [fresh_value(len(block)) for block in blocks])
+        else:
+            self.store.delete(PREFIX[self.random.randrange(len(PREFIX)) :])
+
+
+WORKLOADS = {
+    "mixed": Mixed,
+    "refill": Refill,
+    "prefix-reader": PrefixReader,
+    "prefix-writer": PrefixWriter,
+}

@@ -1,0 +1,70 @@
+"""One scenario on one machine, from an empty folder to a complete record."""
+
+import json
+import signal
+from pathlib import Path
+
+from faults.inject import sandbox
+from faults.inject.cluster import Cluster
+from faults.inject.rig import Rig
+from faults.record import audit
+from faults.record.log import Log
+from faults.record.store import RecordedStore
+from faults.record.tool import Stuck, wait_for
+from faults.scenarios import Scenario
+
+OWN_TIMEOUT = 1
+
+
+def start_workers(cluster: Cluster, scenario: Scenario, record: Path, seed: int):
+    for crew in scenario.crews:
+        flags = ["--workload", crew.workload, "--threads", crew.threads, "--pause", crew.pause]
+        for owner in cluster.owners * crew.per_owner:
+            cluster.add_worker(owner, *flags, "--seed", seed)
+
+    def complaint():
+        busy = sum('"return"' in path.read_text() for path in record.glob("o*w*.jsonl"))
+        return busy < len(cluster.workers) and f"only {busy} have had an answer"
+
+    wait_for("the workers", complaint)
+
+
+def stop_workers(cluster: Cluster):
+    for worker in cluster.workers:
+        worker.signal(signal.SIGTERM)
+    for worker in cluster.workers:
+        worker.await_clean_exit()
+
+
+def keep_evidence(cluster: Cluster, record: Path):
+    (record / "status.json").write_text(json.dumps(cluster.tool.status(), indent=1))
+    for daemon in cluster.daemons:
+        (record / f"{daemon.name}.metrics").write_text(daemon.page("/metrics") or "")
+
+
+def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seconds: float):
+    stores = [
+        RecordedStore(owner.socket, Log(record, owner.name), OWN_TIMEOUT) for owner in cluster.owners
+    ]
+    audit.write_setup(stores[0], cluster.shape.replicas)
+    audit.await_service(stores[0])
+    start_workers(cluster, scenario, record, seed)
+    scenario.run(Rig(cluster, Log(record, "faults"), stores, seed), seconds)
+    stop_workers(cluster)
+    audit.audit(stores, cluster.tool, cluster.shape.replicas)
+
+
+def run(scenario: Scenario, programs: Path, record: Path, seed: int, seconds: float):
+    sandbox.enter()
+    log = Log(record, "operator")
+    with sandbox.scratch() as scratch:
+        cluster = Cluster(scenario.shape, programs, record, scratch)
+        try:
+            cluster.start()
+            with cluster.tool.following_events(log):
+                exercise(cluster, scenario, record, seed, seconds)
+        except Stuck as stuck:
+            log.write("violation", promise="recovery", text=str(stuck))
+        finally:
+            keep_evidence(cluster, record)
+            cluster.kill()

@@ -1,0 +1,176 @@
+"""What is done to the cluster while its workers run."""
+
+import contextlib
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from faults.inject import disk_faults as disk
+from faults.inject import network_faults as network
+from faults.inject import process_faults as process
+from faults.inject.cluster import Shape
+from faults.inject.rig import Rig
+
+# While any one of these lasts, the rest of the cluster must go on serving every key.
+TOLERATED = [
+    process.kill_worker,
+    process.stop_worker,
+    process.kill_machine,
+    process.stop_owner,
+    process.terminate_owner,
+    process.kill_leader,
+    process.stop_leader,
+    process.terminate_leader,
+    network.isolate_leader,
+    network.isolate_owner,
+    network.strand_leader_with_owner,
+    disk.wipe_disk,
+    disk.roll_back_disk,
+    disk.tear_disk,
+    disk.corrupt_disk,
+    disk.stall_disk,
+    disk.fill_disk,
+]
+# These may stop it until they are healed.
+DISRUPTIVE = [
+    process.kill_majority,
+    process.stop_majority,
+    process.fill_pools,
+    network.cut_owner_from_leader,
+    network.split,
+    network.split_one_way,
+    network.cut_random_paths,
+    network.reset_connections,
+    network.lose_packets,
+    network.flip_bytes,
+    network.throttle,
+    disk.cut_all_power,
+    disk.kill_all_and_damage_one,
+]
+FAULTS = TOLERATED + DISRUPTIVE
+TRANSFER_LEASE = 11  # Seconds, for the largest value here.
+
+
+def rounds(rig: Rig, seconds: float):
+    """At least one round, each followed by a full recovery."""
+    deadline = time.monotonic() + seconds
+    while True:
+        yield
+        rig.await_recovery()
+        if time.monotonic() > deadline:
+            return
+
+
+def tour(module) -> Callable:
+    """Each fault of that module, alone."""
+
+    def run(rig: Rig, seconds: float):
+        for _ in rounds(rig, seconds):
+            for fault in (fault for fault in FAULTS if fault.__module__ == module.__name__):
+                with rig.inject(fault) as victims:
+                    rig.pause(0.5, 2)
+                    if fault in TOLERATED:
+                        rig.await_service(avoiding=victims)
+                rig.await_recovery()
+
+    return run
+
+
+def storm(rig: Rig, seconds: float):
+    """Faults that overlap, three at most, and follow each other with no time to recover."""
+    for _ in rounds(rig, seconds):
+        with contextlib.ExitStack() as round_:
+            active = []
+            for fault in rig.random.choices(FAULTS, k=rig.random.randint(2, 8)):
+                active.append(round_.enter_context(contextlib.ExitStack()))
+                active[-1].enter_context(rig.inject(fault))
+                rig.pause(0, rig.random.choice([0.1, 1, 3]))
+                while len(active) > rig.random.randint(0, 2):
+                    active.pop(rig.random.randrange(len(active))).close()
+
+
+def lose_together(rig: Rig, machines: int, masters: int):
+    """Those machines and masters go at once, and come back with nothing."""
+    with contextlib.ExitStack() as stack:
+        victims = []
+        for fault in [process.kill_machine] * machines + [disk.wipe_disk] * masters:
+            victims += stack.enter_context(rig.inject(fault))
+        rig.await_service(avoiding=victims)
+
+
+def double_loss(rig: Rig, seconds: float):
+    for _ in rounds(rig, seconds):
+        lose_together(rig, machines=2, masters=2)
+
+
+def disaster(rig: Rig, seconds: float):
+    """More is lost than R covers. Values go, but each loss is told and no older value returns."""
+    rig.losable_machines = rig.cluster.shape.replicas
+    for _ in rounds(rig, seconds):
+        with rig.inject(process.kill_machine), rig.inject(process.kill_machine):
+            rig.pause(0, 2)
+        storm(rig, 0)
+
+
+def stale_routes(rig: Rig, seconds: float):
+    """Owners refill the offsets that old routes point to, while the leader fails over."""
+    failovers = [process.kill_leader, process.stop_leader, network.strand_leader_with_owner]
+    for _ in rounds(rig, seconds):
+        reader = rig.any(rig.cluster.owners)
+        # The reader is stopped with routes in hand, and uses them only after the refill.
+        with rig.inject(process.stop, [reader]), rig.inject(rig.random.choice(failovers)):
+            with rig.inject(process.kill_machine):
+                rig.pause(0, 0.3)
+            rig.pause(0.2, 2.5)
+
+
+def hot_prefix(rig: Rig, seconds: float):
+    """Readers hold one prefix while it is evicted, overwritten and deleted, and owners fail."""
+    sleepers = rig.cluster.workers[:3]
+    with rig.inject(process.stop, sleepers):
+        for _ in rounds(rig, seconds):
+            # Through a slow link, the receiver is sure to be stopped with transfers under way.
+            receiver = rig.any(rig.cluster.owners)
+            with rig.inject(network.throttle, receiver):
+                rig.pause(0.5, 0.5)
+            with rig.inject(process.stop, [receiver]):
+                rig.pause(TRANSFER_LEASE + 1, TRANSFER_LEASE + 2)
+            with rig.inject(process.fill_pools):
+                pass
+            rig.await_recovery()
+            with rig.inject(process.kill_machine):
+                rig.pause(0.5, 1)
+
+
+@dataclass(frozen=True)
+class Crew:
+    """Worker processes, spread over the owners."""
+
+    workload: str = "mixed"
+    per_owner: int = 1
+    threads: int = 3
+    pause: float = 0.005
+
+
+@dataclass(frozen=True)
+class Scenario:
+    run: Callable[[Rig, float], None]
+    shape: Shape = field(default_factory=Shape)
+    crews: tuple[Crew, ...] = (Crew(),)
+
+
+FIVE_MASTERS = Shape(masters=5, owners=6, replicas=3)
+SCENARIOS = {
+    "processes": Scenario(tour(process)),
+    "network": Scenario(tour(network)),
+    "disks": Scenario(tour(disk)),
+    "storm": Scenario(storm),
+    "storm-r3": Scenario(storm, FIVE_MASTERS),
+    "double-loss": Scenario(double_loss, FIVE_MASTERS),
+    "disaster": Scenario(disaster),
+    "stale-routes": Scenario(stale_routes, crews=(Crew("refill", threads=6),)),
+    "hot-prefix": Scenario(
+        hot_prefix,
+        crews=(Crew("prefix-reader", 2, 500, 0.5), Crew("prefix-writer", 1, 1, 1), Crew(threads=2)),
+    ),
+}

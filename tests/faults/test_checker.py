@@ -1,0 +1,168 @@
+"""The checker must reject each kind of bad history, and accept its nearest good neighbour."""
+
+import itertools
+import random
+
+import pytest
+
+from faults.check.history import SECOND, History
+from faults.check.promises import violations
+
+A, B, C = "a:10", "b:20", "c:30"
+
+
+def call(op, start, end, result, key="k", **fields):
+    common = {"n": (op, start, end, result, str(fields), key), "timeout": 100}
+    lines = [{"what": "call", "t": start * SECOND, "op": op, "keys": [key], **common, **fields}]
+    if result is not None:
+        lines.append({"what": "return", "t": end * SECOND, "results": [result], **common})
+    return lines
+
+
+def put(start, end, value, result="ok", **options):
+    return call("put", start, end, result, values=[value], **options)
+
+
+def get(start, end, result):
+    return call("get", start, end, result)
+
+
+def delete(start, end, result="ok"):
+    return call("delete", start, end, result)
+
+
+def note(what, at, **fields):
+    return [{"what": what, "t": at * SECOND, **fields}]
+
+
+def event(at, how, size):
+    return note("event", at, event={"event": how, "digest": "d", "size": size})
+
+
+def lose(at, machine):
+    return note("pool_lost", at, machine=machine)
+
+
+FRAME = [
+    note("setup", 0, replicas=2, digests={"d": "k"}),
+    call("put", 0, 1, "ok", key="other", values=["z:1"]),
+    call("get", 2, 3, "z:1", key="other"),
+    note("audited", 0),
+]
+FIRST = put(1, 2, A)
+PINNED = put(1, 2, A, pin=True)
+ORDER = "linearizability"
+
+GOOD = {
+    "a read during an overwrite": [FIRST, put(3, 8, B), get(4, 5, A), get(6, 7, B)],
+    "an unknown put that lands late": [FIRST, put(3, 4, B, "unknown"), get(5, 6, A), get(8, 9, B)],
+    "an unknown put that never lands": [FIRST, put(3, 4, B, "unknown"), get(5, 6, A)],
+    "an unknown delete that lands": [PINNED, delete(3, 4, "unknown"), get(8, 9, "absent")],
+    "a killed writer's put": [put(1, 0, A, None), get(5, 6, "present")],
+    "an eviction": [FIRST, get(3, 4, "absent"), event(5, "evicted", 10)],
+    "an eviction of an unseen put": [
+        *(PINNED, put(3, 4, B, "unknown")),
+        *(event(5, "evicted", 20), get(6, 7, "absent")),
+    ],
+    "a loss beyond R": [
+        *(PINNED, lose(3, "x"), lose(4, "y")),
+        *(event(5, "lost", 10), get(6, 7, "absent")),
+    ],
+    "if_absent that leaves": [FIRST, put(3, 4, B, if_absent=True), get(5, 6, A)],
+    "if_absent that replaces after a fault": [
+        *(FIRST, note("fault", 3)),
+        *(put(4, 5, B, if_absent=True), get(6, 7, B)),
+    ],
+    "a slow call of a stopped worker": [get(1, 200, "retry"), note("stalled", 199, since=SECOND)],
+}
+
+BAD = {
+    "a stale read": (ORDER, [FIRST, put(3, 4, B), get(5, 6, A)]),
+    "new, then old": (ORDER, [FIRST, put(3, 9, B), get(4, 5, B), get(6, 7, A)]),
+    "a read before its put": (ORDER, [get(1, 2, A), put(3, 4, A, "unknown")]),
+    "a read after a delete": (ORDER, [FIRST, delete(3, 4), get(5, 6, A)]),
+    "a match after a delete": (ORDER, [FIRST, delete(3, 4), get(5, 6, "present")]),
+    "a silent drop": (ORDER, [FIRST, get(3, 4, "absent")]),
+    "a refused delete that lands": (ORDER, [FIRST, delete(3, 4, "refused"), get(5, 6, "absent")]),
+    "a delete that lands early": (ORDER, [FIRST, get(3, 4, "absent"), delete(5, 6, "unknown")]),
+    "a delete that lands twice": (
+        ORDER,
+        [FIRST, delete(3, 4, "unknown"), get(5, 6, "absent"), put(7, 8, B), get(9, 10, "absent")],
+    ),
+    "a put that lands twice": (
+        ORDER,
+        [put(1, 2, A, "unknown"), get(3, 4, A), put(5, 6, B), get(7, 8, A)],
+    ),
+    "another value's eviction": (
+        ORDER,
+        [FIRST, put(3, 4, B), event(5, "evicted", 10), get(6, 7, "absent")],
+    ),
+    "an eviction that brings back an older value": (
+        ORDER,
+        [FIRST, put(3, 4, B), event(5, "evicted", 20), get(6, 7, A)],
+    ),
+    "an evicted value that returns": (
+        ORDER,
+        [FIRST, event(3, "evicted", 10), get(4, 5, "absent"), get(6, 7, A)],
+    ),
+    "an eviction of what if_absent pinned": (
+        ORDER,
+        [FIRST, put(3, 4, B, if_absent=True, pin=True), get(5, 6, A)]
+        + [event(7, "evicted", 10), get(8, 9, "absent")],
+    ),
+    "if_absent that replaces": (ORDER, [FIRST, put(3, 4, B, if_absent=True), get(5, 6, B)]),
+    "if_absent that does nothing": (ORDER, [put(1, 2, A, if_absent=True), get(3, 4, "absent")]),
+    "an untold loss": (ORDER, [PINNED, lose(3, "x"), lose(4, "y"), get(6, 7, "absent")]),
+    "a pinned value evicted": ("endings", [PINNED, event(3, "evicted", 10)]),
+    "a loss within R": (
+        "endings",
+        [PINNED, lose(3, "x"), note("repaired", 4), lose(5, "y"), event(6, "lost", 10)],
+    ),
+    "torn bytes": ("exact bytes", [FIRST, get(3, 4, C)]),
+    "another key's bytes": ("exact bytes", [FIRST, get(3, 4, "z:1")]),
+    "a refused put that lands": ("exact bytes", [put(1, 2, A, "refused"), get(3, 4, A)]),
+    "a view that changes": ("held bytes", [note("held", 1, key="k", was=A, now=B)]),
+    "a refused read": ("errors", [get(1, 2, "refused")]),
+    "a late answer": ("timeouts", [get(1, 200, "retry")]),
+    "a call that hangs": ("timeouts", [get(1, 0, None), get(199, 200, "retry")]),
+}
+
+
+@pytest.fixture
+def check(build):
+    def run(parts, frame=FRAME):
+        history = History()
+        history.add("client", itertools.chain(*frame, *parts))
+        return violations(history, build / "test-bin" / "linearizable")
+
+    return run
+
+
+@pytest.mark.parametrize("name", GOOD)
+def test_accepts(check, name):
+    assert check(GOOD[name]) == {}
+
+
+@pytest.mark.parametrize("name", BAD)
+def test_rejects(check, name):
+    promise, parts = BAD[name]
+    assert promise in check(parts)
+
+
+def test_rejects_a_record_that_shows_nothing(check):
+    assert len(check([], frame=FRAME[:1])["completeness"]) == 2
+
+
+def test_finds_one_stale_read_among_thousands_that_overlap(check):
+    chance, parts, value = random.Random(1), [], "absent"
+    for moment in range(100, 20_000):
+        if moment % 400 == 0:
+            value = f"{moment}:1"
+            parts.append(put(moment - 3, moment + 3, value))
+        elif moment % 400 == 200:
+            value = "absent"
+            parts.append(delete(moment - 3, moment + 3))
+        else:
+            parts.append(get(moment - chance.randint(45, 50), moment + 50, value))
+    assert check(parts) == {}
+    assert ORDER in check([*parts, get(10_300, 10_301, "10000:1")])

@@ -1,0 +1,37 @@
+"""Every scenario once, for one round. README.md says how to run them longer."""
+
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from faults.scenarios import SCENARIOS
+
+CORES_FOR_EACH = 3
+
+
+@pytest.fixture(scope="module")
+def runs(request, build, tmp_path_factory):
+    """The scenarios mostly wait, so they run side by side."""
+
+    def run(name: str, record: Path):
+        command = [sys.executable, "-m", "faults", "run", record, "--build", build]
+        command += ["--scenario", name, "--seconds", "0"]
+        return subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
+
+    chosen = [item for item in request.session.items if item.module is request.module]
+    names = [item.callspec.params["name"] for item in chosen]
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_EACH)) as pool:
+        yield {name: pool.submit(run, name, tmp_path_factory.mktemp(name)) for name in names}
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_the_promises_hold(runs, name):
+    run = runs[name].result()
+    print(run.stdout, run.stderr)
+    assert run.returncode == 0, f"the record is in {run.args[4]}"
+    if skipped := [line for line in run.stdout.splitlines() if line.startswith("skipped")]:
+        pytest.skip(f"the other faults passed, but {skipped}")
