@@ -59,14 +59,14 @@ GOOD = {
     "an unknown put that never lands": [FIRST, put(3, 4, B, "unknown"), get(5, 6, A)],
     "an unknown delete that lands": [PINNED, delete(3, 4, "unknown"), get(8, 9, "absent")],
     "a killed writer's put": [put(1, 0, A, None), get(5, 6, "present")],
-    "an eviction": [FIRST, get(3, 4, "absent"), event(5, "evicted", 10)],
+    "an eviction": [FIRST, get(3, 4, "absent"), event(5, "eviction", 10)],
     "an eviction of an unseen put": [
         *(PINNED, put(3, 4, B, "unknown")),
-        *(event(5, "evicted", 20), get(6, 7, "absent")),
+        *(event(5, "eviction", 20), get(6, 7, "absent")),
     ],
     "a loss beyond R": [
         *(PINNED, lose(3, "x"), lose(4, "y")),
-        *(event(5, "lost", 10), get(6, 7, "absent")),
+        *(event(5, "loss", 10), get(6, 7, "absent")),
     ],
     "if_absent that leaves": [FIRST, put(3, 4, B, if_absent=True), get(5, 6, A)],
     "if_absent that replaces after a fault": [
@@ -95,28 +95,28 @@ BAD = {
     ),
     "another value's eviction": (
         ORDER,
-        [FIRST, put(3, 4, B), event(5, "evicted", 10), get(6, 7, "absent")],
+        [FIRST, put(3, 4, B), event(5, "eviction", 10), get(6, 7, "absent")],
     ),
     "an eviction that brings back an older value": (
         ORDER,
-        [FIRST, put(3, 4, B), event(5, "evicted", 20), get(6, 7, A)],
+        [FIRST, put(3, 4, B), event(5, "eviction", 20), get(6, 7, A)],
     ),
     "an evicted value that returns": (
         ORDER,
-        [FIRST, event(3, "evicted", 10), get(4, 5, "absent"), get(6, 7, A)],
+        [FIRST, event(3, "eviction", 10), get(4, 5, "absent"), get(6, 7, A)],
     ),
     "an eviction of what if_absent pinned": (
         ORDER,
         [FIRST, put(3, 4, B, if_absent=True, pin=True), get(5, 6, A)]
-        + [event(7, "evicted", 10), get(8, 9, "absent")],
+        + [event(7, "eviction", 10), get(8, 9, "absent")],
     ),
     "if_absent that replaces": (ORDER, [FIRST, put(3, 4, B, if_absent=True), get(5, 6, B)]),
     "if_absent that does nothing": (ORDER, [put(1, 2, A, if_absent=True), get(3, 4, "absent")]),
     "an untold loss": (ORDER, [PINNED, lose(3, "x"), lose(4, "y"), get(6, 7, "absent")]),
-    "a pinned value evicted": ("endings", [PINNED, event(3, "evicted", 10)]),
+    "a pinned value evicted": ("endings", [PINNED, event(3, "eviction", 10)]),
     "a loss within R": (
         "endings",
-        [PINNED, lose(3, "x"), note("repaired", 4), lose(5, "y"), event(6, "lost", 10)],
+        [PINNED, lose(3, "x"), note("repaired", 4), lose(5, "y"), event(6, "loss", 10)],
     ),
     "torn bytes": ("exact bytes", [FIRST, get(3, 4, C)]),
     "another key's bytes": ("exact bytes", [FIRST, get(3, 4, "z:1")]),

@@ -9,7 +9,7 @@ class Excuses:
     def __init__(self, history: History):
         keys = history.setup["digests"]
         # When the operator last heard of such an end for a value of that key and size.
-        self.ends = {"evicted": defaultdict(int), "lost": defaultdict(int)}
+        self.ends = {"eviction": defaultdict(int), "loss": defaultdict(int)}
         for note in history.notes["event"]:
             event = note["event"]
             if (ends := self.ends.get(event["event"])) is not None:
@@ -19,10 +19,10 @@ class Excuses:
         self._first_fault = min((note["t"] for note in history.notes["fault"]), default=NEVER)
 
     def was_evicted(self, key: str, put: Operation) -> bool:
-        return self._ended("evicted", key, put)
+        return self._ended("eviction", key, put)
 
     def was_lost(self, key: str, put: Operation) -> bool:
-        return any(put.call < end for end in self.disasters) and self._ended("lost", key, put)
+        return any(put.call < end for end in self.disasters) and self._ended("loss", key, put)
 
     def may_replace(self, put: Operation) -> bool:
         """`if_absent` may replace a value one of whose holders has failed."""

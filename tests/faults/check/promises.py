@@ -51,12 +51,12 @@ def timeouts(history: History):
 
 
 def endings(history: History, excuses: Excuses):
-    for key, size in excuses.ends["evicted"]:
+    for key, size in excuses.ends["eviction"]:
         puts = (op for op in history.operations[key] if op.op == "put" and op.result != "refused")
         if not any(size_of(op.value) == size and not op.pin for op in puts):
             yield f"{key} was evicted, but no unpinned put wrote its {size} bytes"
     if not excuses.disasters:
-        for key, size in excuses.ends["lost"]:
+        for key, size in excuses.ends["loss"]:
             yield f"{key} ({size} bytes) was lost, though fewer than R machines failed"
 
 
@@ -76,6 +76,9 @@ def completeness(history: History):
     results = {op.result for ops in history.operations.values() for op in ops}
     if "ok" not in results or not any(":" in result for result in results):
         yield "no value was both saved and read"
+    for note in history.notes["event"]:
+        if note["event"]["event"] == "gap":
+            yield f"the operator missed events: {note['event']}"
     if not history.notes["audited"]:
         yield "the run did not get through its audit"
 

@@ -43,11 +43,11 @@ class Cluster:
         self.masters = [self._master(name) for name in master_names]
         self.owners = [self._owner(name, max(1, index)) for index, name in enumerate(owner_names)]
         self.daemons = self.masters + self.owners
-        self.tool = Tool(str(programs / "poolkv"), self._common_flags("admin"))
+        self.tool = Tool(str(programs / "poolkv"), self._common_flags("operator"))
 
     def start(self):
         subprocess.run(
-            [self._programs / "poolkv", "credentials", "--dir", self._credentials],
+            [self._programs / "poolkv", "credentials", self._credentials],
             check=True,
             capture_output=True,
         )
@@ -84,24 +84,25 @@ class Cluster:
         for process in self.workers + self.daemons:
             process.kill()
 
-    def _common_flags(self, name: str) -> list[str]:
-        return ["--masters", self._masters, "--credentials", str(self._credentials / name)]
+    def _common_flags(self, role: str) -> list[str]:
+        return ["--masters", self._masters, "--credentials", str(self._credentials / role)]
 
-    def _argv(self, program: str, name: str, listen: str) -> list:
-        launch = [*self.network.launcher(name), self._programs / program]
-        return [*launch, "--listen", listen, *self._common_flags(name)]
+    def _argv(self, role: str, name: str, listen: str) -> list:
+        launch = [*self.network.launcher(name), self._programs / f"poolkv-{role}"]
+        return [*launch, "--listen", listen, "--plain-http", *self._common_flags(role)]
 
     def _master(self, name: str) -> Master:
         disk = Disk(self._scratch / name)
-        argv = [*self._argv("poolkv-master", name, self._addresses[name]), "--data-dir", disk.data]
+        argv = [*self._argv("master", name, self._addresses[name]), "--data-dir", disk.data]
         master = Master(name, argv, self._record, self.network.new_address(name))
         master.disk = disk
         return master
 
     def _owner(self, name: str, machine_number: int) -> Owner:
         machine, socket = f"machine{machine_number}", str(self._scratch / f"{name}.socket")
-        argv = self._argv("poolkv-owner", name, self.network.new_address(name))
+        argv = self._argv("owner", name, self.network.new_address(name))
         argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
+        argv += ["--drain-timeout", "5s"]
         owner = Owner(name, argv, self._record, self.network.new_address(name))
         owner.machine, owner.socket = machine, socket
         return owner
