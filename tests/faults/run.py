@@ -33,7 +33,7 @@ def stop_workers(cluster: Cluster):
     for worker in cluster.workers:
         worker.signal(signal.SIGTERM)
     for worker in cluster.workers:
-        worker.await_clean_exit()
+        worker.await_exit()
 
 
 def keep_evidence(cluster: Cluster, record: Path):
@@ -44,7 +44,8 @@ def keep_evidence(cluster: Cluster, record: Path):
 
 def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seconds: float):
     stores = [
-        RecordedStore(owner.socket, Log(record, owner.name), OWN_TIMEOUT) for owner in cluster.owners
+        RecordedStore(owner.socket, Log(record, owner.name), OWN_TIMEOUT)
+        for owner in cluster.owners
     ]
     audit.write_setup(stores[0], cluster.shape.replicas)
     audit.await_service(stores[0])

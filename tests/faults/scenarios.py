@@ -10,6 +10,9 @@ from faults.inject import network_faults as network
 from faults.inject import process_faults as process
 from faults.inject.cluster import Shape
 from faults.inject.rig import Rig
+from faults.record.store import fresh_value
+from faults.record.tool import wait_for
+from faults.record.workloads import PREFIX
 
 # While any one of these lasts, the rest of the cluster must go on serving every key.
 TOLERATED = [
@@ -18,6 +21,7 @@ TOLERATED = [
     process.kill_machine,
     process.stop_owner,
     process.terminate_owner,
+    process.remove_living_owner,
     process.kill_leader,
     process.stop_leader,
     process.terminate_leader,
@@ -35,6 +39,7 @@ TOLERATED = [
 DISRUPTIVE = [
     process.kill_majority,
     process.stop_majority,
+    process.stop_many_owners,
     process.fill_pools,
     network.cut_owner_from_leader,
     network.split,
@@ -48,6 +53,7 @@ DISRUPTIVE = [
     disk.kill_all_and_damage_one,
 ]
 FAULTS = TOLERATED + DISRUPTIVE
+BEYOND_EVERY_LEASE = 25
 TRANSFER_LEASE = 11  # Seconds, for the largest value here.
 
 
@@ -84,7 +90,7 @@ def storm(rig: Rig, seconds: float):
             for fault in rig.random.choices(FAULTS, k=rig.random.randint(2, 8)):
                 active.append(round_.enter_context(contextlib.ExitStack()))
                 active[-1].enter_context(rig.inject(fault))
-                rig.pause(0, rig.random.choice([0.1, 1, 3]))
+                rig.pause(0, rig.random.choices([0.1, 1, 3, BEYOND_EVERY_LEASE], [6, 6, 6, 1])[0])
                 while len(active) > rig.random.randint(0, 2):
                     active.pop(rig.random.randrange(len(active))).close()
 
@@ -124,6 +130,16 @@ def stale_routes(rig: Rig, seconds: float):
             rig.pause(0.2, 2.5)
 
 
+def squeeze_prefix(rig: Rig) -> str | None:
+    """A prefix so hot is evicted only when pins leave room for nothing else."""
+    store = rig.stores[0]
+    store.save(PREFIX, [fresh_value(500_000) for _ in PREFIX])
+    with rig.inject(process.fill_pools):
+        rig.pause(0.5, 0.5)
+    rig.await_recovery()
+    return None if rig.cluster.tool.evicted & {*map(store.client.digest, PREFIX)} else "none yet"
+
+
 def hot_prefix(rig: Rig, seconds: float):
     """Readers hold one prefix while it is evicted, overwritten and deleted, and owners fail."""
     sleepers = rig.cluster.workers[:3]
@@ -135,9 +151,7 @@ def hot_prefix(rig: Rig, seconds: float):
                 rig.pause(0.5, 0.5)
             with rig.inject(process.stop, [receiver]):
                 rig.pause(TRANSFER_LEASE + 1, TRANSFER_LEASE + 2)
-            with rig.inject(process.fill_pools):
-                pass
-            rig.await_recovery()
+            wait_for("an eviction of the prefix", lambda: squeeze_prefix(rig))
             with rig.inject(process.kill_machine):
                 rig.pause(0.5, 1)
 
@@ -156,7 +170,7 @@ class Crew:
 class Scenario:
     run: Callable[[Rig, float], None]
     shape: Shape = field(default_factory=Shape)
-    crews: tuple[Crew, ...] = (Crew(),)
+    crews: tuple[Crew, ...] = (Crew(), Crew("hasty", threads=2, pause=0.002))
 
 
 FIVE_MASTERS = Shape(masters=5, owners=6, replicas=3)

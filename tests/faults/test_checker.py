@@ -107,8 +107,10 @@ BAD = {
     ),
     "an eviction of what if_absent pinned": (
         ORDER,
-        [FIRST, put(3, 4, B, if_absent=True, pin=True), get(5, 6, A)]
-        + [event(7, "eviction", 10), get(8, 9, "absent")],
+        [
+            *(FIRST, put(3, 4, B, if_absent=True, pin=True), get(5, 6, A)),
+            *(event(7, "eviction", 10), get(8, 9, "absent")),
+        ],
     ),
     "if_absent that replaces": (ORDER, [FIRST, put(3, 4, B, if_absent=True), get(5, 6, B)]),
     "if_absent that does nothing": (ORDER, [put(1, 2, A, if_absent=True), get(3, 4, "absent")]),

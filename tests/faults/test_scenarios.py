@@ -20,7 +20,9 @@ def runs(request, build, tmp_path_factory):
     def run(name: str, record: Path):
         command = [sys.executable, "-m", "faults", "run", record, "--build", build]
         command += ["--scenario", name, "--seconds", "0"]
-        return subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
+        return subprocess.run(
+            command, cwd=Path(__file__).parents[1], capture_output=True, text=True
+        )
 
     chosen = [item for item in request.session.items if item.module is request.module]
     names = [item.callspec.params["name"] for item in chosen]

@@ -23,7 +23,9 @@ def summary(history: History, violations: dict[str, list[str]]) -> str:
     lines.append(f"holds: {len(history.notes['held']):,}")
     lines.append("faults: " + tally(note["name"] for note in history.notes["fault"]))
     lines.append("events: " + tally(note["event"]["event"] for note in history.notes["event"]))
-    lines += sorted({f"skipped: {note['name']}: {note['why']}" for note in history.notes["skipped"]})
+    lines += sorted(
+        {f"skipped: {note['name']}: {note['why']}" for note in history.notes["skipped"]}
+    )
     for promise, texts in violations.items():
         lines.append(f"VIOLATED, {len(texts)} times: {promise}")
         lines += [f"  {text}" for text in texts[:EXAMPLES]]

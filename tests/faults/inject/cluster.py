@@ -94,6 +94,7 @@ class Cluster:
     def _master(self, name: str) -> Master:
         disk = Disk(self._scratch / name)
         argv = [*self._argv("master", name, self._addresses[name]), "--data-dir", disk.data]
+        argv += ["--log-size", "2MiB"]  # So that snapshots and compactions meet the faults.
         master = Master(name, argv, self._record, self.network.new_address(name))
         master.disk = disk
         return master

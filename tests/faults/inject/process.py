@@ -39,13 +39,13 @@ class Process:
             self._child.wait()
             self._child = None
 
-    def await_clean_exit(self):
+    def await_exit(self):
         try:
             code = self._child.wait(PATIENCE)
         except subprocess.TimeoutExpired:
-            raise Stuck(f"{self.name} outlived SIGTERM by {PATIENCE} s: {self._output}") from None
+            raise Stuck(f"{self.name} did not end within {PATIENCE} s: {self._output}") from None
         if code not in (0, -signal.SIGTERM):
-            raise Stuck(f"{self.name} ended with {code} on SIGTERM: {self._output}")
+            raise Stuck(f"{self.name} ended with {code}: {self._output}")
         self._child = None
 
 

@@ -3,7 +3,7 @@
 import contextlib
 import signal
 
-from faults.inject.rig import Rig
+from faults.inject.rig import Rig, Unsuitable
 from faults.record import audit
 
 
@@ -36,7 +36,7 @@ def terminate(rig: Rig, victim):
     with rig.claim([victim]):
         victim.signal(signal.SIGTERM)
         yield [victim]
-        victim.await_clean_exit()
+        victim.await_exit()
         victim.start()
 
 
@@ -62,6 +62,28 @@ def kill_machine(rig: Rig, owners: list | None = None):
 
 def stop_owner(rig: Rig):
     yield from stop(rig, [rig.any(rig.cluster.owners)])
+
+
+def stop_many_owners(rig: Rig):
+    """Every holder of some values is silent, which must not cost them their last copies."""
+    owners = rig.cluster.owners
+    yield from stop(rig, rig.random.sample(owners, rig.random.randint(2, len(owners))))
+
+
+def remove_living_owner(rig: Rig):
+    """It is fenced while stopped, its workers read on, and it wakes up believing in its copies."""
+    owner = rig.any(rig.cluster.owners)
+    if not (rig.cluster.tool.status() or {}).get("healthy"):
+        raise Unsuitable
+    with rig.claim([owner]):
+        rig.lose_pool(owner)
+        owner.signal(signal.SIGSTOP)
+        rig.cluster.tool.order("remove", owner.name)
+        yield [owner]
+        owner.signal(signal.SIGCONT)
+        rig.pause(0, 1)
+        owner.kill()
+        owner.start()
 
 
 def terminate_owner(rig: Rig):

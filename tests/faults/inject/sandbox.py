@@ -34,7 +34,9 @@ def enter():
         shell(*UNSHARE, "true")
     except Unsupported:
         return
-    os.execvpe(UNSHARE[0], [*UNSHARE, sys.executable, *sys.orig_argv[1:]], {**os.environ, INSIDE: ""})
+    os.execvpe(
+        UNSHARE[0], [*UNSHARE, sys.executable, *sys.orig_argv[1:]], {**os.environ, INSIDE: ""}
+    )
 
 
 def require():

@@ -8,6 +8,8 @@ from faults.record.workloads import ALL_KEYS, BALLAST, family
 
 PROBES = family("probe", 200)  # Enough to touch every shard.
 BALLAST_BYTES = 1 << 20
+NO_ANSWER = ("retry", "refused", "unknown")
+USES = ("copies", "saved_bytes", "cached_bytes", "passing_bytes")
 
 
 def batches(keys: list[str], size: int = 16):
@@ -26,9 +28,6 @@ def insist(what: str, keys: list[str], attempt):
         return failed and f"{len(failed)} keys fail, such as {next(iter(failed.items()))}"
 
     wait_for(what, complaint)
-
-
-NO_ANSWER = ("retry", "refused", "unknown")
 
 
 def read(store: RecordedStore, keys: list[str]):
@@ -82,8 +81,8 @@ def check_copies(store: RecordedStore, tool: Tool, replicas: int):
 def check_nothing_is_left(store: RecordedStore, tool: Tool):
     def complaint():
         status = tool.status()
-        used = {owner["name"]: owner["used_bytes"] for owner in status["owners"]}
-        return (status["values"] or any(used.values())) and f"{status['values']} values in {used}"
+        used = [(o["name"], use, o[use]) for o in status["owners"] for use in USES if o[use]]
+        return (status["values"] or used) and f"{status['values']} values, and {used}"
 
     delete(store, ALL_KEYS + PROBES)
     wait_for("empty pools", complaint)

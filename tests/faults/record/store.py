@@ -3,9 +3,9 @@
 import hashlib
 import itertools
 import random
+import time
 
 import poolkv
-
 from faults.record.log import Log
 
 NOISE = random.Random(0).randbytes(9 << 20)
@@ -34,9 +34,21 @@ def outcome(result, nothing: str) -> str:
     return name_of(result)
 
 
+def connect(socket: str) -> poolkv.Client:
+    """A worker may start while its owner is down."""
+    deadline = time.monotonic() + 600
+    while True:
+        try:
+            return poolkv.connect(socket)
+        except poolkv.Error:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.1)
+
+
 class RecordedStore:
     def __init__(self, socket: str, log: Log, timeout: float):
-        self.client = poolkv.connect(socket, timeout=60)
+        self.client = connect(socket)
         self.log = log
         self.timeout = timeout
         self._numbers = itertools.count()

@@ -28,9 +28,15 @@ class Tool:
     def __init__(self, program: str, arguments: list[str]):
         self._program = program
         self._arguments = arguments
+        self.evicted: set[str] = set()  # Digests, from the events followed so far.
 
     def command(self, *words: str) -> list[str]:
         return [self._program, *words, *self._arguments]
+
+    def order(self, *words: str) -> str | None:
+        """The tool's complaint, if it has one."""
+        done = subprocess.run(self.command(*words), capture_output=True, text=True)
+        return f"`poolkv {' '.join(words)}` said: {done.stderr}" if done.returncode else None
 
     def status(self) -> dict | None:
         command = self.command("status", "--json")
@@ -42,8 +48,10 @@ class Tool:
         status = self.status()
         if status is None:
             return "no status"
+        if not status["healthy"]:
+            return str(status["problems"])
         for node in status["masters"] + status["owners"]:
-            if node["state"] not in ("serving", "live"):
+            if node["state"] != "live":
                 return f"{node['name']} is {node['state']}"
         if status["under_replicated"]:
             return f"{status['under_replicated']} values are short of copies"
@@ -55,7 +63,10 @@ class Tool:
 
         def copy():
             for line in process.stdout:
-                log.write("event", event=json.loads(line))
+                event = json.loads(line)
+                log.write("event", event=event)
+                if event["event"] == "eviction":
+                    self.evicted.add(event["digest"])
 
         copier = threading.Thread(target=copy)
         copier.start()

@@ -13,7 +13,9 @@ from faults.record.workloads import WORKLOADS
 HEARTBEAT = 0.1
 
 
-def work(store: RecordedStore, workload: str, threads: int, pause: float, seed: str, seconds: float):
+def work(
+    store: RecordedStore, workload: str, threads: int, pause: float, seed: str, seconds: float
+):
     """Runs for `seconds`, or until SIGTERM."""
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())

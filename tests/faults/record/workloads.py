@@ -1,6 +1,8 @@
 """What the workers do. Each instance is one thread's; `step` makes a call or two."""
 
+import copy
 import heapq
+import itertools
 import random
 import time
 
@@ -24,7 +26,8 @@ COLD = family("cold", 2000)
 CHAINS = [family(f"chain{index}", 6) for index in range(120)]
 PREFIX = family("prefix", 6)
 BALLAST = family("ballast", 1000)
-ALL_KEYS = sum([STEADY, PINNED, LOOSE, EITHER, EMPTY, COLD, PREFIX, BALLAST, *CHAINS], [])
+HOT = STEADY + PINNED + LOOSE + EITHER
+ALL_KEYS = [*HOT, *EMPTY, *COLD, *PREFIX, *BALLAST, *itertools.chain(*CHAINS)]
 
 
 class Workload:
@@ -67,7 +70,7 @@ class Mixed(Workload):
         self.release(time.monotonic())
 
     def hot_key(self) -> str:
-        return self.random.choice(STEADY + PINNED + LOOSE + EITHER)
+        return self.random.choice(HOT)
 
     def pins(self, key: str) -> bool:
         return self.chance(0.5) if key in EITHER else key not in LOOSE
@@ -114,7 +117,9 @@ class Mixed(Workload):
             return
         restored = sum(view is not None for _, view in self.store.restore(keys))
         if missing := keys[restored:]:
-            self.store.save(missing, [fresh_value(self.size(64 * KIB, 3000 * KIB)) for _ in missing])
+            self.store.save(
+                missing, [fresh_value(self.size(64 * KIB, 3000 * KIB)) for _ in missing]
+            )
 
     def empty(self):
         key = self.random.choice(EMPTY)
@@ -123,8 +128,20 @@ class Mixed(Workload):
         self.read([key])
 
 
+class Hasty(Mixed):
+    """Timeouts that strike at every stage of a call. No dead shard holds this worker up, so it goes
+    on overwriting and reading in the moments when a stale copy could be served."""
+
+    def __init__(self, store: RecordedStore, seed: str):
+        super().__init__(copy.copy(store), seed)
+
+    def step(self):
+        self.store.timeout = self.size(100, 100_000) / 1e6
+        self.random.choices([self.read_hot, self.write_hot, super().step], [8, 1, 1])[0]()
+
+
 class Refill(Workload):
-    """Blocks of one size, so that a restarted owner puts new ones exactly where the old ones lay."""
+    """Blocks of one size, so that a restarted owner puts new ones just where the old ones lay."""
 
     def step(self):
         key = self.random.choice(COLD[:100])
@@ -156,6 +173,7 @@ class PrefixWriter(Workload):
 
 WORKLOADS = {
     "mixed": Mixed,
+    "hasty": Hasty,
     "refill": Refill,
     "prefix-reader": PrefixReader,
     "prefix-writer": PrefixWriter,
