@@ -17,7 +17,7 @@ constexpr uint64_t kMeanPuts = 4;
 constexpr double kChangesPerRequest = 0.04;
 
 constexpr Duration kTickInterval = 25ms;
-constexpr size_t kBatchPerOwner = 512;  // While filling and sweeping.
+constexpr size_t kBatchPerOwner = 128;  // While filling and sweeping.
 
 }  // namespace
 

@@ -185,6 +185,7 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Lapsed&) { masters_.on_lapsed(shard); },
       [&](const protocol::Found& found) { on_answer(found.record.value.key, &found); },
       [&](const protocol::Missing& missing) { on_answer(missing.key, nullptr); },
+      [&](const protocol::Busy& busy) { on_busy(busy.key); },
       [&](const protocol::Released& released) { on_evicted(released.value); },
       [&](const protocol::Revoke& revoke) {
         on_evicted(revoke.value);
@@ -230,6 +231,13 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
   if (cache_.size() > cached_copies_) {
     masters_.send_lazily(situation_.shard_of(cache_.front().key), cache_.front());
     cache_.pop_front();
+  }
+}
+
+void SyntheticOwner::on_busy(const Digest& digest) {
+  commons_.tally.refusals += commons_.phase == Phase::kCalm ? 1 : 0;
+  if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
+    look_up(entry.mapped().key, entry.mapped().due);
   }
 }
 

@@ -66,6 +66,7 @@ class SyntheticOwner : private net::LinkEvents {
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);
   void on_answer(const Digest& digest, const protocol::Found* found);
+  void on_busy(const Digest& digest);
   void on_evicted(WriteId value);
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);

@@ -31,7 +31,7 @@ struct Tally {
 
   uint64_t wrong_answers = 0;
   uint64_t checked_answers = 0;  // Those for which only one answer was right.
-  uint64_t refusals = 0;         // While calm, by an owner whose queue was full.
+  uint64_t refusals = 0;         // While calm, by an owner or a master whose queue was full.
   uint64_t leases_lost = 0;      // While calm.
   uint64_t elections = 0;        // While calm, once for each owner that heard of one.
   uint64_t asked_again = 0;      // Lookups and evictions that had to be repeated in a new epoch.

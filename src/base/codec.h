@@ -11,6 +11,7 @@
 #include <cstring>
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -38,9 +39,29 @@ concept Blob = std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>;
 template <class T>
 concept Array = std::is_same_v<T, std::array<typename T::value_type, std::tuple_size<T>::value>>;
 
-inline void append(Bytes& out, const void* data, size_t size) {
-  const auto* first = static_cast<const std::byte*>(data);
-  out.insert(out.end(), first, first + size);
+// Calls `emit(data, size)` for each piece of the value's encoding, in order.
+template <class T>
+void walk(const T& value, auto& emit) {
+  if constexpr (Number<T>) {
+    emit(&value, sizeof value);
+  } else if constexpr (Blob<T>) {
+    walk(static_cast<uint32_t>(value.size()), emit);
+    if (!value.empty()) {
+      emit(value.data(), value.size());
+    }
+  } else if constexpr (List<T> || Array<T>) {
+    if constexpr (List<T>) {
+      walk(static_cast<uint32_t>(value.size()), emit);
+    }
+    for (const auto& element : value) {
+      walk(element, emit);
+    }
+  } else if constexpr (kIsA<T, std::variant>) {
+    walk(static_cast<uint8_t>(value.index()), emit);
+    std::visit([&](const auto& alternative) { walk(alternative, emit); }, value);
+  } else {
+    boost::pfr::for_each_field(value, [&](const auto& field) { walk(field, emit); });
+  }
 }
 
 }  // namespace codec
@@ -48,24 +69,14 @@ inline void append(Bytes& out, const void* data, size_t size) {
 // Appends `value` to `out`.
 template <class T>
 void encode(const T& value, Bytes& out) {
-  if constexpr (codec::Number<T>) {
-    codec::append(out, &value, sizeof value);
-  } else if constexpr (codec::Blob<T>) {
-    encode(static_cast<uint32_t>(value.size()), out);
-    codec::append(out, value.data(), value.size());
-  } else if constexpr (codec::List<T> || codec::Array<T>) {
-    if constexpr (codec::List<T>) {
-      encode(static_cast<uint32_t>(value.size()), out);
-    }
-    for (const auto& element : value) {
-      encode(element, out);
-    }
-  } else if constexpr (codec::kIsA<T, std::variant>) {
-    encode(static_cast<uint8_t>(value.index()), out);
-    std::visit([&](const auto& alternative) { encode(alternative, out); }, value);
-  } else {
-    boost::pfr::for_each_field(value, [&](const auto& field) { encode(field, out); });
-  }
+  size_t total = 0;
+  auto measure = [&](const void* /*data*/, size_t size) { total += size; };
+  codec::walk(value, measure);
+  out.resize(out.size() + total);
+  auto copy = [next = out.data() + out.size() - total](const void* data, size_t size) mutable {
+    std::memcpy(std::exchange(next, next + size), data, size);
+  };
+  codec::walk(value, copy);
 }
 
 template <class T>

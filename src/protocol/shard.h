@@ -106,6 +106,11 @@ struct Missing {
   Digest key;
 };
 
+// The master is overloaded, and has dropped the lookup.
+struct Busy {
+  Digest key;
+};
+
 // The record names this owner. It is also a grant.
 struct Saved {
   Record record;
@@ -140,8 +145,8 @@ struct Repair {
 struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
-  std::variant<Renewed, Lapsed, Found, Missing, Saved, Released, Revoke, Hurry, Decided, Repair,
-               Touch>
+  std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
+               Repair, Touch>
       body;
 };
 

@@ -42,6 +42,7 @@ enum class ReadStatus : uint8_t {
   // The rest mean "retry".
   kNoQuorum,
   kNoSource,
+  kOverloaded,
   kPoolFull,
   kOverBudget,
 };

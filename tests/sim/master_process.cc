@@ -88,7 +88,7 @@ Time MasterProcess::poll() {
       disk_.sync();
     });
   }
-  return std::min(next, clock() + 20ms);
+  return std::min(next, clock() + (master_->has_backlog() ? 0ms : 20ms));
 }
 
 void MasterProcess::send(LinkId link, ByteSpan batch) {

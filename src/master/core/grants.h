@@ -17,6 +17,7 @@ class Grants {
   Incarnation grant(const protocol::Record& record, Incarnation owner, const Roster& roster);
   void forget(const Digest& key, Incarnation owner);
   Owners take(const Digest& key);
+  void prefetch(const Digest& key) { table_of(key).prefetch(key); }
 
  private:
   using Table = absl::flat_hash_map<Digest, Owners>;

@@ -1,8 +1,16 @@
 #include "master/core/master.h"
 
 #include "base/overloaded.h"
+#include "master/core/prefetch.h"
 
 namespace poolkv::master {
+
+namespace {
+
+constexpr size_t kMostQueued = 65536;
+constexpr std::ptrdiff_t kServedPerPoll = 8192;
+
+}  // namespace
 
 Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
                uint64_t seed)
@@ -16,10 +24,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
   context_.outbox.open(link);
   const Overloaded handle{
       [&](const protocol::ShardRequest& request) {
-        const Shard* replica = shard(request.shard);
-        if (replica != nullptr && replica->leader() != nullptr) {
-          replica->leader()->on_request(link, request, now);
-        }
+        admit({link, request}, now);
       },
       [&](const protocol::Hello&) { greet(link); },
       [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
@@ -44,6 +49,7 @@ void Master::poll(Time now) {
     follow_shard_map();
   }
   root_->poll(now);
+  serve_queue(now);
   for (const auto& [id, shard] : shards_) {
     if (ShardLeader* leader = shard.leader()) {
       leader->poll(now);
@@ -102,6 +108,43 @@ void Master::close(GroupId group) {
     root_.emplace(context_, fresh_secret_);
   } else {
     shards_.erase(group);
+  }
+}
+
+void Master::admit(const Request& request, Time now) {
+  const protocol::ShardRequest& message = request.message;
+  // An Adopt keeps its place behind a Forget, which must not cancel the grant that it leads to.
+  const bool is_adopt = std::holds_alternative<protocol::Adopt>(message.body);
+  const auto* lookup = std::get_if<protocol::Lookup>(&message.body);
+  if (lookup == nullptr && !is_adopt && !std::holds_alternative<protocol::Forget>(message.body) &&
+      !std::holds_alternative<protocol::Touch>(message.body)) {
+    serve(request, now);
+  } else if (queue_.size() < kMostQueued || is_adopt) {
+    queue_.push_back(request);
+  } else if (lookup != nullptr) {
+    context_.outbox.send(request.link, protocol::ShardReply{message.shard, message.epoch,
+                                                            protocol::Busy{lookup->key}});
+  }
+}
+
+void Master::serve_queue(Time now) {
+  const auto end = queue_.begin() + std::min<std::ptrdiff_t>(std::ssize(queue_), kServedPerPoll);
+  const std::vector<Request> turn(queue_.begin(), end);
+  queue_.erase(queue_.begin(), end);
+  for_each_prefetched(
+      turn,
+      [&](const Request& request, int step) {
+        if (const Shard* replica = shard(request.message.shard)) {
+          replica->prefetch(key_of(request.message.body), step);
+        }
+      },
+      [&](const Request& request) { serve(request, now); });
+}
+
+void Master::serve(const Request& request, Time now) {
+  const Shard* replica = shard(request.message.shard);
+  if (replica != nullptr && replica->leader() != nullptr) {
+    replica->leader()->on_request(request.link, request.message, now);
   }
 }
 

@@ -29,6 +29,7 @@ class Master : public consensus::Application {
   void on_link_down(LinkId link);
   // Runs timers, proposes, and sends. Call it after each round of events, and every 20 ms or less.
   void poll(Time now);
+  bool has_backlog() const { return !queue_.empty(); }  // Then poll again at once.
 
   protocol::MasterStatus status(Time now) const;
   // Null unless this master has a replica of the shard.
@@ -38,6 +39,14 @@ class Master : public consensus::Application {
   void close(GroupId group) override;
 
  private:
+  struct Request {
+    LinkId link{};
+    protocol::ShardRequest message;
+  };
+
+  void admit(const Request& request, Time now);
+  void serve_queue(Time now);
+  void serve(const Request& request, Time now);
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   void follow_shard_map();
@@ -48,6 +57,8 @@ class Master : public consensus::Application {
   Context context_;
   std::optional<Root> root_;
   std::map<GroupId, Shard> shards_;
+  // Reads wait here and are served in turns, so that renewals and consensus never wait behind them.
+  std::deque<Request> queue_;
 };
 
 }  // namespace poolkv::master

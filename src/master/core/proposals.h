@@ -22,17 +22,24 @@ class Proposals {
   }
 
   void flush() {
-    while (!entries_.empty() && groups_.propose(group_, entries_.front())) {
+    while (!entries_.empty() && unapplied_bytes_ < kWindowBytes &&
+           groups_.propose(group_, entries_.front())) {
+      unapplied_bytes_ += entries_.front().size();
       entries_.pop_front();
     }
   }
 
+  void on_applied(size_t entry_bytes) { unapplied_bytes_ -= entry_bytes; }
+
  private:
-  static constexpr size_t kEntryBytes = 64 * kKiB;
+  static constexpr size_t kEntryBytes = 16 * kKiB;
+  // Small, so that applying a flood of writes never keeps a master from its leases for long.
+  static constexpr size_t kWindowBytes = 32 * kKiB;
 
   consensus::Groups& groups_;
   GroupId group_;
   std::deque<Bytes> entries_;
+  size_t unapplied_bytes_ = 0;
 };
 
 }  // namespace poolkv::master

@@ -1,6 +1,7 @@
 #include "master/core/record_table.h"
 
 #include <bit>
+#include <cstring>
 
 namespace poolkv::master {
 
@@ -25,15 +26,28 @@ uint16_t ghost_tag(const Digest& key) {
   return static_cast<uint16_t>(key.high) & ~kUsesMask;
 }
 
-// The page's size if the key is not in it.
-size_t position_in(const RecordTable::Page& page, const Digest& key) {
-  const uint16_t tag = tag_of(key);
-  for (size_t at = 0; at < page.tags.size(); ++at) {
-    if (page.tags[at] == tag && page.records[at].value.key == key) {
+// The first position from `at` on with this tag, or the size. memchr does it with vectors.
+size_t find_tag(std::span<const uint16_t> tags, uint16_t tag, size_t at) {
+  for (; at < tags.size(); ++at) {
+    const void* byte = std::memchr(&tags[at], tag & 0xff, tags.subspan(at).size_bytes());
+    if (byte == nullptr) {
+      break;
+    }
+    at = (static_cast<const std::byte*>(byte) - std::as_bytes(tags).data()) / sizeof tag;
+    if (tags[at] == tag) {
       return at;
     }
   }
-  return page.tags.size();
+  return tags.size();
+}
+
+// The page's size if the key is not in it.
+size_t position_in(const RecordTable::Page& page, const Digest& key) {
+  size_t at = find_tag(page.tags, tag_of(key), 0);
+  while (at < page.tags.size() && page.records[at].value.key != key) {
+    at = find_tag(page.tags, tag_of(key), at + 1);
+  }
+  return at;
 }
 
 void fill(RecordTable::Page& page, std::vector<Record> records) {
@@ -88,6 +102,23 @@ void RecordTable::erase(const Digest& key) {
   page.tags[at] = page.tags.back();
   page.tags.pop_back();
   --size_;
+}
+
+void RecordTable::prefetch(const Digest& key, int step) const {
+  constexpr size_t kTagsPerLine = 64 / sizeof(uint16_t);
+  const Page& page = *pages_[page_of(key)];
+  if (step == 0) {
+    __builtin_prefetch(&page.tags);
+    __builtin_prefetch(&page.ghosts[ghost_index(key)]);
+  } else if (step == 1) {
+    for (size_t at = 0; at < page.tags.size() + kTagsPerLine - 1; at += kTagsPerLine) {
+      __builtin_prefetch(page.tags.data() + std::min(at, page.tags.size()));
+    }
+  } else {
+    const Record* record = page.records.data() + find_tag(page.tags, tag_of(key), 0);
+    __builtin_prefetch(record);
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(record) + sizeof(Record) - 1);
+  }
 }
 
 void RecordTable::remember_evicted(const Digest& key, uint8_t uses) {

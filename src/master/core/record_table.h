@@ -33,6 +33,12 @@ class RecordTable {
   void put(const protocol::Record& record);
   void erase(const Digest& key);
 
+  // Finding a record takes three cache misses in a row. Taking each step for several keys before
+  // the next lets their misses overlap.
+  static constexpr int kPrefetchSteps = 3;
+  static constexpr size_t kPrefetchKeys = 16;
+  void prefetch(const Digest& key, int step) const;
+
   void remember_evicted(const Digest& key, uint8_t uses);
   // Zero if the key is not remembered.
   uint8_t evicted_uses(const Digest& key) const;

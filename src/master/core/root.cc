@@ -174,6 +174,9 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
     }
   });
   POOLKV_CHECK(understood);
+  if (leader_) {
+    leader_->proposals.on_applied(entry.size());
+  }
 }
 
 void Root::lead(Term term, Time now) {

@@ -57,7 +57,9 @@ std::optional<Grants::Owners> Settlement::withhold(const Question& question) {
     return std::nullopt;
   }
   found->second.questions.push_back(question);
-  return std::exchange(found->second.unhurried, {});
+  std::optional<Grants::Owners> debtors = found->second.unhurried;
+  found->second.unhurried.clear();
+  return debtors;
 }
 
 void Settlement::on_fence(Time now) {

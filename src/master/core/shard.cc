@@ -1,22 +1,40 @@
 #include "master/core/shard.h"
 
 #include "base/check.h"
+#include "master/core/prefetch.h"
 #include "master/core/shard_snapshot.h"
 
 namespace poolkv::master {
 
 void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
-  const bool understood = decode_each<ShardCommand>(entry, [&](const ShardCommand& command) {
-    const Effect effect = state_.apply(index, command);
-    if (effect.event) {
-      publish_event(index, effect);
-    }
-    if (leader_) {
-      leader_->on_applied(index, effect, now);
-    }
-  });
+  commands_.clear();
+  const auto keep = [&](ShardCommand& command) { commands_.push_back(std::move(command)); };
   // A replica that skipped what its peers applied would give wrong answers.
-  POOLKV_CHECK(understood);
+  POOLKV_CHECK(decode_each<ShardCommand>(entry, keep));
+  for_each_prefetched(
+      commands_, [&](const ShardCommand& command, int step) { prefetch(key_of(command), step); },
+      [&](const ShardCommand& command) {
+        const Effect effect = state_.apply(index, command);
+        if (effect.event) {
+          publish_event(index, effect);
+        }
+        if (leader_) {
+          leader_->on_applied(index, effect, now);
+        }
+      });
+  if (leader_) {
+    leader_->on_entry_applied(entry.size());
+  }
+}
+
+void Shard::prefetch(const Digest* key, int step) const {
+  if (key == nullptr) {
+    return;
+  }
+  state_.records().prefetch(*key, step);
+  if (leader_ && step == 0) {
+    leader_->prefetch(*key);
+  }
 }
 
 void Shard::lead(Term term, Time now) {

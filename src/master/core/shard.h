@@ -11,6 +11,7 @@ class Shard : public consensus::StateMachine {
 
   const ShardState& state() const { return state_; }
   ShardLeader* leader() const { return leader_.get(); }
+  void prefetch(const Digest* key, int step) const;
 
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
@@ -25,6 +26,7 @@ class Shard : public consensus::StateMachine {
   Context& context_;
   ShardState state_;
   std::unique_ptr<ShardLeader> leader_;
+  std::vector<ShardCommand> commands_;  // Of the entry being applied.
 };
 
 }  // namespace poolkv::master

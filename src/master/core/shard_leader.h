@@ -18,6 +18,8 @@ class ShardLeader {
 
   void on_request(LinkId link, const protocol::ShardRequest& request, Time now);
   void on_applied(LogIndex index, const Effect& effect, Time now);
+  void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
+  void prefetch(const Digest& key) { grants_.prefetch(key); }
   void poll(Time now);
 
  private:

@@ -39,7 +39,7 @@ Time Server::poll() {
   node_.poll(Clock::now());
   master_.poll(Clock::now());
   const Time now = Clock::now();
-  return std::min(node_.poll(now), now + kCorePollInterval);
+  return std::min(node_.poll(now), master_.has_backlog() ? now : now + kCorePollInterval);
 }
 
 std::string Server::name_of(MasterId master) const {

@@ -11,6 +11,9 @@ constexpr size_t kMostStepsPerLap = 2048;  // A pool of small values is audited 
 }  // namespace
 
 void Auditor::step() {
+  if (slots_left_ == 0 && std::exchange(is_lap_owed_, false)) {
+    start_lap();
+  }
   const size_t slots = copies_.slot_count();
   size_t lookups = std::max(kFewestLookupsPerStep, slots / kMostStepsPerLap);
   for (size_t seen = 0; seen < kSlotsPerStep && lookups > 0 && slots_left_ > 0; ++seen) {
@@ -40,6 +43,10 @@ bool Auditor::audit(const Copy& copy) {
   const bool was_committed = copy.role != Role::kPending;
   lookups_.ask({.key = copy.value.key, .wants_grant = true}, Time::max(),
                [this, was_committed, id = copy.value.id](const Answer& answer) {
+                 if (answer.is_refused) {
+                   is_lap_owed_ = true;
+                   return;
+                 }
                  const bool is_current = answer.found && answer.found->record.value.id == id;
                  if (const Hold stale = was_committed && !is_current ? copies_.find(id) : Hold{}) {
                    copies_.end(*stale);

@@ -26,6 +26,7 @@ class Auditor {
   Copies& copies_;
   Lookups& lookups_;
   size_t slots_left_ = 0;
+  bool is_lap_owed_ = false;  // A busy master dropped one of the lookups.
 };
 
 }  // namespace poolkv::owner

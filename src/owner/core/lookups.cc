@@ -19,7 +19,7 @@ void Lookups::on_found(const protocol::Found& found) {
       copy->source = found.source;
     }
   }
-  deliver(value.key, {&found, copy});
+  deliver(value.key, {.found = &found, .copy = copy});
 }
 
 void Lookups::on_cut_off(GroupId shard) {

@@ -8,6 +8,7 @@ namespace poolkv::owner {
 
 struct Answer {
   const protocol::Found* found = nullptr;  // Null if the key has no value.
+  bool is_refused = false;                 // The master was too busy to say.
   Hold copy;  // This owner's copy of that value. With a grant there is one, unless slots ran out.
 };
 
@@ -26,6 +27,7 @@ class Lookups {
 
   void on_found(const protocol::Found& found);
   void on_missing(const Digest& key) { deliver(key, {}); }
+  void on_busy(const Digest& key) { deliver(key, {.is_refused = true}); }
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
   // Keeps an outage from piling up questions that nobody waits for.

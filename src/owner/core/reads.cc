@@ -15,7 +15,7 @@ constexpr Duration kGetGivesUpAfter = 2s;
 
 ReadStatus presence(const Answer& answer) {
   if (answer.found == nullptr) {
-    return ReadStatus::kMissing;
+    return answer.is_refused ? ReadStatus::kOverloaded : ReadStatus::kMissing;
   }
   return answer.found->degraded ? ReadStatus::kDegraded : ReadStatus::kPresent;
 }

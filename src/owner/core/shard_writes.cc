@@ -5,8 +5,9 @@ namespace poolkv::owner {
 namespace {
 
 // For each shard. The window bounds the master's queues, and the backlog this owner's.
-constexpr size_t kWindow = 128;
+constexpr size_t kWindow = 64;
 constexpr size_t kBacklog = 4096;
+constexpr Duration kLongestQueueing = 1s;  // Behind a full window; an outage does not count.
 
 }  // namespace
 
@@ -22,6 +23,7 @@ void ShardWrites::submit(const Digest& key, WriteId id, const Write& write, Done
   entry.done = std::move(done);
   if (!entry.write) {
     entry.write = write;
+    entry.submitted = situation_.now;
     shard.queued.insert(id);
     send_queued(situation_.shard_of(key));
   }
@@ -40,7 +42,14 @@ bool ShardWrites::withdraw(const Digest& key, WriteId id) {
 }
 
 bool ShardWrites::is_overloaded(const Digest& key) {
-  return shards_[situation_.shard_of(key)].undecided.size() >= kBacklog;
+  const GroupId id = situation_.shard_of(key);
+  const Shard& shard = shards_[id];
+  const bool is_falling_behind =
+      !shard.queued.empty() && shard.in_flight == kWindow &&
+      situation_.now -
+              std::max(shard.serving_since, shard.undecided.at(*shard.queued.begin()).submitted) >
+          kLongestQueueing;
+  return is_falling_behind || shard.undecided.size() >= kBacklog;
 }
 
 size_t ShardWrites::in_flight() const {
@@ -73,6 +82,11 @@ void ShardWrites::on_cut_off(GroupId id) {
       shard.queued.insert(write);
     }
   }
+}
+
+void ShardWrites::on_serving(GroupId id) {
+  shards_[id].serving_since = situation_.now;
+  send_queued(id);
 }
 
 void ShardWrites::send_queued(GroupId id) {

@@ -31,12 +31,13 @@ class ShardWrites {
 
   void on_decided(GroupId id, const protocol::Decided& decided);
   void on_cut_off(GroupId id);
-  void on_serving(GroupId id) { send_queued(id); }
+  void on_serving(GroupId id);
 
  private:
   struct Entry {
     std::optional<Write> write;
     Done done;
+    Time submitted;
     bool ever_sent = false;
     bool in_flight = false;
   };
@@ -45,6 +46,7 @@ class ShardWrites {
     std::map<WriteId, Entry> undecided;
     std::set<WriteId> queued;
     size_t in_flight = 0;
+    Time serving_since;
   };
 
   void send_queued(GroupId id);
