@@ -17,6 +17,7 @@ add_library(poolkv_owner_core STATIC
   sender.cc
   shard_writes.cc
   waiting_room.cc
+  write_window.cc
 )
 target_link_libraries(poolkv_owner_core PUBLIC poolkv_protocol poolkv_owner_space absl::btree
                                                absl::flat_hash_map absl::inlined_vector)

@@ -181,6 +181,7 @@ Time Owner::poll(Time now) {
     do_chores();
   }
   repairs_.poll();
+  window_.poll();
   do {
     reads_.poll();
     if (room_.empty()) {

@@ -71,8 +71,9 @@ class Owner {
   Sender sender_{context_, copies_, lookups_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_};
   ShardWrites writes_{context_, links_};
-  Reservations reservations_{context_, copies_, room_};
-  Puts puts_{context_, fleet_, copies_, reservations_, writes_, auditor_};
+  WriteWindow window_{context_};
+  Reservations reservations_{context_, copies_, room_, window_};
+  Puts puts_{context_, fleet_, copies_, reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_, copies_, fetcher_, writes_, replicas_, auditor_};

@@ -32,6 +32,7 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     copies_.seal(*copy, {filled.key, writes_.begin(filled.key), copy->value.size, filled.checksum});
     copy->position = filled.position;
     start_one({.copy = copy,
+               .share = window_.take(copy->value.size),
                .receipt = receipts[index],
                .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
                .patience = kFirstPatience},
@@ -178,6 +179,7 @@ void Puts::submit(Put& put) {
     }
   }
   put.submitted = true;
+  put.share = {};
   put.reminder = {};
   const protocol::Value& value = put.commit.value;
   writes_.submit(value.key, value.id, put.commit,

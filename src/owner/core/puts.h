@@ -12,11 +12,12 @@ namespace poolkv::owner {
 class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Copies& copies, Reservations& reservations,
-       ShardWrites& writes, Auditor& auditor)
+       WriteWindow& window, ShardWrites& writes, Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         reservations_(reservations),
+        window_(window),
         writes_(writes),
         auditor_(auditor) {}
 
@@ -40,6 +41,7 @@ class Puts {
 
   struct Put {
     Hold copy;
+    WriteWindow::Share share;  // Until it is submitted, so that a silent shard stops no others.
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
     bool submitted = false;
@@ -70,6 +72,7 @@ class Puts {
   Fleet& fleet_;
   Copies& copies_;
   Reservations& reservations_;
+  WriteWindow& window_;
   ShardWrites& writes_;
   Auditor& auditor_;
   std::map<WriteId, Put> puts_;

@@ -6,6 +6,9 @@ using protocol::WriteOutcome;
 
 namespace {
 
+// A worker that keeps a slot for longer no longer holds the other writers back.
+constexpr Duration kTimeToFill = 20ms;
+
 // So that empty values, too, count against the budget.
 uint64_t charge_for(uint32_t size) {
   return std::max<uint64_t>(size, 4 * kKiB);
@@ -14,7 +17,25 @@ uint64_t charge_for(uint32_t size) {
 }  // namespace
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
-  Worker& account = workers_[worker];
+  workers_.try_emplace(worker);
+  window_.enter(message.deadline, [this, worker, message](bool in_time) {
+    if (!workers_.contains(worker)) {
+      return;
+    }
+    if (in_time) {
+      find_room(worker, message);
+      return;
+    }
+    const size_t count = message.sizes.size();
+    context_.counters.puts += count;
+    context_.counters.refused_puts += count;
+    context_.host.reply(worker,
+                        protocol::Reserved{message.id, {count, {WriteOutcome::kOverloaded}}});
+  });
+}
+
+void Reservations::find_room(WorkerId worker, const protocol::Reserve& message) {
+  Worker& account = workers_.at(worker);
   const size_t count = message.sizes.size();
   const auto request = std::make_shared<Request>(Request{worker, {message.id}, count + 1});
   request->reply.reservations.resize(count);
@@ -43,8 +64,8 @@ Hold Reservations::take(WorkerId id, SlotId slot) {
   if (!entry) {
     return {};
   }
-  worker->second.bytes -= charge_for(entry.mapped()->value.size);
-  return entry.mapped();
+  worker->second.bytes -= charge_for(entry.mapped().copy->value.size);
+  return entry.mapped().copy;
 }
 
 WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
@@ -60,7 +81,7 @@ WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
     return WriteOutcome::kPoolFull;
   }
   worker.bytes += charge_for(size);
-  worker.slots[copy->slot] = copy;
+  worker.slots[copy->slot] = {copy, window_.take(size)};
   return WriteOutcome::kApplied;
 }
 
@@ -68,6 +89,7 @@ void Reservations::on_room(Request& request, size_t index, const Copy* copy) {
   protocol::Reservation& reservation = request.reply.reservations[index];
   if (copy != nullptr) {
     reservation.extent = *copy->extent;
+    start_filling(request.worker, copy->slot);
   } else {
     take(request.worker, reservation.slot);
     reservation = {WriteOutcome::kPoolFull};
@@ -75,6 +97,14 @@ void Reservations::on_room(Request& request, size_t index, const Copy* copy) {
     ++context_.counters.refused_puts;
   }
   close_one(request);
+}
+
+void Reservations::start_filling(WorkerId id, SlotId slot_id) {
+  const auto worker = workers_.find(id);
+  if (worker != workers_.end() && worker->second.slots.contains(slot_id)) {
+    Slot& slot = worker->second.slots.at(slot_id);
+    slot.filled = context_.alarms.set(context_.now + kTimeToFill, [&slot] { slot.share = {}; });
+  }
 }
 
 void Reservations::close_one(Request& request) {
