@@ -3,7 +3,6 @@
 #include "base/random.h"
 #include "owner/core/alarms.h"
 #include "owner/core/situation.h"
-#include "owner/core/standing.h"
 #include "owner/core/surroundings.h"
 
 namespace poolkv::owner {

@@ -21,8 +21,6 @@ class MasterLinks {
     std::function<void(GroupId)> cut_off;
     // The shard can be asked again.
     std::function<void(GroupId)> serving;
-    std::function<void(GroupId, Epoch, Time deadline)> lease_changed;
-    std::function<void(LinkId, ByteSpan batch)> transmit;
   };
 
   MasterLinks(const Situation& situation, Hooks hooks)
