@@ -90,7 +90,7 @@ def fill(slot: poolkv.Slot, cache: DynamicCache, tokens: slice) -> None:
 
 
 def next_token(model: LlamaForCausalLM, tokens: list[int], cache: DynamicCache) -> int:
-    output = model(torch.tensor([tokens]), past_key_values=cache, logits_to_keep=1)
+    output = model(torch.tensor([tokens]), cache=cache, logits_to_keep=1)
     return int(output.logits[0, -1].argmax())
 
 

@@ -8,6 +8,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -73,14 +74,29 @@ def output_of(program: str, *arguments: object, **options) -> bytes:
 
 
 @contextmanager
-def worker(script: str, *arguments: object) -> Iterator[subprocess.Popen[str]]:
-    """Runs Python in another process, which is killed at the end."""
-    command = [sys.executable, "-u", "-c", textwrap.dedent(script), *map(str, arguments)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+def running(*command: object, **options) -> Iterator[subprocess.Popen[str]]:
+    """A process that is killed at the end."""
+    with subprocess.Popen(list(map(str, command)), text=True, **options) as process:
         try:
             yield process
         finally:
             process.kill()
+
+
+def worker(script: str, *arguments: object):
+    """Runs Python in another process."""
+    script = textwrap.dedent(script)
+    return running(sys.executable, "-u", "-c", script, *arguments, stdout=subprocess.PIPE)
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+def accepts_connections(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def _state_of(pid: int) -> str:

@@ -7,7 +7,6 @@ build/engines/bin/python bench/python/lmcache_beside_redis.py
 
 import argparse
 import json
-import socket
 import statistics
 import subprocess
 import sys
@@ -16,7 +15,7 @@ from collections import defaultdict
 from contextlib import closing
 
 from engines import documented_config
-from harness import Cluster, wait_until
+from harness import Cluster, accepts_connections, free_port, running, wait_until
 
 KEYS_AND_KIB = [(32, 256), (32, 1024), (8, 8192)]
 ROUNDS = 10
@@ -46,20 +45,11 @@ def bench_poolkv(keys: int, kib: int) -> dict[str, float]:
 
 
 def bench_redis(keys: int, kib: int) -> dict[str, float]:
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = free.getsockname()
-
-    def is_listening() -> bool:
-        with socket.socket() as probe:
-            return probe.connect_ex(address) == 0
-
-    command = ["redis-server", "--bind", address[0], "--port", str(address[1]), "--save", ""]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as server:
-        try:
-            wait_until(is_listening, "Redis listens")
-            return bench({"type": "resp", "host": address[0], "port": address[1]}, keys, kib)
-        finally:
-            server.kill()
+    port = free_port()
+    flags = ["--bind", "127.0.0.1", "--port", port, "--save", ""]
+    with running("redis-server", *flags, stdout=subprocess.DEVNULL):
+        wait_until(lambda: accepts_connections(port), "Redis listens")
+        return bench({"type": "resp", "host": "127.0.0.1", "port": port}, keys, kib)
 
 
 def main() -> None:

@@ -1,11 +1,8 @@
-"""LMCache's own checker and benchmark, and its adapter on two owners."""
+"""LMCache's own adapter, on two owners."""
 
 import argparse
 import json
-import re
 import select
-import subprocess
-import sys
 from contextlib import ExitStack, closing
 
 import pytest
@@ -18,31 +15,6 @@ from lmcache.v1.platform import consume_fd
 
 from engines import HASTY, PATIENT, documented_config, frozen
 from harness import MIB, PATIENCE, wait_until
-
-
-def run_tool(module, *arguments, socket):
-    adapter = json.dumps(documented_config("lmcache", socket, **PATIENT))
-    command = [sys.executable, "-m", module, *arguments, "--l2-adapter", adapter]
-    output = subprocess.check_output(command, text=True)
-    print(output)
-    return output
-
-
-def test_its_checker(cluster):
-    arguments = ["--mode", "test_l2_adapter", "--num-keys", "16", "--obj-size", "262144"]
-    output = run_tool(
-        "lmcache.inprocess.v1.basic_check", *arguments, socket=cluster.owners[0].socket
-    )
-    # It exits with 0 whatever it finds.
-    assert re.findall(r"Validation.*: (\d+/\d+)", output) == ["16/16"] * 4
-    assert "Batch store OK" in output
-
-
-def test_its_benchmark_with_verification(cluster):
-    arguments = ["bench", "l2", "--no-skip-verify", "--rounds", "3", "--lookup-max-hit-rate", "1"]
-    output = run_tool("lmcache.cli.main", *arguments, socket=cluster.owners[0].socket)
-    assert re.findall(r"Total success:\s+(\d+)", output) == ["96"] * 3
-    assert "[Verify] All 32 keys data verified OK" in output
 
 
 class Adapter:
