@@ -45,7 +45,8 @@ test-e2e: programs python tools-test
 test-faults: everything python
 	$(if $(wildcard tests/faults),$(call PYTEST,$(VENV)) tests/faults)
 
-# Each process would otherwise spend most of its time compiling the engines' Python.
+# Otherwise each process compiles the engines' Python anew, and spins for cores that others have.
+test-integrations: export OMP_NUM_THREADS = 1
 test-integrations: export PYTHONDONTWRITEBYTECODE =
 test-integrations: programs engines
 	$(call PYTEST,$(ENGINES)) -n $(TEST_JOBS) --dist loadfile tests/integrations

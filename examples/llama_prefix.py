@@ -8,7 +8,6 @@ them and generates the same tokens. Needs `torch` and `transformers`, and no GPU
 import argparse
 import hashlib
 import multiprocessing
-import os
 import random
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -96,7 +95,7 @@ def next_token(model: LlamaForCausalLM, tokens: list[int], cache: DynamicCache) 
 
 @torch.inference_mode()
 def serve(socket: str, prompt: list[int]) -> Answer:
-    torch.set_num_threads(min(8, len(os.sched_getaffinity(0))))
+    torch.set_num_threads(min(8, torch.get_num_threads()))
     torch.manual_seed(0)
     model = LlamaForCausalLM(CONFIG).eval()
     next_token(model, prompt[:BLOCK_TOKENS], DynamicCache(config=CONFIG))  # Warms PyTorch up.

@@ -6,12 +6,12 @@ from harness import MIB, PATIENCE, Cluster, payload, read
 def assert_arrays_are_safe(cluster: Cluster, ways: dict) -> None:
     """Makes an array in each way, ends its view or slot, and then recycles the whole pool."""
     store = cluster.connect(0)
-    expected = []
+    expected = {}
     for name, as_array in ways.items():
         value = payload(name, MIB)
         store.put(name, value)
         with store.get(name) as view:
-            expected.append((as_array(view), value))
+            expected[f"{name} of a view"] = (as_array(view), value)
 
         with store.reserve(name, MIB) as slot:
             array = as_array(slot)
@@ -19,10 +19,11 @@ def assert_arrays_are_safe(cluster: Cluster, ways: dict) -> None:
             slot.commit()
         array[:] = 2
         assert read(store, name) == b"\1" * MIB, f"{name} wrote to published bytes"
-        expected.append((array, b"\2" * MIB))
+        expected[f"{name} of a slot"] = (array, b"\2" * MIB)
         store.delete(name)
 
     filler = payload("filler", MIB)
     for index in range(2 * cluster.pool_bytes // MIB):
         store.put(f"filler/{index}", filler, timeout=PATIENCE)
-    assert [bytes(array.tolist()) == value for array, value in expected] == [True] * len(expected)
+    changed = [name for name, (array, value) in expected.items() if bytes(array.tolist()) != value]
+    assert not changed, f"left on recycled bytes: {changed}"
