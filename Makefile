@@ -64,7 +64,7 @@ programs: $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS) programs
 
 everything: tools-test $(BUILD)/build.ninja
-	ninja -C $(BUILD) -j $(JOBS)
+	ninja -C $(BUILD) -j $(JOBS) $(TARGETS)
 
 python: $(VENV)/has-poolkv
 

@@ -1,0 +1,36 @@
+# The Python client
+
+## Arrays that outlive their view or slot
+
+Python code keeps arrays longer than it means to. One left on a released view would show another
+value's bytes, and one left on a committed slot could change a saved value under its checksum.
+
+The usual answer is that of `mmap`: count the buffer's exports, and refuse to close while there are
+any. It does not work here, because three common consumers give the buffer back at once and go on
+using the memory:
+
+| Consumer | What it keeps | What the binding does |
+|---|---|---|
+| `torch.frombuffer` | only the buffer's `obj` | `obj` is a new object, with its own share of the lease |
+| `numpy.frombuffer` | only the object, unless its type has a release slot | has an empty release slot |
+| `numpy.ndarray(buffer=)` | only the object | knows its flags, and keeps the lease while that object lives |
+
+So nothing raises: the lease is shared, and ends with its last share. For a commit with a share
+still out there were three choices. Raising would break the most natural code, which names its array
+inside the `with`. Mapping each slot apart, to cut it off at the commit, would cost every put a
+mapping and its page faults. The binding copies instead, to a new slot, and leaves the array on
+bytes that are never published. Only that last one was built.
+
+`tests/arrays.py` makes an array in eight ways and then recycles the whole pool. It fails when the
+copy is taken out, and when the two NumPy measures are.
+
+## Waiting
+
+A blocking call runs on the caller's thread without the GIL, and the client asks it every 50 ms, or
+after a signal, whether a handler has raised. A local hit never lets go of the GIL, which a busy
+thread could keep for 5 ms. Find, lease, read a word and release take p50 1.3 µs and p99 1.9 µs
+(`bench/python/local_hit.py`: 1,000 keys of 256 KiB, on a busy 32-core machine).
+
+With nanobind's own guard for the GIL, a daemon thread that comes back from a call while Python is
+exiting aborts the process: Python 3.11 ends such a thread by unwinding it through a destructor.
+Ours parks it. `test_python_exits_cleanly_with_calls_under_way` gets SIGABRT with the other guard.
