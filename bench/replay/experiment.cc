@@ -7,8 +7,8 @@
 #include <iterator>
 #include <sstream>
 
-#include "base/system.h"
 #include "bench/replay/figures.h"
+#include "bench/replay/scratch.h"
 #include "bench/replay/stores/stores.h"
 #include "bench/workload/generate.h"
 #include "bench/workload/ideal_lru.h"
@@ -21,23 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kDefaultWorkers = 4;
 constexpr uint32_t kMostWorkersUnasked = 32;
-
-// A fresh folder for a store's files, kept if they may explain what went wrong.
-struct Scratch {
-  Scratch() { fs::create_directory(path); }
-  Scratch(const Scratch&) = delete;
-  ~Scratch() {
-    std::error_code ignored;
-    if (keep && !fs::is_empty(path, ignored)) {
-      fmt::print(stderr, "The store's logs are in {}\n", path.string());
-    } else {
-      fs::remove_all(path, ignored);
-    }
-  }
-
-  fs::path path = fs::temp_directory_path() / fmt::format("poolkv-bench-{:08x}", entropy() >> 32);
-  bool keep = true;
-};
 
 Result<> check(const Experiment& experiment, const std::string& store_name, double load) {
   const StoreOptions& store = experiment.store_options;
@@ -117,6 +100,7 @@ void Experiment::declare(Flags& flags) {
   flags.add("--requests", &requests, "Stop after this many. 0: no limit");
   flags.add("--seed", &seed, "Of the traffic. Keys and bytes are new in every run");
   flags.add("--workers", &workers, "Processes on each host. 0: as the trace has them, or 4");
+  flags.add("--busy-hosts", &busy_hosts, "Run every request on this many of the hosts. 0: on all");
   flags.add("--threads", &threads, "Requests that one worker can have under way");
   flags.add("--dir", &dir, "Use the cluster that `poolkv up` started there");
   flags.add("--masters", &store_options.masters, "In the benchmark's own cluster");
@@ -144,7 +128,8 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
     scratch.keep = false;
     return trace.error();
   }
-  const Layout layout = layout_for(*trace, shape.hosts, workers);
+  const Layout layout = 
+      layout_for(*trace, busy_hosts > 0 ? std::min(busy_hosts, shape.hosts) : shape.hosts, workers);
   trace->fold_into(layout);
   const Result<Recording> recording =
       direct(*trace, store, layout, threads, fmt::format("{} at load {:.4g}", store_name, load));

@@ -18,6 +18,7 @@ struct Experiment {
   uint64_t requests = 0;
   uint64_t seed = 1;
   uint32_t workers = 0;
+  uint32_t busy_hosts = 0;
   uint32_t threads = 4;
   std::string dir;
   std::string server_flags;

@@ -9,16 +9,13 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr uint32_t kSmallest = 256 * kKiB;
-constexpr uint32_t kLargest = 8 * kMiB;
-
 // `progress` is the share of the trace that has gone by when the block first appears.
 uint32_t draw_size(const std::string& mix, double progress, Random& random) {
   if (mix == "swing") {
-    return static_cast<int>(progress * 8) % 2 == 0 ? kSmallest : kLargest;
+    return static_cast<int>(progress * 8) % 2 == 0 ? kSmallestBlock : kLargestBlock;
   }
-  const uint32_t least = mix == "large" ? kLargest / 2 : kSmallest;
-  return least + static_cast<uint32_t>(random.below(kLargest - least));
+  const uint32_t least = mix == "large" ? kLargestBlock / 2 : kSmallestBlock;
+  return least + static_cast<uint32_t>(random.below(kLargestBlock - least));
 }
 
 void resize_blocks(Trace& trace, const std::string& mix, Random& random) {

@@ -5,14 +5,9 @@
 #include <map>
 #include <numbers>
 
-#include "base/bytes.h"
-#include "base/random.h"
-
 namespace poolkv::bench {
 namespace {
 
-constexpr double kSmallestBlock = 256 * kKiB;
-constexpr double kLargestBlock = 8 * kMiB;
 constexpr double kSizeExponent = 0.85;  // Of a bounded Pareto law. Puts the mean at 1 MiB.
 constexpr uint32_t kSizeUnit = 4 * kKiB;
 constexpr Duration kShortestRun = 20s;
@@ -31,9 +26,7 @@ class Author {
   uint32_t any_host() { return random_.below(recipe_.layout.hosts); }
 
   Block new_block() {
-    const double span = 1 - std::pow(kSmallestBlock / kLargestBlock, kSizeExponent);
-    const double size = kSmallestBlock / std::pow(1 - span * random_.fraction(), 1 / kSizeExponent);
-    const Block block{trace_.keys++, static_cast<uint32_t>(size) / kSizeUnit * kSizeUnit};
+    const Block block{trace_.keys++, draw_block_size(random_) / kSizeUnit * kSizeUnit};
     new_bytes_ += block.size;
     return block;
   }
@@ -89,6 +82,12 @@ void grow(std::vector<Block>& blocks, uint64_t count, Author& author) {
 }
 
 }  // namespace
+
+uint32_t draw_block_size(Random& random) {
+  const double span = 1 - std::pow(1.0 * kSmallestBlock / kLargestBlock, kSizeExponent);
+  return static_cast<uint32_t>(kSmallestBlock /
+                               std::pow(1 - span * random.fraction(), 1 / kSizeExponent));
+}
 
 Trace generate_chat(const Recipe& recipe) {
   Author author(recipe);

@@ -1,9 +1,16 @@
 // The built-in workloads. Their blocks run from 256 KiB to 8 MiB, with a mean near 1 MiB.
 #pragma once
 
+#include "base/bytes.h"
+#include "base/random.h"
 #include "bench/workload/trace.h"
 
 namespace poolkv::bench {
+
+inline constexpr uint32_t kSmallestBlock = 256 * kKiB;
+inline constexpr uint32_t kLargestBlock = 8 * kMiB;
+
+uint32_t draw_block_size(Random& random);
 
 // At load 1. A host of the target fleet carries load 20: in `chat`, 2,000 gets and 500 puts a
 // second.
