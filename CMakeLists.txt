@@ -23,6 +23,7 @@ if(NOT POOLKV_CLIENT_ONLY)
       add_subdirectory(${folder})
     endif()
   endforeach()
+  add_subdirectory(deploy)
   add_subdirectory(tests)
 endif()
 

@@ -4,6 +4,8 @@
 #   make demo               the main job on a local cluster
 #   make test               unit tests, models, the simulator, and real clusters with faults
 #   make test-integrations  LMCache, SGLang, vLLM and transformers; downloads about 3 GB
+#   make fuzz               each fuzzer, for FUZZ_SECONDS
+#   make package            a Debian package, in build/
 #   make lint, make format
 #
 # PRESET=asan, tsan or sabotage builds and tests in build/PRESET instead.
@@ -11,6 +13,7 @@
 PYTHON ?= python3
 PRESET ?= release
 JOBS ?= $(shell nproc)
+FUZZ_SECONDS ?= 10
 
 BUILD := $(if $(filter release,$(PRESET)),build,build/$(PRESET))
 VENV := $(CURDIR)/.venv
@@ -25,6 +28,7 @@ PYTEST = POOLKV_BUILD=$(CURDIR)/$(BUILD) $(1)/bin/pytest -q -ra
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 
 .PHONY: build demo test test-units test-e2e test-faults test-integrations lint format clean
+.PHONY: fuzz fuzzers package
 .PHONY: programs python everything engines packages tools-test tools-lint
 
 build:
@@ -39,7 +43,7 @@ test: build
 test-units: everything
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS) $(CTEST_FLAGS)
 
-test-e2e: programs python tools-test
+test-e2e: programs python tools-test $(VENV)/bin/promtool
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
 
 test-faults: everything python
@@ -50,6 +54,17 @@ test-integrations: export OMP_NUM_THREADS = 1
 test-integrations: export PYTHONDONTWRITEBYTECODE =
 test-integrations: programs engines
 	$(call PYTEST,$(ENGINES)) -n $(TEST_JOBS) --dist loadfile tests/integrations
+
+fuzz: fuzzers
+	scripts/fuzz $(FUZZ_SECONDS) $(JOBS)
+
+fuzzers: tools-lint
+	@$(MAKE) --no-print-directory PRESET=fuzz build/fuzz/build.ninja
+	ninja -C build/fuzz -j $(JOBS) fuzzers
+
+package: programs
+	@scripts/install-packages scripts/packages-deb.txt
+	cd $(BUILD) && cpack
 
 lint: tools-lint python $(BUILD)/build.ninja
 	JOBS=$(JOBS) scripts/lint
@@ -85,6 +100,12 @@ $(VENV)/pyvenv.cfg $(ENGINES)/pyvenv.cfg: | packages
 $(VENV)/requirements-%: scripts/requirements-%.txt | $(VENV)/pyvenv.cfg
 	$(VENV)/bin/python $(PIP_INSTALL) -r $<
 	@touch $@
+
+# Unpacked and not installed, since Debian's package would start a Prometheus server.
+$(VENV)/bin/promtool: | tools-test
+	cd $$(mktemp -d) && (apt-get -qq download prometheus || \
+	  (apt-get -qq update && apt-get -qq download prometheus)) && \
+	  dpkg-deb -x prometheus_*.deb . && mv usr/bin/promtool $@ && rm -rf "$$PWD"
 
 $(ENGINES)/requirements: scripts/requirements-engines.txt | $(ENGINES)/pyvenv.cfg
 	$(ENGINES)/bin/python $(PIP_INSTALL) --no-deps --no-compile -r $<

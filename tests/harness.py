@@ -14,8 +14,9 @@ import sys
 import tempfile
 import textwrap
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import poolkv
@@ -73,6 +74,12 @@ def output_of(program: str, *arguments: object, **options) -> bytes:
     return done.stdout
 
 
+def complaint(program: str, *arguments: object, **options) -> str:
+    done = run(program, *arguments, **options)
+    assert done.returncode > 0, "it should fail, and not by a signal"
+    return done.stderr.decode()
+
+
 @contextmanager
 def running(*command: object, **options) -> Iterator[subprocess.Popen[str]]:
     """A process that is killed at the end."""
@@ -106,11 +113,22 @@ def _state_of(pid: int) -> str:
         return "Z"
 
 
+@contextmanager
+def _paused(pid: int) -> Iterator[None]:
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: _state_of(pid) == "T", f"process {pid} is stopped")
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
 class Node:
     def __init__(self, entry: dict, directory: Path) -> None:
         self.name: str = entry["name"]
         self.pid: int = entry["pid"]
         self.argv: list[str] = entry["argv"]
+        self.address: str = entry["address"]
         self.http: str = entry["http"]
         self.socket: str = entry.get("socket", "")
         self._log = directory / f"{self.name}.restarted.log"
@@ -123,15 +141,32 @@ class Node:
     def died_by_itself(self) -> bool:
         return not self._killed and not self.is_running()
 
+    def fetch(self, path: str) -> str:
+        with urllib.request.urlopen(f"http://{self.http}{path}", timeout=PATIENCE) as response:
+            return response.read().decode()
+
+    def is_ready(self) -> bool:
+        with suppress(OSError):
+            return bool(self.fetch("/readyz"))
+        return False
+
+    def terminate(self) -> None:
+        os.kill(self.pid, signal.SIGTERM)
+        self._await_end()
+        assert not self._child or self._child.returncode == 0
+
     def kill(self) -> None:
         if self.is_running():
             os.kill(self.pid, signal.SIGKILL)
-            # The main thread is a zombie before the others have closed the process's sockets.
-            threads = Path(f"/proc/{self.pid}/task")
-            wait_until(
-                lambda: not self.is_running() and len(list(threads.glob("*"))) <= 1,
-                f"{self.name} is dead",
-            )
+        self._await_end()
+
+    def _await_end(self) -> None:
+        # The main thread is a zombie before the others have closed the process's sockets.
+        threads = Path(f"/proc/{self.pid}/task")
+        wait_until(
+            lambda: not self.is_running() and len(list(threads.glob("*"))) <= 1,
+            f"{self.name} has ended",
+        )
         self._killed = True
         if self._child:
             self._child.wait()
@@ -148,14 +183,19 @@ class Node:
         argv[argv.index(flag) + 1] = str(value)
         return argv
 
-    @contextmanager
-    def paused(self) -> Iterator[None]:
-        os.kill(self.pid, signal.SIGSTOP)
-        try:
-            wait_until(lambda: _state_of(self.pid) == "T", f"{self.name} is stopped")
-            yield
-        finally:
-            os.kill(self.pid, signal.SIGCONT)
+    def paused(self) -> AbstractContextManager[None]:
+        return _paused(self.pid)
+
+
+class Events:
+    """A running `poolkv events`. Calling it gives those so far."""
+
+    def __init__(self, pid: int, output: Path) -> None:
+        self.paused = lambda: _paused(pid)
+        self._output = output
+
+    def __call__(self) -> list[dict]:
+        return [json.loads(line) for line in self._output.read_text().split("\n")[:-1]]
 
 
 class Cluster:
@@ -177,8 +217,25 @@ class Cluster:
     def connect_to_all(self) -> list[poolkv.Client]:
         return [self.connect(owner) for owner in range(len(self.owners))]
 
+    def tool(self, *arguments: object) -> str:
+        return output_of("poolkv", *arguments, "--dir", self.dir).decode()
+
+    @contextmanager
+    def following_events(self) -> Iterator[Events]:
+        path = self.dir / "events.jsonl"
+        command = [BIN / "poolkv", "events", "--dir", self.dir]
+        with (
+            path.open("wb") as output,
+            subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE) as process,
+        ):
+            try:
+                assert b"following" in process.stderr.readline()
+                yield Events(process.pid, path)
+            finally:
+                process.kill()
+
     def status(self) -> dict:
-        return json.loads(output_of("poolkv", "status", "--json", "--dir", self.dir))
+        return json.loads(self.tool("status", "--json"))
 
     def close(self) -> None:
         """Fails if a node crashed, as it does at a broken invariant or a sanitizer's finding."""

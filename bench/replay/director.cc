@@ -35,7 +35,7 @@ class Director {
     if (const Result<> ready = wait_for(Stage::Phase::kReady, kLongestConnect); !ready) {
       return ready.error();
     }
-    stage_.start() = Clock::now() + 2 * kTick;
+    stage_.start() = recording_.start = Clock::now() + 2 * kTick;
     // In a process of its own, since asking for a status can take long while a node is down.
     Child sampler = Child::fork([this] { return sample_fill(); });
     if (const Result<> played = follow_trace(title); !played) {
@@ -94,7 +94,8 @@ class Director {
 
   std::string note(Duration now) {
     // Requests a second old have nearly all ended.
-    for (; counted_ < trace_.requests.size() && trace_.requests[counted_].due < now - 1s; ++counted_) {
+    for (; counted_ < trace_.requests.size() && trace_.requests[counted_].due < now - 1s;
+         ++counted_) {
       const Outcome& outcome = stage_.outcomes[counted_];
       verified_bytes_ += outcome.state == Outcome::State::kNotRun ? 0 : outcome.verified_bytes;
     }
@@ -168,7 +169,8 @@ class Director {
     }
     add_fill_sample();  // So that even the shortest trace has one.
     const FillSum total = fill_[0];
-    recording_.mean_fill = {ratio(total.sum.all, total.samples), ratio(total.sum.saved, total.samples)};
+    recording_.mean_fill = {ratio(total.sum.all, total.samples),
+                            ratio(total.sum.saved, total.samples)};
   }
 
   const Trace& trace_;

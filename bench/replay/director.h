@@ -5,8 +5,8 @@
 #include <map>
 
 #include "bench/common/cpu.h"
-#include "bench/replay/outcome.h"
 #include "bench/common/process.h"
+#include "bench/replay/outcome.h"
 #include "bench/replay/store.h"
 
 namespace poolkv::bench {
@@ -26,6 +26,7 @@ struct Recording {
   CpuUse cpu;
   std::map<std::string, double> cpu_seconds_by_kind;
   Fill mean_fill;
+  Time start;
 };
 
 // The trace must fit the layout.

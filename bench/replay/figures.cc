@@ -194,6 +194,23 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
   }
 }
 
+// On the machine's CLOCK_BOOTTIME, so that they can be matched with what was done to the cluster.
+void add_failures(const Trace& trace, const Recording& recording, Report& report) {
+  for (size_t index = 0; index < trace.requests.size(); ++index) {
+    const Outcome& outcome = recording.outcomes[index];
+    if (outcome.state == Outcome::State::kFailed || outcome.refused_puts > 0) {
+      const Duration due = (recording.start + trace.requests[index].due).time_since_epoch();
+      Report row;
+      row.set("host", trace.requests[index].host);
+      row.set("due_s", in_seconds(due));
+      row.set("ended_s", in_seconds(due + outcome.ended));
+      row.set("refused_puts", outcome.refused_puts);
+      row.set("unknown_puts", outcome.unknown_puts);
+      report.add_row("failures", row);
+    }
+  }
+}
+
 void add_timeline(const Trace& trace, const Sample& restores, Report& report) {
   const Duration step = trace.length() / kTimelineSteps + 1ns;
   for (Duration from{}; from <= trace.length(); from += step) {
@@ -241,6 +258,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   add_cpu(timed, recording, report);
   add_prefix_classes(restores_of(timed), report);
   add_faults(restores_of(timed), recording, report);
+  add_failures(trace, recording, report);
   add_timeline(trace, restores_of(all), report);
 }
 

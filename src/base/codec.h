@@ -5,6 +5,7 @@
 // value of its underlying type.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
@@ -105,7 +106,7 @@ class Decoder {
     } else if constexpr (codec::List<T>) {
       return read_list(value);
     } else if constexpr (codec::Array<T>) {
-      return std::apply([&](auto&... element) { return (read(element) && ...); }, value);
+      return std::ranges::all_of(value, [&](auto& element) { return read(element); });
     } else if constexpr (codec::kIsA<T, std::variant>) {
       uint8_t index = 0;
       return read(index) &&

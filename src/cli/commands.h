@@ -26,6 +26,7 @@ int where(Flags& flags, const Arguments& arguments);
 
 // watch_commands.cc
 int status(Flags& flags, const Arguments& arguments);
+int wait(Flags& flags, const Arguments& arguments);
 int events(Flags& flags, const Arguments& arguments);
 
 // member_commands.cc

@@ -21,6 +21,7 @@ constexpr Command kCommands[] = {
     {"delete", "Delete a key", erase},
     {"where", "Tell which owners hold a key's value", where},
     {"status", "Show the fleet's health, fill and hit ratio", status},
+    {"wait", "Wait until the fleet is healthy, and a node is live", wait},
     {"events", "Follow evictions, losses, fences and repairs, as JSON lines", events},
     {"drain", "Move an owner's values away, so that it can leave", drain},
     {"remove", "Fence an owner that is gone for good", remove_owner},

@@ -1,10 +1,42 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <thread>
 
 #include "admin/json.h"
 #include "cli/commands.h"
 #include "cli/status_text.h"
+#include "protocol/timing.h"
 
 namespace poolkv::cli {
+
+namespace {
+
+bool is_live(const admin::FleetStatus& status, const std::string& name) {
+  const auto is_that_owner = [&](const protocol::OwnerStatus& owner) {
+    return owner.member.identity.name == name && owner.member.state == protocol::OwnerState::kLive;
+  };
+  const auto is_that_master = [&](const admin::MasterSummary& master) {
+    return master.info.name == name && master.state == admin::MasterState::kLive;
+  };
+  return std::ranges::any_of(status.owners, is_that_owner) ||
+         std::ranges::any_of(status.masters, is_that_master);
+}
+
+Result<> check_health(const admin::Access& access, const std::string& name) {
+  const Result<admin::FleetStatus> status = admin::fetch_status(access);
+  if (!status) {
+    return status.error();
+  }
+  std::vector<std::string> problems = status->problems();
+  if (!name.empty() && !is_live(*status, name)) {
+    problems.push_back("there is no live node named " + name);
+  }
+  return problems.empty() ? Result<>()
+                          : Error{ErrorCode::kRetry,
+                                  fmt::format("gave up waiting: {}", fmt::join(problems, "; "))};
+}
+
+}  // namespace
 
 int status(Flags& flags, const Arguments& arguments) {
   bool json = false;
@@ -12,12 +44,30 @@ int status(Flags& flags, const Arguments& arguments) {
   flags.add("--json", json, "print JSON");
   flags.add("--timeout", patience, "how long to wait for every shard's leader");
   return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
+    // Owners report at intervals. What was done just before this command should show.
+    std::this_thread::sleep_for(protocol::kRenewalInterval * 5 / 4);
     const Result<admin::FleetStatus> status = admin::fetch_status(access, patience);
     if (!status) {
       return status.error();
     }
     fmt::print("{}", json ? admin::to_json(*status) + "\n" : status_text(*status));
     return {};
+  });
+}
+
+int wait(Flags& flags, const Arguments& arguments) {
+  std::string name;
+  Duration patience = 10min;
+  flags.add("NAME", name, "a master or an owner");
+  flags.add("--timeout", patience, "how long to wait");
+  return with_fleet(flags, arguments, [&](const admin::Access& access) {
+    const Time deadline = Clock::now() + patience;
+    Result<> health = check_health(access, name);
+    while (!health && Clock::now() < deadline) {
+      std::this_thread::sleep_for(100ms);
+      health = check_health(access, name);
+    }
+    return health;
   });
 }
 

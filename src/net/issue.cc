@@ -51,7 +51,8 @@ Identity make_identity(const std::string& name, int days, const Identity* author
   } else {
     add_extension(certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
     add_extension(certificate, issuer, NID_authority_key_identifier, "keyid");
-    add_extension(certificate, issuer, NID_subject_alt_name, ("DNS:" + name).c_str());
+    // For HTTP clients, which insist on checking a name.
+    add_extension(certificate, issuer, NID_subject_alt_name, "DNS:poolkv");
   }
   POOLKV_CHECK(X509_sign(certificate, signer.key.get(), EVP_sha256()) > 0);
   return identity;

@@ -52,7 +52,6 @@ Stream::Stream(Fd socket, Side side, const Credentials& credentials)
   }
   tls_.reset(SSL_new(credentials.context()));
   POOLKV_CHECK(tls_ && SSL_set_fd(tls_.get(), fd()) == 1);
-  SSL_set_default_read_buffer_len(tls_.get(), kReadAheadBytes);
   if (side == Side::kDialer) {
     SSL_set_connect_state(tls_.get());
   } else {
@@ -121,6 +120,9 @@ bool Stream::has_buffered_input() const {
 void Stream::keep_encryption() {
   if (tls_) {
     SSL_set_read_ahead(tls_.get(), 1);
+    // Only now, so that strangers never get the large buffer. The next read makes it.
+    SSL_set_default_read_buffer_len(tls_.get(), kReadAheadBytes);
+    SSL_free_buffers(tls_.get());
   }
 }
 

@@ -21,6 +21,11 @@ void ServeLink::answer(ServeId id, std::optional<Extent> from) {
   answers_.emplace_back(id, from);
 }
 
+void ServeLink::close_if_stranger() {
+  due_ = Time{};
+  wake();
+}
+
 bool ServeLink::prepare() {
   const Time now = Clock::now();
   if (now < due_.load()) {

@@ -26,6 +26,8 @@ class ServeLink : public Link {
 
   // From any thread. Follow it with `wake`. No extent declines.
   void answer(ServeId id, std::optional<Extent> from);
+  // From any thread. Closes the link unless the peer has said Hello.
+  void close_if_stranger();
 
  private:
   struct Service {

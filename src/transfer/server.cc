@@ -10,6 +10,9 @@ namespace {
 // Every lane of 2,000 peers, and stripes for some of them.
 constexpr size_t kMaxLinks = 10'000;
 
+// The oldest stranger makes way, so idle connections cannot keep a real peer out.
+constexpr size_t kMaxStrangers = 512;
+
 }  // namespace
 
 void Server::accept_from(Fd listener) {
@@ -59,7 +62,16 @@ void Server::run() {
       context_, listener, Channel::accept(std::move(socket), context_.options));
   std::unique_lock lock(mutex_);
   links_.emplace(link.get(), link);
+  newest_.push_back(link);
+  std::shared_ptr<ServeLink> oldest;
+  if (newest_.size() > kMaxStrangers) {
+    oldest = newest_.front().lock();
+    newest_.pop_front();
+  }
   lock.unlock();
+  if (oldest) {
+    oldest->close_if_stranger();
+  }
   link->run();
 }
 

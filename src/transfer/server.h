@@ -31,6 +31,7 @@ class Server : public Task,
   std::atomic<bool> is_resting_ = false;  // Out of descriptors, until the next sweep.
 
   std::mutex mutex_;
+  std::deque<std::weak_ptr<ServeLink>> newest_;
   absl::flat_hash_map<ServeLink*, std::shared_ptr<ServeLink>> links_;
   absl::flat_hash_map<ServeId, ServeLink*> unanswered_;
   ServeId last_serve_{};

@@ -6,13 +6,7 @@ import numpy as np
 import pytest
 
 import poolkv
-from harness import MIB, output_of, read, run
-
-
-def complaint(program, *arguments):
-    done = run(program, *arguments)
-    assert done.returncode > 0, "it should fail, and not by a signal"
-    return done.stderr.decode()
+from harness import MIB, complaint, output_of, read
 
 
 @pytest.mark.parametrize("bad_key", ["", b"k" * 1025], ids=["empty", "oversized"])

@@ -1,9 +1,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "admin/status_page.h"
 #include "consensus/files/file_disk.h"
 #include "master/daemon/format.h"
 #include "master/daemon/vitals.h"
+#include "net/socket.h"
 
 namespace poolkv::master {
 namespace {
@@ -25,9 +27,10 @@ void log_disk_trouble(const Error& error) {
   }
 }
 
-[[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints) {
+[[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints,
+                        admin::StatusPage& page) {
   Vitals vitals;
-  const service::Monitor monitor(endpoints, vitals.for_monitor());
+  const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
   std::optional<Time> exit_by;
   const service::StopSignals signals(loop, [&] {
     spdlog::info("stopping: handing over the groups that this master leads");
@@ -53,6 +56,7 @@ Result<> run(const Options& options) {
   if (!endpoints) {
     return endpoints.error();
   }
+  const std::string own_address = net::local_address(endpoints->listening.get()).text();
   net::EventLoop loop;
   const auto wake = [&loop] { loop.post([] {}); };
   const auto disk =
@@ -63,7 +67,8 @@ Result<> run(const Options& options) {
   Server server(options, *masters, loop, **disk, *endpoints);
   spdlog::info("read {} groups from {}; listening on {}", server.node().status().replicas,
                options.data_dir, options.daemon.listen);
-  serve(server, loop, *endpoints);
+  admin::StatusPage page({{own_address}, endpoints->credentials});
+  serve(server, loop, *endpoints, page);
 }
 
 }  // namespace

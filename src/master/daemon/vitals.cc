@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "admin/status.h"
+
 namespace poolkv::master {
 namespace {
 
@@ -26,6 +28,18 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
         names);
   } else {
     spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);
+  }
+}
+
+// Only the root's leader tells, so that a sum over the masters counts each owner once.
+void count_owners(const protocol::MasterStatus& status, service::Metrics& metrics) {
+  using enum protocol::OwnerState;
+  for (const auto state : {kLive, kDraining, kSilent, kRemoved}) {
+    const auto count = std::ranges::count_if(
+        status.owners, [&](const auto& owner) { return owner.member.state == state; });
+    metrics.gauge("master_owners", "Owners in each state, if it leads the root",
+                  status.leads_root ? static_cast<double>(count) : 0,
+                  {{"state", std::string(admin::name_of(state))}});
   }
 }
 
@@ -66,12 +80,14 @@ void Vitals::log_changes(const Server& server, const consensus::NodeStatus& node
   }
 }
 
-service::Vitals Vitals::for_monitor() {
+service::Vitals Vitals::for_monitor(service::HttpRoutes pages) {
   const auto is_ready = [this] {
     const std::lock_guard lock(mutex_);
     return status_.caught_up;
   };
-  return {.is_ready = is_ready, .collect = [this](service::Metrics& metrics) { collect(metrics); }};
+  return {.is_ready = is_ready,
+          .collect = [this](service::Metrics& metrics) { collect(metrics); },
+          .pages = std::move(pages)};
 }
 
 void Vitals::collect(service::Metrics& metrics) {
@@ -90,11 +106,14 @@ void Vitals::collect(service::Metrics& metrics) {
   };
   gauge("values", "Values in the shards that it leads", values);
   gauge("under_replicated", "Those of them that are short of copies", under_replicated);
+  gauge("shards", "Shards in the fleet", status_.settings.shards);
+  gauge("shards_led", "Shards that it leads, sure of its place", status_.shards.size());
   gauge("groups", "Groups that it has a replica of", node_.replicas);
   gauge("groups_led", "Groups that it leads", node_.leads);
   gauge("groups_rejoining", "Groups in which it has yet to catch up", node_.rejoining);
   gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
   gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
+  count_owners(status_, metrics);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
   counter("terms_led", "Terms that it was elected for", counters.terms_led);

@@ -12,7 +12,7 @@ namespace poolkv::master {
 class Vitals {
  public:
   void update(Server& server, Time now);
-  service::Vitals for_monitor();
+  service::Vitals for_monitor(service::HttpRoutes pages);
 
  private:
   void collect(service::Metrics& metrics);

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "owner/daemon/metrics.h"
 #include "service/units.h"
 
 namespace poolkv::owner {
@@ -79,9 +78,11 @@ bool Daemon::is_ready() {
 void Daemon::collect(service::Metrics& metrics) {
   std::unique_lock lock(mutex_);
   const protocol::OwnerReport report = core_.report(Clock::now());
+  const PullCounts pulls = pulls_;
   lock.unlock();
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
   add_metrics(*parts_.pool, metrics);
+  add_metrics(pulls, metrics);
   add_metrics(report, metrics);
   add_metrics(transport_->counters(), metrics);
 }
@@ -176,7 +177,10 @@ void Daemon::on_worker_gone(WorkerId worker) {
 }
 
 void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result) {
-  take_turn([&](Time now) { core_.on_pulled(id, result, now); });
+  take_turn([&](Time now) {
+    ++pulls_.at(raw(result));
+    core_.on_pulled(id, result, now);
+  });
 }
 
 void Daemon::on_asked(transfer::ServeId id, const transfer::Route& route) {

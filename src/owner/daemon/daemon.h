@@ -4,9 +4,9 @@
 
 #include "net/links.h"
 #include "owner/core/owner.h"
+#include "owner/daemon/metrics.h"
 #include "owner/daemon/options.h"
 #include "owner/daemon/outbox.h"
-#include "service/metrics.h"
 #include "transfer/tcp_transport.h"
 
 namespace poolkv::owner {
@@ -82,6 +82,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   std::mutex mutex_;
   Owner core_;
+  PullCounts pulls_{};
   std::vector<std::pair<WorkerId, protocol::WorkerReply>> replies_;
 
   net::EventLoop mover_;

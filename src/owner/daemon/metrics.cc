@@ -2,6 +2,14 @@
 
 namespace poolkv::owner {
 
+void add_metrics(const PullCounts& pulls, service::Metrics& out) {
+  constexpr std::array kResults = {"complete", "declined", "corrupt", "unreachable", "cancelled"};
+  for (size_t i = 0; i < pulls.size(); ++i) {
+    out.counter("owner_pulls_total", "Values asked of other owners, by what came of it.", pulls[i],
+                {{"result", kResults.at(i)}});
+  }
+}
+
 void add_metrics(const pool::Pool& pool, service::Metrics& out) {
   out.gauge("owner_pool_bytes", "The size of the pool.", pool.size());
   out.gauge("owner_huge_page_bytes", "How much of the pool is in huge pages.",

@@ -1,0 +1,82 @@
+# docs/operations.md says what to do at each of these.
+groups:
+  - name: poolkv
+    rules:
+      - alert: PoolkvShardsWithoutLeader
+        expr: sum(poolkv_master_shards_led) < max(poolkv_master_shards)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Some shards have no leader, so their keys can be neither read nor written."
+
+      - alert: PoolkvNodeDown
+        expr: up{job="poolkv"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: PoolkvNodeNotReady
+        expr: poolkv_ready == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but does not serve."
+
+      - alert: PoolkvMasterDiskStalled
+        expr: poolkv_master_disk_stalled == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or does not respond."
+
+      - alert: PoolkvOwnersSilent
+        expr: sum(poolkv_master_owners{state="silent"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The masters do not hear from {{ $value }} owners."
+
+      - alert: PoolkvUnderReplicated
+        expr: sum(poolkv_master_under_replicated) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} values are short of copies, and repair has not made them good."
+
+      - alert: PoolkvPutsRefused
+        expr: >-
+          sum(rate(poolkv_owner_puts_total{result="refused"}[5m]))
+          / sum(rate(poolkv_owner_puts_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of puts are refused."
+
+      - alert: PoolkvPoolMostlyPinned
+        expr: poolkv_owner_pinned_bytes / poolkv_owner_pool_bytes > 0.8
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Little of the pool of {{ $labels.instance }} can be evicted."
+
+      - alert: PoolkvOldReadLease
+        expr: poolkv_owner_oldest_lease_seconds > 600
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A worker of {{ $labels.instance }} has held a view for over ten minutes."
+
+      - alert: PoolkvCorruptTransfers
+        expr: increase(poolkv_owner_pulls_total{result="corrupt"}[15m]) > 0
+        for: 0m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} was sent bytes that failed their checksum."
+
+      - alert: PoolkvCredentialsExpiring
+        expr: min(poolkv_credentials_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The fleet's certificates end within 30 days."

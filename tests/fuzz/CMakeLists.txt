@@ -1,0 +1,26 @@
+# Only the `fuzz` preset builds these; `make fuzz` runs them.
+if(NOT POOLKV_SANITIZE MATCHES "fuzzer")
+  return()
+endif()
+
+add_library(fuzz_rig STATIC rig.cc)
+target_link_libraries(fuzz_rig PUBLIC poolkv_master_core poolkv_owner_core)
+
+add_custom_target(fuzzers)
+function(poolkv_fuzzer name)
+  add_executable(${name}_fuzzer ${name}.cc entry.cc)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN} -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${name}_fuzzer)
+endfunction()
+
+poolkv_fuzzer(config_file poolkv_service)
+poolkv_fuzzer(control_stream poolkv_net)
+poolkv_fuzzer(data_stream poolkv_transfer)
+poolkv_fuzzer(from_master fuzz_rig poolkv_admin)
+poolkv_fuzzer(from_peer fuzz_rig)
+poolkv_fuzzer(from_worker fuzz_rig poolkv_owner_workers)
+poolkv_fuzzer(http_request poolkv_service)
+poolkv_fuzzer(log_file poolkv_file_disk poolkv_master_core)
+poolkv_fuzzer(raft_frame poolkv_consensus)
+poolkv_fuzzer(snapshot_file fuzz_rig)
+poolkv_fuzzer(to_master fuzz_rig)

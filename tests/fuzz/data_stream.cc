@@ -1,0 +1,38 @@
+// The bytes of a data link, in both directions.
+#include "base/checksum.h"
+#include "input.h"
+#include "transfer/wire.h"
+
+namespace poolkv::fuzz {
+
+void run(Input& input) {
+  transfer::ReplyBytes reply{};
+  Bytes wire;
+  transfer::append_reply(input.make<transfer::Reply>(), wire);
+  std::ranges::copy(wire, reply.begin());
+  input.damage(reply);
+  transfer::parse_reply(reply);
+
+  transfer::RequestReader reader;
+  while (!input.done() && !reader.saw_garbage()) {
+    // Framed here, so that a damaged body still has its checksum.
+    const Bytes body = input.message<transfer::Request>();
+    wire = encode(std::array{static_cast<uint32_t>(body.size()), crc32c(body)});
+    wire.insert(wire.end(), body.begin(), body.end());
+    if (input.byte() == 255) {
+      input.damage(wire);
+    }
+    for (ByteSpan rest = wire; !rest.empty() && !reader.saw_garbage();) {
+      const MutableByteSpan room = reader.room();
+      const size_t size = std::min({rest.size(), room.size(), size_t{256} - input.byte()});
+      POOLKV_CHECK(size > 0);
+      std::ranges::copy(rest.first(size), room.begin());
+      reader.received(size);
+      rest = rest.subspan(size);
+      while (reader.next()) {
+      }
+    }
+  }
+}
+
+}  // namespace poolkv::fuzz

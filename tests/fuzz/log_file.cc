@@ -1,0 +1,39 @@
+// A master's log: the file, its records, and the commands in them.
+#include "consensus/files/record_file.h"
+#include "consensus/log.h"
+#include "input.h"
+#include "master/core/shard_state.h"
+#include "memory_file.h"
+
+namespace poolkv::fuzz {
+
+void run(Input& input) {
+  Bytes file;
+  uint64_t place = 0;
+  while (!input.done()) {
+    Bytes payload = input.message<consensus::LogRecord>();
+    if (auto record = decode<consensus::LogRecord>(payload)) {
+      record->entries.push_back({.data = input.message<master::ShardCommand>()});
+      payload = encode(*record);
+    }
+    consensus::append_record(place++, payload, file);
+    if (input.byte() == 255) {
+      input.damage(file);
+    }
+  }
+
+  const MemoryFile on_disk(file);
+  consensus::RecordReader reader(on_disk.path());
+  master::ShardState state;
+  place = 0;
+  while (const auto payload = reader.next(place++)) {
+    (void)decode_each<consensus::LogRecord>(*payload, [&](const consensus::LogRecord& record) {
+      for (const consensus::Entry& entry : record.entries) {
+        (void)decode_each<master::ShardCommand>(
+            entry.data, [&](const auto& command) { state.apply(LogIndex{place}, command); });
+      }
+    });
+  }
+}
+
+}  // namespace poolkv::fuzz

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "master/core/master.h"
+#include "owner/core/owner.h"
+
+namespace poolkv::fuzz {
+
+// The least working fleet around the real cores: one master whose proposals commit at once, and
+// two owners, with one value saved. It has no Raft and no faults, so that it starts fast enough to
+// be made anew for each input.
+class Rig : private master::Host, private consensus::Groups {
+ public:
+  static constexpr size_t kOwners = 2;
+  static constexpr uint64_t kPoolBytes = 4 * kMiB;
+
+  Rig();
+  ~Rig() override;
+
+  Time now() const { return now_; }
+  master::Master& master() { return master_; }
+  consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
+  owner::Owner& owner(size_t host);        // Its link to the master is LinkId{host + 1}.
+  std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
+
+  void pass(Duration span);  // Delivers everything, and lets the time go by.
+  void ask(size_t host, const transfer::Route& route);
+  void start_put(const Digest& key);
+  bool put_and_get(const Digest& key = {1000, 1000});
+  bool is_full_of_pins();
+
+ private:
+  struct Node;
+
+  void settle();
+
+  void send(LinkId link, ByteSpan batch) override;
+  void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
+  bool propose(GroupId group, ByteSpan entry) override;
+  bool is_sure_leader(GroupId /*group*/, Time /*now*/) const override { return true; }
+  void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
+  bool caught_up() const override { return true; }
+
+  Time now_{1s};
+  std::deque<std::function<void()>> under_way_;
+  master::Master master_;
+  std::vector<consensus::StateMachine*> machines_;
+  LogIndex last_index_{1};
+  std::vector<std::unique_ptr<Node>> nodes_;
+};
+
+}  // namespace poolkv::fuzz
