@@ -34,7 +34,7 @@ class Proposals {
  private:
   static constexpr size_t kEntryBytes = 16 * kKiB;
   // Small, so that applying a flood of writes never keeps a master from its leases for long.
-  static constexpr size_t kWindowBytes = 32 * kKiB;
+  static constexpr size_t kWindowBytes = 128 * kKiB;
 
   consensus::Groups& groups_;
   GroupId group_;

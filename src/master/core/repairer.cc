@@ -34,6 +34,7 @@ void Repairer::review_owners(Time now) {
       going_.push_back(owner);
     }
   }
+  std::ranges::sort(going_);
   absl::erase_if(under_way_, [&](const auto& repair) { return now >= repair.second; });
   if (going_.empty()) {
     next_page_ = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "master/core/proposals.h"
 #include "master/core/serving_leases.h"
 #include "master/core/shard_state.h"

@@ -15,14 +15,11 @@ constexpr Duration kRevocationOverdue = kServingLease / 2;
 
 void ServingLeases::open(Incarnation owner, Epoch epoch, LinkId link, Time now,
                          std::vector<Digest>& cleared) {
-  std::unique_ptr<Lease>& lease = leases_[owner];
-  if (lease != nullptr) {
-    if (epoch <= lease->epoch) {
-      return;
-    }
-    clear(*lease, lease->owed.size(), cleared);
+  Lease& lease = leases_[owner];
+  if (epoch > lease.epoch) {
+    clear(lease, lease.owed.size(), cleared);
+    lease = {epoch, link, now + with_drift(kServingLease), true};
   }
-  lease = std::make_unique<Lease>(Lease{epoch, link, now + with_drift(kServingLease), true});
 }
 
 bool ServingLeases::extend(Incarnation owner, Time now) {
@@ -36,23 +33,25 @@ bool ServingLeases::extend(Incarnation owner, Time now) {
 }
 
 void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
-  for (auto& [owner, lease] : leases_) {
-    if (lease->open && now >= lease->expires) {
-      send(owner, protocol::Lapsed{});
-      lease->open = false;
-      clear(*lease, lease->owed.size(), cleared);
-    }
+  const auto has_run_out = [&](Incarnation /*owner*/, const Lease& lease) {
+    return lease.open && now >= lease.expires;
+  };
+  for (const Incarnation owner : owners_in_order(leases_, has_run_out)) {
+    send(owner, protocol::Lapsed{});
+    Lease& lease = leases_.at(owner);
+    lease.open = false;
+    clear(lease, lease.owed.size(), cleared);
   }
 }
 
 bool ServingLeases::is_open(Incarnation owner) const {
   const auto found = leases_.find(owner);
-  return found != leases_.end() && found->second->open;
+  return found != leases_.end() && found->second.open;
 }
 
 bool ServingLeases::is_open(Incarnation owner, Epoch epoch) const {
   const auto found = leases_.find(owner);
-  return found != leases_.end() && found->second->open && found->second->epoch == epoch;
+  return found != leases_.end() && found->second.open && found->second.epoch == epoch;
 }
 
 void ServingLeases::send(Incarnation owner, const Body& body) {
@@ -92,17 +91,17 @@ void ServingLeases::confirm(Incarnation owner, uint64_t revocations, std::vector
 
 ServingLeases::Lease* ServingLeases::find_open(Incarnation owner) {
   const auto found = leases_.find(owner);
-  return found != leases_.end() && found->second->open ? found->second.get() : nullptr;
+  return found != leases_.end() && found->second.open ? &found->second : nullptr;
 }
 
 void ServingLeases::clear(Lease& lease, size_t count, std::vector<Digest>& cleared) {
   lease.confirmed += count;
-  for (; count > 0; --count) {
-    if (const std::optional<Digest>& key = lease.owed.front().awaited_by) {
-      cleared.push_back(*key);
+  for (const Revocation& revocation : std::span(lease.owed).first(count)) {
+    if (revocation.awaited_by) {
+      cleared.push_back(*revocation.awaited_by);
     }
-    lease.owed.pop_front();
   }
+  lease.owed.erase(lease.owed.begin(), lease.owed.begin() + static_cast<std::ptrdiff_t>(count));
 }
 
 }  // namespace poolkv::master

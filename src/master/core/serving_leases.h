@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <deque>
 #include <optional>
+#include <vector>
 
+#include "master/core/by_owner.h"
 #include "master/core/context.h"
 
 namespace poolkv::master {
@@ -45,7 +44,7 @@ class ServingLeases {
     Time expires;
     bool open = false;  // Once closed, an epoch stays closed: its revocations were skipped.
     uint64_t confirmed = 0;
-    std::deque<Revocation> owed;
+    std::vector<Revocation> owed;
   };
 
   Lease* find_open(Incarnation owner);
@@ -53,7 +52,7 @@ class ServingLeases {
 
   GroupId shard_;
   Context& context_;
-  absl::btree_map<Incarnation, std::unique_ptr<Lease>> leases_;
+  ByOwner<Lease> leases_;
 };
 
 }  // namespace poolkv::master

@@ -39,8 +39,9 @@ ShardSnapshot::ShardSnapshot(ShardState& state) : chunks_(1), pages_(state.recor
     encode(piece, chunks_.back());
   };
   add(Summary{state.roster_, state.unsettled_fence_, state.events_, pages_.size()});
-  for (const auto& [writer, account] : state.ledger_.accounts()) {
-    add(SavedAccount{writer, account});
+  const auto& accounts = state.ledger_.accounts();
+  for (const Incarnation writer : owners_in_order(accounts, [](auto&&...) { return true; })) {
+    add(SavedAccount{writer, accounts.at(writer)});
   }
   for (const Tombstone& tombstone : state.tombstones_) {
     add(tombstone);

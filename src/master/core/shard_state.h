@@ -58,7 +58,7 @@ class ShardState {
   LogIndex unsettled_fence() const { return unsettled_fence_; }
 
   // How many records name each incarnation.
-  const absl::btree_map<Incarnation, uint64_t>& copies() const { return copies_; }
+  const ByOwner<uint64_t>& copies() const { return copies_; }
   uint64_t under_replicated() const;
   uint64_t events() const { return events_; }
 
@@ -88,7 +88,7 @@ class ShardState {
   std::deque<Tombstone> tombstones_;
   LogIndex unsettled_fence_{};
   uint64_t events_ = 0;
-  absl::btree_map<Incarnation, uint64_t> copies_;
+  ByOwner<uint64_t> copies_;
 };
 
 }  // namespace poolkv::master

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <optional>
 
+#include "master/core/by_owner.h"
 #include "master/core/roster.h"
 
 namespace poolkv::master {
@@ -28,11 +27,11 @@ class WriteLedger {
   // A fenced writer can commit nothing, so it needs no account.
   void close_fenced(const Roster& roster);
 
-  const absl::btree_map<Incarnation, Account>& accounts() const { return accounts_; }
+  const ByOwner<Account>& accounts() const { return accounts_; }
   void restore(Incarnation writer, Account account) { accounts_[writer] = std::move(account); }
 
  private:
-  absl::btree_map<Incarnation, Account> accounts_;
+  ByOwner<Account> accounts_;
 };
 
 }  // namespace poolkv::master
