@@ -17,6 +17,9 @@ constexpr size_t kMaxStrangers = 512;
 
 void Server::accept_from(Fd listener) {
   listener_ = std::move(listener);
+  // A connection that begins under BBR goes on pacing, with a timer for each packet, whatever it is
+  // switched to afterwards.
+  choose_congestion_control(listener_.get(), context_.options);
   await_connections();
 }
 
