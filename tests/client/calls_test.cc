@@ -102,7 +102,7 @@ TEST_F(Calls, ViewsStopAtTheBudgetButCopiesGoOn) {
     } else {
       EXPECT_THAT(client_.get_many_into(chain.keys, buffers, kPatience), Each(IsOk()));
     }
-    EXPECT_TRUE(copies == chain.values);
+    EXPECT_TRUE(std::ranges::equal(copies, chain.values, {}, as_text, as_text));
   }
   EXPECT_EQ(owner_->leased(), 0);
 }

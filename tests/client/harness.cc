@@ -29,8 +29,8 @@ Bytes pattern(size_t size, uint64_t seed) {
   Random random(seed);
   std::vector<uint64_t> words(size / sizeof(uint64_t) + 1);
   std::ranges::generate(words, [&] { return random.next(); });
-  const ByteSpan bytes = std::as_bytes(std::span(words)).first(size);
-  return {bytes.begin(), bytes.end()};
+  const auto* first = reinterpret_cast<const std::byte*>(words.data());
+  return {first, first + size};
 }
 
 bool holds(const Result<std::optional<View>>& got, ByteSpan expected) {
