@@ -21,13 +21,16 @@ enum class Safeguard {
 };
 
 #ifdef POOLKV_SABOTAGE
-inline Safeguard sabotaged = Safeguard::kNone;
+// The one that $POOLKV_WITHOUT names, as in POOLKV_WITHOUT=await-revocations.
+Safeguard sabotaged();
 #else
-inline constexpr Safeguard sabotaged = Safeguard::kNone;
+constexpr Safeguard sabotaged() {
+  return Safeguard::kNone;
+}
 #endif
 
 inline bool enforced(Safeguard safeguard) {
-  return safeguard != sabotaged;
+  return safeguard != sabotaged();
 }
 
 }  // namespace poolkv

@@ -13,8 +13,9 @@ if(POOLKV_SABOTAGE)
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000 --without ${safeguard})
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage)
+    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
+    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
 elseif(POOLKV_SANITIZE)
   add_test(NAME sim COMMAND poolkv-sim --seeds 100)

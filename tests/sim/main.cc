@@ -19,7 +19,8 @@ struct Options {
   uint64_t seeds = 1;
   unsigned jobs = std::thread::hardware_concurrency();
   bool verbose = false;
-  bool expect_failure = false;
+  // With a safeguard switched off, the run succeeds only if that is caught.
+  bool expect_failure = sabotaged() != Safeguard::kNone;
 };
 
 constexpr uint64_t kReplayEvery = 50;
@@ -87,32 +88,6 @@ class Campaign {
   Tally total_;
 };
 
-#ifdef POOLKV_SABOTAGE
-void add_sabotage_flag(CLI::App& app, Options& options) {
-  static const std::map<std::string, Safeguard> kSafeguards{
-      {"await-revocations", Safeguard::kAwaitRevocations},
-      {"await-old-leases", Safeguard::kAwaitOldLeases},
-      {"leader-lease", Safeguard::kLeaderLease},
-      {"void-old-epochs", Safeguard::kVoidOldEpochs},
-      {"fresh-not-found", Safeguard::kFreshNotFound},
-      {"await-all-copies", Safeguard::kAwaitAllCopies},
-      {"apply-once", Safeguard::kApplyOnce},
-      {"keep-undecided", Safeguard::kKeepUndecided},
-      {"check-incarnation", Safeguard::kCheckIncarnation},
-      {"check-route", Safeguard::kCheckRoute},
-      {"honour-read-leases", Safeguard::kHonourReadLeases},
-      {"withhold-vote", Safeguard::kWithholdVote},
-  };
-  const auto switch_off = [&options](const std::string& name) {
-    sabotaged = kSafeguards.at(name);
-    options.expect_failure = true;
-  };
-  app.add_option_function<std::string>("--without", switch_off,
-                                       "Switch a safeguard off; succeed only if that is caught")
-      ->check(CLI::IsMember(kSafeguards));
-}
-#endif
-
 }  // namespace
 }  // namespace poolkv::sim
 
@@ -123,9 +98,6 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many to run");
   app.add_option("--jobs", options.jobs, "How many to run at once");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");
-#ifdef POOLKV_SABOTAGE
-  poolkv::sim::add_sabotage_flag(app, options);
-#endif
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, poolkv::sim::name_the_seed);
   return poolkv::sim::Campaign(options).run() ? 0 : 1;

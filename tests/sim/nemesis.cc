@@ -26,11 +26,14 @@ void Nemesis::stop() {
 
 void Nemesis::strike() {
   static constexpr std::array kFaults{
-      &Nemesis::pause,          &Nemesis::pause,          &Nemesis::partition,
-      &Nemesis::partition,      &Nemesis::partition,      &Nemesis::roughen_network,
-      &Nemesis::kill_worker,    &Nemesis::restart_owner,  &Nemesis::restart_owner,
-      &Nemesis::drain_owner,    &Nemesis::restart_master, &Nemesis::restart_master,
-      &Nemesis::restart_master, &Nemesis::hinder_disk,    &Nemesis::restart_all_masters,
+      &Nemesis::pause,          &Nemesis::pause,
+      &Nemesis::partition,      &Nemesis::partition,
+      &Nemesis::partition,      &Nemesis::roughen_network,
+      &Nemesis::kill_worker,    &Nemesis::rush,
+      &Nemesis::restart_owner,  &Nemesis::restart_owner,
+      &Nemesis::drain_owner,    &Nemesis::restart_master,
+      &Nemesis::restart_master, &Nemesis::restart_master,
+      &Nemesis::hinder_disk,    &Nemesis::restart_all_masters,
   };
   if (!mean_gap_) {
     return;
@@ -111,6 +114,15 @@ void Nemesis::roughen_network() {
 void Nemesis::kill_worker() {
   workers_[world_.random.below(workers_.size())].die();
   undo_later("kill a worker", [] {});
+}
+
+// Many calls at once, on a network that keeps some of them waiting.
+void Nemesis::rush() {
+  const Duration span = world_.between(10ms, 150ms);
+  for (Worker& worker : workers_) {
+    worker.rush_for(span);
+  }
+  roughen_network();
 }
 
 void Nemesis::restart_owner() {

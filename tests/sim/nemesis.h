@@ -28,6 +28,7 @@ class Nemesis {
   void partition();
   void roughen_network();
   void kill_worker();
+  void rush();
   void restart_owner();
   void drain_owner();
   void restart_master();

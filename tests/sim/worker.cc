@@ -36,7 +36,8 @@ void Worker::take_turn() {
       hold_view(key, cluster_.oracle.seen(key), entry->slot, entry->extent);
     }
   }
-  world_.after(world_.between(0ms, 2 * mean_pause_.value_or(50ms)), [this] { take_turn(); });
+  const Duration pause = world_.now() < rush_ends_ ? 300us : mean_pause_.value_or(50ms);
+  world_.after(world_.between(0ms, 2 * pause), [this] { take_turn(); });
 }
 
 void Worker::make_random_call() {

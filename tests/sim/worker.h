@@ -17,6 +17,7 @@ class Worker {
 
   // Makes random calls until it is told to stop.
   void start_traffic(Duration mean_pause);
+  void rush_for(Duration span) { rush_ends_ = world_.now() + span; }
   void stop_traffic() { mean_pause_.reset(); }
   // Its leases and reservations are left for the owner to take back. Another takes its place.
   void die();
@@ -45,6 +46,7 @@ class Worker {
   OwnerProcess& owner_;
   const Keys& keys_;
   std::optional<Duration> mean_pause_;
+  Duration rush_ends_{};
 
   WorkerId id_{};
   std::shared_ptr<MemoryPool> pool_;  // Null while it is not attached.

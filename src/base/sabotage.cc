@@ -1,0 +1,39 @@
+#include "base/sabotage.h"
+
+#include <cstdlib>
+#include <map>
+#include <string_view>
+
+#include "base/check.h"
+
+namespace poolkv {
+namespace {
+
+Safeguard named(std::string_view name) {
+  const std::map<std::string_view, Safeguard> safeguards{
+      {"await-revocations", Safeguard::kAwaitRevocations},
+      {"await-old-leases", Safeguard::kAwaitOldLeases},
+      {"leader-lease", Safeguard::kLeaderLease},
+      {"void-old-epochs", Safeguard::kVoidOldEpochs},
+      {"fresh-not-found", Safeguard::kFreshNotFound},
+      {"await-all-copies", Safeguard::kAwaitAllCopies},
+      {"apply-once", Safeguard::kApplyOnce},
+      {"keep-undecided", Safeguard::kKeepUndecided},
+      {"check-incarnation", Safeguard::kCheckIncarnation},
+      {"check-route", Safeguard::kCheckRoute},
+      {"honour-read-leases", Safeguard::kHonourReadLeases},
+      {"withhold-vote", Safeguard::kWithholdVote},
+  };
+  POOLKV_CHECK(safeguards.contains(name));
+  return safeguards.at(name);
+}
+
+}  // namespace
+
+Safeguard sabotaged() {
+  static const char* const kName = std::getenv("POOLKV_WITHOUT");
+  static const Safeguard kSabotaged = kName != nullptr ? named(kName) : Safeguard::kNone;
+  return kSabotaged;
+}
+
+}  // namespace poolkv
