@@ -1,8 +1,8 @@
 #include "bench/replay/experiment.h"
 
-#include <algorithm>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <iterator>
 #include <sstream>
@@ -27,7 +27,8 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
   const std::pair<bool, const char*> rules[] = {
       {experiment.workload.empty() != experiment.trace_path.empty(),
        "give either --workload chat or --trace FILE"},
-      {std::ranges::count(kStoreNames, store_name) > 0, "the stores are poolkv, redis and mooncake"},
+      {std::ranges::count(kStoreNames, store_name) > 0,
+       "the stores are poolkv, redis and mooncake"},
       {load > 0, "--load must be above 0"},
       {experiment.seconds >= 0, "--duration cannot be negative"},
       {experiment.block_size <= INT32_MAX, "--block-size must be under 2 GiB"},
@@ -54,7 +55,9 @@ Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const st
   options.scratch = scratch.path;
   std::istringstream flags(experiment.server_flags);
   options.server_flags.assign(std::istream_iterator<std::string>(flags), {});
-  const auto start = name == "redis" ? start_redis : name == "mooncake" ? start_mooncake : start_poolkv;
+  const auto start = name == "redis"      ? start_redis
+                     : name == "mooncake" ? start_mooncake
+                                          : start_poolkv;
   return start(options);
 }
 
@@ -78,6 +81,14 @@ Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double 
   if (experiment.requests > 0 && experiment.requests < trace->requests.size()) {
     trace->cut_at(trace->requests[experiment.requests - 1].due);
   }
+  for (const std::string& words : experiment.faults) {
+    const Result<Fault> fault = parse_fault(words);
+    if (!fault) {
+      return fault.error();
+    }
+    trace->faults.insert(std::ranges::upper_bound(trace->faults, fault->due, {}, &Fault::due),
+                         *fault);
+  }
   return trace;
 }
 
@@ -85,7 +96,9 @@ Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double 
 Layout layout_for(const Trace& trace, uint32_t hosts, uint32_t workers) {
   const Layout wanted = trace.layout();
   const uint64_t needed = uint64_t{wanted.workers} * ((wanted.hosts - 1) / hosts + 1);
-  return {hosts, workers > 0 ? workers : static_cast<uint32_t>(std::min<uint64_t>(needed, kMostWorkersUnasked))};
+  return {hosts, workers > 0
+                     ? workers
+                     : static_cast<uint32_t>(std::min<uint64_t>(needed, kMostWorkersUnasked))};
 }
 
 }  // namespace
@@ -98,6 +111,7 @@ void Experiment::declare(Flags& flags) {
             "Seconds to run. 0: all of a trace; a built-in workload for 20, or until its first "
             "quarter has filled the pools");
   flags.add("--requests", &requests, "Stop after this many. 0: no limit");
+  flags.add("--faults", &faults, "More faults, as in '10 pause owner 2,15 resume owner'");
   flags.add("--seed", &seed, "Of the traffic. Keys and bytes are new in every run");
   flags.add("--workers", &workers, "Processes on each host. 0: as the trace has them, or 4");
   flags.add("--busy-hosts", &busy_hosts, "Run every request on this many of the hosts. 0: on all");
@@ -128,7 +142,7 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
     scratch.keep = false;
     return trace.error();
   }
-  const Layout layout = 
+  const Layout layout =
       layout_for(*trace, busy_hosts > 0 ? std::min(busy_hosts, shape.hosts) : shape.hosts, workers);
   trace->fold_into(layout);
   const Result<Recording> recording =

@@ -17,6 +17,7 @@ struct Experiment {
   double seconds = 0;
   uint64_t requests = 0;
   uint64_t seed = 1;
+  std::vector<std::string> faults;
   uint32_t workers = 0;
   uint32_t busy_hosts = 0;
   uint32_t threads = 4;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 #include <unordered_map>
 
 #include "base/random.h"
@@ -132,6 +133,25 @@ Result<Trace> parse_trace(std::istream& lines, const TraceDefaults& defaults) {
     return Error{ErrorCode::kInvalidArgument, "the trace has no requests"};
   }
   return trace;
+}
+
+Result<Fault> parse_fault(const std::string& words) {
+  std::istringstream input(words);
+  double seconds = 0;
+  std::string what;
+  std::string role;
+  Fault fault;
+  input >> seconds >> what >> role >> fault.host >> fault.worker;
+  try {
+    const Json line{{"what", what}, {"role", role}};
+    fault.due = time_in<std::ratio<1>>(seconds);
+    fault.what = named<Mishap>(line, "what", kMishapNames);
+    fault.role = named<Role>(line, "role", kRoleNames);
+    return fault;
+  } catch (const std::exception& error) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("\"{}\" is not like \"10 kill owner 2\": {}", words, error.what())};
+  }
 }
 
 Result<Trace> read_trace(const std::string& path, const TraceDefaults& defaults) {

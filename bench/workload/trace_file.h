@@ -22,4 +22,7 @@ struct TraceDefaults {
 Result<Trace> parse_trace(std::istream& lines, const TraceDefaults& defaults);
 Result<Trace> read_trace(const std::string& path, const TraceDefaults& defaults);
 
+// A fault in words: "SECONDS WHAT ROLE [HOST [WORKER]]", such as "10 kill owner 2".
+Result<Fault> parse_fault(const std::string& words);
+
 }  // namespace poolkv::bench

@@ -21,6 +21,7 @@ constexpr std::pair<const char*, const char*> kEnvironment[] = {
     {"MC_TCP_BIND_ADDRESS", "127.0.0.1"},
     {"MC_FORCE_TCP", "1"},
     {"MC_TCP_ENABLE_CONNECTION_POOL", "1"},
+    {"MC_TCP_SLICE_SIZE", "1048576"},
     {"MC_STORE_CLIENT_METRIC", "0"},
     {"MC_LOG_LEVEL", "ERROR"},
     {"GLOG_minloglevel", "3"},
@@ -37,7 +38,7 @@ class MooncakeStore final : public Store {
     }
     Result<> started = find_wheel();
     started = started ? start_master() : started;
-    while (started && service_ports_.size() < options_.hosts) {
+    while (started && servers_.size() <= options_.hosts) {
       started = start_service();
     }
     return started;
@@ -56,14 +57,13 @@ class MooncakeStore final : public Store {
   }
 
   Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
-    MooncakeClientOptions client = client_;
-    client.service_port = service_ports_[needs.host];
-    return connect_mooncake(client, needs);
+    return connect_mooncake(client_, needs);
   }
 
   std::optional<Fill> fill() const override {
-    const auto bytes = ask_number(metrics_port_, "GET /metrics HTTP/1.1\r\nConnection: close\r\n\r\n",
-                                  "\nmaster_allocated_bytes ");
+    const auto bytes =
+        ask_number(metrics_port_, "GET /metrics HTTP/1.1\r\nConnection: close\r\n\r\n",
+                   "\nmaster_allocated_bytes ");
     if (!bytes) {
       return std::nullopt;
     }
@@ -98,18 +98,18 @@ class MooncakeStore final : public Store {
   }
 
   Result<> start_service() {
-    const uint16_t port = service_ports_.emplace_back(free_port());
-    return start_program(
-        "mooncake_client", port,
-        {"--host=127.0.0.1", fmt::format("--port={}", port), "--protocol=tcp", "--threads=32",
-         "--metadata_server=P2PHANDSHAKE", "--start_offload_rpc_server=false",
-         fmt::format("--master_server_address=127.0.0.1:{}", client_.master_port),
-         fmt::format("--global_segment_size={}", options_.pool_bytes)});
+    const uint16_t port = free_port();
+    return start_program("mooncake_client", port,
+                         {"--host=127.0.0.1", fmt::format("--port={}", port), "--protocol=tcp",
+                          "--metadata_server=P2PHANDSHAKE", "--start_offload_rpc_server=false",
+                          fmt::format("--master_server_address=127.0.0.1:{}", client_.master_port),
+                          fmt::format("--global_segment_size={}", options_.pool_bytes)});
   }
 
   Result<> start_program(const char* name, uint16_t port, std::vector<std::string> argv) {
     argv.insert(argv.begin(), fmt::format("{}/mooncake/{}", client_.site_packages, name));
-    Result<Child> server = start_server(argv, port, fmt::format("{}/{}.log", options_.scratch, port));
+    Result<Child> server =
+        start_server(argv, port, fmt::format("{}/{}.log", options_.scratch, port));
     if (!server) {
       return server.error();
     }
@@ -120,7 +120,6 @@ class MooncakeStore final : public Store {
   StoreOptions options_;
   MooncakeClientOptions client_;
   uint16_t metrics_port_ = free_port();
-  std::vector<uint16_t> service_ports_;
   std::vector<Child> servers_;  // The master comes first.
 };
 

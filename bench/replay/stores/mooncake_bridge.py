@@ -5,38 +5,28 @@ Python sees only keys and addresses: one call for a batch, and no value's bytes.
 """
 
 import ctypes
-import os
 from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_size_t
 
 from mooncake.store import MooncakeDistributedStore, ReplicateConfig
 
 EXISTS, GET, PUT_IF_ABSENT, PUT, PINNED_PUT, REMOVE = range(6)
 
-Allocate = CFUNCTYPE(c_size_t, c_size_t, c_size_t)
+Register = CFUNCTYPE(c_int, c_size_t, c_size_t)
 Call = CFUNCTYPE(None, c_int, c_char_p, POINTER(c_size_t), POINTER(c_size_t), POINTER(c_int64))
 
 
 class Bridge(ctypes.Structure):
-    _fields_ = (("allocate", Allocate), ("call", Call))
+    _fields_ = (("register_buffer", Register), ("call", Call))
 
 
-def connect(address, master, service, replicas):
+def connect(address, master, replicas):
     store = MooncakeDistributedStore()
-    dummy = "MCDUMMY" in os.environ
-    if dummy:
-        assert store.setup_dummy(16 << 20, 0, service) == 0
-    elif store.setup("127.0.0.1", "P2PHANDSHAKE", 0, 16 << 20, "tcp", "", master) != 0:
+    if store.setup("127.0.0.1", "P2PHANDSHAKE", 0, 16 << 20, "tcp", "", master) != 0:
         raise ConnectionError(f"Mooncake's master at {master} does not answer")
 
     plain, pinned = ReplicateConfig(), ReplicateConfig()
     plain.replica_num = pinned.replica_num = replicas
     pinned.with_hard_pin = True
-
-    def allocate(memory, size):
-        if dummy:
-            memory = store.alloc_from_mem_pool(size)
-        # Registering fails while many workers do it at once.
-        return memory if any(store.register_buffer(memory, size) == 0 for _ in range(50)) else 0
 
     def call(operation, joined_keys, addresses, sizes, results):
         keys = joined_keys.decode().split()
@@ -55,6 +45,6 @@ def connect(address, master, service, replicas):
             results[index] = answer
 
     bridge = Bridge.from_address(address)
-    bridge.allocate = Allocate(allocate)
+    bridge.register_buffer = Register(store.register_buffer)
     bridge.call = Call(call)
     return bridge

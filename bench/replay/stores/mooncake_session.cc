@@ -1,8 +1,9 @@
 #include "bench/replay/stores/mooncake_session.h"
 
-#include <algorithm>
 #include <dlfcn.h>
 #include <fmt/format.h>
+
+#include <algorithm>
 
 #include "base/check.h"
 #include "bench/replay/stores/buffers.h"
@@ -23,7 +24,7 @@ constexpr int64_t kStillBeingWritten = -703;
 constexpr int64_t kNotFound = -704;
 
 struct Bridge {
-  std::byte* (*allocate)(std::byte* memory, size_t bytes);
+  int (*register_buffer)(std::byte* memory, size_t bytes);
   void (*call)(Operation, const char* keys, std::byte* const* addresses, const size_t* sizes,
                int64_t* results);
 };
@@ -32,8 +33,8 @@ class MooncakeSession final : public Session {
  public:
   MooncakeSession(Bridge bridge, const Needs& needs)
       : bridge_(bridge), buffers_(needs.largest_request, [bridge](size_t bytes) {
-          std::byte* memory = bridge.allocate(allocate_private(bytes), bytes);
-          POOLKV_CHECK(memory != nullptr);
+          std::byte* memory = allocate_private(bytes);
+          POOLKV_CHECK(bridge.register_buffer(memory, bytes) == 0);
           return memory;
         }) {}
 
@@ -88,7 +89,9 @@ class MooncakeSession final : public Session {
   }
 
  private:
-  static bool is_miss(int64_t result) { return result == kNotFound || result == kStillBeingWritten; }
+  static bool is_miss(int64_t result) {
+    return result == kNotFound || result == kStillBeingWritten;
+  }
 
   std::vector<int64_t> call(Operation operation, Keys keys,
                             std::span<const MutableByteSpan> pieces = {}) const {
@@ -126,9 +129,9 @@ Result<std::unique_ptr<Session>> connect_mooncake(const MooncakeClientOptions& o
   }
   setenv("PYTHONPATH", options.site_packages.c_str(), 1);
   Bridge bridge{};
-  const std::string program = fmt::format(
-      "{}\nbridge = connect({}, '127.0.0.1:{}', '127.0.0.1:{}', {})\n", kBridgeSource,
-      fmt::ptr(&bridge), options.master_port, options.service_port, options.replicas);
+  const std::string program =
+      fmt::format("{}\nbridge = connect({}, '127.0.0.1:{}', {})\n", kBridgeSource,
+                  fmt::ptr(&bridge), options.master_port, options.replicas);
   function_in<void(int)>(python, "Py_InitializeEx")(0);
   if (function_in<int(const char*)>(python, "PyRun_SimpleString")(program.c_str()) != 0) {
     return Error{ErrorCode::kSystem, "cannot connect to Mooncake"};

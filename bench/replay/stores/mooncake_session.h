@@ -8,7 +8,6 @@ struct MooncakeClientOptions {
   std::string libpython;
   std::string site_packages;
   uint16_t master_port = 0;
-  uint16_t service_port = 0;
   uint32_t replicas = 2;
 };
 
