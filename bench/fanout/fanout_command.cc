@@ -79,7 +79,7 @@ class FanoutCommand : public Command {
  private:
   Result<std::vector<HostOutcome>> play_all_hosts() const {
     // A client may hold a third of its pool.
-    const uint64_t pool_bytes = std::max(64 * kMiB, 4 * plan_.blocks * plan_.block_bytes);
+    const uint64_t pool_bytes = std::max(64 * kMiB, 8 * plan_.blocks * plan_.block_bytes);
     const auto cluster = ScratchCluster::launch(
         {.owners = plan_.hosts, .pools = {pool_bytes}, .owner_flags = {"--log-level", "debug"}});
     if (!cluster) {

@@ -31,7 +31,7 @@ struct Timings {
   Histogram poolkv;
   Histogram round_trip;
   std::list<BareWay> bare;
-  double daemon_seconds = 0;
+  double owner_seconds = 0;
 
   const BareWay& best(Sending sending, double fraction) const {
     return *std::ranges::min_element(bare, {}, [&](const BareWay& way) {
@@ -56,11 +56,11 @@ std::list<BareWay> ways_to_copy(uint64_t bytes) {
 }
 
 Result<> take_sample(Testbed& testbed, BareTcp& bare, Blocks blocks, Timings& timings) {
-  std::vector<pid_t> daemons;
-  for (const local::Node& node : testbed.cluster().nodes()) {
-    daemons.push_back(node.pid);
+  std::vector<pid_t> owners;
+  for (const local::Node& node : testbed.cluster().owners) {
+    owners.push_back(node.pid);
   }
-  CpuMeter meter(daemons);
+  CpuMeter meter(owners);
   std::this_thread::sleep_for(kPause);
   const Result<Duration> wait = testbed.restore_unseen(blocks);
   if (!wait) {
@@ -68,7 +68,7 @@ Result<> take_sample(Testbed& testbed, BareTcp& bare, Blocks blocks, Timings& ti
   }
   timings.poolkv.record(*wait);
   std::this_thread::sleep_for(kPause);
-  timings.daemon_seconds += meter.read().process_seconds;
+  timings.owner_seconds += meter.read().process_seconds;
 
   timings.round_trip.record(bare.round_trip());
   for (BareWay& way : timings.bare) {
@@ -116,7 +116,7 @@ void add_rows(const Case& what, const Timings& timings, Report& report) {
       row.set("gb_per_second", ratio(what.bytes(), wait * 1e3));
       row.set("share_of_bare_rate", ratio(copy, wait));
     }
-    row.set("daemon_cpu_us", ratio(timings.daemon_seconds * 1e6, what.samples));
+    row.set("owners_cpu_us", ratio(timings.owner_seconds * 1e6, what.samples));
     report.add_row(what.blocks == 1 ? "get" : "restore_of_32", row);
   }
 }

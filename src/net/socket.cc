@@ -17,6 +17,9 @@ Fd open_socket(const Address& address) {
   if (fd) {
     const int on = 1;
     setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    // The first band of the kernel's queues: a lookup or a lease must not wait behind values.
+    const int interactive = 6;
+    setsockopt(fd.get(), SOL_SOCKET, SO_PRIORITY, &interactive, sizeof interactive);
     // Also when dialling, so that a port that we were lent never keeps a listener from restarting.
     setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   }

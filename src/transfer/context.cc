@@ -5,11 +5,12 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/scheduling.h"
 
 namespace poolkv::transfer {
 namespace {
 
-unsigned threads_for_reads(const TcpOptions& options) {
+unsigned threads_per_crew(const TcpOptions& options) {
   if (options.threads != 0) {
     return options.threads;
   }
@@ -25,9 +26,9 @@ Context::Context(std::vector<Segment> pool, TransportEvents& events, const TcpOp
     : events(events),
       options(options),
       pool_(std::move(pool)),
-      small_reads_("small-reads", threads_for_reads(options)),
-      large_reads_("large-reads", threads_for_reads(options)),
-      background_("saves-repair", std::max(2U, threads_for_reads(options) / 4)) {}
+      small_reads_("small-reads", threads_per_crew(options), 2 * kBriefSlice),
+      large_reads_("large-reads", threads_per_crew(options), 1ms),
+      background_("saves-repair", threads_per_crew(options), 3ms) {}
 
 PoolRange Context::locate(Extent extent) const {
   if (extent.size == 0) {

@@ -6,12 +6,14 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/scheduling.h"
 
 namespace poolkv::transfer {
 
-Crew::Crew(std::string name, unsigned max_threads)
+Crew::Crew(std::string name, unsigned max_threads, Duration time_slice)
     : name_(std::move(name)),
       max_threads_(max_threads),
+      time_slice_(time_slice),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   POOLKV_CHECK(epoll_ && doorbell_);
@@ -61,6 +63,7 @@ void Crew::stop() {
 
 void Crew::work() {
   pthread_setname_np(pthread_self(), name_.c_str());
+  set_time_slice(time_slice_);
   // sendfile has no MSG_NOSIGNAL.
   sigset_t broken_pipe;
   sigemptyset(&broken_pipe);

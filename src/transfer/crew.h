@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/system.h"
 
 namespace poolkv::transfer {
@@ -27,7 +28,7 @@ class Task {
 class Crew {
  public:
   // Starts with one thread, and adds another whenever all are busy.
-  Crew(std::string name, unsigned max_threads);
+  Crew(std::string name, unsigned max_threads, Duration time_slice);
   ~Crew();
 
   unsigned max_threads() const { return max_threads_; }
@@ -48,6 +49,7 @@ class Crew {
 
   const std::string name_;
   const unsigned max_threads_;
+  const Duration time_slice_;
   Fd epoll_;
   Fd doorbell_;  // Readable while tasks are scheduled, and once stopping.
 

@@ -16,6 +16,8 @@ namespace {
 // enough sources to be parallel without stripes.
 constexpr size_t kMaxStripes = 512;
 
+constexpr Duration kMaxAllowance = 250ms;
+
 // A note that is older than this when its link fails has arrived, or no longer matters.
 constexpr Duration kNoteLifetime = 10s;
 
@@ -47,8 +49,10 @@ void Puller::flush() {
   unlock_and_flush(std::move(lock));
 }
 
-bool Puller::tick(Time now) {
+bool Puller::tick(Time now, Duration lateness) {
   std::unique_lock lock(mutex_);
+  // If we wait for a core, the sources may too, and pulls begun afresh would only add to the load.
+  allowance_ = std::clamp(8 * lateness, allowance_ - allowance_ / 64, kMaxAllowance);
   const bool is_active = !pulls_.empty() || !to_flush_at_tick_.empty();
   to_flush_ = std::exchange(to_flush_at_tick_, {});
   absl::flat_hash_set<Source*> in_use;
@@ -63,8 +67,9 @@ bool Puller::tick(Time now) {
     if (progress.result != PullResult::kComplete) {
       continue;
     }
-    if (source.is_silent(progress.patience) ||
-        (source.is_slow(progress.patience) && now - progress.started > progress.patience)) {
+    const Duration patience = progress.patience + allowance_;
+    if (source.is_silent(patience) ||
+        (source.is_slow(patience) && now - progress.started > patience)) {
       ++context_.silent_sources;
       abandon(id, progress, PullResult::kUnreachable);
     } else if (source.should_ping(progress.started, progress.patience, now)) {
@@ -144,8 +149,8 @@ void Puller::carry_out(const Pull& pull) {
 
   const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
   const MutableByteSpan into = context_.locate(pull.into).bytes;
-  const uint64_t share =
-      link_share(bytes_under_way_[raw(pull.urgency)], context_.crew(pull.urgency).max_threads());
+  const uint64_t share = link_share(bytes_under_way_[raw(pull.urgency)], pull.urgency,
+                                    context_.crew(pull.urgency).max_threads());
   const uint64_t step = piece_size(pull.value.size, share);
   uint64_t offset = 0;
   do {
@@ -157,7 +162,7 @@ void Puller::carry_out(const Pull& pull) {
     offset += step;
   } while (offset < into.size());
 
-  if (source.is_silent(pull.patience)) {
+  if (source.is_silent(pull.patience + allowance_)) {
     abandon(pull.id, progress, PullResult::kUnreachable);
   }
 }

@@ -28,8 +28,9 @@ class Puller : private PullLink::Listener {
   void order(Order order);
   void flush();
 
-  // Needed every few milliseconds for as long as it returns true.
-  bool tick(Time now);
+  // Needed every few milliseconds for as long as it returns true. `lateness` is how long after
+  // its time this tick has come.
+  bool tick(Time now, Duration lateness);
   void sweep(Time now);
 
  private:
@@ -66,6 +67,7 @@ class Puller : private PullLink::Listener {
   absl::flat_hash_map<PullId, Progress> pulls_;
   std::array<uint64_t, kLanes> bytes_under_way_{};
   size_t stripes_ = 0;
+  Duration allowance_{};  // Added to every patience.
   PullLinks to_flush_;
   // A Done is in no hurry: it goes with its link's next request, or at the next tick.
   PullLinks to_flush_at_tick_;

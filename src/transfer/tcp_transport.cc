@@ -73,12 +73,13 @@ class Tcp : public TcpTransport {
 
   void keep_time() {
     pthread_setname_np(pthread_self(), "transfer-timer");
+    Time next_tick = Time::max();
     Time next_sweep{};
     std::unique_lock lock(timer_mutex_);
     while (!stopping_) {
       lock.unlock();
       const Time now = Clock::now();
-      const bool has_pulls = puller_.tick(now);
+      const bool has_pulls = puller_.tick(now, now - std::min(now, next_tick));
       if (now >= next_sweep) {
         puller_.sweep(now);
         server_->sweep(now);
@@ -87,8 +88,9 @@ class Tcp : public TcpTransport {
       lock.lock();
       const bool ticks = has_pulls || now < tick_until_;
       is_ticking_ = ticks;
-      timer_bell_.wait_for(lock, ticks ? kTickInterval : kSweepInterval,
-                           [&] { return stopping_ || is_ticking_ != ticks; });
+      const Duration pause = ticks ? kTickInterval : kSweepInterval;
+      next_tick = Clock::now() + pause;
+      timer_bell_.wait_for(lock, pause, [&] { return stopping_ || is_ticking_ != ticks; });
     }
   }
 

@@ -20,7 +20,7 @@ struct Segment {
 };
 
 struct TcpOptions {
-  unsigned threads = 0;  // The most for small reads, and for large ones. Zero goes by the cores.
+  unsigned threads = 0;  // The most for each kind of transfer. Zero goes by the cores.
   // With credentials, which must outlive the transport, both ends of a link prove who they are.
   const net::Credentials* credentials = nullptr;
   bool encrypt = false;  // Needs credentials.

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "admin/status_page.h"
+#include "base/scheduling.h"
 #include "consensus/files/file_disk.h"
 #include "master/daemon/format.h"
 #include "master/daemon/vitals.h"
@@ -37,6 +38,7 @@ void log_disk_trouble(const Error& error) {
     server.node().leave();
     exit_by = exit_by ? Clock::now() : Clock::now() + kHandoverDeadline;
   });
+  set_time_slice(kBriefSlice);
   while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());

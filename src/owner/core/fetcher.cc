@@ -9,6 +9,8 @@ using transfer::Urgency;
 namespace {
 
 constexpr Duration kPatienceWithAlternative = 25ms;
+// Those who give up on a relay all fall back on the holders, so that is done less lightly.
+constexpr Duration kPatienceWithRelay = 100ms;
 constexpr Duration kPatienceAtLastResort = 1s;
 constexpr Duration kLongestWaitForRoom = 2s;
 
@@ -95,12 +97,15 @@ void Fetcher::pull_next(Fetch& fetch) {
     finish(copy.slot, FetchResult::kNoSource);
     return;
   }
-  const bool has_alternative = fetch.tried + 1 < fetch.first_round;
+  const Peer& source = fetch.sources[fetch.tried];
+  Duration patience = kPatienceAtLastResort;
+  if (fetch.tried + 1 < fetch.first_round) {
+    const bool is_holder = protocol::names(copy.holders, source.incarnation);
+    patience = is_holder ? kPatienceWithAlternative : kPatienceWithRelay;
+  }
   last_pull_ = successor(last_pull_);
   pulls_[last_pull_] = copy.slot;
-  context_.transport.pull({last_pull_, fetch.sources[fetch.tried], copy.value, *copy.extent,
-                           fetch.urgency,
-                           has_alternative ? kPatienceWithAlternative : kPatienceAtLastResort});
+  context_.transport.pull({last_pull_, source, copy.value, *copy.extent, fetch.urgency, patience});
 }
 
 void Fetcher::finish(SlotId slot, FetchResult result) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/scheduling.h"
 #include "service/units.h"
 
 namespace poolkv::owner {
@@ -66,6 +67,7 @@ Daemon::Ending Daemon::run() {
   const service::StopSignals signals(loop_, [this] { on_stop_signal(); });
   const net::Timer chores(loop_, kChoreInterval, [this] { do_chores(); });
   links_.dial(parts_.masters);
+  set_time_slice(kBriefSlice);
   loop_.run();
   return ending_;
 }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/scheduling.h"
 #include "net/event_loop.h"
 #include "owner/workers/door.h"
 #include "owner/workers/worker.h"
@@ -75,6 +76,7 @@ void SocketGateway::admit(pool::Pool& pool, const protocol::Settings& settings,
 
 void SocketGateway::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "gateway");
+  set_time_slice(kBriefSlice);
   while (!loop_.run_until([&] { return stop.stop_requested(); }, Clock::now() + kSurveyInterval)) {
     survey();
   }
