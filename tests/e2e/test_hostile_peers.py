@@ -76,7 +76,7 @@ def test_the_tool_is_refused(cluster, foreign):
 def test_no_node_can_join_or_take_anothers_name(cluster, foreign, tmp_path, role, has_credentials):
     before = [owner["incarnation"] for owner in cluster.status()["owners"]]
     model = getattr(cluster, role + "s")[0]
-    argv = without(model.argv, "--credentials") + ["--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
+    argv = [*without(model.argv, "--credentials"), "--listen=127.0.0.1:0", "--http=127.0.0.1:0"]
     argv += ["--socket" if role == "owner" else "--data-dir", tmp_path / "own"]
     argv += ["--credentials", foreign / role] if has_credentials else []
     with subprocess.Popen(argv, stderr=subprocess.PIPE, text=True) as intruder:
@@ -95,9 +95,9 @@ def test_a_stranger_that_trusts_us_is_refused_at_every_port(cluster, foreign):
     ours = cluster.dir / "credentials/owner"
     for node in (cluster.masters[0], cluster.owners[0]):
         for credentials in (None, foreign / "owner"):
-            with tls_context(credentials, ours).wrap_socket(dial(node.address)) as connection:
-                with pytest.raises(ssl.SSLError, match="ALERT"):
-                    connection.recv(1)
+            connection = tls_context(credentials, ours).wrap_socket(dial(node.address))
+            with connection, pytest.raises(ssl.SSLError, match="ALERT"):
+                connection.recv(1)
         old = tls_context(ours, ours)
         old.maximum_version = ssl.TLSVersion.TLSv1_2
         with pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
