@@ -187,7 +187,7 @@ void ShardLeader::ask(const Question& question, Time now) {
   } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
     answer_lookup(question, *lookup, now);
   } else {
-    tell_decision(question, std::get<protocol::Decided>(question.about));
+    tell_decision(question, std::get<protocol::Decided>(question.about), now);
   }
 }
 
@@ -224,13 +224,18 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   }
 }
 
-void ShardLeader::tell_decision(const Question& question, const protocol::Decided& decided) {
+void ShardLeader::tell_decision(const Question& question, const protocol::Decided& decided,
+                                Time now) {
   // From the record as it is now, not as the write left it: that makes it safe as a grant.
   if (const Record* record = state_.records().find(question.key)) {
     for (const Incarnation holder : named(record->holders)) {
       if (question.tell_holders || holder == question.asker) {
         leases_.send_lazily(holder, protocol::Saved{*record});
       }
+    }
+    // The block is wanted again, with the rest of a chain that has just been saved.
+    if (decided.outcome == protocol::WriteOutcome::kAlreadyThere) {
+      pass_on_touch(*record, Incarnation{}, now);
     }
   }
   leases_.send(question.asker, decided);
