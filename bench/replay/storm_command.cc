@@ -15,15 +15,18 @@ struct TimedPut {
   Duration ended;
 };
 
-// The longest time in which some of the puts waited and none ended.
-Duration longest_stall(std::vector<TimedPut> puts) {
+// The longest time in which some of the puts waited and none ended, of those times that end
+// from `begin` to `end`.
+Duration longest_stall(std::vector<TimedPut> puts, Duration begin, Duration end) {
   std::ranges::sort(puts, std::greater{}, &TimedPut::ended);
   Duration longest{};
   Duration first_due = Duration::max();
   for (size_t index = 0; index < puts.size(); ++index) {
     first_due = std::min(first_due, puts[index].due);
     const Duration last_ending = index + 1 < puts.size() ? puts[index + 1].ended : Duration{};
-    longest = std::max(longest, puts[index].ended - std::max(first_due, last_ending));
+    if (puts[index].ended >= begin && puts[index].ended <= end) {
+      longest = std::max(longest, puts[index].ended - std::max(first_due, last_ending));
+    }
   }
   return longest;
 }
@@ -36,15 +39,19 @@ struct PutFigures {
       const Request& request = trace.requests[index];
       const Outcome& outcome = recording.outcomes[index];
       wrong_answers += outcome.corrupt + outcome.stale;
-      if (request.op == Op::kPut && request.due >= begin && request.due <= end) {
+      if (request.op != Op::kPut) {
+        continue;
+      }
+      by_host[request.host].push_back({request.due, request.due + outcome.ended});
+      if (request.due >= begin && request.due <= end) {
         waits.record(outcome.ended);
         unsaved += outcome.written_bytes == 0 ? 1 : 0;
         saved_bytes += outcome.written_bytes;
-        by_host[request.host].push_back({request.due, request.due + outcome.ended});
       }
     }
+    const Duration last = end < trace.length() ? end : Duration::max();
     for (const auto& [host, puts] : by_host) {
-      stall = std::max(stall, longest_stall(puts));
+      stall = std::max(stall, longest_stall(puts, begin, last));
     }
   }
 

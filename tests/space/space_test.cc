@@ -45,6 +45,59 @@ TEST(Space, TheLargestValueFitsAmongTheSmallest) {
   fill(pool, 3, 64 * kMiB, Tenure::kSaved);
 }
 
+TEST(Space, StaysFullOnOddSizes) {
+  TestPool pool(2 * kGiB);
+  Random random(3);
+  double fills = 0;
+  for (int index = 0; index < 6000; ++index) {
+    const auto size = static_cast<uint32_t>(256 * kKiB + random.below(8 * kMiB - 256 * kKiB));
+    ASSERT_TRUE(pool.add(size, Tenure::kSaved));
+    pool.poll();
+    fills += index < 1000 ? 0 : pool.share(Tenure::kSaved);
+  }
+  EXPECT_GT(fills / 5000, 0.95);
+}
+
+// In the test's own time, in which an eviction takes a millisecond.
+TEST(Space, NeverStallsWhenSizesSwingAmongLeases) {
+  TestPool pool(512 * kMiB);
+  Random random(4);
+  for (int swing = 0; swing < 3; ++swing) {
+    for (int index = 0; index < 4000; ++index) {
+      const auto slot = pool.add(256 * kKiB, Tenure::kSaved);
+      ASSERT_TRUE(slot);
+      pool.set_busy(*slot, random.below(500) == 0);
+      const auto older = static_cast<SlotId>(raw(*slot) - random.below(1500));
+      if (pool.has(older)) {
+        pool.touch(older);
+      }
+    }
+    fill(pool, 100, 8 * kMiB, Tenure::kSaved);
+  }
+  EXPECT_LT(pool.longest_wait(), 20ms);
+}
+
+TEST(Space, FetchesDoNotPushOutSavedValues) {
+  TestPool pool(256 * kMiB);
+  fill(pool, 1000, kMiB, Tenure::kSaved);
+  const double before = pool.share(Tenure::kSaved);
+  for (int index = 0; index < 2000; ++index) {
+    pool.touch(*pool.add(kMiB, Tenure::kCached));
+  }
+  EXPECT_GT(pool.share(Tenure::kSaved), before - 0.03);
+}
+
+TEST(Space, AHotCopyOutlastsAStreamOfFetches) {
+  TestPool pool(256 * kMiB);
+  fill(pool, 1000, kMiB, Tenure::kSaved);
+  const SlotId hot = *pool.add(kMiB, Tenure::kCached);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(pool.has(hot));
+    pool.touch(hot);
+    fill(pool, 100, kMiB, Tenure::kCached);
+  }
+}
+
 TEST(Space, MovesPinsOutOfTheWay) {
   TestPool pool(256 * kMiB);
   for (int index = 0; index < 300; ++index) {

@@ -1,5 +1,6 @@
 #include "master/core/record_table.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -18,8 +19,12 @@ uint16_t tag_of(const Digest& key) {
   return static_cast<uint16_t>(key.low >> 48);
 }
 
+// A key's ghost lies in a short queue, newest first, so that all are forgotten at about the same
+// age. Forgetting at random would leave a gap in nearly every long chain.
+constexpr size_t kGhostsPerQueue = 16;
+
 size_t ghost_index(const Digest& key) {
-  return (key.high >> 16) % std::tuple_size_v<RecordTable::Ghosts>;
+  return (key.high >> 16) * kGhostsPerQueue % std::tuple_size_v<RecordTable::Ghosts>;
 }
 
 uint16_t ghost_tag(const Digest& key) {
@@ -122,13 +127,20 @@ void RecordTable::prefetch(const Digest& key, int step) const {
 }
 
 void RecordTable::remember_evicted(const Digest& key, uint8_t uses) {
-  writable(page_of(key)).ghosts[ghost_index(key)] =
-      ghost_tag(key) | std::min<uint16_t>(uses, kUsesMask);
+  const auto queue =
+      std::span(writable(page_of(key)).ghosts).subspan(ghost_index(key), kGhostsPerQueue);
+  std::shift_right(queue.begin(), queue.end(), 1);
+  queue.front() = ghost_tag(key) | std::min<uint16_t>(uses, kUsesMask);
 }
 
 uint8_t RecordTable::evicted_uses(const Digest& key) const {
-  const uint16_t ghost = pages_[page_of(key)]->ghosts[ghost_index(key)];
-  return (ghost & ~kUsesMask) == ghost_tag(key) ? ghost & kUsesMask : 0;
+  const Ghosts& ghosts = pages_[page_of(key)]->ghosts;
+  for (const uint16_t ghost : std::span(ghosts).subspan(ghost_index(key), kGhostsPerQueue)) {
+    if ((ghost & ~kUsesMask) == ghost_tag(key)) {
+      return ghost & kUsesMask;
+    }
+  }
+  return 0;
 }
 
 std::vector<std::shared_ptr<const RecordTable::Page>> RecordTable::freeze() {
