@@ -49,6 +49,7 @@ struct Needs {
   uint32_t host = 0;
   uint32_t threads = 1;
   size_t largest_request = 0;  // In bytes.
+  uint32_t workers = 1;        // That share this machine.
 };
 
 struct StoreShape {
@@ -81,7 +82,7 @@ struct StoreOptions {
   uint64_t pool_bytes = 256 * kMiB;  // On each host.
   uint32_t replicas = 2;
   std::vector<std::string> server_flags;  // For poolkv's owners, each Redis, or Mooncake's master.
-  std::string python = "python3";  // The interpreter that has Mooncake's wheel.
+  std::string python = "python3";         // The interpreter that has Mooncake's wheel.
   std::string programs;  // The folder with poolkv's daemons, if not this program's.
   std::string scratch;
 };

@@ -8,7 +8,8 @@
 namespace poolkv::bench {
 namespace {
 
-// How many of a worker's lines there are up to the last that named a key, and the last that wrote it.
+// How many of a worker's lines there are up to the last that named a key, and the last that wrote
+// it.
 struct LastUses {
   size_t named = 0;
   size_t written = 0;
@@ -91,7 +92,8 @@ std::vector<Script> write_scripts(const Trace& trace, Layout layout, uint32_t th
     size_t after = 0;
     size_t bytes = 0;
     for (const Block& block : request.blocks) {
-      const bool writes = request.op == Op::kRestore ? !restored[block.key] : request.op != Op::kGet;
+      const bool writes =
+          request.op == Op::kRestore ? !restored[block.key] : request.op != Op::kGet;
       restored[block.key] = restored[block.key] || request.op == Op::kRestore;
       LastUses& last = uses[worker][block.key];
       // A request may name a key twice, and must not wait for itself.
@@ -105,6 +107,7 @@ std::vector<Script> write_scripts(const Trace& trace, Layout layout, uint32_t th
   for (size_t worker = 0; worker < scripts.size(); ++worker) {
     scripts[worker].needs.host = worker / layout.workers;
     scripts[worker].needs.threads = threads;
+    scripts[worker].needs.workers = scripts.size();
   }
   return scripts;
 }

@@ -1,6 +1,7 @@
 #include "bench/replay/stores/buffers.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -10,15 +11,21 @@ namespace poolkv::bench {
 namespace {
 
 constexpr size_t kHugePage = 2 * kMiB;
-constexpr size_t kMostTouchedAhead = 48 * kMiB;
+constexpr uint32_t kBuffersAhead = 2;
+constexpr size_t kShareOfMachine = 6;  // As a divisor.
 
 }  // namespace
 
-Buffers::Buffers(size_t largest_request, Allocator allocator)
-    : buffer_bytes_((largest_request / kHugePage + 1) * kHugePage),
-      allocator_(std::move(allocator)),
-      free_{allocator_(buffer_bytes_)} {
-  std::memset(free_.front(), 0, std::min(buffer_bytes_, kMostTouchedAhead));
+Buffers::Buffers(const Needs& needs, Allocator allocator)
+    : buffer_bytes_((needs.largest_request / kHugePage + 1) * kHugePage),
+      allocator_(std::move(allocator)) {
+  const size_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  size_t may_touch = machine_bytes / kShareOfMachine / needs.workers;
+  while (free_.size() < std::min(needs.threads, kBuffersAhead)) {
+    const size_t touched = std::min(buffer_bytes_, may_touch);
+    std::memset(*free_.insert(free_.begin(), allocator_(buffer_bytes_)), 0, touched);
+    may_touch -= touched;
+  }
 }
 
 Buffers::Loan Buffers::borrow(std::span<const size_t> sizes) {

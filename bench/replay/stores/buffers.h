@@ -8,8 +8,9 @@
 
 namespace poolkv::bench {
 
-// A worker's own memory, for the stores that copy values in and out. The buffer used last is used
-// next, so that a store is not charged for page faults. Thread-safe.
+// A worker's own memory, for the stores that copy values in and out. The first buffers are touched
+// ahead and the one used last is used next, so that a store is not charged for page faults.
+// Thread-safe.
 class Buffers {
  public:
   // Gives memory that lasts as long as the process.
@@ -20,7 +21,7 @@ class Buffers {
     std::shared_ptr<void> hold;  // Gives the buffer back.
   };
 
-  Buffers(size_t largest_request, Allocator allocator);
+  Buffers(const Needs& needs, Allocator allocator);
 
   Loan borrow(std::span<const size_t> sizes);
 

@@ -32,7 +32,7 @@ struct Bridge {
 class MooncakeSession final : public Session {
  public:
   MooncakeSession(Bridge bridge, const Needs& needs)
-      : bridge_(bridge), buffers_(needs.largest_request, [bridge](size_t bytes) {
+      : bridge_(bridge), buffers_(needs, [bridge](size_t bytes) {
           std::byte* memory = allocate_private(bytes);
           POOLKV_CHECK(bridge.register_buffer(memory, bytes) == 0);
           return memory;

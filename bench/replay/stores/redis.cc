@@ -14,7 +14,7 @@ namespace {
 class RedisSession final : public Session {
  public:
   RedisSession(std::vector<uint16_t> ports, const Needs& needs)
-      : ports_(std::move(ports)), buffers_(needs.largest_request, allocate_private) {
+      : ports_(std::move(ports)), buffers_(needs, allocate_private) {
     for (uint32_t thread = 0; thread < needs.threads; ++thread) {
       idle_.push_back(connect_all());
     }
