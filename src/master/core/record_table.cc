@@ -119,8 +119,8 @@ void RecordTable::prefetch(const Digest& key, int step) const {
     for (size_t at = 0; at < page.tags.size() + kTagsPerLine - 1; at += kTagsPerLine) {
       __builtin_prefetch(page.tags.data() + std::min(at, page.tags.size()));
     }
-  } else {
-    const Record* record = page.records.data() + find_tag(page.tags, tag_of(key), 0);
+  } else if (const size_t at = find_tag(page.tags, tag_of(key), 0); at < page.records.size()) {
+    const Record* record = &page.records[at];
     __builtin_prefetch(record);
     __builtin_prefetch(reinterpret_cast<const std::byte*>(record) + sizeof(Record) - 1);
   }

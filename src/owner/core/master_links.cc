@@ -32,6 +32,7 @@ void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
   group.link = link;
   if (leading.group != kRootGroup) {
     start_epoch(leading.group);
+    renew_lease(leading.group);
   }
 }
 
@@ -49,6 +50,15 @@ void MasterLinks::on_renewed(GroupId shard, Time sent) {
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);
+  }
+}
+
+void MasterLinks::on_lapsed(GroupId shard) {
+  const bool had_lease = group(shard).deadline != Time{};
+  start_epoch(shard);
+  // A leader that refuses one epoch after another is asked again by `renew`, not at once.
+  if (had_lease) {
+    renew_lease(shard);
   }
 }
 
@@ -122,7 +132,6 @@ void MasterLinks::start_epoch(GroupId shard) {
     hooks_.show_lease(shard, group.epoch, group.deadline);
   }
   hooks_.cut_off(shard);
-  renew_lease(shard);
 }
 
 void MasterLinks::renew_lease(GroupId shard) {

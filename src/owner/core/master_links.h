@@ -32,7 +32,7 @@ class MasterLinks {
   // False if the reply is from an older epoch, and so void.
   bool is_current(LinkId link, const protocol::ShardReply& reply) const;
   void on_renewed(GroupId shard, Time sent);
-  void on_lapsed(GroupId shard) { start_epoch(shard); }
+  void on_lapsed(GroupId shard);
   // Call it once the value is unpublished.
   void confirm_revocation(GroupId shard);
   void confirm_now(GroupId shard);
