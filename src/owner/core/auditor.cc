@@ -20,6 +20,9 @@ void Auditor::step() {
     // Downwards, so that slots added meanwhile cannot make the lap end short of the old ones.
     --slots_left_;
     const Hold copy = copies_.at(static_cast<SlotId>(slots_left_));
+    // One that is still arriving under an old epoch's grant may have missed its revocation.
+    is_lap_owed_ |=
+        copy && !copy->whole && copy->grant != Epoch{} && !copies_.has_current_grant(*copy);
     lookups -= copy && audit(*copy) ? 1 : 0;
   }
 }

@@ -26,7 +26,7 @@ class Auditor {
   Copies& copies_;
   Lookups& lookups_;
   size_t slots_left_ = 0;
-  bool is_lap_owed_ = false;  // A busy master dropped one of the lookups.
+  bool is_lap_owed_ = false;  // Some copy could not be settled in this lap.
 };
 
 }  // namespace poolkv::owner
