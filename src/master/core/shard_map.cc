@@ -1,6 +1,8 @@
 #include "master/core/shard_map.h"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <span>
 
 namespace poolkv::master {
@@ -60,17 +62,55 @@ void spread_replicas(std::span<GroupPlacement> shards, size_t replicas, std::vec
   }
 }
 
-void spread_leaders(std::span<GroupPlacement> shards, std::vector<Load> loads) {
+using Leads = std::map<MasterId, size_t>;
+
+// Passes one of `from`'s shards to a master that leads fewer than `limit`, if need be through a
+// chain of others that each take one and pass one on.
+bool pass_one_on(std::span<GroupPlacement> shards, Leads& leads, MasterId from, size_t limit,
+                 std::set<MasterId>& tried) {
+  tried.insert(from);
+  for (const bool through_others : {false, true}) {
+    for (GroupPlacement& shard : shards) {
+      for (MasterId& heir : shard.voters) {
+        if (shard.voters.front() == from && !tried.contains(heir) &&
+            (through_others ? pass_one_on(shards, leads, heir, limit, tried)
+                            : leads[heir] < limit)) {
+          --leads[from];
+          ++leads[heir];
+          std::swap(shard.voters.front(), heir);
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
+// A change of leader costs every owner its grants, so a shard keeps its own unless that has too
+// many.
+void spread_leaders(std::span<GroupPlacement> shards) {
+  Leads leads;
+  for (const GroupPlacement& shard : shards) {
+    ++leads[shard.voters.front()];
+  }
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (const auto& [master, count] : leads) {
+      std::set<MasterId> tried;
+      moved |= count > 1 && pass_one_on(shards, leads, master, count - 1, tried);
+    }
+  }
+}
+
+// A leader's shards have different heirs, so that its failure overloads nobody.
+void spread_heirs(std::span<GroupPlacement> shards) {
+  Leads seen;
   for (GroupPlacement& shard : shards) {
-    Load& leader = lightest(loads, [&](MasterId master) { return votes_in(shard, master); });
-    std::iter_swap(shard.voters.begin(), std::ranges::find(shard.voters, leader.master));
-    // A leader's shards have different heirs, so that its failure overloads nobody.
     const auto heirs = std::span(shard.voters).subspan(1);
     if (!heirs.empty()) {
       std::ranges::sort(heirs);
-      std::ranges::rotate(heirs, heirs.begin() + std::ptrdiff_t(leader.count % heirs.size()));
+      const size_t turn = seen[shard.voters.front()]++ % heirs.size();
+      std::ranges::rotate(heirs, heirs.begin() + static_cast<std::ptrdiff_t>(turn));
     }
-    ++leader.count;
   }
 }
 
@@ -91,7 +131,8 @@ ShardMap balance(ShardMap map, const protocol::Settings& settings,
   }
   const auto shards = std::span(map).subspan(1);
   spread_replicas(shards, std::min<size_t>(settings.shard_replicas, loads.size()), loads);
-  spread_leaders(shards, loads);
+  spread_leaders(shards);
+  spread_heirs(shards);
   return map;
 }
 

@@ -1,0 +1,1 @@
+poolkv_test(master_test SOURCES shard_map_test.cc LIBRARIES poolkv_master_core)
