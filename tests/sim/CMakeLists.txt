@@ -3,7 +3,7 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim main.cc master_process.cc nemesis.cc network.cc oracle.cc
+add_executable(poolkv-sim main.cc master_process.cc nemesis.cc network.cc operator.cc oracle.cc
                           owner_process.cc simulation.cc worker.cc world.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
                                          poolkv_owner_core CLI11::CLI11)

@@ -17,6 +17,7 @@ struct Cluster {
   protocol::Settings settings;
   std::vector<MasterProcess*> masters;
   std::vector<OwnerProcess*> owners;
+  size_t founders = 0;   // The masters may include a spare besides.
   uint64_t last_id = 0;  // Of links, workers and transfers.
 };
 

@@ -40,6 +40,15 @@ void MasterProcess::stall_disk(bool stalled) {
   is_disk_stalled_ = stalled;
 }
 
+// On a link of its own, which is gone before the answer comes.
+void MasterProcess::give(const protocol::Order& order) {
+  after(0ms, [this, order] {
+    const LinkId link{++cluster_.last_id};
+    on_batch(link, encode(protocol::ToMaster{order}));
+    master_->on_link_down(link);
+  });
+}
+
 std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive receive) {
   const auto on_down = [this, id] {
     clients_.erase(id);

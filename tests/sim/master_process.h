@@ -23,6 +23,8 @@ class MasterProcess : public Process,
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
+  void give(const protocol::Order& order);
+
   // `client` has dialled this master.
   std::shared_ptr<Link> accept(LinkId id, Link::End client, Receive receive);
   void on_batch(LinkId link, ByteSpan batch);

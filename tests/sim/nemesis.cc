@@ -34,6 +34,7 @@ void Nemesis::strike() {
       &Nemesis::drain_owner,    &Nemesis::restart_master,
       &Nemesis::restart_master, &Nemesis::restart_master,
       &Nemesis::hinder_disk,    &Nemesis::restart_all_masters,
+      &Nemesis::replace_master, &Nemesis::replace_master,
   };
   if (!mean_gap_) {
     return;
@@ -161,8 +162,7 @@ void Nemesis::restart_all_masters() {
 
 void Nemesis::spoil_disk(MasterProcess& master) {
   if (std::ranges::count(spoiled_, &master) == 0) {
-    const size_t voters =
-        std::min<size_t>(cluster_.settings.shard_replicas, cluster_.masters.size());
+    const size_t voters = std::min<size_t>(cluster_.settings.shard_replicas, cluster_.founders);
     if (spoiled_.size() == (voters - 1) / 2) {
       return;
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/master_process.h"
+#include "sim/operator.h"
 #include "sim/worker.h"
 
 namespace poolkv::sim {
@@ -9,8 +9,8 @@ namespace poolkv::sim {
 // only a minority of the masters may be missing what their disks once held.
 class Nemesis {
  public:
-  Nemesis(Cluster& cluster, std::deque<Worker>& workers)
-      : cluster_(cluster), world_(cluster.world), workers_(workers) {}
+  Nemesis(Cluster& cluster, std::deque<Worker>& workers, Operator& person)
+      : cluster_(cluster), world_(cluster.world), workers_(workers), operator_(person) {}
 
   void start(Duration mean_gap);
   // Undoes all that is still wrong, and causes no more.
@@ -33,12 +33,14 @@ class Nemesis {
   void drain_owner();
   void restart_master();
   void restart_all_masters();
+  void replace_master() { operator_.replace(any_master()); }
   void spoil_disk(MasterProcess& master);
   void hinder_disk();
 
   Cluster& cluster_;
   World& world_;
   std::deque<Worker>& workers_;
+  Operator& operator_;
   std::optional<Duration> mean_gap_;
   std::map<uint64_t, Action> undos_;
   std::map<std::string, consensus::MemoryDisk> backups_;

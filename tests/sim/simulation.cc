@@ -66,6 +66,7 @@ const World& Simulation::run() {
 }
 
 void Simulation::found_masters(size_t count) {
+  cluster_.founders = count;
   std::vector<protocol::MasterInfo> founders;
   for (size_t index = 0; index < count; ++index) {
     cluster_.masters.push_back(&masters_.emplace_back(cluster_, "m" + std::to_string(index)));
@@ -80,6 +81,11 @@ void Simulation::found_masters(size_t count) {
     master.disk().sync();
     master.disk().crash(world_.random);
     master.start();
+  }
+  if (world_.chance(0.4)) {
+    cluster_.masters.push_back(&masters_.emplace_back(cluster_, "m" + std::to_string(count)));
+    masters_.back().start();
+    operator_.keep_as_spare(masters_.back());
   }
 }
 
@@ -116,8 +122,14 @@ void Simulation::watch_saved_copies() {
 }
 
 std::string Simulation::what_is_unhealed() {
+  if (operator_.is_busy()) {
+    return "a master is still being replaced";
+  }
   for (const MasterProcess& master : masters_) {
-    if (!master.is_caught_up()) {
+    if (operator_.is_spare(master) && master.status().replicas > 0) {
+      return master.name() + " is no member, and still has replicas";
+    }
+    if (!operator_.is_spare(master) && !master.is_caught_up()) {
       return master.name() + " has not caught up";
     }
   }
@@ -148,7 +160,9 @@ std::string Simulation::what_has_leaked() {
     const protocol::OwnerReport report = owner.core().report(owner.clock());
     if (report.saved_bytes + report.cached_bytes + report.passing_bytes > 0 ||
         owner.core().copies().size() > 0 || !owner.pool()->is_empty()) {
-      return owner.name() + " is not empty after every key was deleted";
+      return owner.name() + " is not empty after every key was deleted: it has " +
+             std::to_string(report.saved_bytes) + " saved, " + std::to_string(report.cached_bytes) +
+             " cached and " + std::to_string(report.passing_bytes) + " passing bytes";
     }
   }
   return "";

@@ -34,7 +34,8 @@ class Simulation {
   std::deque<OwnerProcess> owners_;
   Worker::Keys keys_;
   std::deque<Worker> workers_;
-  Nemesis nemesis_{cluster_, workers_};
+  Operator operator_{cluster_};
+  Nemesis nemesis_{cluster_, workers_, operator_};
 };
 
 }  // namespace poolkv::sim
