@@ -4,7 +4,7 @@ file(CONFIGURE OUTPUT mooncake_bridge.inc CONTENT "R\"python(@bridge@)python\"" 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS stores/mooncake_bridge.py)
 
 add_library(poolkv_bench_replayer STATIC
-  crew.cc director.cc experiment.cc figures.cc holder.cc ledger.cc player.cc summary.cc victims.cc
+  crew.cc director.cc experiment.cc figures.cc holder.cc ledger.cc player.cc seat.cc summary.cc victims.cc
   worker.cc
   stores/buffers.cc stores/loopback.cc
   stores/mooncake.cc stores/mooncake_session.cc

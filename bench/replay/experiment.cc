@@ -31,6 +31,7 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
        "the stores are poolkv, redis and mooncake"},
       {load > 0, "--load must be above 0"},
       {experiment.seconds >= 0, "--duration cannot be negative"},
+      {experiment.shrink >= 1 && experiment.shrink <= 1024, "--shrink must be from 1 to 1024"},
       {experiment.block_size <= INT32_MAX, "--block-size must be under 2 GiB"},
       {experiment.threads > 0, "--threads must be at least 1"},
       {store.replicas > 0 && store.replicas <= store.hosts,
@@ -48,6 +49,9 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
 
 Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const std::string& name,
                                           const Scratch& scratch) {
+  if (experiment.seat.is_taken()) {
+    return experiment.seat.attach(experiment.store_options);
+  }
   if (!experiment.dir.empty()) {
     return attach_poolkv(experiment.dir);
   }
@@ -66,9 +70,10 @@ Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double 
   const auto length = duration_cast<Duration>(experiment.seconds * 1s);
   Result<Trace> trace;
   if (experiment.trace_path.empty()) {
+    const uint64_t capacity = usable_capacity(shape.total_pool_bytes, shape.replicas);
     const auto generate = experiment.workload == "chat" ? generate_chat : generate_recency;
-    trace = generate({layout, usable_capacity(shape.total_pool_bytes, shape.replicas), load, length,
-                      experiment.seed});
+    trace = generate({layout, capacity * experiment.shrink, load, length, experiment.seed});
+    trace->shrink_blocks(experiment.shrink);
   } else {
     trace = read_trace(experiment.trace_path,
                        {static_cast<uint32_t>(experiment.block_size), layout, experiment.seed});
@@ -107,6 +112,7 @@ void Experiment::declare(Flags& flags) {
   flags.add_choice("--workload", &workload, {"chat", "recency"}, "A built-in workload");
   flags.add("--trace", &trace_path, "A trace, in poolkv's format or Mooncake's");
   flags.add_size("--block-size", &block_size, "For a trace that gives no sizes");
+  flags.add("--shrink", &shrink, "Divides a built-in workload's block sizes, for many small pools");
   flags.add("--duration", &seconds,
             "Seconds to run. 0: all of a trace; a built-in workload for 20, or until its first "
             "quarter has filled the pools");
@@ -117,6 +123,7 @@ void Experiment::declare(Flags& flags) {
   flags.add("--busy-hosts", &busy_hosts, "Run every request on this many of the hosts. 0: on all");
   flags.add("--threads", &threads, "Requests that one worker can have under way");
   flags.add("--dir", &dir, "Use the cluster that `poolkv up` started there");
+  seat.declare(flags);
   flags.add("--masters", &store_options.masters, "In the benchmark's own cluster");
   flags.add("--owners", &store_options.hosts, "In the benchmark's own cluster");
   flags.add_size("--pool", &store_options.pool_bytes, "Of each of those owners");
@@ -138,13 +145,22 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   Store& store = **opened;
   const StoreShape shape = store.shape();
   Result<Trace> trace = make_trace(*this, shape, load);
+  std::optional<double> fleets_ideal_hits;
+  if (trace && seat.is_taken()) {
+    fleets_ideal_hits =
+        ideal_lru_byte_hit_ratio(*trace, usable_capacity(shape.total_pool_bytes, shape.replicas));
+    trace = seat.own_part(*trace);
+  }
   if (!trace) {
     scratch.keep = false;
     return trace.error();
   }
-  const Layout layout =
-      layout_for(*trace, busy_hosts > 0 ? std::min(busy_hosts, shape.hosts) : shape.hosts, workers);
+  const uint32_t hosts = seat.is_taken() ? 1 : busy_hosts > 0 ? busy_hosts : shape.hosts;
+  const Layout layout = layout_for(*trace, std::min(hosts, shape.hosts), workers);
   trace->fold_into(layout);
+  if (const Result<> ready = seat.is_taken() ? seat.await_start() : Result<>(); !ready) {
+    return ready.error();
+  }
   const Result<Recording> recording =
       direct(*trace, store, layout, threads, fmt::format("{} at load {:.4g}", store_name, load));
   if (!recording) {
@@ -161,6 +177,9 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   report.set("total_pool_bytes", shape.total_pool_bytes);
   report.set("replicas", shape.replicas);
   add_figures(*trace, *recording, shape, store.keeps_pins(), report);
+  if (fleets_ideal_hits) {
+    report.set("ideal_lru_byte_hit_ratio", *fleets_ideal_hits);
+  }
   scratch.keep = report.number("wrong_answers") > 0;
   return report;
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "bench/common/command.h"
-#include "bench/replay/store.h"
+#include "bench/replay/seat.h"
 
 namespace poolkv::bench {
 
@@ -14,6 +14,7 @@ struct Experiment {
   std::string workload;
   std::string trace_path;
   uint64_t block_size = kMiB;
+  uint32_t shrink = 1;
   double seconds = 0;
   uint64_t requests = 0;
   uint64_t seed = 1;
@@ -24,6 +25,7 @@ struct Experiment {
   std::string dir;
   std::string server_flags;
   StoreOptions store_options;
+  Seat seat;
 };
 
 inline const std::vector<std::string> kStoreNames{"poolkv", "redis", "mooncake"};

@@ -30,7 +30,11 @@ bool ends_pin(Ledger::Kind kind) {
 }  // namespace
 
 Ledger::Ledger(const Trace& trace)
-    : run_(entropy()), largest_sizes_(trace.largest_sizes()), writes_(most_writes(trace) + 1), histories_(trace.keys) {}
+    : run_(trace.shared_run.value_or(entropy())),
+      is_shared_(trace.shared_run.has_value()),
+      largest_sizes_(trace.largest_sizes()),
+      writes_(most_writes(trace) + 1),
+      histories_(trace.keys) {}
 
 std::string Ledger::name_of(KeyNumber key) const {
   return fmt::format("{:016x}/{}", run_, key);
@@ -78,6 +82,10 @@ Ledger::Before Ledger::begin_read(KeyNumber key) const {
 }
 
 Verdict Ledger::judge_value(KeyNumber key, Before before, ByteSpan value) {
+  if (is_shared_) {
+    const bool is_right = value.size() == largest_sizes_[key] && is_payload(value, run_ + key);
+    return is_right ? Verdict::kRight : Verdict::kCorrupt;
+  }
   History& history = histories_[key];
   if (value.size() >= sizeof(uint64_t)) {
     const uint64_t number = claimed_stamp(value) - run_;

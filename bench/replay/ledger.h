@@ -38,7 +38,9 @@ class Ledger {
   // Call these before the write is sent and after its answer has come.
   WriteNumber begin_write(Block block, Kind kind);
   void end_write(WriteNumber number, Written result);
-  uint64_t stamp_of(WriteNumber number) const { return run_ + number; }
+  uint64_t stamp_of(WriteNumber number) const {
+    return run_ + (is_shared_ ? writes_[number].block.key : number);
+  }
 
   Before begin_read(KeyNumber key) const;
   // Looks at every byte.
@@ -68,6 +70,8 @@ class Ledger {
   Verdict judge_against(WriteNumber number, KeyNumber key, Before before, ByteSpan value) const;
 
   uint64_t run_;
+  // Other machines' writes are not known here. So each key has one value, whoever puts it.
+  bool is_shared_;
   std::vector<uint32_t> largest_sizes_;
   SharedArray<std::atomic<WriteNumber>> last_write_{1};
   SharedArray<Write> writes_;

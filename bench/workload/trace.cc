@@ -44,6 +44,14 @@ void Trace::speed_up(double factor) {
   for_each_line(*this, [&](auto& line) { line.due = duration_cast<Duration>(line.due / factor); });
 }
 
+void Trace::shrink_blocks(uint32_t divisor) {
+  for (Request& request : requests) {
+    for (Block& block : request.blocks) {
+      block.size /= divisor;
+    }
+  }
+}
+
 void Trace::cut_at(Duration end) {
   const auto is_later = [&](const auto& line) { return line.due > end; };
   std::erase_if(requests, is_later);

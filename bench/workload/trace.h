@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/clock.h"
@@ -58,6 +59,8 @@ struct Trace {
   std::vector<Request> requests;
   std::vector<Fault> faults;
   uint32_t keys = 0;
+  // Set if other machines play other parts of it. They agree on names and bytes through this.
+  std::optional<uint64_t> shared_run;
 
   // When the last request or fault is due.
   Duration length() const;
@@ -69,6 +72,7 @@ struct Trace {
   std::vector<uint32_t> largest_sizes() const;
 
   void speed_up(double factor);
+  void shrink_blocks(uint32_t divisor);
   void cut_at(Duration end);
   // Hosts beyond the layout's share its hosts, and their workers stay apart while there is room.
   void fold_into(Layout target);

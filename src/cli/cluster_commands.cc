@@ -12,7 +12,7 @@
 namespace poolkv::cli {
 namespace {
 
-constexpr unsigned kMaxLocalNodes = 254;
+constexpr unsigned kMaxLocalNodes = 2000;
 
 std::vector<std::string> words_of(const std::string& text) {
   std::istringstream stream(text);

@@ -44,10 +44,11 @@ std::vector<Node> plan_nodes(char letter, unsigned subnet, unsigned count, const
   std::vector<Node> nodes;
   for (unsigned i = 0; i < count; ++i) {
     const std::string name = letter + std::to_string(i);
-    nodes.push_back({.name = name,
-                     .address = ports.pick(fmt::format("127.0.{}.{}", subnet, i + 1)),
-                     .http = ports.pick("127.0.0.1"),
-                     .log = fmt::format("{}/{}.log", dir, name)});
+    nodes.push_back(
+        {.name = name,
+         .address = ports.pick(fmt::format("127.{}.{}.{}", i / 254, subnet, i % 254 + 1)),
+         .http = ports.pick("127.0.0.1"),
+         .log = fmt::format("{}/{}.log", dir, name)});
   }
   return nodes;
 }

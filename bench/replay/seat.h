@@ -1,0 +1,24 @@
+// The main job on separate machines. Each runs the replay with the same flags but its own --seat:
+// all make the same trace, and each plays one host's part of it against its own owner.
+#pragma once
+
+#include "bench/common/command.h"
+#include "bench/replay/store.h"
+
+namespace poolkv::bench {
+
+struct Seat {
+  void declare(Flags& flags);
+  bool is_taken() const { return !socket.empty(); }
+
+  // `fleet` tells the number of owners, the size of their pools, and R.
+  Result<std::unique_ptr<Store>> attach(const StoreOptions& fleet) const;
+  Result<Trace> own_part(const Trace& whole) const;
+  Result<> await_start() const;
+
+  std::string socket;
+  uint32_t host = 0;
+  uint64_t start_at = 0;
+};
+
+}  // namespace poolkv::bench
