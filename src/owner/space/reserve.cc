@@ -8,6 +8,7 @@ namespace {
 // How many allocations back each estimate looks.
 constexpr uint64_t kLargestMemory = 512;
 constexpr uint64_t kMeanMemory = 64;
+constexpr double kEmptyMemory = 256;
 constexpr double kBurstMemory = 2048;
 
 // Shares of the pool, as divisors.
@@ -17,7 +18,8 @@ constexpr uint64_t kMostLargeRoom = 16;
 constexpr uint64_t kMostForWaiters = 8;
 constexpr uint64_t kMostSlivers = 32;
 
-constexpr uint64_t kMostLargeRooms = 8;
+// Each costs moves to keep up, and the fourth is hardly ever needed.
+constexpr uint64_t kMostLargeRooms = 3;
 
 }  // namespace
 
@@ -29,8 +31,12 @@ void Reserve::note_allocated(uint64_t size) {
   largest_ = std::max(largest_, size);
   mean_size_ += (static_cast<double>(size) - mean_size_) /
                 static_cast<double>(std::min(allocations_, kMeanMemory));
-  // Fetches count twice: their waits matter most, and their copies put the reserve to use.
-  const uint64_t in_flight = 2 * blocks_.taken(Standing::kHeld) + blocks_.taken(Standing::kPending);
+  const Layout& layout = blocks_.layout();
+  const double empty = 1.0 * layout.holes().bytes() / layout.bytes();
+  empty_share_ += (empty - empty_share_) / kEmptyMemory;
+  // Fetches count for more than puts: their waits matter most, and their copies fill the reserve.
+  const uint64_t in_flight =
+      2 * blocks_.taken(Standing::kHeld) + blocks_.taken(Standing::kPending) / 2;
   burst_ = std::max(static_cast<double>(in_flight), burst_ * (1 - 1 / kBurstMemory));
 }
 

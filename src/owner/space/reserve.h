@@ -22,6 +22,9 @@ class Reserve {
   uint64_t sliver_bytes() const;
   uint64_t usable_bytes() const { return blocks_.layout().rooms().bytes_from(sliver_size()); }
 
+  // How much of the pool has lately held nothing at all.
+  double empty_share() const { return empty_share_; }
+
   // A few rooms are kept large enough for the largest blocks.
   uint64_t large_size() const;
   bool lacks_large_rooms() const;
@@ -31,6 +34,7 @@ class Reserve {
   uint64_t allocations_ = 0;
   double mean_size_ = 0;
   double burst_ = 0;
+  double empty_share_ = 0;
   uint64_t largest_ = 0;  // In this round of allocations.
   uint64_t largest_before_ = 0;
 };

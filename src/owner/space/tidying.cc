@@ -7,7 +7,7 @@ constexpr int kSliversToTry = 24;
 constexpr double kLeastYield = 0.1;  // Bytes won for each byte moved.
 
 // Shares of the pool.
-constexpr double kAcceptablyEmpty = 0.045;
+constexpr double kAcceptablyEmpty = 0.0475;
 constexpr double kFarFromFull = 0.25;
 constexpr double kAcceptableSlivers = 0.01;
 
@@ -23,8 +23,7 @@ bool is_untidy(const Blocks& blocks, const Reserve& reserve) {
   const auto share = [&](uint64_t bytes) {
     return static_cast<double>(bytes) / static_cast<double>(layout.bytes());
   };
-  return share(layout.holes().bytes()) > kAcceptablyEmpty &&
-         share(layout.rooms().bytes()) < kFarFromFull &&
+  return reserve.empty_share() > kAcceptablyEmpty && share(layout.rooms().bytes()) < kFarFromFull &&
          share(reserve.sliver_bytes()) > kAcceptableSlivers;
 }
 
