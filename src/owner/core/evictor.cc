@@ -19,6 +19,7 @@ void Evictor::poll() {
   }
   if (const std::optional<Move> move = space.plan_move(context_.now)) {
     moving_ = copies_.at(move->slot);
+    context_.counters.moved_bytes += move->from.size;
     context_.host.start_move(*move);
   }
 }

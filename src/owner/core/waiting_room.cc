@@ -15,6 +15,7 @@ void WaitingRoom::enter(Hold copy, Time deadline, Done done) {
   } else if (!copies_.space().can_make_room(copy->value.size)) {
     done(false);
   } else {
+    ++context_.counters.waits_for_room;
     line_.push_back({std::move(copy), context_.now, deadline, std::move(done)});
   }
 }

@@ -31,6 +31,10 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.counter("owner_puts_total", puts, report.puts, {{"result", "saved"}});
   out.counter("owner_puts_total", puts, report.refused_puts, {{"result", "refused"}});
   out.counter("owner_evictions_total", "Values evicted to make room here.", report.evictions);
+  out.counter("owner_moved_bytes_total", "Bytes copied within the pool to join up its free space.",
+              report.moved_bytes);
+  out.counter("owner_waits_for_room_total", "Blocks that had to wait for an eviction or a move.",
+              report.waits_for_room);
 
   out.gauge("owner_workers", "Workers that are attached.", report.workers);
   out.gauge("owner_oldest_lease_seconds", "The age of the oldest read lease.",
