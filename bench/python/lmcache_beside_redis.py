@@ -55,13 +55,14 @@ def bench_redis(keys: int, kib: int) -> dict[str, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=3)
-    runs = parser.parse_args().runs
+    parser.add_argument("--batch", type=int, nargs=2, action="append", metavar=("KEYS", "KIB"))
+    options = parser.parse_args()
 
     columns = ["Store", "Lookup", "Load", "Load elsewhere"]
     rows = [["Batch", "Backend", *columns], ["---"] * (2 + len(columns))]
-    for keys, kib in KEYS_AND_KIB:
+    for keys, kib in options.batch or KEYS_AND_KIB:
         times = defaultdict(lambda: defaultdict(list))
-        for _ in range(runs):
+        for _ in range(options.runs):
             for backend, run in (("poolkv", bench_poolkv), ("Redis", bench_redis)):
                 for operation, milliseconds in run(keys, kib).items():
                     times[backend][operation].append(milliseconds)

@@ -17,7 +17,7 @@ MutableByteSpan wastebasket() {
 }  // namespace
 
 PullLink::PullLink(Context& context, Listener& listener, Peer peer, Urgency lane)
-    : Link(context, lane), listener_(listener), peer_(std::move(peer)), lane_(lane) {
+    : Link(context, lane), listener_(listener), peer_(std::move(peer)) {
   append_request(Hello{.lane = lane, .lease = context.options.lease}, outbox_);
   append_request(Ping{}, outbox_);
 }

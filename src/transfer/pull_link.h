@@ -69,7 +69,6 @@ class PullLink : public Link {
 
   Listener& listener_;
   const Peer peer_;
-  const Urgency lane_;
   std::atomic<Time> last_heard_{};
   std::atomic<Time> last_used_ = Clock::now();
   std::atomic<uint64_t> bytes_awaited_ = 0;
