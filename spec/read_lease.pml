@@ -1,4 +1,4 @@
-/* The read lease in shared memory: src/pool/read_lease.cc against an owner that recycles one slot.
+/* The read lease in shared memory: src/pool/read_lease.h against an owner that recycles one slot.
  *
  * Each step is one atomic access, and any process may stop for good between two of them. A value is
  * a number, and its key is that number's last bit. Both readers want key 1: one by a local hit, and

@@ -121,7 +121,13 @@ Result<> Scene::read(HitFigures& figures) {
   }
   std::mt19937_64 random(entropy());
   std::discrete_distribution<size_t> draw(weights_.begin(), weights_.end());
-  while (!shared_[0].is_over) {
+  std::exponential_distribution<double> gap;
+  for (Time due = Clock::now(); !shared_[0].is_over;) {
+    if (run_.gets_per_second > 0) {
+      due += std::chrono::duration_cast<Duration>(1s * gap(random) * run_.workers /
+                                                  run_.gets_per_second);
+      sleep_until(due);
+    }
     const size_t key = draw(random);
     const uint64_t at_least = saved_stamps_[key];
     const Time before_get = Clock::now();

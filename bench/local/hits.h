@@ -12,6 +12,7 @@ struct HitRun {
   uint64_t block_bytes = 0;
   uint32_t keys = 0;  // Read by Zipf's law.
   Duration length{};
+  double gets_per_second = 0;  // Of all the workers together. Zero is as fast as they can.
 };
 
 struct HitFigures {

@@ -47,6 +47,7 @@ class LocalCommand final : public Command {
   void declare(Flags& flags) override {
     flags.add("--workers", &workers_, "Processes that read");
     flags.add("--seconds", &seconds_, "For each block size and pattern");
+    flags.add("--rate", &rate_, "Gets a second in all; without it, as fast as memory allows");
     flags.add_size("--pool", &pool_bytes_, "Of each of the two owners");
     flags.add("--no-huge-pages", &no_huge_pages_, "As on a host that offers none");
   }
@@ -90,8 +91,8 @@ class LocalCommand final : public Command {
     const auto length = std::chrono::duration_cast<Duration>(seconds_ * 1.0s);
     for (const uint64_t size : kBlockSizes) {
       const uint32_t many = std::clamp<uint64_t>(pool_bytes_ / 4 / size, 1, kMostKeys);
-      runs.push_back({socket_, workers_, size, 1, length});
-      runs.push_back({socket_, workers_, size, many, length});
+      runs.push_back({socket_, workers_, size, 1, length, rate_});
+      runs.push_back({socket_, workers_, size, many, length, rate_});
     }
     Progress progress("local hits");
     double worst_p99 = 0;
@@ -128,6 +129,7 @@ class LocalCommand final : public Command {
 
   uint32_t workers_ = 24;
   double seconds_ = 2;
+  double rate_ = 0;
   uint64_t pool_bytes_ = kGiB;
   bool no_huge_pages_ = false;
   std::string socket_;

@@ -11,7 +11,13 @@ namespace poolkv {
 
 namespace client {
 class Attachment;
-}
+
+// The attachment counts its views and slots itself, and lasts until they have ended.
+struct KeepAttachment {
+  void operator()(Attachment* /*attachment*/) const {}
+};
+using AttachmentHandle = std::unique_ptr<Attachment, KeepAttachment>;
+}  // namespace client
 
 // A read lease. Its bytes do not change until it is destroyed, whatever happens to the key, the
 // owner or the Client.
@@ -28,7 +34,7 @@ class POOLKV_API View {
   friend class client::Attachment;
   View() = default;
 
-  std::shared_ptr<client::Attachment> attachment_;
+  client::AttachmentHandle attachment_;
   ByteSpan bytes_;
   uint32_t slot_ = 0;
   uint16_t segment_ = 0;
@@ -51,7 +57,7 @@ class POOLKV_API Slot {
   friend class client::Attachment;
   Slot() = default;
 
-  std::shared_ptr<client::Attachment> attachment_;
+  client::AttachmentHandle attachment_;
   MutableByteSpan buffer_;
   uint32_t slot_ = 0;
   uint16_t segment_ = 0;

@@ -2,20 +2,12 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "client/errors.h"
 #include "pool/read_lease.h"
 
 namespace poolkv::client {
 namespace {
-
-// An empty value lies nowhere, whatever its offset says.
-Extent placed(Extent extent) {
-  return extent.size == 0 ? Extent() : extent;
-}
-
-MutableByteSpan bytes_in(const pool::Mapping& segment, Extent extent) {
-  return segment.bytes().subspan(extent.offset % pool::kSegmentBytes, extent.size);
-}
 
 // Without huge pages, a worker's first write to each page would be a fault. A read that faults maps
 // the pages around it as well, and maps them writable.
@@ -28,71 +20,54 @@ void map_ahead(ByteSpan buffer) {
 
 }  // namespace
 
-void EndVisit::operator()(Attachment* attachment) const {
-  attachment->users_.leave();
-}
-
 Attachment::Attachment(Handover handover, std::shared_ptr<const Bell> chores)
-    : settings_(handover.settings),
-      limits_{settings_.max_value_bytes, handover.pool_bytes,
+    : segments_(handover.segments.size()),
+      limits_{handover.settings.max_value_bytes, handover.pool_bytes,
               protocol::worker_budget(handover.pool_bytes)},
+      settings_(handover.settings),
       index_(std::move(handover.index)),
       leases_(std::move(handover.leases)) {
   channel_.emplace(std::move(handover.socket), std::move(handover.mailboxes), std::move(chores));
-  for (SegmentMappings& mappings : handover.segments) {
-    segments_.emplace_back().mappings = std::move(mappings);
+  for (size_t i = 0; i < segments_.size(); ++i) {
+    segments_[i].mappings = std::move(handover.segments[i]);
+    POOLKV_CHECK(users_.enter());
   }
 }
 
-Visit Attachment::visit() {
-  return Visit(users_.enter() ? this : nullptr);
+std::shared_ptr<Attachment> Attachment::make(Handover handover,
+                                             std::shared_ptr<const Bell> chores) {
+  std::shared_ptr<Attachment> attachment(new Attachment(std::move(handover), std::move(chores)));
+  attachment->self_ = attachment;
+  return attachment;
 }
 
 void Attachment::retire() {
   channel_->close();
-  users_.close();
+  POOLKV_CHECK(!users_.close());  // The segments have yet to leave.
   for (Segment& segment : segments_) {
-    segment.users.close();
+    if (segment.users.close()) {
+      dispose_of(segment);
+    }
+  }
+}
+
+void Attachment::dispose_of(Segment& segment) {
+  segment.mappings = {};
+  if (users_.leave()) {
+    dispose();
   }
 }
 
 void Attachment::dispose() {
+  const std::shared_ptr<Attachment> last = std::move(self_);
   leases_->depart();
   channel_.reset();
   leases_.reset();
   index_.reset();
 }
 
-bool Attachment::enter(size_t segment) {
-  if (!users_.enter()) {
-    return false;
-  }
-  if (!segments_[segment].users.enter()) {
-    users_.leave();
-    return false;
-  }
-  return true;
-}
-
-void Attachment::leave(size_t segment) {
-  segments_[segment].users.leave();
-  users_.leave();
-}
-
 uint64_t Attachment::budget_left() const {
   return std::max<int64_t>(static_cast<int64_t>(limits_.budget_bytes) - viewed_bytes_, 0);
-}
-
-std::optional<View> Attachment::hit(const Digest& key) {
-  const auto entry = pool::claim_published(*index_, *leases_, key, shard_of(key, settings_.shards));
-  if (!entry) {
-    return std::nullopt;
-  }
-  std::optional<View> view = open_view(entry->slot, entry->extent, /*was_local=*/true);
-  if (view) {
-    leases_->record_hit(entry->slot);
-  }
-  return view;
 }
 
 bool Attachment::has_locally(const Digest& key) {
@@ -103,47 +78,15 @@ bool Attachment::is_served(const Digest& key) const {
   return index_->serving_epoch(shard_of(key, settings_.shards)) != Epoch{};
 }
 
-std::optional<View> Attachment::open_view(SlotId slot, Extent extent, bool was_local) {
-  extent = placed(extent);
-  const size_t segment = extent.offset / pool::kSegmentBytes;
-  if (!enter(segment)) {
-    leases_->drop_claim(slot);
-    return std::nullopt;
-  }
-  View view;
-  view.attachment_ = shared_from_this();
-  view.bytes_ = bytes_in(segments_[segment].mappings.readable, extent);
-  view.slot_ = raw(slot);
-  view.segment_ = segment;
-  view.was_local_ = was_local;
-  const bool is_first = leases_->open_view(slot);
-  if (is_first && (viewed_bytes_ += extent.size) > static_cast<int64_t>(limits_.budget_bytes)) {
-    return std::nullopt;
-  }
-  return view;
-}
-
-void Attachment::release(View& view) {
-  const std::shared_ptr<Attachment> self = std::move(view.attachment_);
-  if (!self || !self->birthplace_.is_this_process()) {
-    return;
-  }
-  if (self->leases_->close_view(SlotId{view.slot_})) {
-    self->viewed_bytes_ -= std::ssize(view.bytes_);
-  }
-  self->leave(view.segment_);
-}
-
 std::optional<Slot> Attachment::open_slot(const protocol::Reservation& reservation,
                                           const Digest& key) {
-  const Extent extent = placed(reservation.extent);
-  const size_t segment = extent.offset / pool::kSegmentBytes;
-  if (!enter(segment)) {
+  const size_t segment = segment_of(reservation.extent);
+  if (!segments_[segment].users.enter()) {
     return std::nullopt;
   }
   Slot slot;
-  slot.attachment_ = shared_from_this();
-  slot.buffer_ = bytes_in(segments_[segment].mappings.writable, extent);
+  slot.attachment_.reset(this);
+  slot.buffer_ = bytes_in(segments_[segment].mappings.writable, reservation.extent);
   map_ahead(slot.buffer_);
   slot.slot_ = raw(reservation.slot);
   slot.segment_ = segment;
@@ -171,8 +114,7 @@ protocol::FilledSlot Attachment::describe(const Slot& slot) {
 }
 
 void Attachment::surrender(Slot& slot) {
-  const std::shared_ptr<Attachment> self = std::move(slot.attachment_);
-  self->leave(slot.segment_);
+  slot.attachment_.release()->leave_segment(slot.segment_);
 }
 
 void Attachment::abandon(Slot& slot) {

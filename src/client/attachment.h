@@ -2,7 +2,6 @@
 
 #include <poolkv/lease.h>
 
-#include <deque>
 #include <memory>
 #include <optional>
 
@@ -23,11 +22,13 @@ using Visit = std::unique_ptr<Attachment, EndVisit>;
 
 // A worker's hold on one incarnation of its owner. Once it is retired, each piece of shared memory
 // goes as soon as no view, slot or call is using it.
-class Attachment : public std::enable_shared_from_this<Attachment> {
+class alignas(64) Attachment {
  public:
-  Attachment(Handover handover, std::shared_ptr<const Bell> chores);
+  // It keeps itself alive until it is retired and unused.
+  static std::shared_ptr<Attachment> make(Handover handover, std::shared_ptr<const Bell> chores);
 
-  Visit visit();  // Empty once retired.
+  // Empty once retired.
+  Visit visit() { return Visit(users_.enter() ? this : nullptr); }
   void retire();
 
   const Limits& limits() const { return limits_; }
@@ -53,7 +54,7 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
 
   static void release(View& view);
   static void abandon(Slot& slot);
-  static const std::shared_ptr<Attachment>& of(const Slot& slot) { return slot.attachment_; }
+  static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
   static Result<Visit> visit_owner_of(const Slot& slot);
   static protocol::FilledSlot describe(const Slot& slot);
   static void surrender(Slot& slot);  // It is the owner's from now on.
@@ -62,25 +63,51 @@ class Attachment : public std::enable_shared_from_this<Attachment> {
   friend struct EndVisit;
 
   struct alignas(64) Segment {
+    Turnstile users;  // Its views and slots.
     SegmentMappings mappings;
-    Turnstile users{[this] { mappings = {}; }};
   };
 
-  // Both counts of users go up for a view or a slot, and down when it ends.
-  bool enter(size_t segment);
-  void leave(size_t segment);
+  Attachment(Handover handover, std::shared_ptr<const Bell> chores);
+
+  // An empty value lies nowhere, whatever its offset says.
+  static size_t segment_of(Extent extent) {
+    return extent.size == 0 ? 0 : extent.offset / pool::kSegmentBytes;
+  }
+  static MutableByteSpan bytes_in(const pool::Mapping& segment, Extent extent) {
+    const size_t start = extent.size == 0 ? 0 : extent.offset % pool::kSegmentBytes;
+    return segment.bytes().subspan(start, extent.size);
+  }
+
   void discard(const protocol::WorkerReply& late);
+  // Any of these may be the end of this object.
+  void leave_segment(size_t segment);
+  void dispose_of(Segment& segment);
   void dispose();
 
+  // A local hit needs everything down to `leases_`, so that is kept together.
+  Turnstile users_;                        // Visits, and segments that are mapped.
+  std::atomic<int64_t> viewed_bytes_ = 0;  // Each slot counts once, however many views it has.
   const Birthplace birthplace_;
-  const protocol::Settings settings_;
+  std::vector<Segment> segments_;
   const Limits limits_;
+  const protocol::Settings settings_;
   std::optional<pool::Index> index_;
   std::optional<pool::LeaseTable> leases_;
+
   std::optional<Channel> channel_;
-  std::deque<Segment> segments_;
-  Turnstile users_{[this] { dispose(); }};
-  std::atomic<int64_t> viewed_bytes_ = 0;  // Each slot counts once, however many views it has.
+  std::shared_ptr<Attachment> self_;
 };
+
+inline void EndVisit::operator()(Attachment* attachment) const {
+  if (attachment->users_.leave()) {
+    attachment->dispose();
+  }
+}
+
+inline void Attachment::leave_segment(size_t segment) {
+  if (segments_[segment].users.leave()) {
+    dispose_of(segments_[segment]);
+  }
+}
 
 }  // namespace poolkv::client

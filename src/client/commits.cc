@@ -46,8 +46,7 @@ bool Commits::start(Attachment& owner, std::span<Filled> window) {
     Attachment::surrender(filled.slot);
   }
   bytes_in_flight_ += bytes;
-  in_flight_.push_back(
-      {owner.shared_from_this(), std::move(visit), *std::move(call), std::move(indexes), bytes});
+  in_flight_.push_back({std::move(visit), *std::move(call), std::move(indexes), bytes});
   return true;
 }
 
@@ -66,22 +65,21 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
   std::vector<Result<>> results(slots.size());
   std::optional<Commits> commits(std::in_place, options, /*is_chain=*/true, deadline, results);
   for (size_t next = 0; next < slots.size();) {
-    const std::shared_ptr<Attachment> owner = Attachment::of(slots[next]);
-    const Result<Visit> visit = Attachment::visit_owner_of(slots[next]);
-    if (!visit) {
+    const Result<Visit> owner = Attachment::visit_owner_of(slots[next]);
+    if (!owner) {
       Attachment::abandon(slots[next]);
-      results[next++] = visit.error();
+      results[next++] = owner.error();
       continue;
     }
     std::vector<Filled> window;
-    for (uint64_t bytes = 0; next < slots.size() && Attachment::of(slots[next]) == owner &&
+    for (uint64_t bytes = 0; next < slots.size() && Attachment::of(slots[next]) == owner->get() &&
                              has_room(window.size(), bytes);
          ++next) {
       const ByteSpan value = slots[next].buffer();
       window.push_back({next, std::move(slots[next]), crc32c(value)});
       bytes += value.size();
     }
-    commits->start(*owner, window);
+    commits->start(**owner, window);
   }
   commits.reset();
   return results;

@@ -37,8 +37,7 @@ class Commits {
 
  private:
   struct InFlight {
-    std::shared_ptr<Attachment> owner;
-    Visit visit;
+    Visit owner;
     Call call;
     std::vector<size_t> indexes;
     uint64_t bytes;

@@ -50,8 +50,8 @@ Connection::~Connection() {
   }
 }
 
-Visit Connection::try_visit() {
-  Visit visit = birthplace_.is_this_process() ? current_.load()->visit() : nullptr;
+Visit Connection::visit_if_connected() {
+  Visit visit = try_visit();
   if (visit && visit->channel().is_closed()) {
     visit.reset();
   }
@@ -62,10 +62,11 @@ Result<Visit> Connection::visit(Deadline& deadline) {
   if (!birthplace_.is_this_process()) {
     return inherited_error();
   }
-  Visit visit = try_visit();
+  Visit visit = visit_if_connected();
   const auto await_owner = [&](Duration longest) {
     std::unique_lock lock(mutex_);
-    return attached_.wait_for(lock, longest, [&] { return (visit = try_visit()) != nullptr; });
+    return attached_.wait_for(lock, longest,
+                              [&] { return (visit = visit_if_connected()) != nullptr; });
   };
   if (visit || deadline.wait(await_owner)) {
     return visit;
@@ -81,7 +82,7 @@ Result<> Connection::attach(Deadline& deadline) {
     why_detached_ = handover.error().message;
     return handover.error();
   }
-  attachments_.emplace_back(new Attachment(*std::move(handover), bell_), UnlessInherited());
+  attachments_.push_back(Attachment::make(*std::move(handover), bell_));
   current_ = attachments_.back().get();
   why_detached_ = "it is starting, or waiting for its masters";
   attached_.notify_all();

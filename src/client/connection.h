@@ -16,21 +16,22 @@ class Connection {
   ~Connection();
 
   // Empty while there is no owner. No lock, and no system call.
-  Visit try_visit();
+  Visit try_visit() { return birthplace_.is_this_process() ? current_.load()->visit() : nullptr; }
   // Waits for an owner.
   Result<Visit> visit(Deadline& deadline);
 
  private:
   Connection(std::string socket_path, Bell bell);
 
+  Visit visit_if_connected();
   Result<> attach(Deadline& deadline);
   void keep_attached();
   void watch(Attachment& attachment);
 
   const Birthplace birthplace_;
+  std::atomic<Attachment*> current_ = nullptr;
   const std::string socket_path_;
   const std::shared_ptr<const Bell> bell_;
-  std::atomic<Attachment*> current_ = nullptr;
   std::atomic<bool> closing_ = false;
 
   std::mutex mutex_;

@@ -17,7 +17,7 @@ std::string over_budget(const char* held, const Limits& limits) {
 }  // namespace
 
 Result<> check_key(Key key) {
-  if (key.empty() || key.size() > kMaxKeyBytes) {
+  if (!is_valid_key(key)) {
     return Error{ErrorCode::kInvalidArgument, "a key must have 1 to " + to_string(kMaxKeyBytes) +
                                                   " bytes, and this one has " +
                                                   to_string(key.size())};

@@ -7,6 +7,10 @@
 
 namespace poolkv::client {
 
+constexpr bool is_valid_key(Key key) {
+  return !key.empty() && key.size() <= kMaxKeyBytes;
+}
+
 Result<> check_key(Key key);
 Result<> check_value_size(size_t size, const Limits& limits);
 Result<> check_one_for_each_key(Keys keys, size_t count, const char* what);

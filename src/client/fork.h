@@ -11,10 +11,11 @@ class Birthplace {
  public:
   Birthplace();
 
-  bool is_this_process() const;
+  bool is_this_process() const { return forks_then_ == forks_; }
 
  private:
-  uint32_t forks_;
+  static inline uint32_t forks_ = 0;  // Changes only in a new child, which has one thread.
+  uint32_t forks_then_;
 };
 
 // A deleter that leaves an inherited object alone.

@@ -13,10 +13,6 @@ View& View::operator=(View&& other) noexcept {
   return *this;
 }
 
-View::~View() {
-  client::Attachment::release(*this);
-}
-
 Slot& Slot::operator=(Slot&& other) noexcept {
   if (this != &other) {
     std::destroy_at(this);

@@ -1,4 +1,4 @@
-// Client's reads.
+// Client's reads, beyond the local hit.
 #include <poolkv/client.h>
 
 #include <algorithm>
@@ -64,18 +64,6 @@ Result<std::optional<size_t>> copy_out(Finding finding, const Scatter& buffers) 
 }
 
 }  // namespace
-
-std::optional<View> Client::get_if_local(Key key) {
-  const Visit owner = connection_->try_visit();
-  return owner && check_key(key) ? owner->hit(owner->digest(key)) : std::nullopt;
-}
-
-Result<std::optional<View>> Client::get(Key key, Timeout timeout) {
-  if (std::optional<View> view = get_if_local(key)) {
-    return view;
-  }
-  return std::move(get_many({&key, 1}, timeout).front());
-}
 
 std::vector<Result<std::optional<View>>> Client::get_many(Keys keys, Timeout timeout) {
   Deadline deadline(timeout);

@@ -2,43 +2,28 @@
 
 #include <atomic>
 #include <cstdint>
-#include <functional>
 
 namespace poolkv::client {
 
 // Counts the users of something that must go as soon as it is closed and the last of them has left.
-// Nobody ever waits.
+// Nobody ever waits: one call of `leave` or `close` returns true, and its caller disposes of it.
 class Turnstile {
  public:
-  explicit Turnstile(std::function<void()> dispose) : dispose_(std::move(dispose)) {}
-
   // False once closed.
-  bool enter() {
-    if (state_++ < kClosed) {
-      return true;
+  [[nodiscard]] bool enter() {
+    uint64_t state = state_;
+    while (state < kClosed && !state_.compare_exchange_weak(state, state + 1)) {
     }
-    leave();
-    return false;
+    return state < kClosed;
   }
 
-  void leave() {
-    if (--state_ == kClosed && !disposed_.exchange(true)) {
-      dispose_();
-    }
-  }
-
-  void close() {
-    ++state_;
-    state_ |= kClosed;
-    leave();
-  }
+  [[nodiscard]] bool leave() { return --state_ == kClosed; }
+  [[nodiscard]] bool close() { return state_.fetch_or(kClosed) == 0; }
 
  private:
   static constexpr uint64_t kClosed = uint64_t{1} << 63;
 
   std::atomic<uint64_t> state_ = 0;
-  std::atomic<bool> disposed_ = false;
-  std::function<void()> dispose_;
 };
 
 }  // namespace poolkv::client

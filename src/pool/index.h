@@ -35,6 +35,7 @@ class Index {
   bool still_shows(const Sighting& sighting) const;
   // The epoch of the shard's serving lease, or none if that has run out. Reads the clock.
   Epoch serving_epoch(GroupId shard) const;
+  void prefetch(GroupId shard) const;
 
  private:
   struct ServingLease;
@@ -50,5 +51,58 @@ class Index {
   Entry* entries_;
   Link* heads_;
 };
+
+// Every access here is sequentially consistent. For loads that is free on x86 and cheap on Arm, and
+// it makes spec/read_lease.pml a model of this very code.
+struct Index::ServingLease {
+  std::atomic<Epoch> epoch;
+  std::atomic<Time> deadline;
+};
+
+struct alignas(64) Index::Entry {
+  std::atomic<uint64_t> version;  // Odd while published. The fields change only while it is even.
+  std::atomic<uint64_t> key_high;
+  std::atomic<uint64_t> key_low;
+  std::atomic<uint64_t> offset;
+  std::atomic<uint32_t> size;
+  std::atomic<Epoch> epoch;
+  Link next;
+
+  bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
+};
+
+inline Index::Link& Index::head_of(const Digest& key) const {
+  return heads_[key.low & head_mask_];
+}
+
+inline std::optional<Sighting> Index::find(const Digest& key) const {
+  // Chains are a few entries long, but a reader that is overtaken can be led from one into another.
+  constexpr int kLongestWalk = 64;
+  uint32_t link = head_of(key);
+  for (int step = 0; link != 0 && step < kLongestWalk; ++step) {
+    const Entry& entry = entries_[link - 1];
+    const uint64_t version = entry.version;
+    if (version % 2 == 1 && entry.is_for(key)) {
+      return Sighting{{key, SlotId{link - 1}, {entry.offset, entry.size}, entry.epoch}, version};
+    }
+    link = entry.next;
+  }
+  return std::nullopt;
+}
+
+inline bool Index::still_shows(const Sighting& sighting) const {
+  return entries_[raw(sighting.entry.slot)].version == sighting.version;
+}
+
+inline Epoch Index::serving_epoch(GroupId shard) const {
+  const ServingLease& lease = leases_[raw(shard)];
+  const Epoch epoch = lease.epoch;
+  const Time deadline = lease.deadline;
+  return lease.epoch == epoch && Clock::now() < deadline ? epoch : Epoch{};
+}
+
+inline void Index::prefetch(GroupId shard) const {
+  __builtin_prefetch(&leases_[raw(shard)]);
+}
 
 }  // namespace poolkv::pool

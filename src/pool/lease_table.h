@@ -4,6 +4,7 @@
 // The worker can write anything here. The worst that does is to hold slots, as a lease would.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <vector>
 
@@ -29,6 +30,7 @@ class LeaseTable {
 
   // The hits that the owner has not collected in time are overwritten.
   void record_hit(SlotId slot);
+  void prefetch_hits() const;
   void collect_hits(std::vector<SlotId>& slots);
 
   // A worker arrives before it first uses the pool, and the owner turns away one that hung up
@@ -44,7 +46,15 @@ class LeaseTable {
   bool is_intact() const;
 
  private:
+  // A slot's word has its views in the low half, and its claims in the high half.
+  static constexpr uint64_t kView = 1;
+  static constexpr uint64_t kClaim = uint64_t{1} << 32;
+  static constexpr uint32_t kHitsKept = 4096;
+
+  enum class Presence : uint32_t { kExpected, kArrived, kDeparted };
   struct Header;
+
+  bool decide(Presence outcome);
 
   Mapping memory_;
   uint32_t slots_;
@@ -52,5 +62,37 @@ class LeaseTable {
   std::atomic<uint64_t>* counts_;
   uint32_t hits_collected_ = 0;
 };
+
+struct alignas(64) LeaseTable::Header {
+  std::atomic<uint64_t> guard;  // Stays zero, as does the word after the last slot's.
+  std::atomic<Presence> presence;
+  std::atomic<uint32_t> hits_recorded;
+  std::array<std::atomic<uint32_t>, kHitsKept> hits;  // A ring of slots plus one.
+};
+
+inline void LeaseTable::claim(SlotId slot) {
+  counts_[raw(slot)] += kClaim;
+}
+
+inline void LeaseTable::drop_claim(SlotId slot) {
+  counts_[raw(slot)] -= kClaim;
+}
+
+inline bool LeaseTable::open_view(SlotId slot) {
+  return counts_[raw(slot)].fetch_sub(kClaim - kView) % kClaim == 0;
+}
+
+inline bool LeaseTable::close_view(SlotId slot) {
+  return counts_[raw(slot)].fetch_sub(kView) % kClaim == 1;
+}
+
+inline void LeaseTable::record_hit(SlotId slot) {
+  const uint32_t position = header_->hits_recorded.fetch_add(1, std::memory_order_relaxed);
+  header_->hits[position % kHitsKept].store(raw(slot) + 1, std::memory_order_relaxed);
+}
+
+inline void LeaseTable::prefetch_hits() const {
+  __builtin_prefetch(&header_->hits_recorded, /*for writing*/ 1);
+}
 
 }  // namespace poolkv::pool

@@ -1,3 +1,7 @@
+// A worker's side of a local hit.
+//
+// The worker claims and then looks at the entry again. The owner unpublishes and then looks at the
+// claims. Whatever the order of the four, one of them sees the other.
 #pragma once
 
 #include "pool/index.h"
@@ -5,14 +9,31 @@
 
 namespace poolkv::pool {
 
-// A worker's side of a local hit: gives the key's entry, with a claim on its slot.
-//
-// The worker claims and then looks at the entry again. The owner unpublishes and then looks at the
-// claims. Whatever the order of the four, one of them sees the other.
-std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases, const Digest& key,
-                                          GroupId shard);
+// The clock is read between the two looks, so the entry was published while the lease held.
+inline bool still_holds(const Index& index, const Sighting& sighting, GroupId shard) {
+  const Epoch epoch = sighting.entry.epoch;
+  return epoch != Epoch{} && epoch == index.serving_epoch(shard) && index.still_shows(sighting);
+}
 
-// The same question, for a worker that does not want the bytes.
-bool is_published(const Index& index, const Digest& key, GroupId shard);
+// Gives the key's entry, with a claim on its slot.
+inline std::optional<IndexEntry> claim_published(const Index& index, LeaseTable& leases,
+                                                 const Digest& key, GroupId shard) {
+  const std::optional<Sighting> sighting = index.find(key);
+  if (!sighting) {
+    return std::nullopt;
+  }
+  leases.claim(sighting->entry.slot);
+  if (!still_holds(index, *sighting, shard)) {
+    leases.drop_claim(sighting->entry.slot);
+    return std::nullopt;
+  }
+  return sighting->entry;
+}
+
+// For a worker that does not want the bytes.
+inline bool is_published(const Index& index, const Digest& key, GroupId shard) {
+  const std::optional<Sighting> sighting = index.find(key);
+  return sighting && still_holds(index, *sighting, shard);
+}
 
 }  // namespace poolkv::pool

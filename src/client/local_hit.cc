@@ -1,0 +1,80 @@
+// The whole of a local hit, and of its release.
+//
+// A worker that has just read a block has nothing of ours left in its caches, so a hit costs what
+// its misses cost, one after the other. Hence it is one run of code, on few lines of data.
+#include <poolkv/client.h>
+
+#include "client/connection.h"
+#include "client/errors.h"
+#include "pool/read_lease.h"
+
+namespace poolkv {
+namespace client {
+
+std::optional<View> Attachment::hit(const Digest& key) {
+  const GroupId shard = shard_of(key, settings_.shards);
+  index_->prefetch(shard);
+  leases_->prefetch_hits();
+  __builtin_prefetch(segments_.data(), /*for writing*/ 1);
+  const std::optional<pool::IndexEntry> entry =
+      pool::claim_published(*index_, *leases_, key, shard);
+  if (!entry) {
+    return std::nullopt;
+  }
+  std::optional<View> view = open_view(entry->slot, entry->extent, /*was_local=*/true);
+  if (view) {
+    leases_->record_hit(entry->slot);
+  }
+  return view;
+}
+
+std::optional<View> Attachment::open_view(SlotId slot, Extent extent, bool was_local) {
+  const size_t segment = segment_of(extent);
+  if (!segments_[segment].users.enter()) {
+    leases_->drop_claim(slot);
+    return std::nullopt;
+  }
+  View view;
+  view.attachment_.reset(this);
+  view.bytes_ = bytes_in(segments_[segment].mappings.readable, extent);
+  view.slot_ = raw(slot);
+  view.segment_ = segment;
+  view.was_local_ = was_local;
+  const bool is_first = leases_->open_view(slot);
+  if (is_first && (viewed_bytes_ += extent.size) > static_cast<int64_t>(limits_.budget_bytes)) {
+    return std::nullopt;
+  }
+  return view;
+}
+
+void Attachment::release(View& view) {
+  Attachment* self = view.attachment_.release();
+  if (self == nullptr || !self->birthplace_.is_this_process()) {
+    return;
+  }
+  __builtin_prefetch(&self->segments_[view.segment_], /*for writing*/ 1);
+  if (self->leases_->close_view(SlotId{view.slot_})) {
+    self->viewed_bytes_ -= std::ssize(view.bytes_);
+  }
+  self->leave_segment(view.segment_);
+}
+
+}  // namespace client
+
+[[gnu::flatten]] std::optional<View> Client::get_if_local(Key key) {
+  const client::Visit owner = connection_->try_visit();
+  return owner && client::is_valid_key(key) ? owner->hit(owner->digest(key)) : std::nullopt;
+}
+
+[[gnu::flatten]] View::~View() {
+  client::Attachment::release(*this);
+}
+
+Result<std::optional<View>> Client::get(Key key, Timeout timeout) {
+  if (std::optional<View> view = get_if_local(key)) {
+    return view;
+  }
+  return std::move(get_many({&key, 1}, timeout).front());
+}
+
+}  // namespace poolkv
