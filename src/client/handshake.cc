@@ -71,6 +71,17 @@ Result<pool::Greeting> receive_greeting(const Fd& socket, Deadline& deadline) {
   return *greeting;
 }
 
+// The offsets are exact, and the times catch what /proc does not show.
+Result<> check_same_clock(const pool::Greeting& greeting, Time dialled_at) {
+  if (greeting.clock_offset != pool::clock_offset() || greeting.sent_at < dialled_at ||
+      greeting.sent_at > Clock::now()) {
+    return Error{ErrorCode::kSystem,
+                 "this process's boot-time clock is not its owner's, so it could not tell when a "
+                 "serving lease ends; run both in one time namespace"};
+  }
+  return {};
+}
+
 Result<std::vector<Fd>> receive_files(const Fd& socket, size_t count, Deadline& deadline) {
   std::vector<Fd> files;
   while (files.size() < count) {
@@ -124,6 +135,7 @@ Result<Handover> map(Fd socket, const pool::Greeting& greeting, std::span<const 
 }  // namespace
 
 Result<Handover> shake_hands(const std::string& socket_path, Deadline& deadline) {
+  const Time dialled_at = Clock::now();
   Result<Fd> socket = dial(socket_path, deadline);
   if (!socket) {
     return socket.error();
@@ -131,6 +143,9 @@ Result<Handover> shake_hands(const std::string& socket_path, Deadline& deadline)
   const Result<pool::Greeting> greeting = receive_greeting(*socket, deadline);
   if (!greeting) {
     return greeting.error();
+  }
+  if (const Result<> same = check_same_clock(*greeting, dialled_at); !same) {
+    return same.error();
   }
   const size_t count = kFilesBeforeSegments + pool::segment_count(greeting->pool_bytes);
   const Result<std::vector<Fd>> files = receive_files(*socket, count, deadline);

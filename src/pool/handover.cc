@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <fstream>
 
 namespace poolkv::pool {
 namespace {
@@ -25,6 +26,17 @@ struct Envelope {
 };
 
 }  // namespace
+
+Duration clock_offset() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock;
+  for (int64_t seconds = 0, nanoseconds = 0; offsets >> clock >> seconds >> nanoseconds;) {
+    if (clock == "boottime") {
+      return seconds * 1s + nanoseconds * 1ns;
+    }
+  }
+  return {};
+}
 
 Fd make_socket() {
   return Fd(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));

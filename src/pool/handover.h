@@ -9,13 +9,14 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/system.h"
 #include "protocol/fleet.h"
 
 namespace poolkv::pool {
 
 // Covers everything in shared memory, and protocol/worker.h. Raise it with any change to those.
-inline constexpr uint32_t kLayoutVersion = 1;
+inline constexpr uint32_t kLayoutVersion = 2;
 
 inline constexpr size_t kMaxMessageBytes = 32 * kKiB;
 
@@ -24,7 +25,13 @@ struct Greeting {
   std::string refusal;                       // Empty for a welcome.
   uint64_t pool_bytes = 0;
   protocol::Settings settings;
+  // A worker holds the owner's deadlines against its own clock, so the two must be the same clock.
+  Duration clock_offset{};
+  Time sent_at;
 };
+
+// How far this process's time namespace shifts Clock. Zero if /proc does not say.
+Duration clock_offset();
 
 // Non-blocking.
 Fd make_socket();

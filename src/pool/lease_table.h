@@ -42,7 +42,8 @@ class LeaseTable {
   void depart();
   bool has_departed() const;
 
-  // False once something has written over the table's ends, which no client does.
+  // False once something has written over the table's ends, which no client does. Such a
+  // table holds nothing.
   bool is_intact() const;
 
  private:

@@ -84,8 +84,9 @@ void Pool::lend(WorkerId worker, SlotId slot) {
 
 bool Pool::is_leased(SlotId slot) const {
   const std::lock_guard lock(workers_mutex_);
-  return std::ranges::any_of(workers_,
-                             [&](const Worker& worker) { return worker.leases->holds(slot); });
+  return std::ranges::any_of(workers_, [&](const Worker& worker) {
+    return worker.leases->holds(slot) && worker.leases->is_intact();
+  });
 }
 
 void Pool::collect_hits(std::vector<SlotId>& slots) {

@@ -1,4 +1,5 @@
 // The owner's socket, and workers that do not play by the rules.
+#include <sched.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -71,6 +72,26 @@ TEST_F(Socket, AnotherUserIsStoppedByItsModeAndThenByItsCredentials) {
   EXPECT_TRUE(refused_with("Permission denied"));
   ASSERT_EQ(chmod(socket_.c_str(), 0666), 0);
   EXPECT_TRUE(refused_with("not admitted"));
+}
+
+TEST_F(Socket, AWorkerWhoseClockIsAMicrosecondBehindIsRefused) {
+  constexpr int kCannotTry = 2;
+  Process parent([&] {
+    if (unshare(CLONE_NEWTIME) != 0 ||
+        !(std::ofstream("/proc/self/timens_offsets") << "boottime -1 999999000" << std::flush)) {
+      return kCannotTry;
+    }
+    Process shifted([&] {
+      const auto client = Client::connect(socket_, kPatience);
+      return !client && client.error().message.ends_with("one time namespace") ? 0 : 1;
+    });
+    return shifted.wait();
+  });
+  const int outcome = parent.wait();
+  if (outcome == kCannotTry) {
+    GTEST_SKIP() << "this user cannot make a time namespace";
+  }
+  EXPECT_EQ(outcome, 0);
 }
 
 class Hostile : public WithOwner {

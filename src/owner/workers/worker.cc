@@ -41,7 +41,10 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
   for (const SharedMemory& segment : pool.segments()) {
     files.push_back(&segment.file);
   }
-  const Greeting greeting{.pool_bytes = pool.size(), .settings = settings};
+  const Greeting greeting{.pool_bytes = pool.size(),
+                          .settings = settings,
+                          .clock_offset = clock_offset(),
+                          .sent_at = Clock::now()};
   if (!send_message(socket, encode(greeting)) || !send_files(socket, files)) {
     const Error error = errno_error("cannot hand the pool over");
     pool.remove_worker(id);
