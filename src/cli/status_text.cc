@@ -10,7 +10,6 @@ namespace poolkv::cli {
 namespace {
 
 using protocol::OwnerReport;
-using protocol::OwnerStatus;
 using service::format_size;
 using Table = std::vector<std::vector<std::string>>;
 

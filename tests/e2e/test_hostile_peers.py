@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import resource
+import shutil
 import socket
 import ssl
 import subprocess
@@ -158,3 +159,33 @@ def test_a_flood_of_slow_connections_is_bounded_and_sent_away(cluster, key):
                 assert memory_of(node) - was < 64 * MIB, node.name
         for connection in flood:
             bytes_until_closed(connection)
+
+
+def test_credentials_are_replaced_in_three_rounds(start_cluster, foreign):
+    cluster = start_cluster(owners=3, pool_mib=16)
+    cluster.connect(0).put("key", b"value", pin=True)
+    folder = cluster.dir / "credentials"
+    old = shutil.copytree(folder, cluster.dir / "old")
+
+    def trust_both(role):
+        (folder / role / "ca.pem").write_text(
+            (old / role / "ca.pem").read_text() + (foreign / role / "ca.pem").read_text()
+        )
+
+    def present_new(role):
+        for name in ("cert.pem", "key.pem"):
+            shutil.copy(foreign / role / name, folder / role)
+
+    def trust_only_new(role):
+        shutil.copy(foreign / role / "ca.pem", folder / role)
+
+    for change in (trust_both, present_new, trust_only_new):
+        for role in ("master", "owner", "operator"):
+            change(role)
+        for node in cluster.masters + cluster.owners:
+            node.terminate()
+            node.restart()
+            cluster.tool("wait", node.name)
+    assert read(cluster.connect(1), "key") == b"value"
+    masters = ["--masters", cluster.masters[0].address, "--timeout", "0.5"]
+    assert "TLS" in complaint("poolkv", "status", *masters, "--credentials", old / "operator")

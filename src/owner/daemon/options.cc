@@ -44,10 +44,11 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   if (!resolved) {
     return Error{ErrorCode::kInvalidArgument, "--advertise: " + resolved.error().message};
   }
-  if (options.advertise.empty() && resolved->is_loopback() && !listening.is_loopback()) {
+  // Debian gives a host's own name a loopback address.
+  if (resolved->is_loopback() && !listening.is_loopback() && !net::parse_address(address)) {
     return Error{ErrorCode::kInvalidArgument,
-                 "this host's name stands for " + resolved->text() +
-                     ", which other owners cannot reach; give --advertise"};
+                 address + " stands for " + resolved->text() +
+                     " here, which other owners cannot reach; give --advertise this host's IP"};
   }
   return protocol::OwnerIdentity{.name = options.daemon.name,
                                  .machine = options.machine,
