@@ -33,7 +33,8 @@ struct Pending {
 };
 
 // Runs any of Client's calls, copies included, on threads that it starts as they are needed. A call
-// keeps its timeout even while every thread is busy. Thread-safe.
+// keeps its timeout even while every thread is busy. Thread-safe. A forked child has none of those
+// threads: there a call runs at once with no time, and its ticket is 0.
 class POOLKV_API Queue {
  public:
   static Result<Queue> open(size_t max_threads = 64);
