@@ -36,7 +36,7 @@ A Unix socket's round trip there was 17–19 at p50 and 106–148 at p99.
 
 We had counted atomic instructions, and expected the block's size not to matter. It does: reading
 8 MiB empties the caches, and 24 such readers saturate the memory bus at 120 GB/s, where each miss is
-slow. The hit missed some ten pages of code and as many of data, one after another.
+slow. Going by its source, a hit touched some ten pages of code and as many of data, in turn.
 
 262450a puts the whole hit in one function, keeps the attachment's fields together, drops a shared
 pointer and a second reference count from each view, and prefetches. Alternating on a busy machine with
