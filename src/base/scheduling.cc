@@ -6,8 +6,6 @@
 
 #include <cstdint>
 
-#include "base/trial.h"
-
 namespace poolkv {
 namespace {
 
@@ -26,9 +24,6 @@ struct Attributes {
 }  // namespace
 
 void set_time_slice(Duration slice) {
-  if (on_trial("no-slices")) {
-    return;
-  }
   Attributes attributes{};
   // Any other policy is the operator's choice.
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) == 0 &&

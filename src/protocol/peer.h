@@ -15,7 +15,6 @@ struct Store {
   ChainPosition position;
   Incarnation target{};
   std::string writer_address;
-  Incarnation via{};  // In a chain, the owner before this one.
 };
 
 struct Stored {

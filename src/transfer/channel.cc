@@ -7,7 +7,6 @@
 #include <sys/epoll.h>
 #include <sys/sendfile.h>
 
-#include "base/trial.h"
 #include "net/socket.h"
 
 namespace poolkv::transfer {
@@ -42,9 +41,6 @@ Channel::Handshake refuse(std::string_view why) {
 }  // namespace
 
 void choose_congestion_control(int socket, const TcpOptions& options) {
-  if (on_trial("bbr")) {
-    return;
-  }
   for (const std::string_view name : {std::string_view(options.congestion_control), "reno"sv}) {
     if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) {
       break;
@@ -143,7 +139,7 @@ std::optional<size_t> Channel::write(ByteSpan bytes, bool more_follows) {
 }
 
 std::optional<size_t> Channel::write(const PoolRange& range) {
-  if (!encrypts_ && !on_trial("copy")) {
+  if (!encrypts_) {
     auto offset = static_cast<off_t>(range.file_offset);
     const ssize_t moved = sendfile(socket(), range.memfd, &offset, range.bytes.size());
     if (moved >= 0 || errno != EINVAL) {  // As it is for a pool in reserved huge pages.
@@ -173,13 +169,6 @@ Duration Channel::round_trip() const {
   socklen_t size = sizeof info;
   getsockopt(socket(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return std::chrono::microseconds(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
-}
-
-void Channel::wake_only_for(size_t bytes) {
-  const int wanted = encrypts_ ? 1 : static_cast<int>(std::max<size_t>(bytes, 1));
-  if (std::exchange(low_water_, wanted) != wanted) {
-    set_option(socket(), SOL_SOCKET, SO_RCVLOWAT, wanted);
-  }
 }
 
 // These are the first, middle and last band of the kernel's own queues.

@@ -34,7 +34,6 @@ class Channel {
 
   bool is_ready(bool also_for_writing) const;
   Duration round_trip() const;
-  void wake_only_for(size_t bytes);
   void set_priority(Urgency lane);
 
  private:
@@ -48,7 +47,6 @@ class Channel {
   const bool authenticates_;
   const bool encrypts_;
   bool was_hung_up_ = false;
-  int low_water_ = 1;
 };
 
 }  // namespace poolkv::transfer

@@ -6,7 +6,6 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -29,16 +28,7 @@ Context::Context(std::vector<Segment> pool, TransportEvents& events, const TcpOp
       pool_(std::move(pool)),
       small_reads_("small-reads", threads_per_crew(options), 2 * kBriefSlice),
       large_reads_("large-reads", threads_per_crew(options), 1ms),
-      background_("saves-repair", threads_per_crew(options), 3ms) {
-  for (unsigned i = 0; on_trial("pinned") && i < 3 * threads_per_crew(options); ++i) {
-    seats_.emplace_back("pinned", 1, std::array<Duration, 3>{2 * kBriefSlice, 1ms, 3ms}[i % 3]);
-  }
-}
-
-Crew& Context::crew(Urgency lane, unsigned seat) {
-  return seats_.empty() ? crew(lane)
-                        : seats_[(3 * seat + std::min<unsigned>(raw(lane), 2)) % seats_.size()];
-}
+      background_("saves-repair", threads_per_crew(options), 3ms) {}
 
 PoolRange Context::locate(Extent extent) const {
   if (extent.size == 0) {
@@ -66,9 +56,6 @@ void Context::stop_crews() {
   small_reads_.stop();
   large_reads_.stop();
   background_.stop();
-  for (Crew& seat : seats_) {
-    seat.stop();
-  }
 }
 
 }  // namespace poolkv::transfer

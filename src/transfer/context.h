@@ -29,8 +29,6 @@ class Context {
 
   // Each urgency has a lane: links of its own, on threads that slower lanes cannot occupy.
   Crew& crew(Urgency lane);
-  Crew& crew(Urgency lane, unsigned seat);
-  std::atomic<unsigned> next_seat[kLanes]{};
   void stop_crews();
 
   TransportEvents& events;
@@ -48,7 +46,6 @@ class Context {
   Crew small_reads_;
   Crew large_reads_;
   Crew background_;
-  std::deque<Crew> seats_;  // A thread and an epoll each.
 };
 
 }  // namespace poolkv::transfer

@@ -22,8 +22,7 @@ void Link::run() {
     if (next == Next::kClose) {
       close();
     } else if (next != Next::kMoreToDo) {
-      context_.crew(lane_, seat_)
-          .watch(channel_->socket(), next == Next::kAwaitRoom, shared_from_this());
+      context_.crew(lane_).watch(channel_->socket(), next == Next::kAwaitRoom, shared_from_this());
     }
     lock.lock();
   }
@@ -41,7 +40,7 @@ void Link::wake() {
     wants_turn_ = true;
   } else if (!std::exchange(is_scheduled_, true)) {
     lock.unlock();
-    context_.crew(lane_, seat_).schedule(shared_from_this());
+    context_.crew(lane_).schedule(shared_from_this());
   }
 }
 
@@ -69,9 +68,8 @@ void Link::open(Channel channel) {
 }
 
 void Link::move_to(Urgency lane) {
-  context_.crew(lane_, seat_).forget(channel_->socket());
+  context_.crew(lane_).forget(channel_->socket());
   lane_ = lane;
-  seat_ = context_.next_seat[raw(lane)]++;
   channel_->set_priority(lane);
 }
 
@@ -130,7 +128,7 @@ Link::Next Link::turn() {
 
 void Link::close() {
   if (channel_) {
-    context_.crew(lane_, seat_).forget(channel_->socket());
+    context_.crew(lane_).forget(channel_->socket());
     channel_.reset();
     --context_.connections;
   }

@@ -64,7 +64,6 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
 
   bool is_secure_ = false;
   std::atomic<Urgency> lane_;
-  std::atomic<unsigned> seat_ = context_.next_seat[raw(lane_.load())]++;
 
   std::mutex turn_mutex_;
   bool in_turn_ = false;

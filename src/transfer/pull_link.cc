@@ -1,11 +1,6 @@
 #include "transfer/pull_link.h"
 
-#include <liburing.h>
-#include <poll.h>
-
-#include "base/check.h"
 #include "base/checksum.h"
-#include "base/trial.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -17,35 +12,6 @@ constexpr size_t kBytesPerRead = 256 * kKiB;
 MutableByteSpan wastebasket() {
   thread_local Bytes basket(64 * kKiB);
   return basket;
-}
-
-// One system call waits for all of `into`, or for a millisecond.
-std::optional<size_t> read_through_ring(int socket, MutableByteSpan into) {
-  thread_local io_uring ring;
-  thread_local const int failed =
-      io_uring_queue_init(4, &ring, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
-  POOLKV_CHECK(failed == 0);
-  io_uring_sqe* receive = io_uring_get_sqe(&ring);
-  io_uring_prep_recv(receive, socket, into.data(), into.size(), MSG_WAITALL);
-  receive->flags |= IOSQE_IO_LINK;
-  receive->user_data = 1;
-  __kernel_timespec limit{0, 1'000'000};
-  io_uring_sqe* timeout = io_uring_get_sqe(&ring);
-  io_uring_prep_link_timeout(timeout, &limit, 0);
-  timeout->user_data = 0;
-  io_uring_submit_and_wait(&ring, 2);
-  int result = 0;
-  for (int seen = 0; seen < 2; ++seen) {
-    io_uring_cqe* done = nullptr;
-    while (io_uring_wait_cqe(&ring, &done) != 0) {
-    }
-    result = done->user_data == 1 ? done->res : result;
-    io_uring_cqe_seen(&ring, done);
-  }
-  if (result == -ECANCELED || result == -EAGAIN) {
-    return 0;
-  }
-  return result > 0 ? std::optional<size_t>(result) : std::nullopt;
 }
 
 }  // namespace
@@ -172,23 +138,11 @@ Link::Next PullLink::read_replies() {
     const MutableByteSpan next_reply = body.size() == chunk_left_
                                            ? std::span(reply_bytes_).subspan(reply_bytes_read_)
                                            : MutableByteSpan();
-    const auto count = on_trial("io-uring") && !body.empty()
-                           ? read_through_ring(channel_->socket(), body)
-                           : channel_->read(body, next_reply);
+    const auto count = channel_->read(body, next_reply);
     if (!count) {
       return Next::kClose;
     }
     if (*count == 0) {
-      const size_t mark = on_trial("low-water-256")    ? 256 * kKiB
-                          : on_trial("low-water-1024") ? kMiB
-                                                       : 0;
-      channel_->wake_only_for(std::min<size_t>(chunk_left_, mark));
-      if (on_trial("park") && chunk_left_ > 0) {
-        pollfd query{channel_->socket(), POLLIN};
-        if (poll(&query, 1, 1) == 1) {
-          continue;
-        }
-      }
       return Next::kAwaitInput;
     }
     last_heard_ = Clock::now();

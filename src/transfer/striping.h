@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/trial.h"
 #include "transfer/transport.h"
 
 namespace poolkv::transfer {
@@ -12,9 +11,6 @@ namespace poolkv::transfer {
 // The bytes that one link should carry. With n links the work takes bytes / n, and each link costs
 // wake-ups at both ends, so the best n grows as the square root of the bytes.
 inline uint64_t link_share(uint64_t bytes_under_way, Urgency lane, unsigned threads) {
-  if (on_trial("no-stripes")) {
-    return kGiB;
-  }
   // In bytes. For a save, cores are worth more than haste.
   const double cost_of_a_link = lane <= Urgency::kLargeRead ? 128 * kKiB : 2 * kMiB;
   constexpr uint64_t kLeastShare = 384 * kKiB;

@@ -1,7 +1,6 @@
 #include "owner/core/puts.h"
 
 #include "base/sabotage.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -145,15 +144,8 @@ bool Puts::ask_another(Put& put) {
 }
 
 void Puts::send_store(const Put& put, Incarnation target) {
-  Incarnation via{};
-  for (const Target& earlier : put.targets) {
-    if (on_trial("chain") && earlier.owner != target && earlier.standing == Standing::kAsked &&
-        &earlier != &put.targets.back()) {
-      via = earlier.owner;
-    }
-  }
   fleet_.post(target, protocol::Store{put.commit.value, put.copy->position, target,
-                                      context_.identity.address, via});
+                                      context_.identity.address});
 }
 
 void Puts::remind_later(Put& put) {

@@ -27,10 +27,7 @@ void Replicas::on_store(const protocol::Store& store) {
   copy->position = store.position;
   waiting_[id] = {copy, context_.alarms.set(context_.now + protocol::kPlacementLease,
                                             [this, id] { on_lease_expired(id); })};
-  const protocol::Member* via = fleet_.find(store.via);
-  const transfer::Peer source = via != nullptr ? transfer::Peer{store.via, via->identity.address}
-                                               : transfer::Peer{id.writer, store.writer_address};
-  fetcher_.fetch_from(copy, source, [=, this](FetchResult result) {
+  fetcher_.fetch_from(copy, {id.writer, store.writer_address}, [=, this](FetchResult result) {
     const bool ok = result == FetchResult::kWhole && !copy->ended;
     if (!ok && !copy->ended) {
       discard(id);  // The writer has not been told of it, so no commit can name it.

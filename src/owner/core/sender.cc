@@ -1,7 +1,6 @@
 #include "owner/core/sender.h"
 
 #include "base/sabotage.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -36,7 +35,7 @@ bool Sender::answer(const Ask& ask) {
   }
   // The leader may route a reader here before its answer to this owner has arrived.
   const bool is_coming = copy ? !copy->whole && copy->holds > 1 : lookups_.is_pending(route.key);
-  if (is_for_us && (is_coming || (on_trial("chain") && !copy)) && context_.now < ask.deadline) {
+  if (is_for_us && is_coming && context_.now < ask.deadline) {
     return false;
   }
   context_.transport.decline(ask.id);
