@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
+#include <linux/pkt_sched.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <array>
 #include <cerrno>
 #include <optional>
 
@@ -17,9 +19,7 @@ Fd open_socket(const Address& address) {
   if (fd) {
     const int on = 1;
     setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    // The first band of the kernel's queues: a lookup or a lease must not wait behind values.
-    const int interactive = 6;
-    setsockopt(fd.get(), SOL_SOCKET, SO_PRIORITY, &interactive, sizeof interactive);
+    set_priority(fd.get(), Priority::kUrgent);
     // Also when dialling, so that a port that we were lent never keeps a listener from restarting.
     setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   }
@@ -73,6 +73,15 @@ Result<> connect_result(int socket) {
 
 void connect_from(const Address& address) {
   source = address.with_port(0);
+}
+
+void set_priority(int socket, Priority priority) {
+  constexpr std::array kMarks{34 << 2, 0, 10 << 2};
+  constexpr std::array kBands{TC_PRIO_INTERACTIVE, TC_PRIO_BESTEFFORT, TC_PRIO_BULK};
+  const auto index = static_cast<size_t>(priority);
+  setsockopt(socket, IPPROTO_IP, IP_TOS, &kMarks[index], sizeof(int));
+  setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &kMarks[index], sizeof(int));
+  setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &kBands[index], sizeof(int));
 }
 
 Address local_address(int socket) {

@@ -17,6 +17,11 @@ Result<> connect_result(int socket);
 // know a node by one address in both directions. Call it before any thread starts.
 void connect_from(const Address& address);
 
+// Chooses the band in this machine's queues, and marks the packets (DSCP AF41, none, AF11) so that
+// switches can do the same. Sockets start as urgent: a lookup must not wait behind values.
+enum class Priority : uint8_t { kUrgent, kOrdinary, kBulk };
+void set_priority(int socket, Priority priority);
+
 Address local_address(int socket);
 
 }  // namespace poolkv::net

@@ -171,10 +171,10 @@ Duration Channel::round_trip() const {
   return std::chrono::microseconds(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
 }
 
-// These are the first, middle and last band of the kernel's own queues.
 void Channel::set_priority(Urgency lane) {
-  constexpr std::array<int, kLanes> kPriorities{6, 0, 2, 2};
-  set_option(socket(), SOL_SOCKET, SO_PRIORITY, kPriorities[raw(lane)]);
+  constexpr std::array<net::Priority, kLanes> kPriorities{
+      net::Priority::kUrgent, net::Priority::kOrdinary, net::Priority::kBulk, net::Priority::kBulk};
+  net::set_priority(socket(), kPriorities[raw(lane)]);
 }
 
 }  // namespace poolkv::transfer

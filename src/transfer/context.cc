@@ -10,14 +10,14 @@
 namespace poolkv::transfer {
 namespace {
 
-unsigned threads_per_crew(const TcpOptions& options) {
+unsigned crew_size(const TcpOptions& options, int cores_for_each) {
   if (options.threads != 0) {
     return options.threads;
   }
   cpu_set_t cores;
   CPU_ZERO(&cores);
   sched_getaffinity(0, sizeof cores, &cores);
-  return std::clamp(CPU_COUNT(&cores) / 2, 2, 16);
+  return std::max(std::min(CPU_COUNT(&cores), 32) / cores_for_each, 2);
 }
 
 }  // namespace
@@ -26,9 +26,9 @@ Context::Context(std::vector<Segment> pool, TransportEvents& events, const TcpOp
     : events(events),
       options(options),
       pool_(std::move(pool)),
-      small_reads_("small-reads", threads_per_crew(options), 2 * kBriefSlice),
-      large_reads_("large-reads", threads_per_crew(options), 1ms),
-      background_("saves-repair", threads_per_crew(options), 3ms) {}
+      small_reads_("small-reads", crew_size(options, 8), 2 * kBriefSlice),
+      large_reads_("large-reads", crew_size(options, 2), 1ms),
+      background_("saves-repair", crew_size(options, 4), 3ms) {}
 
 PoolRange Context::locate(Extent extent) const {
   if (extent.size == 0) {

@@ -1,64 +1,36 @@
-// Threads that share one epoll. Whichever is idle takes the next socket that is ready, so a link
-// waits for another only when the whole crew is busy, and no thread hands work to a second one.
+// The threads for one kind of transfer.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <algorithm>
 #include <deque>
-#include <memory>
-#include <mutex>
-#include <string>
-#include <thread>
-#include <vector>
 
-#include "base/clock.h"
-#include "base/system.h"
+#include "transfer/carrier.h"
 
 namespace poolkv::transfer {
-
-class Task {
- public:
-  virtual ~Task() = default;
-
-  // May be called needlessly, and by several threads at once.
-  virtual void run() = 0;
-};
 
 // Thread-safe.
 class Crew {
  public:
-  // Starts with one thread, and adds another whenever all are busy.
-  Crew(std::string name, unsigned max_threads, Duration time_slice);
-  ~Crew();
+  Crew(const char* name, unsigned size, Duration time_slice) {
+    while (carriers_.size() < size) {
+      carriers_.emplace_back(name, time_slice);
+    }
+  }
 
-  unsigned max_threads() const { return max_threads_; }
+  unsigned size() const { return carriers_.size(); }
 
-  // Runs the task once, when the socket is next ready. The crew keeps the task until `forget`.
-  void watch(int socket, bool also_writable, std::shared_ptr<Task> task);
-  void forget(int socket);
+  Carrier& first() { return carriers_.front(); }
+  Carrier& next_in_turn() { return carriers_[++turns_ % carriers_.size()]; }
+  Carrier& least_busy() {
+    return *std::ranges::min_element(carriers_, {},
+                                     [](const Carrier& each) { return each.busy_links.load(); });
+  }
 
-  void schedule(std::shared_ptr<Task> task);
-
-  // Joins the threads, and lets go of the tasks.
-  void stop();
+  void stop() { std::ranges::for_each(carriers_, &Carrier::stop); }
 
  private:
-  void work();
-  std::shared_ptr<Task> take_task(int ready_fd);
-  void arm(int fd, int operation, uint32_t events);
-
-  const std::string name_;
-  const unsigned max_threads_;
-  const Duration time_slice_;
-  Fd epoll_;
-  Fd doorbell_;  // Readable while tasks are scheduled, and once stopping.
-
-  std::mutex mutex_;
-  absl::flat_hash_map<int, std::shared_ptr<Task>> watched_;
-  std::deque<std::shared_ptr<Task>> scheduled_;
-  std::vector<std::thread> threads_;
-  std::atomic<unsigned> busy_threads_ = 0;
-  bool stopping_ = false;
+  std::deque<Carrier> carriers_;
+  std::atomic<unsigned> turns_ = 0;
 };
 
 }  // namespace poolkv::transfer

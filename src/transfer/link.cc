@@ -22,7 +22,7 @@ void Link::run() {
     if (next == Next::kClose) {
       close();
     } else if (next != Next::kMoreToDo) {
-      context_.crew(lane_).watch(channel_->socket(), next == Next::kAwaitRoom, shared_from_this());
+      carrier_.load()->watch(channel_->socket(), next == Next::kAwaitRoom, shared_from_this());
     }
     lock.lock();
   }
@@ -40,7 +40,7 @@ void Link::wake() {
     wants_turn_ = true;
   } else if (!std::exchange(is_scheduled_, true)) {
     lock.unlock();
-    context_.crew(lane_).schedule(shared_from_this());
+    carrier_.load()->schedule(shared_from_this());
   }
 }
 
@@ -67,10 +67,33 @@ void Link::open(Channel channel) {
   ++context_.connections_opened;
 }
 
-void Link::move_to(Urgency lane) {
-  context_.crew(lane_).forget(channel_->socket());
+void Link::join_lane(Urgency lane) {
   lane_ = lane;
   channel_->set_priority(lane);
+  move_to(context_.crew(lane).next_in_turn());
+}
+
+void Link::set_busy(bool busy) {
+  if (std::exchange(is_busy_, busy) == busy) {
+    return;
+  }
+  if (!busy) {
+    --carrier_.load()->busy_links;
+    return;
+  }
+  if (Carrier& idlest = context_.crew(lane_).least_busy();
+      idlest.busy_links < carrier_.load()->busy_links) {
+    move_to(idlest);
+  }
+  ++carrier_.load()->busy_links;
+}
+
+void Link::move_to(Carrier& carrier) {
+  Carrier* const former = carrier_.exchange(&carrier);
+  if (channel_) {
+    former->forget(channel_->socket());
+    carrier.watch(channel_->socket(), false, shared_from_this());
+  }
 }
 
 Link::Next Link::reject() {
@@ -128,13 +151,14 @@ Link::Next Link::turn() {
 
 void Link::close() {
   if (channel_) {
-    context_.crew(lane_).forget(channel_->socket());
+    carrier_.load()->forget(channel_->socket());
     channel_.reset();
     --context_.connections;
   }
   is_secure_ = false;
   outbox_ = Bytes();
   wind_up();
+  set_busy(false);
 }
 
 }  // namespace poolkv::transfer

@@ -21,13 +21,14 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   Duration round_trip();
 
  protected:
-  // What a turn moves before it lets the crew's other links have the thread.
+  // What a turn moves before it lets other links have the thread.
   static constexpr size_t kBytesPerTurn = 2 * kMiB;
 
   // Of two, the later one holds.
   enum class Next { kAwaitInput, kAwaitRoom, kMoreToDo, kClose };
 
-  Link(Context& context, Urgency lane) : context_(context), lane_(lane) {}
+  Link(Context& context, Urgency lane)
+      : context_(context), lane_(lane), carrier_(&context.crew(lane).first()) {}
 
   // Called only while the channel is open and its handshake is over.
   virtual Next exchange() = 0;
@@ -36,7 +37,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   // Called at the start of every turn. False closes the link.
   virtual bool prepare() = 0;
 
-  // A short turn on the caller's thread, which saves waking a crew's. If the link is busy, or
+  // A short turn on the caller's thread, which saves waking the link's own. If the link is busy, or
   // `write` returns false, a full turn follows.
   template <class Write>
   void write_now(Write write) {
@@ -47,7 +48,9 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
 
   // The rest are for the thread whose turn it is.
   void open(Channel channel);
-  void move_to(Urgency lane);
+  void join_lane(Urgency lane);
+  // A link that turns busy moves to an idler thread, if its own has other busy links.
+  void set_busy(bool busy);
   Next reject();
   Next write_outbox(bool more_follows = false);
 
@@ -60,10 +63,13 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   bool begin_turn();
   void end_short_turn(bool finished);
   Next turn();
+  void move_to(Carrier& carrier);
   void close();
 
   bool is_secure_ = false;
-  std::atomic<Urgency> lane_;
+  bool is_busy_ = false;
+  Urgency lane_;
+  std::atomic<Carrier*> carrier_;
 
   std::mutex turn_mutex_;
   bool in_turn_ = false;

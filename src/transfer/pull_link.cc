@@ -90,7 +90,7 @@ void PullLink::wind_up() {
 }
 
 void PullLink::take_asks() {
-  const std::lock_guard lock(inbox_mutex_);
+  std::unique_lock lock(inbox_mutex_);
   for (const Piece& piece : new_pieces_) {
     const auto size = static_cast<uint32_t>(piece.into.size());
     const Time deadline = Clock::now() + transfer_lease(context_.options.lease, size);
@@ -102,6 +102,8 @@ void PullLink::take_asks() {
   new_pieces_.clear();
   outbox_.insert(outbox_.end(), new_requests_.begin(), new_requests_.end());
   new_requests_.clear();
+  lock.unlock();
+  set_busy(!receipts_.empty());
 }
 
 void PullLink::take_abandoned() {
@@ -208,6 +210,7 @@ void PullLink::take_chunk_bytes(ByteSpan bytes) {
 
 void PullLink::end_piece(AskId ask, PullResult result) {
   const Receipt receipt = receipts_.extract(ask).mapped();
+  set_busy(!receipts_.empty());
   bytes_awaited_ -= receipt.piece.into.size();
   if (result != PullResult::kDeclined) {
     append_request(Done{ask}, outbox_);

@@ -150,7 +150,7 @@ void Puller::carry_out(const Pull& pull) {
   const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
   const MutableByteSpan into = context_.locate(pull.into).bytes;
   const uint64_t share = link_share(bytes_under_way_[raw(pull.urgency)], pull.urgency,
-                                    context_.crew(pull.urgency).max_threads());
+                                    context_.crew(pull.urgency).size());
   const uint64_t step = piece_size(pull.value.size, share);
   uint64_t offset = 0;
   do {
@@ -207,7 +207,7 @@ std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint
   });
   // A new stripe is for later pulls: this one does not wait for a connection.
   if (chosen->bytes_awaited() >= full && !chosen->is_connecting() && stripes_ < kMaxStripes &&
-      links.size() < context_.crew(lane).max_threads()) {
+      links.size() < context_.crew(lane).size()) {
     add_link(source, lane);
     ++stripes_;
   }

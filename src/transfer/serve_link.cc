@@ -44,8 +44,10 @@ bool ServeLink::prepare() {
 Link::Next ServeLink::exchange() {
   const Next after_reading = read_requests();
   take_answers();
+  set_busy(is_sending());
   const Next next =
       after_reading == Next::kClose ? Next::kClose : std::max(after_reading, write_chunks());
+  set_busy(is_sending());
   may_be_believed_ = channel_->may_expose_pool();
   return next;
 }
@@ -104,7 +106,7 @@ bool ServeLink::handle(const Hello& hello) {
     return false;
   }
   has_hello_ = true;
-  move_to(hello.lane);
+  join_lane(hello.lane);
   return true;
 }
 

@@ -50,6 +50,7 @@ class ServeLink : public Link {
   bool handle(const Note& note);
   void take_answers();
   Next write_chunks();
+  bool is_sending() const { return chunk_ask_ != AskId{} || !send_queue_.empty(); }
   void start_chunk();
   void release_if_unwanted(AskId ask);
 

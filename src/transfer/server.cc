@@ -79,7 +79,7 @@ void Server::run() {
 }
 
 void Server::await_connections() {
-  context_.crew(Urgency::kSmallRead).watch(listener_.get(), false, shared_from_this());
+  context_.crew(Urgency::kSmallRead).first().watch(listener_.get(), false, shared_from_this());
 }
 
 ServeId Server::new_serve(ServeLink& link) {
