@@ -1,4 +1,5 @@
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include "admin/status_page.h"
@@ -10,6 +11,12 @@
 
 namespace poolkv::master {
 namespace {
+
+// Every call into Raft wakes Go's monitor thread, which then polls every 20 µs and has nothing to
+// do. Go starts its threads before `main`, and they inherit this slack: see journal/cpu.md.
+[[gnu::constructor(101)]] void slow_down_go_monitor() {
+  prctl(PR_SET_TIMERSLACK, Duration(10ms).count());
+}
 
 constexpr Duration kHandoverDeadline = 2s;
 
@@ -77,6 +84,7 @@ Result<> run(const Options& options) {
 }  // namespace poolkv::master
 
 int main(int argc, char** argv) {
+  prctl(PR_SET_TIMERSLACK, 0);  // The default again, for this thread and those that it starts.
   using namespace poolkv;
   service::Flags flags("poolkv-master",
                        "Keeps the members of a poolkv fleet and where each value is.");
