@@ -47,7 +47,7 @@ test-e2e: programs python tools-test $(VENV)/bin/promtool
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
 
 test-faults: everything python
-	$(if $(wildcard tests/faults),$(call PYTEST,$(VENV)) tests/faults)
+	$(call PYTEST,$(VENV)) tests/faults
 
 # Otherwise each process compiles the engines' Python anew, and spins for cores that others have.
 test-integrations: export OMP_NUM_THREADS = 1

@@ -1,4 +1,4 @@
-# `cmake --install build` installs the programs, and the client for find_package(poolkv).
+# `cmake --install build` installs the client for find_package(poolkv).
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
@@ -12,13 +12,3 @@ install(DIRECTORY include/poolkv DESTINATION include COMPONENT client)
 install(EXPORT poolkv NAMESPACE poolkv:: FILE poolkv-config.cmake DESTINATION ${package_folder}
         COMPONENT client)
 install(FILES ${version_file} DESTINATION ${package_folder} COMPONENT client)
-
-# All that a user needs, without the tests.
-add_custom_target(programs)
-add_dependencies(programs poolkv_client)
-foreach(program poolkv poolkv-master poolkv-owner poolkv-bench)
-  if(TARGET ${program})
-    add_dependencies(programs ${program})
-    install(TARGETS ${program} COMPONENT programs)
-  endif()
-endforeach()
