@@ -1,8 +1,11 @@
 """The command line. README.md says how the commands fit together."""
 
 import argparse
+import dataclasses
+import functools
 import signal
 import sys
+import threading
 from pathlib import Path
 
 from faults.check import promises, report
@@ -14,9 +17,10 @@ from faults.record.tool import Stuck, Tool
 from faults.record.worker import work
 from faults.record.workloads import WORKLOADS
 from faults.run import run
-from faults.scenarios import SCENARIOS
+from faults.scenarios import FAULTS, SCENARIOS, storm
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
+FAULTS_BY_NAME = {fault.__name__: fault for fault in FAULTS}
 
 
 def open_log(options, name: str) -> Log:
@@ -28,6 +32,9 @@ def run_command(options):
     if options.record.exists() and any(options.record.iterdir()):
         sys.exit(f"{options.record} is not empty")
     scenario = SCENARIOS[options.scenario]
+    if options.faults:
+        chosen = [FAULTS_BY_NAME[name] for name in options.faults]
+        scenario = dataclasses.replace(scenario, run=functools.partial(storm, faults=chosen))
     run(scenario, options.build / "bin", options.record, options.seed, options.seconds)
     check_command(options)
 
@@ -54,13 +61,14 @@ def work_command(options):
 
 def watch_command(options):
     """record any cluster's events; on SIGTERM, audit it and delete what the workers wrote"""
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    stop = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
     log = open_log(options, "operator")
     tool = Tool(str(options.build / "bin" / "poolkv"), options.tool_flags.split())
     store = RecordedStore(options.socket, log, timeout=1)
     audit.write_setup(store, options.replicas)
     with tool.following_events(log):
-        signal.sigwait([signal.SIGTERM])
+        stop.wait()
         try:
             audit.audit([store], tool, options.replicas)
         except Stuck as stuck:
@@ -99,6 +107,7 @@ def parser() -> argparse.ArgumentParser:
     add = command(run_command, "record", "--build", "--seed")
     add("--scenario", choices=SCENARIOS, default="storm")
     add("--seconds", type=float, default=60, help="start no new round of faults after this")
+    add("--faults", nargs="+", choices=FAULTS_BY_NAME, help="a storm of only these instead")
     command(check_command, "record", "--build")
     add = command(show_command, "record")
     add("key")

@@ -82,17 +82,42 @@ def tour(module) -> Callable:
     return run
 
 
-def storm(rig: Rig, seconds: float):
+def storm(rig: Rig, seconds: float, faults: list = FAULTS):
     """Faults that overlap, three at most, and follow each other with no time to recover."""
     for _ in rounds(rig, seconds):
         with contextlib.ExitStack() as round_:
             active = []
-            for fault in rig.random.choices(FAULTS, k=rig.random.randint(2, 8)):
+            for fault in rig.random.choices(faults, k=rig.random.randint(2, 8)):
                 active.append(round_.enter_context(contextlib.ExitStack()))
                 active[-1].enter_context(rig.inject(fault))
                 rig.pause(0, rig.random.choices([0.1, 1, 3, BEYOND_EVERY_LEASE], [6, 6, 6, 1])[0])
                 while len(active) > rig.random.randint(0, 2):
                     active.pop(rig.random.randrange(len(active))).close()
+
+
+def master_storm(rig: Rig, seconds: float):
+    faults = [fault for fault in FAULTS if fault.__module__ == disk.__name__]
+    faults += [process.kill_leader, process.kill_majority, process.stop_leader]
+    storm(rig, seconds, [*faults, network.isolate_leader, network.cut_random_paths])
+
+
+def owner_storm(rig: Rig, seconds: float):
+    faults = [process.kill_machine, process.terminate_owner, process.remove_living_owner]
+    faults += [process.stop_owner, process.stop_many_owners, process.fill_pools]
+    faults += [process.kill_worker, process.stop_worker, process.kill_leader]
+    faults += [network.isolate_owner, network.cut_owner_from_leader, network.flip_bytes]
+    storm(rig, seconds, [*faults, network.reset_connections])
+
+
+def membership(rig: Rig, seconds: float):
+    faults = [process.kill_leader, process.stop_leader, process.kill_machine]
+    faults += [network.isolate_leader, network.split, network.reset_connections]
+    for _ in rounds(rig, seconds):
+        with rig.inject(process.replace_master):
+            for fault in rig.random.choices(faults, k=3):
+                rig.pause(0, 1)
+                with rig.inject(fault):
+                    rig.pause(0, 2)
 
 
 def lose_together(rig: Rig, machines: int, masters: int):
@@ -180,6 +205,9 @@ SCENARIOS = {
     "disks": Scenario(tour(disk)),
     "storm": Scenario(storm),
     "storm-r3": Scenario(storm, FIVE_MASTERS),
+    "master-storm": Scenario(master_storm, Shape(masters=5, shard_replicas=3)),
+    "owner-storm": Scenario(owner_storm, Shape(owners=4)),
+    "membership": Scenario(membership, Shape(masters=4, shard_replicas=3)),
     "double-loss": Scenario(double_loss, FIVE_MASTERS),
     "disaster": Scenario(disaster),
     "stale-routes": Scenario(stale_routes, crews=(Crew("refill", threads=6),)),

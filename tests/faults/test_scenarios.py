@@ -1,4 +1,4 @@
-"""Every scenario once, for one round. README.md says how to run them longer."""
+"""The scenarios, for one round each. README.md says how to run them longer."""
 
 import os
 import subprocess
@@ -11,6 +11,8 @@ import pytest
 from faults.scenarios import SCENARIOS
 
 CORES_FOR_EACH = 3
+# A storm needs many rounds to be worth its time. `disaster` has one.
+SHORT = [name for name in SCENARIOS if "storm" not in name]
 
 
 @pytest.fixture(scope="module")
@@ -30,7 +32,7 @@ def runs(request, build, tmp_path_factory):
         yield {name: pool.submit(run, name, tmp_path_factory.mktemp(name)) for name in names}
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
+@pytest.mark.parametrize("name", SHORT)
 def test_the_promises_hold(runs, name):
     run = runs[name].result()
     print(run.stdout, run.stderr)

@@ -16,11 +16,13 @@ class Shape:
     masters: int = 3
     owners: int = 5  # The first two share a machine, and so must never count as two copies.
     replicas: int = 2
+    shard_replicas: int = 5
     pool: str = "64MiB"
 
 
 class Master(Daemon):
     disk: Disk
+    address: str
 
 
 class Owner(Daemon):
@@ -53,6 +55,7 @@ class Cluster:
         )
         for master in self.masters:
             settings = ["--replicas", str(self.shape.replicas), "--max-value", "8MiB"]
+            settings += ["--shard-replicas", str(self.shape.shard_replicas)]
             subprocess.run([*master.argv, "--format", *settings], check=True, capture_output=True)
         for daemon in self.daemons:
             daemon.start()
@@ -96,7 +99,7 @@ class Cluster:
         argv = [*self._argv("master", name, self._addresses[name]), "--data-dir", disk.data]
         argv += ["--log-size", "2MiB"]  # So that snapshots and compactions meet the faults.
         master = Master(name, argv, self._record, self.network.new_address(name))
-        master.disk = disk
+        master.disk, master.address = disk, self._addresses[name]
         return master
 
     def _owner(self, name: str, machine_number: int) -> Owner:

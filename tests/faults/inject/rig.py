@@ -68,7 +68,8 @@ class Rig:
         self.log.write("pool_lost", machine=owner.machine)
 
     def damage_disk(self, master: Master):
-        if 2 * len(self._damaged_disks | {master}) >= len(self.cluster.masters):
+        shape = self.cluster.shape
+        if 2 * len(self._damaged_disks | {master}) >= min(shape.masters, shape.shard_replicas):
             raise Unsuitable
         self._damaged_disks.add(master)
 

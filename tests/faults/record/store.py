@@ -34,6 +34,14 @@ def outcome(result, nothing: str) -> str:
     return name_of(result)
 
 
+def reading(result) -> str:
+    return outcome(result, "absent")
+
+
+def presence(result) -> str:
+    return "present" if result is True else reading(result or None)
+
+
 def connect(socket: str) -> poolkv.Client:
     """A worker may start while its owner is down."""
     deadline = time.monotonic() + 600
@@ -104,7 +112,7 @@ class RecordedStore:
                 return [self.client.get(keys[0], timeout=self.timeout)]
             return self.client.get_many(keys, timeout=self.timeout)
 
-        return self._call("get", keys, send, lambda view: outcome(view, "absent"))
+        return self._call("get", keys, send, reading)
 
     def restore(self, keys: list[str]) -> list[tuple[str, object]]:
         """A short prefix says nothing of the keys beyond it: they may only have been late."""
@@ -112,14 +120,30 @@ class RecordedStore:
         def send():
             return self.client.restore(keys, timeout=self.timeout)
 
-        return self._call("get", keys, send, lambda view: outcome(view, "absent"))
+        return self._call("get", keys, send, reading)
 
     def match(self, keys: list[str]) -> None:
         def send():
             length = self.client.match(keys, timeout=self.timeout)
-            return (["present"] * length + ["absent"])[: len(keys)]
+            return ([True] * length + [False])[: len(keys)]
 
-        self._call("get", keys, send, lambda word: word if type(word) is str else outcome(word, ""))
+        self._call("get", keys, send, presence)
+
+    def contains(self, keys: list[str]) -> None:
+        def send():
+            return self.client.contains_many(keys, timeout=self.timeout)
+
+        self._call("get", keys, send, presence)
+
+    def get_into(self, keys: list[str], room: int) -> None:
+        buffers = [bytearray(room) for _ in keys]
+
+        def send():
+            sizes = self.client.get_many_into(keys, buffers, timeout=self.timeout)
+            pairs = zip(sizes, buffers, strict=True)
+            return [buffer[:size] if isinstance(size, int) else size for size, buffer in pairs]
+
+        self._call("get", keys, send, reading)
 
     def release(self, key: str, name: str, view, copy: bool = False) -> None:
         with view:

@@ -101,7 +101,10 @@ class Mixed(Workload):
     def batch(self):
         keys = self.random.sample(STEADY + PINNED, 4)
         self.store.put(keys, [fresh_value(self.size(16, 64 * KIB)) for _ in keys], pin=True)
-        self.read(keys + self.random.sample(LOOSE + COLD, 4))
+        keys += self.random.sample(LOOSE + COLD, 4)
+        self.read(keys)
+        self.store.contains(self.random.sample(HOT, 4))
+        self.store.get_into(self.random.sample(HOT, 2), 512 * KIB)
 
     def cold(self):
         key = self.random.choice(COLD)
