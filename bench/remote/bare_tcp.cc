@@ -12,7 +12,7 @@
 #include "bench/common/payload.h"
 #include "net/socket.h"
 #include "pool/segments.h"
-#include "transfer/channel.h"
+#include "transfer/tcp_transport.h"
 
 namespace poolkv::bench {
 namespace {
@@ -30,7 +30,7 @@ pool::SharedMemory make_pool() {
 
 // The same as an owner's. Under BBR the yardstick would be twice as easy to beat.
 void choose_congestion_control(const Fd& socket) {
-  transfer::choose_congestion_control(socket.get(), transfer::TcpOptions());
+  net::choose_congestion_control(socket.get(), transfer::TcpOptions().congestion_control);
 }
 
 bool receive_all(int socket, void* into, size_t size) {

@@ -10,7 +10,7 @@
 namespace poolkv::net {
 namespace {
 
-constexpr int kEventsPerRound = 256;
+constexpr int kEventsPerRound = 128;
 
 void control(int epoll, int operation, int fd, uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = fd}};
@@ -28,8 +28,10 @@ int milliseconds_until(Time deadline) {
 }  // namespace
 
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  POOLKV_CHECK(epoll_ && wake_);
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      favoured_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  POOLKV_CHECK(epoll_ && favoured_ && wake_);
   watch(wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
 }
 
@@ -44,7 +46,12 @@ void EventLoop::rewatch(int fd, uint32_t epoll_events) {
 
 void EventLoop::unwatch(int fd) {
   control(epoll_.get(), EPOLL_CTL_DEL, fd, 0);
+  epoll_ctl(favoured_.get(), EPOLL_CTL_DEL, fd, nullptr);  // Most are not in it.
   handlers_.erase(fd);
+}
+
+void EventLoop::favour(int fd) {
+  control(favoured_.get(), EPOLL_CTL_ADD, fd, EPOLLIN);
 }
 
 void EventLoop::post(Task task) {
@@ -67,18 +74,24 @@ void EventLoop::run() {
 }
 
 void EventLoop::run_once(Time deadline) {
+  if (run_handlers(epoll_, milliseconds_until(deadline)) == kEventsPerRound) {
+    run_handlers(favoured_, 0);
+  }
+  if (after_round_) {
+    after_round_();
+  }
+}
+
+int EventLoop::run_handlers(const Fd& epoll, int timeout_ms) {
   std::array<epoll_event, kEventsPerRound> events;
-  const int count =
-      epoll_wait(epoll_.get(), events.data(), events.size(), milliseconds_until(deadline));
+  const int count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
   for (int i = 0; i < count; ++i) {
     if (const auto found = handlers_.find(events[i].data.fd); found != handlers_.end()) {
       const std::shared_ptr<Handler> outlives_unwatch = found->second;
       (*outlives_unwatch)(events[i].events);
     }
   }
-  if (after_round_) {
-    after_round_();
-  }
+  return count;
 }
 
 bool EventLoop::run_until(const std::function<bool()>& done, Time deadline) {

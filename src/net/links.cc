@@ -32,6 +32,7 @@ void LinkEvents::on_trouble(const Peer& peer, const std::string& reason) {
 Links::Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events)
     : loop_(loop),
       greeting_(encode_greeting(self)),
+      is_master_(self.role == Role::kMaster),
       credentials_(std::move(credentials)),
       events_(events),
       dialer_(loop,
@@ -163,6 +164,9 @@ Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
   entry.peer.role = greeting->role;
   entry.peer.name = std::move(greeting->name);
   entry.up = true;
+  if (is_master_ && entry.peer.role == Role::kMaster) {
+    loop_.favour(entry.link->fd());  // A heartbeat must not wait for 600 owners to have a turn.
+  }
   strangers_.erase(id);
   events_.on_link_up(id, entry.peer);
   return {};

@@ -72,6 +72,7 @@ class Links {
 
   EventLoop& loop_;
   const Bytes greeting_;
+  const bool is_master_;
   const Credentials credentials_;
   LinkEvents& events_;
 

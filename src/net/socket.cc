@@ -20,6 +20,8 @@ Fd open_socket(const Address& address) {
     const int on = 1;
     setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
     set_priority(fd.get(), Priority::kUrgent);
+    // BBR, a common default, paces a mostly idle link's bursts as if the link were slow.
+    choose_congestion_control(fd.get(), "cubic");
     // Also when dialling, so that a port that we were lent never keeps a listener from restarting.
     setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   }
@@ -82,6 +84,14 @@ void set_priority(int socket, Priority priority) {
   setsockopt(socket, IPPROTO_IP, IP_TOS, &kMarks[index], sizeof(int));
   setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &kMarks[index], sizeof(int));
   setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &kBands[index], sizeof(int));
+}
+
+void choose_congestion_control(int socket, std::string_view name) {
+  for (const std::string_view choice : {name, std::string_view("reno")}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, choice.data(), choice.size()) == 0) {
+      return;
+    }
+  }
 }
 
 Address local_address(int socket) {

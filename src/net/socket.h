@@ -22,6 +22,9 @@ void connect_from(const Address& address);
 enum class Priority : uint8_t { kUrgent, kOrdinary, kBulk };
 void set_priority(int socket, Priority priority);
 
+// Falls back on Reno, which every user may choose. Call it before the socket connects.
+void choose_congestion_control(int socket, std::string_view name);
+
 Address local_address(int socket);
 
 }  // namespace poolkv::net

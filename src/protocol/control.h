@@ -9,12 +9,14 @@
 
 namespace poolkv::protocol {
 
-// An owner's first message on a link. From then on it is told what this master leads.
+// An owner's first message on a link, repeated while it lacks a leader. It is told what this master
+// leads, now and from then on.
 struct Hello {};
 
 struct Leading {
   GroupId group{};
   Term term{};
+  FleetId fleet{};
 };
 
 using ToMaster =

@@ -20,6 +20,13 @@ struct Settings {
   DigestSecret secret{};  // Drawn by the root's first leader.
 };
 
+// Tells a fleet from one that was founded later at the same addresses. Zero until it is known.
+enum class FleetId : uint64_t {};
+
+inline FleetId fleet_id(const Settings& settings) {
+  return FleetId{settings.secret == DigestSecret{} ? 0 : digest_of("", settings.secret).low};
+}
+
 enum class OwnerState : uint8_t {
   kLive,
   kDraining,  // Serves what it has while its values move away.

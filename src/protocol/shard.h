@@ -48,6 +48,11 @@ struct Adopt {
   uint64_t floor = 0;
 };
 
+// A Repair has failed here, so the leader need not wait for it.
+struct Decline {
+  Digest key;
+};
+
 // Decides against a write unless it is decided already. Anyone who holds a copy for it may ask.
 struct Abort {
   WriteId id;
@@ -82,7 +87,8 @@ struct ShardRequest {
   GroupId shard{};
   Incarnation owner{};
   Epoch epoch{};
-  std::variant<Renew, Lookup, Put, Delete, Adopt, Abort, Evict, Confirm, Forget, Touch> body;
+  std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch>
+      body;
 };
 
 // ---- From the leader.

@@ -40,21 +40,13 @@ Channel::Handshake refuse(std::string_view why) {
 
 }  // namespace
 
-void choose_congestion_control(int socket, const TcpOptions& options) {
-  for (const std::string_view name : {std::string_view(options.congestion_control), "reno"sv}) {
-    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) {
-      break;
-    }
-  }
-}
-
 Channel::Channel(Fd socket, net::Side side, const TcpOptions& options)
     : stream_(std::move(socket), side,
               options.credentials != nullptr ? *options.credentials : net::Credentials()),
       side_(side),
       authenticates_(options.credentials != nullptr && *options.credentials),
       encrypts_(authenticates_ && options.encrypt) {
-  choose_congestion_control(stream_.fd(), options);
+  net::choose_congestion_control(stream_.fd(), options.congestion_control);
 }
 
 std::optional<Channel> Channel::dial(const std::string& address, const TcpOptions& options) {

@@ -8,8 +8,6 @@
 
 namespace poolkv::transfer {
 
-void choose_congestion_control(int socket, const TcpOptions& options);
-
 class Channel {
  public:
   enum class Handshake { kWantsInput, kWantsRoom, kDone, kFailed };

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
+#include "net/socket.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -19,7 +20,7 @@ void Server::accept_from(Fd listener) {
   listener_ = std::move(listener);
   // A connection that begins under BBR goes on pacing, with a timer for each packet, whatever it is
   // switched to afterwards.
-  choose_congestion_control(listener_.get(), context_.options);
+  net::choose_congestion_control(listener_.get(), context_.options.congestion_control);
   await_connections();
 }
 

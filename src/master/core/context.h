@@ -20,9 +20,13 @@ struct Context {
   std::set<LinkId> owners;
   EventFeed events;
 
-  void announce(const protocol::Leading& leading) {
+  protocol::Leading leading(GroupId group, Term term) const {
+    return {group, term, fleet_id(fleet.facts().settings)};
+  }
+
+  void announce(GroupId group, Term term) {
     for (const LinkId link : owners) {
-      outbox.send(link, leading);
+      outbox.send(link, leading(group, term));
     }
   }
 

@@ -151,11 +151,11 @@ void Master::serve(const Request& request, Time now) {
 void Master::greet(LinkId link) {
   context_.owners.insert(link);
   if (const std::optional<Term> term = root_->leading_term()) {
-    context_.outbox.send(link, protocol::Leading{kRootGroup, *term});
+    context_.outbox.send(link, context_.leading(kRootGroup, *term));
   }
   for (const auto& [id, shard] : shards_) {
     if (const ShardLeader* leader = shard.leader()) {
-      context_.outbox.send(link, protocol::Leading{id, leader->term()});
+      context_.outbox.send(link, context_.leading(id, leader->term()));
     }
   }
 }

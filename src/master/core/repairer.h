@@ -19,7 +19,7 @@ class Repairer {
   // Finds out whose copies must go. Cheap, but not for every round.
   void review_owners(Time now);
   void step(Time now);
-  void on_changed(const Digest& key) { under_way_.erase(key); }
+  void stop_waiting(const Digest& key) { under_way_.erase(key); }
 
  private:
   bool must_go(Incarnation holder) const { return std::ranges::binary_search(going_, holder); }

@@ -184,7 +184,7 @@ void Root::lead(Term term, Time now) {
   if (!context_.fleet.has_secret()) {
     leader_->proposals.add(SetSecret{fresh_secret_});
   }
-  context_.announce({kRootGroup, term});
+  context_.announce(kRootGroup, term);
 }
 
 std::unique_ptr<consensus::Snapshot> Root::snapshot() {

@@ -39,7 +39,7 @@ void Shard::prefetch(const Digest* key, int step) const {
 
 void Shard::lead(Term term, Time now) {
   leader_ = std::make_unique<ShardLeader>(id_, term, state_, context_, now);
-  context_.announce({id_, term});
+  context_.announce(id_, term);
 }
 
 std::unique_ptr<consensus::Snapshot> Shard::snapshot() {

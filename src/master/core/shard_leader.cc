@@ -33,6 +33,7 @@ void ShardLeader::on_request(LinkId link, const ShardRequest& request, Time now)
         ask({.key = lookup.key, .asker = owner, .epoch = request.epoch, .about = lookup}, now);
       },
       [&](const protocol::Evict& body) { evict(owner, body, now); },
+      [&](const protocol::Decline& decline) { repairer_.stop_waiting(decline.key); },
       [&](const protocol::Confirm& confirm) {
         leases_.confirm(owner, confirm.revocations, cleared_);
         clear_debts(now);
@@ -114,7 +115,7 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.asker != Incarnation{}) {
     ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
   }
-  repairer_.on_changed(key);
+  repairer_.stop_waiting(key);
   if (auto waiting = until_lost_.extract(key)) {
     ask_all(std::move(waiting.mapped()), now);
   }

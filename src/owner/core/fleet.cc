@@ -44,6 +44,15 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   check_own_place();
 }
 
+void Fleet::on_leading(const protocol::Leading& leading) {
+  const bool is_foreign = context_.self != Incarnation{} && leading.fleet != protocol::FleetId{} &&
+                          leading.fleet != fleet_id(context_.settings);
+  if (is_foreign && leading.group == kRootGroup && !links_.has_root() &&
+      !std::exchange(fenced_, true)) {
+    context_.host.on_fenced();
+  }
+}
+
 bool Fleet::is_leaving() const {
   const Member* self = find(context_.self);
   return leaving_ || (self != nullptr && self->leaving);

@@ -19,6 +19,9 @@ class Fleet {
   // Registers this owner if it has not yet, and notices if it has been fenced.
   void on_update(const protocol::FleetUpdate& update);
 
+  // Notices if the masters have founded another fleet in place of this one.
+  void on_leading(const protocol::Leading& leading);
+
   void leave() { leaving_ = true; }
   bool is_leaving() const;
 

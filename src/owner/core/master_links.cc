@@ -8,11 +8,13 @@ using protocol::ShardRequest;
 
 void MasterLinks::on_link_up(LinkId link) {
   outbox_.open(link);
+  links_.push_back(link);
   outbox_.send(link, protocol::Hello{});
 }
 
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
+  std::erase(links_, link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
     if (groups_[id].link == link) {
@@ -23,6 +25,9 @@ void MasterLinks::on_link_down(LinkId link) {
 }
 
 void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
+  if (situation_.self != Incarnation{} && leading.fleet != fleet_id(situation_.settings)) {
+    return;
+  }
   groups_.resize(std::max<size_t>(groups_.size(), raw(leading.group) + 1));
   Group& group = groups_[raw(leading.group)];
   if (leading.term < group.term || (leading.term == group.term && link == group.link)) {
@@ -101,6 +106,11 @@ void MasterLinks::send_to_root(const protocol::ToMaster& message) {
 }
 
 void MasterLinks::renew(bool all) {
+  if (all && (!has_root() || !has_every_lease(situation_.now))) {
+    for (const LinkId link : links_) {
+      outbox_.send(link, protocol::Hello{});
+    }
+  }
   for (size_t id = 1; id < groups_.size(); ++id) {
     if (all || situation_.now >= groups_[id].deadline) {
       renew_lease(static_cast<GroupId>(id));

@@ -39,6 +39,7 @@ class MasterLinks {
 
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
   bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
+  bool has_root() const { return group(kRootGroup).link != LinkId{}; }
   bool has_every_lease(Time now) const;
   bool can_ask(GroupId shard) const;
 
@@ -67,6 +68,7 @@ class MasterLinks {
   const Situation& situation_;
   Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
+  std::vector<LinkId> links_;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;
 };

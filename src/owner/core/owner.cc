@@ -37,7 +37,10 @@ bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
           on_shard_reply(reply);
         }
       },
-      [&](const protocol::Leading& leading) { links_.on_leading(link, leading); },
+      [&](const protocol::Leading& leading) {
+        fleet_.on_leading(leading);
+        links_.on_leading(link, leading);
+      },
       [&](const protocol::FleetUpdate& update) { fleet_.on_update(update); },
       [&](const auto& /*meant for the tool*/) {},
   };

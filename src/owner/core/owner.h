@@ -76,7 +76,7 @@ class Owner {
   Puts puts_{context_, fleet_, copies_, reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
-  Repairs repairs_{context_, copies_, fetcher_, writes_, replicas_, auditor_};
+  Repairs repairs_{context_, links_, copies_, fetcher_, writes_, replicas_, auditor_};
 
   Ticker chores_{25ms};
   Ticker renewals_{protocol::kRenewalInterval};

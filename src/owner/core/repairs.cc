@@ -51,6 +51,8 @@ void Repairs::start(const protocol::Repair& repair) {
                    if (result == FetchResult::kWhole && !copy->ended) {
                      adopt(copy, replaces);
                    } else {
+                     const Digest& key = copy->value.key;
+                     links_.send(context_.shard_of(key), protocol::Decline{key});
                      finish(*copy);
                    }
                  });

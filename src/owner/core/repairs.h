@@ -8,9 +8,10 @@ namespace poolkv::owner {
 // Takes over the copies of owners that are gone or going, a few at a time.
 class Repairs {
  public:
-  Repairs(Context& context, Copies& copies, Fetcher& fetcher, ShardWrites& writes,
-          Replicas& replicas, Auditor& auditor)
+  Repairs(Context& context, MasterLinks& links, Copies& copies, Fetcher& fetcher,
+          ShardWrites& writes, Replicas& replicas, Auditor& auditor)
       : context_(context),
+        links_(links),
         copies_(copies),
         fetcher_(fetcher),
         writes_(writes),
@@ -31,6 +32,7 @@ class Repairs {
   void finish(Copy& copy);
 
   Context& context_;
+  MasterLinks& links_;
   Copies& copies_;
   Fetcher& fetcher_;
   ShardWrites& writes_;

@@ -27,7 +27,8 @@ class Host {
 
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;
-  // A successor has registered, or an operator has removed this owner. The process should end.
+  // A successor has registered, an operator has removed this owner, or the masters have been
+  // formatted anew. The process should end.
   virtual void on_fenced() = 0;
 };
 

@@ -57,8 +57,8 @@ int run(const Options& options) {
                    .collect = [&](service::Metrics& metrics) { daemon.collect(metrics); }});
   if (daemon.run() == Daemon::Ending::kFenced) {
     spdlog::error(
-        "fenced: another owner has registered under this name, or an operator has removed it; "
-        "starting again joins with an empty pool");
+        "fenced: another owner has registered under this name, an operator has removed it, or "
+        "the masters were formatted anew; starting again joins with an empty pool");
     return kExitFenced;
   }
   return 0;
