@@ -4,6 +4,7 @@
 #include "bench/space/model_fleet.h"
 #include "bench/workload/generate.h"
 #include "bench/workload/ideal_lru.h"
+#include "bench/workload/storm.h"
 #include "bench/workload/trace_file.h"
 
 namespace poolkv::bench {
@@ -12,7 +13,9 @@ namespace {
 // `progress` is the share of the trace that has gone by when the block first appears.
 uint32_t draw_size(const std::string& mix, double progress, Random& random) {
   if (mix == "swing") {
-    return static_cast<int>(progress * 8) % 2 == 0 ? kSmallestBlock : kLargestBlock;
+    const uint32_t turns[] = {draw_block_size(random), kSmallestBlock, kLargestBlock,
+                              kSmallestBlock};
+    return turns[static_cast<size_t>(progress * 8) % std::size(turns)];
   }
   const uint32_t least = mix == "large" ? kLargestBlock / 2 : kSmallestBlock;
   return least + static_cast<uint32_t>(random.below(kLargestBlock - least));
@@ -66,12 +69,12 @@ Report report_of(const FleetFigures& figures, double ideal) {
 class SpaceCommand : public Command {
  public:
   void declare(Flags& flags) override {
-    flags.add_choice("--workload", &workload_, {"chat", "recency"}, "A built-in workload");
+    flags.add_choice("--workload", &workload_, {"chat", "recency", "storm"}, "A built-in workload");
     flags.add("--trace", &trace_path_, "A trace to replay instead");
     flags.add("--load", &load_, "Multiplies the rate of requests");
     flags.add("--seconds", &seconds_, "The length of a built-in workload");
     flags.add_choice("--sizes", &sizes_, {"own", "uniform", "large", "swing"},
-                     "Other sizes: any from 256 KiB or from 4 MiB to 8 MiB, or each end in turn");
+                     "Other sizes: any from 256 KiB or from 4 MiB to 8 MiB, or changing in turns");
     flags.add("--flood", &flood_, "Blocks that nobody reads, put after each request");
     flags.add("--pinned", &pinned_, "The share of the memory to pin, in scattered blocks");
     flags.add("--owners", &owners_, "How many owners there are");
@@ -103,6 +106,11 @@ class SpaceCommand : public Command {
  private:
   Result<Trace> make_trace(uint64_t capacity) const {
     const Layout layout{.hosts = owners_};
+    if (trace_path_.empty() && workload_ == "storm") {
+      return generate_storm(layout, capacity, load_ * kBlocksPerHostSecond / 4 * owners_ * kMiB,
+                            seed_)
+          .trace;
+    }
     if (trace_path_.empty()) {
       const Recipe recipe{layout, capacity, load_, std::chrono::seconds(seconds_), seed_};
       return workload_ == "chat" ? generate_chat(recipe) : generate_recency(recipe);

@@ -77,6 +77,25 @@ TEST(Space, NeverStallsWhenSizesSwingAmongLeases) {
   EXPECT_LT(pool.longest_wait(), 20ms);
 }
 
+// Rooms a little smaller than the new size once passed for a reserve, so that every put waited.
+TEST(Space, KeepsItsReserveWhenMixedSizesGiveWayToOne) {
+  for (const uint32_t size : {256 * kKiB, 300 * kKiB}) {
+    TestPool pool(kGiB);
+    Random random(5);
+    for (int index = 0; index < 5000; ++index) {
+      fill(pool, 1, 256 * kKiB + random.below(kMiB), Tenure::kSaved);
+    }
+    int waits = 0;
+    for (int index = 0; index < 4000; ++index) {
+      for (int put = 0; put < 4; ++put) {
+        waits += pool.try_add(size, Tenure::kSaved) ? 0 : 1;
+      }
+      pool.poll();
+    }
+    EXPECT_LT(waits, 16);
+  }
+}
+
 TEST(Space, FetchesDoNotPushOutSavedValues) {
   TestPool pool(256 * kMiB);
   fill(pool, 1000, kMiB, Tenure::kSaved);

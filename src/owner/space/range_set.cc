@@ -10,11 +10,11 @@
 namespace poolkv::owner {
 namespace {
 
-// Four classes for each doubling, up to a segment.
-size_t size_class(uint64_t size) {
-  const uint64_t bounded = std::clamp<uint64_t>(size, 4, pool::kSegmentBytes);
-  const size_t shift = std::bit_width(bounded) - 3;
-  return 4 * shift + (bounded >> shift);
+// Which doubling a size lies in, and which step within it.
+std::pair<size_t, size_t> size_class(uint64_t size, uint64_t steps) {
+  const uint64_t bounded = std::clamp(size, steps, pool::kSegmentBytes);
+  const size_t doubling = std::bit_width(bounded / steps) - 1;
+  return {doubling, (bounded >> doubling) - steps};
 }
 
 }  // namespace
@@ -58,7 +58,10 @@ std::optional<Range> RangeSet::containing(uint64_t offset) const {
 }
 
 uint64_t RangeSet::bytes_from(uint64_t size) const {
-  return std::reduce(bytes_by_class_.begin() + size_class(size), bytes_by_class_.end());
+  const auto [doubling, step] = size_class(size, kSteps);
+  const auto& steps = bytes_by_step_[doubling];
+  return std::reduce(steps.begin() + step, steps.end()) +
+         std::reduce(bytes_by_doubling_.begin() + doubling + 1, bytes_by_doubling_.end());
 }
 
 bool RangeSet::fits(uint64_t size, uint64_t count) const {
@@ -73,14 +76,18 @@ bool RangeSet::fits(uint64_t size, uint64_t count) const {
 void RangeSet::insert(Range range) {
   POOLKV_CHECK(end_by_begin_.emplace(range.begin, range.end).second);
   by_size_.emplace(range.size(), range.begin);
-  bytes_by_class_[size_class(range.size())] += range.size();
+  const auto [doubling, step] = size_class(range.size(), kSteps);
+  bytes_by_step_[doubling][step] += range.size();
+  bytes_by_doubling_[doubling] += range.size();
   bytes_ += range.size();
 }
 
 void RangeSet::erase(Range range) {
   end_by_begin_.erase(range.begin);
   by_size_.erase({range.size(), range.begin});
-  bytes_by_class_[size_class(range.size())] -= range.size();
+  const auto [doubling, step] = size_class(range.size(), kSteps);
+  bytes_by_step_[doubling][step] -= range.size();
+  bytes_by_doubling_[doubling] -= range.size();
   bytes_ -= range.size();
 }
 

@@ -49,7 +49,7 @@ class RangeSet {
 
   uint64_t largest() const { return by_size_.empty() ? 0 : by_size_.rbegin()->first; }
   uint64_t bytes() const { return bytes_; }
-  // The bytes of the ranges that are at least as large as `size` or a fifth less.
+  // The bytes of the ranges that are at least as large as `size` or up to 3% less.
   uint64_t bytes_from(uint64_t size) const;
   // Whether `count` blocks of `size` would fit at once.
   bool fits(uint64_t size, uint64_t count) const;
@@ -57,6 +57,8 @@ class RangeSet {
  private:
   using SizeAndBegin = std::pair<uint64_t, uint64_t>;
   static constexpr int kMostTries = 1024;
+  static constexpr size_t kDoublings = 26;  // From kSteps bytes to a segment.
+  static constexpr size_t kSteps = 32;
 
   static Range range_of(SizeAndBegin entry) { return {entry.second, entry.second + entry.first}; }
   void insert(Range range);
@@ -64,7 +66,8 @@ class RangeSet {
 
   absl::btree_map<uint64_t, uint64_t> end_by_begin_;
   absl::btree_set<SizeAndBegin> by_size_;
-  std::array<uint64_t, 128> bytes_by_class_{};
+  std::array<std::array<uint64_t, kSteps>, kDoublings> bytes_by_step_{};
+  std::array<uint64_t, kDoublings> bytes_by_doubling_{};
   uint64_t bytes_ = 0;
 };
 

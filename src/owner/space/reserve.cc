@@ -1,12 +1,13 @@
 #include "owner/space/reserve.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace poolkv::owner {
 namespace {
 
 // How many allocations back each estimate looks.
-constexpr uint64_t kLargestMemory = 512;
+constexpr uint64_t kExtremesMemory = 512;
 constexpr uint64_t kMeanMemory = 64;
 constexpr double kEmptyMemory = 256;
 constexpr double kBurstMemory = 2048;
@@ -16,7 +17,8 @@ constexpr uint64_t kLeastReserve = 64;
 constexpr uint64_t kMostForBursts = 28;
 constexpr uint64_t kMostLargeRoom = 16;
 constexpr uint64_t kMostForWaiters = 8;
-constexpr uint64_t kMostSlivers = 32;
+constexpr uint64_t kMostSlivers = 8;
+constexpr uint64_t kMostSliversAfterGrowth = 32;
 
 // Each costs moves to keep up, and the fourth is hardly ever needed.
 constexpr uint64_t kMostLargeRooms = 3;
@@ -24,11 +26,10 @@ constexpr uint64_t kMostLargeRooms = 3;
 }  // namespace
 
 void Reserve::note_allocated(uint64_t size) {
-  if (++allocations_ % kLargestMemory == 0) {
-    largest_before_ = largest_;
-    largest_ = 0;
+  if (++allocations_ % kExtremesMemory == 0) {
+    last_round_ = std::exchange(this_round_, {});
   }
-  largest_ = std::max(largest_, size);
+  this_round_ = {std::min(this_round_.smallest, size), std::max(this_round_.largest, size)};
   mean_size_ += (static_cast<double>(size) - mean_size_) /
                 static_cast<double>(std::min(allocations_, kMeanMemory));
   const Layout& layout = blocks_.layout();
@@ -48,9 +49,12 @@ uint64_t Reserve::bytes() const {
 
 bool Reserve::is_short(uint64_t waiting_bytes) const {
   const uint64_t pool = blocks_.layout().bytes();
-  // When blocks grow, every eviction leaves a sliver. That calls for moves, not for more evictions,
-  // unless the moves fall behind.
-  const uint64_t ignored = std::min(sliver_bytes(), pool / kMostSlivers + waiting_bytes);
+  // When blocks have just grown, every eviction leaves a sliver. That calls for moves rather than
+  // more evictions, unless the moves fall behind.
+  const bool have_grown =
+      blocks_.taken(Standing::kSaved) < blocks_.count(Standing::kSaved) * sliver_size() / 2;
+  const uint64_t most_ignored = pool / (have_grown ? kMostSliversAfterGrowth : kMostSlivers);
+  const uint64_t ignored = std::min(sliver_bytes(), most_ignored + waiting_bytes);
   // Held blocks are the reserve at work, and most come back in a moment; but some never do.
   const uint64_t lent = std::min(blocks_.taken(Standing::kHeld), bytes() / 2);
   const uint64_t coming =
@@ -58,12 +62,18 @@ bool Reserve::is_short(uint64_t waiting_bytes) const {
   return coming < bytes() + std::min(waiting_bytes, pool / kMostForWaiters);
 }
 
+uint64_t Reserve::sliver_size() const {
+  const uint64_t smallest = std::min(this_round_.smallest, last_round_.smallest);
+  return allocations_ == 0 ? 0 : std::max(smallest, static_cast<uint64_t>(mean_size_ * 2 / 3));
+}
+
 uint64_t Reserve::sliver_bytes() const {
   return blocks_.layout().rooms().bytes() - usable_bytes();
 }
 
 uint64_t Reserve::large_size() const {
-  return std::min(std::max(largest_, largest_before_), blocks_.layout().bytes() / kMostLargeRoom);
+  return std::min(std::max(this_round_.largest, last_round_.largest),
+                  blocks_.layout().bytes() / kMostLargeRoom);
 }
 
 bool Reserve::lacks_large_rooms() const {

@@ -18,7 +18,7 @@ class Reserve {
   bool is_short(uint64_t waiting_bytes) const;
 
   // A *sliver* is a room that is too small for most blocks.
-  uint64_t sliver_size() const { return static_cast<uint64_t>(mean_size_ * 2 / 3); }
+  uint64_t sliver_size() const;
   uint64_t sliver_bytes() const;
   uint64_t usable_bytes() const { return blocks_.layout().rooms().bytes_from(sliver_size()); }
 
@@ -30,13 +30,18 @@ class Reserve {
   bool lacks_large_rooms() const;
 
  private:
+  struct Extremes {
+    uint64_t smallest = UINT32_MAX;
+    uint64_t largest = 0;
+  };
+
   const Blocks& blocks_;
   uint64_t allocations_ = 0;
   double mean_size_ = 0;
   double burst_ = 0;
   double empty_share_ = 0;
-  uint64_t largest_ = 0;  // In this round of allocations.
-  uint64_t largest_before_ = 0;
+  Extremes this_round_;  // Of allocations.
+  Extremes last_round_;
 };
 
 }  // namespace poolkv::owner
