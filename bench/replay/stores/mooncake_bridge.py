@@ -20,8 +20,12 @@ class Bridge(ctypes.Structure):
 
 
 def connect(address, master, replicas):
-    store = MooncakeDistributedStore()
-    if store.setup("127.0.0.1", "P2PHANDSHAKE", 0, 16 << 20, "tcp", "", master) != 0:
+    # Each client draws its ports at random, and among hundreds some collide.
+    for _ in range(5):
+        store = MooncakeDistributedStore()
+        if store.setup("127.0.0.1", "P2PHANDSHAKE", 0, 16 << 20, "tcp", "", master) == 0:
+            break
+    else:
         raise ConnectionError(f"Mooncake's master at {master} does not answer")
 
     plain, pinned = ReplicateConfig(), ReplicateConfig()
