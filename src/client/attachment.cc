@@ -7,18 +7,6 @@
 #include "pool/read_lease.h"
 
 namespace poolkv::client {
-namespace {
-
-// Without huge pages, a worker's first write to each page would be a fault. A read that faults maps
-// the pages around it as well, and maps them writable.
-void map_ahead(ByteSpan buffer) {
-  constexpr size_t kFaultAroundBytes = 64 * kKiB;
-  for (size_t offset = 0; offset < buffer.size(); offset += kFaultAroundBytes) {
-    [[maybe_unused]] const volatile std::byte touched = buffer[offset];
-  }
-}
-
-}  // namespace
 
 Attachment::Attachment(Handover handover, std::shared_ptr<const Bell> chores)
     : segments_(handover.segments.size()),
@@ -87,7 +75,7 @@ std::optional<Slot> Attachment::open_slot(const protocol::Reservation& reservati
   Slot slot;
   slot.attachment_.reset(this);
   slot.buffer_ = bytes_in(segments_[segment].mappings.writable, reservation.extent);
-  map_ahead(slot.buffer_);
+  pool::map_ahead(slot.buffer_);  // Without huge pages, each page's first write would fault.
   slot.slot_ = raw(reservation.slot);
   slot.segment_ = segment;
   slot.key_high_ = key.high;

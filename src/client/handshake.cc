@@ -1,5 +1,6 @@
 #include "client/handshake.h"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/codec.h"
@@ -14,6 +15,11 @@ using pool::Access;
 using pool::Mapping;
 
 constexpr size_t kFilesBeforeSegments = 3;
+
+// A page fault costs many local hits, so the tables are mapped at once for the slots likely to be
+// used.
+constexpr uint64_t kSmallBlockBytes = 256 * kKiB;
+constexpr uint64_t kMostSlotsPopulated = 65536;
 
 Result<Fd> dial(const std::string& path, Deadline& deadline) {
   const Result<pool::SocketAddress> address = pool::SocketAddress::of(path);
@@ -123,13 +129,18 @@ Result<Handover> map(Fd socket, const pool::Greeting& greeting, std::span<const 
   if (!segments) {
     return segments.error();
   }
-  return Handover{std::move(socket),
-                  greeting.pool_bytes,
-                  greeting.settings,
-                  pool::Index(*std::move(index), slots),
-                  pool::LeaseTable(*std::move(leases), slots),
-                  pool::Mailboxes(*std::move(mailboxes)),
-                  *std::move(segments)};
+  Handover handover{std::move(socket),
+                    greeting.pool_bytes,
+                    greeting.settings,
+                    pool::Index(*std::move(index), slots),
+                    pool::LeaseTable(*std::move(leases), slots),
+                    pool::Mailboxes(*std::move(mailboxes)),
+                    *std::move(segments)};
+  const uint32_t likely_slots =
+      std::min(greeting.pool_bytes / kSmallBlockBytes, kMostSlotsPopulated);
+  handover.index.populate(greeting.settings.shards, likely_slots);
+  handover.leases.populate(likely_slots);
+  return handover;
 }
 
 }  // namespace

@@ -27,6 +27,12 @@ Index::Index(Mapping memory, uint32_t slots)
       entries_(reinterpret_cast<Entry*>(leases_ + kShards)),
       heads_(reinterpret_cast<Link*>(entries_ + slots)) {}
 
+void Index::populate(uint16_t shards, uint32_t slots) const {
+  memory_.populate(leases_, leases_ + shards + 1);
+  memory_.populate(entries_, entries_ + slots);
+  memory_.populate(heads_, heads_ + head_mask_ + 1);
+}
+
 void Index::publish(const IndexEntry& published) {
   POOLKV_CHECK(raw(published.slot) < slots_);
   unpublish(published.key);

@@ -30,6 +30,9 @@ class Index {
   void unpublish(const Digest& key);
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline);
 
+  // Spares hits on the first `slots` their page faults.
+  void populate(uint16_t shards, uint32_t slots) const;
+
   std::optional<Sighting> find(const Digest& key) const;
   // Whether the entry has stayed published, unchanged, ever since it was seen.
   bool still_shows(const Sighting& sighting) const;

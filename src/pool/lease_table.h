@@ -19,6 +19,9 @@ class LeaseTable {
 
   LeaseTable(Mapping memory, uint32_t slots);
 
+  // Spares leases on the first `slots` their page faults.
+  void populate(uint32_t slots) const { memory_.populate(header_, counts_ + slots); }
+
   // A lease begins as a claim: the owner's for a reply, or the worker's during a local hit. The
   // worker then drops it or turns it into a view. Views are counted apart so that it can tell the
   // first and the last on a slot, and charge its budget once for all of them.

@@ -54,9 +54,23 @@ Mapping& Mapping::operator=(Mapping&& other) noexcept {
   return *this;
 }
 
+void Mapping::populate(const void* start, const void* end) const {
+  const size_t from = static_cast<const std::byte*>(start) - bytes_.data();
+  const size_t to = static_cast<const std::byte*>(end) - bytes_.data();
+  const size_t first_page = from - from % getpagesize();
+  madvise(at<void>(first_page), to - first_page, MADV_POPULATE_READ);
+}
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) {
     munmap(bytes_.data(), bytes_.size());
+  }
+}
+
+void map_ahead(ByteSpan bytes) {
+  constexpr size_t kFaultAroundBytes = 64 * kKiB;
+  for (size_t offset = 0; offset < bytes.size(); offset += kFaultAroundBytes) {
+    [[maybe_unused]] const volatile std::byte touched = bytes[offset];
   }
 }
 

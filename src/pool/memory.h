@@ -29,6 +29,9 @@ class Mapping {
 
   MutableByteSpan bytes() const { return bytes_; }
 
+  // Backs and maps the pages in this range now, as far as the kernel will.
+  void populate(const void* start, const void* end) const;
+
   template <class T>
   T* at(uint64_t offset) const {
     return reinterpret_cast<T*>(bytes_.data() + offset);
@@ -39,6 +42,10 @@ class Mapping {
 
   MutableByteSpan bytes_;
 };
+
+// Takes the page faults of a part of a mapping now. A read that faults maps the pages around it as
+// well, and maps them writable if the mapping is.
+void map_ahead(ByteSpan bytes);
 
 // A memfd, and its creator's writable mapping of it.
 struct SharedMemory {
