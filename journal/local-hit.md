@@ -53,6 +53,21 @@ What is left is a chain of misses that each need the one before: the connection,
 bucket, the entry and the lease's word, each on a small page of its own, and libsodium's code for the
 digest. Next would be huge pages for the index and the tables, and a digest that is inlined.
 
+## At a real host's rate
+
+Readers that never rest hid another cost. With `--rate 2000`, 24 readers on 16 cores of the busy
+machine sleep between hits, and each makes only some 170 in a run. Their p99 was page faults, in an
+index and a lease table that they had not touched yet. Since c1c8995 a worker maps both as it attaches.
+The p99 in µs, alternating, three runs:
+
+| | Before | After |
+|---|---|---|
+| 4 KiB, one hot key | 13.8, 13.0, 12.1 | 25.7, 9.4, 7.0 |
+| 1 MiB, uneven | 36.2, 21.8, 20.7 | 10.5, 10.8, 9.5 |
+| 8 MiB, uneven | 37.0, 27.5, 24.6 | 10.7, 10.5, 11.9 |
+
+The p50 is 1.7 to 4.7 in all of them: a process that has just woken is cold whatever it read before.
+
 ## Bugs found after it had landed
 
 - **A stale read from a shifted clock.** The serving lease's deadline is an absolute time, which the
