@@ -38,7 +38,9 @@ void Auditor::keep_as_cache(Copy& copy, Role former) {
 }
 
 bool Auditor::audit(const Copy& copy) {
-  if (!copy.whole || copy.ended || copies_.has_current_grant(copy) ||
+  // One that is still on its way under an old grant would otherwise stay, unheard of, for ever.
+  const bool is_here_or_coming = copy.whole || copy.grant != Epoch{};
+  if (!is_here_or_coming || copy.ended || copies_.has_current_grant(copy) ||
       !links_.can_ask(context_.shard_of(copy.value.key))) {
     return false;
   }
