@@ -47,6 +47,11 @@ bool Link::take_spoke() {
   return std::exchange(spoke_, false);
 }
 
+bool Link::has_fallen_behind() {
+  const SendProgress progress = send_progress(fd());
+  return progress.delivered < std::exchange(due_bytes_, progress.accepted);
+}
+
 Result<> Link::advance(uint32_t epoll_events) {
   const std::lock_guard lock(mutex_);
   if (failure_) {

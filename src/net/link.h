@@ -32,6 +32,9 @@ class Link {
   bool take_heard() { return std::exchange(heard_, false); }
   bool take_spoke();
 
+  // Whether some bytes that were in the socket at the last call are still there.
+  bool has_fallen_behind();
+
   // Sends do nothing from now on, and the loop is told of a hang-up. The first reason stands.
   void fail(Error reason);
 
@@ -48,6 +51,7 @@ class Link {
   EventLoop& loop_;
   FrameReader reader_;
   bool heard_ = false;
+  uint64_t due_bytes_ = 0;
   bool unfinished_read_ = false;
 
   std::mutex mutex_;

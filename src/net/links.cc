@@ -10,6 +10,7 @@ constexpr Duration kTick = 250ms;
 constexpr int kTicksToConnect = 6;  // Soon after TCP's first retry. Its second is slow to come.
 constexpr int kTicksToGreet = 20;
 constexpr int kTicksOfSilence = 16;
+constexpr int kTicksToDeliver = 12;
 constexpr int kTicksForOneFrame = 120;
 
 constexpr size_t kMaxStrangers = 512;
@@ -185,6 +186,9 @@ void Links::tick() {
       link.fail(trouble("it has gone silent"));
     } else if (entry.ticks_without_frame >= kTicksForOneFrame) {
       link.fail(trouble("it sends too slowly"));
+    } else if (++entry.ticks % kTicksToDeliver == 0 && link.has_fallen_behind()) {
+      // A connection that trickles is never silent, but all that it brings is too late.
+      link.fail(trouble("it takes what it is sent too slowly"));
     } else if (entry.up && !link.take_spoke()) {
       link.send({});
     }

@@ -34,7 +34,7 @@ class LinkEvents {
 };
 
 // Frames arrive whole and in order, or the link goes down. A link also goes down when it has been
-// silent for some seconds, or when the other side lets too much pile up.
+// silent for some seconds, or when what it is given leaves too slowly.
 class Links {
  public:
   Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events);
@@ -56,6 +56,7 @@ class Links {
     std::shared_ptr<Link> link;
     Peer peer;
     bool up = false;
+    uint64_t ticks = 0;
     int silent_ticks = 0;
     int ticks_without_frame = 0;
   };

@@ -1,8 +1,10 @@
 #include "net/socket.h"
 
 #include <linux/pkt_sched.h>
+#include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cerrno>
@@ -92,6 +94,17 @@ void choose_congestion_control(int socket, std::string_view name) {
       return;
     }
   }
+}
+
+SendProgress send_progress(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  int waiting = 0;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_bytes_acked == 0 ||
+      ioctl(socket, SIOCOUTQ, &waiting) != 0) {
+    return {};  // Some sandboxes do not count.
+  }
+  return {info.tcpi_bytes_acked, info.tcpi_bytes_acked + waiting};
 }
 
 Address local_address(int socket) {

@@ -25,6 +25,14 @@ void set_priority(int socket, Priority priority);
 // Falls back on Reno, which every user may choose. Call it before the socket connects.
 void choose_congestion_control(int socket, std::string_view name);
 
+// Bytes since the connection was made.
+struct SendProgress {
+  uint64_t delivered = 0;
+  uint64_t accepted = 0;  // By the kernel, delivered or not.
+};
+
+SendProgress send_progress(int socket);
+
 Address local_address(int socket);
 
 }  // namespace poolkv::net

@@ -92,6 +92,7 @@ Result<size_t> Stream::read(MutableByteSpan into) {
       return tls_failure(kind);
     }
   }
+  has_read_ = has_read_ || moved > 0;
   return moved;
 }
 
@@ -135,7 +136,9 @@ Error Stream::tls_failure(int kind) const {
   if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
     message += std::string(" (") + X509_verify_cert_error_string(verdict) + ")";
   }
-  return {ErrorCode::kSystem, message + "; both sides need credentials of the same fleet"};
+  return {ErrorCode::kSystem,
+          message + (has_read_ ? "; the network has damaged the connection"
+                               : "; both sides need credentials of the same fleet")};
 }
 
 }  // namespace poolkv::net

@@ -47,6 +47,7 @@ class Stream {
   Fd socket_;
   OpenSslPointer<ssl_st> tls_;
   bool authenticated_;
+  bool has_read_ = false;  // So both sides have accepted each other's certificate.
   std::optional<Role> peer_role_;
 };
 

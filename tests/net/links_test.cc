@@ -151,6 +151,23 @@ TEST_F(LinksTest, APeerThatDoesNotReadIsDropped) {
   EXPECT_THAT(master_.trouble, HasSubstr("does not keep up"));
 }
 
+TEST_F(LinksTest, ALinkThatTricklesIsClosedThoughItIsNeverSilent) {
+  End master(loop_, Role::kMaster, {});
+  const Fd peer = *start_connect(*parse_address(master.listen()));
+  Bytes frames;
+  append_frame(encode_greeting({Role::kOwner, "trickling"}), frames);
+  const Timer pace(loop_, 50ms, [&] {
+    append_frame({}, frames);
+    send(peer.get(), frames.data(), frames.size(), MSG_NOSIGNAL);
+    frames.clear();
+    std::array<char, 16> few{};
+    recv(peer.get(), few.data(), few.size(), 0);
+    master.links.send(master.link, Bytes(64 * kKiB));
+  });
+  ASSERT_TRUE(eventually([&] { return master.downs == 1; }));
+  EXPECT_THAT(master.trouble, HasSubstr("takes what it is sent too slowly"));
+}
+
 TEST_F(LinksTest, NobodyGetsInWithoutTheFleetsCredentials) {
   const Credentials master = fleet_.of(Role::kMaster);
   EXPECT_THAT(refusal(Role::kOwner, {}, master), HasSubstr("credentials of the same fleet"));
