@@ -10,7 +10,7 @@ class RemoteCommand : public Command {
   void declare(Flags& flags) override {
     flags.add_choice("--only", &only_, {"all", "wire", "crowd", "bad-source"}, "which part to run");
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
-    flags.add("--encrypt-data", &encrypt_, "encrypt values between owners");
+    flags.add("--owner-flag", &owner_flag_, "one more for each owner, such as --encrypt-data");
   }
 
   Result<Report> run() override {
@@ -21,8 +21,8 @@ class RemoteCommand : public Command {
     BareTcp bare;
     // The reader's pool is small, so that it forgets what the crowd restores.
     local::LaunchOptions options{.pools = {512 * kMiB, 2 * kGiB, 2 * kGiB, 2 * kGiB}};
-    if (encrypt_) {
-      options.owner_flags = {"--encrypt-data"};
+    if (!owner_flag_.empty()) {
+      options.owner_flags = {owner_flag_};
     }
     const auto cluster = ScratchCluster::launch(options);
     if (!cluster) {
@@ -64,7 +64,7 @@ class RemoteCommand : public Command {
 
   std::string only_ = "all";
   uint32_t samples_ = 1000;
-  bool encrypt_ = false;
+  std::string owner_flag_;
 };
 
 const Registration<RemoteCommand> kRemote("remote",

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "net/socket.h"
+
 namespace poolkv::net {
 namespace {
 
@@ -34,6 +36,7 @@ void Listener::accept_some() {
       }
       return;
     }
+    set_urgent(accepted.get(), true);  // The band is not inherited.
     handler_(std::move(accepted), peer);
   }
 }

@@ -5,8 +5,8 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
+#include <netinet/ip.h>
 
-#include <array>
 #include <cerrno>
 #include <optional>
 
@@ -21,7 +21,7 @@ Fd open_socket(const Address& address) {
   if (fd) {
     const int on = 1;
     setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    set_priority(fd.get(), Priority::kUrgent);
+    set_urgent(fd.get(), true);
     // BBR, a common default, paces a mostly idle link's bursts as if the link were slow.
     choose_congestion_control(fd.get(), "cubic");
     // Also when dialling, so that a port that we were lent never keeps a listener from restarting.
@@ -79,13 +79,12 @@ void connect_from(const Address& address) {
   source = address.with_port(0);
 }
 
-void set_priority(int socket, Priority priority) {
-  constexpr std::array kMarks{34 << 2, 0, 10 << 2};
-  constexpr std::array kBands{TC_PRIO_INTERACTIVE, TC_PRIO_BESTEFFORT, TC_PRIO_BULK};
-  const auto index = static_cast<size_t>(priority);
-  setsockopt(socket, IPPROTO_IP, IP_TOS, &kMarks[index], sizeof(int));
-  setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &kMarks[index], sizeof(int));
-  setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &kBands[index], sizeof(int));
+void set_urgent(int socket, bool urgent) {
+  const int mark = urgent ? IPTOS_DSCP_AF41 : 0;
+  const int band = urgent ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT;
+  setsockopt(socket, IPPROTO_IP, IP_TOS, &mark, sizeof mark);
+  setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &mark, sizeof mark);
+  setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &band, sizeof band);
 }
 
 void choose_congestion_control(int socket, std::string_view name) {

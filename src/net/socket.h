@@ -17,10 +17,9 @@ Result<> connect_result(int socket);
 // know a node by one address in both directions. Call it before any thread starts.
 void connect_from(const Address& address);
 
-// Chooses the band in this machine's queues, and marks the packets (DSCP AF41, none, AF11) so that
-// switches can do the same. Sockets start as urgent: a lookup must not wait behind values.
-enum class Priority : uint8_t { kUrgent, kOrdinary, kBulk };
-void set_priority(int socket, Priority priority);
+// An urgent socket's packets go first in this machine's queues, and are marked (DSCP AF41) so that
+// switches can do the same. Dialled sockets start so: a lookup must not wait behind values.
+void set_urgent(int socket, bool urgent);
 
 // Falls back on Reno, which every user may choose. Call it before the socket connects.
 void choose_congestion_control(int socket, std::string_view name);

@@ -163,10 +163,9 @@ Duration Channel::round_trip() const {
   return std::chrono::microseconds(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
 }
 
+// No lane goes below large reads: on a full link, saves and repair would starve there.
 void Channel::set_priority(Urgency lane) {
-  constexpr std::array<net::Priority, kLanes> kPriorities{
-      net::Priority::kUrgent, net::Priority::kOrdinary, net::Priority::kBulk, net::Priority::kBulk};
-  net::set_priority(socket(), kPriorities[raw(lane)]);
+  net::set_urgent(socket(), lane == Urgency::kSmallRead);
 }
 
 }  // namespace poolkv::transfer

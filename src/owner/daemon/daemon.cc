@@ -31,7 +31,8 @@ Daemon::Daemon(const Options& options, Parts parts)
           segments_of(*parts_.pool), *this,
           {.threads = options.transfer_threads,
            .credentials = parts_.credentials ? &parts_.credentials : nullptr,
-           .encrypt = options.encrypt_data})),
+           .encrypt = options.encrypt_data,
+           .congestion_control = options.congestion_control})),
       core_(parts_.identity, {*this, *parts_.pool, *transport_}, entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");

@@ -30,6 +30,8 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add("--no-huge-pages", options.no_huge_pages, "leave the host's huge pages to others");
   flags.add("--transfer-threads", options.transfer_threads, "0 chooses by the number of cores", 0,
             kMaxTransferThreads);
+  flags.add("--congestion-control", options.congestion_control,
+            "TCP's, for values; reno if the kernel refuses it");
   flags.add("--drain-timeout", options.drain_timeout, "how long to move values away after SIGTERM");
 }
 

@@ -15,6 +15,7 @@ struct Options {
   uint64_t pool_bytes = 0;
   bool no_huge_pages = false;
   bool encrypt_data = false;
+  std::string congestion_control = "cubic";
   unsigned transfer_threads = 0;
   Duration drain_timeout = 60s;
 };
