@@ -42,6 +42,7 @@ bool Source::should_ping(Time since, Duration patience, Time now) {
   }
   pinged_at_ = now;
   silence_ = {};
+  round_trip_ = {};
   return true;
 }
 
@@ -51,7 +52,7 @@ void Source::measure(uint64_t bytes_from_all, size_t sources, Time now) {
 }
 
 bool Source::is_silent(Duration patience) const {
-  return silence_ > patience - patience / kPartBeforePing && awaits_pong();
+  return silence_ - round_trip_ > patience - patience / kPartBeforePing && awaits_pong();
 }
 
 void Source::sweep(Time now) {
@@ -67,15 +68,16 @@ void Source::sweep(Time now) {
   }
 }
 
+// Time in which the receiver was behind does not count: the ping may not even have left.
 void Source::measure_silence(Time now) {
+  const Duration interval = now - std::exchange(measured_at_, now);
   if (!awaits_pong() || is_receiver_behind()) {
     return;
   }
-  Duration round_trip{};
+  silence_ += std::min(interval, 2 * kTickInterval);
   for (const auto& link : std::views::join(lanes_)) {
-    round_trip = std::max(round_trip, link->round_trip());
+    round_trip_ = std::max(round_trip_, link->round_trip());
   }
-  silence_ = now - pinged_at_ - round_trip;
 }
 
 // Only time within a chunk counts: between chunks, the source may be waiting for bytes itself.

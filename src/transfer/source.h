@@ -5,6 +5,9 @@
 
 namespace poolkv::transfer {
 
+// How often a source with pulls under way is measured.
+inline constexpr Duration kTickInterval = 4ms;
+
 using PullLinks = std::vector<std::shared_ptr<PullLink>>;
 
 // Not thread-safe.
@@ -50,7 +53,9 @@ class Source {
   const Peer peer_;
   std::array<PullLinks, kLanes> lanes_;
   Time pinged_at_{};
+  Time measured_at_{};
   Duration silence_{};
+  Duration round_trip_{};
   std::optional<Mark> kept_up_;
   Duration trickled_{};
 };

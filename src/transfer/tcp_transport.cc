@@ -8,7 +8,6 @@
 namespace poolkv::transfer {
 namespace {
 
-constexpr Duration kTickInterval = 4ms;
 constexpr Duration kSweepInterval = 500ms;
 // Ticks go on for this long after the last pull, so that a steady trickle need not restart them.
 constexpr Duration kTickLinger = 40ms;

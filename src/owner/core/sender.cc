@@ -6,8 +6,9 @@ namespace poolkv::owner {
 
 namespace {
 
-// Also breaks the rare cycle in which two owners are each told to fetch from the other.
-constexpr Duration kLongestRelayWait = 1s;
+// The last blocks of a long prefix take seconds to come down a tree of slow links. The limit breaks
+// the rare cycle in which two owners are each told to fetch from the other.
+constexpr Duration kLongestRelayWait = 4s;
 
 }  // namespace
 
