@@ -16,7 +16,9 @@ namespace {
 // enough sources to be parallel without stripes.
 constexpr size_t kMaxStripes = 512;
 
-constexpr Duration kMaxAllowance = 250ms;
+constexpr Duration kLatenessThatDoublesPatience = 3ms;
+constexpr Duration kMostLateness = 30ms;
+constexpr Duration kLongestStretch = 1s;
 
 // A note that is older than this when its link fails has arrived, or no longer matters.
 constexpr Duration kNoteLifetime = 10s;
@@ -51,8 +53,7 @@ void Puller::flush() {
 
 bool Puller::tick(Time now, Duration lateness) {
   std::unique_lock lock(mutex_);
-  // If we wait for a core, the sources may too, and pulls begun afresh would only add to the load.
-  allowance_ = std::clamp(8 * lateness, allowance_ - allowance_ / 64, kMaxAllowance);
+  recent_lateness_ = std::clamp(lateness, recent_lateness_ - recent_lateness_ / 64, kMostLateness);
   const bool is_active = !pulls_.empty() || !to_flush_at_tick_.empty();
   to_flush_ = std::exchange(to_flush_at_tick_, {});
   absl::flat_hash_set<Source*> in_use;
@@ -67,7 +68,7 @@ bool Puller::tick(Time now, Duration lateness) {
     if (progress.result != PullResult::kComplete) {
       continue;
     }
-    const Duration patience = progress.patience + allowance_;
+    const Duration patience = stretched(progress.patience);
     if (source.is_silent(patience) ||
         (source.is_slow(patience) && now - progress.started > patience)) {
       ++context_.silent_sources;
@@ -162,7 +163,7 @@ void Puller::carry_out(const Pull& pull) {
     offset += step;
   } while (offset < into.size());
 
-  if (source.is_silent(pull.patience + allowance_)) {
+  if (source.is_silent(stretched(pull.patience))) {
     abandon(pull.id, progress, PullResult::kUnreachable);
   }
 }
@@ -212,6 +213,12 @@ std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint
     ++stripes_;
   }
   return chosen;
+}
+
+// If we wait for a core, the sources may too, and pulls begun afresh would only add to the load.
+Duration Puller::stretched(Duration patience) const {
+  const double factor = in_seconds(recent_lateness_) / in_seconds(kLatenessThatDoublesPatience);
+  return patience + std::min(std::chrono::round<Duration>(patience * factor), kLongestStretch);
 }
 
 void Puller::abandon(PullId id, Progress& progress, PullResult why) {

@@ -54,6 +54,7 @@ class Puller : private PullLink::Listener {
   Source& source_with_lane(const Peer& peer, Urgency lane);
   void add_link(Source& source, Urgency lane);
   std::shared_ptr<PullLink> choose_link(Source& source, Urgency lane, uint64_t full);
+  Duration stretched(Duration patience) const;
   void abandon(PullId id, Progress& progress, PullResult why);
   void unlock_and_flush(std::unique_lock<std::mutex> lock);
 
@@ -67,7 +68,7 @@ class Puller : private PullLink::Listener {
   absl::flat_hash_map<PullId, Progress> pulls_;
   std::array<uint64_t, kLanes> bytes_under_way_{};
   size_t stripes_ = 0;
-  Duration allowance_{};  // Added to every patience.
+  Duration recent_lateness_{};
   PullLinks to_flush_;
   // A Done is in no hurry: it goes with its link's next request, or at the next tick.
   PullLinks to_flush_at_tick_;
