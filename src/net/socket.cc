@@ -4,8 +4,8 @@
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
 #include <netinet/ip.h>
+#include <sys/ioctl.h>
 
 #include <cerrno>
 #include <optional>
