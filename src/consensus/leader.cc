@@ -15,6 +15,7 @@ constexpr Duration kHandoverLimit = 300ms;
 constexpr Duration kProbation = 1s;
 // Saving a large snapshot keeps a follower from answering, but it still needs the log.
 constexpr Duration kLogKeptFor = 10s;
+const uint64_t kWindow = getenv("WINDOW") ? atoi(getenv("WINDOW")) : 100000;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
@@ -44,7 +45,7 @@ bool Leader::has_heir(Time now) const {
 
 bool Leader::propose(ByteSpan entry) {
   if (phase_ != Phase::kServing || ledger_.unapplied_bytes() > kMaxUncommittedBytes ||
-      context_.log.is_backed_up()) {
+      context_.log.is_backed_up() || raw(ledger_.last().index) - raw(ledger_.applied().index) >= kWindow) {
     return false;
   }
   raft_.propose({.data = Bytes(entry.begin(), entry.end())});

@@ -34,7 +34,7 @@ class MemoryLog {
   }
 
  private:
-  static constexpr uint64_t kEntryOverhead = 128;
+  static constexpr uint64_t kEntryOverhead = 256;  // With the garbage collector's headroom.
   static constexpr uint64_t kStretch = 32;
 
   uint64_t limit_;

@@ -6,6 +6,7 @@
 // etcd/binding.go
 extern "C" {
 uintptr_t poolkv_raft_new(const void* start, size_t size);
+void poolkv_raft_use_few_threads();
 void poolkv_raft_delete(uintptr_t handle);
 size_t poolkv_raft_run(uintptr_t handle, const void* commands, size_t size, void* output,
                        size_t room);
@@ -52,6 +53,10 @@ bool has_consecutive_entries(const RaftMessage& message) {
 }
 
 }  // namespace
+
+void tune_go_for_one_node() {
+  poolkv_raft_use_few_threads();
+}
 
 bool is_well_formed(const RaftMessage& message) {
   if (message.term == Term{}) {

@@ -54,6 +54,9 @@ struct RaftOutput {
   std::vector<RaftMessage> once_durable;
 };
 
+// By default Go's collector wakes a thread on every core, which a process with one Node never needs.
+void tune_go_for_one_node();
+
 class Raft {
  public:
   explicit Raft(const RaftStart& start);

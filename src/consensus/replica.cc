@@ -20,6 +20,7 @@ void Replica::on(MasterId /*from*/, const RaftMessage& message, Time now) {
       (!message.entries.empty() && context_.log.is_backed_up())) {
     return;
   }
+  may_be_probing_ |= message.type == RaftType::kHeartbeatReply || message.rejects;
   raft_->step(message);
 }
 
@@ -201,8 +202,14 @@ void Replica::handle(RaftOutput output, Time now) {
   if (leads && !leader_) {
     leader_.emplace(context_, group_, machine_, ledger_, *raft_, now);
   }
+  // Raft tells each follower of each commit at once, which doubles the messages. The next entry or
+  // heartbeat tells it too. Only the root's followers act on what they apply.
+  const bool drops_notices = !std::exchange(may_be_probing_, false) && group_ != kRootGroup;
   for (RaftMessage& message : output.messages) {
     const MasterId to = message.to;
+    if (drops_notices && message.type == RaftType::kAppend && message.entries.empty()) {
+      continue;
+    }
     if (message.type != RaftType::kSnapshot) {
       context_.peers.send(to, {group_, std::move(message)});
     } else if (leader_) {

@@ -81,6 +81,7 @@ class Replica {
   std::optional<Unanswered> unanswered_;
   std::optional<SnapshotReceiver> receiver_;
   std::optional<RaftMessage> snapshot_receipt_;
+  bool may_be_probing_ = false;  // Raft's next empty append may ask a follower how far it is.
   bool awaits_save_ = false;
   bool caught_up_ = false;
 };

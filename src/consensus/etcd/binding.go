@@ -7,6 +7,7 @@ package main
 import "C"
 
 import (
+	"runtime"
 	"runtime/cgo"
 	"unsafe"
 )
@@ -40,5 +41,15 @@ func poolkv_raft_run(handle C.uintptr_t, commands unsafe.Pointer, size C.size_t,
 func poolkv_raft_output(handle C.uintptr_t, output unsafe.Pointer, room C.size_t) {
 	copy(goBytes(output, room), cgo.Handle(handle).Value().(*replica).output.bytes)
 }
+
+//export poolkv_raft_use_few_threads
+func poolkv_raft_use_few_threads() {
+	runtime.GOMAXPROCS(3)
+	// With a small heap the collector would run many times a second.
+	ballast = make([]byte, 32<<20)
+}
+
+// Never touched, so it takes no memory itself.
+var ballast []byte
 
 func main() {}

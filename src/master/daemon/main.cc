@@ -20,10 +20,17 @@ namespace {
 
 constexpr Duration kHandoverDeadline = 2s;
 
-// Go's runtime starts its threads before main, and they must inherit this: a stop signal that went
-// to one of them would end the process on the spot.
-[[gnu::constructor(101)]] void block_stop_signals_before_go_starts() {
+// Go's runtime starts its threads before main, and they inherit what is set here.
+[[gnu::constructor(101)]] void prepare_for_go() {
+  // A stop signal that went to one of them would end the process on the spot.
   service::block_stop_signals();
+  // Its monitor naps for 20 microseconds at a time after any call into Go.
+  prctl(PR_SET_TIMERSLACK, Duration(2ms).count());
+}
+
+void finish_starting_go() {
+  consensus::tune_go_for_one_node();
+  prctl(PR_SET_TIMERSLACK, 0);  // The default again, for this thread and those that it starts.
 }
 
 // A failing disk fails again at every retry.
@@ -66,6 +73,7 @@ Result<> run(const Options& options) {
     return endpoints.error();
   }
   const std::string own_address = net::local_address(endpoints->listening.get()).text();
+  finish_starting_go();
   net::EventLoop loop;
   const auto wake = [&loop] { loop.post([] {}); };
   const auto disk =
