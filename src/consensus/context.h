@@ -36,6 +36,7 @@ struct Context {
   bool would_lead = true;
   bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
   Time awake_since;                     // See kOwnStall.
+  Duration patience{};                  // See kMostPatience.
   Time next_rebalance;
   int snapshot_streams = 0;
 };

@@ -46,7 +46,8 @@ void ElectionTimer::defer(Time now) {
 
 bool ElectionTimer::should_campaign(const Membership& members, Time now) {
   first_campaign_ = std::max(first_campaign_, context_.awake_since + kOwnStall);
-  if (now < first_campaign_ || now < first_campaign_ + rank(members) * kCampaignStagger) {
+  const Time first = first_campaign_ + context_.patience;
+  if (now < first || now < first + rank(members) * kCampaignStagger) {
     return false;
   }
   defer(now);

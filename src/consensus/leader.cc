@@ -15,7 +15,6 @@ constexpr Duration kHandoverLimit = 300ms;
 constexpr Duration kProbation = 1s;
 // Saving a large snapshot keeps a follower from answering, but it still needs the log.
 constexpr Duration kLogKeptFor = 10s;
-const uint64_t kWindow = getenv("WINDOW") ? atoi(getenv("WINDOW")) : 100000;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
@@ -45,7 +44,7 @@ bool Leader::has_heir(Time now) const {
 
 bool Leader::propose(ByteSpan entry) {
   if (phase_ != Phase::kServing || ledger_.unapplied_bytes() > kMaxUncommittedBytes ||
-      context_.log.is_backed_up() || raw(ledger_.last().index) - raw(ledger_.applied().index) >= kWindow) {
+      context_.log.is_backed_up()) {
     return false;
   }
   raft_.propose({.data = Bytes(entry.begin(), entry.end())});
@@ -160,7 +159,8 @@ void Leader::tick(Time now) {
     give_up_at_ =
         std::max({give_up_at_, lease_end_ + kLeaseGrace, context_.awake_since + kOwnStall});
   }
-  if (now >= give_up_at_ && (enforced(Safeguard::kLeaderLease) || phase_ != Phase::kServing)) {
+  if (now >= give_up_at_ + context_.patience &&
+      (enforced(Safeguard::kLeaderLease) || phase_ != Phase::kServing)) {
     raft_.step_down();
     return;
   }
@@ -235,7 +235,7 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
   if (must_go) {
     const std::vector<MasterId>& voters = ledger_.membership().voters;
     candidates.insert(candidates.end(), voters.begin(), voters.end());
-  } else if (now < context_.next_rebalance) {
+  } else if (now < context_.next_rebalance || context_.patience > kLeaderLease) {
     return std::nullopt;
   }
   for (const MasterId candidate : candidates) {

@@ -134,9 +134,12 @@ Time Node::poll(Time now) {
 }
 
 void Node::tick(Time now) {
-  if (now - next_tick_ > kOwnStall) {
+  const Duration lateness = now - next_tick_;
+  if (lateness > kOwnStall) {
     context_.awake_since = now;
   }
+  const Duration earned = std::clamp<Duration>(6 * (lateness - 2 * kTick), 0s, kMostPatience);
+  context_.patience = std::max(earned, context_.patience - kTick / 2);
   next_tick_ = now + kTick;
   // A master that the root has dismissed is no longer part of the fleet.
   const Replica* root = find(kRootGroup);

@@ -54,7 +54,8 @@ struct RaftOutput {
   std::vector<RaftMessage> once_durable;
 };
 
-// By default Go's collector wakes a thread on every core, which a process with one Node never needs.
+// By default Go's collector wakes a thread on every core, which a process with one Node never
+// needs.
 void tune_go_for_one_node();
 
 class Raft {

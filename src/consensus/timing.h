@@ -19,6 +19,10 @@ inline constexpr Duration kCampaignStagger = 2 * kTick;
 // again before it campaigns or steps down.
 inline constexpr Duration kOwnStall = 150ms;
 
+// Where one master is run late, so may the others be. It waits that much longer, several times
+// over, before it campaigns or steps down, and gets back to normal within some seconds.
+inline constexpr Duration kMostPatience = 3s;
+
 // A disk that has made no headway for this long is stalled.
 inline constexpr Duration kDiskStall = 1s;
 

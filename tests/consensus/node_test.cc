@@ -91,6 +91,20 @@ TEST_F(NodeTest, AStallOfTheWholeMachineCausesNoElection) {
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
+TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  // Each is run for a moment about three times a second, and sometimes not for over a second.
+  for (int step = 0; step < 3000; ++step) {
+    for (int master = 0; master < 3; ++master) {
+      machine(master).is_paused = fleet_->random().below(16) != 0;
+    }
+    fleet_->run(20ms);
+  }
+  EXPECT_LE(fleet_->total(&Counters::terms_led) - terms, 6);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
   machine(1).disk.set_full(true);
   EXPECT_TRUE(commits(10, 900ms));
