@@ -4,6 +4,7 @@ from faults.inject.rig import Rig
 
 # Bytes from the start of the TCP header: the first few fall on poolkv's own framing.
 FLIP_OFFSETS = (32, 33, 36, 40, 44, 52, 60, 72, 90, 150, 250)
+WINDOW_SCALE_OFFSET = 39  # In a SYN, as Linux lays out its options.
 
 
 def one_way(senders: list, receivers: list) -> list[tuple[str, str]]:
@@ -81,6 +82,19 @@ def flip_bytes(rig: Rig):
         flips.append(f"meta l4proto tcp numgen random mod 1000 == 0 {byte} set {byte} ^ {bit}")
     nodes = rig.random.choice([rig.cluster.owners, rig.cluster.daemons])
     yield from cut(rig, nodes, one_way(nodes, nodes), *flips)
+
+
+def spoil_new_connections(rig: Rig):
+    """Connections are reset, and made again with a damaged window scale. Those stay open after the
+    healing, but only trickle."""
+    nodes = rig.random.choice([rig.cluster.owners, rig.cluster.daemons])
+    no_scale = f"tcp flags syn @th,{8 * WINDOW_SCALE_OFFSET},8 set 0"
+    with rig.cluster.network.treat(one_way(nodes, nodes), no_scale):
+        with rig.cluster.network.treat(
+            one_way(nodes, nodes), "tcp flags ack reject with tcp reset"
+        ):
+            rig.pause(0.3, 0.3)
+        yield nodes
 
 
 def throttle(rig: Rig, node=None):
