@@ -6,7 +6,7 @@ namespace poolkv::owner {
 namespace {
 
 constexpr int kRoomsToGrow = 8;
-constexpr uint64_t kBlocksPerSweep = 4096;
+constexpr uint64_t kBlocksPerSearch = 4096;
 constexpr Duration kLookAgainAfter = 1ms;
 // Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
 constexpr Duration kHopelessAfter = 100ms;
@@ -83,8 +83,13 @@ std::optional<Range> Clearing::cheapest_window() const {
   const Layout& layout = blocks_.layout();
   std::optional<Range> best;
   uint64_t best_cost = UINT64_MAX;
+  uint64_t seen = 0;
   const auto consider = [&](Range window) {
+    if (seen >= kBlocksPerSearch) {
+      return;
+    }
     const Survey found = survey(window, goal_);
+    seen += found.blocks_seen;
     if (!found.obstacle && found.cost < best_cost) {
       best = window;
       best_cost = found.cost;
@@ -117,7 +122,8 @@ std::optional<Range> Clearing::sweep_on(Time now) {
 Clearing::Sweep Clearing::sweep(uint64_t from, Goal goal) const {
   const Layout& layout = blocks_.layout();
   Sweep result;
-  for (uint64_t seen = 0; seen < kBlocksPerSweep && result.distance < layout.bytes() + goal.size;) {
+  for (uint64_t seen = 0;
+       seen < kBlocksPerSearch && result.distance < layout.bytes() + goal.size;) {
     const uint64_t begin = (from + result.distance) % layout.bytes();
     const Range window{begin, begin + goal.size};
     const Range segment = layout.segment_at(begin);

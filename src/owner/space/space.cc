@@ -12,6 +12,7 @@ namespace {
 constexpr int kPlacesToTry = 64;
 constexpr int kSparesToTry = 8;
 constexpr int kVictimsToTry = 16;
+constexpr size_t kMostAsked = 2048;
 constexpr size_t kBusyPerPoll = 2;
 constexpr size_t kBusyWhenShort = 64;
 
@@ -166,9 +167,12 @@ std::optional<SlotId> Space::next_victim(Time now) {
   if (blocks_.taken(Standing::kOverdue) > pool_bytes / kOverdueShare + first_waiting_) {
     return std::nullopt;  // The masters are not answering; asking for more would empty the pool.
   }
-  auto victim = reserve_.is_short(waiting_bytes_) ? victim_by_rank(now) : std::nullopt;
-  if (!victim) {
-    victim = victim_in_window(now);
+  if (blocks_.count(Standing::kAsked) >= kMostAsked) {
+    return std::nullopt;
+  }
+  auto victim = victim_in_window(now);
+  if (!victim && reserve_.is_short(waiting_bytes_)) {
+    victim = victim_by_rank(now);
   }
   if (victim) {
     set_standing(*victim, Standing::kAsked, now);
