@@ -42,8 +42,8 @@ back in smoother eviction.
 ## What went wrong
 
 - **Tidying whenever there were slivers** tripled the moves on `chat` for 0.2% more saved bytes, and
-  eight large rooms were more than a burst needs. It now runs only while the pool stays short of
-  95%, and there are three. A real cluster then moved 0.37 bytes for each byte put, and 125 blocks
+  up to eight large rooms were more than a burst needs. It now runs only while the pool stays short of
+  95%, and there are three. A real cluster then moved 0.36 bytes for each byte put, and 125 blocks
   waited for room in a run of 49,000 puts and their fetches.
 - **A reserve of useless rooms.** The storm's first run on a quiet machine met its targets, yet puts
   queued for 2.3 s after mixed sizes gave way to 256 KiB. Rooms of two thirds of the mean size

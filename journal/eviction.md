@@ -35,10 +35,11 @@ is how much more often it is read than the average value of the same age, and it
 many times as long. Nothing says beforehand which kinds are good. On the trace, owners learn about
 0.2 for a chain's last block and over 2 for keys wanted seven times.
 
-Worths stay between 1/16 and 4, and their evidence fades over some sixteen turnovers. Those bounds,
+Worths stay between 1/16 and 4, and their evidence fades within sixteen turnovers. Those bounds,
 the fading and the tail's handicap are set by hand, with the trace among the workloads watched.
-Raising the worths to the power 1.5 gained 2% at 2 GiB and lost 1% at 4 GiB, so it was left out as
-fitting to one case. Learning that power from the slope of the hit rate gained no more than 1%.
+Raising the worths to the power 1.5 gained 2% at 2 GiB, more below and less than nothing above, so it
+was left out as fitting to one case. Learning that power from the slope of the hit rate helped only
+at 1 GiB.
 
 ## A chain is as weak as its weakest block
 
@@ -47,7 +48,7 @@ makes the rest useless, so anything random that is done to single blocks costs f
 share.
 
 - **LRU on eight owners is 7% short of one LRU**; on two it is level. The first guess was uneven
-  placement, but no placement recovered more than 2%. Bursts make owners evict at different ages.
+  placement, but no placement recovered much over 2%. Bursts make owners evict at different ages.
   Ageing a long chain's tail a quarter of a lifetime ahead of its head wins back a part.
 - **Owners that learn alone disagree.** They now report their worths with their load, and all go by
   the mean.
@@ -63,4 +64,4 @@ share.
 
 On 64 owners of 1 GiB the trace gets 0.96 (plain LRU 0.91): more owners make a weaker weakest. So do
 pools that are small beside one restore: `chat` on 4 owners of 256 MiB gets 0.91. Sending a whole
-chain to the same two holders made no clear difference to hits, and cost 1.5% of the fill.
+chain to the same two holders made no clear difference to hits, and cost 1% of the fill.
