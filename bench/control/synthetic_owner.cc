@@ -133,8 +133,10 @@ bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
         }
       },
       [&](const protocol::Leading& leading) {
-        commons_.tally.elections += commons_.phase == Phase::kCalm ? 1 : 0;
+        const Epoch before = masters_.epoch(leading.group);
         masters_.on_leading(link, leading);
+        const bool is_news = masters_.epoch(leading.group) != before;
+        commons_.tally.elections += is_news && commons_.phase == Phase::kCalm ? 1 : 0;
       },
       [&](const protocol::FleetUpdate& update) { on_update(update); },
       [&](const auto& /*meant for the tool*/) {},

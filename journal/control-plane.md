@@ -1,0 +1,76 @@
+# Carrying 600 owners
+
+All figures are from `poolkv-bench control`. [docs/scaling.md](../docs/scaling.md) has the final ones.
+
+## The table of records
+
+Nothing may touch a whole shard in one step, and a replica of a record may cost 160 bytes. An open
+hash table fails both: it rehashes at once, and just after growing it is under half full.
+
+So a shard is a linear hash of pages of about 128 records, each a dense vector with a vector of
+16-bit tags beside it. Growth splits one page. A snapshot copies the pointers to the pages, and a
+page is copied when it is next changed. Repair walks a few pages at a time. Each page also remembers
+evicted keys. At 70 million keys a master takes 115 bytes for each replica, everything included.
+
+## Wrong guess: that Raft would be the cost
+
+The first profile of a saturated master put the Go core at about 5%, and the scan of a page's tags at
+21%. The scan was not slow. It was waiting for memory: page, tags and record are three misses in a row.
+
+Three changes went in together (36317fa):
+
+- Lookups are queued, and served 16 at a time, prefetching each step for all 16 before the next.
+  Log entries are applied in the same way.
+- The queue is served in turns, and renewals are answered ahead of it. A full queue answers `Busy`.
+- A leader keeps only a small window of unapplied proposals.
+
+150 owners at 1.5 times the load on 3 masters, which is beyond their knee; three runs each,
+alternating on a quiet machine:
+
+| | Lookups a second | Lookup p99 | Leases lost in 5 s | Puts a second |
+|---|---|---|---|---|
+| before (c41d2c1) | 277k, 348k, 328k | 5.2, 2.4, 2.9 s | 14,590, 9,229, 12,394 | 107k, 97k, 106k |
+| after | 446k, 450k, 349k | 0.10, 0.12, 1.26 s | 0, 32, 4,650 | 93k, 77k, 98k |
+
+The window was a mistake at 32 KiB: when rounds are long, it starves puts. It is 128 KiB now. Looking
+owners up in trees was another tenth of the profile, and they are hashed now (3662826).
+
+## Frames are the cost
+
+With those gone, about a third of a master's time is in system calls. A restore of 16 blocks asks
+almost every master, so the frames for each lookup grow with the masters:
+
+| Masters | Frames to the masters for each lookup |
+|---|---|
+| 3 | 0.48 |
+| 12 | 0.94 |
+| 48 | 1.48 |
+
+Whatever nobody waits for now rides with other traffic: touches, grants given up, revocations of
+evicted values, confirmations, and the news to a put's other holder.
+
+On one 32-core machine the full load does not fit, since the synthetic owners need 16 cores
+themselves: 12 masters served all 1.2 million lookups, but only 106,000 puts a second with TLS and
+202,000 without, with the 32 KiB window.
+
+What we would try next is to shard by a chain's first key, so that a restore asks one master. It
+needs the caller to name the chain at every get, and puts a hot prompt's whole tree on one shard.
+
+## 24 masters held elections
+
+On separate machines, 24 masters at the full load changed leaders about 90 times in 15 s. A Raft link
+was one of 650 sockets that took turns, and the control links used BBR, the kernel's default there.
+Raft links now get a turn in every round, and control links use CUBIC. The next run also had 48
+masters, since the machines' tunnels were saturated, so we cannot say which of the three cured it.
+
+## A run spoiled by its own script
+
+In the run with 2 million placements, exactly 6 of the 96 shards refused every put, before the fault
+as well as after. The script had formatted the masters anew, with the same credentials, while one
+master of the previous fleet still ran. Its six groups had the better logs, so the new masters took
+them, roster and all, and every new incarnation counted as fenced there. The masters' count of values
+was 1.3 million too high, which is those six shards' share of the previous run.
+
+Rejoin did what it should with an empty disk, and nothing wrong was answered. But a master cannot
+tell another founding's log from its own. Owners can: they stop when the masters are formatted anew.
+Until masters can too, give a new fleet new credentials, as `poolkv up` does.
