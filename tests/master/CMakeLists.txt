@@ -1,1 +1,2 @@
-poolkv_test(master_test SOURCES shard_map_test.cc LIBRARIES poolkv_master_core)
+poolkv_test(master_test SOURCES record_table_test.cc shard_map_test.cc shard_state_test.cc
+                        LIBRARIES poolkv_master_core)

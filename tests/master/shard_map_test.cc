@@ -4,49 +4,65 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 namespace poolkv::master {
 namespace {
 
-size_t spread_of(const std::map<MasterId, size_t>& counts) {
-  const auto [least, most] =
-      std::ranges::minmax_element(counts, {}, [](const auto& item) { return item.second; });
-  return most->second - least->second;
+constexpr protocol::Settings kSettings{.shard_replicas = 3, .shards = 48};
+
+std::vector<protocol::MasterInfo> masters(uint32_t count) {
+  std::vector<protocol::MasterInfo> list;
+  for (uint32_t id = 1; id <= count; ++id) {
+    list.push_back({MasterId{id}});
+  }
+  return list;
 }
 
-void expect_even(const ShardMap& map, const std::vector<protocol::MasterInfo>& masters) {
-  std::map<MasterId, size_t> leads;
-  std::map<MasterId, size_t> replicas;
-  for (const protocol::MasterInfo& master : masters) {
-    leads[master.id] = replicas[master.id] = 0;
-  }
+struct Share {
+  int replicas = 0;
+  int leads = 0;
+};
+
+std::map<MasterId, Share> shares_of(const ShardMap& map) {
+  std::map<MasterId, Share> shares;
   for (const consensus::GroupPlacement& shard : std::span(map).subspan(1)) {
-    ++leads.at(shard.voters.front());
+    EXPECT_EQ(std::set(shard.voters.begin(), shard.voters.end()).size(), 3);
+    ++shares[shard.voters.front()].leads;
     for (const MasterId voter : shard.voters) {
-      ++replicas.at(voter);
+      ++shares[voter].replicas;
     }
   }
-  EXPECT_LE(spread_of(leads), 1) << masters.size() << " masters";
-  EXPECT_LE(spread_of(replicas), 1) << masters.size() << " masters";
+  return shares;
 }
 
-TEST(ShardMap, StaysEvenAsMastersComeAndGo) {
-  for (const uint8_t shard_replicas : {3, 5}) {
-    const protocol::Settings settings{.shard_replicas = shard_replicas};
-    std::vector<protocol::MasterInfo> masters;
-    ShardMap map;
-    for (uint32_t id = 1; id <= 24; ++id) {
-      masters.push_back({MasterId{id}});
-      map = balance(map, settings, masters);
-      expect_even(map, masters);
-      expect_even(balance({}, settings, masters), masters);
+TEST(ShardMap, StaysEvenAsMastersJoinAndMovesOnlyTheNewcomersShare) {
+  ShardMap map = balance({}, kSettings, masters(3));
+  for (uint32_t count = 4; count <= 12; ++count) {
+    const ShardMap before = std::exchange(map, balance(map, kSettings, masters(count)));
+    const auto shares = shares_of(map);
+    ASSERT_EQ(shares.size(), count);
+    for (const auto& [master, share] : shares) {
+      EXPECT_NEAR(share.replicas, 144.0 / count, 1) << count;
+      EXPECT_NEAR(share.leads, 48.0 / count, 2) << count;
     }
-    while (masters.size() > 1) {
-      masters.erase(masters.begin());
-      map = balance(map, settings, masters);
-      expect_even(map, masters);
+    double moved = 0;
+    for (size_t shard = 1; shard < map.size(); ++shard) {
+      for (const MasterId voter : map[shard].voters) {
+        moved += std::ranges::count(before[shard].voters, voter) == 0 ? 1 : 0;
+      }
     }
+    EXPECT_LE(moved, 1.5 * 144 / count) << count;
   }
+}
+
+TEST(ShardMap, ALeavingMasterKeepsNoShardButStillHearsTheRoot) {
+  std::vector<protocol::MasterInfo> list = masters(4);
+  const ShardMap before = balance({}, kSettings, list);
+  list[0].leaving = true;
+  const ShardMap map = balance(before, kSettings, list);
+  EXPECT_FALSE(shares_of(map).contains(list[0].id));
+  EXPECT_EQ(map[raw(kRootGroup)].observers, std::vector{list[0].id});
 }
 
 }  // namespace

@@ -1,0 +1,51 @@
+#include "protocol/outbox.h"
+
+#include <gtest/gtest.h>
+
+namespace poolkv::protocol {
+namespace {
+
+constexpr LinkId kLink{1};
+using Batches = std::vector<std::vector<uint32_t>>;
+
+class OutboxTest : public testing::Test {
+ protected:
+  OutboxTest() { outbox_.open(kLink); }
+
+  Batches flush_at(Duration time) {
+    Batches batches;
+    outbox_.flush(Time(time), [&](LinkId /*link*/, ByteSpan batch) {
+      batches.emplace_back();
+      EXPECT_TRUE(decode_each<uint32_t>(batch, [&](uint32_t n) { batches.back().push_back(n); }));
+    });
+    return batches;
+  }
+
+  Outbox<uint32_t> outbox_;
+};
+
+TEST_F(OutboxTest, ALazyMessageRidesAheadOfTheNextUrgentOne) {
+  outbox_.send_lazily(kLink, 1);
+  EXPECT_EQ(flush_at(0ms), Batches{});
+  outbox_.send(kLink, 2);
+  EXPECT_EQ(flush_at(1ms), (Batches{{1, 2}}));
+  EXPECT_EQ(flush_at(1s), Batches{});
+}
+
+TEST_F(OutboxTest, ALazyMessageGoesByItselfOnAQuietLink) {
+  outbox_.send_lazily(kLink, 1);
+  EXPECT_EQ(flush_at(0ms), Batches{});
+  EXPECT_EQ(flush_at(20ms), (Batches{{1}}));
+}
+
+TEST_F(OutboxTest, ALongBatchIsCutBetweenMessages) {
+  for (uint32_t number = 0; number < 100'000; ++number) {
+    outbox_.send(kLink, number);
+  }
+  const Batches batches = flush_at(0ms);
+  EXPECT_GT(batches.size(), 1);
+  EXPECT_EQ(batches.back().back(), 99'999);
+}
+
+}  // namespace
+}  // namespace poolkv::protocol
