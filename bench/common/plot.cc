@@ -26,7 +26,8 @@ std::string escaped(const std::string& text) {
 // Round numbers that span the values: 1, 2 or 5 times a power of ten, or multiples of one of those.
 std::vector<double> ticks_for(std::vector<double> values, Scale scale) {
   std::erase_if(values, [](double value) { return value <= 0; });
-  const auto [least, most] = values.empty() ? std::ranges::minmax({1.0}) : std::ranges::minmax(values);
+  const auto [least, most] =
+      values.empty() ? std::ranges::minmax({1.0}) : std::ranges::minmax(values);
   const auto round_number = [](int index) {
     constexpr double kLeads[] = {1, 2, 5};
     return kLeads[index % 3] * std::pow(10.0, index / 3 - 9);
@@ -37,7 +38,8 @@ std::vector<double> ticks_for(std::vector<double> values, Scale scale) {
   }
   std::vector<double> ticks{scale == Scale::kLog ? round_number(index) : 0};
   while (ticks.size() < 2 || ticks.back() < most) {
-    ticks.push_back(scale == Scale::kLog ? round_number(++index) : ticks.back() + round_number(index));
+    ticks.push_back(scale == Scale::kLog ? round_number(++index)
+                                         : ticks.back() + round_number(index));
   }
   return ticks;
 }
@@ -99,8 +101,8 @@ std::string curve(const Series& series, const Ruler& across, const Ruler& up, co
       dots += fmt::format("<circle cx='{:.1f}' cy='{:.1f}' r='3' fill='{}'/>\n", x, y, colour);
     }
   }
-  return fmt::format("<polyline points='{}' fill='none' stroke='{}' stroke-width='2'/>\n{}", corners,
-                     colour, dots);
+  return fmt::format("<polyline points='{}' fill='none' stroke='{}' stroke-width='2'/>\n{}",
+                     corners, colour, dots);
 }
 
 }  // namespace
@@ -113,7 +115,8 @@ std::string svg(const Plot& plot) {
       "font-size='13'>\n<rect width='700' height='385' fill='white'/>\n";
   out += label(kLeft, kTop - 18, plot.title, "font-size='15' font-weight='bold'");
   out += label((kLeft + kRight) / 2, kBottom + 42, plot.x.label, "text-anchor='middle'");
-  out += label(-(kTop + kBottom) / 2, 20, plot.y.label, "text-anchor='middle' transform='rotate(-90)'");
+  out += label(-(kTop + kBottom) / 2, 20, plot.y.label,
+               "text-anchor='middle' transform='rotate(-90)'");
   out += grid(across, up);
   for (size_t index = 0; index < plot.series.size(); ++index) {
     const char* colour = kColours[index % std::size(kColours)];

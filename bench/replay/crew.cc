@@ -56,8 +56,9 @@ Result<bool> Crew::has_reached(Stage::Phase phase) {
       continue;
     }
     if (!workers_[worker]->is_running()) {
-      return Error{ErrorCode::kSystem, fmt::format("worker {} of host {} ended by itself",
-                                                   worker % layout_.workers, worker / layout_.workers)};
+      return Error{ErrorCode::kSystem,
+                   fmt::format("worker {} of host {} ended by itself", worker % layout_.workers,
+                               worker / layout_.workers)};
     }
     all = all && stage_.phases[worker] >= phase;
   }

@@ -1,6 +1,7 @@
 #include "bench/replay/player.h"
 
 #include <algorithm>
+
 #include "bench/common/payload.h"
 
 namespace poolkv::bench {

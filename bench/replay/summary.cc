@@ -18,11 +18,12 @@ Cells wait_cells(const std::string& name, const Report& report, const std::strin
 }
 
 std::string heading(const Report& report) {
-  return fmt::format("{} on {} at load {:.4g}: {} masters, {} hosts of {} with {} workers each, R = {}",
-                     report.word("workload"), report.word("store"), report.number("load"),
-                     report.number("masters"), report.number("hosts"),
-                     size_text(report.number("total_pool_bytes") / report.number("hosts")),
-                     report.number("workers_per_host"), report.number("replicas"));
+  return fmt::format(
+      "{} on {} at load {:.4g}: {} masters, {} hosts of {} with {} workers each, R = {}",
+      report.word("workload"), report.word("store"), report.number("load"),
+      report.number("masters"), report.number("hosts"),
+      size_text(report.number("total_pool_bytes") / report.number("hosts")),
+      report.number("workers_per_host"), report.number("replicas"));
 }
 
 std::string waits_text(const Report& report) {
@@ -57,9 +58,10 @@ std::string facts_text(const Report& report) {
     line("", fmt::format("{} corrupt, {} stale, {} pinned but not found", number("corrupt_values"),
                          number("stale_values"), number("lost_pinned_values")));
   }
-  line("Served", fmt::format("{:.2f}% of {} requests in {:.1f} s, with {} backlog",
-                             percent("served_share"), number("timed_requests"),
-                             number("timed_seconds"), number("backlog_grows") > 0 ? "a growing" : "no growing"));
+  line("Served",
+       fmt::format("{:.2f}% of {} requests in {:.1f} s, with {} backlog", percent("served_share"),
+                   number("timed_requests"), number("timed_seconds"),
+                   number("backlog_grows") > 0 ? "a growing" : "no growing"));
   line("Byte hits", fmt::format("{:.1f}% (an ideal LRU: {:.1f}%); {:.0f}% of hits were local",
                                 percent("byte_hit_ratio"), percent("ideal_lru_byte_hit_ratio"),
                                 percent("local_hit_share")));
@@ -123,16 +125,22 @@ std::string summary_html(const Report& report) {
   const std::vector<Report> classes = report.rows("by_prefix_size");
   const std::vector<Report> timeline = report.rows("timeline");
   constexpr double kPerMib = 1.0 / (1 << 20);
-  return html_page(
-      heading(report), waits_text(report) + "\n" + facts_text(report) + faults_text(report),
-      {{"Restores by prefix size", {"MiB restored", Scale::kLog}, {"wait, ms", Scale::kLog},
-        {series("p99", classes, "mean_bytes", kPerMib, "restore_us.p99", 1e-3),
-         series("p50", classes, "mean_bytes", kPerMib, "restore_us.p50", 1e-3)}},
-       {"Restores over time, warm-up included", {"seconds"}, {"wait, ms", Scale::kLog},
-        {series("p99", timeline, "at_s", 1, "p99_us", 1e-3),
-         series("p50", timeline, "at_s", 1, "p50_us", 1e-3)}},
-       {"Byte hits over time", {"seconds"}, {"percent"},
-        {series("hits", timeline, "at_s", 1, "byte_hit_ratio", 100)}}});
+  return html_page(heading(report),
+                   waits_text(report) + "\n" + facts_text(report) + faults_text(report),
+                   {{"Restores by prefix size",
+                     {"MiB restored", Scale::kLog},
+                     {"wait, ms", Scale::kLog},
+                     {series("p99", classes, "mean_bytes", kPerMib, "restore_us.p99", 1e-3),
+                      series("p50", classes, "mean_bytes", kPerMib, "restore_us.p50", 1e-3)}},
+                    {"Restores over time, warm-up included",
+                     {"seconds"},
+                     {"wait, ms", Scale::kLog},
+                     {series("p99", timeline, "at_s", 1, "p99_us", 1e-3),
+                      series("p50", timeline, "at_s", 1, "p50_us", 1e-3)}},
+                    {"Byte hits over time",
+                     {"seconds"},
+                     {"percent"},
+                     {series("hits", timeline, "at_s", 1, "byte_hit_ratio", 100)}}});
 }
 
 }  // namespace poolkv::bench

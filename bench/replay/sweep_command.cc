@@ -1,8 +1,8 @@
 // Replays one workload at rising loads, to find each store's knee: the highest load at which it
 // serves 99% of requests with no growing backlog.
 #include <fmt/core.h>
-#include <algorithm>
 
+#include <algorithm>
 #include <cmath>
 
 #include "bench/common/plot.h"
@@ -16,11 +16,13 @@ constexpr double kComparedShareOfKnee = 0.7;
 constexpr int kMostSteps = 12;
 
 std::string runs_text(const std::vector<Report>& runs) {
-  std::vector<std::vector<std::string>> table{{"store", "load", "kept up", "p50", "p99", "byte hits",
-                                               "refused", "GB/s", "cores", "GB/core-s", "wrong"}};
+  std::vector<std::vector<std::string>> table{{"store", "load", "kept up", "p50", "p99",
+                                               "byte hits", "refused", "GB/s", "cores", "GB/core-s",
+                                               "wrong"}};
   for (const Report& run : runs) {
     table.push_back({run.word("store"), fmt::format("{:.3g}", run.number("load")),
-                     run.number("kept_up") > 0 ? "yes" : "no", wait_text(run.number("restore_us.p50")),
+                     run.number("kept_up") > 0 ? "yes" : "no",
+                     wait_text(run.number("restore_us.p50")),
                      wait_text(run.number("restore_us.p99")),
                      fmt::format("{:.1f}%", 100 * run.number("byte_hit_ratio")),
                      fmt::format("{:.2f}%", 100 * run.number("refused_put_share")),
@@ -56,16 +58,18 @@ class SweepCommand final : public Command {
     }
     for (uint32_t round = 0; round < comparisons_ && best_peer_knee > 0; ++round) {
       for (const std::string& store : stores_) {
-        if (const auto ran = run_one("comparison", store, kComparedShareOfKnee * best_peer_knee); !ran) {
+        if (const auto ran = run_one("comparison", store, kComparedShareOfKnee * best_peer_knee);
+            !ran) {
           return ran.error();
         }
       }
     }
     if (!html_path_.empty()) {
-      const std::string page = html_page(
-          "Restores against load", describe(report_),
-          {plot("p99 of a restore", {"ms", Scale::kLog}, "restore_us.p99", 1e-3),
-           plot("Verified bytes for CPU time", {"GB per core-second"}, "verified_gb_per_core_second", 1)});
+      const std::string page =
+          html_page("Restores against load", describe(report_),
+                    {plot("p99 of a restore", {"ms", Scale::kLog}, "restore_us.p99", 1e-3),
+                     plot("Verified bytes for CPU time", {"GB per core-second"},
+                          "verified_gb_per_core_second", 1)});
       if (const Result<> written = write_file(html_path_, page); !written) {
         return written.error();
       }
@@ -76,7 +80,8 @@ class SweepCommand final : public Command {
   std::string describe(const Report& report) const override {
     std::string text = "\n" + runs_text(report.rows("runs")) + "\n";
     for (const std::string& store : stores_) {
-      text += fmt::format("  The knee of {} is at load {:.3g}.\n", store, report.number("knees." + store));
+      text += fmt::format("  The knee of {} is at load {:.3g}.\n", store,
+                          report.number("knees." + store));
     }
     if (const std::vector<Report> compared = report.rows("comparison"); !compared.empty()) {
       text += "\nAt 70% of the better peer's knee:\n" + runs_text(compared);
@@ -118,7 +123,8 @@ class SweepCommand final : public Command {
     return run->number("kept_up") > 0;
   }
 
-  Plot plot(const std::string& title, const Axis& axis, const std::string& figure, double scale) const {
+  Plot plot(const std::string& title, const Axis& axis, const std::string& figure,
+            double scale) const {
     Plot plot{title, {"load"}, axis};
     for (const std::string& store : stores_) {
       Series& series = plot.series.emplace_back(Series{store});
@@ -142,7 +148,8 @@ class SweepCommand final : public Command {
   Report report_;
 };
 
-const Registration<SweepCommand> kSweep("sweep", "Find each store's knee, and compare them below it");
+const Registration<SweepCommand> kSweep("sweep",
+                                        "Find each store's knee, and compare them below it");
 
 }  // namespace
 }  // namespace poolkv::bench

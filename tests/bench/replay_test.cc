@@ -12,7 +12,15 @@
 namespace poolkv::bench {
 namespace {
 
-enum class Flaw { kNone, kTearsValues, kIgnoresOverwrites, kIgnoresDeletes, kWritesInPlace, kForgets, kSlow };
+enum class Flaw {
+  kNone,
+  kTearsValues,
+  kIgnoresOverwrites,
+  kIgnoresDeletes,
+  kWritesInPlace,
+  kForgets,
+  kSlow
+};
 
 constexpr Duration kSlowRead = 200ms;
 
@@ -90,7 +98,8 @@ Report replay(const std::string& lines, Flaw flaw, uint32_t threads = 4) {
   FlawedStore store;
   store.flaw = flaw;
   Report report;
-  add_figures(trace, *direct(trace, store, trace.layout(), threads, "test"), store.shape(), true, report);
+  add_figures(trace, *direct(trace, store, trace.layout(), threads, "test"), store.shape(), true,
+              report);
   return report;
 }
 
@@ -128,7 +137,8 @@ TEST(Replay, CatchesEachKindOfWrongAnswer) {
 }
 
 TEST(Replay, CountsAWaitFromWhenItsRequestWasDue) {
-  const std::string get = R"({"t_us": 0, "op": "get", "keys": ["a"]})" "\n";
+  const std::string get = R"({"t_us": 0, "op": "get", "keys": ["a"]})"
+                          "\n";
   const Report report = replay(get + get + get, Flaw::kSlow, /*threads=*/1);
   EXPECT_GE(report.number("restore_us.max"), 3 * kSlowRead / 1us);
 }
@@ -139,7 +149,8 @@ TEST(Replay, LeavesOutWhatIsDueWhileAWorkerIsDead) {
 {"t_us": 1500000, "worker": 1, "op": "get", "keys": ["a"]}
 {"t_us": 1500001, "op": "fault", "what": "restart", "role": "worker"}
 {"t_us": 3000000, "worker": 1, "op": "get", "keys": ["a"]}
-)", Flaw::kNone);
+)",
+                               Flaw::kNone);
   EXPECT_EQ(report.number("requests_of_dead_workers"), 1);
   EXPECT_EQ(report.number("timed_requests"), 1);
 }

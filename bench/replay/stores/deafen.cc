@@ -17,7 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 std::vector<sock_filter> filter_for(const std::vector<std::string>& senders) {
-  constexpr auto kSourceAddress = static_cast<uint32_t>(SKF_NET_OFF) + uint32_t{offsetof(iphdr, saddr)};
+  constexpr auto kSourceAddress =
+      static_cast<uint32_t>(SKF_NET_OFF) + uint32_t{offsetof(iphdr, saddr)};
   std::vector<sock_filter> program{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSourceAddress)};
   for (const std::string& sender : senders) {
     const uint32_t address = inet_network(sender.substr(0, sender.find(':')).c_str());
@@ -31,7 +32,8 @@ std::vector<sock_filter> filter_for(const std::vector<std::string>& senders) {
 bool is_tcp(const Fd& fd) {
   int protocol = 0;
   socklen_t size = sizeof protocol;
-  return getsockopt(fd.get(), SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 && protocol == IPPROTO_TCP;
+  return getsockopt(fd.get(), SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 &&
+         protocol == IPPROTO_TCP;
 }
 
 }  // namespace
@@ -52,7 +54,8 @@ Result<> deafen(pid_t process, const std::vector<std::string>& senders) {
     if (!copy && errno != EBADF && errno != ESRCH) {
       return errno_error("cannot reach a node's sockets; run as root, or without --dir");
     }
-    if (is_tcp(copy) && setsockopt(copy.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0) {
+    if (is_tcp(copy) &&
+        setsockopt(copy.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0) {
       return errno_error("cannot filter a node's socket");
     }
   }

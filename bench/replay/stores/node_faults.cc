@@ -18,8 +18,9 @@ constexpr Duration kStatusPatience = 300ms;
 Result<Victim> NodeFaults::inflict(const Fault& fault) {
   const bool is_owner = fault.role == Role::kOwner;
   Victims& victims = victims_[fault.role];
-  const Result<size_t> named = is_owner || victims.target_of(fault.what) ? Result<size_t>(fault.host)
-                                                                        : find_master(fault.role);
+  const Result<size_t> named = is_owner || victims.target_of(fault.what)
+                                   ? Result<size_t>(fault.host)
+                                   : find_master(fault.role);
   if (!named) {
     return named.error();
   }
@@ -111,7 +112,8 @@ Result<> NodeFaults::apply_isolations() {
     }
     std::vector<std::string> unheard;
     for (const local::Node& other : nodes) {
-      if (other.name != node.name && (isolated_.contains(node.name) || isolated_.contains(other.name))) {
+      if (other.name != node.name &&
+          (isolated_.contains(node.name) || isolated_.contains(other.name))) {
         unheard.push_back(other.address);
       }
     }

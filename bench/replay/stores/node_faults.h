@@ -13,7 +13,8 @@ namespace poolkv::bench {
 class NodeFaults {
  public:
   // A restarted node lives for `lifetime`, and its new pid goes into cluster.json.
-  NodeFaults(local::Cluster& cluster, local::Lifetime lifetime) : cluster_(cluster), lifetime_(lifetime) {}
+  NodeFaults(local::Cluster& cluster, local::Lifetime lifetime)
+      : cluster_(cluster), lifetime_(lifetime) {}
 
   Result<Victim> inflict(const Fault& fault);
   // Extends the isolations to sockets that a restarted node has opened since.

@@ -43,8 +43,8 @@ class PoolkvStore final : public Store {
     std::vector<StoreProcess> processes;
     for (const local::Node& node : cluster_.nodes()) {
       if (node.pid > 0) {
- processes.push_back({node.socket.empty() ? "masters" : "owners", node.pid});
-}
+        processes.push_back({node.socket.empty() ? "masters" : "owners", node.pid});
+      }
     }
     return processes;
   }
@@ -102,13 +102,14 @@ Result<std::unique_ptr<Store>> store_of(Result<local::Cluster> cluster, local::L
 }  // namespace
 
 Result<std::unique_ptr<Store>> start_poolkv(const StoreOptions& options) {
-  const local::LaunchOptions launch{.dir = options.scratch,
-                                    .masters = options.masters,
-                                    .owners = options.hosts,
-                                    .pools = {options.pool_bytes},
-                                    .settings = {.replicas = static_cast<uint8_t>(options.replicas)},
-                                    .owner_flags = options.server_flags,
-                                    .programs = options.programs};
+  const local::LaunchOptions launch{
+      .dir = options.scratch,
+      .masters = options.masters,
+      .owners = options.hosts,
+      .pools = {options.pool_bytes},
+      .settings = {.replicas = static_cast<uint8_t>(options.replicas)},
+      .owner_flags = options.server_flags,
+      .programs = options.programs};
   return store_of(local::launch(launch), launch.lifetime);
 }
 

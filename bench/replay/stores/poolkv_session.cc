@@ -59,8 +59,9 @@ class PoolkvSession final : public Session {
       while (end < keys.size() && bytes + sizes[end] <= window_bytes_) {
         bytes += sizes[end++];
       }
-      std::vector<Result<Slot>> reserved = client_.reserve_many(
-          keys.subspan(first, end - first), sizes.subspan(first, end - first), deadline - Clock::now());
+      std::vector<Result<Slot>> reserved =
+          client_.reserve_many(keys.subspan(first, end - first), sizes.subspan(first, end - first),
+                               deadline - Clock::now());
       std::vector<Slot> slots;
       std::vector<size_t> indexes;
       for (size_t index = first; index < end; ++index) {
@@ -80,7 +81,8 @@ class PoolkvSession final : public Session {
 
   std::vector<Written> erase(Keys keys) override {
     std::vector<Written> results;
-    std::ranges::transform(client_.delete_many(keys, kRequestTimeout), std::back_inserter(results), written);
+    std::ranges::transform(client_.delete_many(keys, kRequestTimeout), std::back_inserter(results),
+                           written);
     return results;
   }
 

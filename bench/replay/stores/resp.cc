@@ -1,10 +1,10 @@
 #include "bench/replay/stores/resp.h"
 
-#include <algorithm>
 #include <fmt/core.h>
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <climits>
 #include <deque>
 
@@ -44,7 +44,8 @@ class Exchange {
     if (unsent_.empty()) {
       return true;
     }
-    const msghdr message{.msg_iov = unsent_.data(), .msg_iovlen = std::min<size_t>(unsent_.size(), IOV_MAX)};
+    const msghdr message{.msg_iov = unsent_.data(),
+                         .msg_iovlen = std::min<size_t>(unsent_.size(), IOV_MAX)};
     ssize_t sent = sendmsg(socket_, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     if (sent < 0) {
       return errno == EAGAIN;
@@ -73,7 +74,9 @@ class Exchange {
   }
 
  private:
-  void queue(std::string_view bytes) { unsent_.push_back({const_cast<char*>(bytes.data()), bytes.size()}); }
+  void queue(std::string_view bytes) {
+    unsent_.push_back({const_cast<char*>(bytes.data()), bytes.size()});
+  }
 
   bool parse() {
     while (!calls_.empty()) {
