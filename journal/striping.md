@@ -1,0 +1,28 @@
+# Stripes, by the square root of the work
+
+**The problem.** One stream is one core's `memcpy`: 8 MiB take 2.4 to 2.7 ms, and the best bare copy,
+on 8 or 16 streams, takes 0.8. But each stripe costs wake-ups at both ends, which on a VM are
+about 100 µs of CPU.
+
+**First try** (`766f5b8`): pieces of 256 KiB, as many as there are idle threads. With the transport
+alone, 1 MiB in four pieces took 353 µs and 1,203 µs of CPU. In two it takes 370 µs and 742.
+
+**The choice.** With n links the work takes bytes / n and costs n wake-ups, so n grows as the square
+root of the bytes *under way in the lane*: 2 pieces for a lone 1 MiB, 8 for 8 MiB, and none for a
+restore that already has enough blocks to keep the threads busy. Saves are cut a quarter as finely.
+A pull never waits for a new stripe to connect, and an owner opens at most 512 stripes in all.
+
+**Against no stripes** (`a328531`, `POOLKV_TRIAL=no-stripes`). A quiet 32-core VM, the whole get, p50
+in µs, three runs:
+
+| | Stripes | One link for each source |
+|---|---|---|
+| 1 MiB | 841, 759, 854 | 821, 690, 808 |
+| 8 MiB | 1,617, 1,429, 1,486 | 2,711, 2,433, 2,695 |
+| 32 × 1 MiB from three sources | 3,203, 3,219, 3,104 | 5,586, 5,160, 5,750 |
+| `chat`, restore p99 | 9,732, 7,258, 8,176 | 10,650, 10,584, 12,550 |
+| `chat`, GB per core-second | 0.75, 0.79, 0.75 | 0.88, 0.87, 0.83 |
+
+Stripes cost about an eighth of the work per core, and take a quarter off the p99, which is the
+number that matters. Two stripes for 1 MiB gained nothing on that machine, though on another they take
+a bare copy from 320 to 220 µs.
