@@ -60,6 +60,14 @@ Duration Link::round_trip() {
   return !in_turn_ && channel_ ? channel_->round_trip() : Duration::zero();
 }
 
+std::optional<net::SendProgress> Link::send_progress() {
+  const std::lock_guard lock(turn_mutex_);
+  if (in_turn_ || !channel_) {
+    return std::nullopt;
+  }
+  return net::send_progress(channel_->socket());
+}
+
 void Link::open(Channel channel) {
   channel_.emplace(std::move(channel));
   channel_->set_priority(lane_);

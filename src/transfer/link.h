@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "net/socket.h"
 #include "transfer/channel.h"
 #include "transfer/context.h"
 
@@ -19,6 +20,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   // Whether it is this process, and not the peer, that the link is waiting for.
   bool is_behind();
   Duration round_trip();
+  std::optional<net::SendProgress> send_progress();  // Empty during a turn.
 
  protected:
   // What a turn moves before it lets other links have the thread.

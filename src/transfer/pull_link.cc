@@ -43,6 +43,15 @@ void PullLink::retire() {
   wake();
 }
 
+void PullLink::retire_if_clogged() {
+  // An idle owner has thousands of links, and should not ask the kernel about each.
+  const bool may_have_requests = Clock::now() - last_used() < context_.options.lease;
+  if (clogs_.is_clogged(is_within_chunk(), bytes_received_,
+                        may_have_requests ? send_progress() : std::nullopt)) {
+    retire();
+  }
+}
+
 void PullLink::flush() {
   last_used_ = Clock::now();
   write_now([this] {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "transfer/clog_detector.h"
 #include "transfer/link.h"
 #include "transfer/wire.h"
 
@@ -39,6 +40,7 @@ class PullLink : public Link {
   void flush();
 
   void retire();
+  void retire_if_clogged();  // At each sweep.
 
   const Peer& peer() const { return peer_; }
   bool is_connecting() const { return last_heard() == Time(); }
@@ -75,6 +77,8 @@ class PullLink : public Link {
   std::atomic<uint64_t> bytes_received_ = 0;
   std::atomic<uint32_t> chunk_left_ = 0;
   std::atomic<bool> is_retired_ = false;
+
+  ClogDetector clogs_;  // The sweep's.
 
   std::mutex inbox_mutex_;
   std::vector<Piece> new_pieces_;

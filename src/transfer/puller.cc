@@ -74,8 +74,7 @@ bool Puller::tick(Time now, Duration lateness) {
       ++context_.silent_sources;
       abandon(id, progress, PullResult::kUnreachable);
     } else if (source.should_ping(progress.started, progress.patience, now)) {
-      progress.links.front()->send(Ping{});
-      to_flush_.push_back(progress.links.front());
+      ping(source, progress);
     }
   }
   unlock_and_flush(std::move(lock));
@@ -213,6 +212,18 @@ std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint
     ++stripes_;
   }
   return chosen;
+}
+
+// On another lane too, since the source's thread for this one may be in a long call to its core.
+void Puller::ping(Source& source, const Progress& progress) {
+  const Urgency other = progress.lane == Urgency::kSmallRead ? Urgency::kSave : Urgency::kSmallRead;
+  if (source.lane(other).empty()) {
+    add_link(source, other);
+  }
+  for (const auto& link : {progress.links.front(), source.lane(other).front()}) {
+    link->send(Ping{});
+    to_flush_.push_back(link);
+  }
 }
 
 // If we wait for a core, the sources may too, and pulls begun afresh would only add to the load.

@@ -54,6 +54,7 @@ class Puller : private PullLink::Listener {
   Source& source_with_lane(const Peer& peer, Urgency lane);
   void add_link(Source& source, Urgency lane);
   std::shared_ptr<PullLink> choose_link(Source& source, Urgency lane, uint64_t full);
+  void ping(Source& source, const Progress& progress);
   Duration stretched(Duration patience) const;
   void abandon(PullId id, Progress& progress, PullResult why);
   void unlock_and_flush(std::unique_lock<std::mutex> lock);

@@ -59,6 +59,7 @@ void Source::sweep(Time now) {
   for (PullLinks& links : lanes_) {
     for (const auto& link : links) {
       link->wake_if_due(now);
+      link->retire_if_clogged();
     }
     while (!links.empty() && links.back()->bytes_awaited() == 0 &&
            now - links.back()->last_used() > (links.size() > 1 ? kKeepStripes : kKeepFirstLinks)) {

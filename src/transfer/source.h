@@ -31,7 +31,7 @@ class Source {
   bool is_silent(Duration patience) const;
   bool is_slow(Duration patience) const { return trickled_ > patience; }
 
-  // Wakes the links with a deadline past, and retires those that have long been idle.
+  // Wakes the links with a deadline past, and retires those that are clogged or long idle.
   void sweep(Time now);
 
   Time last_note{};

@@ -87,6 +87,16 @@ TEST_F(BadSourceTest, Trickles) {
   EXPECT_LT(sent, content_.size());
 }
 
+TEST_F(BadSourceTest, LosesALinkThatStaysCloggedThoughNoPullIsLeft) {
+  const Pull cancelled = pull();
+  RawPeer clogged = accept();
+  begin_chunk(clogged, content_.size());
+  receiver_.cancel(cancelled);
+  ASSERT_TRUE(clogged.is_closed_soon());
+  ASSERT_TRUE(
+      receiver_.eventually([&](const State&) { return receiver_.counters().connections == 0; }));
+}
+
 TEST_F(BadSourceTest, GoesOnSendingAfterACancel) {
   const Pull cancelled = pull();
   RawPeer source = accept();
