@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kPatienceWithAlternative = 25ms;
 // Those who give up on a relay all fall back on the holders, so that is done less lightly.
-constexpr Duration kPatienceWithRelay = 100ms;
+constexpr Duration kPatienceWithRelay = 400ms;
 constexpr Duration kPatienceAtLastResort = 1s;
 constexpr Duration kLongestWaitForRoom = 2s;
 
