@@ -120,18 +120,14 @@ def membership(rig: Rig, seconds: float):
                     rig.pause(0, 2)
 
 
-def lose_together(rig: Rig, machines: int, masters: int):
-    """Those machines and masters go at once, and come back with nothing."""
-    with contextlib.ExitStack() as stack:
-        victims = []
-        for fault in [process.kill_machine] * machines + [disk.wipe_disk] * masters:
-            victims += stack.enter_context(rig.inject(fault))
-        rig.await_service(avoiding=victims)
-
-
 def double_loss(rig: Rig, seconds: float):
+    """Two machines and two masters go at once, and come back with nothing."""
     for _ in rounds(rig, seconds):
-        lose_together(rig, machines=2, masters=2)
+        with contextlib.ExitStack() as stack:
+            victims = []
+            for fault in [process.kill_machine, disk.wipe_disk] * 2:
+                victims += stack.enter_context(rig.inject(fault))
+            rig.await_service(avoiding=victims)
 
 
 def disaster(rig: Rig, seconds: float):
@@ -170,11 +166,7 @@ def hot_prefix(rig: Rig, seconds: float):
     sleepers = rig.cluster.workers[:3]
     with rig.inject(process.stop, sleepers):
         for _ in rounds(rig, seconds):
-            # Through a slow link, the receiver is sure to be stopped with transfers under way.
-            receiver = rig.any(rig.cluster.owners)
-            with rig.inject(network.throttle, receiver):
-                rig.pause(0.5, 0.5)
-            with rig.inject(process.stop, [receiver]):
+            with rig.inject(network.stop_while_receiving):
                 rig.pause(TRANSFER_LEASE + 1, TRANSFER_LEASE + 2)
             wait_for("an eviction of the prefix", lambda: squeeze_prefix(rig))
             with rig.inject(process.kill_machine):

@@ -52,9 +52,9 @@ class Network:
             shell("nft", f"delete table {table}")
 
     @contextlib.contextmanager
-    def throttle(self, node: str, rate: str):
+    def throttle(self, node: str):
         """Slows what the node receives."""
-        shell(*f"tc qdisc add dev {node} root tbf rate {rate} burst 128k latency 50ms".split())
+        shell(*f"tc qdisc add dev {node} root tbf rate 20mbit burst 128k latency 50ms".split())
         try:
             yield
         finally:

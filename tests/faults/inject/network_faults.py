@@ -1,5 +1,6 @@
 """Faults of the network. They claim no process, so they combine with anything."""
 
+from faults.inject.process_faults import stop
 from faults.inject.rig import Rig
 
 # Bytes from the start of the TCP header: the first few fall on poolkv's own framing.
@@ -97,7 +98,15 @@ def spoil_new_connections(rig: Rig):
         yield nodes
 
 
-def throttle(rig: Rig, node=None):
-    node = node or rig.any(rig.cluster.daemons)
-    with rig.claim([node]), rig.cluster.network.throttle(node.name, "20mbit"):
+def throttle(rig: Rig):
+    node = rig.any(rig.cluster.daemons)
+    with rig.claim([node]), rig.cluster.network.throttle(node.name):
         yield [node]
+
+
+def stop_while_receiving(rig: Rig):
+    """Behind a slow link, the owner is stopped with transfers under way."""
+    owner = rig.any(rig.cluster.owners)
+    with rig.cluster.network.throttle(owner.name):
+        rig.pause(0.5, 0.5)
+        yield from stop(rig, [owner])

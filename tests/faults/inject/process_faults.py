@@ -54,8 +54,8 @@ def stop_worker(rig: Rig):
     yield from stop(rig, [rig.any(rig.cluster.workers)])
 
 
-def kill_machine(rig: Rig, owners: list | None = None):
-    owners = owners or rig.machine()
+def kill_machine(rig: Rig):
+    owners = rig.machine()
     with rig.claim(owners):
         rig.lose_pool(owners[0])
         with dead(owners):

@@ -75,7 +75,7 @@ class Rig:
 
     @contextlib.contextmanager
     def inject(self, fault, *arguments):
-        """Says whether the fault could be done, and heals it at the end."""
+        """Gives the victims, if the fault could be done, and heals it at the end."""
         name, began = fault.__name__, self.log.clock.earliest()
         with contextlib.ExitStack() as stack:
             try:
