@@ -60,6 +60,9 @@ const World& Simulation::run() {
     worker.stop_traffic();
   }
   await([this] { return what_is_unhealed(); });
+  if (world_.chance(0.25)) {
+    drain_all_but_one();
+  }
   use_and_empty_the_store();
   await([this] { return what_has_leaked(); });
   return world_;
@@ -180,6 +183,34 @@ void Simulation::await_success(Worker& worker, const std::string& call) {
     world_.run_for(2ms);
   }
   world_.require(worker.succeeded(), "after healing, " + call + " failed");
+}
+
+// The last owner may evict what it has no room for, but no value may leave with the others.
+void Simulation::drain_all_but_one() {
+  world_.log("draining all owners but one");
+  const auto leaving = std::span(cluster_.owners).first(owners_.size() - 1);
+  for (OwnerProcess* owner : leaving) {
+    owner->after(0ms, [owner] { owner->core().leave(); });
+  }
+  await([&]() -> std::string {
+    for (OwnerProcess* owner : leaving) {
+      if (owner->is_running() && owner->core().has_left()) {
+        owner->kill();
+      }
+    }
+    return std::ranges::any_of(leaving, &OwnerProcess::is_running) ? "a drain has not ended" : "";
+  });
+  world_.run_for(100ms);  // For the evictions that they had asked for.
+  oracle_.for_each_record([&](const protocol::Record& record) {
+    world_.require(protocol::names(record.holders, owners_.back().incarnation()),
+                   "a drain took the last copy of " + to_hex(record.value.key));
+  });
+  for (OwnerProcess* owner : leaving) {
+    if (!owner->is_running()) {
+      owner->start();
+    }
+  }
+  await([this] { return what_is_unhealed(); });
 }
 
 void Simulation::use_and_empty_the_store() {

@@ -91,15 +91,15 @@ void Repairer::repair(const Digest& key, Time now) {
     return;  // Silence alone never destroys a last copy: one of them may come back.
   }
   // With targets scarce, a copy that is gone matters more than one that is only draining.
-  std::optional<Incarnation> replaces;
-  for (const Incarnation holder : holders) {
-    if (must_go(holder) && (!replaces || roster.is_away(holder))) {
-      replaces = holder;
+  for (const bool away : {true, false}) {
+    for (const Incarnation holder : holders) {
+      const bool is_due = must_go(holder) && roster.is_away(holder) == away;
+      if (const auto target = is_due ? choose_target(*record, holder) : std::nullopt) {
+        leases_.send(*target, protocol::Repair{*record, holder});
+        under_way_[key] = now + kRepairTimeout;
+        return;
+      }
     }
-  }
-  if (const auto target = replaces ? choose_target(*record, *replaces) : std::nullopt) {
-    leases_.send(*target, protocol::Repair{*record, *replaces});
-    under_way_[key] = now + kRepairTimeout;
   }
 }
 

@@ -103,6 +103,7 @@ void ShardState::carry_out(const protocol::Adopt& adopt, Effect& effect) {
     *std::ranges::find(record.holders, adopt.replaces) = adopt.id.writer;
     count_copies(record.holders, +1);
     records_.put(record);
+    effect.record_changed = true;  // A holder that is draining waits to hear of the new one.
     effect.dismissed = adopt.replaces;
     effect.event = EventKind::kRepair;
     return WriteOutcome::kApplied;

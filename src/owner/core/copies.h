@@ -22,6 +22,7 @@ class Copies : private Tenants {
   size_t size() const { return copies_.size() - free_slots_.size(); }
   // For inspection only. Null if there is no such copy.
   const Copy* peek(WriteId value) const;
+  const std::deque<Copy>& by_slot() const { return copies_; }
 
   // Each of these gives an empty Hold if there is no such copy, or no slot for a new one.
   Hold at(SlotId slot);

@@ -227,11 +227,23 @@ void Owner::do_chores() {
 }
 
 bool Owner::has_left() const {
+  if (fleet_.is_live(context_.self)) {
+    return false;
+  }
   const Space& space = copies_.space();
-  const uint64_t kept =
-      space.bytes(Tenure::kSaved) + space.bytes(Tenure::kPinned) + space.bytes(Tenure::kPending);
-  return !fleet_.is_live(context_.self) &&
-         (kept == 0 || fleet_.live_machines() < context_.settings.replicas);
+  const size_t kept =
+      space.count(Tenure::kSaved) + space.count(Tenure::kPinned) + space.count(Tenure::kPending);
+  if (kept == 0 || fleet_.live_machines() == 0) {
+    return true;
+  }
+  // With fewer than R machines left not every copy can move, but each value's last one can.
+  const auto may_be_last = [&](const Copy& copy) {
+    return copy.role == Role::kSaved && !copy.ended &&
+           std::ranges::none_of(protocol::named(copy.holders),
+                                [&](Incarnation holder) { return fleet_.is_live(holder); });
+  };
+  return fleet_.live_machines() < context_.settings.replicas &&
+         std::ranges::none_of(copies_.by_slot(), may_be_last);
 }
 
 void Owner::set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid,

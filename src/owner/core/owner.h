@@ -41,7 +41,7 @@ class Owner {
 
   // Asks the masters to move this owner's values away.
   void leave() { fleet_.leave(); }
-  // Whether nothing is saved here any more, or nobody is left to take it.
+  // Whether nothing is saved here any more, or nothing that would be lost and can still be moved.
   bool has_left() const;
 
   void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);

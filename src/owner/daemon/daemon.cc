@@ -107,9 +107,9 @@ void Daemon::do_chores() {
   bool has_left = false;
   take_turn([&](Time) {
     core_.set_worker_facts(facts.workers, facts.oldest_lease_pid, facts.oldest_lease_seconds);
-    has_left = core_.has_left();
+    has_left = leave_by_ && core_.has_left();
   });
-  if (leave_by_ && has_left) {
+  if (has_left) {
     spdlog::info("stopping: nothing is left to move");
     loop_.stop();
   } else if (leave_by_ && Clock::now() >= *leave_by_) {

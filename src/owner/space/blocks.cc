@@ -76,11 +76,13 @@ void Blocks::end_move(SlotId slot, uint64_t to, bool moved) {
   enter_standing(slot);
 }
 
-uint64_t Blocks::value_bytes(Tenure tenure) const {
-  uint64_t sum = 0;
+Blocks::Totals Blocks::totals_of(Tenure tenure) const {
+  Totals sum;
   for (size_t standing = 0; standing < kStandings; ++standing) {
     if (tenure_of(static_cast<Standing>(standing)) == tenure) {
-      sum += totals_[standing].value_bytes;
+      sum.count += totals_[standing].count;
+      sum.value_bytes += totals_[standing].value_bytes;
+      sum.taken += totals_[standing].taken;
     }
   }
   return sum;

@@ -63,7 +63,8 @@ class Blocks {
 
   size_t count(Standing standing) const { return totals_[raw(standing)].count; }
   uint64_t taken(Standing standing) const { return totals_[raw(standing)].taken; }  // Padded.
-  uint64_t value_bytes(Tenure tenure) const;
+  size_t count(Tenure tenure) const { return totals_of(tenure).count; }
+  uint64_t value_bytes(Tenure tenure) const { return totals_of(tenure).value_bytes; }
   const Layout& layout() const { return layout_; }
 
  private:
@@ -73,6 +74,7 @@ class Blocks {
     uint64_t taken = 0;
   };
 
+  Totals totals_of(Tenure tenure) const;
   void enter_standing(SlotId slot);
   void leave_standing(SlotId slot);
 

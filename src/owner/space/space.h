@@ -51,6 +51,7 @@ class Space {
   // False if pinned and busy blocks leave no way to make room for `size`, however long one waits.
   bool can_make_room(uint32_t size) const;
 
+  size_t count(Tenure tenure) const { return blocks_.count(tenure); }
   uint64_t bytes(Tenure tenure) const;       // The values' own, without padding.
   protocol::OwnerLoad load(Time now) const;  // Without the incarnation.
 
