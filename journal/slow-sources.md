@@ -1,0 +1,32 @@
+# Telling a stopped source from a busy one
+
+**The problem.** A stopped source should cost about 25 ms, and then the other copy. But a relay
+answers late on purpose, a full link is slow, and a machine that is short of cores looks stopped.
+A false alarm wastes the bytes so far, and in a fan-out it sends a whole subtree to the holders.
+
+**The rules** (`src/transfer/source.cc`). A source that has been quiet for a fifth of the patience is
+pinged, on two lanes, and any byte on any link answers. One that sends less than 256 KiB of a chunk in
+a whole patience is too slow, unless many sources are filling our own link. Time in which the receiver
+itself was behind does not count, and the patience stretches when its own timer runs late.
+
+**What went wrong on the way:**
+
+- The first switch took 93 ms. The patience included TCP's smoothed round trip, and a stopped
+  process's kernel delays its acknowledgements by 40 ms. With the least round trip it takes 31 to 33.
+- `poolkv-bench fanout`, with 128 owners and 5,000 threads on one machine, found the false alarms.
+  The first and last rows are from a heavily loaded machine:
+
+  | Patience with a relay | Failed pulls, in 100 | Most copies of a block from one owner |
+  |---|---|---|
+  | 25 ms, as with a holder (`0d46096`) | 117 | 99 |
+  | 100 ms, stretched under load (`a6ab0e6`, a quiet machine) | 11 to 14 | 15 to 21 |
+  | 400 ms, stretched (`6c717fd`) | 0.2 to 0.6 | 5 |
+
+  Pinging on a second lane, in case the first one's thread was in the core, made no clear difference:
+  whole processes went without a core for 200 ms. The price of 400 ms is paid by the children of a
+  relay that has really stopped, once on each host. The fifth copy is a holder's: one for the put, two
+  for its own children, and two for those that gave up on the other holder. To do better, the leader
+  would have to name a new parent.
+- A relay declined asks after waiting 1 s, which a long prefix on slow links can exceed. Now 4 s.
+- The fault tests flipped a bit in a handshake's window scale. That link trickled for ever: its pulls
+  gave up, but it stayed open, and every put was refused. A clogged link is now closed (`dc42814`).
