@@ -6,6 +6,11 @@
 #include <csignal>
 
 namespace poolkv::bench {
+namespace {
+
+constexpr size_t kStartedAtOnce = 24;
+
+}  // namespace
 
 Crew::Crew(const Store& store, Stage& stage, Layout layout, uint32_t threads)
     : store_(store),
@@ -15,6 +20,14 @@ Crew::Crew(const Store& store, Stage& stage, Layout layout, uint32_t threads)
       workers_(scripts_.size()) {
   for (size_t worker = 0; worker < workers_.size(); ++worker) {
     start(worker);
+    // A peer's client can time out while hundreds of others load and touch their memory.
+    if (worker >= kStartedAtOnce) {
+      const size_t earlier = worker - kStartedAtOnce;
+      while (stage_.phases[earlier] == Stage::Phase::kConnecting &&
+             workers_[earlier]->is_running()) {
+        sleep_until(Clock::now() + 1ms);
+      }
+    }
   }
 }
 
