@@ -28,6 +28,8 @@ def test_a_rolling_restart_under_the_main_job(start_cluster, tmp_path):
     report = tmp_path / "report.json"
     job = [BIN / "poolkv-bench", "replay", "--workload", "chat", "--dir", cluster.dir]
     job += ["--duration", SECONDS, "--load", LOAD, "--json", report]
+    # Each thread reserves up to half of its worker's budget, so more than two could overstep it.
+    job += ["--workers", 8, "--threads", 2]
     with cluster.following_events() as events, subprocess.Popen(map(str, job)) as load:
         wait_until(lambda: sum(o["puts"] for o in cluster.status()["owners"]) > 200, "it runs")
         nodes = cluster.masters + cluster.owners

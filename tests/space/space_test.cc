@@ -148,6 +148,14 @@ TEST(Space, LeasesThatFillThePoolRefuseUntilOneEnds) {
   }
 }
 
+TEST(Space, PutsThatAreUndecidedThroughAFailoverAreWaitedFor) {
+  TestPool pool(64 * kMiB);
+  while (pool.try_add(kMiB, Tenure::kPending)) {
+  }
+  EXPECT_FALSE(pool.add(kMiB, Tenure::kSaved));
+  EXPECT_GT(pool.longest_wait(), 2s);
+}
+
 TEST(Space, AnOutageOfTheMastersDoesNotEmptyThePool) {
   TestPool pool(256 * kMiB);
   fill(pool, 500, kMiB, Tenure::kSaved);

@@ -10,6 +10,8 @@ constexpr uint64_t kBlocksPerSearch = 4096;
 constexpr Duration kLookAgainAfter = 1ms;
 // Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
 constexpr Duration kHopelessAfter = 100ms;
+// After a failover or a fence, though, puts stay undecided for a serving lease or two.
+constexpr Duration kHopelessAmongPutsAfter = 3s;
 
 bool is_on_its_way_out(const Block& block) {
   return block.moving || block.standing == Standing::kSpare || block.standing == Standing::kAsked;
@@ -74,8 +76,10 @@ void Clearing::note_allocated(uint64_t size) {
 }
 
 bool Clearing::is_hopeless(uint64_t size, Time now) const {
+  const Duration patience =
+      blocks_.taken(Standing::kPending) > 0 ? kHopelessAmongPutsAfter : kHopelessAfter;
   return stuck_ && size >= stuck_->size && stuck_->swept >= blocks_.layout().bytes() &&
-         now - stuck_->since >= kHopelessAfter && !sweep(sweep_from_, {size, true}).window;
+         now - stuck_->since >= patience && !sweep(sweep_from_, {size, true}).window;
 }
 
 // Tries to grow each of the largest rooms that are too small, upwards and downwards.
