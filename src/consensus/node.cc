@@ -134,7 +134,7 @@ Time Node::poll(Time now) {
 }
 
 void Node::tick(Time now) {
-  const Duration lateness = now - next_tick_;
+  const Duration lateness = ticks_ == 0 ? 0s : now - next_tick_;  // Reading the disk does not count.
   if (lateness > kOwnStall) {
     context_.awake_since = now;
   }
