@@ -10,7 +10,6 @@ from pathlib import Path
 
 from faults.check import promises, report
 from faults.check.history import History
-from faults.inject.network_faults import spoil_new_connections
 from faults.record import audit, clock
 from faults.record.log import Log
 from faults.record.store import RecordedStore
@@ -21,7 +20,7 @@ from faults.run import run
 from faults.scenarios import FAULTS, SCENARIOS, storm
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
-FAULTS_BY_NAME = {fault.__name__: fault for fault in [*FAULTS, spoil_new_connections]}
+FAULTS_BY_NAME = {fault.__name__: fault for fault in FAULTS}
 
 
 def open_log(options, name: str) -> Log:

@@ -48,6 +48,7 @@ DISRUPTIVE = [
     network.reset_connections,
     network.lose_packets,
     network.flip_bytes,
+    network.spoil_new_connections,
     network.throttle,
     disk.cut_all_power,
     disk.kill_all_and_damage_one,
