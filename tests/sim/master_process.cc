@@ -4,6 +4,31 @@
 
 namespace poolkv::sim {
 
+namespace {
+
+bool has_lookup(ByteSpan batch) {
+  bool found = false;
+  std::ignore = decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
+    const auto* request = std::get_if<protocol::ShardRequest>(&message);
+    found |= request != nullptr && std::holds_alternative<protocol::Lookup>(request->body);
+  });
+  return found;
+}
+
+// Enough requests to fill a master's queue. They are for no shard, so they change nothing.
+ByteSpan flood() {
+  static const Bytes bytes = [] {
+    Bytes batch;
+    for (size_t count = 0; count < master::Master::kMostQueued; ++count) {
+      encode(protocol::ToMaster{protocol::ShardRequest{.body = protocol::Touch{}}}, batch);
+    }
+    return batch;
+  }();
+  return bytes;
+}
+
+}  // namespace
+
 // Shows the oracle each entry on its way to the real state machine.
 class MasterProcess::Witness : public consensus::StateMachine {
  public:
@@ -61,6 +86,10 @@ std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive
 }
 
 void MasterProcess::on_batch(LinkId link, ByteSpan batch) {
+  if (batches_to_swamp_ > 0 && has_lookup(batch)) {
+    --batches_to_swamp_;
+    world_.require(master_->on_batch(link, flood(), clock()), "a master could not read a flood");
+  }
   world_.require(master_->on_batch(link, batch, clock()), "a master could not read a batch");
 }
 

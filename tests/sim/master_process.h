@@ -20,6 +20,8 @@ class MasterProcess : public Process,
   protocol::MasterInfo info() const;
   consensus::MemoryDisk& disk() { return disk_; }
   void stall_disk(bool stalled);
+  // The next `batches` that have a lookup find the master's queue full.
+  void swamp(int batches) { batches_to_swamp_ = batches; }
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
@@ -52,6 +54,7 @@ class MasterProcess : public Process,
   consensus::MemoryDisk disk_;
   bool is_disk_stalled_ = false;
   bool is_syncing_ = false;
+  int batches_to_swamp_ = 0;
   std::optional<consensus::Node> node_;
   std::optional<master::Master> master_;
   std::map<GroupId, std::unique_ptr<consensus::StateMachine>> witnesses_;

@@ -35,6 +35,7 @@ void Nemesis::strike() {
       &Nemesis::restart_master, &Nemesis::restart_master,
       &Nemesis::hinder_disk,    &Nemesis::restart_all_masters,
       &Nemesis::replace_master, &Nemesis::replace_master,
+      &Nemesis::swamp_master,
   };
   if (!mean_gap_) {
     return;
@@ -181,6 +182,12 @@ void Nemesis::spoil_disk(MasterProcess& master) {
     master.disk().corrupt(world_.random);
     undo_later("corrupt disk on " + master.name(), [] {});
   }
+}
+
+void Nemesis::swamp_master() {
+  MasterProcess& master = any_master();
+  master.swamp(3);
+  undo_later("swamp " + master.name(), [&master] { master.swamp(0); });
 }
 
 void Nemesis::hinder_disk() {

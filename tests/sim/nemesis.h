@@ -36,6 +36,7 @@ class Nemesis {
   void replace_master() { operator_.replace(any_master()); }
   void spoil_disk(MasterProcess& master);
   void hinder_disk();
+  void swamp_master();
 
   Cluster& cluster_;
   World& world_;

@@ -224,10 +224,10 @@ void Simulation::use_and_empty_the_store() {
     worker.read({keys[index]}, protocol::ReadMode::kEach, kCalmTimeout);
     await_success(worker, "a get");
     if (index < workers_.size()) {
-      worker.put(keys[index], false, false, kCalmTimeout);
+      worker.put({keys[index]}, false, false, kCalmTimeout);
       await_success(worker, "a put");
     }
-    worker.erase(keys[index], kCalmTimeout);
+    worker.erase({keys[index]}, kCalmTimeout);
     await_success(worker, "a delete");
   }
 }

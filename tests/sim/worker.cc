@@ -43,19 +43,29 @@ void Worker::take_turn() {
 void Worker::make_random_call() {
   const bool is_hot = world_.chance(0.6);
   const std::vector<Digest>& keys = is_hot ? keys_.hot : keys_.cold;
-  const size_t first = world_.random.below(keys.size());
   const Duration timeout = world_.between(5ms, world_.chance(0.3) ? 3s : 300ms);
   const double kind = world_.random.fraction();
   if (kind < (is_hot ? 0.2 : 0.5)) {
-    put(keys[first], is_hot && world_.chance(0.3), world_.chance(0.3), timeout);
+    const bool pin = is_hot && world_.chance(0.3);
+    const bool if_absent = world_.chance(0.3);
+    put(draw_batch(keys, 0.1), pin, if_absent, timeout);
   } else if (kind > 0.94) {
-    erase(keys[first], timeout);
+    erase(draw_batch(keys, 0.1), timeout);
   } else {
-    const size_t count = world_.chance(0.6) ? 1 : 1 + world_.random.below(5);
-    const auto chain = std::span(keys).subspan(first, std::min(count, keys.size() - first));
     const auto mode = static_cast<ReadMode>(world_.random.below(world_.chance(0.3) ? 3 : 2));
-    read({chain.begin(), chain.end()}, mode, timeout);
+    read(draw_batch(keys, 0.4), mode, timeout);
   }
+}
+
+// Mostly a run of neighbours, like a chain, but a key may come twice.
+std::vector<Digest> Worker::draw_batch(const std::vector<Digest>& keys, double chance_of_many) {
+  const size_t count = world_.chance(chance_of_many) ? 1 + world_.random.below(5) : 1;
+  std::vector<Digest> batch;
+  for (size_t at = world_.random.below(keys.size()); at < keys.size() && batch.size() < count;
+       at += world_.chance(0.1) ? 0 : 1) {
+    batch.push_back(keys[at]);
+  }
+  return batch;
 }
 
 void Worker::look_after_owner() {
@@ -89,10 +99,7 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
 }
 
 void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
-  std::vector<Oracle::Version> floors;
-  for (const Digest& key : keys) {
-    floors.push_back(cluster_.oracle.seen(key));
-  }
+  const std::vector<Oracle::Version> floors = floors_of(keys);
   if (keys.size() == 1 && mode != ReadMode::kProbe && world_.chance(0.8)) {
     if (const auto entry = pool_->hit(id_, keys[0], owner_.clock())) {
       ++world_.tally.operations;
@@ -139,50 +146,75 @@ void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Ex
                });
 }
 
-void Worker::put(const Digest& key, bool pin, bool if_absent, Duration timeout) {
-  // A few sizes only, so that a recycled slot is likely to be refilled with one of the same size.
-  const uint32_t size = world_.chance(0.5) ? 4096 : 8 + 1500 * world_.random.below(9);
-  const Oracle::Version floor = cluster_.oracle.seen(key);
-  const Time deadline = owner_.clock() + timeout;
-  call(protocol::Reserve{{}, deadline, {size}}, [=, this](const WorkerReply& reply) {
-    const protocol::Reservation slot = std::get<protocol::Reserved>(reply).reservations.at(0);
-    if (slot.outcome != WriteOutcome::kApplied) {
-      return;
+void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout) {
+  protocol::Reserve request{{}, owner_.clock() + timeout};
+  for (size_t index = 0; index < keys.size(); ++index) {
+    // A few sizes only, so that a recycled slot is likely to be refilled with one of the same size.
+    request.sizes.push_back(world_.chance(0.5) ? 4096 : 8 + 1500 * world_.random.below(9));
+  }
+  call(request, [=, this, floors = floors_of(keys)](const WorkerReply& reply) {
+    protocol::Commit filled{{}, request.deadline, pin, if_absent};
+    std::vector<Attempt> attempts;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const protocol::Reservation slot = std::get<protocol::Reserved>(reply).reservations.at(index);
+      if (slot.outcome != WriteOutcome::kApplied) {
+        continue;
+      }
+      const Oracle::Tag tag = cluster_.oracle.begin_put(keys[index], request.sizes[index], pin);
+      const MutableByteSpan buffer = pool_->bytes(slot.extent);
+      Oracle::fill(tag, buffer);
+      if (!mean_pause_ || world_.chance(0.97)) {
+        filled.slots.push_back({slot.slot, keys[index], crc32c(buffer)});
+        attempts.push_back({tag, floors[index]});
+      } else if (owner_.run() == owner_run_) {
+        owner_.request(id_, protocol::Abandon{{slot.slot}});
+      }
     }
-    const Oracle::Tag tag = cluster_.oracle.begin_put(key, size, pin);
-    const MutableByteSpan buffer = pool_->bytes(slot.extent);
-    Oracle::fill(tag, buffer);
-    if (!mean_pause_ || world_.chance(0.97)) {
-      commit({{}, deadline, pin, if_absent, {{slot.slot, key, crc32c(buffer)}}}, tag, floor);
-    } else if (owner_.run() == owner_run_) {
-      owner_.request(id_, protocol::Abandon{{slot.slot}});
-    }
-  });
-}
-
-void Worker::commit(const protocol::Commit& request, Oracle::Tag tag, Oracle::Version floor) {
-  call(request, [=, this, key = request.slots[0].key](const WorkerReply& reply) {
-    const WriteOutcome outcome = std::get<protocol::WriteDone>(reply).outcomes.at(0);
-    succeeded_ = outcome == WriteOutcome::kApplied || outcome == WriteOutcome::kAlreadyThere;
-    if (outcome == WriteOutcome::kApplied) {
-      cluster_.oracle.saw_saved(tag, floor + 1);
-    } else if (outcome != WriteOutcome::kUnknown) {
-      cluster_.oracle.saw_refusal(tag);
-    }
-    if (outcome == WriteOutcome::kAlreadyThere) {
-      cluster_.oracle.saw_presence(key, floor, true);
+    if (!attempts.empty()) {
+      commit(filled, attempts);
     }
   });
 }
 
-void Worker::erase(const Digest& key, Duration timeout) {
-  call(protocol::Erase{{}, owner_.clock() + timeout, {key}},
-       [=, this, floor = cluster_.oracle.seen(key)](const WorkerReply& reply) {
-         succeeded_ = std::get<protocol::WriteDone>(reply).outcomes.at(0) == WriteOutcome::kApplied;
-         if (succeeded_) {
-           cluster_.oracle.saw_presence(key, floor, false);
+void Worker::commit(const protocol::Commit& request, const std::vector<Attempt>& attempts) {
+  call(request, [=, this](const WorkerReply& reply) {
+    succeeded_ = true;
+    for (size_t index = 0; index < attempts.size(); ++index) {
+      const auto [tag, floor] = attempts[index];
+      const WriteOutcome outcome = std::get<protocol::WriteDone>(reply).outcomes.at(index);
+      succeeded_ &= outcome == WriteOutcome::kApplied || outcome == WriteOutcome::kAlreadyThere;
+      if (outcome == WriteOutcome::kApplied) {
+        cluster_.oracle.saw_saved(tag, floor + 1);
+      } else if (outcome != WriteOutcome::kUnknown) {
+        cluster_.oracle.saw_refusal(tag);
+      }
+      if (outcome == WriteOutcome::kAlreadyThere) {
+        cluster_.oracle.saw_presence(request.slots[index].key, floor, true);
+      }
+    }
+  });
+}
+
+void Worker::erase(const std::vector<Digest>& keys, Duration timeout) {
+  call(protocol::Erase{{}, owner_.clock() + timeout, keys},
+       [=, this, floors = floors_of(keys)](const WorkerReply& reply) {
+         succeeded_ = true;
+         for (size_t index = 0; index < keys.size(); ++index) {
+           if (std::get<protocol::WriteDone>(reply).outcomes.at(index) == WriteOutcome::kApplied) {
+             cluster_.oracle.saw_presence(keys[index], floors[index], false);
+           } else {
+             succeeded_ = false;
+           }
          }
        });
+}
+
+std::vector<Oracle::Version> Worker::floors_of(const std::vector<Digest>& keys) {
+  std::vector<Oracle::Version> floors;
+  for (const Digest& key : keys) {
+    floors.push_back(cluster_.oracle.seen(key));
+  }
+  return floors;
 }
 
 }  // namespace poolkv::sim

@@ -27,19 +27,25 @@ class Worker {
   bool succeeded() const { return succeeded_; }
 
   void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout);
-  void put(const Digest& key, bool pin, bool if_absent, Duration timeout);
-  void erase(const Digest& key, Duration timeout);
+  void put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout);
+  void erase(const std::vector<Digest>& keys, Duration timeout);
 
  private:
   using OnReply = std::function<void(const protocol::WorkerReply&)>;
+  struct Attempt {
+    Oracle::Tag tag = 0;
+    Oracle::Version floor = 0;
+  };
 
   void take_turn();
   void make_random_call();
+  std::vector<Digest> draw_batch(const std::vector<Digest>& keys, double chance_of_many);
   void look_after_owner();
   void call(protocol::WorkerRequest request, OnReply on_reply);
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent);
-  void commit(const protocol::Commit& request, Oracle::Tag tag, Oracle::Version floor);
+  void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts);
+  std::vector<Oracle::Version> floors_of(const std::vector<Digest>& keys);
 
   Cluster& cluster_;
   World& world_;

@@ -7,7 +7,6 @@ namespace poolkv::master {
 
 namespace {
 
-constexpr size_t kMostQueued = 65536;
 constexpr std::ptrdiff_t kServedPerPoll = 8192;
 
 }  // namespace

@@ -20,6 +20,8 @@ class Host {
 // All of a master's decisions, with no I/O, clock or randomness of its own. One thread.
 class Master : public consensus::Application {
  public:
+  static constexpr size_t kMostQueued = 65536;  // Lookups beyond these are answered Busy.
+
   // `fresh_secret` becomes the fleet's if this master is the root's first leader.
   Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
          uint64_t seed);
