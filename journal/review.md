@@ -14,3 +14,9 @@ at a random moment and never asked `has_left`.
 A quarter of the simulator's seeds now end by draining all owners but one. Before the fixes, 3 of the
 first 100 seeds failed with "a drain took the last copy". The third bug has no test: the oracle tells
 values apart by their bytes.
+
+## Looked for, and not found
+
+The simulator's workers now also write and delete in batches and repeat keys, and a new fault fills a
+master's queue so that it answers `Busy`. That found nothing in 2,000 seeds. It does reach the path:
+an owner changed to take `Busy` for `Missing` failed 10 of 43 seeds.
