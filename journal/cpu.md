@@ -26,6 +26,8 @@ it, but its threads inherit the timer slack that the process has when the runtim
 the masters took 0.21 to 0.24 cores, against 0.28 to 0.35 (three pairs of runs, side by side). The
 monitor only preempts long goroutines and takes idle processors back, and neither is urgent here.
 
-**Not tried.** An eviction has a commit of its own, with a sync on each master. Letting evictions
-ride with the next put should save about half of the masters' rounds at moderate loads, but delays
-the room that a fetch may be waiting for.
+**Tried and dropped.** An eviction has a commit of its own, with a sync on each master. A trial let
+evictions that nobody awaited ride with the next commit of any shard, for up to 10 ms. On the
+conversation trace the masters then took 2.1 cores at load 90, against 1.9 at load 70 without it. The
+two were never run at the same load, the gain looked like 2% of the whole at best, and it delays room
+that a fetch may soon want. It was not committed.
