@@ -23,8 +23,9 @@ def start_workers(cluster: Cluster, scenario: Scenario, record: Path, seed: int)
             cluster.add_worker(owner, *flags, "--seed", seed)
 
     def complaint():
-        busy = sum('"return"' in path.read_text() for path in record.glob("o*w*.jsonl"))
-        return busy < len(cluster.workers) and f"only {busy} have had an answer"
+        logs = (path.read_text() for path in record.glob("o*w*.jsonl"))
+        busy = sum('"return"' in log.partition('"started"')[2] for log in logs)
+        return busy < len(cluster.workers) and f"only {busy} are at work"
 
     wait_for("the workers", complaint)
 

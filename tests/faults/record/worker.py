@@ -32,12 +32,11 @@ def work(
 
     running = [threading.Thread(target=run, args=[index]) for index in range(threads)]
     deadline = time.monotonic() + seconds
+    # A call cannot keep its timeout while its process is stopped, so such times are written down.
+    awake = store.log.clock.earliest()
     for thread in running:
         thread.start()
     store.log.write("started", threads=threads)
-
-    # A call cannot keep its timeout while its process is stopped, so such times are written down.
-    awake = store.log.clock.earliest()
     while any(thread.is_alive() for thread in running):
         time.sleep(HEARTBEAT)
         asleep, awake = awake, store.log.clock.earliest()

@@ -1,0 +1,70 @@
+# The independent check
+
+**The problem.** Tests by the code's authors share its blind spots, and the simulator runs neither
+the client, the daemons, TCP nor a file system. So [tests/faults](../tests/faults) and the models
+`grants.pml` and `put.pml` were made from the promises, the documents and the programs' output,
+without reading the implementation.
+
+## What it found
+
+| | Found by | Outcome |
+|---|---|---|
+| **A stale read.** A worker in a time namespace compared its owner's lease deadline with a shifted clock. With the owner stopped, it read the old value after the overwrite was acknowledged | by hand, with `unshare --time --boottime -3` | such a worker is refused (c1e7f0a) |
+| **An owner that never came back.** A flipped bit in a SYN's window scale left a control link that moved 300 bytes a second. Keepalives got through, so nobody closed it | `flip_bytes`, once | a link that trickles is closed (b75113d) |
+| **Every put refused, with a healthy status.** The same on links between owners, which the first fix had missed | `spoil_new_connections`, written to do that damage on purpose: 2 seeds of 3 | dc42814 |
+| Owners of a fleet whose masters were all formatted anew waited for ever, and said nothing | by hand | they exit with status 3 (c6ee452) |
+| With about 12 runnable threads for each core, masters kept deposing each other for over a minute with no fault in force. No answer was wrong | 2 runs on an overloaded machine | open: masters need cores |
+
+Writing the models showed eight rules that the first draft of the protocol left out, each good for a
+stale read, a false `Refused` or a leak. They were in the code before it first ran. Among them: a
+clearing covers a fence only once that owner's lease has run out; a get that joins an earlier lookup
+needs the lease to hold still; a fenced writer must say `OutcomeUnknown`. They are now `BREAK`
+variants. The grants model has 3,150,516 states and 17 rules, the put model 43,580 and 12.
+
+Tried by hand, and sound: a view that outlives its client or all its process's descriptors; an owner
+or a worker in another pid namespace; another master's disk; one disk formatted by mistake, also with
+all masters restarting; 150,000 pinned values and one of 64 MiB through three rounds of a killed
+owner and a wiped master.
+
+## Can it fail?
+
+Daemons from `PRESET=sabotage`, each run with one safeguard off (`POOLKV_WITHOUT`):
+
+| Without | Scenario | Violations |
+|---|---|---|
+| `await-revocations` | `network` | 32 keys not linearizable |
+| `await-old-leases` | `network` | 12 |
+| `leader-lease` | `network` | 8 |
+| `void-old-epochs` | `network` | 4 |
+| `fresh-not-found` | `network` | 2 |
+| `honour-read-leases` | `processes` | 655 held views changed, 403 reads of wrong bytes |
+| `await-all-copies` | `owner-storm` | 5 saved keys could never be read |
+| `apply-once` | `network` | 10 saved keys could never be read |
+| `check-route` | `stale-routes` | no put succeeds at all, which shows little |
+| `withhold-vote` | `disks` | 1 saved key could never be read; an earlier `master-storm` showed nothing |
+| `keep-undecided`, `check-incarnation` | two storms each | **not caught**; the simulator catches both |
+
+## Choices
+
+- **Unknown outcomes are tokens, not open-ended operations.** A storm leaves thousands, and each
+  open-ended one can double Porcupine's search. A put that somebody read ends at that read; the rest
+  are spent only by a step that needs one. That is a little lenient, so one family of keys is pinned
+  and never deleted, and has no excuse at all.
+- **An eviction is matched by key and size**, and sizes are random, so it excuses one value and not
+  every later not-found of its key.
+- **Half the workers are hasty**, with timeouts from 0.1 to 100 ms. With 1 s alone, a cut-off host's
+  threads all wait on writes during the one second in which a stale read could happen.
+- **Power loss on one machine** is ext4's shutdown call on a loop device. SIGKILL keeps the page
+  cache, and would pass with no `fdatasync` at all.
+- A wrong guess: the first sabotage runs caught nothing, which looked like a blind checker. Those
+  daemons had been built before they read the switch.
+
+## The runs
+
+While the system was still changing, on one machine: 61 runs, three of them with AddressSanitizer's
+daemons; 10,220,156 operations and 2,286 faults. Four failed as told above. On 14 machines, at 02aeffa:
+1,591,728 operations and 38 faults, with no violation.
+
+Two false alarms were the harness's own. A worker that started while its owner was down gave up at
+once. And a worker that was stopped while it was still starting its threads did not write that stall
+down, so its calls seemed to take 30 s; faults now begin only once every worker is at work.
