@@ -134,7 +134,8 @@ Time Node::poll(Time now) {
 }
 
 void Node::tick(Time now) {
-  const Duration lateness = ticks_ == 0 ? 0s : now - next_tick_;  // Reading the disk does not count.
+  const Duration lateness =
+      ticks_ == 0 ? 0s : now - next_tick_;  // Reading the disk does not count.
   if (lateness > kOwnStall) {
     context_.awake_since = now;
   }
