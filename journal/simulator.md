@@ -26,16 +26,22 @@ be needed. And a dead owner's workers go on hitting its index for a while.
 |---|---|---|
 | A group had no leader, for good, after a majority of masters restarted | 7 of the first 100 | two ways in which recovery got stuck: [rejoin.md](rejoin.md) (126dc4b) |
 | A cached copy outlived its deleted key | 447 and 508, at a070174 | The audit after a new epoch skipped copies that were still being fetched. Such a copy was never served, but never freed either. |
+| A removed master kept a replica for ever | 86940, alone in 100,800, at 3aa596d | It had lost its disk, and its group had moved on to a leader that it had never heard from, so nobody dismissed it. It now meets the voters that other replicas name. |
 
-The second had stopped showing by the time that we looked, since other changes had shifted the seeds.
+The cached copy had stopped showing by the time that we looked, since other changes had shifted the seeds.
 It was traced by building the old commit, and the fix was tried there first. A seed that passes today
 says nothing about a failure that it showed yesterday.
 
-It found no wrong answer. That is only believable because of the next table.
+That run of 100,800 seeds had 1.26 million faults, 197 million operations, 39 million committed puts,
+5.6 million evictions and 4.1 million repairs. A seed takes about 0.15 s of one core.
+
+It found no wrong answer. It also missed the loss of values in a drain that
+[reading found](review.md), since no seed drained most of the owners until then. A clean run is only believable because of the next table.
 
 ## Switching safeguards off
 
-In a `sabotage` build, `POOLKV_WITHOUT` switches one off, and CI expects the simulator to notice.
+In a `sabotage` build, `POOLKV_WITHOUT` switches one off, and CI expects the simulator to notice. The
+seeds are those of its first version.
 
 | Without | Caught as | At seed |
 |---|---|---|

@@ -30,3 +30,10 @@ itself was behind does not count, and the patience stretches when its own timer 
 - A relay declined asks after waiting 1 s, which a long prefix on slow links can exceed. Now 4 s.
 - The fault tests flipped a bit in a handshake's window scale. That link trickled for ever: its pulls
   gave up, but it stayed open, and every put was refused. A clogged link is now closed (`dc42814`).
+
+## A busy receiver never noticed a trickle
+
+Under the thread sanitizer on loaded cores, a source that sent 10 bytes every 2 ms was never given
+up. Each moment in which the receiver was behind set the measure of the source's pace back to zero,
+and a busy receiver has such a moment in every 300 ms. Those moments are now left out of the count,
+as they already were for silence.

@@ -68,6 +68,10 @@ void Replica::on(MasterId /*from*/, const Admit& admit, Time now) {
 }
 
 void Replica::on(MasterId from, Answer& answer, Time /*now*/) {
+  // The group may have moved on without this replica, to a leader that it has never heard from.
+  for (const MasterId voter : answer.standing.voters) {
+    context_.peers.meet(voter);
+  }
   rejoin_.on_answer(from, std::move(answer));
 }
 

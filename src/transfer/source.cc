@@ -47,8 +47,11 @@ bool Source::should_ping(Time since, Duration patience, Time now) {
 }
 
 void Source::measure(uint64_t bytes_from_all, size_t sources, Time now) {
-  measure_silence(now);
-  measure_pace(bytes_from_all, sources, now);
+  // Time in which the receiver was behind counts against no source: a ping may not even have left.
+  const Duration interval = std::min(now - std::exchange(measured_at_, now), 2 * kTickInterval);
+  const Duration counted = is_receiver_behind() ? Duration{} : interval;
+  measure_silence(counted);
+  measure_pace(bytes_from_all, sources, counted);
 }
 
 bool Source::is_silent(Duration patience) const {
@@ -69,38 +72,36 @@ void Source::sweep(Time now) {
   }
 }
 
-// Time in which the receiver was behind does not count: the ping may not even have left.
-void Source::measure_silence(Time now) {
-  const Duration interval = now - std::exchange(measured_at_, now);
-  if (!awaits_pong() || is_receiver_behind()) {
+void Source::measure_silence(Duration counted) {
+  if (!awaits_pong()) {
     return;
   }
-  silence_ += std::min(interval, 2 * kTickInterval);
+  silence_ += counted;
   for (const auto& link : std::views::join(lanes_)) {
     round_trip_ = std::max(round_trip_, link->round_trip());
   }
 }
 
 // Only time within a chunk counts: between chunks, the source may be waiting for bytes itself.
-void Source::measure_pace(uint64_t bytes_from_all, size_t sources, Time now) {
+void Source::measure_pace(uint64_t bytes_from_all, size_t sources, Duration counted) {
   uint64_t bytes = 0;
   bool is_within_chunk = false;
   for (const auto& link : std::views::join(lanes_)) {
     bytes += link->bytes_received();
     is_within_chunk |= link->is_within_chunk();
   }
-  const Mark mark = kept_up_.value_or(Mark{now, bytes, bytes_from_all});
+  const Mark mark = kept_up_.value_or(Mark{bytes, bytes_from_all});
   const uint64_t brought = bytes - mark.bytes;
   const uint64_t brought_by_all = bytes_from_all - mark.bytes_from_all;
   // Many sources that fill our own link get little through each, and none is to blame.
   const bool has_its_share =
       brought_by_all >= kLeastPace && brought * sources * 4 >= brought_by_all;
-  if (!is_within_chunk || brought >= kLeastPace || has_its_share || is_receiver_behind()) {
+  if (!is_within_chunk || brought >= kLeastPace || has_its_share) {
     kept_up_.reset();
     trickled_ = {};
   } else {
+    trickled_ += kept_up_ ? counted : Duration{};
     kept_up_ = mark;
-    trickled_ = now - mark.time;
   }
 }
 

@@ -39,13 +39,12 @@ class Source {
  private:
   // When the source was last seen to keep up, and the counts of bytes then.
   struct Mark {
-    Time time;
     uint64_t bytes = 0;
     uint64_t bytes_from_all = 0;
   };
 
-  void measure_silence(Time now);
-  void measure_pace(uint64_t bytes_from_all, size_t sources, Time now);
+  void measure_silence(Duration counted);
+  void measure_pace(uint64_t bytes_from_all, size_t sources, Duration counted);
   bool is_receiver_behind() const;
   Time last_heard() const;
   bool awaits_pong() const { return pinged_at_ > last_heard(); }
