@@ -13,3 +13,7 @@ tree from `debootstrap --variant=minbase`, with only `make`, `git` and certifica
 
 All of clang-tidy's `bugprone` checks took 13 s for one file, and what we read of their findings was
 style. `.clang-tidy` lists the ones that find bugs: 7 CPU-minutes for all of `make lint`.
+
+One test run failed because two clusters that started together picked the same port: each was free
+when tried, and stayed unclaimed until its daemon listened. `poolkv up` now takes whole blocks of
+ports, and guards each until its nodes are running.

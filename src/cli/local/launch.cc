@@ -149,7 +149,8 @@ Result<Cluster> launch(LaunchOptions options) {
   if (auto cleared = clear_out(options.dir); !cleared) {
     return cleared.error();
   }
-  Cluster cluster = plan_cluster(options);
+  PortPicker ports;
+  Cluster cluster = plan_cluster(options, ports);
   if (auto done = bring_up(cluster, options); !done) {
     (void)stop(cluster);  // The first error is the one to tell.
     return done.error();

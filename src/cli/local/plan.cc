@@ -5,34 +5,8 @@
 
 #include <filesystem>
 
-#include "net/socket.h"
-
 namespace poolkv::local {
 namespace {
-
-// Below the range that the kernel lends to outgoing connections, so that a stopped node's port is
-// still free when it comes back.
-constexpr unsigned kFirstPort = 10'000;
-constexpr unsigned kPorts = 22'000;
-
-// Each port stays taken while this exists, so none is picked twice.
-class PortPicker {
- public:
-  std::string pick(const std::string& host) {
-    std::string address;
-    for (unsigned attempt = 0; attempt < kPorts; ++attempt) {
-      address = fmt::format("{}:{}", host, kFirstPort + entropy() % kPorts);
-      if (Result<Fd> socket = net::listen_on(*net::parse_address(address))) {
-        held_.push_back(std::move(*socket));
-        break;
-      }
-    }
-    return address;  // If none was free, the node will say why.
-  }
-
- private:
-  std::vector<Fd> held_;
-};
 
 void append(std::vector<std::string>& argv, const std::vector<std::string>& words) {
   argv.insert(argv.end(), words.begin(), words.end());
@@ -46,8 +20,8 @@ std::vector<Node> plan_nodes(char letter, unsigned subnet, unsigned count, const
     const std::string name = letter + std::to_string(i);
     nodes.push_back(
         {.name = name,
-         .address = ports.pick(fmt::format("127.{}.{}.{}", i / 254, subnet, i % 254 + 1)),
-         .http = ports.pick("127.0.0.1"),
+         .address = fmt::format("127.{}.{}.{}:{}", i / 254, subnet, i % 254 + 1, ports.pick()),
+         .http = fmt::format("127.0.0.1:{}", ports.pick()),
          .log = fmt::format("{}/{}.log", dir, name)});
   }
   return nodes;
@@ -79,8 +53,7 @@ std::string socket_path(const std::string& dir, const std::string& name) {
 
 }  // namespace
 
-Cluster plan_cluster(const LaunchOptions& options) {
-  PortPicker ports;
+Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports) {
   Cluster cluster{.dir = options.dir,
                   .credentials = options.tls ? options.dir + "/credentials/operator" : "",
                   .masters = plan_nodes('m', 1, options.masters, options.dir, ports),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/local/ports.h"
 #include "cli/local/process.h"
 
 namespace poolkv::local {
@@ -19,7 +20,7 @@ struct LaunchOptions {
 };
 
 // Chooses every node's ports, paths and command line. `options.dir` must be absolute.
-Cluster plan_cluster(const LaunchOptions& options);
+Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports);
 
 // A master's command for formatting its disk. Its own `argv` never does that.
 Node plan_format(const Node& master, const protocol::Settings& settings);
