@@ -61,9 +61,29 @@ Daemons from `PRESET=sabotage`, each run with one safeguard off (`POOLKV_WITHOUT
 
 ## The runs
 
-While the system was still changing, on one machine: 61 runs, three of them with AddressSanitizer's
-daemons; 10,220,156 operations and 2,286 faults. Four failed as told above. On 14 machines, at 02aeffa:
-1,591,728 operations and 38 faults, with no violation.
+At ee23411, after the last fix to the daemons, **every promise held** in every run:
+
+| | Operations | Faults |
+|---|---|---|
+| One machine: all 12 scenarios, in 14 runs of `--seconds 170` (seeds 201 to 214) | 7,040,752 | 1,223 of 36 kinds |
+| 12 machines: 3 masters, 9 owners, R = 2 | 553,318 | 17 |
+| 14 machines: 5 masters, 9 owners, R = 3 | 410,283 | 15 |
+
+On one machine that was 1,165,036 puts (101,552 with an unknown outcome), 164,605 deletes and
+5,711,111 reads, with 1,111,817 views and slots hashed again after being held. There were 340,620
+evictions, 94,547 repairs, and 1,853 losses, none in a run that kept within R-1 machines. A quarter of
+the puts and a sixth of the reads failed, as they may: faults were in force much of the time, and the
+hasty workers ask for the impossible.
+
+The separate machines were virtual, with 2 cores each. They lost power singly and all masters at
+once, came back with wiped disks, and were partitioned both ways and one way. With R = 2 they were
+also paused. With R = 3, two owners and two masters twice lost power together, packets were lost,
+repeated and reordered, and three masters' clocks were set an hour ahead.
+
+Before that, while the system was still changing: 71 runs on one machine, three of them with
+AddressSanitizer's daemons, with 14,296,093 operations and 3,072 faults. Four failed as told above.
+And the same two set-ups on separate machines at 02aeffa: 1,591,728 operations and 38 faults, with no
+violation.
 
 Two false alarms were the harness's own. A worker that started while its owner was down gave up at
 once. And a worker that was stopped while it was still starting its threads did not write that stall
