@@ -31,3 +31,9 @@ Following `docs/operations.md` on three fresh VMs, with the package and systemd,
 took each machine's name from `hostname`, which was the same on all three, and its address from
 `hostname -I`, which listed another network first. The guide now asks for both. Its steps then gave a
 healthy fleet, and its rolling restart took about a second a machine and kept every value.
+
+## A drain that ended too soon
+
+`poolkv drain` returned as soon as no record named the owner. A small drain can be over before the
+owner's next heartbeat, so the owner did not know yet, and kept a copy of its workers' next put. The
+tool now also waits for the owner to report that it is leaving.

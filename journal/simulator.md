@@ -32,8 +32,9 @@ The cached copy had stopped showing by the time that we looked, since other chan
 It was traced by building the old commit, and the fix was tried there first. A seed that passes today
 says nothing about a failure that it showed yesterday.
 
-That run of 100,800 seeds had 1.26 million faults, 197 million operations, 39 million committed puts,
-5.6 million evictions and 4.1 million repairs. A seed takes about 0.15 s of one core.
+After that fix, seeds 1 to 100,000 all passed (10130cd): 1.25 million faults, 196 million operations,
+39 million committed puts, 5.5 million evictions and 4.1 million repairs.
+A seed takes about 0.15 s of one core.
 
 It found no wrong answer. It also missed the loss of values in a drain that
 [reading found](review.md), since no seed drained most of the owners until then. A clean run is only believable because of the next table.

@@ -20,7 +20,13 @@ using Obstacle = std::string (*)(const admin::FleetStatus& status, const std::st
 
 std::string copies_left(const admin::FleetStatus& status, const std::string& name) {
   for (const auto& [member, report, copies] : status.owners) {
-    if (member.identity.name == name && copies > 0) {
+    if (member.identity.name != name) {
+      continue;
+    }
+    if (member.state == protocol::OwnerState::kDraining && !report.leaving) {
+      return "it has not heard of the drain yet, and may still take new copies";
+    }
+    if (copies > 0) {
       return fmt::format("it holds {} copies, and other machines must have room for them", copies);
     }
   }

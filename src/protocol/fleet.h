@@ -88,13 +88,13 @@ struct OwnerReport {
   uint32_t workers = 0;
   uint32_t oldest_lease_pid = 0;
   uint32_t oldest_lease_seconds = 0;
+  bool leaving = false;  // It takes no new copies, by its own wish or because it has been told.
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate.
 struct Heartbeat {
   LogIndex known_version{};
   OwnerReport report;  // Its incarnation is zero until the owner has registered.
-  bool leaving = false;
 };
 
 // Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a

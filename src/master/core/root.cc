@@ -130,7 +130,7 @@ void Root::review_health(Time now) {
     const bool heard = watch.last_heard && now - *watch.last_heard < protocol::kSilentAfter;
     const bool silent =
         !heard && (was_silent || now - leader_->listening_since >= protocol::kSilentAfter);
-    const bool asks_to_leave = watch.heartbeat.leaving && !member.leaving;
+    const bool asks_to_leave = watch.heartbeat.report.leaving && !member.leaving;
     if ((silent != was_silent || asks_to_leave) && now >= watch.proposed_until) {
       watch.proposed_until = now + protocol::kRenewalInterval;
       leader_->proposals.add(SetHealth{member.incarnation, silent, asks_to_leave});

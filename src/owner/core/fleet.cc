@@ -20,7 +20,7 @@ auto find_candidate(std::vector<Candidate>& candidates, Incarnation owner) {
 }  // namespace
 
 void Fleet::send_heartbeat(const protocol::OwnerReport& report) {
-  links_.send_to_root(protocol::Heartbeat{version_, report, leaving_});
+  links_.send_to_root(protocol::Heartbeat{version_, report});
 }
 
 void Fleet::on_update(const protocol::FleetUpdate& update) {

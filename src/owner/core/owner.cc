@@ -262,6 +262,7 @@ protocol::OwnerReport Owner::report(Time now) const {
   protocol::OwnerReport report = context_.counters;
   report.load = space.load(now);
   report.load.incarnation = context_.self;
+  report.leaving = fleet_.is_leaving();
   report.pinned_bytes = space.bytes(Tenure::kPinned);
   report.saved_bytes = space.bytes(Tenure::kSaved) + report.pinned_bytes;
   report.cached_bytes = space.bytes(Tenure::kCached);
