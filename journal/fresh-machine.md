@@ -17,3 +17,6 @@ style. `.clang-tidy` lists the ones that find bugs: 7 CPU-minutes for all of `ma
 One test run failed because two clusters that started together picked the same port: each was free
 when tried, and stayed unclaimed until its daemon listened. `poolkv up` now takes whole blocks of
 ports, and guards each until its nodes are running.
+
+At ee23411, in a new clone that was already built, `make test` passed as one command on 2 cores in
+12 min 24 s. That was as root, on the development machine.
