@@ -53,7 +53,29 @@ bool take_result(Attachment& owner, const Digest& key, protocol::ReadResult resu
   return true;
 }
 
-// False if the owner ended, and some findings are still open.
+// The owner charges every block to the budget, even those that another thread has paid for in the
+// meantime. So its refusal stands only once a round brings nothing, and the block is not at hand.
+bool take_results(Attachment& owner, const protocol::ReadDone& reply, std::span<const Digest> keys,
+                  Want want, std::span<Finding* const> findings) {
+  bool is_complete = true;
+  bool has_gained = false;
+  for (size_t i = 0; i < findings.size(); ++i) {
+    const protocol::ReadResult& result = reply.results.at(i);
+    if (result.status == ReadStatus::kOverBudget &&
+        (has_gained || find_locally(owner, keys[i], want, *findings[i]))) {
+      is_complete = false;
+      if (want == Want::kPrefix) {
+        break;
+      }
+    } else if (!take_result(owner, keys[i], result, *findings[i])) {
+      is_complete = false;
+    }
+    has_gained = has_gained || findings[i]->view;
+  }
+  return is_complete;
+}
+
+// False if some findings are still open, and should be asked for again.
 bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
                std::span<Finding> findings) {
   std::vector<Digest> digests;
@@ -76,19 +98,17 @@ bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
   protocol::Read request{
       .mode = mode_for(want), .budget_bytes = owner.budget_left(), .keys = digests};
   const auto reply = owner.channel().ask<protocol::ReadDone>(std::move(request), deadline);
-  if (!reply && owner.channel().is_closed()) {
+  if (reply) {
+    return take_results(owner, *reply, digests, want, asked);
+  }
+  if (owner.channel().is_closed()) {
     return false;
   }
-  bool complete = true;
   for (size_t i = 0; i < asked.size(); ++i) {
-    if (reply) {
-      complete &= take_result(owner, digests[i], reply->results.at(i), *asked[i]);
-    } else {
-      asked[i]->error = no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
-      asked[i]->merely_late = owner.is_served(digests[i]);
-    }
+    asked[i]->error = no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
+    asked[i]->merely_late = owner.is_served(digests[i]);
   }
-  return complete;
+  return true;
 }
 
 }  // namespace

@@ -117,8 +117,19 @@ TEST_F(Calls, BatchesMayBeLongerThanARequest) {
   for (size_t i = 0; i < chain.keys.size(); ++i) {
     ASSERT_TRUE(holds(got.at(i), chain.blocks[i]));
   }
+  EXPECT_EQ(client_.restore(chain.keys, kPatience)->size(), 2500);
   ASSERT_THAT(client_.delete_many(chain.keys, kPatience), Each(IsOk()));
   EXPECT_FALSE(*client_.get(chain.keys.back()));
+}
+
+TEST_F(Calls, BlocksThatAnotherThreadHoldsAreNotChargedAgain) {
+  const Chain chain("block", kBlocksInBudget * 3 / 4, kBlock);
+  ASSERT_THAT(client_.save(chain.keys, chain.blocks, kPatience), Each(IsOk()));
+  owner_->lose_serving_lease();
+  const auto held = client_.restore(chain.keys, kPatience);
+  ASSERT_EQ(held->size(), chain.keys.size());
+  EXPECT_EQ(client_.restore(chain.keys, kPatience)->size(), chain.keys.size());
+  EXPECT_THAT(client_.get_many(chain.keys, kPatience), Each(IsOk()));
 }
 
 TEST_F(Calls, BadArgumentsFailAloneAndNameTheirLimit) {
