@@ -1,25 +1,21 @@
 #include "bench/common/scratch_cluster.h"
 
-#include <filesystem>
-
-#include "base/system.h"
-
 namespace poolkv::bench {
 
 Result<std::unique_ptr<ScratchCluster>> ScratchCluster::launch(local::LaunchOptions options) {
-  options.dir =
-      std::filesystem::temp_directory_path() / ("poolkv-bench-" + std::to_string(entropy() >> 32));
+  auto scratch = std::make_unique<ScratchCluster>();
+  options.dir = scratch->folder_.path;
   Result<local::Cluster> cluster = local::launch(options);
   if (!cluster) {
-    return cluster.error();  // The folder stays, for its logs.
+    return cluster.error();
   }
-  return std::make_unique<ScratchCluster>(*std::move(cluster));
+  scratch->cluster_ = *std::move(cluster);
+  scratch->folder_.keep = false;
+  return scratch;
 }
 
 ScratchCluster::~ScratchCluster() {
   (void)local::stop(cluster_);  // Whatever is left ends with this process.
-  std::error_code ignored;
-  std::filesystem::remove_all(cluster_.dir, ignored);
 }
 
 }  // namespace poolkv::bench

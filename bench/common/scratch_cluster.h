@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "bench/common/scratch.h"
 #include "cli/local/launch.h"
 
 namespace poolkv::bench {
@@ -12,14 +13,13 @@ class ScratchCluster {
   // Chooses `options.dir` itself.
   static Result<std::unique_ptr<ScratchCluster>> launch(local::LaunchOptions options);
 
-  explicit ScratchCluster(local::Cluster cluster) : cluster_(std::move(cluster)) {}
-  ScratchCluster(const ScratchCluster&) = delete;
   ~ScratchCluster();
 
   const local::Cluster& nodes() const { return cluster_; }
 
  private:
-  const local::Cluster cluster_;
+  Scratch folder_;
+  local::Cluster cluster_;
 };
 
 }  // namespace poolkv::bench

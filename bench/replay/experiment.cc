@@ -7,8 +7,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "bench/common/scratch.h"
 #include "bench/replay/figures.h"
-#include "bench/replay/scratch.h"
 #include "bench/replay/stores/stores.h"
 #include "bench/workload/generate.h"
 #include "bench/workload/ideal_lru.h"

@@ -1,8 +1,8 @@
 #include <algorithm>
 
 #include "bench/common/command.h"
+#include "bench/common/scratch.h"
 #include "bench/replay/director.h"
-#include "bench/replay/scratch.h"
 #include "bench/replay/stores/stores.h"
 #include "bench/workload/ideal_lru.h"
 #include "bench/workload/storm.h"
