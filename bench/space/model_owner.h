@@ -39,6 +39,7 @@ class ModelOwner : public owner::Tenants {
   owner::Space& space() { return space_; }
 
   bool is_busy(SlotId slot) const override { return copies_[slot].leases > 0; }
+  bool is_leased(SlotId slot) const override { return is_busy(slot); }
   bool try_drop(SlotId slot) override;
 
  private:

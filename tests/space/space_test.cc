@@ -148,6 +148,16 @@ TEST(Space, LeasesThatFillThePoolRefuseUntilOneEnds) {
   }
 }
 
+TEST(Space, APutThatWouldNotMakeRoomIsNotWaitedFor) {
+  TestPool pool(64 * kMiB);
+  ASSERT_TRUE(pool.try_add(4 * kKiB, Tenure::kPending));
+  while (const auto slot = pool.try_add(kMiB, Tenure::kSaved)) {
+    pool.set_busy(*slot, true);
+  }
+  EXPECT_FALSE(pool.add(2 * kMiB, Tenure::kSaved));
+  EXPECT_LT(pool.longest_wait(), 200ms);
+}
+
 TEST(Space, PutsThatAreUndecidedThroughAFailoverAreWaitedFor) {
   TestPool pool(64 * kMiB);
   while (pool.try_add(kMiB, Tenure::kPending)) {

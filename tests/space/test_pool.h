@@ -22,6 +22,7 @@ class TestPool : public Tenants {
   explicit TestPool(uint64_t pool_bytes) : pool_bytes_(pool_bytes), space_(pool_bytes, *this) {}
 
   bool is_busy(SlotId slot) const override { return entries_.at(slot).busy; }
+  bool is_leased(SlotId slot) const override { return is_busy(slot); }
 
   bool try_drop(SlotId slot) override {
     EXPECT_EQ(entries_.at(slot).tenure, Tenure::kCached);

@@ -56,10 +56,10 @@ class Copies : private Tenants {
 
  private:
   bool is_busy(SlotId slot) const override;
+  bool is_leased(SlotId slot) const override;
   bool try_drop(SlotId slot) override;
 
   Hold add();
-  bool is_leased(SlotId slot) const;
   void unpublish(Copy& copy);
   void unlist(Copy& copy);
   void give_up_grant(const Copy& copy);

@@ -58,6 +58,7 @@ class Blocks {
 
   const Block& operator[](SlotId slot) const { return blocks_[slot]; }
   bool is_busy(SlotId slot) const { return blocks_[slot].moving || tenants_.is_busy(slot); }
+  bool is_leased(SlotId slot) const { return tenants_.is_leased(slot); }
   std::optional<SlotId> oldest(Standing standing) const { return queues_.front(raw(standing)); }
   std::optional<SlotId> next_oldest(SlotId slot) const { return queues_.behind(slot); }
 

@@ -10,8 +10,8 @@ constexpr uint64_t kBlocksPerSearch = 4096;
 constexpr Duration kLookAgainAfter = 1ms;
 // Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
 constexpr Duration kHopelessAfter = 100ms;
-// After a failover or a fence, though, puts stay undecided for a serving lease or two.
-constexpr Duration kHopelessAmongPutsAfter = 3s;
+// After a failover or a fence, though, the masters may decide nothing for a serving lease or two.
+constexpr Duration kHopelessWithoutMastersAfter = 3s;
 
 bool is_on_its_way_out(const Block& block) {
   return block.moving || block.standing == Standing::kSpare || block.standing == Standing::kAsked;
@@ -76,10 +76,12 @@ void Clearing::note_allocated(uint64_t size) {
 }
 
 bool Clearing::is_hopeless(uint64_t size, Time now) const {
-  const Duration patience =
-      blocks_.taken(Standing::kPending) > 0 ? kHopelessAmongPutsAfter : kHopelessAfter;
-  return stuck_ && size >= stuck_->size && stuck_->swept >= blocks_.layout().bytes() &&
-         now - stuck_->since >= patience && !sweep(sweep_from_, {size, true}).window;
+  if (!stuck_ || size < stuck_->size || stuck_->swept < blocks_.layout().bytes() ||
+      now - stuck_->since < kHopelessAfter) {
+    return false;
+  }
+  const bool counts_on_masters = now - stuck_->since < kHopelessWithoutMastersAfter;
+  return !sweep(sweep_from_, {size, true, counts_on_masters}).window;
 }
 
 // Tries to grow each of the largest rooms that are too small, upwards and downwards.
@@ -165,6 +167,9 @@ Clearing::Survey Clearing::survey(Range window, Goal goal) const {
 
 bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
   const Block& block = blocks_[slot];
+  if (goal.counts_on_masters && block.standing != Standing::kPinned && !blocks_.is_leased(slot)) {
+    return false;
+  }
   const auto can_move = [&] { return destination(footprint(block.size), window, goal); };
   switch (block.standing) {
     case Standing::kSpare:

@@ -13,6 +13,7 @@ class Clearing {
   struct Goal {
     uint64_t size = 0;
     bool urgent = false;  // An allocation is waiting, so values may be evicted out of turn.
+    bool counts_on_masters = false;  // Then only pins and workers' leases are in the way.
 
     friend bool operator==(const Goal&, const Goal&) = default;
   };

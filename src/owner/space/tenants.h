@@ -13,13 +13,15 @@ enum class Tenure : uint8_t {
   kLeaving,  // Its eviction has been asked for, or it has ended and waits for its last lease.
 };
 
-// The blocks' owner, as Space needs it. Neither call may use Space.
+// The blocks' owner, as Space needs it. No call may use Space.
 class Tenants {
  public:
   virtual ~Tenants() = default;
 
   // Whether a worker or a transfer is using the block now, so that it can neither go nor move.
   virtual bool is_busy(SlotId slot) const = 0;
+  // Whether a worker is. Nothing that the fleet does will end that.
+  virtual bool is_leased(SlotId slot) const = 0;
   // Drops a cached block unless it is busy. If true, Space forgets it without a `release`.
   virtual bool try_drop(SlotId slot) = 0;
 };
