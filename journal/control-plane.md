@@ -71,6 +71,5 @@ master of the previous fleet still ran. Its six groups had the better logs, so t
 them, roster and all, and every new incarnation counted as fenced there. The masters' count of values
 was 1.3 million too high, which is those six shards' share of the previous run.
 
-Rejoin did what it should with an empty disk, and nothing wrong was answered. But a master cannot
-tell another founding's log from its own. Owners can: they stop when the masters are formatted anew.
-Until masters can too, give a new fleet new credentials, as `poolkv up` does.
+Rejoin did what it should with an empty disk, and nothing wrong was answered. But a master could not
+tell another founding's log from its own. Now it can: see [origins](origins.md).

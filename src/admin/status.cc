@@ -135,17 +135,20 @@ FleetStatus combine(const std::vector<MasterStatus>& answers) {
 
   const auto shards = shards_with_leaders(answers);
   std::map<std::string, uint32_t> leads;
+  std::multiset<MasterId> votes(newest.root_voters.begin(), newest.root_voters.end());
   for (const auto& [id, led] : shards) {
     status.values += led.first.values;
     status.under_replicated += led.first.under_replicated;
     status.lagging_shards += led.first.roster_version < newest.version ? 1 : 0;
     ++leads[led.second];
+    votes.insert(led.first.voters.begin(), led.first.voters.end());
   }
   status.leaderless_shards =
       status.settings.shards - std::min<uint32_t>(status.settings.shards, shards.size());
   for (const protocol::MasterInfo& info : newest.masters) {
     status.masters.push_back(summarize(info, answers));
     status.masters.back().leads = leads[info.name];
+    status.masters.back().votes = static_cast<uint32_t>(votes.count(info.id));
   }
   std::ranges::sort(status.masters, {}, [](const auto& master) { return master.info.name; });
   return status;

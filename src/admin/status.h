@@ -12,6 +12,7 @@ struct MasterSummary {
   MasterState state = MasterState::kUnreachable;
   uint32_t leads = 0;  // Shards.
   uint32_t replicas = 0;
+  uint32_t votes = 0;  // Groups whose leaders count on it, whether or not it can be reached.
   bool leads_root = false;
 };
 

@@ -35,6 +35,10 @@ std::string copies_left(const admin::FleetStatus& status, const std::string& nam
 
 std::string replicas_left(const admin::FleetStatus& status, const std::string& name) {
   for (const admin::MasterSummary& master : status.masters) {
+    if (master.info.name == name && master.votes > 0) {
+      return fmt::format("it has a vote in {} groups, until its successors there have caught up",
+                         master.votes);
+    }
     if (master.info.name == name && (master.replicas > 0 || master.leads_root)) {
       return fmt::format("it has replicas of {} shards", master.replicas);
     }

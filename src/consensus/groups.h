@@ -74,6 +74,9 @@ class Groups {
   // Whether this master leads the group, and no other can have been elected by `now`.
   virtual bool is_sure_leader(GroupId group, Time now) const = 0;
 
+  // As far as the replica here has applied. Empty if there is none.
+  virtual std::vector<MasterId> voters(GroupId group) const = 0;
+
   // Every master repeats this for every group whenever it learns of a change.
   virtual void place(GroupId group, const GroupPlacement& placement) = 0;
 

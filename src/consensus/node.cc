@@ -167,6 +167,11 @@ bool Node::is_sure_leader(GroupId group, Time now) const {
   return replica && replica->leader() && replica->leader()->is_sure(now);
 }
 
+std::vector<MasterId> Node::voters(GroupId group) const {
+  Replica* replica = find(group);
+  return replica ? replica->ledger().membership().voters : std::vector<MasterId>();
+}
+
 void Node::place(GroupId group, const GroupPlacement& placement) {
   POOLKV_CHECK(!placement.voters.empty());
   context_.placements[group] = placement;

@@ -58,6 +58,7 @@ class Node final : public Groups {
 
   bool propose(GroupId group, ByteSpan entry) override;
   bool is_sure_leader(GroupId group, Time now) const override;
+  std::vector<MasterId> voters(GroupId group) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
   bool caught_up() const override;
 

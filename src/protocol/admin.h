@@ -49,6 +49,7 @@ struct ShardStatus {
   uint64_t values = 0;
   uint64_t under_replicated = 0;  // Counts a value twice if two of its holders are away.
   LogIndex roster_version{};      // How much it has heard of the root's state.
+  std::vector<MasterId> voters;
 };
 
 struct OwnerStatus {
@@ -61,6 +62,7 @@ struct MasterStatus {
   std::string name;
   bool caught_up = false;
   bool leads_root = false;
+  std::vector<MasterId> root_voters;
   uint32_t replicas = 0;  // Shards that it has a replica of.
   LogIndex version{};     // Of the root's state, which the next three come from.
   Settings settings;      // Without the secret.

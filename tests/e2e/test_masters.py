@@ -1,13 +1,15 @@
 """Masters come and go while the cluster serves."""
 
 import itertools
+import shutil
 import socket
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import poolkv
-from harness import KIB, PATIENCE, Node, output_of, payload, read, wait_until
+from harness import KIB, PATIENCE, Node, complaint, output_of, payload, read, wait_until
 
 SHARDS = 48
 
@@ -101,3 +103,42 @@ def test_an_operator_recovers_without_a_master_that_is_gone(start_cluster):
         node.restart([*node.argv, "--recover-without", m2.name])
 
     assert read(cluster.connect(1), "key") == b"value"
+
+
+def test_a_dead_master_is_not_forgotten_before_its_successor_can_vote(start_cluster):
+    cluster = start_cluster()
+    add_master(cluster, "m3")
+    await_balance(cluster, ["m0", "m1", "m2", "m3"])
+    cluster.masters[0].kill()
+    cluster.tool("add-master", "absent", free_address())
+
+    message = complaint("poolkv", "remove-master", "m0", "--timeout", 3, "--dir", cluster.dir)
+
+    assert "has a vote" in message
+
+
+def format_anew(node):
+    node.kill()
+    shutil.rmtree(node.argv[node.argv.index("--data-dir") + 1])
+    subprocess.run([*node.argv, "--format"], check=True)
+
+
+def test_a_master_of_the_last_founding_is_kept_out_of_the_next(start_cluster):
+    cluster = start_cluster()
+    cluster.connect(0).put("old", b"value", timeout=PATIENCE)
+    m0, m1, survivor = cluster.masters
+    for node in cluster.owners:
+        node.kill()
+    for node in (m0, m1):
+        format_anew(node)
+    for node in (m0, m1):
+        node.restart()
+
+    log = cluster.dir / "m0.restarted.log"
+    wait_until(lambda: "m2 is of another fleet" in log.read_text(), "the survivor is refused")
+    format_anew(survivor)
+    survivor.restart()
+
+    wait_until(m0.is_ready, "the new fleet is founded")
+    await_balance(cluster, ["m0", "m1", "m2"])
+    assert (cluster.status()["values"], cluster.status()["owners"]) == (0, [])

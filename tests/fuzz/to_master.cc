@@ -1,11 +1,12 @@
 // Anything that an owner or the tool could send, to a master of a working fleet.
+#include "cores/rig.h"
 #include "input.h"
-#include "rig.h"
 
 namespace poolkv::fuzz {
 
 void run(Input& input) {
   Rig rig;
+  rig.master().admit_operator(LinkId{Rig::kOwners + 1});
   while (!input.done()) {
     // On a link of its own, or in the midst of a real owner's messages.
     const auto link = static_cast<LinkId>(1 + input.byte() % (Rig::kOwners + 1));

@@ -69,6 +69,7 @@ void MasterProcess::stall_disk(bool stalled) {
 void MasterProcess::give(const protocol::Order& order) {
   after(0ms, [this, order] {
     const LinkId link{++cluster_.last_id};
+    master_->admit_operator(link);
     on_batch(link, encode(protocol::ToMaster{order}));
     master_->on_link_down(link);
   });

@@ -45,7 +45,7 @@ void Operator::take_step(MasterProcess& root_leader, const protocol::MasterStatu
   if (find(coming_) != nullptr) {
     step_ = going->leaving ? kForgetMaster : kRemoveMaster;
   }
-  // Like the tool, it does not wait for a master that it cannot reach.
+  // Hastier than the tool, it does not wait for a master that is down to be replaced.
   if (step_ != kForgetMaster || !going_->is_running() || going_->status().replicas == 0) {
     const std::string& name = (step_ == kAddMaster ? coming_ : going_)->name();
     root_leader.give({*step_, name, name, world_.random.next()});

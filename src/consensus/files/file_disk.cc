@@ -38,27 +38,12 @@ Result<Fd> lock_folder(const Path& folder) {
   return lock;
 }
 
-Result<> write_label(const Path& path, const Label& label) {
-  Bytes record;
-  append_record(0, encode(label), record);
-  const Path draft = path.string() + "-new";
-  const Result<Fd> file = open_for_writing(draft);
-  if (!file) {
-    return file.error();
-  }
-  Result<> result = write_at(*file, 0, record);
-  if (!result || !(result = sync(*file))) {
-    return result;
-  }
-  return rename_durably(draft, path);
-}
-
 Result<> check_label(const Path& folder, const std::string& master_name) {
   RecordReader reader(folder / "label");
   const auto record = reader.next(0);
   const auto label = record ? decode<Label>(*record) : std::nullopt;
   if (!label) {
-    return write_label(folder / "label", {kFormatVersion, master_name});
+    return replace_file(folder / "label", encode(Label{kFormatVersion, master_name}));
   }
   if (label->version != kFormatVersion) {
     return invalid(folder.string() + " has format " + std::to_string(label->version) +

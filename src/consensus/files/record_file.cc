@@ -90,6 +90,21 @@ Result<> rename_durably(const Path& from, const Path& to) {
   return {};
 }
 
+Result<> replace_file(const Path& path, ByteSpan payload) {
+  Bytes record;
+  append_record(0, payload, record);
+  const Path draft = path.string() + "-new";
+  const Result<Fd> file = open_for_writing(draft);
+  if (!file) {
+    return file.error();
+  }
+  Result<> result = write_at(*file, 0, record);
+  if (!result || !(result = sync(*file))) {
+    return result;
+  }
+  return rename_durably(draft, path);
+}
+
 std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix) {
   std::vector<uint64_t> numbers;
   std::error_code unreadable;

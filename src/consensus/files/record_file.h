@@ -37,6 +37,9 @@ Result<> sync(const Fd& file);
 // Renames, and makes that durable.
 Result<> rename_durably(const Path& from, const Path& to);
 
+// Makes `payload` the only record of the file, at place 0: durably, and wholly or not at all.
+Result<> replace_file(const Path& path, ByteSpan payload);
+
 // The numbers of the files that are named `prefix` and a number, in order.
 std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix);
 

@@ -30,7 +30,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::Register& request) { root_->on_register(request); },
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
       [&](const protocol::Subscribe& request) { subscribe(link, request); },
-      [&](const protocol::Order& order) { root_->on_order(link, order); },
+      [&](const protocol::Order& order) { take_order(link, order); },
   };
   return decode_each<protocol::ToMaster>(
       batch, [&](const protocol::ToMaster& message) { std::visit(handle, message); });
@@ -40,6 +40,7 @@ void Master::on_link_down(LinkId link) {
   // Its leases run on: a dead owner's workers can hit its index until the deadline.
   context_.outbox.close(link);
   context_.owners.erase(link);
+  operators_.erase(link);
   context_.events.unsubscribe(link);
 }
 
@@ -63,6 +64,7 @@ protocol::MasterStatus Master::status(Time now) const {
       .name = name_,
       .caught_up = context_.groups.caught_up(),
       .leads_root = root_->leading_term() && context_.groups.is_sure_leader(kRootGroup, now),
+      .root_voters = context_.groups.voters(kRootGroup),
       .replicas = static_cast<uint32_t>(shards_.size()),
       .version = facts.version,
       .settings = facts.settings,
@@ -76,7 +78,8 @@ protocol::MasterStatus Master::status(Time now) const {
     }
     const ShardState& state = shard.state();
     status.shards.push_back({id, shard.leader()->term(), state.records().size(),
-                             state.under_replicated(), state.roster().version});
+                             state.under_replicated(), state.roster().version,
+                             context_.groups.voters(id)});
     for (const auto& [owner, count] : state.copies()) {
       copies[owner] += count;
     }
@@ -164,6 +167,15 @@ void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
   context_.outbox.send(link, protocol::EventCount{kRootGroup, context_.fleet.facts().events});
   for (const auto& [id, shard] : shards_) {
     context_.outbox.send(link, protocol::EventCount{id, shard.state().events()});
+  }
+}
+
+void Master::take_order(LinkId link, const protocol::Order& order) {
+  if (operators_.contains(link)) {
+    root_->on_order(link, order);
+  } else {
+    context_.outbox.send(
+        link, protocol::OrderResult{order.nonce, "orders need the fleet's operator credentials"});
   }
 }
 

@@ -28,6 +28,8 @@ class Master : public consensus::Application {
 
   // `now` is read after the bytes arrived. False if they are garbage: close the link.
   [[nodiscard]] bool on_batch(LinkId link, ByteSpan batch, Time now);
+  // Only such a link may give orders.
+  void admit_operator(LinkId link) { operators_.insert(link); }
   void on_link_down(LinkId link);
   // Runs timers, proposes, and sends. Call it after each round of events, and every 20 ms or less.
   void poll(Time now);
@@ -51,6 +53,7 @@ class Master : public consensus::Application {
   void serve(const Request& request, Time now);
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
+  void take_order(LinkId link, const protocol::Order& order);
   void follow_shard_map();
 
   std::string name_;
@@ -59,6 +62,7 @@ class Master : public consensus::Application {
   Context context_;
   std::optional<Root> root_;
   std::map<GroupId, Shard> shards_;
+  std::set<LinkId> operators_;
   // Reads wait here and are served in turns, so that renewals and consensus never wait behind them.
   std::deque<Request> queue_;
 };

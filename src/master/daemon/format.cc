@@ -4,6 +4,7 @@
 #include "consensus/files/file_disk.h"
 #include "consensus/format.h"
 #include "master/core/founding.h"
+#include "master/daemon/origin.h"
 
 namespace poolkv::master {
 namespace {
@@ -12,7 +13,8 @@ Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
-Result<> write_groups(const Options& options, const std::vector<FoundingGroup>& groups) {
+Result<> write_disk(const Options& options, const Origin& origin,
+                    const std::vector<FoundingGroup>& groups) {
   std::mutex mutex;
   std::optional<Error> trouble;
   const auto on_trouble = [&](const Error& error) {
@@ -27,6 +29,9 @@ Result<> write_groups(const Options& options, const std::vector<FoundingGroup>& 
       (*disk)->read_log([](consensus::Position, ByteSpan) {}) > 0) {
     return invalid(options.data_dir +
                    " is formatted already; start without --format, or give an empty folder");
+  }
+  if (auto written = write_origin(options.data_dir, origin); !written) {
+    return written;
   }
   const MasterId self = master_id(options.daemon.name);
   for (const auto& [group, placement, first_entry] : groups) {
@@ -55,7 +60,8 @@ Result<> format_disk(const Options& options) {
   }
   protocol::Settings settings = options.settings;
   settings.max_value_bytes = static_cast<uint32_t>(options.max_value_bytes);
-  return write_groups(options, founding_groups(settings, *masters));
+  return write_disk(options, draw_origin(settings, *masters, options.daemon.name),
+                    founding_groups(settings, *masters));
 }
 
 }  // namespace poolkv::master

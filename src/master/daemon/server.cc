@@ -1,5 +1,8 @@
 #include "master/daemon/server.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
 #include "base/system.h"
 #include "master/core/founding.h"
 
@@ -27,6 +30,8 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
                net::EventLoop& loop, consensus::Disk& disk, service::Endpoints& endpoints)
     : self_(master_id(options.daemon.name)),
       listed_(listed),
+      data_dir_(options.data_dir),
+      origin_(read_origin(data_dir_)),
       links_(loop, {net::Role::kMaster, options.daemon.name}, endpoints.credentials, *this),
       node_(node_options(options), *this, disk),
       master_(options.daemon.name, {entropy(), entropy()}, node_, *this, entropy()) {
@@ -51,13 +56,53 @@ void Server::on_link_up(LinkId link, const net::Peer& peer) {
   if (peer.role == net::Role::kMaster) {
     const MasterId master = master_id(peer.name);
     raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
+    links_.send(link, encode(origin_));
+  } else if (peer.role == net::Role::kOperator) {
+    master_.admit_operator(link);
   }
 }
 
 bool Server::on_frame(LinkId link, ByteSpan payload) {
   const auto raft = raft_links_.find(link);
-  return raft != raft_links_.end() ? node_.on_frame(raft->second.master, payload, Clock::now())
-                                   : master_.on_batch(link, payload, Clock::now());
+  if (raft == raft_links_.end()) {
+    return master_.on_batch(link, payload, Clock::now());
+  }
+  RaftLink& peer = raft->second;
+  if (peer.is_kin) {
+    return node_.on_frame(peer.master, payload, Clock::now());
+  }
+  peer.is_kin = check_origin(link, peer.master, payload);
+  return peer.is_kin;
+}
+
+bool Server::check_origin(LinkId link, MasterId master, ByteSpan frame) {
+  const std::optional<Origin> theirs = decode<Origin>(frame);
+  const std::optional<Origin> merged = theirs ? merge(origin_, *theirs) : std::nullopt;
+  if (!merged) {
+    if (theirs && foreigners_.insert(master).second) {
+      spdlog::error(
+          "{} is of another fleet: it was formatted at another time, or with other masters or "
+          "settings. Stop whichever does not belong, and start it on an empty disk",
+          name_of(master));
+    }
+    return false;
+  }
+  foreigners_.erase(master);
+  if (*merged == origin_) {
+    return true;
+  }
+  if (const auto written = write_origin(data_dir_, *merged); !written) {
+    spdlog::error(written.error().message);
+    return false;
+  }
+  // Those who took this master for one with an empty disk must look again.
+  for (const auto& [other, raft] : raft_links_) {
+    if (!origin_.is_known() && other != link) {
+      links_.close(other);
+    }
+  }
+  origin_ = *merged;
+  return true;
 }
 
 void Server::on_link_down(LinkId link) {
@@ -70,7 +115,7 @@ void Server::send(MasterId to, ByteSpan frame) {
   LinkId chosen{};
   bool is_preferred = false;
   for (const auto& [link, raft] : raft_links_) {
-    if (raft.master == to && (raft.is_preferred || !is_preferred)) {
+    if (raft.master == to && raft.is_kin && (raft.is_preferred || !is_preferred)) {
       chosen = link;
       is_preferred = raft.is_preferred;
     }

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "consensus/node.h"
 #include "master/core/master.h"
 #include "master/daemon/options.h"
+#include "master/daemon/origin.h"
 #include "net/links.h"
 
 namespace poolkv::master {
@@ -34,10 +36,16 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   struct RaftLink {
     MasterId master{};
     bool is_preferred = false;  // By both sides, so that replies carry TCP's acknowledgements.
+    bool is_kin = false;        // Its first frame has come, with an origin that fits ours.
   };
+
+  bool check_origin(LinkId link, MasterId master, ByteSpan frame);
 
   const MasterId self_;
   const std::vector<protocol::MasterInfo> listed_;
+  const std::filesystem::path data_dir_;
+  Origin origin_;
+  std::set<MasterId> foreigners_;  // Reported already.
   std::map<MasterId, std::string> names_;
   net::Links links_;
   std::map<LinkId, RaftLink> raft_links_;

@@ -12,7 +12,7 @@ constexpr size_t kMostStepsPerLap = 2048;  // A pool of small values is audited 
 
 void Auditor::step() {
   if (slots_left_ == 0 && std::exchange(is_lap_owed_, false)) {
-    start_lap();
+    slots_left_ = copies_.slot_count();
   }
   const size_t slots = copies_.slot_count();
   size_t lookups = std::max(kFewestLookupsPerStep, slots / kMostStepsPerLap);

@@ -11,7 +11,8 @@ class Auditor {
   Auditor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups)
       : context_(context), links_(links), copies_(copies), lookups_(lookups) {}
 
-  void start_lap() { slots_left_ = copies_.slot_count(); }
+  // A lap under way is finished first, or a shard that keeps failing would starve the others.
+  void owe_lap() { is_lap_owed_ = true; }
   void step();
 
   // If the copy still has the role `former`, no record names it. It stays as a cache.
@@ -26,7 +27,7 @@ class Auditor {
   Copies& copies_;
   Lookups& lookups_;
   size_t slots_left_ = 0;
-  bool is_lap_owed_ = false;  // Some copy could not be settled in this lap.
+  bool is_lap_owed_ = false;
 };
 
 }  // namespace poolkv::owner

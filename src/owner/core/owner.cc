@@ -106,17 +106,13 @@ void Owner::on_cut_off(GroupId shard) {
 void Owner::on_serving(GroupId shard) {
   lookups_.on_serving(shard);
   writes_.on_serving(shard);
-  auditor_.start_lap();
+  auditor_.owe_lap();
 }
 
 void Owner::on_request(WorkerId worker, const protocol::WorkerRequest& request, Time now) {
   context_.now = now;
   const Overloaded handle{
-      [&](const protocol::Read& read) {
-        if (read.keys.size() <= protocol::kMaxBatchKeys) {
-          reads_.start(worker, read);
-        }
-      },
+      [&](const protocol::Read& read) { reads_.start(worker, read); },
       [&](const protocol::Locate& locate) { reads_.locate(worker, locate); },
       [&](const protocol::Reserve& reserve) { reservations_.reserve(worker, reserve); },
       [&](const protocol::Commit& commit) { puts_.start(worker, commit); },

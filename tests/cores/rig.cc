@@ -1,9 +1,9 @@
-#include "rig.h"
+#include "cores/rig.h"
 
 #include "base/check.h"
 #include "master/core/founding.h"
 
-namespace poolkv::fuzz {
+namespace poolkv {
 namespace {
 
 constexpr uint16_t kShards = 2;
@@ -211,4 +211,4 @@ bool Rig::propose(GroupId group, ByteSpan entry) {
   return true;
 }
 
-}  // namespace poolkv::fuzz
+}  // namespace poolkv

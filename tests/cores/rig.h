@@ -6,7 +6,7 @@
 #include "master/core/master.h"
 #include "owner/core/owner.h"
 
-namespace poolkv::fuzz {
+namespace poolkv {
 
 // The least working fleet around the real cores: one master whose proposals commit at once, and
 // two owners, with one value saved. It has no Raft and no faults, so that it starts fast enough to
@@ -40,6 +40,7 @@ class Rig : private master::Host, private consensus::Groups {
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   bool propose(GroupId group, ByteSpan entry) override;
   bool is_sure_leader(GroupId /*group*/, Time /*now*/) const override { return true; }
+  std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   bool caught_up() const override { return true; }
 
@@ -51,4 +52,4 @@ class Rig : private master::Host, private consensus::Groups {
   std::vector<std::unique_ptr<Node>> nodes_;
 };
 
-}  // namespace poolkv::fuzz
+}  // namespace poolkv

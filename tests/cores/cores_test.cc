@@ -1,0 +1,72 @@
+// Cases that the simulator's checks would let pass, since no promise is broken.
+#include <gtest/gtest.h>
+
+#include "cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+constexpr uint32_t kBlock = Rig::kPoolBytes / 64;
+
+void reserve_in_a_burst(Rig& rig, uint32_t workers, Duration patience) {
+  for (uint32_t worker = 0; worker < workers; ++worker) {
+    rig.owner(0).on_request(WorkerId{100 + worker},
+                            protocol::Reserve{{}, rig.now() + patience, {kBlock}}, rig.now());
+  }
+  rig.pass(1ms);
+}
+
+TEST(WriteWindow, ABurstOfWritesWaitsOutsideThePool) {
+  Rig rig;
+  reserve_in_a_burst(rig, 100, 10ms);
+  EXPECT_LT(rig.owner(0).report(rig.now()).passing_bytes, Rig::kPoolBytes / 16);
+  rig.pass(10ms);
+  EXPECT_GT(rig.owner(0).report(rig.now()).refused_puts, 90);
+}
+
+TEST(WriteWindow, WorkersThatNeverFillTheirSlotsHoldNobodyBack) {
+  Rig rig;
+  reserve_in_a_burst(rig, 20, 10s);
+  EXPECT_TRUE(rig.put_and_get());
+  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, 20 * kBlock);
+}
+
+TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
+  Rig rig;
+  Random random(1);
+  for (int count = 0; count < 600; ++count) {
+    ASSERT_TRUE(rig.put_and_get({random.next(), random.next()}));
+  }
+  Term term{2};
+  const auto fail_over = [&](GroupId shard) {
+    rig.machine(shard).follow();
+    rig.machine(shard).lead(term = successor(term), rig.now());
+    rig.pass(100ms);
+  };
+  fail_over(GroupId{2});
+  for (int count = 0; count < 50; ++count) {
+    fail_over(GroupId{1});
+  }
+  const owner::Copies& copies = rig.owner(0).copies();
+  const auto is_unaudited = [&](const owner::Copy& copy) {
+    return copy.in_use && shard_of(copy.value.key, 2) == GroupId{2} &&
+           !copies.has_current_grant(copy);
+  };
+  EXPECT_EQ(std::ranges::count_if(copies.by_slot(), is_unaudited), 0);
+}
+
+TEST(Orders, AreTakenFromOperatorsAlone) {
+  Rig rig;
+  const auto state_after_order_on = [&](LinkId link) {
+    const protocol::Order order{protocol::Action::kRemoveOwner, "1"};
+    EXPECT_TRUE(rig.master().on_batch(link, encode(protocol::ToMaster{order}), rig.now()));
+    rig.pass(100ms);
+    return rig.master().status(rig.now()).owners.at(1).member.state;
+  };
+  rig.master().admit_operator(LinkId{9});
+  EXPECT_EQ(state_after_order_on(LinkId{1}), protocol::OwnerState::kLive);
+  EXPECT_EQ(state_after_order_on(LinkId{9}), protocol::OwnerState::kRemoved);
+}
+
+}  // namespace
+}  // namespace poolkv
