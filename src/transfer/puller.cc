@@ -167,12 +167,6 @@ void Puller::carry_out(const Pull& pull) {
   }
 }
 
-void Puller::carry_out(const Cancel& cancel) {
-  if (const auto found = pulls_.find(cancel.id); found != pulls_.end()) {
-    abandon(cancel.id, found->second, PullResult::kCancelled);
-  }
-}
-
 void Puller::carry_out(const Post& post) {
   POOLKV_CHECK(post.note.text.size() <= kMaxNoteBytes);
   Source& source = source_with_lane(post.to, Urgency::kSave);

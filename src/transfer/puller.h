@@ -8,16 +8,12 @@
 
 namespace poolkv::transfer {
 
-struct Cancel {
-  PullId id{};
-};
-
 struct Post {
   Peer to;
   Note note;
 };
 
-using Order = std::variant<Pull, Cancel, Post>;
+using Order = std::variant<Pull, Post>;
 
 // Thread-safe. Only its links' turns call the events.
 class Puller : private PullLink::Listener {
@@ -49,7 +45,6 @@ class Puller : private PullLink::Listener {
   void on_closed(PullLink& link) override;
 
   void carry_out(const Pull& pull);
-  void carry_out(const Cancel& cancel);
   void carry_out(const Post& post);
   Source& source_with_lane(const Peer& peer, Urgency lane);
   void add_link(Source& source, Urgency lane);

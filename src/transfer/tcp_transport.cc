@@ -24,7 +24,6 @@ class Tcp : public TcpTransport {
     has_new_pulls_ = true;
   }
 
-  void cancel(PullId id) override { puller_.order(Cancel{id}); }
   void serve(ServeId id, Extent from) override { server_->answer(id, from); }
   void decline(ServeId id) override { server_->answer(id, std::nullopt); }
 

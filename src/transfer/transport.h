@@ -34,7 +34,6 @@ enum class PullResult : uint8_t {
   kDeclined,  // The source has no such copy.
   kCorrupt,
   kUnreachable,  // The connection failed, or the patience ran out.
-  kCancelled,
 };
 
 // What a source is asked for. No offset leaves a machine.
@@ -50,9 +49,8 @@ class Transport {
  public:
   virtual ~Transport() = default;
 
-  // Ends in exactly one `on_pulled`, cancelled or not. After that, `into` is never written.
+  // Ends in exactly one `on_pulled`. After that, `into` is never written.
   virtual void pull(const Pull& pull) = 0;
-  virtual void cancel(PullId id) = 0;
 
   // Each `on_asked` gets one of these two, at once or later. `serve` ends in exactly one
   // `on_served`, within a bounded time, after which no receiver can believe bytes read from `from`.

@@ -78,7 +78,6 @@ struct Rig::Node : owner::Host, pool::Shelf, transfer::Transport {
                             {pull.source.incarnation, key, id, size}, rig.now_);
     });
   }
-  void cancel(transfer::PullId /*id*/) override {}
   void serve(transfer::ServeId id, Extent from) override {
     check_in_pool(from);
     later([this, id] { core.on_served(id, rig.now_); });

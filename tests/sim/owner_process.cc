@@ -128,10 +128,6 @@ void OwnerProcess::pull(const transfer::Pull& pull) {
   after(pull.patience + 1ms, [this, id = pull.id] { end_pull(id, PullResult::kUnreachable); });
 }
 
-void OwnerProcess::cancel(PullId id) {
-  after(10us, [this, id] { end_pull(id, PullResult::kCancelled); });
-}
-
 void OwnerProcess::serve(ServeId id, Extent from) {
   const Asked asked = asks_.extract(id).mapped();
   const auto is_leased = std::make_shared<bool>(true);

@@ -47,7 +47,6 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_fenced() override;
 
   void pull(const transfer::Pull& pull) override;
-  void cancel(transfer::PullId id) override;
   void serve(transfer::ServeId id, Extent from) override;
   void decline(transfer::ServeId id) override;
   void post(const transfer::Peer& to, ByteSpan note) override;

@@ -88,31 +88,26 @@ TEST_F(BadSourceTest, Trickles) {
 }
 
 TEST_F(BadSourceTest, LosesALinkThatStaysCloggedThoughNoPullIsLeft) {
-  const Pull cancelled = pull();
+  const Pull given_up = pull(25ms);
   RawPeer clogged = accept();
   begin_chunk(clogged, content_.size());
-  receiver_.cancel(cancelled);
-  ASSERT_TRUE(clogged.is_closed_soon());
-  ASSERT_TRUE(
-      receiver_.eventually([&](const State&) { return receiver_.counters().connections == 0; }));
+  ASSERT_EQ(receiver_.result_of(given_up), PullResult::kUnreachable);
+  EXPECT_TRUE(clogged.is_closed_soon());
 }
 
-TEST_F(BadSourceTest, GoesOnSendingAfterACancel) {
-  const Pull cancelled = pull();
+TEST_F(BadSourceTest, GoesOnSendingAfterThePullHasGivenUp) {
+  const Pull given_up = pull(25ms);
   RawPeer source = accept();
   begin_chunk(source, content_.size());
   source.write(ByteSpan(content_).first(1000));
-  ASSERT_TRUE(receiver_.eventually(
-      [&](const State&) { return receiver_.counters().bytes_received == 1000; }));
-  receiver_.cancel(cancelled);
-  ASSERT_EQ(receiver_.result_of(cancelled), PullResult::kCancelled);
+  ASSERT_EQ(receiver_.result_of(given_up), PullResult::kUnreachable);
   source.write(ByteSpan(content_).subspan(1000));
 
   const Pull next = pull();
   begin_chunk(source, content_.size());
   source.write(content_);
   EXPECT_EQ(receiver_.result_of(next), PullResult::kComplete);
-  EXPECT_EQ(std::ranges::count(receiver_.bytes(cancelled.into), content_[0]), 1000);
+  EXPECT_LE(std::ranges::count(receiver_.bytes(given_up.into), content_[0]), 1000);
 }
 
 TEST_F(BadSourceTest, SendsMoreThanWasAskedFor) {

@@ -105,41 +105,26 @@ TEST_P(PullTest, ALateAnswerIsNotSilence) {
   expect_arrival(waiting);
 }
 
-TEST_P(PullTest, ACancelledPullLeavesItsRoomAlone) {
-  const protocol::Value late = source_.store(kMiB);
-  source_.delay(late);
-  const Pull cancelled = receiver_.pull(source_.peer(), late);
-  ASSERT_TRUE(source_.eventually([](const State& state) { return state.asked > 0; }));
-  receiver_.cancel(cancelled);
-  EXPECT_EQ(receiver_.result_of(cancelled), PullResult::kCancelled);
-  source_.answer_late_asks();
-  expect_arrival(receiver_.pull(source_.peer(), late));
-  EXPECT_EQ(std::ranges::count(receiver_.bytes(cancelled.into), std::byte{}), kMiB);
-}
-
-TEST_P(PullTest, SurvivesManyThreadsPullingAndCancelling) {
+TEST_P(PullTest, SurvivesManyThreadsPullingAndGivingUp) {
   std::vector<protocol::Value> values;
   for (uint32_t size = 1; size < 3 * kMiB; size = size * 5 + 3) {
     values.push_back(source_.store(size));
   }
-  const auto pull_and_cancel = [&](uint64_t seed) {
+  const auto pull_many = [&](uint64_t seed) {
     Random random(seed);
     for (int i = 0; i < 60; ++i) {
       const auto lane = static_cast<Urgency>(random.below(4));
-      const Pull pull = receiver_.pull(source_.peer(), values[random.below(values.size())], lane);
-      if (random.below(2) == 0) {
+      const Duration patience = random.below(2) == 0 ? 60s : 0s;
+      const Pull pull =
+          receiver_.pull(source_.peer(), values[random.below(values.size())], lane, patience);
+      if (patience > 0s || receiver_.result_of(pull) != PullResult::kUnreachable) {
         expect_arrival(pull);
-        continue;
       }
-      std::this_thread::sleep_for(random.below(300) * 1us);
-      receiver_.cancel(pull);
-      EXPECT_THAT(receiver_.result_of(pull),
-                  testing::AnyOf(PullResult::kCancelled, PullResult::kComplete));
     }
   };
   std::vector<std::jthread> threads;
   for (uint64_t seed = 0; seed < 8; ++seed) {
-    threads.emplace_back(pull_and_cancel, seed);
+    threads.emplace_back(pull_many, seed);
   }
 }
 

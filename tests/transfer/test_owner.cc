@@ -90,10 +90,6 @@ Pull TestOwner::pull(const Peer& source, const protocol::Value& value, Urgency u
   return pull;
 }
 
-void TestOwner::cancel(const Pull& pull) {
-  locked([&] { transport_->cancel(pull.id); });
-}
-
 void TestOwner::post(const Peer& to, ByteSpan note) {
   locked([&] { transport_->post(to, note); });
 }

@@ -39,7 +39,6 @@ class TestOwner : private TransportEvents {
 
   Pull pull(const Peer& source, const protocol::Value& value, Urgency urgency = Urgency::kSmallRead,
             Duration patience = 60s);
-  void cancel(const Pull& pull);
   void post(const Peer& to, ByteSpan note);
 
   PullResult result_of(const Pull& pull);

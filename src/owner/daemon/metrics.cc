@@ -3,7 +3,7 @@
 namespace poolkv::owner {
 
 void add_metrics(const PullCounts& pulls, service::Metrics& out) {
-  constexpr std::array kResults = {"complete", "declined", "corrupt", "unreachable", "cancelled"};
+  constexpr std::array kResults = {"complete", "declined", "corrupt", "unreachable"};
   for (size_t i = 0; i < pulls.size(); ++i) {
     out.counter("owner_pulls_total", "Values asked of other owners, by what came of it.", pulls[i],
                 {{"result", kResults.at(i)}});
