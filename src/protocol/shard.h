@@ -104,8 +104,7 @@ struct Found {
   Record record;
   bool granted = false;
   bool degraded = false;  // Some holder is silent or fenced.
-  // The owner to fetch from first. For a hot value it may itself be still receiving.
-  Incarnation source{};
+  Sources sources{};
 };
 
 struct Missing {

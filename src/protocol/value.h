@@ -23,6 +23,10 @@ inline bool names(const Holders& holders, Incarnation owner) {
   return std::ranges::count(named(holders), owner) > 0;
 }
 
+// The two owners that a reader should fetch a value from: the second if the first fails it. For a
+// hot value they may themselves be still receiving. Either may be zero.
+using Sources = std::array<Incarnation, 2>;
+
 // All that is needed to ask for a value's bytes and to believe them.
 struct Value {
   Digest key;

@@ -2,16 +2,11 @@
 
 namespace poolkv::master {
 
-namespace {
-
-// Each holder and each cache passes a value on to this many others, so a hot one spreads as a tree.
-constexpr size_t kFanOut = 2;
-
-}  // namespace
-
-Incarnation Grants::grant(const protocol::Record& record, Incarnation owner, const Roster& roster) {
+// Each holder is the root of a tree, with one child, and each cache has two children. A reader's
+// second source is its parent's sibling, so that using it makes no way longer.
+protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owner) {
   if (protocol::names(record.holders, owner)) {
-    return owner;
+    return {};
   }
   Owners& caches = table_of(record.value.key)[record.value.key];
   const size_t place = std::ranges::find(caches, owner) - caches.begin();
@@ -19,15 +14,15 @@ Incarnation Grants::grant(const protocol::Record& record, Incarnation owner, con
     caches.push_back(owner);
   }
   const auto holders = protocol::named(record.holders);
-  const size_t fed_by_holders = holders.size() * kFanOut;
-  if (place >= fed_by_holders) {
-    const size_t parent = (place - fed_by_holders) / kFanOut;
-    if (!roster.is_away(caches[parent])) {
-      return caches[parent];
-    }
+  const size_t roots = holders.size();
+  if (place < roots) {
+    // Different keys start at different holders, so that a restore draws on all of them.
+    const size_t first = place + record.value.key.high % roots;
+    return {holders[first % roots], holders[(first + 1) % roots]};
   }
-  // Different keys start at different holders, so that a restore draws on all of them.
-  return holders[(place + record.value.key.high) % holders.size()];
+  const size_t parent = (place - roots) / 2;
+  const size_t sibling = parent < roots ? (parent + 1) % roots : roots + ((parent - roots) ^ 1);
+  return {caches[parent], sibling != parent ? caches[sibling] : holders[0]};
 }
 
 void Grants::forget(const Digest& key, Incarnation owner) {

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
-#include "master/core/roster.h"
+#include "protocol/value.h"
 
 namespace poolkv::master {
 
@@ -13,8 +13,9 @@ class Grants {
  public:
   using Owners = absl::InlinedVector<Incarnation, 4>;
 
-  // Returns the owner that `owner` should fetch the value from.
-  Incarnation grant(const protocol::Record& record, Incarnation owner, const Roster& roster);
+  // Says where `owner` should fetch the value from, so that a hot one spreads as a tree: see
+  // journal/fan-out.md. No owner is named to more than four others.
+  protocol::Sources grant(const protocol::Record& record, Incarnation owner);
   void forget(const Digest& key, Incarnation owner);
   Owners take(const Digest& key);
   void prefetch(const Digest& key) { table_of(key).prefetch(key); }

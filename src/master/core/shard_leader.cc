@@ -109,7 +109,7 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.dismissed != Incarnation{}) {
     // It may still be serving the value, now as a cache.
     const Record& record = *state_.records().find(key);
-    grants_.grant(record, effect.dismissed, state_.roster());
+    grants_.grant(record, effect.dismissed);
     leases_.send(effect.dismissed, protocol::Released{key, record.value.id});
   }
   if (effect.asker != Incarnation{}) {
@@ -217,7 +217,7 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   }
   protocol::Found found{*record, lookup.wants_grant, roster.is_degraded(record->holders)};
   if (lookup.wants_grant) {
-    found.source = grants_.grant(*record, question.asker, roster);
+    found.sources = grants_.grant(*record, question.asker);
   }
   leases_.send(question.asker, found);
   if (lookup.is_use) {

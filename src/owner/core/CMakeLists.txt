@@ -1,5 +1,6 @@
 add_library(poolkv_owner_core STATIC
   alarms.cc
+  attempts.cc
   auditor.cc
   copies.cc
   deletes.cc

@@ -30,7 +30,7 @@ struct Copy {
 
   // Where to fetch it from, as last heard.
   protocol::Holders holders{};
-  Incarnation source{};
+  protocol::Sources sources{};
 
   protocol::ChainPosition position;
   Time quiet_until;  // Its holders have recently been told of a read.

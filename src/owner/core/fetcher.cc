@@ -8,10 +8,6 @@ using transfer::Urgency;
 
 namespace {
 
-constexpr Duration kPatienceWithAlternative = 25ms;
-// Those who give up on a relay all fall back on the holders, so that is done less lightly.
-constexpr Duration kPatienceWithRelay = 400ms;
-constexpr Duration kPatienceAtLastResort = 1s;
 constexpr Duration kLongestWaitForRoom = 2s;
 
 }  // namespace
@@ -21,22 +17,8 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
   if (fetch == nullptr) {
     return;
   }
-  std::vector<Peer>& sources = fetch->sources;
-  const auto add = [&](Incarnation owner, bool doubtful) {
-    const protocol::Member* member = fleet_.find(owner);
-    if (member != nullptr && owner != context_.self && fleet_.is_doubtful(owner) == doubtful &&
-        std::ranges::count(sources, owner, &Peer::incarnation) == 0) {
-      sources.push_back({owner, member->identity.address});
-    }
-  };
-  add(copy->source, false);
-  for (const bool doubtful : {false, true}) {
-    for (const Incarnation holder : protocol::named(copy->holders)) {
-      add(holder, doubtful);
-    }
-  }
-  fetch->first_round = sources.size();
-  if (sources.empty()) {
+  fetch->attempts = plan(*copy);
+  if (fetch->attempts.are_over()) {
     finish(copy->slot, FetchResult::kNoSource);
   } else {
     find_room(copy->slot);
@@ -45,7 +27,7 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
 
 void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
   if (Fetch* fetch = join(copy, Urgency::kSave, std::move(done))) {
-    fetch->sources.push_back(std::move(source));
+    fetch->attempts.add(std::move(source), /*is_named=*/true);
     find_room(copy->slot);
   }
 }
@@ -53,19 +35,19 @@ void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
 void Fetcher::on_pulled(transfer::PullId id, PullResult result) {
   const SlotId slot = pulls_.extract(id).mapped();
   Fetch& fetch = fetches_.at(slot);
-  const Peer source = fetch.sources[fetch.tried++];
+  const Incarnation source = fetch.attempts.source().incarnation;
   if (result == PullResult::kComplete) {
-    fleet_.trust(source.incarnation);
+    fleet_.trust(source);
     fetch.copy->whole = true;
     copies_.refresh(*fetch.copy);
     finish(slot, FetchResult::kWhole);
     return;
   }
   if (result == PullResult::kUnreachable) {
-    fleet_.suspect(source.incarnation);
-    if (fetch.tried < fetch.first_round) {
-      fetch.sources.push_back(source);  // It may only have been slow.
-    }
+    fleet_.suspect(source);
+    fetch.attempts.on_silence();
+  } else {
+    fetch.attempts.on_refusal();
   }
   pull_next(fetch);
 }
@@ -78,6 +60,24 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done) {
   const auto [entry, is_new] = fetches_.try_emplace(copy->slot, Fetch{copy, urgency});
   entry->second.waiters.push_back(std::move(done));
   return is_new ? &entry->second : nullptr;
+}
+
+Attempts Fetcher::plan(const Copy& copy) const {
+  Attempts attempts;
+  const auto add = [&](std::span<const Incarnation> owners, bool are_named) {
+    for (const bool doubtful : {false, true}) {
+      for (const Incarnation owner : owners) {
+        const protocol::Member* member = fleet_.find(owner);
+        if (member != nullptr && owner != context_.self && fleet_.is_doubtful(owner) == doubtful &&
+            !(are_named && member->state == protocol::OwnerState::kSilent)) {
+          attempts.add({owner, member->identity.address}, are_named);
+        }
+      }
+    }
+  };
+  add(copy.sources, /*are_named=*/true);
+  add(protocol::named(copy.holders), /*are_named=*/false);
+  return attempts;
 }
 
 void Fetcher::find_room(SlotId slot) {
@@ -93,19 +93,14 @@ void Fetcher::find_room(SlotId slot) {
 
 void Fetcher::pull_next(Fetch& fetch) {
   const Copy& copy = *fetch.copy;
-  if (fetch.tried == fetch.sources.size() || copy.ended) {
+  if (fetch.attempts.are_over() || copy.ended) {
     finish(copy.slot, FetchResult::kNoSource);
     return;
   }
-  const Peer& source = fetch.sources[fetch.tried];
-  Duration patience = kPatienceAtLastResort;
-  if (fetch.tried + 1 < fetch.first_round) {
-    const bool is_holder = protocol::names(copy.holders, source.incarnation);
-    patience = is_holder ? kPatienceWithAlternative : kPatienceWithRelay;
-  }
   last_pull_ = successor(last_pull_);
   pulls_[last_pull_] = copy.slot;
-  context_.transport.pull({last_pull_, source, copy.value, *copy.extent, fetch.urgency, patience});
+  context_.transport.pull({last_pull_, fetch.attempts.source(), copy.value, *copy.extent,
+                           fetch.urgency, fetch.attempts.patience()});
 }
 
 void Fetcher::finish(SlotId slot, FetchResult result) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "owner/core/attempts.h"
 #include "owner/core/fleet.h"
 #include "owner/core/waiting_room.h"
 
@@ -17,7 +18,7 @@ class Fetcher {
   Fetcher(Context& context, Fleet& fleet, Copies& copies, WaitingRoom& room)
       : context_(context), fleet_(fleet), copies_(copies), room_(room) {}
 
-  // From the copy's `source`, or failing that its holders. May call `done` at once.
+  // From the copy's `sources`, or failing that its holders. May call `done` at once.
   void fetch(const Hold& copy, transfer::Urgency urgency, Done done);
   // From this peer alone, which the fleet may not have heard of yet.
   void fetch_from(const Hold& copy, transfer::Peer source, Done done);
@@ -28,14 +29,13 @@ class Fetcher {
   struct Fetch {
     Hold copy;
     transfer::Urgency urgency{};
-    std::vector<transfer::Peer> sources;  // In the order in which to try them.
-    size_t first_round = 0;  // Those after these were passed over once, and are given more time.
-    size_t tried = 0;
+    Attempts attempts;
     std::vector<Done> waiters;
   };
 
   // Null if a fetch was under way already, or none is needed.
   Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done);
+  Attempts plan(const Copy& copy) const;
   void find_room(SlotId slot);
   void pull_next(Fetch& fetch);
   void finish(SlotId slot, FetchResult result);

@@ -16,7 +16,7 @@ void Lookups::on_found(const protocol::Found& found) {
   if (copy) {
     copies_.apply_record(*copy, found.record, found.granted);
     if (found.granted) {
-      copy->source = found.source;
+      copy->sources = found.sources;
     }
   }
   deliver(value.key, {.found = &found, .copy = copy});
