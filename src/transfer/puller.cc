@@ -73,7 +73,7 @@ bool Puller::tick(Time now, Duration lateness) {
         (source.is_slow(patience) && now - progress.started > patience)) {
       ++context_.silent_sources;
       abandon(id, progress, PullResult::kUnreachable);
-    } else if (source.should_ping(progress.started, progress.patience, now)) {
+    } else if (source.should_ping(progress.started, patience, now)) {
       ping(source, progress);
     }
   }
@@ -208,13 +208,15 @@ std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint
   return chosen;
 }
 
-// On another lane too, since the source's thread for this one may be in a long call to its core.
+// On the small reads' lane too, whose threads get a core sooner. But a source that is short of cores
+// is not given a handshake to do for that.
 void Puller::ping(Source& source, const Progress& progress) {
-  const Urgency other = progress.lane == Urgency::kSmallRead ? Urgency::kSave : Urgency::kSmallRead;
-  if (source.lane(other).empty()) {
-    add_link(source, other);
+  PullLinks links{progress.links.front()};
+  if (const PullLinks& urgent = source.lane(Urgency::kSmallRead);
+      !urgent.empty() && progress.lane != Urgency::kSmallRead) {
+    links.push_back(urgent.front());
   }
-  for (const auto& link : {progress.links.front(), source.lane(other).front()}) {
+  for (const auto& link : links) {
     link->send(Ping{});
     to_flush_.push_back(link);
   }
