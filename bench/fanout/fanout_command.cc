@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <bit>
+#include <thread>
 
 #include "bench/common/command.h"
 #include "bench/common/process.h"
@@ -85,6 +86,8 @@ class FanoutCommand : public Command {
     if (!cluster) {
       return cluster.error();
     }
+    // New masters hand shards to each other until they are even, and a new leader starts new trees.
+    std::this_thread::sleep_for(3s);
     const auto play = [&](uint32_t host) {
       const local::Node& owner = (*cluster)->nodes().owners[host];
       return play_host(plan_, host, owner.socket, owner.log);
