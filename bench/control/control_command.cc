@@ -1,7 +1,6 @@
 // poolkv-bench control: real masters under synthetic owners that leave out only the bytes.
-#include <sys/resource.h>
-
 #include "admin/status.h"
+#include "base/system.h"
 #include "bench/common/command.h"
 #include "bench/common/cpu.h"
 #include "bench/common/process.h"
@@ -14,6 +13,7 @@ namespace poolkv::bench::control {
 namespace {
 
 constexpr Duration kLongestPhase = 900s;
+constexpr Duration kWarming = 3s;
 constexpr uint32_t kFewestOwnersInPod = 8;
 constexpr double kCachedShareOfPool = 0.08;
 
@@ -21,9 +21,10 @@ class ControlCommand final : public Command {
  public:
   void declare(Flags& flags) override {
     flags.add("--owners", &owners_, "Synthetic owners");
-    flags.add("--load", &load_, "Times the user's 2,000 lookups and 500 puts a second on each");
+    flags.add("--load", &loads_,
+              "Times 2,000 lookups and 500 puts a second on each; several are run in turn");
     flags.add("--keys", &keys_, "Live keys");
-    flags.add("--duration", &calm_seconds_, "Seconds to measure for, before any fault");
+    flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
     flags.add("--masters", &masters_, "Masters to start, each shard on three of them");
     flags.add("--shards", &shards_, "Shards of those masters");
@@ -48,12 +49,12 @@ class ControlCommand final : public Command {
     }
     std::vector<std::jthread> threads;
     for (Pod& pod : pods_) {
-      threads.emplace_back([&] { pod.run(phase_); });
+      threads.emplace_back([&] { pod.run(cue_); });
     }
     Report report;
     report.set("measures", std::string("the control plane only"));
     const Result<> done = conduct(report);
-    phase_ = Phase::kOver;
+    enter(Phase::kOver);
     threads.clear();
     if (!done) {
       return done.error();
@@ -68,10 +69,7 @@ class ControlCommand final : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--owners must be at least 8, and twice those that restart or are lost"};
     }
-    rlimit files{};
-    getrlimit(RLIMIT_NOFILE, &files);
-    files.rlim_cur = files.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &files);
+    allow_many_descriptors();
     if (addresses_.empty()) {
       if (Result<> started = start_masters(); !started) {
         return started;
@@ -90,7 +88,7 @@ class ControlCommand final : public Command {
           .owner = {name_ + std::to_string(pod) + "-", addresses_, *credentials, cached},
           .owners = share(owners_),
           .keys = share(keys_),
-          .load = load_,
+          .loads = loads_,
           .restarting = share(restarting_),
           .lost = share(lost_),
           .burst = share(burst_)});
@@ -125,6 +123,8 @@ class ControlCommand final : public Command {
     return {};
   }
 
+  void enter(Phase phase) { cue_ = {phase, cue_.load().step}; }
+
   Result<> conduct(Report& report) {
     Result<> done = complete(Phase::kJoining, "join_seconds", report);
     if (done) {
@@ -132,9 +132,9 @@ class ControlCommand final : public Command {
     }
     if (done) {
       std::this_thread::sleep_until(std::chrono::system_clock::from_time_t(time_t(start_at_)));
-      phase_ = Phase::kWarming;
-      std::this_thread::sleep_for(3s);
-      done = measure_calm(report);
+    }
+    while (done && costs_.size() < loads_.size()) {
+      done = measure_calm(costs_.emplace_back());
     }
     if (done && has_fault()) {
       done = measure_fault();
@@ -147,7 +147,7 @@ class ControlCommand final : public Command {
 
   Result<> complete(Phase phase, const std::string& figure, Report& report) {
     const Time start = Clock::now();
-    phase_ = phase;
+    enter(phase);
     while (!std::ranges::all_of(pods_, [&](const Pod& pod) { return pod.has_finished(phase); })) {
       if (Clock::now() - start > kLongestPhase) {
         return Error{ErrorCode::kSystem, "the masters stopped answering, at " + figure};
@@ -159,6 +159,8 @@ class ControlCommand final : public Command {
   }
 
   Result<> measure_calm(Report& report) {
+    cue_ = {Phase::kWarming, static_cast<uint8_t>(costs_.size() - 1)};
+    std::this_thread::sleep_for(kWarming);
     std::vector<pid_t> pids;
     for (const local::Node& master : cluster_.masters) {
       pids.push_back(master.pid);
@@ -166,10 +168,11 @@ class ControlCommand final : public Command {
     CpuMeter masters(pids);
     CpuMeter driver({getpid()});
     const Time end = Clock::now() + std::chrono::seconds(calm_seconds_);
-    phase_ = Phase::kCalm;
-    Result<> measured = echo_.empty() ? Result<>() : measure_yardsticks(echo_, end, yardsticks_);
+    enter(Phase::kCalm);
+    Yardsticks& yardsticks = yardsticks_.emplace_back();
+    Result<> measured = echo_.empty() ? Result<>() : measure_yardsticks(echo_, end, yardsticks);
     sleep_until(end);
-    phase_ = Phase::kWarming;
+    enter(Phase::kWarming);
     report.set("cores.owners", driver.read().process_seconds / calm_seconds_);
     if (scratch_) {
       const Footprint footprint = footprint_of(cluster_);
@@ -185,7 +188,7 @@ class ControlCommand final : public Command {
   Result<> measure_fault() {
     NodeFaults faults(cluster_, local::Lifetime::kWithCaller);
     fault_began_ = Clock::now();
-    phase_ = Phase::kFault;
+    enter(Phase::kFault);
     if (fault_ != "none") {
       const auto what = std::ranges::find(kMishapNames, fault_) - std::begin(kMishapNames);
       const auto hit = faults.inflict({.what = Mishap(what), .role = Role::kMasterLeader});
@@ -207,7 +210,11 @@ class ControlCommand final : public Command {
     for (const Pod& pod : pods_) {
       tally->merge(pod.tally());
     }
-    report_calm(*tally, yardsticks_, calm_seconds_, report);
+    for (size_t step = 0; step < loads_.size(); ++step) {
+      costs_[step].set("load", loads_[step]);
+      report_calm(tally->steps[step], yardsticks_[step], calm_seconds_, costs_[step]);
+      report.set("step_" + std::to_string(step + 1), costs_[step]);
+    }
     if (has_fault()) {
       report_fault(*tally, fault_began_, report);
     }
@@ -226,7 +233,7 @@ class ControlCommand final : public Command {
   }
 
   uint32_t owners_ = 60;
-  double load_ = 1;
+  std::vector<double> loads_{1};
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() / 3);
@@ -248,9 +255,10 @@ class ControlCommand final : public Command {
   std::unique_ptr<ScratchCluster> scratch_;
   local::Cluster cluster_;
   std::unique_ptr<EchoServer> echo_server_;
-  std::atomic<Phase> phase_ = Phase::kJoining;
+  std::atomic<Cue> cue_;
   std::deque<Pod> pods_;
-  Yardsticks yardsticks_;
+  std::deque<Yardsticks> yardsticks_;  // For each load, as is the next.
+  std::deque<Report> costs_;
   Time fault_began_;
 };
 

@@ -16,17 +16,29 @@ void report_waits(const std::string& path, const Waits& waits, Report& report) {
 
 }  // namespace
 
-void Tally::merge(const Tally& other) {
+void Step::merge(const Step& other) {
   for (size_t kind = 0; kind < kKinds; ++kind) {
-    calm[kind].merge(other.calm[kind]);
+    waits[kind].merge(other.waits[kind]);
+  }
+  for (const auto count : {&Step::refused_lookups, &Step::refused_writes, &Step::leases_lost,
+                           &Step::elections, &Step::frames_sent}) {
+    this->*count += other.*count;
+  }
+}
+
+void Tally::merge(const Tally& other) {
+  steps.resize(other.steps.size());
+  for (size_t step = 0; step < steps.size(); ++step) {
+    steps[step].merge(other.steps[step]);
+  }
+  for (size_t kind = 0; kind < kKinds; ++kind) {
     affected[kind].merge(other.affected[kind]);
     others[kind].merge(other.others[kind]);
   }
   for (const auto count :
-       {&Tally::wrong_answers, &Tally::checked_answers, &Tally::refusals, &Tally::leases_lost,
-        &Tally::elections, &Tally::asked_again, &Tally::repairs, &Tally::frames_sent,
-        &Tally::burst_sent, &Tally::burst_committed, &Tally::burst_aborted, &Tally::saved_keys,
-        &Tally::doubtful_keys}) {
+       {&Tally::wrong_answers, &Tally::checked_answers, &Tally::fault_refusals, &Tally::asked_again,
+        &Tally::repairs, &Tally::burst_sent, &Tally::burst_committed, &Tally::burst_aborted,
+        &Tally::saved_keys, &Tally::doubtful_keys}) {
     this->*count += other.*count;
   }
   burst_ended = std::max(burst_ended, other.burst_ended);
@@ -49,28 +61,32 @@ Footprint footprint_of(const local::Cluster& cluster) {
   return footprint;
 }
 
-void report_calm(const Tally& tally, const Yardsticks& yardsticks, double seconds, Report& report) {
-  report.set("per_second.lookups", ratio(tally.calm[kLookup].count(), seconds));
-  report.set("per_second.puts", ratio(tally.calm[kPut].count(), seconds));
-  report.set("per_second.evictions", ratio(tally.calm[kEviction].count(), seconds));
-  report.set("per_second.refusals", ratio(tally.refusals, seconds));
-  report.set("per_second.frames_to_masters", ratio(tally.frames_sent, seconds));
-  report.set("leases_lost", tally.leases_lost);
-  report.set("elections_heard", tally.elections);
-  report_waits("calm", tally.calm, report);
+void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds, Report& report) {
+  const Waits& waits = step.waits;
+  report.set("per_second.lookups", ratio(waits[kLookup].count(), seconds));
+  report.set("per_second.puts", ratio(waits[kPut].count(), seconds));
+  report.set("per_second.evictions", ratio(waits[kEviction].count(), seconds));
+  report.set("per_second.refused_lookups", ratio(step.refused_lookups, seconds));
+  report.set("per_second.refused_writes", ratio(step.refused_writes, seconds));
+  report.set("per_second.frames_to_masters", ratio(step.frames_sent, seconds));
+  report.set("leases_lost", step.leases_lost);
+  report.set("elections_heard", step.elections);
+  report_waits("calm", waits, report);
   report.set("bare.round_trip_us", yardsticks.round_trip);
   report.set("bare.fdatasync_us", yardsticks.fdatasync);
   const double round_trip = yardsticks.round_trip.percentile_us(0.99);
-  report.set("p99_over_bare.lookup", ratio(tally.calm[kLookup].percentile_us(0.99), round_trip));
-  report.set("p99_over_bare.commit", ratio(tally.calm[kPut].percentile_us(0.99),
+  report.set("p99_over_bare.lookup", ratio(waits[kLookup].percentile_us(0.99), round_trip));
+  report.set("p99_over_bare.commit", ratio(waits[kPut].percentile_us(0.99),
                                            round_trip + yardsticks.fdatasync.percentile_us(0.99)));
 }
 
 void report_fault(const Tally& tally, Time began, Report& report) {
   report_waits("affected_shards", tally.affected, report);
   report_waits("other_shards", tally.others, report);
-  report.set("other_shards.lookup_p99_over_calm", ratio(tally.others[kLookup].percentile_us(0.99),
-                                                        tally.calm[kLookup].percentile_us(0.99)));
+  report.set("other_shards.lookup_p99_over_calm",
+             ratio(tally.others[kLookup].percentile_us(0.99),
+                   tally.steps.back().waits[kLookup].percentile_us(0.99)));
+  report.set("refused_after_fault", tally.fault_refusals);
   report.set("asked_again", tally.asked_again);
   report.set("repairs", tally.repairs);
   if (tally.burst_committed + tally.burst_aborted > 0) {

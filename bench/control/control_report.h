@@ -15,7 +15,7 @@ struct Footprint {
 
 Footprint footprint_of(const local::Cluster& cluster);
 
-void report_calm(const Tally& tally, const Yardsticks& yardsticks, double seconds, Report& report);
+void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds, Report& report);
 void report_fault(const Tally& tally, Time began, Report& report);
 
 }  // namespace poolkv::bench::control

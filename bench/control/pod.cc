@@ -25,14 +25,16 @@ Pod::Pod(Options options)
     : options_(std::move(options)),
       random_(entropy()),
       commons_{.ledger = KeyLedger(entropy())},
-      owners_(options_.owners) {}
+      owners_(options_.owners) {
+  commons_.tally.steps.resize(options_.loads.size());
+}
 
-void Pod::run(const std::atomic<Phase>& phase) {
+void Pod::run(const std::atomic<Cue>& cue) {
   for (size_t index = 0; index < owners_.size(); ++index) {
     start_owner(index);
   }
   while (commons_.phase != Phase::kOver) {
-    if (const Phase next = phase; next != commons_.phase) {
+    if (const Cue next = cue; next != cue_) {
       enter(next);
     }
     const Time now = Clock::now();
@@ -40,8 +42,7 @@ void Pod::run(const std::atomic<Phase>& phase) {
     if (work(now)) {
       finished_ = static_cast<int>(commons_.phase) + 1;
     }
-    flush();
-    commons_.loop.run_once(next_tick_);
+    commons_.loop.run_once(std::min(next_tick_, flush()));
   }
   commons_.tally.saved_keys = commons_.ledger.count(State::kSaved);
   commons_.tally.doubtful_keys = commons_.ledger.count(State::kDoubtful);
@@ -72,8 +73,10 @@ size_t Pod::unanswered() const {
   return count;
 }
 
-void Pod::enter(Phase phase) {
-  commons_.phase = phase;
+void Pod::enter(Cue cue) {
+  cue_ = cue;
+  const Phase phase = commons_.phase = cue.phase;
+  commons_.step = phase == Phase::kCalm ? &commons_.tally.steps[cue.step] : &commons_.unmeasured;
   if (phase == Phase::kWarming) {
     next_request_ = Clock::now();
   }
@@ -143,7 +146,8 @@ bool Pod::sweep() {
 }
 
 void Pod::make_due_requests(Time now) {
-  const double rate = kRequestsPerHostSecond * options_.load * static_cast<double>(owners_.size());
+  const double rate =
+      kRequestsPerHostSecond * options_.loads[cue_.step] * static_cast<double>(owners_.size());
   // A pod that has fallen behind still reads its answers in between.
   for (size_t made = 0; next_request_ <= now && made < 4 * owners_.size(); ++made) {
     make_request(next_request_);
@@ -180,7 +184,8 @@ void Pod::put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst) {
 
 void Pod::evict_surplus(Time now) {
   KeyLedger& ledger = commons_.ledger;
-  for (size_t made = 0; ledger.count(State::kSaved) > options_.keys && made < 64; ++made) {
+  for (size_t made = 0; ledger.count(State::kSaved) > options_.keys && made < 32 * owners_.size();
+       ++made) {
     const std::optional<uint64_t> key = ledger.take_oldest();
     if (!key) {
       return;
@@ -206,11 +211,20 @@ void Pod::tick_owners(Time now) {
   }
 }
 
-void Pod::flush() {
+Time Pod::flush() {
   for (SyntheticOwner* owner : commons_.busy) {
     owner->flush();
   }
   commons_.busy.clear();
+  const Time now = Clock::now();
+  Time next = Time::max();
+  for (const auto& [incarnation, owner] : registered_) {
+    if (owner->next_flush() <= now) {
+      owner->wake();
+    }
+    next = std::min(next, owner->next_flush());
+  }
+  return next;
 }
 
 }  // namespace poolkv::bench::control

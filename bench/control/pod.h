@@ -15,7 +15,7 @@ class Pod {
     SyntheticOwner::Options owner;  // Its name is a prefix.
     size_t owners = 0;
     uint64_t keys = 0;
-    double load = 1;  // Times the user's rate for each host.
+    std::vector<double> loads;  // Times the user's rate for each host.
     // When the fault phase begins:
     size_t restarting = 0;
     size_t lost = 0;
@@ -24,8 +24,8 @@ class Pod {
 
   explicit Pod(Options options);
 
-  // Follows `phase` until it is kOver.
-  void run(const std::atomic<Phase>& phase);
+  // Follows `cue` until it is kOver.
+  void run(const std::atomic<Cue>& cue);
   // The latest phase whose work is done.
   bool has_finished(Phase phase) const { return finished_ > static_cast<int>(phase); }
   const Tally& tally() const { return commons_.tally; }
@@ -35,7 +35,7 @@ class Pod {
   SyntheticOwner* draw_owner();
   size_t unanswered() const;
 
-  void enter(Phase phase);
+  void enter(Cue cue);
   bool work(Time now);
   bool fill();
   bool sweep();
@@ -44,7 +44,7 @@ class Pod {
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
   void tick_owners(Time now);
-  void flush();
+  Time flush();  // Returns when to do so again.
 
   Options options_;
   Random random_;
@@ -53,6 +53,7 @@ class Pod {
   std::vector<std::unique_ptr<SyntheticOwner>> owners_;
   absl::flat_hash_map<Incarnation, SyntheticOwner*> registered_;
 
+  Cue cue_;
   std::atomic<int> finished_ = 0;
   Time next_request_;
   Time next_tick_;

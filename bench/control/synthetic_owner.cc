@@ -50,7 +50,7 @@ void SyntheticOwner::look_up(uint64_t key, Time due) {
   wake();
   const Digest digest = ledger_.digest(key);
   if (lookups_.size() >= kMostLookups) {
-    commons_.tally.refusals += commons_.phase == Phase::kCalm ? 1 : 0;
+    count_refusal(&Step::refused_lookups);
   } else if (const auto [entry, is_new] = lookups_.try_emplace(digest, Asked{key, due}); is_new) {
     entry->second.then = ledger_.entry(key);
     send_lookup(digest, entry->second);
@@ -135,8 +135,7 @@ bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
       [&](const protocol::Leading& leading) {
         const Epoch before = masters_.epoch(leading.group);
         masters_.on_leading(link, leading);
-        const bool is_news = masters_.epoch(leading.group) != before;
-        commons_.tally.elections += is_news && commons_.phase == Phase::kCalm ? 1 : 0;
+        commons_.step->elections += masters_.epoch(leading.group) != before ? 1 : 0;
       },
       [&](const protocol::FleetUpdate& update) { on_update(update); },
       [&](const auto& /*meant for the tool*/) {},
@@ -151,7 +150,7 @@ void SyntheticOwner::on_link_down(LinkId link) {
 }
 
 void SyntheticOwner::transmit(LinkId link, ByteSpan batch) {
-  commons_.tally.frames_sent += commons_.phase == Phase::kCalm ? 1 : 0;
+  ++commons_.step->frames_sent;
   links_.send(link, batch);
 }
 
@@ -195,6 +194,7 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       },
       [&](const protocol::Hurry&) { masters_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
+      [&](const protocol::Delayed& delayed) { writes_.on_delayed(shard, delayed.id); },
       [&](const protocol::Repair& repair) {
         const protocol::Value& value = repair.record.value;
         const WriteId id = writes_.begin(value.key);
@@ -237,7 +237,7 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
 }
 
 void SyntheticOwner::on_busy(const Digest& digest) {
-  commons_.tally.refusals += commons_.phase == Phase::kCalm ? 1 : 0;
+  count_refusal(&Step::refused_lookups);
   if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
     look_up(entry.mapped().key, entry.mapped().due);
   }
@@ -269,7 +269,7 @@ void SyntheticOwner::on_cut_off(GroupId shard) {
 }
 
 void SyntheticOwner::on_serving(GroupId shard) {
-  commons_.tally.leases_lost += commons_.phase == Phase::kCalm ? 1 : 0;
+  ++commons_.step->leases_lost;
   writes_.on_serving(shard);
   for (auto& [digest, asked] : lookups_) {
     send_lookup(digest, asked);
@@ -302,19 +302,23 @@ bool SyntheticOwner::refuses_write(uint64_t key, State back_to) {
   const bool refuses = writes_.is_overloaded(ledger_.digest(key));
   ledger_.set(key, refuses ? back_to : State::kChanging);
   if (refuses) {
-    commons_.tally.refusals += commons_.phase == Phase::kCalm ? 1 : 0;
+    count_refusal(&Step::refused_writes);
   } else {
     writing_.insert(key);
   }
   return refuses;
 }
 
+void SyntheticOwner::count_refusal(uint64_t Step::*kind) {
+  ++(commons_.step->*kind);
+  commons_.tally.fault_refusals += commons_.phase == Phase::kFault ? 1 : 0;
+}
+
 void SyntheticOwner::record(Kind kind, const Digest& digest, Time due) {
   Tally& tally = commons_.tally;
   const Duration wait = Clock::now() - due;
-  if (commons_.phase == Phase::kCalm) {
-    tally.calm[kind].record(wait);
-  } else if (commons_.phase == Phase::kFault) {
+  commons_.step->waits[kind].record(wait);
+  if (commons_.phase == Phase::kFault) {
     (affected_.contains(situation_.shard_of(digest)) ? tally.affected : tally.others)[kind].record(
         wait);
   }

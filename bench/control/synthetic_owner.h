@@ -18,6 +18,8 @@ struct Commons {
   KeyLedger ledger;
   Tally tally;
   Phase phase = Phase::kJoining;
+  Step unmeasured;
+  Step* step = &unmeasured;           // One of the tally's while calm.
   std::vector<SyntheticOwner*> busy;  // They have something to send.
 };
 
@@ -46,7 +48,9 @@ class SyntheticOwner : private net::LinkEvents {
   void evict(uint64_t key, Time due);
 
   void tick();
+  void wake();  // It will be flushed in this round.
   void flush();
+  Time next_flush() const { return masters_.next_flush(); }
 
  private:
   struct Asked {
@@ -62,7 +66,6 @@ class SyntheticOwner : private net::LinkEvents {
   void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
 
   void transmit(LinkId link, ByteSpan batch);
-  void wake();
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);
   void on_answer(const Digest& digest, const protocol::Found* found);
@@ -74,6 +77,7 @@ class SyntheticOwner : private net::LinkEvents {
   void send_lookup(const Digest& digest, Asked& asked);
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
+  void count_refusal(uint64_t Step::*kind);
   void record(Kind kind, const Digest& digest, Time due);
 
   Commons& commons_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "bench/common/histogram.h"
 
@@ -17,6 +18,14 @@ enum class Phase : uint8_t {
   kOver
 };
 
+// What the pods are to do now.
+struct Cue {
+  Phase phase = Phase::kJoining;
+  uint8_t step = 0;  // Which of the loads.
+
+  bool operator==(const Cue&) const = default;
+};
+
 enum Kind : uint8_t { kLookup, kPut, kEviction, kChange, kKinds };
 inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "eviction",
                                                             "overwrite_or_delete"};
@@ -24,19 +33,28 @@ inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "ev
 // Waits, each counted from when its request was due.
 using Waits = std::array<Histogram, kKinds>;
 
+// While calm, at one load.
+struct Step {
+  Waits waits;
+  uint64_t refused_lookups = 0;  // By an owner or a master that was overloaded.
+  uint64_t refused_writes = 0;
+  uint64_t leases_lost = 0;
+  uint64_t elections = 0;  // Once for each owner that heard of one.
+  uint64_t frames_sent = 0;
+
+  void merge(const Step& other);
+};
+
 struct Tally {
-  Waits calm;
+  std::vector<Step> steps;
   Waits affected;  // After the fault, on shards whose leader changed.
   Waits others;    // After the fault, on the rest.
 
   uint64_t wrong_answers = 0;
   uint64_t checked_answers = 0;  // Those for which only one answer was right.
-  uint64_t refusals = 0;         // While calm, by an owner or a master whose queue was full.
-  uint64_t leases_lost = 0;      // While calm.
-  uint64_t elections = 0;        // While calm, once for each owner that heard of one.
-  uint64_t asked_again = 0;      // Lookups and evictions that had to be repeated in a new epoch.
+  uint64_t fault_refusals = 0;
+  uint64_t asked_again = 0;  // Lookups and evictions that had to be repeated in a new epoch.
   uint64_t repairs = 0;
-  uint64_t frames_sent = 0;  // While calm.
 
   uint64_t burst_sent = 0;  // Of the burst, those that had left their owner when the fault came.
   uint64_t burst_committed = 0;

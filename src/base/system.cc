@@ -1,5 +1,6 @@
 #include "base/system.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -23,6 +24,13 @@ Fd::~Fd() {
 Error errno_error(std::string_view what) {
   const std::string reason = std::generic_category().message(errno);
   return {ErrorCode::kSystem, std::string(what) + ": " + reason};
+}
+
+void allow_many_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 uint64_t entropy() {

@@ -27,6 +27,9 @@ class Fd {
 // "`what`: " and the text of errno.
 Error errno_error(std::string_view what);
 
+// Raises this process's limit on open files as far as it is allowed to.
+void allow_many_descriptors();
+
 // From the kernel: fit for secrets and nonces.
 uint64_t entropy();
 

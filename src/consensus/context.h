@@ -12,6 +12,10 @@ namespace poolkv::consensus {
 
 struct Counters {
   uint64_t campaigns = 0;  // For want of a leader.
+  uint64_t stalls = 0;     // Of its own: see kOwnStall.
+  uint64_t silences = 0;   // As long, of a leader that then went on.
+  Duration last_stall{};
+  Duration last_silence{};
   uint64_t terms_led = 0;
   uint64_t handovers = 0;
   uint64_t snapshots_saved = 0;
@@ -37,6 +41,7 @@ struct Context {
   bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
   Time awake_since;                     // See kOwnStall.
   Duration patience{};                  // See kMostPatience.
+  Duration unrest{};                    // See kMostUnrest.
   Time next_rebalance;
   int snapshot_streams = 0;
 };

@@ -16,6 +16,18 @@ ElectionTimer::ElectionTimer(Context& context, GroupId group, Time now)
   promise(MasterId{}, now);
 }
 
+void ElectionTimer::on_beat(MasterId leader, Time now) {
+  if (const Duration silence = now - last_had_leader_;
+      leader == last_leader_ && silence < kLeaderless) {
+    context_.unrest = std::clamp(3 * (silence - 3 * kTick), context_.unrest, kMostUnrest);
+    if (silence > kOwnStall + 2 * kTick) {
+      ++context_.counters.silences;
+      context_.counters.last_silence = silence;
+    }
+  }
+  promise(leader, now);
+}
+
 void ElectionTimer::promise(MasterId leader, Time now) {
   last_leader_ = leader;
   bound_until_ = now + kPromise;
@@ -46,7 +58,7 @@ void ElectionTimer::defer(Time now) {
 
 bool ElectionTimer::should_campaign(const Membership& members, Time now) {
   first_campaign_ = std::max(first_campaign_, context_.awake_since + kOwnStall);
-  const Time first = first_campaign_ + context_.patience;
+  const Time first = first_campaign_ + std::max(context_.patience, context_.unrest);
   if (now < first || now < first + rank(members) * kCampaignStagger) {
     return false;
   }

@@ -11,7 +11,7 @@ class ElectionTimer {
   // An earlier run may have made a promise just before `now`.
   ElectionTimer(Context& context, GroupId group, Time now);
 
-  void promise(MasterId leader, Time now);
+  void on_beat(MasterId leader, Time now);
   // This replica led until now, and holds no lease any more.
   void on_deposed(Time now);
   bool is_bound(Time now) const;
@@ -23,6 +23,7 @@ class ElectionTimer {
   bool should_campaign(const Membership& members, Time now);
 
  private:
+  void promise(MasterId leader, Time now);
   int rank(const Membership& members) const;
 
   Context& context_;

@@ -8,8 +8,9 @@
 namespace poolkv::consensus {
 namespace {
 
-// A leader that cannot hear its followers may still be heard, and would keep them from electing.
-constexpr Duration kLeaseGrace = 100ms;
+constexpr Duration kDeafAfter = 300ms;  // See Beat.
+// A new term costs every owner its grants, so a leader whose lease has lapsed only pauses at first.
+constexpr Duration kLongestPause = 1s;
 constexpr Duration kHandoverLimit = 300ms;
 // A change of leader costs every owner its grants, so a preferred master first has to stay well.
 constexpr Duration kProbation = 1s;
@@ -27,7 +28,8 @@ Leader::Leader(Context& context, GroupId group, StateMachine& machine, Ledger& l
       ledger_(ledger),
       raft_(raft),
       term_(ledger.term()),
-      give_up_at_(now + kLeaderLease + kLeaseGrace),
+      elected_(now),
+      give_up_at_(now + kLongestPause),
       applied_at_last_beat_(ledger.applied().index) {
   ++context_.counters.terms_led;
   beat(now);
@@ -66,6 +68,10 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
     return;
   }
   Follower& follower = followers_[from];
+  follower.heard = now;
+  if (promise.sent == Time{}) {
+    return;
+  }
   const bool is_unbroken = promise.sent < follower.promised + kLeaderLease;
   if (!promise.keeps_up || !promise.would_lead) {
     follower.would_lead_since.reset();
@@ -78,19 +84,18 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   renew_lease();
 }
 
-void Leader::renew_lease() {
-  const std::vector<MasterId>& voters = ledger_.membership().voters;
-  std::vector<Time> ends;
-  for (const MasterId voter : voters) {
-    if (voter == context_.options.self) {
-      ends.push_back(Time::max() - kLeaseGrace);
-    } else {
-      const Time promised = followers_[voter].promised;
-      ends.push_back(promised == Time{} ? Time{} : promised + kLeaderLease);
-    }
+Time Leader::quorum_time(Time Follower::*which, Time own) {
+  std::vector<Time> times;
+  for (const MasterId voter : ledger_.membership().voters) {
+    times.push_back(voter == context_.options.self ? own : followers_[voter].*which);
   }
-  std::ranges::sort(ends, std::greater());
-  lease_end_ = ends[voters.size() / 2];
+  std::ranges::sort(times, std::greater());
+  return times[times.size() / 2];
+}
+
+void Leader::renew_lease() {
+  const Time promised = quorum_time(&Follower::promised, Time::max() - 1h);
+  lease_end_ = promised == Time{} ? Time{} : promised + kLeaderLease;
 }
 
 void Leader::on_query(MasterId from, const Query& query) {
@@ -140,8 +145,13 @@ void Leader::beat(Time now) {
     return members.role_of(follower.first) == Role::kNone;
   });
   renew_lease();
-  raft_.heartbeat();
-  const Beat beat{term_, now, std::exchange(applied_at_last_beat_, ledger_.applied().index)};
+  const Time heard = std::max({quorum_time(&Follower::heard, now), elected_, context_.awake_since});
+  const bool is_deaf = now - heard > kDeafAfter + context_.patience;
+  if (!is_deaf) {
+    raft_.heartbeat();
+  }
+  const Beat beat{term_, is_deaf ? Time{} : now,
+                  std::exchange(applied_at_last_beat_, ledger_.applied().index)};
   if (phase_ == Phase::kHandingOver) {
     return;
   }
@@ -157,7 +167,7 @@ void Leader::beat(Time now) {
 void Leader::tick(Time now) {
   if (phase_ != Phase::kHandingOver) {
     give_up_at_ =
-        std::max({give_up_at_, lease_end_ + kLeaseGrace, context_.awake_since + kOwnStall});
+        std::max({give_up_at_, lease_end_ + kLongestPause, context_.awake_since + kOwnStall});
   }
   if (now >= give_up_at_ + context_.patience &&
       (enforced(Safeguard::kLeaderLease) || phase_ != Phase::kServing)) {

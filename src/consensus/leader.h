@@ -43,6 +43,7 @@ class Leader {
 
   struct Follower {
     Time promised;  // When the latest beat that it answered was sent.
+    Time heard;     // When that or any later answer came.
     bool keeps_up = false;
     std::optional<Time> would_lead_since;
     LogIndex needs_from{};
@@ -55,6 +56,8 @@ class Leader {
     std::optional<Time> snapshot_sent;
   };
 
+  // The latest time that a quorum has reached, this replica being at `own`.
+  Time quorum_time(Time Follower::*which, Time own);
   void renew_lease();
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
@@ -71,6 +74,7 @@ class Leader {
   const Term term_;
   Phase phase_ = Phase::kElected;
   std::map<MasterId, Follower> followers_;
+  const Time elected_;
   Time lease_end_;
   Time give_up_at_;
   LogIndex applied_at_last_beat_;

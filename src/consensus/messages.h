@@ -20,6 +20,8 @@ struct FrameHeader {
 
 // ---- The leader's lease.
 
+// A leader that hears no quorum may still be heard, and must not keep the others from electing. Its
+// beats then have no time, and are answered without a promise.
 struct Beat {
   Term term{};
   Time sent;          // On the leader's clock; only echoed.

@@ -138,7 +138,10 @@ void Node::tick(Time now) {
       ticks_ == 0 ? 0s : now - next_tick_;  // Reading the disk does not count.
   if (lateness > kOwnStall) {
     context_.awake_since = now;
+    ++context_.counters.stalls;
+    context_.counters.last_stall = lateness;
   }
+  context_.unrest = std::max<Duration>(0s, context_.unrest - kTick / 2000);  // Over some minutes.
   const Duration earned = std::clamp<Duration>(6 * (lateness - 2 * kTick), 0s, kMostPatience);
   context_.patience = std::max(earned, context_.patience - kTick / 2);
   next_tick_ = now + kTick;

@@ -242,10 +242,13 @@ void Replica::apply(LogIndex committed, Time now) {
 // After raft has seen the messages that came with the beat, and knows whom it follows.
 void Replica::answer_beat(Time now) {
   const auto [from, beat] = *std::exchange(unanswered_, std::nullopt);
-  if (beat.term != ledger_.term() || from != known_leader_) {
+  const bool binds = beat.sent != Time{};
+  if (beat.term != ledger_.term() || (binds && from != known_leader_)) {
     return;
   }
-  timer_.promise(from, now);
+  if (binds) {
+    timer_.on_beat(from, now);
+  }
   const LogIndex applied = ledger_.applied().index;
   context_.peers.send(from, {group_, Promise{.term = beat.term,
                                              .sent = beat.sent,

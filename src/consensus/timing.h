@@ -23,6 +23,10 @@ inline constexpr Duration kOwnStall = 150ms;
 // over, before it campaigns or steps down, and gets back to normal within some seconds.
 inline constexpr Duration kMostPatience = 3s;
 
+// Where beats have lately come late, a silence is more likely another stall than a failure. A
+// follower then waits longer, but only so long that a failover still takes under a second.
+inline constexpr Duration kMostUnrest = 200ms;
+
 // A disk that has made no headway for this long is stalled.
 inline constexpr Duration kDiskStall = 1s;
 

@@ -13,6 +13,11 @@ namespace poolkv::protocol {
 // leads, now and from then on.
 struct Hello {};
 
+// The owner keeps its frames on this link this far apart, and the master may do likewise.
+struct Pace {
+  Duration gap{};
+};
+
 struct Leading {
   GroupId group{};
   Term term{};
@@ -20,7 +25,7 @@ struct Leading {
 };
 
 using ToMaster =
-    std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order>;
+    std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order, Pace>;
 using FromMaster =
     std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult>;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <queue>
 #include <unordered_map>
 #include <vector>
 
@@ -16,10 +18,29 @@ class Outbox {
   void open(LinkId link) { queues_.try_emplace(link); }
   // Messages to a link that is not open are dropped.
   void close(LinkId link) { queues_.erase(link); }
+  void set_gap(LinkId link, Duration gap) {
+    if (Queue* queue = find(link)) {
+      queue->gap = gap;
+    }
+  }
 
   void send(LinkId link, const Message& message) {
-    if (Queue* queue = add(link, message); queue && !std::exchange(queue->is_urgent, true)) {
-      urgent_.push_back(link);
+    if (Queue* queue = add(link, message)) {
+      make_urgent(link, *queue);
+    }
+  }
+
+  // Like `send`, unless the link has a gap: then it may wait until that long after the last batch.
+  void send_paced(LinkId link, const Message& message) {
+    Queue* queue = add(link, message);
+    if (queue == nullptr) {
+      return;
+    }
+    if (queue->gap == 0s) {
+      make_urgent(link, *queue);
+    } else if (!queue->due) {
+      queue->due = queue->last_sent + queue->gap;
+      paced_.emplace(*queue->due, link);
     }
   }
 
@@ -35,23 +56,39 @@ class Outbox {
   template <class Transmit>
   void flush(Time now, Transmit&& transmit) {
     if (lazy_turn_.due(now)) {
-      std::erase_if(lazy_, [&](LinkId link) { return !may_wait_longer(link); });
+      std::erase_if(lazy_, [&](LinkId link) { return !may_wait_longer(link, now); });
+    }
+    for (; next_due() <= now; paced_.pop()) {
+      const auto [due, link] = paced_.top();
+      // It may have ridden with another batch, and a later message be waiting.
+      if (Queue* queue = find(link); queue && queue->due == due) {
+        make_urgent(link, *queue);
+      }
     }
     for (const LinkId link : urgent_) {
       if (Queue* queue = find(link)) {
         empty(*queue, [&](ByteSpan batch) { transmit(link, batch); });
+        queue->last_sent = now;
       }
     }
     urgent_.clear();
   }
 
+  // When a paced message wants the next `flush`.
+  Time next_due() const { return paced_.empty() ? Time::max() : paced_.top().first; }
+
  private:
+  using Due = std::pair<Time, LinkId>;
+
   // A batch is cut after the message that passes this, to keep it far below a frame's limit.
   static constexpr size_t kBatchBytes = 128 * kKiB;
 
   struct Queue {
     Bytes bytes;
     std::vector<size_t> cuts;
+    Duration gap{};
+    Time last_sent;
+    std::optional<Time> due;  // Of its paced messages.
     bool is_urgent = false;
     bool is_lazy = false;
     bool has_waited = false;  // Through a lazy turn.
@@ -73,14 +110,22 @@ class Outbox {
     return queue;
   }
 
-  bool may_wait_longer(LinkId link) {
+  void make_urgent(LinkId link, Queue& queue) {
+    if (!std::exchange(queue.is_urgent, true)) {
+      urgent_.push_back(link);
+    }
+  }
+
+  bool may_wait_longer(LinkId link, Time now) {
     Queue* queue = find(link);
     if (queue == nullptr) {
       return false;
     }
-    queue->is_lazy = !queue->bytes.empty() && !std::exchange(queue->has_waited, true);
-    if (!queue->is_lazy && !queue->bytes.empty() && !std::exchange(queue->is_urgent, true)) {
-      urgent_.push_back(link);
+    const bool is_due = std::exchange(queue->has_waited, !queue->bytes.empty()) &&
+                        now >= queue->last_sent + 2 * queue->gap;
+    queue->is_lazy = !queue->bytes.empty() && !is_due;
+    if (is_due) {
+      make_urgent(link, *queue);
     }
     return queue->is_lazy;
   }
@@ -94,12 +139,14 @@ class Outbox {
     }
     queue.cuts.clear();
     queue.bytes.clear();
+    queue.due.reset();
     queue.is_urgent = false;
     queue.has_waited = false;
   }
 
   std::unordered_map<LinkId, Queue> queues_;
   std::vector<LinkId> urgent_;
+  std::priority_queue<Due, std::vector<Due>, std::greater<>> paced_;
   std::vector<LinkId> lazy_;
   Ticker lazy_turn_{20ms};
 };

@@ -116,6 +116,11 @@ struct Busy {
   Digest key;
 };
 
+// The master is overloaded. It will decide this write, and wants no new ones until it has.
+struct Delayed {
+  WriteId id;
+};
+
 // The record names this owner. It is also a grant.
 struct Saved {
   Record record;
@@ -151,7 +156,7 @@ struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch>
+               Repair, Touch, Delayed>
       body;
 };
 

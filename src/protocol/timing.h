@@ -11,6 +11,9 @@ inline constexpr Duration kServingLease = 1s;
 // How often an owner renews its serving leases and reports to the root.
 inline constexpr Duration kRenewalInterval = 200ms;
 
+// However congested a link to a master is, its frames are kept no further apart than this.
+inline constexpr Duration kLongestGap = 25ms;
+
 // An owner that has not reported for this long is silent, and is routed around.
 inline constexpr Duration kSilentAfter = 1500ms;
 

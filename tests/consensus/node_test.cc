@@ -59,6 +59,33 @@ TEST_F(NodeTest, ALeaderThatIsHeardButCannotHearStepsDown) {
   EXPECT_LT(time_to_new_leader(), 1100ms);
 }
 
+TEST_F(NodeTest, ALeaderWhoseLeaseLapsesBrieflyKeepsItsTerm) {
+  fleet_->place(kRootGroup, {1, 0, 2});
+  fleet_->place(GroupId{2}, {1, 0, 2});
+  ASSERT_TRUE(settles());
+  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  machine(0).is_paused = true;
+  machine(2).is_paused = true;
+  fleet_->run(900ms);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  fleet_->heal();
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 1; }, 200ms));
+  EXPECT_EQ(machine(1).node->status().counters.terms_led, terms);
+}
+
+TEST_F(NodeTest, AfterLateBeatsALongerStallIsBorneAndAFailureIsNot) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (const Duration stall : {150ms, 530ms}) {
+    machine(1).is_paused = true;
+    fleet_->run(stall);
+    fleet_->heal();
+    fleet_->run(10s);
+  }
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+  fleet_->crash(1);
+  EXPECT_LT(time_to_new_leader(), 700ms);
+}
+
 TEST_F(NodeTest, ALeavingLeaderHandsOverAtOnce) {
   machine(1).node->leave();
   EXPECT_LT(time_to_new_leader(), 100ms);

@@ -2,6 +2,7 @@ add_library(poolkv_master_core STATIC
   event_feed.cc fleet_state.cc
   founding.cc
   grants.cc
+  line.cc
   master.cc
   record_table.cc
   repairer.cc

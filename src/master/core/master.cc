@@ -2,14 +2,9 @@
 
 #include "base/overloaded.h"
 #include "master/core/prefetch.h"
+#include "protocol/timing.h"
 
 namespace poolkv::master {
-
-namespace {
-
-constexpr std::ptrdiff_t kServedPerPoll = 8192;
-
-}  // namespace
 
 Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
                uint64_t seed)
@@ -26,6 +21,11 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
         admit({link, request}, now);
       },
       [&](const protocol::Hello&) { greet(link); },
+      [&](const protocol::Pace& pace) {
+        // Twice the owner's, so that most decisions ride with the answers to its lookups.
+        context_.outbox.set_gap(link,
+                                2 * std::clamp<Duration>(pace.gap, 0s, protocol::kLongestGap));
+      },
       [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
       [&](const protocol::Register& request) { root_->on_register(request); },
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
@@ -49,7 +49,8 @@ void Master::poll(Time now) {
     follow_shard_map();
   }
   root_->poll(now);
-  serve_queue(now);
+  serve_turn(reads_, now);
+  serve_turn(writes_, now);
   for (const auto& [id, shard] : shards_) {
     if (ShardLeader* leader = shard.leader()) {
       leader->poll(now);
@@ -114,27 +115,48 @@ void Master::close(GroupId group) {
 }
 
 void Master::admit(const Request& request, Time now) {
-  const protocol::ShardRequest& message = request.message;
-  // An Adopt keeps its place behind a Forget, which must not cancel the grant that it leads to.
-  const bool is_adopt = std::holds_alternative<protocol::Adopt>(message.body);
-  const auto* lookup = std::get_if<protocol::Lookup>(&message.body);
-  if (lookup == nullptr && !is_adopt && !std::holds_alternative<protocol::Forget>(message.body) &&
-      !std::holds_alternative<protocol::Touch>(message.body)) {
-    serve(request, now);
-  } else if (queue_.size() < kMostQueued || is_adopt) {
-    queue_.push_back(request);
-  } else if (lookup != nullptr) {
-    context_.outbox.send(request.link, protocol::ShardReply{message.shard, message.epoch,
-                                                            protocol::Busy{lookup->key}});
-  }
+  const bool is_full = reads_.size() >= kMostQueued;
+  const bool refuses_reads = is_full || reads_.is_overloaded();
+  const auto add_write = [&](WriteId id) {
+    writes_.add(request);
+    if (writes_.is_overloaded()) {
+      reply(request, protocol::Delayed{id});
+    }
+  };
+  const Overloaded handle{
+      [&](const protocol::Lookup& lookup) {
+        refuses_reads ? reply(request, protocol::Busy{lookup.key}) : reads_.add(request);
+      },
+      [&](const protocol::Touch&) {
+        if (!refuses_reads) {
+          reads_.add(request);
+        }
+      },
+      // Only answered lookups lead to these, and each that is dropped leaves a grant behind.
+      [&](const protocol::Forget&) {
+        if (!is_full) {
+          reads_.add(request);
+        }
+      },
+      // It keeps its place behind a Forget, which must not cancel the grant that it leads to.
+      [&](const protocol::Adopt&) { reads_.add(request); },
+      [&](const protocol::Put& put) { add_write(put.value.id); },
+      [&](const protocol::Delete& erase) { add_write(erase.id); },
+      [&](const protocol::Abort&) { writes_.add(request); },
+      [&](const protocol::Evict&) { writes_.add(request); },
+      [&](const auto& /*keeps a lease or a key from waiting*/) { serve(request, now); },
+  };
+  std::visit(handle, request.message.body);
 }
 
-void Master::serve_queue(Time now) {
-  const auto end = queue_.begin() + std::min<std::ptrdiff_t>(std::ssize(queue_), kServedPerPoll);
-  const std::vector<Request> turn(queue_.begin(), end);
-  queue_.erase(queue_.begin(), end);
+void Master::reply(const Request& request, const ServingLeases::Body& body) {
+  const protocol::ShardRequest& message = request.message;
+  context_.outbox.send(request.link, protocol::ShardReply{message.shard, message.epoch, body});
+}
+
+void Master::serve_turn(Line& line, Time now) {
   for_each_prefetched(
-      turn,
+      line.take_turn(now),
       [&](const Request& request, int step) {
         if (const Shard* replica = shard(request.message.shard)) {
           replica->prefetch(key_of(request.message.body), step);

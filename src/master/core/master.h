@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "master/core/line.h"
 #include "master/core/root.h"
 #include "master/core/shard.h"
 
@@ -20,7 +21,7 @@ class Host {
 // All of a master's decisions, with no I/O, clock or randomness of its own. One thread.
 class Master : public consensus::Application {
  public:
-  static constexpr size_t kMostQueued = 65536;  // Lookups beyond these are answered Busy.
+  static constexpr size_t kMostQueued = 65536;  // Reads beyond these are refused, even in a burst.
 
   // `fresh_secret` becomes the fleet's if this master is the root's first leader.
   Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
@@ -33,7 +34,9 @@ class Master : public consensus::Application {
   void on_link_down(LinkId link);
   // Runs timers, proposes, and sends. Call it after each round of events, and every 20 ms or less.
   void poll(Time now);
-  bool has_backlog() const { return !queue_.empty(); }  // Then poll again at once.
+  bool has_backlog() const {
+    return reads_.size() + writes_.size() > 0;
+  }  // Then poll again at once.
 
   protocol::MasterStatus status(Time now) const;
   // Null unless this master has a replica of the shard.
@@ -43,13 +46,9 @@ class Master : public consensus::Application {
   void close(GroupId group) override;
 
  private:
-  struct Request {
-    LinkId link{};
-    protocol::ShardRequest message;
-  };
-
   void admit(const Request& request, Time now);
-  void serve_queue(Time now);
+  void reply(const Request& request, const ServingLeases::Body& body);
+  void serve_turn(Line& line, Time now);
   void serve(const Request& request, Time now);
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
@@ -63,8 +62,9 @@ class Master : public consensus::Application {
   std::optional<Root> root_;
   std::map<GroupId, Shard> shards_;
   std::set<LinkId> operators_;
-  // Reads wait here and are served in turns, so that renewals and consensus never wait behind them.
-  std::deque<Request> queue_;
+  // A write costs several reads, and a master's followers as much again.
+  Line reads_{4096};
+  Line writes_{1024};  // Bounded by the owners, which keep only so many in flight.
 };
 
 }  // namespace poolkv::master

@@ -7,8 +7,17 @@ using protocol::named;
 using protocol::names;
 
 const Roster::Entry* Roster::find(Incarnation owner) const {
-  const auto found = std::ranges::lower_bound(entries, owner, {}, &Entry::incarnation);
-  return found != entries.end() && found->incarnation == owner ? &*found : nullptr;
+  if (entries.empty() || owner < entries.front().incarnation ||
+      owner > entries.back().incarnation) {
+    return nullptr;
+  }
+  // Incarnations are numbered in a row, so only the gaps that fences left need searching.
+  const size_t last = entries.size() - 1;
+  const size_t from = last - std::min<size_t>(last, raw(entries.back().incarnation) - raw(owner));
+  const size_t to = std::min<size_t>(last, raw(owner) - raw(entries.front().incarnation));
+  const Entry* found =
+      std::ranges::lower_bound(&entries[from], &entries[to], owner, {}, &Entry::incarnation);
+  return found->incarnation == owner ? found : nullptr;
 }
 
 bool Roster::is_fenced(Incarnation owner) const {

@@ -60,6 +60,12 @@ void ServingLeases::send(Incarnation owner, const Body& body) {
   }
 }
 
+void ServingLeases::send_paced(Incarnation owner, const Body& body) {
+  if (const Lease* lease = find_open(owner)) {
+    context_.outbox.send_paced(lease->link, ShardReply{shard_, lease->epoch, body});
+  }
+}
+
 void ServingLeases::send_lazily(Incarnation owner, const Body& body) {
   if (const Lease* lease = find_open(owner)) {
     context_.outbox.send_lazily(lease->link, ShardReply{shard_, lease->epoch, body});
@@ -74,7 +80,7 @@ bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool
   }
   const ShardReply revocation{shard_, lease->epoch, protocol::Revoke{value.id}};
   if (urgent) {
-    context_.outbox.send(lease->link, revocation);
+    context_.outbox.send_paced(lease->link, revocation);
   } else {
     context_.outbox.send_lazily(lease->link, revocation);
   }

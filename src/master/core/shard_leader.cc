@@ -67,8 +67,27 @@ void ShardLeader::renew(LinkId link, const ShardRequest& request, const protocol
   clear_debts(now);
   if (!leases_.is_open(owner, request.epoch)) {
     context_.outbox.send(link, protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
-  } else if (is_sure(now) && leases_.extend(owner, now)) {
-    leases_.send(owner, protocol::Renewed{renew.sent});
+  } else if (!answer_renewal(owner, renew.sent, now)) {
+    postponed_[owner] = {request.epoch, renew.sent};
+  }
+}
+
+// The lease is extended even if the owner cannot be told yet, so that a pause ends no epoch.
+bool ShardLeader::answer_renewal(Incarnation owner, Time sent, Time now) {
+  if (!leases_.extend(owner, now) || !is_sure(now)) {
+    return false;
+  }
+  leases_.send(owner, protocol::Renewed{sent});
+  return true;
+}
+
+// After a stall the next renewal could come too late.
+void ShardLeader::answer_postponed_renewals(Time now) {
+  for (const Incarnation owner : owners_in_order(postponed_, [](auto&&...) { return true; })) {
+    const auto [epoch, sent] = postponed_.at(owner);
+    if (!leases_.is_open(owner, epoch) || answer_renewal(owner, sent, now)) {
+      postponed_.erase(owner);
+    }
   }
 }
 
@@ -168,6 +187,9 @@ void ShardLeader::poll(Time now) {
 }
 
 void ShardLeader::do_chores(Time now) {
+  if (is_sure(now)) {
+    answer_postponed_renewals(now);
+  }
   leases_.expire(now, cleared_);
   clear_debts(now);
   if (settling_.due(now)) {
@@ -239,7 +261,7 @@ void ShardLeader::tell_decision(const Question& question, const protocol::Decide
       pass_on_touch(*record, Incarnation{}, now);
     }
   }
-  leases_.send(question.asker, decided);
+  leases_.send_paced(question.asker, decided);
 }
 
 }  // namespace poolkv::master

@@ -23,8 +23,15 @@ class ShardLeader {
   void poll(Time now);
 
  private:
+  struct Renewal {
+    Epoch epoch{};
+    Time sent;
+  };
+
   void renew(LinkId link, const protocol::ShardRequest& request, const protocol::Renew& renew,
              Time now);
+  bool answer_renewal(Incarnation owner, Time sent, Time now);
+  void answer_postponed_renewals(Time now);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
   void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 
@@ -52,6 +59,7 @@ class ShardLeader {
   RecentTouches touches_;
 
   std::vector<Digest> cleared_;  // Debts that are paid, and not yet passed to the settlement.
+  ByOwner<Renewal> postponed_;
   std::vector<Question> until_sure_;
   absl::flat_hash_map<Digest, std::vector<Question>> until_lost_;
   LogIndex proposed_roster_{};

@@ -63,6 +63,16 @@ void Vitals::log_changes(const Server& server, const consensus::NodeStatus& node
   if (caught_up && !status_.caught_up) {
     spdlog::info("caught up in all {} groups", node.replicas);
   }
+  if (node.counters.stalls != node_.counters.stalls) {
+    spdlog::warn("this master stood still for {} ms; is its machine short of cores or memory?",
+                 node.counters.last_stall / 1ms);
+  }
+  if (node.counters.silences != node_.counters.silences) {
+    spdlog::info("a leader went unheard for {} ms", node.counters.last_silence / 1ms);
+  }
+  if (node.counters.campaigns != node_.counters.campaigns) {
+    spdlog::info("called an election for want of a leader");
+  }
   if (node.leads != node_.leads) {
     spdlog::info("leads {} groups", node.leads);
   }
@@ -116,6 +126,8 @@ void Vitals::collect(service::Metrics& metrics) {
   count_owners(status_, metrics);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
+  counter("stalls", "Times that it was not run for 150 ms", counters.stalls);
+  counter("silences", "Times that a group's leader was that late", counters.silences);
   counter("terms_led", "Terms that it was elected for", counters.terms_led);
   counter("handovers", "Times that it passed a group to another master", counters.handovers);
   counter("snapshots_saved", "Snapshots written to disk", counters.snapshots_saved);

@@ -8,13 +8,13 @@ using protocol::ShardRequest;
 
 void MasterLinks::on_link_up(LinkId link) {
   outbox_.open(link);
-  links_.push_back(link);
+  links_.try_emplace(link);
   outbox_.send(link, protocol::Hello{});
 }
 
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
-  std::erase(links_, link);
+  links_.erase(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
     if (groups_[id].link == link) {
@@ -53,6 +53,10 @@ void MasterLinks::on_renewed(GroupId shard, Time sent) {
   group.deadline =
       std::max(group.deadline, std::min(sent, situation_.now) + protocol::kServingLease);
   hooks_.show_lease(shard, group.epoch, group.deadline);
+  if (LinkPace& pace = links_.at(group.link); pace.on_round_trip(sent, situation_.now)) {
+    outbox_.set_gap(group.link, pace.gap());
+    outbox_.send_lazily(group.link, protocol::Pace{pace.gap()});
+  }
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);
   }
@@ -76,7 +80,7 @@ void MasterLinks::confirm_revocation(GroupId shard) {
 }
 
 void MasterLinks::confirm_now(GroupId shard) {
-  send(shard, protocol::Confirm{group(shard).revocations});
+  send_now(shard, protocol::Confirm{group(shard).revocations});
 }
 
 bool MasterLinks::has_every_lease(Time now) const {
@@ -93,6 +97,11 @@ bool MasterLinks::can_ask(GroupId shard) const {
 }
 
 void MasterLinks::send(GroupId shard, const Request& request) {
+  outbox_.send_paced(group(shard).link,
+                     ShardRequest{shard, situation_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_now(GroupId shard, const Request& request) {
   outbox_.send(group(shard).link, ShardRequest{shard, situation_.self, epoch(shard), request});
 }
 
@@ -107,7 +116,7 @@ void MasterLinks::send_to_root(const protocol::ToMaster& message) {
 
 void MasterLinks::renew(bool all) {
   if (all && (!has_root() || !has_every_lease(situation_.now))) {
-    for (const LinkId link : links_) {
+    for (const auto& [link, pace] : links_) {
       outbox_.send(link, protocol::Hello{});
     }
   }
@@ -146,7 +155,7 @@ void MasterLinks::start_epoch(GroupId shard) {
 
 void MasterLinks::renew_lease(GroupId shard) {
   if (situation_.self != Incarnation{}) {
-    send(shard, protocol::Renew{group(shard).term, situation_.now});
+    send_now(shard, protocol::Renew{group(shard).term, situation_.now});
   }
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
+#include "owner/core/link_pace.h"
 #include "owner/core/situation.h"
 #include "protocol/control.h"
 #include "protocol/outbox.h"
@@ -50,6 +52,8 @@ class MasterLinks {
   // Renews every lease if `all`, and otherwise those that have lapsed.
   void renew(bool all);
   void flush();
+  // When something that `flush` has held back is due.
+  Time next_flush() const { return outbox_.next_due(); }
 
  private:
   struct Group {
@@ -64,11 +68,12 @@ class MasterLinks {
   const Group& group(GroupId id) const;
   void start_epoch(GroupId shard);
   void renew_lease(GroupId shard);
+  void send_now(GroupId shard, const Request& request);
 
   const Situation& situation_;
   Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
-  std::vector<LinkId> links_;
+  std::map<LinkId, LinkPace> links_;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;
 };

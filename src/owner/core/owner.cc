@@ -71,6 +71,7 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Revoke& revoke) { on_revoked(shard, revoke.value); },
       [&](const protocol::Hurry&) { links_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
+      [&](const protocol::Delayed& delayed) { writes_.on_delayed(shard, delayed.id); },
       [&](const protocol::Repair& repair) { repairs_.on_repair(repair); },
       [&](const protocol::Touch& touch) {
         if (const Hold copy = copies_.granted(touch.key)) {
@@ -199,7 +200,7 @@ Time Owner::poll(Time now) {
     }
   }
   links_.flush();
-  const Time next = std::min(chores_.next(), context_.alarms.next());
+  const Time next = std::min({chores_.next(), context_.alarms.next(), links_.next_flush()});
   return room_.empty() ? next : std::min(next, now + kPollWhileShortOfRoom);
 }
 

@@ -49,7 +49,8 @@ bool ShardWrites::is_overloaded(const Digest& key) {
       situation_.now -
               std::max(shard.serving_since, shard.undecided.at(*shard.queued.begin()).submitted) >
           kLongestQueueing;
-  return is_falling_behind || shard.undecided.size() >= kBacklog;
+  return is_falling_behind || shard.undecided.contains(shard.delayed) ||
+         shard.undecided.size() >= kBacklog;
 }
 
 size_t ShardWrites::in_flight() const {
@@ -77,6 +78,7 @@ void ShardWrites::on_decided(GroupId id, const protocol::Decided& decided) {
 void ShardWrites::on_cut_off(GroupId id) {
   Shard& shard = shards_[id];
   shard.in_flight = 0;
+  shard.delayed = {};
   for (auto& [write, entry] : shard.undecided) {
     if (std::exchange(entry.in_flight, false)) {
       shard.queued.insert(write);

@@ -30,6 +30,7 @@ class ShardWrites {
   size_t in_flight() const;
 
   void on_decided(GroupId id, const protocol::Decided& decided);
+  void on_delayed(GroupId id, WriteId write) { shards_[id].delayed = write; }
   void on_cut_off(GroupId id);
   void on_serving(GroupId id);
 
@@ -47,6 +48,7 @@ class ShardWrites {
     std::set<WriteId> queued;
     size_t in_flight = 0;
     Time serving_since;
+    WriteId delayed;  // See protocol::Delayed.
   };
 
   void send_queued(GroupId id);

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/shard.h"
+
+namespace poolkv::master {
+
+struct Request {
+  LinkId link{};
+  protocol::ShardRequest message;
+};
+
+// Requests of one kind, served in turns of a bounded size, so that neither the other kind nor
+// renewals and consensus ever wait behind more than one turn.
+class Line {
+ public:
+  explicit Line(size_t turn) : turn_(turn) {}
+
+  size_t size() const { return requests_.size() - served_; }
+  // A burst is no overload. A long line that has not been cleared for a while is.
+  bool is_overloaded() const { return is_standing_ && size() >= kTurnsInOverload * turn_; }
+
+  void add(const Request& request) { requests_.push_back(request); }
+  // They last until the next call.
+  std::span<const Request> take_turn(Time now);
+
+ private:
+  static constexpr size_t kTurnsInOverload = 3;
+
+  const size_t turn_;
+  std::vector<Request> requests_;
+  size_t served_ = 0;
+  Time last_cleared_;
+  bool is_standing_ = false;
+};
+
+}  // namespace poolkv::master
