@@ -25,6 +25,24 @@ Raft. One for each node would allow revocation, at the price of an authority tha
 **HTTP runs on our own event loop**, with Boost.Beast's parser. cpp-httplib, the first plan, gives a
 thread to each connection, so a few slow clients would have blocked the health checks.
 
+## The cost of a handshake
+
+600 owners on one machine served next to nothing with TLS. So did 200 on eight cores, where a profile
+put two thirds of all time in OpenSSL's handshakes: each owner opens several links to every other.
+
+The guess was that certificates were the cost, so nodes of one role, which share a key anyway, got a
+pre-shared secret made from it. It hardly helped. The profile was full of big-number arithmetic: that
+machine's OpenSSL preferred P-384, for which version 3.0 has no fast code. poolkv now names its groups,
+as it does its cipher.
+
+| Both sides of one handshake, one run each | Certificates | The role's secret |
+|---|---|---|
+| P-384 | 5.1 ms | 4.2 ms |
+| X25519 | 1.2 ms | 0.36 ms |
+
+With both changes, those 200 owners served 100% of their restores in place of 10%. Session tickets
+would not have helped: the cost is in the first link between two owners.
+
 ## What the tests found
 
 **A link that trickled was never closed.** After a storm of flipped bits, one owner stayed silent for

@@ -1,4 +1,4 @@
 add_library(poolkv_net STATIC
   address.cc credentials.cc dialer.cc event_loop.cc frame.cc greeting.cc issue.cc link.cc links.cc
-  listener.cc socket.cc stream.cc timer.cc)
+  listener.cc role_secret.cc socket.cc stream.cc timer.cc)
 target_link_libraries(poolkv_net PUBLIC poolkv_base OpenSSL::SSL PRIVATE spdlog::spdlog)

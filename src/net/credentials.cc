@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "net/openssl.h"
+#include "net/role_secret.h"
 
 namespace poolkv::net {
 namespace {
@@ -20,9 +21,12 @@ Error unusable(const std::string& file) {
 void restrict_to_mutual_tls13(SSL_CTX* context) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  // As strong as the cipher and the certificates. A system's default may be ten times as slow.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Without tickets nothing follows the handshake, so a stream can go on in the clear.
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Messages carry their lengths.
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
@@ -58,6 +62,7 @@ Result<Credentials> Credentials::load(const std::string& folder) {
   if (SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1) {
     return unusable(key);
   }
+  use_role_secret(context);
   return credentials;
 }
 

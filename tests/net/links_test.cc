@@ -180,6 +180,19 @@ TEST_F(LinksTest, NobodyGetsInWithoutTheFleetsCredentials) {
               HasSubstr("expired"));
 }
 
+TEST_F(LinksTest, TheSecretOfARoleAdmitsNobodyWhomCertificatesWouldNot) {
+  End twin(loop_, Role::kMaster, fleet_.of(Role::kMaster));
+  connect(twin, master_);
+  EXPECT_EQ(master_.peer.role, Role::kMaster);
+  EXPECT_THAT(refusal(Role::kMaster, Fleet().of(Role::kMaster), fleet_.of(Role::kMaster)),
+              HasSubstr("certificate verify failed"));
+  const Fleet expired(-1);
+  EXPECT_THAT(refusal(Role::kMaster, expired.of(Role::kMaster), expired.of(Role::kMaster)),
+              HasSubstr("expired"));
+  EXPECT_THAT(refusal(Role::kMaster, fleet_.of(Role::kOwner), fleet_.of(Role::kOwner)),
+              HasSubstr("master credentials"));
+}
+
 TEST_F(LinksTest, AnOwnerCannotPassForAMaster) {
   EXPECT_THAT(refusal(Role::kMaster, fleet_.of(Role::kOwner), fleet_.of(Role::kMaster)),
               HasSubstr("master credentials"));
