@@ -1,6 +1,7 @@
 #include "bench/space/model_fleet.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/timing.h"
 
@@ -66,6 +67,7 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
     if (--reading->missing > 0) {
       return;
     }
+    figures_.restores.record(agenda_.now() - Time(request.due));
     const Duration reading_time = kReadPerMib * reading->bytes / kMiB;
     agenda_.after(std::max(reading_time, request.hold), [=, &reader] {
       std::ranges::for_each(reading->slots, [&](SlotId slot) { reader.release(slot); });
@@ -75,9 +77,20 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
     }
   };
   bool is_broken = false;
+  int cause = -1;
   for (const Block& block : request.blocks) {
     figures_.asked_bytes += block.size;
     const bool is_saved = !records_[block.key].holders.empty();
+    if (!is_saved && !is_broken) {
+      cause = records_[block.key].cause;
+    }
+    if ((is_broken || !is_saved) && cause >= 0 && records_[block.key].cause >= 0) {
+      figures_.lost[cause] += block.size;
+    }
+    if (records_[block.key].cause < 0) {
+      records_[block.key].cause = 2;
+    }
+    records_[block.key].used = agenda_.now();
     is_broken |= !is_saved && request.op == Op::kRestore;
     if (!is_saved || is_broken) {
       continue;
@@ -85,6 +98,13 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
     reading->prefix += 1;
     reading->bytes += block.size;
     figures_.hit_bytes += block.size;
+    for (const uint32_t holder : records_[block.key].holders) {
+      if (KNOB(DEPTH, 0)) {
+        owners_[holder].space().place(
+            *owners_[holder].find(block.key),
+            {uint16_t(reading->prefix - 1), uint16_t(request.blocks.size())});
+      }
+    }
     touch(block.key);
     if (const auto slot = reader.find(block.key)) {
       figures_.local_bytes += block.size;
@@ -114,7 +134,7 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
 
 void ModelFleet::touch(KeyNumber key) {
   Record& record = records_[key];
-  if (agenda_.now() - record.touched >= kTouchInterval) {
+  if (agenda_.now() - record.touched >= KNOB(TOUCH, 100) * 1ms) {
     record.touched = agenda_.now();
     for (const uint32_t holder : record.holders) {
       owners_[holder].space().touch(*owners_[holder].find(key), agenda_.now());
@@ -156,8 +176,17 @@ void ModelFleet::replicate(const std::shared_ptr<Put>& put) {
     }
   };
   put->missing = 1;
+  ModelOwner& w = owners_[put->writer];
+  w.written = w.written * std::exp(-in_seconds(agenda_.now() - w.written_at) / 2) + put->block.size;
+  w.written_at = agenda_.now();
+  if (KNOB(FRESH, 0)) {
+    for (size_t i = 0; i < owners_.size(); ++i) {
+      known_[i].load = owners_[i].space().load(agenda_.now());
+    }
+  }
   const owner::Candidate self{owners_[put->writer].space().load(agenda_.now()),
-                              known_[put->writer].pool_bytes};
+                              known_[put->writer].pool_bytes,
+                              w.written / 2 / known_[put->writer].pool_bytes};
   if (owners_.size() == replicas_ || owner::should_hold_locally(self, known_)) {
     put->holders.push_back(put->writer);
   }
@@ -187,6 +216,7 @@ void ModelFleet::commit(const Put& put) {
   if (applies) {
     end(put.block.key);
     values_ += 1;
+    record.cause = 2;
     record.holders = put.holders;
     if (evictions_ - record.evicted_as > kGhostsPerValue * values_) {
       record.past_uses = 0;
@@ -204,14 +234,18 @@ void ModelFleet::commit(const Put& put) {
 }
 
 void ModelFleet::evict(KeyNumber key, uint8_t uses) {
-  agenda_.after(kCommitTime, [=, this, version = records_[key].version] {
-    Record& record = records_[key];
-    if (record.version == version) {
-      end(key);
-      record.past_uses = uses;
-      record.evicted_as = ++evictions_;
-    }
-  });
+  agenda_.after(kCommitTime,
+                [=, this, version = records_[key].version, window = last_victim_was_in_window] {
+                  Record& record = records_[key];
+                  if (record.version == version) {
+                    end(key);
+                    record.past_uses = uses;
+                    record.cause = window;
+                    figures_.window_evictions += window;
+                    figures_.ages.record(agenda_.now() - record.used);
+                    record.evicted_as = ++evictions_;
+                  }
+                });
 }
 
 void ModelFleet::end(KeyNumber key) {

@@ -36,6 +36,8 @@ class ModelOwner : public owner::Tenants {
 
   // When a transfer of `size` to this owner would end, if it were queued now.
   Duration receive(uint32_t size);
+  double written = 0;
+  Time written_at;
   owner::Space& space() { return space_; }
 
   bool is_busy(SlotId slot) const override { return copies_[slot].leases > 0; }

@@ -88,7 +88,7 @@ bool Clearing::is_hopeless(uint64_t size, Time now) const {
 std::optional<Range> Clearing::cheapest_window() const {
   const Layout& layout = blocks_.layout();
   std::optional<Range> best;
-  uint64_t best_cost = UINT64_MAX;
+  double best_cost = goal_.urgent ? 1e30 : KNOB(BUDGET, 100) * goal_.size;
   uint64_t seen = 0;
   const auto consider = [&](Range window) {
     if (seen >= kBlocksPerSearch) {
@@ -101,7 +101,7 @@ std::optional<Range> Clearing::cheapest_window() const {
       best_cost = found.cost;
     }
   };
-  layout.rooms().largest_below(goal_.size, kRoomsToGrow, [&](Range room) {
+  for (const Range room : seeds()) {
     const Range segment = layout.segment_at(room.begin);
     if (room.begin + goal_.size <= segment.end) {
       consider({room.begin, room.begin + goal_.size});
@@ -109,8 +109,46 @@ std::optional<Range> Clearing::cheapest_window() const {
     if (segment.begin + goal_.size <= room.end) {
       consider({room.end - goal_.size, room.end});
     }
-  });
+  }
   return best;
+}
+
+std::vector<Range> Clearing::seeds() const {
+  const RangeSet& rooms = blocks_.layout().rooms();
+  std::vector<SlotId> slots = ranking_.ripe(KNOB(SRIPE, 2), looked_at_);
+  auto asked = blocks_.oldest(Standing::kAsked);
+  for (int count = 0; asked && count < 64 && KNOB(ASKED, 1); ++count) {
+    slots.push_back(*asked);
+    asked = blocks_.next_oldest(*asked);
+  }
+  std::vector<Range> seeds;
+  for (const SlotId slot : slots) {
+    Range range = blocks_[slot].range();
+    const Range segment = blocks_.layout().segment_at(range.begin);
+    range.begin = std::max(segment.begin, rooms.containing(range.begin - 1).value_or(range).begin);
+    range.end = std::min(segment.end, rooms.containing(range.end).value_or(range).end);
+    seeds.push_back(range);
+  }
+  std::ranges::stable_sort(seeds, std::greater(), &Range::size);
+  seeds.resize(std::min<size_t>(seeds.size(), KNOB(SEEDS, 8)));
+  rooms.largest_below(goal_.size, kRoomsToGrow, [&](Range room) { seeds.push_back(room); });
+  return seeds;
+}
+
+bool Clearing::is_ripe(SlotId slot) const {
+  return blocks_[slot].standing == Standing::kSaved &&
+         ranking_.ripeness(slot, looked_at_) >= KNOB(RIPE, 2);
+}
+
+double Clearing::eviction_cost(SlotId slot) const {
+  const Block& block = blocks_[slot];
+  const double size = footprint(block.size);
+  if (block.standing != Standing::kSaved) {
+    return tenure_of(block.standing) == Tenure::kCached ? size : size * 100;
+  }
+  const double early =
+      (1 - ranking_.ripeness(slot, looked_at_)) / (1 - std::min(0.9, KNOB(RIPE, 2)));
+  return KNOB(EW, 0.5) * (size + KNOB(EC, 1) * kMiB) * early * early;
 }
 
 // Goes on round the pool, and keeps track of how long it has been in vain.
@@ -158,7 +196,9 @@ Clearing::Survey Clearing::survey(Range window, Goal goal) const {
       break;
     }
     if (!is_on_its_way_out(blocks_[occupant->slot])) {
-      result.cost += occupant->range.size();
+      const double size = occupant->range.size();
+      const bool moves = !is_ripe(occupant->slot) && destination(size, window, goal);
+      result.cost += !KNOB(COST, 1) || moves ? size : eviction_cost(occupant->slot);
     }
     rest.begin = occupant->range.end;
   }
@@ -180,7 +220,7 @@ bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
     case Standing::kFavoured:
     case Standing::kSaved:
     case Standing::kPassedOver:
-      return !(goal.urgent || can_move()) || blocks_.is_busy(slot);
+      return !(goal.urgent || is_ripe(slot) || can_move()) || blocks_.is_busy(slot);
     case Standing::kPinned:
       return !can_move() || blocks_.is_busy(slot);
     default:

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "owner/space/blocks.h"
+#include "owner/space/ranking.h"
 
 namespace poolkv::owner {
 
@@ -18,7 +19,7 @@ class Clearing {
     friend bool operator==(const Goal&, const Goal&) = default;
   };
 
-  explicit Clearing(const Blocks& blocks) : blocks_(blocks) {}
+  Clearing(const Blocks& blocks, const Ranking& ranking) : blocks_(blocks), ranking_(ranking) {}
 
   // Keeps the window while it serves the goal and has no obstacle; otherwise looks for another.
   void pursue(std::optional<Goal> goal, Time now);
@@ -28,6 +29,9 @@ class Clearing {
   std::optional<SlotId> next_block();
   // The room that a block of `size` should move to, if there is one.
   std::optional<Range> destination(uint64_t size) const;
+
+  // Whether the block is so near its turn that it had better go than move.
+  bool is_ripe(SlotId slot) const;
 
   bool is_urgent() const { return window_ && goal_.urgent; }
   // Whether an allocation of `size` should stay out of the room.
@@ -41,7 +45,7 @@ class Clearing {
 
  private:
   struct Survey {
-    uint64_t cost = 0;  // Bytes to move or evict.
+    double cost = 0;  // In bytes moved, or as bad.
     uint64_t blocks_seen = 0;
     std::optional<Range> obstacle;
   };
@@ -58,11 +62,14 @@ class Clearing {
   std::optional<Range> cheapest_window() const;
   std::optional<Range> sweep_on(Time now);
   Sweep sweep(uint64_t from, Goal goal) const;
+  std::vector<Range> seeds() const;
+  double eviction_cost(SlotId slot) const;
   Survey survey(Range window, Goal goal) const;
   bool is_obstacle(SlotId slot, Range window, Goal goal) const;
   std::optional<Range> destination(uint64_t size, Range window, Goal goal) const;
 
   const Blocks& blocks_;
+  const Ranking& ranking_;
   Goal goal_;
   std::optional<Range> window_;
   uint64_t cleared_to_ = 0;  // Blocks in the window below this are on their way out.

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "base/random.h"
+#include "owner/space/knobs.h"
 #include "protocol/fleet.h"
 
 namespace poolkv::owner {
@@ -18,6 +19,7 @@ namespace poolkv::owner {
 struct Candidate {
   protocol::OwnerLoad load;  // Up to a second old.
   uint64_t pool_bytes = 0;
+  double writes = 1e9;
 };
 
 // Whether a put's own owner should be one of its holders, which saves one transfer.

@@ -43,8 +43,9 @@ void Reserve::note_allocated(uint64_t size) {
 
 uint64_t Reserve::bytes() const {
   const uint64_t pool = blocks_.layout().bytes();
-  return std::max(2 * large_size(), std::clamp(static_cast<uint64_t>(burst_), pool / kLeastReserve,
-                                               pool / kMostForBursts));
+  return std::max(static_cast<uint64_t>(KNOB(NL, 2) * large_size()),
+                  std::clamp(static_cast<uint64_t>(burst_), pool / kLeastReserve,
+                             static_cast<uint64_t>(pool / KNOB(RES, 28))));
 }
 
 bool Reserve::is_short(uint64_t waiting_bytes) const {
@@ -78,8 +79,9 @@ uint64_t Reserve::large_size() const {
 
 bool Reserve::lacks_large_rooms() const {
   const uint64_t size = large_size();
-  return size > 0 &&
-         !blocks_.layout().rooms().fits(size, std::min(kMostLargeRooms, bytes() / 2 / size));
+  return size > 0 && blocks_.taken(Standing::kHeld) < KNOB(LAZY, 0.0625) * bytes() &&
+         !(KNOB(COMMONS, 0) ? blocks_.layout().commons : blocks_.layout().rooms())
+              .fits(size, std::min<uint64_t>(KNOB(ROOMS, 3), bytes() / 2 / size));
 }
 
 }  // namespace poolkv::owner

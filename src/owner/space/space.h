@@ -33,6 +33,7 @@ class Space {
   void set_tenure(SlotId slot, Tenure tenure, Time now);
   // What is known of a block's worth. Comes before it first becomes kSaved.
   void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
+  void place(SlotId slot, protocol::ChainPosition position) { ranking_.place(slot, position); }
   // The value was read, on this host or any other.
   void touch(SlotId slot, Time now);
   // What the key's next put should get as `past_uses`: at least 1, and at most 7.
@@ -71,10 +72,11 @@ class Space {
   Blocks blocks_;
   Ranking ranking_;
   Reserve reserve_{blocks_};
-  Clearing clearing_{blocks_};
+  Clearing clearing_{blocks_, ranking_};
 
   uint64_t waiting_bytes_ = 0;
   uint64_t first_waiting_ = 0;  // The footprint of the first in line, or zero.
+  bool was_waiting_ = false;
   Time none_waited_at_;
   Time reviewed_at_;
   Time next_tidying_;

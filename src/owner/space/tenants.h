@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ids.h"
+#include "owner/space/knobs.h"
 
 namespace poolkv::owner {
 
