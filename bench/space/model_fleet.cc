@@ -1,7 +1,6 @@
 #include "bench/space/model_fleet.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "protocol/timing.h"
 
@@ -12,7 +11,6 @@ using owner::Tenure;
 
 constexpr Duration kCommitTime = 1ms;
 constexpr Duration kReadPerMib = 150us;  // A worker holds what it restored while it reads it.
-constexpr Duration kTouchInterval = 100ms;
 constexpr uint64_t kGhostsPerValue = 4;
 
 // What a request has leased so far.
@@ -61,7 +59,8 @@ void ModelFleet::start(const Request& request, uint32_t writer) {
 }
 
 void ModelFleet::read(const Request& request, uint32_t writer) {
-  ModelOwner& reader = owners_[request.host];
+  const uint32_t host = request.host;
+  ModelOwner& reader = owners_[host];
   const auto reading = std::make_shared<Reading>();
   const auto finish_one = [=, this, &request, &reader] {
     if (--reading->missing > 0) {
@@ -77,20 +76,9 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
     }
   };
   bool is_broken = false;
-  int cause = -1;
   for (const Block& block : request.blocks) {
     figures_.asked_bytes += block.size;
     const bool is_saved = !records_[block.key].holders.empty();
-    if (!is_saved && !is_broken) {
-      cause = records_[block.key].cause;
-    }
-    if ((is_broken || !is_saved) && cause >= 0 && records_[block.key].cause >= 0) {
-      figures_.lost[cause] += block.size;
-    }
-    if (records_[block.key].cause < 0) {
-      records_[block.key].cause = 2;
-    }
-    records_[block.key].used = agenda_.now();
     is_broken |= !is_saved && request.op == Op::kRestore;
     if (!is_saved || is_broken) {
       continue;
@@ -98,13 +86,6 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
     reading->prefix += 1;
     reading->bytes += block.size;
     figures_.hit_bytes += block.size;
-    for (const uint32_t holder : records_[block.key].holders) {
-      if (KNOB(DEPTH, 0)) {
-        owners_[holder].space().place(
-            *owners_[holder].find(block.key),
-            {uint16_t(reading->prefix - 1), uint16_t(request.blocks.size())});
-      }
-    }
     touch(block.key);
     if (const auto slot = reader.find(block.key)) {
       figures_.local_bytes += block.size;
@@ -124,6 +105,7 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
         }
         if (slot && records_[block.key].version == version && !reader.find(block.key)) {
           reader.publish(*slot, Tenure::kCached);
+          records_[block.key].granted.push_back(host);
         }
         finish_one();
       });
@@ -134,7 +116,7 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
 
 void ModelFleet::touch(KeyNumber key) {
   Record& record = records_[key];
-  if (agenda_.now() - record.touched >= KNOB(TOUCH, 100) * 1ms) {
+  if (agenda_.now() - record.touched >= protocol::kTouchInterval) {
     record.touched = agenda_.now();
     for (const uint32_t holder : record.holders) {
       owners_[holder].space().touch(*owners_[holder].find(key), agenda_.now());
@@ -176,18 +158,12 @@ void ModelFleet::replicate(const std::shared_ptr<Put>& put) {
     }
   };
   put->missing = 1;
-  ModelOwner& w = owners_[put->writer];
-  w.written = w.written * std::exp(-in_seconds(agenda_.now() - w.written_at) / 2) + put->block.size;
-  w.written_at = agenda_.now();
-  if (KNOB(FRESH, 0)) {
-    for (size_t i = 0; i < owners_.size(); ++i) {
-      known_[i].load = owners_[i].space().load(agenda_.now());
-    }
-  }
-  const owner::Candidate self{owners_[put->writer].space().load(agenda_.now()),
-                              known_[put->writer].pool_bytes,
-                              w.written / 2 / known_[put->writer].pool_bytes};
-  if (owners_.size() == replicas_ || owner::should_hold_locally(self, known_)) {
+  ModelOwner& writer = owners_[put->writer];
+  const Time now = agenda_.now();
+  writer.writing().add(put->block.size, now);
+  const owner::Candidate self{writer.space().load(now), known_[put->writer].pool_bytes};
+  if (owners_.size() == replicas_ ||
+      owner::should_hold_locally(self, writer.writing().at(now), known_)) {
     put->holders.push_back(put->writer);
   }
   const auto is_allowed = [&](size_t index) {
@@ -216,7 +192,6 @@ void ModelFleet::commit(const Put& put) {
   if (applies) {
     end(put.block.key);
     values_ += 1;
-    record.cause = 2;
     record.holders = put.holders;
     if (evictions_ - record.evicted_as > kGhostsPerValue * values_) {
       record.past_uses = 0;
@@ -228,24 +203,21 @@ void ModelFleet::commit(const Put& put) {
       const bool holds = std::ranges::count(put.holders, index) > 0;
       owners_[index].space().describe(slot, put.position, record.past_uses);
       owners_[index].publish(slot, holds ? kept : Tenure::kCached);
+      record.granted.push_back(index);
     }
     owners_[index].release(slot);
   }
 }
 
 void ModelFleet::evict(KeyNumber key, uint8_t uses) {
-  agenda_.after(kCommitTime,
-                [=, this, version = records_[key].version, window = last_victim_was_in_window] {
-                  Record& record = records_[key];
-                  if (record.version == version) {
-                    end(key);
-                    record.past_uses = uses;
-                    record.cause = window;
-                    figures_.window_evictions += window;
-                    figures_.ages.record(agenda_.now() - record.used);
-                    record.evicted_as = ++evictions_;
-                  }
-                });
+  agenda_.after(kCommitTime, [=, this, version = records_[key].version] {
+    Record& record = records_[key];
+    if (record.version == version) {
+      end(key);
+      record.past_uses = uses;
+      record.evicted_as = ++evictions_;
+    }
+  });
 }
 
 void ModelFleet::end(KeyNumber key) {
@@ -254,7 +226,9 @@ void ModelFleet::end(KeyNumber key) {
     values_ -= 1;
     record.holders.clear();
     record.version += 1;
-    std::ranges::for_each(owners_, [&](ModelOwner& owner) { owner.revoke(key); });
+    for (const uint32_t index : std::exchange(record.granted, {})) {
+      owners_[index].revoke(key);
+    }
   }
 }
 

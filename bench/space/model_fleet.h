@@ -9,6 +9,7 @@ namespace poolkv::bench {
 
 struct FleetFigures {
   SpaceFigures space;
+  Histogram restores;
   uint64_t asked_bytes = 0;
   uint64_t hit_bytes = 0;
   uint64_t local_bytes = 0;
@@ -16,10 +17,6 @@ struct FleetFigures {
   uint64_t sent_bytes = 0;  // Of puts, to other owners.
   uint64_t puts = 0;
   uint64_t refused_puts = 0;
-  uint64_t lost[3] = {};
-  uint64_t window_evictions = 0;
-  Histogram ages;
-  Histogram restores;
   uint64_t samples = 0;
   double saved_shares = 0;  // Summed over the samples.
   double cached_shares = 0;
@@ -38,10 +35,9 @@ class ModelFleet {
  private:
   struct Record {
     std::vector<uint32_t> holders;  // Empty while the key has no value.
+    std::vector<uint32_t> granted;
     uint64_t version = 0;
     Time touched;
-    Time used;
-    int cause = -1;
     uint8_t past_uses = 0;
     uint64_t evicted_as = 0;  // Which eviction left `past_uses`.
   };

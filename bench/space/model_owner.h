@@ -36,9 +36,8 @@ class ModelOwner : public owner::Tenants {
 
   // When a transfer of `size` to this owner would end, if it were queued now.
   Duration receive(uint32_t size);
-  double written = 0;
-  Time written_at;
   owner::Space& space() { return space_; }
+  owner::FadingRate& writing() { return writing_; }
 
   bool is_busy(SlotId slot) const override { return copies_[slot].leases > 0; }
   bool is_leased(SlotId slot) const override { return is_busy(slot); }
@@ -68,6 +67,7 @@ class ModelOwner : public owner::Tenants {
   SpaceFigures& figures_;
   Evict evict_;
   owner::Space space_;
+  owner::FadingRate writing_;
   owner::SlotTable<Copy> copies_;
   std::unordered_map<KeyNumber, SlotId> published_;
   std::set<SlotId> free_slots_;

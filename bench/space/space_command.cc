@@ -61,13 +61,6 @@ Report report_of(const FleetFigures& figures, double ideal) {
   report.set("refused_put_share", ratio(figures.refused_puts, figures.puts));
   report.set("sent_per_byte_put", ratio(figures.sent_bytes, figures.put_bytes));
   report.set("moved_per_byte_put", ratio(figures.space.moved_bytes, figures.put_bytes));
-  report.set("lost_rank", ratio(figures.lost[0], figures.asked_bytes));
-  report.set("lost_window", ratio(figures.lost[1], figures.asked_bytes));
-  report.set("lost_late", ratio(figures.lost[2], figures.asked_bytes));
-  report.set("window_share", ratio(figures.window_evictions, figures.puts));
-  for (const double q : {0.01, 0.1, 0.5, 0.9}) {
-    report.set("age" + std::to_string(int(q * 100)), figures.ages.percentile_us(q) / 1e6);
-  }
   report.set("restore_us", figures.restores);
   report.set("fetch_wait_us", figures.space.fetch_waits);
   report.set("put_wait_us", figures.space.put_waits);

@@ -68,8 +68,7 @@ struct OwnerLoad {
   Incarnation incarnation{};
   float spare = 0;     // The share of its pool that it can fill without evicting.
   float turnover = 0;  // Pools a second that it takes in as saved copies.
-  float lifetime = 0;
-  Worths worths{};  // As it has learned them from those copies.
+  Worths worths{};     // As it has learned them from those copies.
 };
 
 struct OwnerReport {

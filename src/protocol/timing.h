@@ -14,6 +14,9 @@ inline constexpr Duration kRenewalInterval = 200ms;
 // However congested a link to a master is, its frames are kept no further apart than this.
 inline constexpr Duration kLongestGap = 25ms;
 
+// A leader tells a value's holders of its reads no more often than this.
+inline constexpr Duration kTouchInterval = 20ms;
+
 // An owner that has not reported for this long is silent, and is routed around.
 inline constexpr Duration kSilentAfter = 1500ms;
 

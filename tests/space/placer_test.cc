@@ -52,9 +52,11 @@ TEST(Placer, ChoosesOnlyAmongTheAllowed) {
 TEST(Placer, AWriterHoldsItsPutsUntilItGetsAheadOfTheFleet) {
   const auto fleet = full_fleet(8);
   Candidate self = fleet[0];
-  EXPECT_TRUE(should_hold_locally(self, fleet));
+  const double share = self.load.turnover * kGiB;
+  EXPECT_TRUE(should_hold_locally(self, 2 * share, fleet));
   self.load.turnover *= 4;
-  EXPECT_FALSE(should_hold_locally(self, fleet));
+  EXPECT_FALSE(should_hold_locally(self, 2 * share, fleet));
+  EXPECT_TRUE(should_hold_locally(self, share / 2, fleet)) << "others' copies put it ahead";
 }
 
 TEST(Placer, AnOwnerThatHasTakenNothingInHasNoSayInWorths) {

@@ -96,6 +96,46 @@ TEST(Space, KeepsItsReserveWhenMixedSizesGiveWayToOne) {
   }
 }
 
+// The share of the values that went while they were in the younger half.
+double share_evicted_young(TestPool& pool, const std::function<void()>& add_some) {
+  double young = 0;
+  double all = 0;
+  for (int round = 0; round < 600; ++round) {
+    const auto before = pool.entries();
+    add_some();
+    size_t older = 0;
+    for (const auto& [slot, entry] : before) {
+      older += 1;
+      all += pool.has(slot) ? 0 : 1;
+      young += !pool.has(slot) && older > before.size() / 2 ? 1 : 0;
+    }
+  }
+  return young / all;
+}
+
+TEST(Space, ABurstBeyondTheReserveEvictsInTurn) {
+  TestPool pool(256 * kMiB);
+  const auto burst = [&] {
+    while (pool.try_add(kMiB, Tenure::kSaved)) {
+    }
+    fill(pool, 1, kMiB, Tenure::kSaved);
+  };
+  EXPECT_EQ(share_evicted_young(pool, burst), 0);
+}
+
+TEST(Space, AfterAQuietSpellBlocksAreMovedRatherThanEvicted) {
+  TestPool pool(256 * kMiB);
+  Random random(7);
+  const auto small_then_large = [&] {
+    for (int count = 0; count < 8; ++count) {
+      fill(pool, 1, 256 * kKiB + random.below(kMiB), Tenure::kSaved);
+    }
+    pool.idle(25ms);
+    fill(pool, 1, 4 * kMiB + random.below(4 * kMiB), Tenure::kSaved);
+  };
+  EXPECT_LT(share_evicted_young(pool, small_then_large), 0.02);
+}
+
 TEST(Space, FetchesDoNotPushOutSavedValues) {
   TestPool pool(256 * kMiB);
   fill(pool, 1000, kMiB, Tenure::kSaved);

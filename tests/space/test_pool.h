@@ -94,6 +94,7 @@ class TestPool : public Tenants {
     }
   }
 
+  void idle(Duration span) { now_ += span; }
   void touch(SlotId slot) { space_.touch(slot, now_); }
   void set_busy(SlotId slot, bool busy) { entries_.at(slot).busy = busy; }
   bool has(SlotId slot) const { return entries_.contains(slot); }

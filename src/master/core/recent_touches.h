@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "base/digest.h"
+#include "protocol/timing.h"
 
 namespace poolkv::master {
 
@@ -15,7 +16,7 @@ class RecentTouches {
     if (entry.key == key.high && now < entry.quiet_until) {
       return false;
     }
-    entry = {key.high, now + 100ms};
+    entry = {key.high, now + protocol::kTouchInterval};
     return true;
   }
 

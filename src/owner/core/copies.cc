@@ -7,8 +7,6 @@ namespace poolkv::owner {
 
 namespace {
 
-constexpr Duration kTouchInterval = 200ms;
-
 Tenure tenure_of(const Copy& copy) {
   if (copy.ended || copy.evicting) {
     return Tenure::kLeaving;
@@ -154,7 +152,7 @@ void Copies::note_read(Copy& copy, bool tell_holders) {
     space_.touch(copy.slot, context_.now);
   }
   if (tell_holders && context_.now >= copy.quiet_until && has_current_grant(copy)) {
-    copy.quiet_until = context_.now + kTouchInterval;
+    copy.quiet_until = context_.now + space_.touch_interval();
     links_.send_lazily(context_.shard_of(copy.value.key), protocol::Touch{copy.value.key});
   }
 }

@@ -47,7 +47,8 @@ void Puts::start_one(Put fresh, Time deadline) {
     give_up(put, put.submitted ? WriteOutcome::kNoQuorum : WriteOutcome::kTimedOut);
   });
   const Candidate self{copies_.space().load(context_.now), context_.identity.pool_bytes};
-  if (should_hold_locally(self, fleet_.candidates())) {
+  writing_.add(put.commit.value.size, context_.now);
+  if (should_hold_locally(self, writing_.at(context_.now), fleet_.candidates())) {
     hold_locally(put);
   }
   remind_later(put);

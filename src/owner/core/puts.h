@@ -76,6 +76,7 @@ class Puts {
   ShardWrites& writes_;
   Auditor& auditor_;
   std::map<WriteId, Put> puts_;
+  FadingRate writing_;
 };
 
 }  // namespace poolkv::owner

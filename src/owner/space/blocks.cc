@@ -98,9 +98,6 @@ void Blocks::enter_standing(SlotId slot) {
   if (block.standing == Standing::kSpare) {
     layout_.make_spare(block.range());
   }
-  if (block.standing == Standing::kSpare || block.standing == Standing::kHeld) {
-    layout_.commons.add(block.range());
-  }
 }
 
 void Blocks::leave_standing(SlotId slot) {
@@ -112,9 +109,6 @@ void Blocks::leave_standing(SlotId slot) {
   queues_.remove(raw(block.standing), slot);
   if (block.standing == Standing::kSpare) {
     layout_.keep(block.range());
-  }
-  if (block.standing == Standing::kSpare || block.standing == Standing::kHeld) {
-    layout_.commons.remove(block.range());
   }
 }
 

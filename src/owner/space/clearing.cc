@@ -6,12 +6,17 @@ namespace poolkv::owner {
 namespace {
 
 constexpr int kRoomsToGrow = 8;
+constexpr int kVictimsToLookAt = 64;
 constexpr uint64_t kBlocksPerSearch = 4096;
 constexpr Duration kLookAgainAfter = 1ms;
 // Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
 constexpr Duration kHopelessAfter = 100ms;
 // After a failover or a fence, though, the masters may decide nothing for a serving lease or two.
 constexpr Duration kHopelessWithoutMastersAfter = 3s;
+
+// To evict a value that has just been used is as bad as to move it this many times. It is computed
+// again, and so is the rest of its chain.
+constexpr double kCostOfYoungVictim = 50;
 
 bool is_on_its_way_out(const Block& block) {
   return block.moving || block.standing == Standing::kSpare || block.standing == Standing::kAsked;
@@ -84,11 +89,11 @@ bool Clearing::is_hopeless(uint64_t size, Time now) const {
   return !sweep(sweep_from_, {size, true, counts_on_masters}).window;
 }
 
-// Tries to grow each of the largest rooms that are too small, upwards and downwards.
+// Tries to grow each seed, upwards and downwards.
 std::optional<Range> Clearing::cheapest_window() const {
   const Layout& layout = blocks_.layout();
   std::optional<Range> best;
-  double best_cost = goal_.urgent ? 1e30 : KNOB(BUDGET, 100) * goal_.size;
+  double best_cost = 0;
   uint64_t seen = 0;
   const auto consider = [&](Range window) {
     if (seen >= kBlocksPerSearch) {
@@ -96,7 +101,7 @@ std::optional<Range> Clearing::cheapest_window() const {
     }
     const Survey found = survey(window, goal_);
     seen += found.blocks_seen;
-    if (!found.obstacle && found.cost < best_cost) {
+    if (!found.obstacle && (!best || found.cost < best_cost)) {
       best = window;
       best_cost = found.cost;
     }
@@ -113,42 +118,22 @@ std::optional<Range> Clearing::cheapest_window() const {
   return best;
 }
 
+// The largest of the rooms that evictions under way will leave, and of those that are too small.
 std::vector<Range> Clearing::seeds() const {
   const RangeSet& rooms = blocks_.layout().rooms();
-  std::vector<SlotId> slots = ranking_.ripe(KNOB(SRIPE, 2), looked_at_);
-  auto asked = blocks_.oldest(Standing::kAsked);
-  for (int count = 0; asked && count < 64 && KNOB(ASKED, 1); ++count) {
-    slots.push_back(*asked);
-    asked = blocks_.next_oldest(*asked);
-  }
   std::vector<Range> seeds;
-  for (const SlotId slot : slots) {
-    Range range = blocks_[slot].range();
-    const Range segment = blocks_.layout().segment_at(range.begin);
-    range.begin = std::max(segment.begin, rooms.containing(range.begin - 1).value_or(range).begin);
-    range.end = std::min(segment.end, rooms.containing(range.end).value_or(range).end);
-    seeds.push_back(range);
+  for (auto victim = blocks_.oldest(Standing::kAsked);
+       victim && std::ssize(seeds) < kVictimsToLookAt; victim = blocks_.next_oldest(*victim)) {
+    const Range place = blocks_[*victim].range();
+    const Range segment = blocks_.layout().segment_at(place.begin);
+    seeds.push_back(
+        {std::max(segment.begin, rooms.containing(place.begin - 1).value_or(place).begin),
+         std::min(segment.end, rooms.containing(place.end).value_or(place).end)});
   }
   std::ranges::stable_sort(seeds, std::greater(), &Range::size);
-  seeds.resize(std::min<size_t>(seeds.size(), KNOB(SEEDS, 8)));
+  seeds.resize(std::min<size_t>(seeds.size(), kRoomsToGrow));
   rooms.largest_below(goal_.size, kRoomsToGrow, [&](Range room) { seeds.push_back(room); });
   return seeds;
-}
-
-bool Clearing::is_ripe(SlotId slot) const {
-  return blocks_[slot].standing == Standing::kSaved &&
-         ranking_.ripeness(slot, looked_at_) >= KNOB(RIPE, 2);
-}
-
-double Clearing::eviction_cost(SlotId slot) const {
-  const Block& block = blocks_[slot];
-  const double size = footprint(block.size);
-  if (block.standing != Standing::kSaved) {
-    return tenure_of(block.standing) == Tenure::kCached ? size : size * 100;
-  }
-  const double early =
-      (1 - ranking_.ripeness(slot, looked_at_)) / (1 - std::min(0.9, KNOB(RIPE, 2)));
-  return KNOB(EW, 0.5) * (size + KNOB(EC, 1) * kMiB) * early * early;
 }
 
 // Goes on round the pool, and keeps track of how long it has been in vain.
@@ -196,13 +181,23 @@ Clearing::Survey Clearing::survey(Range window, Goal goal) const {
       break;
     }
     if (!is_on_its_way_out(blocks_[occupant->slot])) {
-      const double size = occupant->range.size();
-      const bool moves = !is_ripe(occupant->slot) && destination(size, window, goal);
-      result.cost += !KNOB(COST, 1) || moves ? size : eviction_cost(occupant->slot);
+      result.cost += cost_to_clear(occupant->slot, window, goal);
     }
     rest.begin = occupant->range.end;
   }
   return result;
+}
+
+double Clearing::cost_to_clear(SlotId slot, Range window, Goal goal) const {
+  const Block& block = blocks_[slot];
+  const uint64_t size = footprint(block.size);
+  if (!goal.urgent || tenure_of(block.standing) != Tenure::kSaved ||
+      destination(size, window, goal)) {
+    return static_cast<double>(size);
+  }
+  // Even a small one cuts its chain. Most reads come early in a value's life.
+  const double left = ranking_.life_left(slot, looked_at_);
+  return kCostOfYoungVictim * left * left * static_cast<double>(size + goal.size / 8);
 }
 
 bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
@@ -220,7 +215,7 @@ bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
     case Standing::kFavoured:
     case Standing::kSaved:
     case Standing::kPassedOver:
-      return !(goal.urgent || is_ripe(slot) || can_move()) || blocks_.is_busy(slot);
+      return !(goal.urgent || can_move()) || blocks_.is_busy(slot);
     case Standing::kPinned:
       return !can_move() || blocks_.is_busy(slot);
     default:

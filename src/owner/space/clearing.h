@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "owner/space/blocks.h"
 #include "owner/space/ranking.h"
@@ -30,9 +31,6 @@ class Clearing {
   // The room that a block of `size` should move to, if there is one.
   std::optional<Range> destination(uint64_t size) const;
 
-  // Whether the block is so near its turn that it had better go than move.
-  bool is_ripe(SlotId slot) const;
-
   bool is_urgent() const { return window_ && goal_.urgent; }
   // Whether an allocation of `size` should stay out of the room.
   bool claims(Range room, uint64_t size) const {
@@ -45,7 +43,7 @@ class Clearing {
 
  private:
   struct Survey {
-    double cost = 0;  // In bytes moved, or as bad.
+    double cost = 0;  // In bytes moved, or as bad as that.
     uint64_t blocks_seen = 0;
     std::optional<Range> obstacle;
   };
@@ -60,11 +58,11 @@ class Clearing {
   };
 
   std::optional<Range> cheapest_window() const;
+  std::vector<Range> seeds() const;
   std::optional<Range> sweep_on(Time now);
   Sweep sweep(uint64_t from, Goal goal) const;
-  std::vector<Range> seeds() const;
-  double eviction_cost(SlotId slot) const;
   Survey survey(Range window, Goal goal) const;
+  double cost_to_clear(SlotId slot, Range window, Goal goal) const;
   bool is_obstacle(SlotId slot, Range window, Goal goal) const;
   std::optional<Range> destination(uint64_t size, Range window, Goal goal) const;
 

@@ -21,14 +21,12 @@ Layout::Layout(uint64_t pool_bytes) : bytes_(pool_bytes / kAlignment * kAlignmen
   for (uint64_t offset = 0; offset < bytes_; offset += pool::kSegmentBytes) {
     holes_.add(segment_at(offset));
     rooms_.add(segment_at(offset));
-    commons.add(segment_at(offset));
   }
 }
 
 void Layout::occupy(Range range, SlotId slot) {
   holes_.remove(range);
   rooms_.remove(range);
-  commons.remove(range);
   by_end_.emplace(range.end, Entry{static_cast<uint32_t>(range.size()), slot});
 }
 
@@ -36,7 +34,6 @@ void Layout::vacate(Range range) {
   POOLKV_CHECK(by_end_.erase(range.end) == 1);
   holes_.add(range);
   rooms_.add(range);
-  commons.add(range);
 }
 
 std::optional<Layout::Occupant> Layout::first_in(Range range) const {

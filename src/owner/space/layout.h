@@ -45,9 +45,6 @@ class Layout {
   absl::btree_map<uint64_t, Entry> by_end_;
   RangeSet holes_;
   RangeSet rooms_;
-
- public:
-  RangeSet commons;
 };
 
 }  // namespace poolkv::owner

@@ -27,40 +27,37 @@ struct MeanLoad {
     for (const Candidate& candidate : candidates) {
       spare += candidate.load.spare * size_of(candidate);
       turnover += candidate.load.turnover * size_of(candidate);
-      lifetime += candidate.load.lifetime * size_of(candidate);
       pools += size_of(candidate);
     }
     spare /= pools;
-    lifetime /= pools;
     turnover /= pools;
   }
 
   // How much more of its pool than the mean an owner will have spare, if all go on as they do.
   double slack(const Candidate& candidate) const {
-    return candidate.load.spare - spare -
-           (candidate.load.turnover - turnover) * KNOB(LOOK, 0.75) * KNOB(MEM, 2) +
-           KNOB(AGE, 0) * (candidate.load.lifetime / lifetime - 1);
+    return candidate.load.spare - spare - (candidate.load.turnover - turnover) * kLookAhead;
   }
 
   double spare = 0;
-  double lifetime = 1e-9;
   double turnover = 0;
 };
 
 }  // namespace
 
-bool should_hold_locally(const Candidate& self, std::span<const Candidate> candidates) {
+bool should_hold_locally(const Candidate& self, double writing,
+                         std::span<const Candidate> candidates) {
   const MeanLoad mean(candidates);
   const bool has_room_for_now = self.load.spare > 0.5;
-  return has_room_for_now || self.writes < KNOB(OWN, 1) * mean.turnover ||
-         mean.slack(self) > -KNOB(TOL, 0.025);
+  // Then it is enough that the others send it less, which costs nothing.
+  const bool writes_within_its_share = writing < mean.turnover * size_of(self);
+  return has_room_for_now || writes_within_its_share || mean.slack(self) > -kTolerance;
 }
 
 std::optional<size_t> choose_holder(std::span<const Candidate> candidates,
                                     const std::function<bool(size_t)>& allowed, Random& random) {
   const MeanLoad mean(candidates);
   // In a slow fleet, slack too small to matter must not decide everything.
-  const double intake = std::max(mean.turnover * KNOB(EVEN, 1), KNOB(MININ, 0.025));
+  const double intake = std::max(mean.turnover * kTimeToEvenOut, kTolerance);
   std::optional<size_t> chosen;
   double earliest = 0;
   for (size_t index = 0; index < candidates.size(); ++index) {

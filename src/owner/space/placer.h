@@ -11,7 +11,6 @@
 #include <span>
 
 #include "base/random.h"
-#include "owner/space/knobs.h"
 #include "protocol/fleet.h"
 
 namespace poolkv::owner {
@@ -19,11 +18,12 @@ namespace poolkv::owner {
 struct Candidate {
   protocol::OwnerLoad load;  // Up to a second old.
   uint64_t pool_bytes = 0;
-  double writes = 1e9;
 };
 
 // Whether a put's own owner should be one of its holders, which saves one transfer.
-bool should_hold_locally(const Candidate& self, std::span<const Candidate> candidates);
+// `writing` is the bytes a second that its own workers put.
+bool should_hold_locally(const Candidate& self, double writing,
+                         std::span<const Candidate> candidates);
 
 // The index of an owner for one more copy. `allowed(index)` rules out those that cannot take it.
 std::optional<size_t> choose_holder(std::span<const Candidate> candidates,

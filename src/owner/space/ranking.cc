@@ -37,17 +37,22 @@ void Ranking::describe(SlotId slot, protocol::ChainPosition position, uint8_t pa
 
 void Ranking::touch(SlotId slot, Time now) {
   Entry& entry = entries_[slot];
-  if (!entry.used ||
-      now - *entry.used < std::min(kSameRead, duration_cast<Duration>(lifetime_ / KNOB(SAME, 8)))) {
+  if (!entry.used) {
     return;
   }
   const bool was_ranked = entry.ranked;
   if (was_ranked) {
-    learner_.note_read(entry.kind, now - *entry.used);
     leave(slot);
   }
-  entry.uses = std::min<uint8_t>(protocol::kMostUses, entry.uses + 1);
-  use(entry, now);
+  if (now - *entry.used < std::min(kSameRead, lifetime_ / 8)) {
+    restart_age(entry, now);
+  } else {
+    if (was_ranked) {
+      learner_.note_read(entry.kind, now - *entry.used);
+    }
+    entry.uses = std::min<uint8_t>(protocol::kMostUses, entry.uses + 1);
+    use(entry, now);
+  }
   if (was_ranked) {
     enter(slot, now);
   }
@@ -71,70 +76,53 @@ void Ranking::leave(SlotId slot) {
 }
 
 std::optional<SlotId> Ranking::least_worth(Time now) {
-  const std::optional<SlotId> worst = oldest(now);
+  std::optional<SlotId> worst;
+  Duration worst_age{};
+  for (const auto& kind : oldest_first_) {
+    if (kind.empty()) {
+      continue;
+    }
+    const SlotId slot = kind.begin()->second;
+    const Duration age = age_of(entries_[slot], now);
+    if (!worst || age > worst_age) {
+      worst = slot;
+      worst_age = age;
+    }
+  }
   if (worst) {
     // An idle night must not hand out handicaps of hours.
-    const Duration age = std::min(age_of(*worst, now), 2 * lifetime_ + 1ms);
-    lifetime_ += (age - lifetime_) / kVictimsInLifetime;
+    lifetime_ += (std::min(worst_age, 2 * lifetime_ + 1ms) - lifetime_) / kVictimsInLifetime;
   }
   return worst;
 }
 
-double Ranking::ripeness(SlotId slot, Time now) const {
-  return in_seconds(age_of(slot, now)) / in_seconds(age_of(*oldest(now), now) + 1ms);
-}
-
-std::vector<SlotId> Ranking::ripe(double least, Time now) const {
-  std::vector<SlotId> slots;
-  const std::optional<SlotId> worst = oldest(now);
-  const auto least_age = worst ? least * (age_of(*worst, now) + 1ms) : 0s;
-  for (const auto& kind : oldest_first_) {
-    size_t count = 0;
-    for (const auto& [ages_from, slot] : kind) {
-      if (++count > KNOB(RIPEK, 64) || age_of(slot, now) < least_age) {
-        break;
-      }
-      slots.push_back(slot);
-    }
-  }
-  return slots;
-}
-
-// At the pace of its kind.
-Duration Ranking::age_of(SlotId slot, Time now) const {
-  const Entry& entry = entries_[slot];
-  return duration_cast<Duration>((now - entry.ages_from) / double{worths_[entry.kind]});
-}
-
-std::optional<SlotId> Ranking::oldest(Time now) const {
-  std::optional<SlotId> worst;
-  for (const auto& kind : oldest_first_) {
-    if (!kind.empty() && (!worst || age_of(kind.begin()->second, now) > age_of(*worst, now))) {
-      worst = kind.begin()->second;
-    }
-  }
-  return worst;
+double Ranking::life_left(SlotId slot, Time now) const {
+  return std::max(0.0, 1 - in_seconds(age_of(entries_[slot], now)) / in_seconds(lifetime_ + 1ms));
 }
 
 void Ranking::go_by(const protocol::Worths& worths) {
   for (size_t kind = 0; kind < worths.size(); ++kind) {
-    worths_[kind] = KNOB(FLAT, 0)                ? 1
-                    : worths[kind] > kLeastWorth ? std::min(worths[kind], kMostWorth)
-                                                 : kLeastWorth;
+    worths_[kind] = worths[kind] > kLeastWorth ? std::min(worths[kind], kMostWorth) : kLeastWorth;
   }
 }
 
 void Ranking::use(Entry& entry, Time now) {
   entry.used = now;
   entry.kind = kind_of(entry.uses, entry.position);
-  const auto [index, length] = entry.position;
-  const double depth = KNOB(BYUSES, 0)
-                           ? std::max(1.0 * std::min(index, length) / std::max(length, kLongChain),
-                                      KNOB(BYUSES, 0) * (7 - entry.uses) / 6.0)
-                           : 1.0 * std::min(index, length) / std::max(length, kLongChain);
-  entry.ages_from =
-      now - duration_cast<Duration>(KNOB(TAIL, 0.25) * depth * worths_[entry.kind] * lifetime_);
+  restart_age(entry, now);
   learn(now);
+}
+
+void Ranking::restart_age(Entry& entry, Time now) const {
+  const auto [index, length] = entry.position;
+  const double depth = 1.0 * std::min(index, length) / std::max(length, kLongChain);
+  entry.ages_from =
+      now - duration_cast<Duration>(kTailHandicap * depth * worths_[entry.kind] * lifetime_);
+}
+
+// At the pace of its kind.
+Duration Ranking::age_of(const Entry& entry, Time now) const {
+  return duration_cast<Duration>((now - entry.ages_from) / double{worths_[entry.kind]});
 }
 
 void Ranking::learn(Time now) {

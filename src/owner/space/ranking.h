@@ -4,7 +4,6 @@
 
 #include <optional>
 
-#include "owner/space/knobs.h"
 #include "owner/space/slot_queues.h"
 #include "owner/space/worths.h"
 
@@ -19,7 +18,6 @@ class Ranking {
 
   void reset(SlotId slot);
   void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
-  void place(SlotId slot, protocol::ChainPosition position) { entries_[slot].position = position; }
   void touch(SlotId slot, Time now);
   uint8_t uses(SlotId slot) const { return entries_[slot].uses; }
 
@@ -27,12 +25,9 @@ class Ranking {
   void enter(SlotId slot, Time now);
   void leave(SlotId slot);
   std::optional<SlotId> least_worth(Time now);
-
-  Duration oldest_age(Time now) const { return oldest(now) ? age_of(*oldest(now), now) : 0s; }
-  // How near its turn a value is: from 0 when just used, to 1 for the next to go.
-  double ripeness(SlotId slot, Time now) const;
-  // Some of the values that are at least this ripe, the ripest of each kind first.
-  std::vector<SlotId> ripe(double least, Time now) const;
+  Duration lifetime() const { return lifetime_; }
+  // The share of its life that a value would lose by going now.
+  double life_left(SlotId slot, Time now) const;
 
   // What this owner has learned, and what it is to go by.
   const protocol::Worths& learned() const { return learner_.worths(); }
@@ -48,9 +43,9 @@ class Ranking {
     bool ranked = false;
   };
 
-  Duration age_of(SlotId slot, Time now) const;
-  std::optional<SlotId> oldest(Time now) const;
   void use(Entry& entry, Time now);
+  void restart_age(Entry& entry, Time now) const;
+  Duration age_of(const Entry& entry, Time now) const;
   void learn(Time now);
 
   SlotTable<Entry> entries_;

@@ -20,6 +20,8 @@ constexpr uint64_t kMostForWaiters = 8;
 constexpr uint64_t kMostSlivers = 8;
 constexpr uint64_t kMostSliversAfterGrowth = 32;
 
+constexpr double kEmptyEnough = 0.04;
+
 // Each costs moves to keep up, and the fourth is hardly ever needed.
 constexpr uint64_t kMostLargeRooms = 3;
 
@@ -43,9 +45,11 @@ void Reserve::note_allocated(uint64_t size) {
 
 uint64_t Reserve::bytes() const {
   const uint64_t pool = blocks_.layout().bytes();
-  return std::max(static_cast<uint64_t>(KNOB(NL, 2) * large_size()),
-                  std::clamp(static_cast<uint64_t>(burst_), pool / kLeastReserve,
-                             static_cast<uint64_t>(pool / KNOB(RES, 28))));
+  const uint64_t wanted = std::max(2 * large_size(), static_cast<uint64_t>(burst_));
+  // It gives way when slivers or other owners' evictions have left the pool empty enough.
+  const double share = 1.0 / kMostForBursts - std::max(0.0, empty_share_ - kEmptyEnough);
+  const auto most = static_cast<uint64_t>(std::max(0.0, share) * static_cast<double>(pool));
+  return std::max({large_size(), pool / kLeastReserve, std::min(wanted, most)});
 }
 
 bool Reserve::is_short(uint64_t waiting_bytes) const {
@@ -79,9 +83,10 @@ uint64_t Reserve::large_size() const {
 
 bool Reserve::lacks_large_rooms() const {
   const uint64_t size = large_size();
-  return size > 0 && blocks_.taken(Standing::kHeld) < KNOB(LAZY, 0.0625) * bytes() &&
-         !(KNOB(COMMONS, 0) ? blocks_.layout().commons : blocks_.layout().rooms())
-              .fits(size, std::min<uint64_t>(KNOB(ROOMS, 3), bytes() / 2 / size));
+  // Large rooms are mostly in use rather than lost, and come back when the readers let go.
+  const bool is_in_use = blocks_.taken(Standing::kHeld) >= bytes() / 16;
+  return size > 0 && !is_in_use &&
+         !blocks_.layout().rooms().fits(size, std::min(kMostLargeRooms, bytes() / 2 / size));
 }
 
 }  // namespace poolkv::owner

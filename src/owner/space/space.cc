@@ -1,7 +1,6 @@
 #include "owner/space/space.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/check.h"
 
@@ -21,7 +20,10 @@ constexpr Duration kOverdueAfter = 20ms;
 // When allocations have queued for this long, moves are not keeping up.
 constexpr Duration kPatienceWithMoves = 5ms;
 constexpr Duration kPauseInTidying = 2ms;
-constexpr Duration kIntakeMemory = 2s;
+
+// A read that a holder does not hear of takes up to one interval off the value's life.
+constexpr Duration kLongestTouchInterval = 200ms;
+constexpr int kTouchesPerLifetime = 32;
 
 // Shares of the pool, as divisors.
 constexpr uint64_t kFavouredShare = 64;
@@ -40,10 +42,6 @@ Standing first_standing(Tenure tenure) {
     default:
       return Standing::kEnded;
   }
-}
-
-double fading(Duration age) {
-  return std::exp(-in_seconds(age) / KNOB(MEM, 2));
 }
 
 }  // namespace
@@ -106,22 +104,6 @@ std::optional<uint64_t> Space::choose_place(uint64_t size, Tenure tenure) const 
       spare = blocks_.next_oldest(*spare);
     }
   }
-  if (tenure != Tenure::kCached && KNOB(COMMONS, 0) >= 2) {
-    std::optional<uint64_t> offset;
-    layout.commons.best_fit(size, [&](Range common) {
-      const auto low = layout.rooms().containing(common.begin);
-      const auto high = layout.rooms().containing(common.end - 1);
-      if (low && low->size() >= size && is_open(*low)) {
-        offset = low->begin;
-      } else if (high && high->size() >= size && is_open(*high)) {
-        offset = high->end - size;
-      }
-      return offset.has_value();
-    });
-    if (offset) {
-      return offset;
-    }
-  }
   const auto room = layout.rooms().best_fit(size, is_open);
   return room ? std::optional(room->begin) : std::nullopt;
 }
@@ -140,8 +122,7 @@ void Space::set_tenure(SlotId slot, Tenure tenure, Time now) {
     return;
   }
   if (before == Tenure::kPending && (tenure == Tenure::kSaved || tenure == Tenure::kPinned)) {
-    intake_ = intake_ * fading(now - intake_at_) + static_cast<double>(footprint(block.size));
-    intake_at_ = now;
+    intake_.add(footprint(block.size), now);
   }
   set_standing(slot, first_standing(tenure), now);
 }
@@ -163,13 +144,17 @@ void Space::describe(SlotId slot, protocol::ChainPosition position, uint8_t past
 void Space::touch(SlotId slot, Time now) {
   ranking_.touch(slot, now);
   const Standing standing = blocks_[slot].standing;
-  if (KNOB(FAV, 64) < 1000 && (standing == Standing::kSpare || standing == Standing::kFavoured)) {
+  if (standing == Standing::kSpare || standing == Standing::kFavoured) {
     blocks_.set_standing(slot, Standing::kFavoured, now);
   }
 }
 
 uint8_t Space::uses(SlotId slot) const {
   return ranking_.uses(slot);
+}
+
+Duration Space::touch_interval() const {
+  return std::min(kLongestTouchInterval, ranking_.lifetime() / kTouchesPerLifetime);
 }
 
 void Space::set_demand(uint64_t total_bytes, uint32_t first_bytes) {
@@ -186,15 +171,11 @@ std::optional<SlotId> Space::next_victim(Time now) {
   if (blocks_.count(Standing::kAsked) >= kMostAsked) {
     return std::nullopt;
   }
-  auto victim = KNOB(RANKFIRST, 1) ? std::nullopt : victim_in_window(now);
-  last_victim_was_in_window = victim && !clearing_.is_ripe(*victim);
-  if (!victim && reserve_.is_short(waiting_bytes_)) {
-    victim = victim_by_rank(now);
-  }
-  if (!victim && KNOB(RANKFIRST, 1)) {
+  // Values whose turn it is go first. Theirs may be all the room that is needed.
+  auto victim = reserve_.is_short(waiting_bytes_) ? victim_by_rank(now) : std::nullopt;
+  if (!victim) {
     clearing_.pursue(clearing_goal(), now);
     victim = victim_in_window(now);
-    last_victim_was_in_window = victim && !clearing_.is_ripe(*victim);
   }
   if (victim) {
     set_standing(*victim, Standing::kAsked, now);
@@ -205,10 +186,7 @@ std::optional<SlotId> Space::next_victim(Time now) {
 // Catches up with what happens unannounced: leases end, and evictions fail to come.
 void Space::review(Time now) {
   reviewed_at_ = now;
-  if (first_waiting_ == 0 || (KNOB(FIX, 1) && !was_waiting_)) {
-    none_waited_at_ = now;
-  }
-  was_waiting_ = first_waiting_ > 0;
+  waiting_since_ = first_waiting_ == 0 ? Time::max() : std::min(waiting_since_, now);
   review_busy(Standing::kHeld, Standing::kSpare, kBusyPerPoll, now);
   review_busy(Standing::kPassedOver, Standing::kSaved, kBusyPerPoll, now);
   while (const auto slot = blocks_.oldest(Standing::kAsked)) {
@@ -224,9 +202,6 @@ void Space::review(Time now) {
     }
     set_standing(*coldest, Standing::kSpare, now);
   }
-  if (!KNOB(RANKFIRST, 1)) {
-    clearing_.pursue(clearing_goal(), now);
-  }
 }
 
 // Looks at some of the blocks that were busy, in turn.
@@ -238,7 +213,7 @@ void Space::review_busy(Standing busy, Standing idle, size_t count, Time now) {
 }
 
 bool Space::favours_too_many() const {
-  return blocks_.taken(Standing::kFavoured) > blocks_.layout().bytes() / KNOB(FAV, 64);
+  return blocks_.taken(Standing::kFavoured) > blocks_.layout().bytes() / kFavouredShare;
 }
 
 std::optional<Clearing::Goal> Space::clearing_goal() const {
@@ -266,11 +241,9 @@ std::optional<SlotId> Space::victim_by_rank(Time now) {
 }
 
 std::optional<SlotId> Space::victim_in_window(Time now) {
-  while (const auto slot = clearing_.next_block()) {
-    if (clearing_.is_ripe(*slot)) {
-      return slot;
-    }
-    if (!clearing_.is_urgent() || blocks_[*slot].standing == Standing::kPinned) {
+  while (clearing_.is_urgent()) {
+    const auto slot = clearing_.next_block();
+    if (!slot || blocks_[*slot].standing == Standing::kPinned) {
       break;
     }
     const Block& block = blocks_[*slot];
@@ -278,7 +251,7 @@ std::optional<SlotId> Space::victim_in_window(Time now) {
       set_standing(*slot, Standing::kSpare, now);
       continue;
     }
-    const bool can_wait = now - none_waited_at_ < KNOB(PAT, 5) * 1ms;
+    const bool can_wait = now - kPatienceWithMoves < waiting_since_;
     return can_wait && clearing_.destination(footprint(block.size)) ? std::nullopt : slot;
   }
   return std::nullopt;
@@ -304,11 +277,9 @@ std::optional<Move> Space::plan_move(Time now) {
 std::optional<Relocation> Space::next_relocation(Time now) {
   if (const auto slot = clearing_.next_block()) {
     const auto room = clearing_.destination(footprint(blocks_[*slot].size));
-    return room && !clearing_.is_ripe(*slot) ? std::optional(Relocation{*slot, *room})
-                                             : std::nullopt;
+    return room ? std::optional(Relocation{*slot, *room}) : std::nullopt;
   }
-  if (!KNOB(TIDY, 1) || first_waiting_ > 0 || now < next_tidying_ ||
-      !is_untidy(blocks_, reserve_)) {
+  if (first_waiting_ > 0 || now < next_tidying_ || !is_untidy(blocks_, reserve_)) {
     return std::nullopt;
   }
   const auto tidying = best_tidying(blocks_, reserve_);
@@ -342,10 +313,8 @@ protocol::OwnerLoad Space::load(Time now) const {
   const auto pool = static_cast<double>(blocks_.layout().bytes());
   const uint64_t usable = reserve_.usable_bytes();
   const auto spare = static_cast<double>(usable - std::min(usable, reserve_.bytes()));
-  const double rate = intake_ * fading(now - intake_at_) / KNOB(MEM, 2);
   return {.spare = static_cast<float>(spare / pool),
-          .turnover = static_cast<float>(rate / pool),
-          .lifetime = static_cast<float>(in_seconds(ranking_.oldest_age(now))),
+          .turnover = static_cast<float>(intake_.at(now) / pool),
           .worths = ranking_.learned()};
 }
 

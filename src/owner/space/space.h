@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "owner/space/blocks.h"
 #include "owner/space/clearing.h"
+#include "owner/space/fading_rate.h"
 #include "owner/space/ranking.h"
 #include "owner/space/reserve.h"
 #include "owner/space/tenants.h"
@@ -33,11 +34,12 @@ class Space {
   void set_tenure(SlotId slot, Tenure tenure, Time now);
   // What is known of a block's worth. Comes before it first becomes kSaved.
   void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
-  void place(SlotId slot, protocol::ChainPosition position) { ranking_.place(slot, position); }
   // The value was read, on this host or any other.
   void touch(SlotId slot, Time now);
   // What the key's next put should get as `past_uses`: at least 1, and at most 7.
   uint8_t uses(SlotId slot) const;
+  // How often a value's holders should hear that it is being read.
+  Duration touch_interval() const;
   // The worths that the fleet has agreed on, from those in each owner's `load`.
   void go_by(const protocol::Worths& worths) { ranking_.go_by(worths); }
 
@@ -76,13 +78,11 @@ class Space {
 
   uint64_t waiting_bytes_ = 0;
   uint64_t first_waiting_ = 0;  // The footprint of the first in line, or zero.
-  bool was_waiting_ = false;
-  Time none_waited_at_;
+  Time waiting_since_ = Time::max();
   Time reviewed_at_;
   Time next_tidying_;
 
-  double intake_ = 0;  // Bytes that became saved, each fading with its age.
-  Time intake_at_;
+  FadingRate intake_;  // Of bytes that became saved.
 };
 
 }  // namespace poolkv::owner

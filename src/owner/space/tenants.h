@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/ids.h"
-#include "owner/space/knobs.h"
 
 namespace poolkv::owner {
 

@@ -36,7 +36,7 @@ std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& rese
   };
 
   std::optional<Relocation> best;
-  double best_yield = KNOB(YIELD, 0.3);
+  double best_yield = kLeastYield;
   const auto consider = [&](uint64_t offset) {
     const auto occupant = layout.first_in({offset, offset + 1});
     if (!occupant || !is_here_to_stay(blocks[occupant->slot].standing)) {
