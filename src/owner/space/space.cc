@@ -19,6 +19,7 @@ constexpr size_t kBusyWhenShort = 64;
 constexpr Duration kOverdueAfter = 20ms;
 // When allocations have queued for this long, moves are not keeping up.
 constexpr Duration kPatienceWithMoves = 5ms;
+constexpr Duration kPatienceForTheYoungest = 15ms;
 constexpr Duration kPauseInTidying = 2ms;
 
 // A read that a holder does not hear of takes up to one interval off the value's life.
@@ -251,8 +252,15 @@ std::optional<SlotId> Space::victim_in_window(Time now) {
       set_standing(*slot, Standing::kSpare, now);
       continue;
     }
-    const bool can_wait = now - kPatienceWithMoves < waiting_since_;
-    return can_wait && clearing_.destination(footprint(block.size)) ? std::nullopt : slot;
+    // A few milliseconds cost less than a value that is still wanted, and the rest of its chain.
+    const bool can_move = clearing_.destination(footprint(block.size)).has_value();
+    const auto patience = std::max<Duration>(can_move ? kPatienceWithMoves : 0ms,
+        duration_cast<Duration>(kPatienceForTheYoungest * ranking_.life_left(*slot, now)));
+    if (now - patience >= waiting_since_) {
+      return slot;
+    }
+    const bool is_room_coming = can_move || blocks_.count(Standing::kAsked) > 0;
+    return is_room_coming ? std::nullopt : victim_by_rank(now);
   }
   return std::nullopt;
 }
