@@ -5,6 +5,7 @@
 
 #include "transfer/clog_detector.h"
 #include "transfer/link.h"
+#include "transfer/ration.h"
 #include "transfer/wire.h"
 
 namespace poolkv::transfer {
@@ -15,6 +16,7 @@ struct Piece {
   Route route;
   uint32_t offset = 0;
   MutableByteSpan into;
+  Ration::Portion portion;
 };
 
 class PullLink : public Link {

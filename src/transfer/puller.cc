@@ -16,6 +16,8 @@ namespace {
 // enough sources to be parallel without stripes.
 constexpr size_t kMaxStripes = 512;
 
+constexpr Duration kSilenceThatFreesRation = 10ms;
+
 constexpr Duration kLatenessThatDoublesPatience = 3ms;
 constexpr Duration kMostLateness = 30ms;
 constexpr Duration kLongestStretch = 1s;
@@ -39,15 +41,11 @@ void Puller::flush() {
   const std::vector<Order> orders = std::exchange(orders_, {});
   orders_lock.unlock();
 
-  // The whole batch counts when its first pull is cut into pieces.
-  for (const Order& order : orders) {
-    if (const auto* pull = std::get_if<Pull>(&order)) {
-      bytes_under_way_[raw(pull->urgency)] += pull->value.size;
-    }
-  }
   for (const Order& order : orders) {
     std::visit([this](const auto& what) { carry_out(what); }, order);
   }
+  // Only now, so that the whole batch counts when its first pull is cut into pieces.
+  ask_more();
   unlock_and_flush(std::move(lock));
 }
 
@@ -58,25 +56,29 @@ bool Puller::tick(Time now, Duration lateness) {
   to_flush_ = std::exchange(to_flush_at_tick_, {});
   absl::flat_hash_set<Source*> in_use;
   for (const auto& [id, progress] : pulls_) {
-    in_use.insert(progress.source.get());
+    if (!progress.links.empty()) {
+      in_use.insert(progress.source.get());
+    }
   }
   for (Source* source : in_use) {
     source->measure(context_.bytes_received, in_use.size(), now);
   }
   for (auto& [id, progress] : pulls_) {
-    Source& source = *progress.source;
-    if (progress.result != PullResult::kComplete) {
+    if (progress.result != PullResult::kComplete || progress.links.empty()) {
       continue;
     }
-    const Duration patience = stretched(progress.patience);
+    Source& source = *progress.source;
+    const Duration patience = stretched(progress.pull.patience);
     if (source.is_silent(patience) ||
         (source.is_slow(patience) && now - progress.started > patience)) {
       ++context_.silent_sources;
-      abandon(id, progress, PullResult::kUnreachable);
+      abandon(progress, PullResult::kUnreachable);
     } else if (source.should_ping(progress.started, patience, now)) {
       ping(source, progress);
     }
   }
+  note_round_trips(in_use);
+  ask_more();
   unlock_and_flush(std::move(lock));
   return is_active;
 }
@@ -97,22 +99,26 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
       crc32c_share(checksum, piece.route.size - piece.offset - piece.into.size());
   std::unique_lock lock(mutex_);
   Progress& progress = pulls_.at(piece.pull);
-  bytes_under_way_[raw(progress.lane)] -= piece.into.size();
+  Lane& lane = lanes_[raw(progress.pull.urgency)];
+  lane.bytes_wanted -= piece.into.size();
+  lane.ration.give_back(piece.portion, result == PullResult::kComplete, Clock::now());
   progress.mismatch ^= share;
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
   to_flush_at_tick_.push_back(std::move(*own));
   progress.links.erase(own);
   if (result != PullResult::kComplete) {
-    abandon(piece.pull, progress, result);
+    abandon(progress, result);
   }
-  if (!progress.links.empty()) {
+  const bool is_over = progress.links.empty() && progress.unasked == 0;
+  ask_more();
+  if (!is_over) {
     unlock_and_flush(std::move(lock));
     return;
   }
   const bool is_corrupt = progress.result == PullResult::kComplete && progress.mismatch != 0;
   const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
   pulls_.erase(piece.pull);
-  lock.unlock();
+  unlock_and_flush(std::move(lock));
   // `poolkv-bench fanout` rebuilds the relay trees from these lines.
   spdlog::debug("{} {} bytes of value {}:{} from incarnation {}",
                 outcome == PullResult::kComplete ? "pulled" : "failed to pull", piece.route.size,
@@ -139,32 +145,10 @@ void Puller::on_closed(PullLink& link) {
 
 void Puller::carry_out(const Pull& pull) {
   POOLKV_CHECK(pull.into.size == pull.value.size && !pulls_.contains(pull.id));
-  Source& source = source_with_lane(pull.source, pull.urgency);
-  Progress& progress = pulls_[pull.id];
-  progress = {.source = sources_.at(pull.source.incarnation),
-              .lane = pull.urgency,
-              .patience = pull.patience,
-              .started = Clock::now(),
-              .mismatch = pull.value.checksum};
-
-  const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
-  const MutableByteSpan into = context_.locate(pull.into).bytes;
-  const uint64_t share = link_share(bytes_under_way_[raw(pull.urgency)], pull.urgency,
-                                    context_.crew(pull.urgency).size());
-  const uint64_t step = piece_size(pull.value.size, share);
-  uint64_t offset = 0;
-  do {
-    const std::shared_ptr<PullLink> link = choose_link(source, pull.urgency, share - share / 4);
-    link->ask({pull.id, route, static_cast<uint32_t>(offset),
-               into.subspan(offset, std::min<size_t>(step, into.size() - offset))});
-    progress.links.push_back(link);
-    to_flush_.push_back(link);
-    offset += step;
-  } while (offset < into.size());
-
-  if (source.is_silent(stretched(pull.patience))) {
-    abandon(pull.id, progress, PullResult::kUnreachable);
-  }
+  pulls_[pull.id] = {.pull = pull, .unasked = pull.value.size, .mismatch = pull.value.checksum};
+  Lane& lane = lanes_[raw(pull.urgency)];
+  lane.backlog.push_back(pull.id);
+  lane.bytes_wanted += pull.value.size;
 }
 
 void Puller::carry_out(const Post& post) {
@@ -173,6 +157,64 @@ void Puller::carry_out(const Post& post) {
   source.last_note = Clock::now();
   to_flush_.push_back(source.lane(Urgency::kSave).front());
   to_flush_.back()->send(post.note);
+}
+
+void Puller::ask_more() {
+  const Time now = Clock::now();
+  for (Lane& lane : lanes_) {
+    const bool is_rationed = &lane != &lanes_[raw(Urgency::kSmallRead)] && !getenv("NORATION");
+    while (!lane.backlog.empty() && (!is_rationed || lane.ration.has_room(now))) {
+      Progress& progress = pulls_.at(lane.backlog.front());
+      ask_next_piece(progress, now);
+      if (progress.unasked == 0) {
+        lane.backlog.pop_front();
+      }
+      if (progress.source->is_silent(stretched(progress.pull.patience))) {
+        abandon(progress, PullResult::kUnreachable);
+      }
+    }
+  }
+}
+
+void Puller::ask_next_piece(Progress& progress, Time now) {
+  const Pull& pull = progress.pull;
+  Lane& lane = lanes_[raw(pull.urgency)];
+  Source& source = source_with_lane(pull.source, pull.urgency);
+  if (progress.links.empty()) {
+    progress.source = sources_.at(pull.source.incarnation);
+    progress.started = now;
+  }
+  const uint64_t at_once =
+      getenv("NORATION") ? lane.bytes_wanted : std::min(lane.bytes_wanted, lane.ration.size());
+  const uint64_t share = link_share(at_once, pull.urgency, context_.crew(pull.urgency).size());
+  const uint32_t offset = pull.value.size - progress.unasked;
+  const uint64_t size = std::min<uint64_t>(piece_size(pull.value.size, share), progress.unasked);
+  const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
+  // Nothing will come from a source that has fallen silent, so it is kept from holding the ration.
+  const uint64_t counted = source.is_silent(kSilenceThatFreesRation) ? 0 : size;
+  const std::shared_ptr<PullLink> link = choose_link(source, pull.urgency, share - share / 4);
+  link->ask({pull.id, route, offset, context_.locate(pull.into).bytes.subspan(offset, size),
+             lane.ration.take(counted, now)});
+  progress.unasked -= size;
+  progress.links.push_back(link);
+  to_flush_.push_back(link);
+}
+
+void Puller::note_round_trips(const absl::flat_hash_set<Source*>& in_use) {
+  for (size_t index = 0; index < kLanes; ++index) {
+    if (lanes_[index].backlog.empty()) {
+      continue;
+    }
+    Duration longest{};
+    for (Source* source : in_use) {
+      if (const PullLinks& links = source->lane(static_cast<Urgency>(index)); !links.empty()) {
+        longest = std::max(longest, links.front()->round_trip());
+      }
+    }
+    if (longest > 0s) {
+      lanes_[index].ration.set_round_trip(longest);
+    }
+  }
 }
 
 Source& Puller::source_with_lane(const Peer& peer, Urgency lane) {
@@ -208,12 +250,12 @@ std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint
   return chosen;
 }
 
-// On the small reads' lane too, whose threads get a core sooner. But a source that is short of cores
-// is not given a handshake to do for that.
+// On the small reads' lane too, whose threads get a core sooner. But a source that is short of
+// cores is not given a handshake to do for that.
 void Puller::ping(Source& source, const Progress& progress) {
   PullLinks links{progress.links.front()};
   if (const PullLinks& urgent = source.lane(Urgency::kSmallRead);
-      !urgent.empty() && progress.lane != Urgency::kSmallRead) {
+      !urgent.empty() && progress.pull.urgency != Urgency::kSmallRead) {
     links.push_back(urgent.front());
   }
   for (const auto& link : links) {
@@ -228,13 +270,18 @@ Duration Puller::stretched(Duration patience) const {
   return patience + std::min(std::chrono::round<Duration>(patience * factor), kLongestStretch);
 }
 
-void Puller::abandon(PullId id, Progress& progress, PullResult why) {
+void Puller::abandon(Progress& progress, PullResult why) {
   if (progress.result != PullResult::kComplete) {
     return;
   }
   progress.result = why;
+  if (progress.unasked > 0) {
+    Lane& lane = lanes_[raw(progress.pull.urgency)];
+    lane.bytes_wanted -= std::exchange(progress.unasked, 0);
+    lane.backlog.pop_front();  // Only the first has been asked for in part.
+  }
   for (const auto& link : progress.links) {
-    link->abandon(id, why);
+    link->abandon(progress.pull.id, why);
     to_flush_.push_back(link);
   }
 }

@@ -2,7 +2,10 @@
 // their checksums together again, and notices sources that have gone silent.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
+
+#include <deque>
 
 #include "transfer/source.h"
 
@@ -31,13 +34,19 @@ class Puller : private PullLink::Listener {
 
  private:
   struct Progress {
-    std::shared_ptr<Source> source;
-    Urgency lane{};
-    Duration patience{};
+    Pull pull;
+    std::shared_ptr<Source> source;  // Set with `started`, by the first piece.
     Time started;
+    uint32_t unasked = 0;
     uint32_t mismatch = 0;  // The value's checksum, less the shares of the pieces so far.
     PullResult result = PullResult::kComplete;
     absl::InlinedVector<std::shared_ptr<PullLink>, 2> links;  // One for each piece under way.
+  };
+
+  struct Lane {
+    std::deque<PullId> backlog;  // Pulls with pieces that wait for the ration, in order.
+    uint64_t bytes_wanted = 0;   // Of those, and under way.
+    Ration ration;
   };
 
   void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
@@ -46,12 +55,15 @@ class Puller : private PullLink::Listener {
 
   void carry_out(const Pull& pull);
   void carry_out(const Post& post);
+  void note_round_trips(const absl::flat_hash_set<Source*>& in_use);
+  void ask_more();
+  void ask_next_piece(Progress& progress, Time now);
   Source& source_with_lane(const Peer& peer, Urgency lane);
   void add_link(Source& source, Urgency lane);
   std::shared_ptr<PullLink> choose_link(Source& source, Urgency lane, uint64_t full);
   void ping(Source& source, const Progress& progress);
   Duration stretched(Duration patience) const;
-  void abandon(PullId id, Progress& progress, PullResult why);
+  void abandon(Progress& progress, PullResult why);
   void unlock_and_flush(std::unique_lock<std::mutex> lock);
 
   Context& context_;
@@ -62,7 +74,7 @@ class Puller : private PullLink::Listener {
   std::mutex mutex_;
   absl::flat_hash_map<Incarnation, std::shared_ptr<Source>> sources_;
   absl::flat_hash_map<PullId, Progress> pulls_;
-  std::array<uint64_t, kLanes> bytes_under_way_{};
+  std::array<Lane, kLanes> lanes_;
   size_t stripes_ = 0;
   Duration recent_lateness_{};
   PullLinks to_flush_;
