@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/checksum.h"
@@ -11,10 +12,6 @@
 
 namespace poolkv::transfer {
 namespace {
-
-// Beyond this, a source gets one link for each lane in use. In a fleet that large, a restore has
-// enough sources to be parallel without stripes.
-constexpr size_t kMaxStripes = 512;
 
 constexpr Duration kSilenceThatFreesRation = 10ms;
 
@@ -68,7 +65,10 @@ bool Puller::tick(Time now, Duration lateness) {
       continue;
     }
     Source& source = *progress.source;
-    const Duration patience = stretched(progress.pull.patience);
+    const Pull& pull = progress.pull;
+    const bool has_answered = source.last_heard() > progress.started;
+    const Duration patience =
+        stretched(has_answered ? std::max(pull.patience, pull.patience_once_heard) : pull.patience);
     if (source.is_silent(patience) ||
         (source.is_slow(patience) && now - progress.started > patience)) {
       ++context_.silent_sources;
@@ -85,12 +85,7 @@ bool Puller::tick(Time now, Duration lateness) {
 
 void Puller::sweep(Time now) {
   const std::lock_guard lock(mutex_);
-  stripes_ = 0;
-  absl::erase_if(sources_, [&](auto& entry) {
-    entry.second->sweep(now);
-    stripes_ += entry.second->stripes();
-    return !entry.second->has_links();
-  });
+  sources_.sweep(now);
 }
 
 void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
@@ -99,9 +94,7 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
       crc32c_share(checksum, piece.route.size - piece.offset - piece.into.size());
   std::unique_lock lock(mutex_);
   Progress& progress = pulls_.at(piece.pull);
-  Lane& lane = lanes_[raw(progress.pull.urgency)];
-  lane.bytes_wanted -= piece.into.size();
-  lane.ration.give_back(piece.portion, result == PullResult::kComplete, Clock::now());
+  account_for(piece, progress.pull.urgency, result == PullResult::kComplete);
   progress.mismatch ^= share;
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
   to_flush_at_tick_.push_back(std::move(*own));
@@ -128,15 +121,14 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
 
 void Puller::on_closed(PullLink& link) {
   std::unique_lock lock(mutex_);
-  const auto found = sources_.find(link.peer().incarnation);
-  if (found == sources_.end()) {
+  Source* source = sources_.find(link.peer().incarnation);
+  if (source == nullptr) {
     return;
   }
-  Source& source = *found->second;
-  const PullLinks& notes = source.lane(Urgency::kSave);
+  const PullLinks& notes = source->lane(Urgency::kSave);
   const bool lost_notes = !notes.empty() && notes.front().get() == &link &&
-                          Clock::now() - source.last_note < kNoteLifetime;
-  source.remove(link);
+                          Clock::now() - source->last_note < kNoteLifetime;
+  source->remove(link);
   lock.unlock();
   if (lost_notes) {
     context_.events.on_unreachable(link.peer().incarnation);
@@ -153,7 +145,7 @@ void Puller::carry_out(const Pull& pull) {
 
 void Puller::carry_out(const Post& post) {
   POOLKV_CHECK(post.note.text.size() <= kMaxNoteBytes);
-  Source& source = source_with_lane(post.to, Urgency::kSave);
+  Source& source = *sources_.with_lane(post.to, Urgency::kSave);
   source.last_note = Clock::now();
   to_flush_.push_back(source.lane(Urgency::kSave).front());
   to_flush_.back()->send(post.note);
@@ -162,8 +154,7 @@ void Puller::carry_out(const Post& post) {
 void Puller::ask_more() {
   const Time now = Clock::now();
   for (Lane& lane : lanes_) {
-    const bool is_rationed = &lane != &lanes_[raw(Urgency::kSmallRead)] && !getenv("NORATION");
-    while (!lane.backlog.empty() && (!is_rationed || lane.ration.has_room(now))) {
+    while (!lane.backlog.empty() && lane.ration.has_room(now)) {
       Progress& progress = pulls_.at(lane.backlog.front());
       ask_next_piece(progress, now);
       if (progress.unasked == 0) {
@@ -179,25 +170,38 @@ void Puller::ask_more() {
 void Puller::ask_next_piece(Progress& progress, Time now) {
   const Pull& pull = progress.pull;
   Lane& lane = lanes_[raw(pull.urgency)];
-  Source& source = source_with_lane(pull.source, pull.urgency);
-  if (progress.links.empty()) {
-    progress.source = sources_.at(pull.source.incarnation);
-    progress.started = now;
-  }
-  const uint64_t at_once =
-      getenv("NORATION") ? lane.bytes_wanted : std::min(lane.bytes_wanted, lane.ration.size());
-  const uint64_t share = link_share(at_once, pull.urgency, context_.crew(pull.urgency).size());
+  progress.source = sources_.with_lane(pull.source, pull.urgency);
+  progress.started = progress.links.empty() ? now : progress.started;
+  Source& source = *progress.source;
+  const uint64_t ration = lane.ration.size(now);
+  const uint64_t share = link_share(std::min(lane.bytes_wanted, ration), pull.urgency,
+                                    context_.crew(pull.urgency).size());
   const uint32_t offset = pull.value.size - progress.unasked;
-  const uint64_t size = std::min<uint64_t>(piece_size(pull.value.size, share), progress.unasked);
+  // Half of the ration at most, so that one piece travels while the next is asked for.
+  const auto size =
+      std::min<uint64_t>({piece_size(pull.value.size, share), ration / 2, progress.unasked});
   const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
   // Nothing will come from a source that has fallen silent, so it is kept from holding the ration.
   const uint64_t counted = source.is_silent(kSilenceThatFreesRation) ? 0 : size;
-  const std::shared_ptr<PullLink> link = choose_link(source, pull.urgency, share - share / 4);
+  const std::shared_ptr<PullLink> link =
+      sources_.choose_link(source, pull.urgency, share - share / 4, to_flush_);
   link->ask({pull.id, route, offset, context_.locate(pull.into).bytes.subspan(offset, size),
              lane.ration.take(counted, now)});
   progress.unasked -= size;
   progress.links.push_back(link);
   to_flush_.push_back(link);
+}
+
+void Puller::account_for(const Piece& piece, Urgency urgency, bool has_arrived) {
+  const Time now = Clock::now();
+  Lane& lane = lanes_[raw(urgency)];
+  lane.bytes_wanted -= piece.into.size();
+  lane.ration.give_back(piece.portion, has_arrived, now);
+  if (urgency == Urgency::kSmallRead && has_arrived) {
+    for (Lane& bulk : lanes_ | std::views::drop(1)) {
+      bulk.ration.note_small_read(now - piece.portion.taken, now);
+    }
+  }
 }
 
 void Puller::note_round_trips(const absl::flat_hash_set<Source*>& in_use) {
@@ -215,39 +219,6 @@ void Puller::note_round_trips(const absl::flat_hash_set<Source*>& in_use) {
       lanes_[index].ration.set_round_trip(longest);
     }
   }
-}
-
-Source& Puller::source_with_lane(const Peer& peer, Urgency lane) {
-  std::shared_ptr<Source>& source = sources_[peer.incarnation];
-  if (!source) {
-    source = std::make_shared<Source>(peer);
-  }
-  if (source->lane(lane).empty()) {
-    add_link(*source, lane);
-  }
-  return *source;
-}
-
-void Puller::add_link(Source& source, Urgency lane) {
-  PullLink::Listener& listener = *this;
-  to_flush_.push_back(std::make_shared<PullLink>(context_, listener, source.peer(), lane));
-  source.lane(lane).push_back(to_flush_.back());
-}
-
-// The first links are filled first: their windows are open, and the last can fall idle and close.
-std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint64_t full) {
-  const PullLinks& links = source.lane(lane);
-  const auto chosen = *std::ranges::min_element(links, {}, [&](const auto& link) {
-    const uint64_t load = link->bytes_awaited();
-    return std::pair(link->is_connecting(), load < full ? 0 : load);
-  });
-  // A new stripe is for later pulls: this one does not wait for a connection.
-  if (chosen->bytes_awaited() >= full && !chosen->is_connecting() && stripes_ < kMaxStripes &&
-      links.size() < context_.crew(lane).size()) {
-    add_link(source, lane);
-    ++stripes_;
-  }
-  return chosen;
 }
 
 // On the small reads' lane too, whose threads get a core sooner. But a source that is short of

@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "transfer/source.h"
+#include "transfer/sources.h"
 
 namespace poolkv::transfer {
 
@@ -55,12 +55,10 @@ class Puller : private PullLink::Listener {
 
   void carry_out(const Pull& pull);
   void carry_out(const Post& post);
+  void account_for(const Piece& piece, Urgency urgency, bool has_arrived);
   void note_round_trips(const absl::flat_hash_set<Source*>& in_use);
   void ask_more();
   void ask_next_piece(Progress& progress, Time now);
-  Source& source_with_lane(const Peer& peer, Urgency lane);
-  void add_link(Source& source, Urgency lane);
-  std::shared_ptr<PullLink> choose_link(Source& source, Urgency lane, uint64_t full);
   void ping(Source& source, const Progress& progress);
   Duration stretched(Duration patience) const;
   void abandon(Progress& progress, PullResult why);
@@ -72,10 +70,9 @@ class Puller : private PullLink::Listener {
   std::vector<Order> orders_;
 
   std::mutex mutex_;
-  absl::flat_hash_map<Incarnation, std::shared_ptr<Source>> sources_;
+  Sources sources_{context_, *this};
   absl::flat_hash_map<PullId, Progress> pulls_;
   std::array<Lane, kLanes> lanes_;
-  size_t stripes_ = 0;
   Duration recent_lateness_{};
   PullLinks to_flush_;
   // A Done is in no hurry: it goes with its link's next request, or at the next tick.

@@ -6,11 +6,15 @@ namespace poolkv::transfer {
 namespace {
 
 // The ration is what the lane can bring in this time. It grows for as long as it comes sooner.
-const Duration kHorizon = (getenv("H") ? atoi(getenv("H")) : 1000) * 1us;
-constexpr uint64_t kFirstSize = 4 * kMiB;
-const uint64_t kLeastSize = (getenv("L") ? atoi(getenv("L")) : 512) * kKiB;
+constexpr Duration kHorizon = 1ms;
+constexpr uint64_t kLeastSize = 512 * kKiB;
 
-constexpr int kOverdueFactor = 4;
+// Reads that are late together may have waited for a core. One after another, they meet a queue.
+constexpr unsigned kLateReadsThatImposeIt = 4;
+constexpr Duration kTimeInForce = 1min;
+
+// Late, or overdue, is this many times as long as it should take.
+constexpr int kLateFactor = 4;
 constexpr Duration kLongestHold = 50ms;
 
 // Less might all be one burst, which even a slow link lets through at once.
@@ -19,38 +23,38 @@ constexpr Duration kLongestSample = 250ms;
 
 }  // namespace
 
-uint64_t Ration::size() const {
-  if (bytes_per_second_ == 0) {
-    return kFirstSize;
+uint64_t Ration::size(Time now) const {
+  if (getenv("NORATION")) {
+    return UINT64_MAX;
   }
-  const double bytes = bytes_per_second_ * in_seconds(kHorizon + 2 * round_trip_);
-  return std::max(static_cast<uint64_t>(bytes), kLeastSize);
+  return now < in_force_until_ || (getenv("ALWAYS") && bytes_per_second_ > 0) ? size_in_force()
+                                                                              : UINT64_MAX;
 }
 
 bool Ration::has_room(Time now) {
-  const Time overdue =
-      now - std::min(kOverdueFactor * std::max(usual_wait_, kHorizon), kLongestHold);
+  const Time overdue = now - std::min(kLateFactor * std::max(usual_wait_, kHorizon), kLongestHold);
   while (!counted_.empty() && counted_.begin()->second.taken <= overdue) {
     stop_counting(counted_.begin()->first);
   }
-  return counted_bytes_ < size();
+  return counted_bytes_ < size(now);
 }
 
 Ration::Portion Ration::take(uint64_t bytes, Time now) {
   const bool is_sample_over =
       now - sample_start_ > kLongestSample && sample_bytes_ >= kLeastSampleBytes;
-  if (under_way_++ == 0 || is_sample_over) {
+  if (bytes_under_way_ == 0 || is_sample_over) {
     sample_start_ = now;
     sample_bytes_ = 0;
   }
   const Portion portion{++last_serial_, bytes, now};
   counted_[portion.serial] = portion;
   counted_bytes_ += bytes;
+  bytes_under_way_ += bytes;
   return portion;
 }
 
 void Ration::give_back(const Portion& portion, bool has_arrived, Time now) {
-  --under_way_;
+  bytes_under_way_ -= portion.bytes;
   stop_counting(portion.serial);
   if (!has_arrived) {
     return;
@@ -65,6 +69,27 @@ void Ration::give_back(const Portion& portion, bool has_arrived, Time now) {
     const double rate = static_cast<double>(sample_bytes_) / in_seconds(now - sample_start_);
     bytes_per_second_ = std::max(bytes_per_second_, rate);
   }
+}
+
+void Ration::note_small_read(Duration wait, Time now) {
+  if (bytes_per_second_ == 0 || bytes_under_way_ <= size_in_force()) {
+    return;  // A ration would have made no difference.
+  }
+  const bool is_late = in_seconds(wait) * bytes_per_second_ > kLateFactor * size_in_force();
+  if (!is_late) {
+    late_small_reads_ = 0;
+  } else if (now - wait > last_late_small_read_) {
+    last_late_small_read_ = now;
+    ++late_small_reads_;
+  }
+  if (late_small_reads_ >= kLateReadsThatImposeIt) {
+    in_force_until_ = now + kTimeInForce;
+  }
+}
+
+uint64_t Ration::size_in_force() const {
+  const double bytes = bytes_per_second_ * in_seconds(kHorizon + 2 * round_trip_);
+  return std::max(static_cast<uint64_t>(bytes), kLeastSize);
 }
 
 void Ration::stop_counting(uint64_t serial) {

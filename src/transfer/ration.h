@@ -1,6 +1,7 @@
 // How many bytes a lane may have asked for and not yet received. Whatever is asked beyond what the
-// network carries in a moment waits in its queues, ahead of every small read, and blocks that are
-// all asked for at once all arrive last. The figures are in journal/small-behind-large.md.
+// network carries in a moment waits in its queues and, unless it honours priorities, so does every
+// small read. A ration slows large reads where their sources are uneven, so it is in force only
+// once small reads are seen to wait. The figures are in journal/small-behind-large.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -19,27 +20,35 @@ class Ration {
     Time taken;
   };
 
-  uint64_t size() const;
+  // Has no limit unless it is in force.
+  uint64_t size(Time now) const;
   // A portion that is long overdue stops counting: its source is stopped, slow, or waits itself.
   bool has_room(Time now);
   Portion take(uint64_t bytes, Time now);
   void give_back(const Portion& portion, bool has_arrived, Time now);
 
+  // A piece of a small read has just arrived, after this long.
+  void note_small_read(Duration wait, Time now);
   // Of the farthest source in use.
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
 
  private:
+  uint64_t size_in_force() const;
   void stop_counting(uint64_t serial);
 
   absl::btree_map<uint64_t, Portion> counted_;
   uint64_t counted_bytes_ = 0;
   uint64_t last_serial_ = 0;
-  size_t under_way_ = 0;
+  uint64_t bytes_under_way_ = 0;  // Overdue ones too.
+
+  unsigned late_small_reads_ = 0;  // In a row.
+  Time last_late_small_read_;
+  Time in_force_until_;
 
   // The best ever seen, so a spell without cores cannot make the ration a bottleneck of its own.
   double bytes_per_second_ = 0;
   Duration round_trip_{};
-  Duration usual_wait_ = 10ms;
+  Duration usual_wait_{};
   Time sample_start_;
   uint64_t sample_bytes_ = 0;
 };

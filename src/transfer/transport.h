@@ -27,6 +27,7 @@ struct Pull {
   Extent into;
   Urgency urgency{};
   Duration patience{};  // How long the source may be silent or trickle, beyond its round trip.
+  Duration patience_once_heard{};  // If longer, it holds once the source has given a sign of life.
 };
 
 enum class PullResult : uint8_t {

@@ -27,7 +27,7 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
 
 void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
   if (Fetch* fetch = join(copy, Urgency::kSave, std::move(done))) {
-    fetch->attempts.add(std::move(source), /*is_named=*/true);
+    fetch->attempts.add(std::move(source), /*is_relay=*/false);
     find_room(copy->slot);
   }
 }
@@ -70,7 +70,7 @@ Attempts Fetcher::plan(const Copy& copy) const {
         const protocol::Member* member = fleet_.find(owner);
         if (member != nullptr && owner != context_.self && fleet_.is_doubtful(owner) == doubtful &&
             !(are_named && member->state == protocol::OwnerState::kSilent)) {
-          attempts.add({owner, member->identity.address}, are_named);
+          attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner));
         }
       }
     }
@@ -100,7 +100,8 @@ void Fetcher::pull_next(Fetch& fetch) {
   last_pull_ = successor(last_pull_);
   pulls_[last_pull_] = copy.slot;
   context_.transport.pull({last_pull_, fetch.attempts.source(), copy.value, *copy.extent,
-                           fetch.urgency, fetch.attempts.patience()});
+                           fetch.urgency, fetch.attempts.patience(),
+                           fetch.attempts.patience_once_heard()});
 }
 
 void Fetcher::finish(SlotId slot, FetchResult result) {
