@@ -14,7 +14,8 @@ inline constexpr Duration kPause = 300us;
 Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
                                   Report& report);
 
-// Small gets while large restores and saves go as fast as they can.
+// Small gets while large restores, saves and repair go as fast as they can. The last owner
+// restarts.
 Result<> measure_small_behind_large(Testbed& testbed, uint32_t samples, Report& report);
 
 // Gets of blocks that have one copy on an owner that is slow, stopped or dead. That owner ends.

@@ -1,3 +1,4 @@
+#include "bench/remote/repair_storm.h"
 #include "bench/remote/scenarios.h"
 
 namespace poolkv::bench {
@@ -10,6 +11,8 @@ constexpr size_t kRestorers = 2;
 constexpr size_t kSavers = 2;
 // Twice the reader's pool, so that it keeps forgetting them.
 constexpr size_t kLargeChains = 32;
+constexpr size_t kStockForOneStorm = 768;
+constexpr int kMostStorms = 40;
 
 // Large restores into the reader's host and saves from its sources, each as fast as it can go.
 class Crowd {
@@ -55,25 +58,75 @@ class Crowd {
   std::vector<std::jthread> threads_;
 };
 
-Result<Report> time_small_gets(Testbed& testbed, Blocks small, const Crowd& crowd) {
-  std::this_thread::sleep_for(500ms);  // For the crowd to get going.
+struct Figures {
+  Histogram waits;
+  uint64_t bulk_bytes = 0;
+  uint64_t bulk_failures = 0;
+  Duration length{};
+};
+
+Result<> time_small_gets(Testbed& testbed, Blocks small, const std::function<bool()>& goes_on,
+                         Figures& figures) {
   const Time start = Clock::now();
-  const uint64_t bytes_before = crowd.bytes_moved();
-  const auto waits = std::make_unique<Histogram>();
-  for (const Block& block : small) {
+  for (size_t index = 0; index < small.size() && goes_on(); ++index) {
     std::this_thread::sleep_for(2ms);
-    const Result<Duration> wait = testbed.restore_unseen({&block, 1});
+    const Result<Duration> wait = testbed.restore_unseen(small.subspan(index, 1));
     if (!wait) {
       return wait.error();
     }
-    waits->record(*wait);
+    figures.waits.record(*wait);
   }
-  Report figures;
-  figures.set("gb_per_second",
-              ratio(crowd.bytes_moved() - bytes_before, (Clock::now() - start).count()));
-  figures.set("waits", *waits);
-  figures.set("failures", crowd.failures());
-  return figures;
+  figures.length += Clock::now() - start;
+  return {};
+}
+
+Result<> time_behind_crowd(Testbed& testbed, Blocks small, const Crowd& crowd, Figures& figures) {
+  std::this_thread::sleep_for(500ms);  // For the crowd to get going.
+  const uint64_t bytes_before = crowd.bytes_moved();
+  Result<> timed = time_small_gets(
+      testbed, small, [] { return true; }, figures);
+  figures.bulk_bytes = crowd.bytes_moved() - bytes_before;
+  figures.bulk_failures = crowd.failures();
+  return timed;
+}
+
+// A repair is soon over, so it takes many.
+Result<> time_behind_repair(Testbed& testbed, uint32_t samples, Figures& figures) {
+  RepairStorm storm(testbed);
+  for (int storms = 0; storms < kMostStorms && figures.waits.count() < samples; ++storms) {
+    auto small = testbed.stock(kStockForOneStorm, kSmallBytes);
+    if (!small) {
+      return small.error();
+    }
+    // The victim's own might be repaired to the reader's host.
+    const auto exposed = std::ranges::partition(*small, [&](const Block& block) {
+      return std::ranges::count(block.owners, storm.victim()) == 0;
+    });
+    testbed.remove(exposed);
+    small->erase(exposed.begin(), exposed.end());
+    Result<> timed = storm.begin();
+    timed = timed ? time_small_gets(
+                        testbed, *small, [&] { return storm.goes_on(); }, figures)
+                  : timed;
+    if (!timed) {
+      return timed;
+    }
+    figures.bulk_bytes += storm.end();
+    testbed.remove(*small);
+  }
+  return {};
+}
+
+void add_row(const std::string& behind, const Figures& figures, double quiet_p99, Report& report) {
+  Report row;
+  row.set("behind", behind);
+  row.set("their_gb_per_second", ratio(figures.bulk_bytes, figures.length.count()));
+  row.set("their_failures", figures.bulk_failures);
+  row.set("gets", figures.waits.count());
+  row.set("p50_us", figures.waits.percentile_us(0.5));
+  row.set("p99_us", figures.waits.percentile_us(0.99));
+  row.set("times_quiet_p99", ratio(figures.waits.percentile_us(0.99), quiet_p99));
+  report.add_row("small_get", row);
 }
 
 }  // namespace
@@ -91,24 +144,21 @@ Result<> measure_small_behind_large(Testbed& testbed, uint32_t samples, Report& 
     if (!small) {
       return small.error();
     }
-    const auto figures = time_small_gets(testbed, *small, {testbed, *chains, restorers, savers});
-    if (!figures) {
-      return figures.error();
+    const auto figures = std::make_unique<Figures>();
+    if (Result<> timed =
+            time_behind_crowd(testbed, *small, {testbed, *chains, restorers, savers}, *figures);
+        !timed) {
+      return timed;
     }
     testbed.remove(*small);
-    const double p99 = figures->number("waits.p99");
-    quiet_p99 = quiet_p99 == 0 ? p99 : quiet_p99;
-    Report row;
-    row.set("behind", std::string(name));
-    row.set("their_gb_per_second", figures->number("gb_per_second"));
-    row.set("their_failures", static_cast<uint64_t>(figures->number("failures")));
-    row.set("p50_us", figures->number("waits.p50"));
-    row.set("p99_us", p99);
-    row.set("times_quiet_p99", ratio(p99, quiet_p99));
-    report.add_row("small_get", row);
+    quiet_p99 = quiet_p99 == 0 ? figures->waits.percentile_us(0.99) : quiet_p99;
+    add_row(name, *figures, quiet_p99, report);
   }
   testbed.remove(*chains);
-  return {};
+  const auto figures = std::make_unique<Figures>();
+  Result<> timed = time_behind_repair(testbed, getenv("NOREPAIR") ? 0 : samples / 2, *figures);
+  add_row("repair", *figures, quiet_p99, report);
+  return timed;
 }
 
 }  // namespace poolkv::bench

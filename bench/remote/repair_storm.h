@@ -1,0 +1,32 @@
+// A repair to stand behind: an owner that holds many values is killed, and starts again empty.
+#pragma once
+
+#include "bench/remote/testbed.h"
+
+namespace poolkv::bench {
+
+class RepairStorm {
+ public:
+  explicit RepairStorm(Testbed& testbed)
+      : testbed_(testbed), victim_(testbed.cluster().owners.back()) {}
+
+  const std::string& victim() const { return victim_.name; }
+
+  // Returns once the first values have been repaired.
+  Result<> begin();
+  // False a little before the last value is repaired, never after.
+  bool goes_on();
+  // Gives the bytes that were still to be repaired when `begin` returned, roughly.
+  uint64_t end();
+
+ private:
+  bool is_repaired(const Block& block);
+
+  Testbed& testbed_;
+  local::Node victim_;
+  std::vector<Block> blocks_;
+  std::vector<Block> watched_;  // Some of them, until they are seen repaired.
+  uint64_t bytes_left_ = 0;
+};
+
+}  // namespace poolkv::bench
