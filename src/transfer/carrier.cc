@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <csignal>
 
@@ -77,6 +78,12 @@ void Carrier::start_locked() {
 void Carrier::work() {
   pthread_setname_np(pthread_self(), name_);
   set_time_slice(time_slice_);
+  if (time_slice_ >= 1ms) {
+    if (getenv("SLICE")) set_time_slice(atoi(getenv("SLICE")) * 1us);
+    if (getenv("NICE")) setpriority(PRIO_PROCESS, gettid(), atoi(getenv("NICE")));
+    sched_param none{};
+    if (getenv("BATCH")) sched_setscheduler(0, SCHED_BATCH, &none);
+  }
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};

@@ -27,7 +27,7 @@ Context::Context(std::vector<Segment> pool, TransportEvents& events, const TcpOp
       options(options),
       pool_(std::move(pool)),
       small_reads_("small-reads", crew_size(options, 8), 2 * kBriefSlice),
-      large_reads_("large-reads", crew_size(options, 2), 1ms),
+      large_reads_("large-reads", crew_size(options, getenv("DIV") ? atoi(getenv("DIV")) : 2) * (getenv("CREW") ? 2 : 1), 1ms),
       background_("saves-repair", crew_size(options, 4), 3ms) {}
 
 PoolRange Context::locate(Extent extent) const {

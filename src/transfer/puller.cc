@@ -175,7 +175,7 @@ void Puller::ask_next_piece(Progress& progress, Time now) {
   Source& source = *progress.source;
   const uint64_t ration = lane.ration.size(now);
   const uint64_t share = link_share(std::min(lane.bytes_wanted, ration), pull.urgency,
-                                    context_.crew(pull.urgency).size());
+                                    context_.crew(pull.urgency).size() / (pull.urgency == Urgency::kLargeRead && getenv("CREW") ? 2 : 1));
   const uint32_t offset = pull.value.size - progress.unasked;
   // Half of the ration at most, so that one piece travels while the next is asked for.
   const auto size =
