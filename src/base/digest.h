@@ -1,10 +1,13 @@
 #pragma once
 
+#include <sodium/crypto_shorthash_siphash24.h>
+
 #include <array>
 #include <string>
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/prefetch.h"
 
 namespace poolkv {
 
@@ -24,7 +27,21 @@ struct Digest {
   }
 };
 
-Digest digest_of(std::string_view key, const DigestSecret& secret);
+inline Digest digest_of(std::string_view key, const DigestSecret& secret) {
+  static_assert(sizeof(Digest) == crypto_shorthash_siphashx24_BYTES);
+  static_assert(sizeof(DigestSecret) == crypto_shorthash_siphashx24_KEYBYTES);
+  Digest digest;
+  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(&digest),
+                              reinterpret_cast<const unsigned char*>(key.data()), key.size(),
+                              reinterpret_cast<const unsigned char*>(secret.data()));
+  return digest;
+}
+
+// When no cache has the library's code, running it costs a miss for each of its lines in turn.
+inline void prefetch_digest_code() {
+  prefetch_lines(reinterpret_cast<const void*>(&crypto_shorthash_siphashx24), 14);
+}
+
 std::string to_hex(const Digest& digest);
 
 // Uses the top half of `high` only, which leaves the other bits to the hash tables.

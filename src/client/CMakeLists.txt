@@ -3,7 +3,7 @@ set(sources attachment.cc channel.cc client.cc commits.cc connection.cc deadline
 
 add_library(poolkv_client_objects OBJECT ${sources})
 target_link_libraries(poolkv_client_objects PRIVATE poolkv_pool)
-target_compile_options(poolkv_client_objects PRIVATE -fno-semantic-interposition)
+target_compile_options(poolkv_client_objects PRIVATE -fno-semantic-interposition -fno-plt)
 
 # For programs and modules that should need no library of ours when they run.
 add_library(poolkv_client_static STATIC $<TARGET_OBJECTS:poolkv_client_objects>)

@@ -28,7 +28,10 @@ class alignas(64) Attachment {
   static std::shared_ptr<Attachment> make(Handover handover, std::shared_ptr<const Bell> chores);
 
   // Empty once retired.
-  Visit visit() { return Visit(users_.enter() ? this : nullptr); }
+  Visit visit() {
+    prefetch_lines(this, kLinesForHit);
+    return Visit(users_.enter() ? this : nullptr);
+  }
   void retire();
 
   const Limits& limits() const { return limits_; }
@@ -38,6 +41,7 @@ class alignas(64) Attachment {
   // These need a Visit.
 
   Channel& channel() { return *channel_; }
+  void prefetch() const;  // What a hit needs whatever its key.
   // A local hit: no lock, no system call and no allocation.
   std::optional<View> hit(const Digest& key);
   bool has_locally(const Digest& key);
@@ -83,6 +87,8 @@ class alignas(64) Attachment {
   void leave_segment(size_t segment);
   void dispose_of(Segment& segment);
   void dispose();
+
+  static constexpr size_t kLinesForHit = 4;
 
   // A local hit needs everything down to `leases_`, so that is kept together.
   Turnstile users_;                        // Visits, and segments that are mapped.

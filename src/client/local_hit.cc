@@ -11,11 +11,15 @@
 namespace poolkv {
 namespace client {
 
+void Attachment::prefetch() const {
+  index_->prefetch_tables();
+  leases_->prefetch_hits();
+  __builtin_prefetch(segments_.data(), /*for writing*/ 1);
+}
+
 std::optional<View> Attachment::hit(const Digest& key) {
   const GroupId shard = shard_of(key, settings_.shards);
   index_->prefetch(shard);
-  leases_->prefetch_hits();
-  __builtin_prefetch(segments_.data(), /*for writing*/ 1);
   const std::optional<pool::IndexEntry> entry =
       pool::claim_published(*index_, *leases_, key, shard);
   if (!entry) {
@@ -49,6 +53,9 @@ std::optional<View> Attachment::open_view(SlotId slot, Extent extent, bool was_l
 
 void Attachment::release(View& view) {
   Attachment* self = view.attachment_.release();
+  if (self != nullptr) {
+    prefetch_lines(self, kLinesForHit);
+  }
   if (self == nullptr || !self->birthplace_.is_this_process()) {
     return;
   }
@@ -62,8 +69,15 @@ void Attachment::release(View& view) {
 }  // namespace client
 
 [[gnu::flatten]] std::optional<View> Client::get_if_local(Key key) {
+  __builtin_prefetch(key.data());
+  __builtin_prefetch(connection_.get());
+  prefetch_digest_code();
   const client::Visit owner = connection_->try_visit();
-  return owner && client::is_valid_key(key) ? owner->hit(owner->digest(key)) : std::nullopt;
+  if (!owner || !client::is_valid_key(key)) {
+    return std::nullopt;
+  }
+  owner->prefetch();
+  return owner->hit(owner->digest(key));
 }
 
 [[gnu::flatten]] View::~View() {

@@ -39,6 +39,8 @@ class Index {
   // The epoch of the shard's serving lease, or none if that has run out. Reads the clock.
   Epoch serving_epoch(GroupId shard) const;
   void prefetch(GroupId shard) const;
+  // Their first lines are seldom the right ones, but most of the walk of the page tables is shared.
+  void prefetch_tables() const;
 
  private:
   struct ServingLease;
@@ -102,6 +104,12 @@ inline Epoch Index::serving_epoch(GroupId shard) const {
   const Epoch epoch = lease.epoch;
   const Time deadline = lease.deadline;
   return lease.epoch == epoch && Clock::now() < deadline ? epoch : Epoch{};
+}
+
+inline void Index::prefetch_tables() const {
+  __builtin_prefetch(leases_);
+  __builtin_prefetch(entries_);
+  __builtin_prefetch(heads_);
 }
 
 inline void Index::prefetch(GroupId shard) const {

@@ -97,6 +97,7 @@ inline void LeaseTable::record_hit(SlotId slot) {
 
 inline void LeaseTable::prefetch_hits() const {
   __builtin_prefetch(&header_->hits_recorded, /*for writing*/ 1);
+  __builtin_prefetch(counts_);
 }
 
 }  // namespace poolkv::pool
