@@ -94,6 +94,7 @@ void Node::on_new_run(MasterId master, Time now) {
     if (Leader* leader = replica->leader()) {
       leader->forget(master);
     }
+    stirred_.insert(group);
   }
 }
 
@@ -108,6 +109,7 @@ void Node::deliver(MasterId from, Message& message, Time now) {
     }
     return;
   }
+  stirred_.insert(group);
   std::visit(
       [&]<class Body>(Body& body) {
         if constexpr (!std::is_same_v<Body, Dismiss>) {
@@ -124,13 +126,22 @@ Time Node::poll(Time now) {
   if (now >= next_tick_) {
     tick(now);
   }
-  for (const auto& [group, replica] : replicas_) {
-    replica->run(now);
-  }
+  run_stirred(now);
   // The leader's followers write while it does.
   context_.peers.flush();
   context_.log.flush();
   return next_tick_;
+}
+
+void Node::run_stirred(Time now) {
+  for (const GroupId group : std::exchange(stirred_, {})) {
+    if (Replica* replica = find(group)) {
+      replica->run(now);
+      if (replica->awaits_disk()) {
+        stirred_.insert(group);
+      }
+    }
+  }
 }
 
 void Node::tick(Time now) {
@@ -156,11 +167,13 @@ void Node::tick(Time now) {
   for (const auto& [group, replica] : replicas_) {
     replica->run(now);
     replica->tick(is_beat, now);
+    stirred_.insert(group);
   }
 }
 
 bool Node::propose(GroupId group, ByteSpan entry) {
   POOLKV_CHECK(!entry.empty());
+  stirred_.insert(group);
   Replica* replica = find(group);
   return replica && replica->leader() && replica->leader()->propose(entry);
 }

@@ -11,6 +11,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "consensus/checkpoints.h"
 #include "consensus/context.h"
@@ -72,11 +73,13 @@ class Node final : public Groups {
   Standing farewell_of(GroupId group) const;
   void on_new_run(MasterId master, Time now);
   void tick(Time now);
+  void run_stirred(Time now);
 
   Disk& disk_;
   Context context_;
   Application* application_ = nullptr;
   Replicas replicas_;
+  std::set<GroupId> stirred_;  // Those whose replicas may have something to do.
   Checkpoints checkpoints_;
   // What was known of each group when its replica here was dismissed. A master with an old disk
   // may still count this one as a member, and must be told where the group went.

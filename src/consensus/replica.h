@@ -39,6 +39,7 @@ class Replica {
   void tick(bool is_beat, Time now);
   // Does all that events, ticks and proposals have made due.
   void run(Time now);
+  bool awaits_disk() const { return !held_.empty(); }  // Then headway there is an event for it.
 
   // It has taken a snapshot from its leader, and is deaf until that is on its own disk.
   bool awaits_save() const { return awaits_save_; }

@@ -63,8 +63,9 @@ struct Abort {
 struct Evict {
   Digest key;
   WriteId value;
-  uint8_t uses = 0;     // Remembered for the key's next put.
-  Incarnation asker{};  // Hears of the eviction at once, since it needs the room.
+  uint8_t uses = 0;        // Remembered for the key's next put.
+  Incarnation asker{};     // Hears of the eviction at once, since it needs the room.
+  bool is_urgent = false;  // Otherwise it waits a little for a commit to ride with.
 };
 
 // Confirms the epoch's first `revocations` revocations.

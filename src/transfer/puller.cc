@@ -54,11 +54,20 @@ void Puller::flush() {
 bool Puller::tick(Time now, Duration lateness) {
   std::unique_lock lock(mutex_);
   recent_lateness_ = std::clamp(lateness, recent_lateness_ - recent_lateness_ / 64, kMostLateness);
-  const bool is_active = !pulls_.empty() || !to_flush_at_tick_.empty();
-  to_flush_ = std::exchange(to_flush_at_tick_, {});
+  const bool is_active = !pulls_.empty() || !owing_.empty();
+  while (!owing_.empty() && now - owing_.front().since >= trial("DONE", 48) * 1ms) {
+    if (owing_.front().link->last_used() <= owing_.front().since) {
+      to_flush_.push_back(std::move(owing_.front().link));
+    }
+    owing_.pop_front();
+  }
+  has_old = false;
   absl::flat_hash_set<Source*> in_use;
   for (const auto& [id, progress] : pulls_) {
-    in_use.insert(progress.source.get());
+    if (now - progress.started >= kTickInterval) {
+      has_old = true;
+      in_use.insert(progress.source.get());
+    }
   }
   for (Source* source : in_use) {
     source->measure(context_.bytes_received, in_use.size(), now);
@@ -100,7 +109,7 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   bytes_under_way_[raw(progress.lane)] -= piece.into.size();
   progress.mismatch ^= share;
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
-  to_flush_at_tick_.push_back(std::move(*own));
+  owing_.push_back({std::move(*own), Clock::now()});
   progress.links.erase(own);
   if (result != PullResult::kComplete) {
     abandon(piece.pull, progress, result);
@@ -149,8 +158,8 @@ void Puller::carry_out(const Pull& pull) {
 
   const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
   const MutableByteSpan into = context_.locate(pull.into).bytes;
-  const uint64_t share = link_share(bytes_under_way_[raw(pull.urgency)], pull.urgency,
-                                    context_.crew(pull.urgency).size());
+  const uint64_t share = link_share(pull.value.size, bytes_under_way_[raw(pull.urgency)],
+                                    pull.urgency, context_.crew(pull.urgency).size());
   const uint64_t step = piece_size(pull.value.size, share);
   uint64_t offset = 0;
   do {
@@ -208,8 +217,8 @@ std::shared_ptr<PullLink> Puller::choose_link(Source& source, Urgency lane, uint
   return chosen;
 }
 
-// On the small reads' lane too, whose threads get a core sooner. But a source that is short of cores
-// is not given a handshake to do for that.
+// On the small reads' lane too, whose threads get a core sooner. But a source that is short of
+// cores is not given a handshake to do for that.
 void Puller::ping(Source& source, const Progress& progress) {
   PullLinks links{progress.links.front()};
   if (const PullLinks& urgent = source.lane(Urgency::kSmallRead);

@@ -28,6 +28,7 @@ class Puller : private PullLink::Listener {
   // its time this tick has come.
   bool tick(Time now, Duration lateness);
   void sweep(Time now);
+  bool has_old = false;
 
  private:
   struct Progress {
@@ -38,6 +39,12 @@ class Puller : private PullLink::Listener {
     uint32_t mismatch = 0;  // The value's checksum, less the shares of the pieces so far.
     PullResult result = PullResult::kComplete;
     absl::InlinedVector<std::shared_ptr<PullLink>, 2> links;  // One for each piece under way.
+  };
+
+  // A Done would wake its source for nothing, so it waits for the link's next request.
+  struct OwedDone {
+    std::shared_ptr<PullLink> link;
+    Time since;
   };
 
   void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
@@ -66,8 +73,7 @@ class Puller : private PullLink::Listener {
   size_t stripes_ = 0;
   Duration recent_lateness_{};
   PullLinks to_flush_;
-  // A Done is in no hurry: it goes with its link's next request, or at the next tick.
-  PullLinks to_flush_at_tick_;
+  std::deque<OwedDone> owing_;
 };
 
 }  // namespace poolkv::transfer

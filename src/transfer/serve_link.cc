@@ -16,9 +16,10 @@ ServeLink::ServeLink(Context& context, Listener& listener, Channel channel)
   due_ = Clock::now() + kHelloTimeout;
 }
 
-void ServeLink::answer(ServeId id, std::optional<Extent> from) {
+bool ServeLink::answer(ServeId id, std::optional<Extent> from) {
   const std::lock_guard lock(inbox_mutex_);
   answers_.emplace_back(id, from);
+  return !is_reading_;
 }
 
 void ServeLink::close_if_stranger() {
@@ -42,13 +43,16 @@ bool ServeLink::prepare() {
 }
 
 Link::Next ServeLink::exchange() {
+  is_reading_ = true;
   const Next after_reading = read_requests();
+  is_reading_ = false;
   take_answers();
   set_busy(is_sending());
   const Next next =
       after_reading == Next::kClose ? Next::kClose : std::max(after_reading, write_chunks());
   set_busy(is_sending());
   may_be_believed_ = channel_->may_expose_pool();
+  end_run_of_events();
   return next;
 }
 
@@ -71,6 +75,7 @@ void ServeLink::wind_up() {
   for (const AskId ask : over) {
     release_if_unwanted(ask);
   }
+  end_run_of_events();
   if (services_.empty()) {
     listener_.on_finished(*this);
   }
@@ -121,6 +126,7 @@ bool ServeLink::handle(const Ask& ask) {
   unanswered_.emplace(id, ask.id);
   due_ = std::min(due_.load(), deadline);
   context_.events.on_asked(id, ask.route);
+  owes_lull_ = true;
   return true;
 }
 
@@ -139,6 +145,7 @@ bool ServeLink::handle(const Ping& /*ping*/) {
 
 bool ServeLink::handle(const Note& note) {
   context_.events.on_note(note.text);
+  owes_lull_ = true;
   return true;
 }
 
@@ -216,6 +223,13 @@ void ServeLink::release_if_unwanted(AskId ask) {
   if (found != services_.end() && !found->second.is_wanted && found->second.unsent &&
       ask != chunk_ask_) {
     context_.events.on_served(services_.extract(found).mapped().id);
+    owes_lull_ = true;
+  }
+}
+
+void ServeLink::end_run_of_events() {
+  if (std::exchange(owes_lull_, false)) {
+    context_.events.on_lull();
   }
 }
 

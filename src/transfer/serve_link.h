@@ -24,8 +24,8 @@ class ServeLink : public Link {
 
   ServeLink(Context& context, Listener& listener, Channel channel);
 
-  // From any thread. Follow it with `wake`. No extent declines.
-  void answer(ServeId id, std::optional<Extent> from);
+  // From any thread. No extent declines. True if it has to be followed by `wake`.
+  [[nodiscard]] bool answer(ServeId id, std::optional<Extent> from);
   // From any thread. Closes the link unless the peer has said Hello.
   void close_if_stranger();
 
@@ -53,15 +53,18 @@ class ServeLink : public Link {
   bool is_sending() const { return chunk_ask_ != AskId{} || !send_queue_.empty(); }
   void start_chunk();
   void release_if_unwanted(AskId ask);
+  void end_run_of_events();
 
   Listener& listener_;
 
   std::mutex inbox_mutex_;
   std::vector<std::pair<ServeId, std::optional<Extent>>> answers_;
+  std::atomic<bool> is_reading_ = false;  // Then the turn is about to take the answers.
 
   // The rest belongs to the turn.
   RequestReader reader_;
   bool has_hello_ = false;
+  bool owes_lull_ = false;
   bool may_be_believed_ = true;  // Whether a receiver could still take bytes from the pool as good.
   absl::flat_hash_map<AskId, Service> services_;
   absl::flat_hash_map<ServeId, AskId> unanswered_;

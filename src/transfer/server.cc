@@ -28,8 +28,9 @@ void Server::answer(ServeId id, std::optional<Extent> from) {
   const std::lock_guard lock(mutex_);
   const auto waiting = unanswered_.extract(id);
   POOLKV_CHECK(!waiting.empty());
-  to_wake_.push_back(waiting.mapped()->shared_from_this());
-  waiting.mapped()->answer(id, from);
+  if (waiting.mapped()->answer(id, from)) {
+    to_wake_.push_back(waiting.mapped()->shared_from_this());
+  }
 }
 
 void Server::flush() {

@@ -86,7 +86,9 @@ class Tcp : public TcpTransport {
       lock.lock();
       const bool ticks = has_pulls || now < tick_until_;
       is_ticking_ = ticks;
-      const Duration pause = ticks ? kTickInterval : kSweepInterval;
+      const Duration pause = !ticks            ? kSweepInterval
+                             : puller_.has_old ? kTickInterval
+                                               : trial("TICK", 12) * 1ms;
       next_tick = Clock::now() + pause;
       timer_bell_.wait_for(lock, pause, [&] { return stopping_ || is_ticking_ != ticks; });
     }

@@ -67,10 +67,13 @@ class TransportEvents {
   virtual ~TransportEvents() = default;
 
   virtual void on_pulled(PullId id, PullResult result) = 0;
+  virtual void on_unreachable(Incarnation peer) = 0;  // Notes to it have probably been lost.
+
+  // These come in runs, and `on_lull` ends each. What they call for can wait until then.
   virtual void on_asked(ServeId id, const Route& route) = 0;
   virtual void on_served(ServeId id) = 0;
   virtual void on_note(ByteSpan note) = 0;
-  virtual void on_unreachable(Incarnation peer) = 0;  // Notes to it have probably been lost.
+  virtual void on_lull() = 0;
 };
 
 }  // namespace poolkv::transfer

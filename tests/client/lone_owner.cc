@@ -23,11 +23,12 @@ LoneOwner::LoneOwner(const std::string& socket_path, Options options)
       cells_(options.pool_bytes / options.slot_bytes),
       gateway_(*owner::Gateway::open({.socket_path = socket_path})) {
   pool_->set_serving_lease(kOnlyShard, kEpoch, Time::max());
-  gateway_->admit(*pool_, settings_, *this);
+  gateway_->admit(loop_, *pool_, settings_, *this);
+  thread_ = std::jthread([this] { loop_.run(); });
 }
 
 LoneOwner::~LoneOwner() {
-  stall();  // No request may use `gateway_` while it is being destroyed.
+  loop_.stop();
 }
 
 void LoneOwner::stall() {

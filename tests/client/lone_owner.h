@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "owner/workers/gateway.h"
 
@@ -73,7 +74,9 @@ class LoneOwner final : private owner::GatewayEvents {
   size_t requests_ = 0;
   size_t reservations_made_ = 0;
 
+  net::EventLoop loop_;
   std::unique_ptr<owner::Gateway> gateway_;
+  std::jthread thread_;
 };
 
 }  // namespace poolkv::test

@@ -52,6 +52,7 @@ class TestOwner : private TransportEvents {
   void on_served(ServeId id) override;
   void on_note(ByteSpan note) override;
   void on_unreachable(Incarnation peer) override;
+  void on_lull() override {}
 
   void locked(const std::function<void()>& action);
   void answer(ServeId id, const Route& route);

@@ -106,10 +106,11 @@ Path SegmentStock::new_spare_path() {
 
 bool SegmentStock::prewrite(const Path& path) {
   const Result<Fd> file = open_for_writing(path);
-  const Bytes zeros(kMiB);
-  for (uint64_t offset = 0; offset < kSegmentBytes; offset += zeros.size()) {
-    // In pieces, so that the log's own syncs never queue behind much.
-    if (!file || !write_at(*file, offset, zeros) || !sync(*file)) {
+  // Larger writes would make larger pages in the cache, and every sync walks the whole of its page.
+  const Bytes zeros(16 * kKiB);
+  for (uint64_t end = zeros.size(); end <= kSegmentBytes; end += zeros.size()) {
+    // Synced in pieces, so that the log's own syncs never queue behind much.
+    if (!file || !write_at(*file, end - zeros.size(), zeros) || (end % kMiB == 0 && !sync(*file))) {
       return false;
     }
   }

@@ -19,6 +19,7 @@ struct Context {
   protocol::Outbox<protocol::FromMaster> outbox;
   std::set<LinkId> owners;
   EventFeed events;
+  bool needs_round = false;  // Some shard's leader has work that should not wait.
 
   protocol::Leading leading(GroupId group, Term term) const {
     return {group, term, fleet_id(fleet.facts().settings)};

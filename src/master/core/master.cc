@@ -6,6 +6,12 @@
 
 namespace poolkv::master {
 
+namespace {
+
+constexpr Duration kLongestBetweenRounds = 10ms;
+
+}  // namespace
+
 Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
                uint64_t seed)
     : name_(std::move(name)),
@@ -51,12 +57,20 @@ void Master::poll(Time now) {
   root_->poll(now);
   serve_turn(reads_, now);
   serve_turn(writes_, now);
+  if (std::exchange(context_.needs_round, false) || now >= next_round_) {
+    make_round(now);
+  }
+  context_.outbox.flush(now, [&](LinkId link, ByteSpan batch) { host_.send(link, batch); });
+}
+
+// What the leaders propose in one round shares its frames, and one sync on each master.
+void Master::make_round(Time now) {
+  next_round_ = now + kLongestBetweenRounds;
   for (const auto& [id, shard] : shards_) {
     if (ShardLeader* leader = shard.leader()) {
       leader->poll(now);
     }
   }
-  context_.outbox.flush(now, [&](LinkId link, ByteSpan batch) { host_.send(link, batch); });
 }
 
 protocol::MasterStatus Master::status(Time now) const {

@@ -50,6 +50,7 @@ class Master : public consensus::Application {
   void reply(const Request& request, const ServingLeases::Body& body);
   void serve_turn(Line& line, Time now);
   void serve(const Request& request, Time now);
+  void make_round(Time now);
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   void take_order(LinkId link, const protocol::Order& order);
@@ -65,6 +66,7 @@ class Master : public consensus::Application {
   // A write costs several reads, and a master's followers as much again.
   Line reads_{4096};
   Line writes_{1024};  // Bounded by the owners, which keep only so many in flight.
+  Time next_round_;
 };
 
 }  // namespace poolkv::master

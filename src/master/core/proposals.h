@@ -29,6 +29,7 @@ class Proposals {
     }
   }
 
+  bool empty() const { return entries_.empty(); }
   void on_applied(size_t entry_bytes) { unapplied_bytes_ -= entry_bytes; }
 
  private:

@@ -19,6 +19,7 @@ class Repairer {
   // Finds out whose copies must go. Cheap, but not for every round.
   void review_owners(Time now);
   void step(Time now);
+  bool is_active() const { return !going_.empty(); }
   void stop_waiting(const Digest& key) { under_way_.erase(key); }
 
  private:

@@ -49,7 +49,7 @@ void ShardLeader::on_request(LinkId link, const ShardRequest& request, Time now)
           pass_on_touch(*record, owner, now);
         }
       },
-      [&](const auto& write) { proposals_.add(write); },
+      [&](const auto& write) { propose_now(write); },
   };
   std::visit(handle, request.body);
 }
@@ -100,7 +100,13 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
     ask({.key = evict.key, .asker = owner, .about = protocol::Decided{}}, now);
   } else {
     proposals_.add(evict);
+    context_.needs_round |= evict.is_urgent;
   }
+}
+
+void ShardLeader::propose_now(const ShardCommand& command) {
+  proposals_.add(command);
+  context_.needs_round = true;
 }
 
 void ShardLeader::pass_on_touch(const Record& record, Incarnation reader, Time now) {
@@ -184,6 +190,7 @@ void ShardLeader::poll(Time now) {
   }
   repairer_.step(now);
   proposals_.flush();
+  context_.needs_round |= !until_sure_.empty() || repairer_.is_active() || !proposals_.empty();
 }
 
 void ShardLeader::do_chores(Time now) {
@@ -207,6 +214,7 @@ void ShardLeader::ask(const Question& question, Time now) {
     }
   } else if (!is_sure(now)) {
     until_sure_.push_back(question);
+    context_.needs_round = true;
   } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
     answer_lookup(question, *lookup, now);
   } else {
@@ -233,7 +241,7 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   const Roster& roster = state_.roster();
   if (roster.is_lost(record->holders)) {
     // Not-found is told only once the loss is committed and the caches have let go.
-    proposals_.add(Lose{question.key});
+    propose_now(Lose{question.key});
     until_lost_[question.key].push_back(question);
     return;
   }

@@ -33,6 +33,7 @@ class ShardLeader {
   bool answer_renewal(Incarnation owner, Time sent, Time now);
   void answer_postponed_renewals(Time now);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
+  void propose_now(const ShardCommand& command);
   void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,

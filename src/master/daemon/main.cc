@@ -12,20 +12,14 @@
 namespace poolkv::master {
 namespace {
 
-// Every call into Raft wakes Go's monitor thread, which then polls every 20 µs and has nothing to
-// do. Go starts its threads before `main`, and they inherit this slack: see journal/cpu.md.
-[[gnu::constructor(101)]] void slow_down_go_monitor() {
-  prctl(PR_SET_TIMERSLACK, Duration(10ms).count());
-}
-
 constexpr Duration kHandoverDeadline = 2s;
 
 // Go's runtime starts its threads before main, and they inherit what is set here.
 [[gnu::constructor(101)]] void prepare_for_go() {
   // A stop signal that went to one of them would end the process on the spot.
   service::block_stop_signals();
-  // Its monitor naps for 20 microseconds at a time after any call into Go.
-  prctl(PR_SET_TIMERSLACK, Duration(2ms).count());
+  // Every call into Go wakes its monitor, which then polls every 20 µs: see journal/cpu.md.
+  prctl(PR_SET_TIMERSLACK, Duration(20ms).count());
 }
 
 void finish_starting_go() {
@@ -92,7 +86,6 @@ Result<> run(const Options& options) {
 }  // namespace poolkv::master
 
 int main(int argc, char** argv) {
-  prctl(PR_SET_TIMERSLACK, 0);  // The default again, for this thread and those that it starts.
   using namespace poolkv;
   service::Flags flags("poolkv-master",
                        "Keeps the members of a poolkv fleet and where each value is.");

@@ -10,9 +10,11 @@ void Evictor::poll() {
     copy->tenure = Tenure::kLeaving;
     asked_.insert(copy->value.id);
     ++context_.counters.evictions;
-    links_.send(
-        context_.shard_of(copy->value.key),
-        protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim), context_.self});
+    const GroupId shard = context_.shard_of(copy->value.key);
+    const protocol::Evict evict{copy->value.key, copy->value.id, space.uses(*victim), context_.self,
+                                space.is_pressed()};
+    evict.is_urgent || !trial("LAZY", 0) ? links_.send(shard, evict)
+                                         : links_.send_lazily(shard, evict);
   }
   if (moving_) {
     return;

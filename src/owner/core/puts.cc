@@ -130,7 +130,18 @@ bool Puts::ask_another(Put& put) {
   if (put.targets.size() >= kMostTargets) {
     return false;
   }
-  std::optional<size_t> chosen = choose(false);
+  const auto in_run = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
+    return candidate.load.incarnation == run_.owner;
+  });
+  std::optional<size_t> chosen;
+  if (run_.began == context_.now && run_.bytes + put.commit.value.size <= trial("RUN", 4) * kMiB &&
+      in_run != candidates.end() && can_hold(put, run_.owner) &&
+      in_run->pool_bytes >= put.commit.value.size) {
+    chosen = in_run - candidates.begin();
+  } else {
+    chosen = choose(false);
+    run_.bytes = 0;
+  }
   // This owner itself is a better holder than a doubtful one.
   if (!chosen && (fleet_.is_leaving() || !can_hold(put, context_.self))) {
     chosen = choose(true);
@@ -140,6 +151,7 @@ bool Puts::ask_another(Put& put) {
   }
   const Incarnation owner = candidates[*chosen].load.incarnation;
   put.targets.push_back({owner, fleet_.find(owner)->identity.machine, Standing::kAsked});
+  run_ = {owner, context_.now, run_.bytes + put.commit.value.size};
   send_store(put, owner);
   return true;
 }

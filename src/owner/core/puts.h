@@ -77,6 +77,11 @@ class Puts {
   Auditor& auditor_;
   std::map<WriteId, Put> puts_;
   FadingRate writing_;
+  struct Run {
+    Incarnation owner{};
+    Time began;
+    uint64_t bytes = 0;
+  } run_;
 };
 
 }  // namespace poolkv::owner

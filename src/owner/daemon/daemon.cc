@@ -23,10 +23,9 @@ std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
 Daemon::Daemon(const Options& options, Parts parts)
     : drain_timeout_(options.drain_timeout),
       parts_(std::move(parts)),
-      gateway_(*parts_.gateway),
       links_(loop_, {net::Role::kOwner, parts_.identity.name}, parts_.credentials, *this),
       outbox_(links_),
-      core_timer_(loop_, [this] { take_turn([](Time) {}); }),
+      core_timer_(loop_, [] {}),
       transport_(transfer::TcpTransport::create(
           segments_of(*parts_.pool), *this,
           {.threads = options.transfer_threads,
@@ -48,16 +47,19 @@ Daemon::~Daemon() {
 }
 
 template <class Event>
-void Daemon::take_turn(Event event) {
+void Daemon::tell(Event event) {
+  const std::lock_guard lock(mutex_);
+  event(Clock::now());
+}
+
+void Daemon::act() {
   std::unique_lock lock(mutex_);
-  const Time now = Clock::now();
-  event(now);
-  const Time next = core_.poll(now);
+  const Time next = core_.poll(Clock::now());
   const auto replies = std::exchange(replies_, {});
   lock.unlock();
 
   for (const auto& [worker, reply] : replies) {
-    gateway_.reply(worker, reply);
+    parts_.gateway->reply(worker, reply);
   }
   transport_->flush();
   outbox_.flush();
@@ -68,6 +70,7 @@ Daemon::Ending Daemon::run() {
   const service::StopSignals signals(loop_, [this] { on_stop_signal(); });
   const net::Timer chores(loop_, kChoreInterval, [this] { do_chores(); });
   links_.dial(parts_.masters);
+  loop_.after_each_round([this] { act(); });
   set_time_slice(kBriefSlice);
   loop_.run();
   return ending_;
@@ -99,13 +102,13 @@ void Daemon::on_stop_signal() {
   spdlog::info("moving values away for {} at most; a second signal stops at once",
                service::format_duration(drain_timeout_));
   leave_by_ = Clock::now() + drain_timeout_;
-  take_turn([&](Time) { core_.leave(); });
+  tell([&](Time) { core_.leave(); });
 }
 
 void Daemon::do_chores() {
-  const WorkerFacts facts = gateway_.facts();
+  const WorkerFacts facts = parts_.gateway->facts();
   bool has_left = false;
-  take_turn([&](Time) {
+  tell([&](Time) {
     core_.set_worker_facts(facts.workers, facts.oldest_lease_pid, facts.oldest_lease_seconds);
     has_left = leave_by_ && core_.has_left();
   });
@@ -118,7 +121,7 @@ void Daemon::do_chores() {
   }
 }
 
-// What the core asks for, during a turn.
+// What the core asks for, under its lock.
 
 void Daemon::send_to_master(LinkId link, ByteSpan batch) {
   outbox_.add(link, batch);
@@ -135,14 +138,15 @@ void Daemon::reply(WorkerId worker, const protocol::WorkerReply& reply) {
 void Daemon::start_move(const Move& move) {
   mover_.post([this, move] {
     std::ranges::copy(parts_.pool->bytes(move.from), parts_.pool->bytes(move.to).begin());
-    take_turn([&](Time now) { core_.on_moved(move, now); });
+    tell([&](Time now) { core_.on_moved(move, now); });
+    act();
   });
 }
 
 void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
   loop_.post([this, incarnation, settings] {
     transport_->accept_from(std::move(parts_.listening));
-    gateway_.admit(*parts_.pool, settings, *this);
+    parts_.gateway->admit(loop_, *parts_.pool, settings, *this);
     spdlog::info("joined the fleet as incarnation {}", raw(incarnation));
   });
 }
@@ -157,49 +161,51 @@ void Daemon::on_fenced() {
 void Daemon::on_link_up(LinkId link, const net::Peer& peer) {
   spdlog::info("linked to {} at {}", peer.name, peer.address);
   ++master_links_;
-  take_turn([&](Time now) { core_.on_link_up(link, now); });
+  tell([&](Time now) { core_.on_link_up(link, now); });
 }
 
 bool Daemon::on_frame(LinkId link, ByteSpan payload) {
   bool understood = true;
-  take_turn([&](Time now) { understood = core_.on_master_batch(link, payload, now); });
+  tell([&](Time now) { understood = core_.on_master_batch(link, payload, now); });
   return understood;
 }
 
 void Daemon::on_link_down(LinkId link) {
   --master_links_;
-  take_turn([&](Time now) { core_.on_link_down(link, now); });
+  tell([&](Time now) { core_.on_link_down(link, now); });
 }
 
 void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request) {
-  take_turn([&](Time now) { core_.on_request(worker, request, now); });
+  tell([&](Time now) { core_.on_request(worker, request, now); });
 }
 
 void Daemon::on_worker_gone(WorkerId worker) {
-  take_turn([&](Time now) { core_.on_worker_gone(worker, now); });
+  tell([&](Time now) { core_.on_worker_gone(worker, now); });
 }
 
 void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result) {
-  take_turn([&](Time now) {
+  tell([&](Time now) {
     ++pulls_.at(raw(result));
     core_.on_pulled(id, result, now);
   });
+  act();
 }
 
 void Daemon::on_asked(transfer::ServeId id, const transfer::Route& route) {
-  take_turn([&](Time now) { core_.on_asked(id, route, now); });
+  tell([&](Time now) { core_.on_asked(id, route, now); });
 }
 
 void Daemon::on_served(transfer::ServeId id) {
-  take_turn([&](Time now) { core_.on_served(id, now); });
+  tell([&](Time now) { core_.on_served(id, now); });
 }
 
 void Daemon::on_note(ByteSpan note) {
-  take_turn([&](Time now) { core_.on_note(note, now); });
+  tell([&](Time now) { core_.on_note(note, now); });
 }
 
 void Daemon::on_unreachable(Incarnation peer) {
-  take_turn([&](Time now) { core_.on_unreachable(peer, now); });
+  tell([&](Time now) { core_.on_unreachable(peer, now); });
+  act();
 }
 
 }  // namespace poolkv::owner

@@ -11,12 +11,12 @@
 
 namespace poolkv::owner {
 
-// Joins the owner's core to the real world. The core has no thread: whichever thread has an event
-// takes a turn at it under one mutex, and then makes the system calls that the turn asked for.
-// Handing events to a thread of its own would add a wake-up to each, which costs more than a turn.
+// Joins the owner's core to the real world. The core has no thread: whichever thread has events
+// tells them to it under one mutex, and then makes the system calls that it asks for. Handing
+// events to a thread of its own would add a wake-up to each, which costs more than any of them.
 //
-// The threads are the gateway's, the transport's, the mover, and the caller of `run`. That one has
-// only the timers and the masters' links, so no transfer can delay the renewal of a lease.
+// The threads are the transport's, the mover, and the caller of `run`. That one has the workers,
+// the masters' links and the timers, but no bytes, so no transfer can delay a lookup or a renewal.
 class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEvents {
  public:
   struct Parts {
@@ -41,7 +41,9 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
  private:
   template <class Event>
-  void take_turn(Event event);
+  void tell(Event event);
+  // Carries out what has been told. Once for many events, so that they share frames.
+  void act();
 
   void on_stop_signal();
   void do_chores();
@@ -65,10 +67,10 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_served(transfer::ServeId id) override;
   void on_note(ByteSpan note) override;
   void on_unreachable(Incarnation peer) override;
+  void on_lull() override { act(); }
 
   const Duration drain_timeout_;
   Parts parts_;
-  Gateway& gateway_;  // Also good while it is being destroyed, when its thread may be in a turn.
 
   net::EventLoop loop_;
   net::Links links_;

@@ -15,8 +15,8 @@ constexpr size_t kMostAsked = 2048;
 constexpr size_t kBusyPerPoll = 2;
 constexpr size_t kBusyWhenShort = 64;
 
-// An eviction takes about a millisecond, unless its shard is failing over.
-constexpr Duration kOverdueAfter = 20ms;
+// An eviction waits some milliseconds for a commit to ride with, unless its shard is failing over.
+constexpr Duration kOverdueAfter = 60ms;
 // When allocations have queued for this long, moves are not keeping up.
 constexpr Duration kPatienceWithMoves = 5ms;
 constexpr Duration kPatienceForTheYoungest = 15ms;
@@ -182,6 +182,11 @@ std::optional<SlotId> Space::next_victim(Time now) {
     set_standing(*victim, Standing::kAsked, now);
   }
   return victim;
+}
+
+bool Space::is_pressed() const {
+  return first_waiting_ > 0 ||
+         blocks_.taken(Standing::kAsked) > reserve_.bytes() / trial("PRESS", 4);
 }
 
 // Catches up with what happens unannounced: leases end, and evictions fail to come.

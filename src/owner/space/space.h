@@ -48,6 +48,8 @@ class Space {
   // The next value to evict, which becomes kLeaving. Empty while enough room is on its way.
   // Also finds out which leases have ended, so call it at every poll.
   std::optional<SlotId> next_victim(Time now);
+  // Whether room is wanted so soon that an eviction should not wait for other traffic.
+  bool is_pressed() const;
   // A move worth making. Until it is finished, its block is not released, dropped or moved again.
   std::optional<Move> plan_move(Time now);
   void finish_move(const Move& move, bool moved);

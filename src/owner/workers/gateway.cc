@@ -1,15 +1,12 @@
 #include "owner/workers/gateway.h"
 
-#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <map>
-#include <thread>
 
 #include "base/codec.h"
-#include "base/scheduling.h"
-#include "net/event_loop.h"
+#include "net/timer.h"
 #include "owner/workers/door.h"
 #include "owner/workers/worker.h"
 #include "pool/handover.h"
@@ -25,12 +22,12 @@ class SocketGateway final : public Gateway {
       : options_(std::move(options)), door_(std::move(door)) {}
   ~SocketGateway() override;
 
-  void admit(pool::Pool& pool, const protocol::Settings& settings, GatewayEvents& events) override;
+  void admit(net::EventLoop& loop, pool::Pool& pool, const protocol::Settings& settings,
+             GatewayEvents& events) override;
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   WorkerFacts facts() const override;
 
  private:
-  void run(const std::stop_token& stop);
   void accept_worker();
   Result<> attach(Fd& socket);
   void read_request(Worker& worker);
@@ -41,45 +38,34 @@ class SocketGateway final : public Gateway {
 
   const GatewayOptions options_;
   std::unique_ptr<Door> door_;
+  net::EventLoop* loop_ = nullptr;
   pool::Pool* pool_ = nullptr;
   GatewayEvents* events_ = nullptr;
   protocol::Settings settings_;
 
-  net::EventLoop loop_;
+  std::optional<net::Timer> surveys_;
   WorkerId last_id_{};
   Bytes buffer_ = Bytes(pool::kMaxMessageBytes);
 
-  // Only the gateway's thread changes these, so it alone may read them without the lock.
+  // Only the loop's thread changes these, so it alone may read them without the lock.
   mutable std::mutex mutex_;
   std::map<WorkerId, std::shared_ptr<Worker>> workers_;
   WorkerFacts facts_;
-
-  std::jthread thread_;
 };
 
 SocketGateway::~SocketGateway() {
-  thread_.request_stop();
-  loop_.post([] {});
-  thread_ = {};
   // The socket goes first, so that no worker that is hung up on connects to it again.
   door_.reset();
 }
 
-void SocketGateway::admit(pool::Pool& pool, const protocol::Settings& settings,
-                          GatewayEvents& events) {
+void SocketGateway::admit(net::EventLoop& loop, pool::Pool& pool,
+                          const protocol::Settings& settings, GatewayEvents& events) {
+  loop_ = &loop;
   pool_ = &pool;
   events_ = &events;
   settings_ = settings;
-  loop_.watch(door_->socket().get(), EPOLLIN, [this](uint32_t) { accept_worker(); });
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
-}
-
-void SocketGateway::run(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "gateway");
-  set_time_slice(kBriefSlice);
-  while (!loop_.run_until([&] { return stop.stop_requested(); }, Clock::now() + kSurveyInterval)) {
-    survey();
-  }
+  loop_->watch(door_->socket().get(), EPOLLIN, [this](uint32_t) { accept_worker(); });
+  surveys_.emplace(loop, kSurveyInterval, [this] { survey(); });
 }
 
 void SocketGateway::accept_worker() {
@@ -87,7 +73,7 @@ void SocketGateway::accept_worker() {
   if (!socket) {
     if (errno == EMFILE || errno == ENFILE) {
       spdlog::warn("cannot accept a worker: too many open files; raise the owner's limit");
-      loop_.rewatch(door_->socket().get(), 0);  // Until the next survey.
+      loop_->rewatch(door_->socket().get(), 0);  // Until the next survey.
     }
     return;
   }
@@ -114,8 +100,8 @@ Result<> SocketGateway::attach(Fd& socket) {
   }
   Worker& worker = **welcomed;
   worker.socket = std::move(socket);
-  loop_.watch(worker.socket.get(), EPOLLIN, [this, &worker](uint32_t) { read_request(worker); });
-  loop_.watch(worker.peer.pidfd.get(), EPOLLIN, [this, &worker](uint32_t) {
+  loop_->watch(worker.socket.get(), EPOLLIN, [this, &worker](uint32_t) { read_request(worker); });
+  loop_->watch(worker.peer.pidfd.get(), EPOLLIN, [this, &worker](uint32_t) {
     // The loop can wake a handler for nothing, and this must never be a guess.
     if (has_died(worker.peer)) {
       remove(worker);
@@ -146,7 +132,7 @@ void SocketGateway::read_request(Worker& worker) {
 }
 
 void SocketGateway::hang_up(Worker& worker) {
-  loop_.unwatch(worker.socket.get());
+  loop_->unwatch(worker.socket.get());
   worker.socket = {};
   if (worker.leases->turn_away() || worker.leases->has_departed()) {
     remove(worker);
@@ -168,9 +154,9 @@ void SocketGateway::disown(Worker& worker) {
 void SocketGateway::remove(Worker& worker) {
   const WorkerId id = worker.id;
   if (worker.socket) {
-    loop_.unwatch(worker.socket.get());
+    loop_->unwatch(worker.socket.get());
   }
-  loop_.unwatch(worker.peer.pidfd.get());
+  loop_->unwatch(worker.peer.pidfd.get());
   pool_->remove_worker(id);
   events_->on_worker_gone(id);
   std::unique_lock lock(mutex_);
@@ -179,7 +165,7 @@ void SocketGateway::remove(Worker& worker) {
 }
 
 void SocketGateway::survey() {
-  loop_.rewatch(door_->socket().get(), EPOLLIN);
+  loop_->rewatch(door_->socket().get(), EPOLLIN);
   WorkerFacts facts;
   const Time now = Clock::now();
   for (auto next = workers_.begin(); next != workers_.end();) {
@@ -203,11 +189,15 @@ void SocketGateway::survey() {
 }
 
 void SocketGateway::reply(WorkerId id, const protocol::WorkerReply& reply) {
-  const std::lock_guard lock(mutex_);
-  if (const auto found = workers_.find(id); found != workers_.end()) {
-    --found->second->requests_in_flight;
-    found->second->mailboxes.deliver(reply);
+  std::unique_lock lock(mutex_);
+  const auto found = workers_.find(id);
+  if (found == workers_.end()) {
+    return;
   }
+  const std::shared_ptr<Worker> worker = found->second;
+  lock.unlock();  // The worker that is woken may take this thread's core.
+  --worker->requests_in_flight;
+  worker->mailboxes.deliver(reply);
 }
 
 WorkerFacts SocketGateway::facts() const {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 
+#include "net/event_loop.h"
 #include "pool/pool.h"
 #include "protocol/fleet.h"
 #include "protocol/worker.h"
@@ -27,7 +28,7 @@ struct WorkerFacts {
   uint32_t oldest_lease_seconds = 0;
 };
 
-// Called on the gateway's thread, with none of its locks held.
+// Called on the loop's thread, with none of its locks held.
 class GatewayEvents {
  public:
   virtual ~GatewayEvents() = default;
@@ -42,11 +43,11 @@ class Gateway {
   // Takes the socket's path, before the slow work of making a pool. Workers that connect wait.
   static Result<std::unique_ptr<Gateway>> open(const GatewayOptions& options);
 
-  // Joins the thread, closes every connection and removes the socket.
+  // Closes every connection and removes the socket. The loop must have stopped.
   virtual ~Gateway() = default;
 
-  // Starts the thread and lets workers in. Once; `pool` and `events` must outlive the gateway.
-  virtual void admit(pool::Pool& pool, const protocol::Settings& settings,
+  // Lets workers in. Once, on the loop's thread; all of these must outlive the gateway.
+  virtual void admit(net::EventLoop& loop, pool::Pool& pool, const protocol::Settings& settings,
                      GatewayEvents& events) = 0;
 
   // These are for any thread, and never block.
