@@ -293,7 +293,7 @@ void SyntheticOwner::send_eviction(Asked& asked) {
   const GroupId shard = situation_.shard_of(digest);
   if (!asked.is_sent && masters_.can_ask(shard)) {
     asked.is_sent = true;
-    masters_.send(shard, protocol::Evict{digest, asked.then.value, 1, situation_.self});
+    masters_.send_lazily(shard, protocol::Evict{digest, asked.then.value, 1, situation_.self});
   }
 }
 

@@ -1,12 +1,7 @@
 #pragma once
 
 #include <chrono>
-#include <cstdlib>
-#define trial(n, d)                                        \
-  ([] {                                                    \
-    static const long v = getenv(n) ? atol(getenv(n)) : d; \
-    return v;                                              \
-  }())
+
 namespace poolkv {
 
 using namespace std::chrono_literals;

@@ -1,6 +1,5 @@
 #include "net/event_loop.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
@@ -85,10 +84,6 @@ void EventLoop::run_once(Time deadline) {
 
 int EventLoop::run_handlers(const Fd& epoll, int timeout_ms) {
   std::array<epoll_event, kEventsPerRound> events;
-  if (timeout_ms != 0 && trial("NS", 0) & 8) {
-    pollfd q{epoll.get(), POLLIN};
-    poll(&q, 1, std::exchange(timeout_ms, 0));
-  }
   const int count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
   for (int i = 0; i < count; ++i) {
     if (const auto found = handlers_.find(events[i].data.fd); found != handlers_.end()) {

@@ -63,9 +63,8 @@ struct Abort {
 struct Evict {
   Digest key;
   WriteId value;
-  uint8_t uses = 0;        // Remembered for the key's next put.
-  Incarnation asker{};     // Hears of the eviction at once, since it needs the room.
-  bool is_urgent = false;  // Otherwise it waits a little for a commit to ride with.
+  uint8_t uses = 0;     // Remembered for the key's next put.
+  Incarnation asker{};  // Hears of the eviction at once, since it needs the room.
 };
 
 // Confirms the epoch's first `revocations` revocations.
@@ -84,11 +83,16 @@ struct Touch {
   Digest key;
 };
 
+// Either way: somebody is waiting for what would otherwise ride with other traffic. That is the
+// owner's confirmations, or its evictions.
+struct Hurry {};
+
 struct ShardRequest {
   GroupId shard{};
   Incarnation owner{};
   Epoch epoch{};
-  std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch>
+  std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch,
+               Hurry>
       body;
 };
 
@@ -137,9 +141,6 @@ struct Released {
 struct Revoke {
   WriteId value;
 };
-
-// Somebody is waiting for this owner's confirmations, which otherwise ride with other traffic.
-struct Hurry {};
 
 // A write is decided. If the record names this owner's copy, a Saved came first.
 struct Decided {

@@ -1,6 +1,5 @@
 #include "transfer/carrier.h"
 
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -79,26 +78,9 @@ void Carrier::work() {
   pthread_setname_np(pthread_self(), name_);
   set_time_slice(time_slice_);
   block_broken_pipes();
-  if (trial("PIN", 0) & (name_[0] == 'l' ? 1 : name_[1] == 'm' ? 2 : 4)) {
-    cpu_set_t all, own;
-    CPU_ZERO(&own);
-    sched_getaffinity(getpid(), sizeof all, &all);
-    const unsigned n = std::min<unsigned>(of, trial("PARTS", 64));
-    for (unsigned cpu = 0, seen = 0; cpu < CPU_SETSIZE; ++cpu) {
-      if (CPU_ISSET(cpu, &all) && (seen++ + offset) % n == index % n) {
-        CPU_SET(cpu, &own);
-      }
-    }
-    sched_setaffinity(0, sizeof own, &own);
-  }
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};
-    const bool apart = trial("NS", 0) & (name_[0] == 'l' ? 1 : name_[1] == 'm' ? 2 : 4);
-    if (apart) {
-      pollfd q{epoll_.get(), POLLIN};
-      poll(&q, 1, -1);
-    }
-    if (epoll_wait(epoll_.get(), &event, 1, apart ? 0 : -1) != 1) {
+    if (epoll_wait(epoll_.get(), &event, 1, -1) != 1) {
       continue;
     }
     std::unique_lock lock(mutex_);

@@ -37,7 +37,6 @@ class Carrier {
 
   // Joins the thread. No task runs afterwards.
   void stop();
-  unsigned index = 0, of = 1, offset = 0;
 
   std::atomic<unsigned> busy_links = 0;  // Those with bytes of values under way.
 

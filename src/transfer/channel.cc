@@ -70,10 +70,6 @@ Channel Channel::accept(Fd socket, const TcpOptions& options) {
 }
 
 Channel::Handshake Channel::handshake() {
-  if (trial("RB", 0) && side_ == net::Side::kDialer) {
-    set_option(socket(), SOL_SOCKET, SO_RCVLOWAT, int(trial("RB", 0) * kMiB));
-    set_option(socket(), SOL_SOCKET, SO_RCVLOWAT, 1);
-  }
   if (!authenticates_) {
     return Handshake::kDone;
   }

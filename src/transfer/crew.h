@@ -12,12 +12,8 @@ namespace poolkv::transfer {
 class Crew {
  public:
   Crew(const char* name, unsigned size, Duration time_slice) {
-    const unsigned offset = entropy() % 1024;
     while (carriers_.size() < size) {
       carriers_.emplace_back(name, time_slice);
-      carriers_.back().index = carriers_.size() - 1;
-      carriers_.back().of = size;
-      carriers_.back().offset = offset;
     }
   }
 

@@ -20,6 +20,9 @@ constexpr Duration kLatenessThatDoublesPatience = 3ms;
 constexpr Duration kMostLateness = 30ms;
 constexpr Duration kLongestStretch = 1s;
 
+// Well below the time after which a source takes a busy block for a leased one.
+constexpr Duration kLongestDoneDelay = 48ms;
+
 // A note that is older than this when its link fails has arrived, or no longer matters.
 constexpr Duration kNoteLifetime = 10s;
 
@@ -51,21 +54,14 @@ void Puller::flush() {
   unlock_and_flush(std::move(lock));
 }
 
-bool Puller::tick(Time now, Duration lateness) {
+Puller::Activity Puller::tick(Time now, Duration lateness) {
   std::unique_lock lock(mutex_);
   recent_lateness_ = std::clamp(lateness, recent_lateness_ - recent_lateness_ / 64, kMostLateness);
-  const bool is_active = !pulls_.empty() || !owing_.empty();
-  while (!owing_.empty() && now - owing_.front().since >= trial("DONE", 48) * 1ms) {
-    if (owing_.front().link->last_used() <= owing_.front().since) {
-      to_flush_.push_back(std::move(owing_.front().link));
-    }
-    owing_.pop_front();
-  }
-  has_old = false;
+  const bool is_active = !pulls_.empty() || !owed_dones_.empty();
+  flush_overdue_dones(now);
   absl::flat_hash_set<Source*> in_use;
   for (const auto& [id, progress] : pulls_) {
     if (now - progress.started >= kTickInterval) {
-      has_old = true;
       in_use.insert(progress.source.get());
     }
   }
@@ -87,7 +83,16 @@ bool Puller::tick(Time now, Duration lateness) {
     }
   }
   unlock_and_flush(std::move(lock));
-  return is_active;
+  return !in_use.empty() ? Activity::kWaiting : is_active ? Activity::kFlowing : Activity::kIdle;
+}
+
+void Puller::flush_overdue_dones(Time now) {
+  for (; !owed_dones_.empty() && now - owed_dones_.front().since >= kLongestDoneDelay;
+       owed_dones_.pop_front()) {
+    if (const auto& [link, since] = owed_dones_.front(); link->last_used() <= since) {
+      to_flush_.push_back(link);
+    }
+  }
 }
 
 void Puller::sweep(Time now) {
@@ -109,7 +114,7 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   bytes_under_way_[raw(progress.lane)] -= piece.into.size();
   progress.mismatch ^= share;
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
-  owing_.push_back({std::move(*own), Clock::now()});
+  owed_dones_.push_back({std::move(*own), Clock::now()});
   progress.links.erase(own);
   if (result != PullResult::kComplete) {
     abandon(piece.pull, progress, result);

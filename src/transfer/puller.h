@@ -24,11 +24,12 @@ class Puller : private PullLink::Listener {
   void order(Order order);
   void flush();
 
-  // Needed every few milliseconds for as long as it returns true. `lateness` is how long after
-  // its time this tick has come.
-  bool tick(Time now, Duration lateness);
+  // How soon the next tick is needed. Most pulls end before any tick has seen them.
+  enum class Activity : uint8_t { kIdle, kFlowing, kWaiting };
+
+  // `lateness` is how long after its time this tick has come.
+  Activity tick(Time now, Duration lateness);
   void sweep(Time now);
-  bool has_old = false;
 
  private:
   struct Progress {
@@ -56,6 +57,7 @@ class Puller : private PullLink::Listener {
   Source& source_with_lane(const Peer& peer, Urgency lane);
   void add_link(Source& source, Urgency lane);
   std::shared_ptr<PullLink> choose_link(Source& source, Urgency lane, uint64_t full);
+  void flush_overdue_dones(Time now);
   void ping(Source& source, const Progress& progress);
   Duration stretched(Duration patience) const;
   void abandon(PullId id, Progress& progress, PullResult why);
@@ -73,7 +75,7 @@ class Puller : private PullLink::Listener {
   size_t stripes_ = 0;
   Duration recent_lateness_{};
   PullLinks to_flush_;
-  std::deque<OwedDone> owing_;
+  std::deque<OwedDone> owed_dones_;
 };
 
 }  // namespace poolkv::transfer

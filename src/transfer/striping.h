@@ -13,12 +13,12 @@ namespace poolkv::transfer {
 inline uint64_t link_share(uint64_t value_bytes, uint64_t bytes_under_way, Urgency lane,
                            unsigned threads) {
   // In bytes. For a save, cores are worth more than haste.
-  const double cost_of_a_link = lane <= Urgency::kLargeRead ? trial("LINK", 128) * kKiB : 2 * kMiB;
+  const double cost_of_a_link = lane <= Urgency::kLargeRead ? 128 * kKiB : 2 * kMiB;
   constexpr uint64_t kLeastShare = 384 * kKiB;
   const auto best = static_cast<uint64_t>(std::sqrt(cost_of_a_link * bytes_under_way));
-  return std::max({best, kLeastShare,
-                   std::min<uint64_t>(bytes_under_way - value_bytes, trial("AMONG", 0) * kMiB),
-                   bytes_under_way / threads});
+  // A value in company has its parallel streams already.
+  const uint64_t company = std::min<uint64_t>(bytes_under_way - value_bytes, 2 * kMiB);
+  return std::max({best, kLeastShare, company, bytes_under_way / threads});
 }
 
 // Equal pieces of whole pages, none much smaller than the share.

@@ -9,6 +9,7 @@ namespace poolkv::transfer {
 namespace {
 
 constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kGlanceInterval = 10ms;  // While no pull has had to wait.
 // Ticks go on for this long after the last pull, so that a steady trickle need not restart them.
 constexpr Duration kTickLinger = 40ms;
 
@@ -77,18 +78,18 @@ class Tcp : public TcpTransport {
     while (!stopping_) {
       lock.unlock();
       const Time now = Clock::now();
-      const bool has_pulls = puller_.tick(now, now - std::min(now, next_tick));
+      const Puller::Activity activity = puller_.tick(now, now - std::min(now, next_tick));
       if (now >= next_sweep) {
         puller_.sweep(now);
         server_->sweep(now);
         next_sweep = now + kSweepInterval;
       }
       lock.lock();
-      const bool ticks = has_pulls || now < tick_until_;
+      const bool ticks = activity != Puller::Activity::kIdle || now < tick_until_;
       is_ticking_ = ticks;
-      const Duration pause = !ticks            ? kSweepInterval
-                             : puller_.has_old ? kTickInterval
-                                               : trial("TICK", 12) * 1ms;
+      const Duration pause = activity == Puller::Activity::kWaiting ? kTickInterval
+                             : ticks                                ? kGlanceInterval
+                                                                    : kSweepInterval;
       next_tick = Clock::now() + pause;
       timer_bell_.wait_for(lock, pause, [&] { return stopping_ || is_ticking_ != ticks; });
     }

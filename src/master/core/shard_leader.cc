@@ -49,6 +49,7 @@ void ShardLeader::on_request(LinkId link, const ShardRequest& request, Time now)
           pass_on_touch(*record, owner, now);
         }
       },
+      [&](const protocol::Hurry&) { context_.needs_round = true; },
       [&](const auto& write) { propose_now(write); },
   };
   std::visit(handle, request.body);
@@ -99,8 +100,7 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
     // The owner missed the pin. A decision about no write brings it the record.
     ask({.key = evict.key, .asker = owner, .about = protocol::Decided{}}, now);
   } else {
-    proposals_.add(evict);
-    context_.needs_round |= evict.is_urgent;
+    proposals_.add(evict);  // It rides with the next round.
   }
 }
 

@@ -11,10 +11,14 @@ void Evictor::poll() {
     asked_.insert(copy->value.id);
     ++context_.counters.evictions;
     const GroupId shard = context_.shard_of(copy->value.key);
-    const protocol::Evict evict{copy->value.key, copy->value.id, space.uses(*victim), context_.self,
-                                space.is_pressed()};
-    evict.is_urgent || !trial("LAZY", 0) ? links_.send(shard, evict)
-                                         : links_.send_lazily(shard, evict);
+    unhurried_[copy->value.id] = shard;
+    links_.send_lazily(shard, protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim),
+                                              context_.self});
+  }
+  if (space.is_pressed()) {
+    for (const auto& [value, shard] : std::exchange(unhurried_, {})) {
+      links_.send(shard, protocol::Hurry{});
+    }
   }
   if (moving_) {
     return;
@@ -42,7 +46,13 @@ void Evictor::on_moved(const Move& move) {
   copies_.space().finish_move(move, copies_.relocate(*copy, move.to));
 }
 
+void Evictor::on_gone(WriteId value) {
+  asked_.erase(value);
+  unhurried_.erase(value);
+}
+
 void Evictor::on_cut_off(GroupId shard) {
+  std::erase_if(unhurried_, [&](const auto& eviction) { return eviction.second == shard; });
   for (auto value = asked_.begin(); value != asked_.end();) {
     const Hold copy = copies_.find(*value);
     if (copy && context_.shard_of(copy->value.key) == shard) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "owner/core/copies.h"
@@ -18,7 +19,7 @@ class Evictor {
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
-  void on_gone(WriteId value) { asked_.erase(value); }
+  void on_gone(WriteId value);
   // The evictions asked of this shard may be lost, so room must be found elsewhere.
   void on_cut_off(GroupId shard);
 
@@ -27,6 +28,8 @@ class Evictor {
   MasterLinks& links_;
   Copies& copies_;
   std::set<WriteId> asked_;
+  // An eviction rides with other traffic, unless its room is wanted before it is done.
+  std::map<WriteId, GroupId> unhurried_;
   Hold moving_;
   std::vector<SlotId> hits_;
 };

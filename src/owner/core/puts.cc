@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kFirstPatience = 300ms;  // Doubles, so that a busy fleet is not made busier.
 constexpr size_t kMostTargets = 16;
+// A request's blocks go to the same holders in runs of this size, to share their notes and
+// wake-ups. Longer runs would leave a restore too few sources.
+constexpr uint64_t kRunBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -20,6 +23,7 @@ size_t Puts::Put::count(Standing standing) const {
 void Puts::start(WorkerId worker, const protocol::Commit& request) {
   auto receipts =
       WriteReceipt::for_request(context_.host, worker, request.id, request.slots.size());
+  Run run;
   for (size_t index = 0; index < receipts.size(); ++index) {
     const protocol::FilledSlot& filled = request.slots[index];
     const Hold copy = reservations_.take(worker, filled.slot);
@@ -31,16 +35,20 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     }
     copies_.seal(*copy, {filled.key, writes_.begin(filled.key), copy->value.size, filled.checksum});
     copy->position = filled.position;
+    if (run.bytes + copy->value.size > kRunBytes) {
+      run = {};
+    }
+    run.bytes += copy->value.size;
     start_one({.copy = copy,
                .share = window_.take(copy->value.size),
                .receipt = receipts[index],
                .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
                .patience = kFirstPatience},
-              request.deadline);
+              request.deadline, run);
   }
 }
 
-void Puts::start_one(Put fresh, Time deadline) {
+void Puts::start_one(Put fresh, Time deadline, Run& run) {
   const WriteId id = fresh.commit.value.id;
   Put& put = puts_[id] = std::move(fresh);
   put.deadline = context_.alarms.set(deadline, [this, &put] {
@@ -51,8 +59,22 @@ void Puts::start_one(Put fresh, Time deadline) {
   if (should_hold_locally(self, writing_.at(context_.now), fleet_.candidates())) {
     hold_locally(put);
   }
+  join(run, put);
   remind_later(put);
   advance(put);
+}
+
+void Puts::join(Run& run, Put& put) {
+  for (size_t index = 0; put.targets.size() < context_.settings.replicas; ++index) {
+    if (index == run.holders.size()) {
+      if (!ask_another(put)) {
+        return;
+      }
+      run.holders.push_back(put.targets.back().owner);
+    } else if (can_hold(put, run.holders[index])) {
+      ask(put, run.holders[index]);
+    }
+  }
 }
 
 void Puts::on_stored(const protocol::Stored& stored) {
@@ -102,7 +124,8 @@ void Puts::advance(Put& put) {
 
 bool Puts::can_hold(const Put& put, Incarnation owner) const {
   const protocol::Member* member = fleet_.find(owner);
-  return member != nullptr && std::ranges::none_of(put.targets, [&](const Target& target) {
+  return member != nullptr && member->identity.pool_bytes >= put.commit.value.size &&
+         std::ranges::none_of(put.targets, [&](const Target& target) {
            return target.owner == owner ||
                   (target.standing != Standing::kOut && target.machine == member->identity.machine);
          });
@@ -122,7 +145,6 @@ bool Puts::ask_another(Put& put) {
     const auto allowed = [&](size_t index) {
       const Incarnation owner = candidates[index].load.incarnation;
       return owner != context_.self && can_hold(put, owner) &&
-             candidates[index].pool_bytes >= put.commit.value.size &&
              (even_if_doubtful || !fleet_.is_doubtful(owner));
     };
     return choose_holder(candidates, allowed, context_.random);
@@ -130,30 +152,20 @@ bool Puts::ask_another(Put& put) {
   if (put.targets.size() >= kMostTargets) {
     return false;
   }
-  const auto in_run = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
-    return candidate.load.incarnation == run_.owner;
-  });
-  std::optional<size_t> chosen;
-  if (run_.began == context_.now && run_.bytes + put.commit.value.size <= trial("RUN", 4) * kMiB &&
-      in_run != candidates.end() && can_hold(put, run_.owner) &&
-      in_run->pool_bytes >= put.commit.value.size) {
-    chosen = in_run - candidates.begin();
-  } else {
-    chosen = choose(false);
-    run_.bytes = 0;
-  }
+  std::optional<size_t> chosen = choose(false);
   // This owner itself is a better holder than a doubtful one.
   if (!chosen && (fleet_.is_leaving() || !can_hold(put, context_.self))) {
     chosen = choose(true);
   }
-  if (!chosen) {
-    return false;
+  if (chosen) {
+    ask(put, candidates[*chosen].load.incarnation);
   }
-  const Incarnation owner = candidates[*chosen].load.incarnation;
+  return chosen.has_value();
+}
+
+void Puts::ask(Put& put, Incarnation owner) {
   put.targets.push_back({owner, fleet_.find(owner)->identity.machine, Standing::kAsked});
-  run_ = {owner, context_.now, run_.bytes + put.commit.value.size};
   send_store(put, owner);
-  return true;
 }
 
 void Puts::send_store(const Put& put, Incarnation target) {

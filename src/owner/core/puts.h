@@ -53,12 +53,20 @@ class Puts {
     size_t count(Standing standing) const;
   };
 
-  void start_one(Put put, Time deadline);
+  // Puts of one request that are offered to the same owners.
+  struct Run {
+    std::vector<Incarnation> holders;
+    uint64_t bytes = 0;
+  };
+
+  void start_one(Put put, Time deadline, Run& run);
+  void join(Run& run, Put& put);
   // Asks more owners, commits, or gives up: whichever the put's targets now call for.
   void advance(Put& put);
   bool can_hold(const Put& put, Incarnation owner) const;
   bool hold_locally(Put& put);
   bool ask_another(Put& put);
+  void ask(Put& put, Incarnation owner);
   void send_store(const Put& put, Incarnation target);
   void remind_later(Put& put);
   void remind(Put& put);
@@ -77,11 +85,6 @@ class Puts {
   Auditor& auditor_;
   std::map<WriteId, Put> puts_;
   FadingRate writing_;
-  struct Run {
-    Incarnation owner{};
-    Time began;
-    uint64_t bytes = 0;
-  } run_;
 };
 
 }  // namespace poolkv::owner

@@ -15,8 +15,8 @@ constexpr size_t kMostAsked = 2048;
 constexpr size_t kBusyPerPoll = 2;
 constexpr size_t kBusyWhenShort = 64;
 
-// An eviction waits some milliseconds for a commit to ride with, unless its shard is failing over.
-constexpr Duration kOverdueAfter = 60ms;
+// An eviction waits less than this for traffic to ride with, unless its shard is failing over.
+constexpr Duration kOverdueAfter = 80ms;
 // When allocations have queued for this long, moves are not keeping up.
 constexpr Duration kPatienceWithMoves = 5ms;
 constexpr Duration kPatienceForTheYoungest = 15ms;
@@ -185,8 +185,7 @@ std::optional<SlotId> Space::next_victim(Time now) {
 }
 
 bool Space::is_pressed() const {
-  return first_waiting_ > 0 ||
-         blocks_.taken(Standing::kAsked) > reserve_.bytes() / trial("PRESS", 4);
+  return first_waiting_ > 0 || blocks_.taken(Standing::kAsked) > reserve_.bytes() / 4;
 }
 
 // Catches up with what happens unannounced: leases end, and evictions fail to come.
@@ -259,7 +258,8 @@ std::optional<SlotId> Space::victim_in_window(Time now) {
     }
     // A few milliseconds cost less than a value that is still wanted, and the rest of its chain.
     const bool can_move = clearing_.destination(footprint(block.size)).has_value();
-    const auto patience = std::max<Duration>(can_move ? kPatienceWithMoves : 0ms,
+    const auto patience = std::max<Duration>(
+        can_move ? kPatienceWithMoves : 0ms,
         duration_cast<Duration>(kPatienceForTheYoungest * ranking_.life_left(*slot, now)));
     if (now - patience >= waiting_since_) {
       return slot;
