@@ -40,10 +40,15 @@ concept Blob = std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>;
 template <class T>
 concept Array = std::is_same_v<T, std::array<typename T::value_type, std::tuple_size<T>::value>>;
 
+// Its bytes in memory are its encoding, and any bytes are a valid one.
+template <class T>
+concept PlainArray =
+    Array<T> && Number<typename T::value_type> && !std::is_same_v<typename T::value_type, bool>;
+
 // Calls `emit(data, size)` for each piece of the value's encoding, in order.
 template <class T>
 void walk(const T& value, auto& emit) {
-  if constexpr (Number<T>) {
+  if constexpr (Number<T> || PlainArray<T>) {
     emit(&value, sizeof value);
   } else if constexpr (Blob<T>) {
     walk(static_cast<uint32_t>(value.size()), emit);
@@ -101,7 +106,7 @@ class Decoder {
       const bool ok = read(byte) && byte <= 1;
       value = byte == 1;
       return ok;
-    } else if constexpr (codec::Number<T>) {
+    } else if constexpr (codec::Number<T> || codec::PlainArray<T>) {
       return take(&value, sizeof value);
     } else if constexpr (codec::List<T>) {
       return read_list(value);

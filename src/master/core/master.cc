@@ -174,6 +174,9 @@ void Master::serve_turn(Line& line, Time now) {
       [&](const Request& request, int step) {
         if (const Shard* replica = shard(request.message.shard)) {
           replica->prefetch(key_of(request.message.body), step);
+          if (step == 0 && replica->leader() != nullptr) {
+            replica->leader()->prefetch(request.message.owner);
+          }
         }
       },
       [&](const Request& request) { serve(request, now); });

@@ -114,7 +114,7 @@ void RecordTable::prefetch(const Digest& key, int step) const {
   const Page& page = *pages_[page_of(key)];
   if (step == 0) {
     __builtin_prefetch(&page.tags);
-    __builtin_prefetch(&page.ghosts[ghost_index(key)]);
+    __builtin_prefetch(&page.ghosts);  // The line in which `records` ends.
   } else if (step == 1) {
     for (size_t at = 0; at < page.tags.size() + kTagsPerLine - 1; at += kTagsPerLine) {
       __builtin_prefetch(page.tags.data() + std::min(at, page.tags.size()));
@@ -123,6 +123,19 @@ void RecordTable::prefetch(const Digest& key, int step) const {
     const Record* record = &page.records[at];
     __builtin_prefetch(record);
     __builtin_prefetch(reinterpret_cast<const std::byte*>(record) + sizeof(Record) - 1);
+  }
+}
+
+void RecordTable::prefetch_for_change(const Digest& key, int step) const {
+  const Page& page = *pages_[page_of(key)];
+  if (step == 0) {
+    __builtin_prefetch(&page.ghosts[ghost_index(key)]);
+  } else if (step == 1 && !page.records.empty()) {
+    // A put adds after the last record, and an erase moves that.
+    const Record* end = page.records.data() + page.records.size();
+    __builtin_prefetch(end - 1);
+    __builtin_prefetch(end);
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(end) + sizeof(Record) - 1);
   }
 }
 
@@ -175,6 +188,8 @@ void RecordTable::split_next_page() {
   Page& page = writable(pages_.size() - bit);
   std::vector<Record> staying;
   std::vector<Record> moving;
+  staying.reserve(page.records.size());
+  moving.reserve(page.records.size());
   for (const Record& record : page.records) {
     ((record.value.key.low & bit) != 0 ? moving : staying).push_back(record);
   }

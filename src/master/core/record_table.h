@@ -38,6 +38,8 @@ class RecordTable {
   static constexpr int kPrefetchSteps = 3;
   static constexpr size_t kPrefetchKeys = 16;
   void prefetch(const Digest& key, int step) const;
+  // What a change touches besides.
+  void prefetch_for_change(const Digest& key, int step) const;
 
   void remember_evicted(const Digest& key, uint8_t uses);
   // Zero if the key is not remembered.

@@ -22,6 +22,7 @@ class ServingLeases {
   [[nodiscard]] bool extend(Incarnation owner, Time now);
   void expire(Time now, std::vector<Digest>& cleared);
 
+  void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
   bool is_open(Incarnation owner) const;
   bool is_open(Incarnation owner, Epoch epoch) const;
 

@@ -12,7 +12,11 @@ void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
   // A replica that skipped what its peers applied would give wrong answers.
   POOLKV_CHECK(decode_each<ShardCommand>(entry, keep));
   for_each_prefetched(
-      commands_, [&](const ShardCommand& command, int step) { prefetch(key_of(command), step); },
+      commands_,
+      [&](const ShardCommand& command, int step) {
+        prefetch(key_of(command), step);
+        state_.prefetch(command, step);
+      },
       [&](const ShardCommand& command) {
         const Effect effect = state_.apply(index, command);
         if (effect.event) {

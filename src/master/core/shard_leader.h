@@ -20,6 +20,7 @@ class ShardLeader {
   void on_applied(LogIndex index, const Effect& effect, Time now);
   void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
   void prefetch(const Digest& key) { grants_.prefetch(key); }
+  void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
   void poll(Time now);
 
  private:

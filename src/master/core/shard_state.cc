@@ -1,6 +1,7 @@
 #include "master/core/shard_state.h"
 
 #include "base/sabotage.h"
+#include "master/core/prefetch.h"
 
 namespace poolkv::master {
 
@@ -22,6 +23,15 @@ Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
     unsettled_fence_ = index;
   }
   return effect;
+}
+
+void ShardState::prefetch(const ShardCommand& command, int step) const {
+  if (const Digest* key = key_of(command)) {
+    records_.prefetch_for_change(*key, step);
+  }
+  if (const auto* put = std::get_if<protocol::Put>(&command)) {
+    ledger_.prefetch(put->value.id.writer, step);
+  }
 }
 
 uint64_t ShardState::under_replicated() const {

@@ -49,6 +49,7 @@ struct Tombstone {
 class ShardState {
  public:
   Effect apply(LogIndex index, const ShardCommand& command);
+  void prefetch(const ShardCommand& command, int step) const;
 
   const RecordTable& records() const { return records_; }
   const Roster& roster() const { return roster_; }

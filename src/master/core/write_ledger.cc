@@ -35,6 +35,15 @@ void WriteLedger::record(WriteId id, WriteOutcome outcome, uint64_t floor) {
   account.decisions.erase(account.decisions.begin(), first_from(account.decisions, account.floor));
 }
 
+void WriteLedger::prefetch(Incarnation writer, int step) const {
+  if (step == 0) {
+    accounts_.prefetch(writer);
+  } else if (const auto found = step == 1 ? accounts_.find(writer) : accounts_.end();
+             found != accounts_.end()) {
+    __builtin_prefetch(found->second.decisions.data());
+  }
+}
+
 void WriteLedger::close_fenced(const Roster& roster) {
   absl::erase_if(accounts_, [&](const auto& account) { return roster.is_fenced(account.first); });
 }

@@ -24,6 +24,9 @@ class WriteLedger {
   std::optional<protocol::WriteOutcome> outcome(WriteId id) const;
   void record(WriteId id, protocol::WriteOutcome outcome, uint64_t floor);
 
+  // In the steps of RecordTable::prefetch.
+  void prefetch(Incarnation writer, int step) const;
+
   // A fenced writer can commit nothing, so it needs no account.
   void close_fenced(const Roster& roster);
 
