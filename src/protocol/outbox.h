@@ -122,7 +122,7 @@ class Outbox {
       return false;
     }
     const bool is_due = std::exchange(queue->has_waited, !queue->bytes.empty()) &&
-                        now >= queue->last_sent + 2 * queue->gap;
+                        now >= queue->last_sent + queue->gap;
     queue->is_lazy = !queue->bytes.empty() && !is_due;
     if (is_due) {
       make_urgent(link, *queue);

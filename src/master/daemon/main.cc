@@ -6,6 +6,7 @@
 #include "base/scheduling.h"
 #include "consensus/files/file_disk.h"
 #include "master/daemon/format.h"
+#include "master/daemon/huge_pages.h"
 #include "master/daemon/vitals.h"
 #include "net/socket.h"
 
@@ -87,6 +88,7 @@ Result<> run(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace poolkv;
+  master::restart_with_huge_pages(argv);
   service::Flags flags("poolkv-master",
                        "Keeps the members of a poolkv fleet and where each value is.");
   master::Options options;
