@@ -83,11 +83,16 @@ struct Touch {
   Digest key;
 };
 
+// Either way: somebody is waiting for what would otherwise ride with other traffic. That is the
+// owner's confirmations, or its evictions.
+struct Hurry {};
+
 struct ShardRequest {
   GroupId shard{};
   Incarnation owner{};
   Epoch epoch{};
-  std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch>
+  std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch,
+               Hurry>
       body;
 };
 
@@ -136,9 +141,6 @@ struct Released {
 struct Revoke {
   WriteId value;
 };
-
-// Somebody is waiting for this owner's confirmations, which otherwise ride with other traffic.
-struct Hurry {};
 
 // A write is decided. If the record names this owner's copy, a Saved came first.
 struct Decided {

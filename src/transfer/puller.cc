@@ -19,6 +19,9 @@ constexpr Duration kLatenessThatDoublesPatience = 3ms;
 constexpr Duration kMostLateness = 30ms;
 constexpr Duration kLongestStretch = 1s;
 
+// Well below the time after which a source takes a busy block for a leased one.
+constexpr Duration kLongestDoneDelay = 48ms;
+
 // A note that is older than this when its link fails has arrived, or no longer matters.
 constexpr Duration kNoteLifetime = 10s;
 
@@ -46,14 +49,14 @@ void Puller::flush() {
   unlock_and_flush(std::move(lock));
 }
 
-bool Puller::tick(Time now, Duration lateness) {
+Puller::Activity Puller::tick(Time now, Duration lateness) {
   std::unique_lock lock(mutex_);
   recent_lateness_ = std::clamp(lateness, recent_lateness_ - recent_lateness_ / 64, kMostLateness);
-  const bool is_active = !pulls_.empty() || !to_flush_at_tick_.empty();
-  to_flush_ = std::exchange(to_flush_at_tick_, {});
+  const bool is_active = !pulls_.empty() || !owed_dones_.empty();
+  flush_overdue_dones(now);
   absl::flat_hash_set<Source*> in_use;
   for (const auto& [id, progress] : pulls_) {
-    if (!progress.links.empty()) {
+    if (!progress.links.empty() && now - progress.started >= kTickInterval) {
       in_use.insert(progress.source.get());
     }
   }
@@ -66,6 +69,9 @@ bool Puller::tick(Time now, Duration lateness) {
     }
     Source& source = *progress.source;
     const Pull& pull = progress.pull;
+    if (Lane& lane = lanes_[raw(pull.urgency)]; !lane.backlog.empty()) {
+      lane.ration.note_round_trip(progress.links.front()->round_trip());
+    }
     const bool has_answered = source.last_heard() > progress.started;
     const Duration patience =
         stretched(has_answered ? std::max(pull.patience, pull.patience_once_heard) : pull.patience);
@@ -77,10 +83,18 @@ bool Puller::tick(Time now, Duration lateness) {
       ping(source, progress);
     }
   }
-  note_round_trips(in_use);
   ask_more();
   unlock_and_flush(std::move(lock));
-  return is_active;
+  return !in_use.empty() ? Activity::kWaiting : is_active ? Activity::kFlowing : Activity::kIdle;
+}
+
+void Puller::flush_overdue_dones(Time now) {
+  for (; !owed_dones_.empty() && now - owed_dones_.front().since >= kLongestDoneDelay;
+       owed_dones_.pop_front()) {
+    if (const auto& [link, since] = owed_dones_.front(); link->last_used() <= since) {
+      to_flush_.push_back(link);
+    }
+  }
 }
 
 void Puller::sweep(Time now) {
@@ -97,7 +111,7 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   account_for(piece, progress.pull.urgency, result == PullResult::kComplete);
   progress.mismatch ^= share;
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
-  to_flush_at_tick_.push_back(std::move(*own));
+  owed_dones_.push_back({std::move(*own), Clock::now()});
   progress.links.erase(own);
   if (result != PullResult::kComplete) {
     abandon(progress, result);
@@ -174,8 +188,11 @@ void Puller::ask_next_piece(Progress& progress, Time now) {
   progress.started = progress.links.empty() ? now : progress.started;
   Source& source = *progress.source;
   const uint64_t ration = lane.ration.size(now);
-  const uint64_t share = link_share(std::min(lane.bytes_wanted, ration), pull.urgency,
-                                    context_.crew(pull.urgency).size() / (pull.urgency == Urgency::kLargeRead && getenv("CREW") ? 2 : 1));
+  const uint64_t at_once = std::min(lane.bytes_wanted, ration);
+  const uint64_t share =
+      link_share(std::min<uint64_t>(pull.value.size, at_once), at_once, pull.urgency,
+                 context_.crew(pull.urgency).size() /
+                     (pull.urgency == Urgency::kLargeRead && getenv("CREW") ? 2 : 1));
   const uint32_t offset = pull.value.size - progress.unasked;
   // Half of the ration at most, so that one piece travels while the next is asked for.
   const auto size =
@@ -200,23 +217,6 @@ void Puller::account_for(const Piece& piece, Urgency urgency, bool has_arrived) 
   if (urgency == Urgency::kSmallRead && has_arrived) {
     for (Lane& bulk : lanes_ | std::views::drop(1)) {
       bulk.ration.note_small_read(now - piece.portion.taken, now);
-    }
-  }
-}
-
-void Puller::note_round_trips(const absl::flat_hash_set<Source*>& in_use) {
-  for (size_t index = 0; index < kLanes; ++index) {
-    if (lanes_[index].backlog.empty()) {
-      continue;
-    }
-    Duration longest{};
-    for (Source* source : in_use) {
-      if (const PullLinks& links = source->lane(static_cast<Urgency>(index)); !links.empty()) {
-        longest = std::max(longest, links.front()->round_trip());
-      }
-    }
-    if (longest > 0s) {
-      lanes_[index].ration.set_round_trip(longest);
     }
   }
 }

@@ -2,7 +2,6 @@
 // their checksums together again, and notices sources that have gone silent.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
@@ -27,9 +26,11 @@ class Puller : private PullLink::Listener {
   void order(Order order);
   void flush();
 
-  // Needed every few milliseconds for as long as it returns true. `lateness` is how long after
-  // its time this tick has come.
-  bool tick(Time now, Duration lateness);
+  // How soon the next tick is needed. Most pulls end before any tick has seen them.
+  enum class Activity : uint8_t { kIdle, kFlowing, kWaiting };
+
+  // `lateness` is how long after its time this tick has come.
+  Activity tick(Time now, Duration lateness);
   void sweep(Time now);
 
  private:
@@ -49,6 +50,12 @@ class Puller : private PullLink::Listener {
     Ration ration;
   };
 
+  // A Done would wake its source for nothing, so it waits for the link's next request.
+  struct OwedDone {
+    std::shared_ptr<PullLink> link;
+    Time since;
+  };
+
   void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
                       uint32_t checksum) override;
   void on_closed(PullLink& link) override;
@@ -56,9 +63,9 @@ class Puller : private PullLink::Listener {
   void carry_out(const Pull& pull);
   void carry_out(const Post& post);
   void account_for(const Piece& piece, Urgency urgency, bool has_arrived);
-  void note_round_trips(const absl::flat_hash_set<Source*>& in_use);
   void ask_more();
   void ask_next_piece(Progress& progress, Time now);
+  void flush_overdue_dones(Time now);
   void ping(Source& source, const Progress& progress);
   Duration stretched(Duration patience) const;
   void abandon(Progress& progress, PullResult why);
@@ -75,8 +82,7 @@ class Puller : private PullLink::Listener {
   std::array<Lane, kLanes> lanes_;
   Duration recent_lateness_{};
   PullLinks to_flush_;
-  // A Done is in no hurry: it goes with its link's next request, or at the next tick.
-  PullLinks to_flush_at_tick_;
+  std::deque<OwedDone> owed_dones_;
 };
 
 }  // namespace poolkv::transfer

@@ -87,6 +87,12 @@ void Ration::note_small_read(Duration wait, Time now) {
   }
 }
 
+void Ration::note_round_trip(Duration round_trip) {
+  if (round_trip > 0s && (round_trip_ == 0s || round_trip < round_trip_)) {
+    round_trip_ = round_trip;
+  }
+}
+
 uint64_t Ration::size_in_force() const {
   const double bytes = bytes_per_second_ * in_seconds(kHorizon + 2 * round_trip_);
   return std::max(static_cast<uint64_t>(bytes), kLeastSize);

@@ -29,8 +29,8 @@ class Ration {
 
   // A piece of a small read has just arrived, after this long.
   void note_small_read(Duration wait, Time now);
-  // Of the farthest source in use.
-  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+  // The least counts: any other may be inflated by the very queue. Zero is unknown.
+  void note_round_trip(Duration round_trip);
 
  private:
   uint64_t size_in_force() const;

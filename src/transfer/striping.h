@@ -10,13 +10,16 @@ namespace poolkv::transfer {
 
 // The bytes that one link should carry. With n links the work takes bytes / n, and each link costs
 // wake-ups at both ends, so the best n grows as the square root of the bytes.
-inline uint64_t link_share(uint64_t bytes_under_way, Urgency lane, unsigned threads) {
+inline uint64_t link_share(uint64_t value_bytes, uint64_t bytes_under_way, Urgency lane,
+                           unsigned threads) {
   // In bytes. For a save, cores are worth more than haste.
   static const double cost = getenv("COST") ? atoi(getenv("COST")) : 128;
   const double cost_of_a_link = lane <= Urgency::kLargeRead ? cost * kKiB : 2 * kMiB;
   constexpr uint64_t kLeastShare = 384 * kKiB;
   const auto best = static_cast<uint64_t>(std::sqrt(cost_of_a_link * bytes_under_way));
-  return std::max({best, kLeastShare, bytes_under_way / threads});
+  // A value in company has its parallel streams already.
+  const uint64_t company = std::min<uint64_t>(bytes_under_way - value_bytes, 2 * kMiB);
+  return std::max({best, kLeastShare, company, bytes_under_way / threads});
 }
 
 // Equal pieces of whole pages, none much smaller than the share.

@@ -20,6 +20,7 @@ class ShardLeader {
   void on_applied(LogIndex index, const Effect& effect, Time now);
   void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
   void prefetch(const Digest& key) { grants_.prefetch(key); }
+  void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
   void poll(Time now);
 
  private:
@@ -33,6 +34,7 @@ class ShardLeader {
   bool answer_renewal(Incarnation owner, Time sent, Time now);
   void answer_postponed_renewals(Time now);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
+  void propose_now(const ShardCommand& command);
   void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,

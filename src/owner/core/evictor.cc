@@ -10,9 +10,15 @@ void Evictor::poll() {
     copy->tenure = Tenure::kLeaving;
     asked_.insert(copy->value.id);
     ++context_.counters.evictions;
-    links_.send(
-        context_.shard_of(copy->value.key),
-        protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim), context_.self});
+    const GroupId shard = context_.shard_of(copy->value.key);
+    unhurried_[copy->value.id] = shard;
+    links_.send_lazily(shard, protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim),
+                                              context_.self});
+  }
+  if (space.is_pressed()) {
+    for (const auto& [value, shard] : std::exchange(unhurried_, {})) {
+      links_.send(shard, protocol::Hurry{});
+    }
   }
   if (moving_) {
     return;
@@ -40,7 +46,13 @@ void Evictor::on_moved(const Move& move) {
   copies_.space().finish_move(move, copies_.relocate(*copy, move.to));
 }
 
+void Evictor::on_gone(WriteId value) {
+  asked_.erase(value);
+  unhurried_.erase(value);
+}
+
 void Evictor::on_cut_off(GroupId shard) {
+  std::erase_if(unhurried_, [&](const auto& eviction) { return eviction.second == shard; });
   for (auto value = asked_.begin(); value != asked_.end();) {
     const Hold copy = copies_.find(*value);
     if (copy && context_.shard_of(copy->value.key) == shard) {
