@@ -10,6 +10,7 @@ class RemoteCommand : public Command {
   void declare(Flags& flags) override {
     flags.add_choice("--only", &only_, {"all", "wire", "crowd", "bad-source"}, "which part to run");
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
+    flags.add("--spin", &spin_, "for every owner and master, such as 20ms");
     flags.add("--owner-flag", &owner_flag_, "one more for each owner, such as --encrypt-data");
   }
 
@@ -21,8 +22,9 @@ class RemoteCommand : public Command {
     BareTcp bare;
     // The reader's pool is small, so that it forgets what the crowd restores.
     local::LaunchOptions options{.pools = {512 * kMiB, 2 * kGiB, 2 * kGiB, 2 * kGiB}};
+    options.master_flags = options.owner_flags = {"--spin", spin_};
     if (!owner_flag_.empty()) {
-      options.owner_flags = {owner_flag_};
+      options.owner_flags.push_back(owner_flag_);
     }
     const auto cluster = ScratchCluster::launch(options);
     if (!cluster) {
@@ -64,6 +66,7 @@ class RemoteCommand : public Command {
 
   std::string only_ = "all";
   uint32_t samples_ = 1000;
+  std::string spin_ = "0s";
   std::string owner_flag_;
 };
 

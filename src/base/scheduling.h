@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "base/clock.h"
 
 namespace poolkv {
@@ -12,5 +14,19 @@ inline constexpr Duration kBriefSlice = 200us;
 // not wait milliseconds for it. Its share of the cores stays the same, so this needs no privilege.
 // Linux ignores it before 6.12.
 void set_time_slice(Duration slice);
+
+// Keeps the core for up to `longest`, unless another thread wants it. False if that was in vain.
+template <class Condition>
+bool spin_until(Condition is_met, Duration longest) {
+  if (longest <= 0s) {
+    return false;
+  }
+  for (const Time until = Clock::now() + longest; Clock::now() < until; std::this_thread::yield()) {
+    if (is_met()) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace poolkv

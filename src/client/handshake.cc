@@ -134,7 +134,7 @@ Result<Handover> map(Fd socket, const pool::Greeting& greeting, std::span<const 
                     greeting.settings,
                     pool::Index(*std::move(index), slots),
                     pool::LeaseTable(*std::move(leases), slots),
-                    pool::Mailboxes(*std::move(mailboxes)),
+                    pool::Mailboxes(*std::move(mailboxes), greeting.spin),
                     *std::move(segments)};
   const uint32_t likely_slots =
       std::min(greeting.pool_bytes / kSmallBlockBytes, kMostSlotsPopulated);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/scheduling.h"
 
 namespace poolkv::net {
 namespace {
@@ -74,7 +75,12 @@ void EventLoop::run() {
 }
 
 void EventLoop::run_once(Time deadline) {
-  if (run_handlers(epoll_, milliseconds_until(deadline)) == kEventsPerRound) {
+  int count = 0;
+  const auto has_run_some = [&] { return (count = run_handlers(epoll_, 0)) > 0; };
+  if (!spin_until(has_run_some, std::min(spin_, deadline - Clock::now()))) {
+    count = run_handlers(epoll_, milliseconds_until(deadline));
+  }
+  if (count == kEventsPerRound) {
     run_handlers(favoured_, 0);
   }
   if (after_round_) {

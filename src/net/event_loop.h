@@ -34,6 +34,9 @@ class EventLoop {
   // Runs `task` after each round of handlers: the place to flush what they have batched.
   void after_each_round(Task task) { after_round_ = std::move(task); }
 
+  // The thread polls for this long before it sleeps.
+  void set_spin(Duration spin) { spin_ = spin; }
+
   void post(Task task);  // Any thread. Tasks run in order.
   void stop();           // Any thread. For good.
 
@@ -54,6 +57,7 @@ class EventLoop {
   Fd wake_;
   std::unordered_map<int, std::shared_ptr<Handler>> handlers_;
   Task after_round_;
+  Duration spin_{};
   std::atomic<bool> stopped_ = false;
 
   std::mutex mutex_;

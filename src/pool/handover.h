@@ -16,7 +16,7 @@
 namespace poolkv::pool {
 
 // Covers everything in shared memory, and protocol/worker.h. Raise it with any change to those.
-inline constexpr uint32_t kLayoutVersion = 2;
+inline constexpr uint32_t kLayoutVersion = 3;
 
 inline constexpr size_t kMaxMessageBytes = 32 * kKiB;
 
@@ -28,6 +28,7 @@ struct Greeting {
   // A worker holds the owner's deadlines against its own clock, so the two must be the same clock.
   Duration clock_offset{};
   Time sent_at;
+  Duration spin{};
 };
 
 // How far this process's time namespace shifts Clock. Zero if /proc does not say.

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/scheduling.h"
 
 namespace poolkv::pool {
 namespace {
@@ -61,6 +62,9 @@ void Mailboxes::hang_up(uint32_t mailbox) {
 
 bool Mailboxes::wait(uint32_t mailbox, Duration longest) const {
   std::atomic<uint32_t>& state = at(mailbox).state;
+  const Duration spin = std::min(spin_, longest);
+  spin_until([&] { return state != kEmpty; }, spin);
+  longest -= spin;
   if (state == kEmpty && longest > 0s) {
     const timespec timeout{longest / 1s, (longest % 1s).count()};
     syscall(SYS_futex, &state, FUTEX_WAIT, kEmpty, &timeout);

@@ -23,7 +23,9 @@ class Mailboxes {
  public:
   static uint64_t bytes();
 
-  explicit Mailboxes(Mapping memory) : memory_(std::move(memory)) {}
+  // `wait` polls for `spin` before it sleeps.
+  explicit Mailboxes(Mapping memory, Duration spin = {})
+      : memory_(std::move(memory)), spin_(spin) {}
 
   void deliver(const protocol::WorkerReply& reply);
 
@@ -41,6 +43,7 @@ class Mailboxes {
   Mailbox& at(uint32_t mailbox) const;
 
   Mapping memory_;
+  Duration spin_;
 };
 
 }  // namespace poolkv::pool

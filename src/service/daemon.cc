@@ -95,6 +95,7 @@ void add_daemon_flags(Flags& flags, DaemonOptions& options) {
   flags.add("--credentials", options.credentials, "this role's folder from `poolkv credentials`");
   flags.add("--insecure", options.insecure, "listen beyond loopback without credentials");
   flags.add("--plain-http", options.plain_http, "serve --http without TLS even beyond loopback");
+  flags.add("--spin", options.spin, "how long a small read's threads poll before they sleep");
   flags.add("--log-level", options.log_level, "debug, info, warning, error or off");
 }
 

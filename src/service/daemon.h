@@ -17,6 +17,7 @@ struct DaemonOptions {
   std::string credentials;
   bool insecure = false;
   bool plain_http = false;
+  Duration spin{};
   std::string log_level = "info";
 };
 

@@ -21,9 +21,9 @@ void block_broken_pipes() {
 
 }  // namespace
 
-Carrier::Carrier(const char* name, Duration time_slice)
+Carrier::Carrier(const char* name, Manners manners)
     : name_(name),
-      time_slice_(time_slice),
+      manners_(manners),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   POOLKV_CHECK(epoll_ && doorbell_);
@@ -76,11 +76,14 @@ void Carrier::start_locked() {
 
 void Carrier::work() {
   pthread_setname_np(pthread_self(), name_);
-  set_time_slice(time_slice_);
+  set_time_slice(manners_.time_slice);
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};
-    if (epoll_wait(epoll_.get(), &event, 1, -1) != 1) {
+    const auto take_event = [&](int timeout_ms) {
+      return epoll_wait(epoll_.get(), &event, 1, timeout_ms) == 1;
+    };
+    if (!spin_until([&] { return take_event(0); }, manners_.spin) && !take_event(-1)) {
       continue;
     }
     std::unique_lock lock(mutex_);

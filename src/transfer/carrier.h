@@ -15,6 +15,12 @@
 
 namespace poolkv::transfer {
 
+// How a carrier shares its core.
+struct Manners {
+  Duration time_slice{};
+  Duration spin{};
+};
+
 class Task {
  public:
   virtual ~Task() = default;
@@ -26,7 +32,7 @@ class Task {
 // Thread-safe. The thread starts with the first task.
 class Carrier {
  public:
-  Carrier(const char* name, Duration time_slice);
+  Carrier(const char* name, Manners manners);
   ~Carrier();
 
   // Runs the task once, when the socket is next ready. The carrier keeps the task until `forget`.
@@ -46,7 +52,7 @@ class Carrier {
   void arm(int fd, int operation, uint32_t events);
 
   const char* const name_;
-  const Duration time_slice_;
+  const Manners manners_;
   const Fd epoll_;
   const Fd doorbell_;
 

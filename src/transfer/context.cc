@@ -26,9 +26,9 @@ Context::Context(std::vector<Segment> pool, TransportEvents& events, const TcpOp
     : events(events),
       options(options),
       pool_(std::move(pool)),
-      small_reads_("small-reads", crew_size(options, 8), 2 * kBriefSlice),
-      large_reads_("large-reads", crew_size(options, 2), 1ms),
-      background_("saves-repair", crew_size(options, 4), 3ms) {}
+      small_reads_("small-reads", crew_size(options, 8), {2 * kBriefSlice, options.spin}),
+      large_reads_("large-reads", crew_size(options, 2), {1ms}),
+      background_("saves-repair", crew_size(options, 4), {3ms}) {}
 
 PoolRange Context::locate(Extent extent) const {
   if (extent.size == 0) {

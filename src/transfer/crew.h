@@ -11,9 +11,9 @@ namespace poolkv::transfer {
 // Thread-safe.
 class Crew {
  public:
-  Crew(const char* name, unsigned size, Duration time_slice) {
+  Crew(const char* name, unsigned size, Manners manners) {
     while (carriers_.size() < size) {
-      carriers_.emplace_back(name, time_slice);
+      carriers_.emplace_back(name, manners);
     }
   }
 

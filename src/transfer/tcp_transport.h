@@ -29,6 +29,7 @@ struct TcpOptions {
   // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every
   // burst as if the link were new: see journal/congestion-control.md.
   std::string congestion_control = "cubic";
+  Duration spin{};  // How long the threads for small reads poll before they sleep.
 };
 
 // Totals since the start, except for `connections`.

@@ -31,12 +31,15 @@ Daemon::Daemon(const Options& options, Parts parts)
           {.threads = options.transfer_threads,
            .credentials = parts_.credentials ? &parts_.credentials : nullptr,
            .encrypt = options.encrypt_data,
-           .congestion_control = options.congestion_control})),
+           .congestion_control = options.congestion_control,
+           .spin = options.daemon.spin})),
       core_(parts_.identity, {*this, *parts_.pool, *transport_}, entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
         mover_.run();
-      }) {}
+      }) {
+  loop_.set_spin(options.daemon.spin);
+}
 
 // The gateway goes last: until they have stopped, the other threads may reply through it.
 Daemon::~Daemon() {

@@ -60,7 +60,7 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
 }
 
 Result<GatewayOptions> gateway_options(const Options& options) {
-  GatewayOptions gateway{.socket_path = options.socket};
+  GatewayOptions gateway{.socket_path = options.socket, .spin = options.daemon.spin};
   if (!options.socket_group.empty()) {
     const group* found = getgrnam(options.socket_group.c_str());
     if (found == nullptr) {

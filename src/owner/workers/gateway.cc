@@ -94,7 +94,8 @@ Result<> SocketGateway::attach(Fd& socket) {
                                          " clients already; threads can share one"};
   }
   last_id_ = successor(last_id_);
-  const auto welcomed = welcome(last_id_, *std::move(peer), socket, *pool_, settings_);
+  const auto welcomed =
+      welcome(last_id_, *std::move(peer), socket, *pool_, settings_, options_.spin);
   if (!welcomed) {
     return welcomed.error();
   }

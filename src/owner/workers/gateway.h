@@ -20,6 +20,7 @@ struct GatewayOptions {
   std::string socket_path;
   std::optional<gid_t> group;  // Its members may attach, besides root and the owner's own user.
   size_t max_workers = 1024;
+  Duration spin{};  // How long a worker polls for a reply before it sleeps.
 };
 
 struct WorkerFacts {

@@ -24,7 +24,8 @@ size_t batch_size(const protocol::WorkerRequest& request) {
 }  // namespace
 
 Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
-                                        pool::Pool& pool, const protocol::Settings& settings) {
+                                        pool::Pool& pool, const protocol::Settings& settings,
+                                        Duration spin) {
   using namespace pool;
   const uint32_t slots = slot_limit(pool.size());
   auto leases = share_memory("poolkv-leases", LeaseTable::bytes_for(slots), Writers::kAnyone);
@@ -44,7 +45,8 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
   const Greeting greeting{.pool_bytes = pool.size(),
                           .settings = settings,
                           .clock_offset = clock_offset(),
-                          .sent_at = Clock::now()};
+                          .sent_at = Clock::now(),
+                          .spin = spin};
   if (!send_message(socket, encode(greeting)) || !send_files(socket, files)) {
     const Error error = errno_error("cannot hand the pool over");
     pool.remove_worker(id);

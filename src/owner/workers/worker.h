@@ -26,7 +26,8 @@ struct Worker {
 // Makes the worker's own shared memory, adds it to the pool, and hands everything over. A client
 // that gets only some of the files uses none of them.
 Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
-                                        pool::Pool& pool, const protocol::Settings& settings);
+                                        pool::Pool& pool, const protocol::Settings& settings,
+                                        Duration spin);
 
 // Empty if the message is not one that the client would ever send.
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message);
