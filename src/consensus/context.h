@@ -7,7 +7,6 @@
 #include "consensus/log.h"
 #include "consensus/options.h"
 #include "consensus/peers.h"
-#include "consensus/thrift.h"
 
 namespace poolkv::consensus {
 
@@ -34,7 +33,6 @@ struct Context {
   const Options options;
   Random random;
   Peers peers;
-  Thrift thrift{peers};
   Log log;
   std::map<GroupId, GroupPlacement> placements;
   Counters counters;

@@ -53,24 +53,6 @@ bool Leader::propose(ByteSpan entry) {
   return true;
 }
 
-bool Leader::can_spare(MasterId follower, Time now) const {
-  const Membership& members = ledger_.membership();
-  // The root's followers act on what they apply.
-  return phase_ == Phase::kServing && group_ != kRootGroup && members.learners.empty() &&
-         context_.thrift.can_spare(follower, context_.options.self, keeping_up(now),
-                                   members.voters.size(), now);
-}
-
-std::vector<MasterId> Leader::keeping_up(Time now) const {
-  std::vector<MasterId> masters;
-  for (const auto& [master, follower] : followers_) {
-    if (follower.keeps_up && now < follower.promised + kLeaderLease) {
-      masters.push_back(master);
-    }
-  }
-  return masters;
-}
-
 LogIndex Leader::first_needed(Time now) const {
   LogIndex first = successor(ledger_.applied().index);
   for (const auto& [master, follower] : followers_) {
@@ -240,10 +222,14 @@ void Leader::move_toward_placement(Time now) {
       ledger_.is_changing_members()) {
     return;
   }
-  std::vector<MasterId> current = keeping_up(now);
-  current.push_back(context_.options.self);
+  std::vector<MasterId> keeping_up{context_.options.self};
+  for (const auto& [master, follower] : followers_) {
+    if (follower.keeps_up && now < follower.promised + kLeaderLease) {
+      keeping_up.push_back(master);
+    }
+  }
   const auto change =
-      next_change(ledger_.membership(), placement->second, context_.options.self, current);
+      next_change(ledger_.membership(), placement->second, context_.options.self, keeping_up);
   if (change) {
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }

@@ -22,9 +22,6 @@ class Leader {
   bool has_heir(Time now) const;
   [[nodiscard]] bool propose(ByteSpan entry);
 
-  // Whether its next entries can be committed quickly without this follower.
-  bool can_spare(MasterId follower, Time now) const;
-
   // The first log index that some follower within reach has yet to apply.
   LogIndex first_needed(Time now) const;
 
@@ -62,7 +59,6 @@ class Leader {
   // The latest time that a quorum has reached, this replica being at `own`.
   Time quorum_time(Time Follower::*which, Time own);
   void renew_lease();
-  std::vector<MasterId> keeping_up(Time now) const;  // Of the followers.
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
   void move_toward_placement(Time now);

@@ -96,7 +96,6 @@ void Node::on_new_run(MasterId master, Time now) {
     }
     stirred_.insert(group);
   }
-  context_.thrift.release();
 }
 
 void Node::deliver(MasterId from, Message& message, Time now) {
@@ -128,16 +127,10 @@ Time Node::poll(Time now) {
     tick(now);
   }
   run_stirred(now);
-  const Time next_review = context_.thrift.review(
-      [&](GroupId group, LogIndex index) {
-        Replica* replica = find(group);
-        return !replica || replica->ledger().applied().index >= index;
-      },
-      now);
   // The leader's followers write while it does.
   context_.peers.flush();
   context_.log.flush();
-  return std::min(next_tick_, next_review);
+  return next_tick_;
 }
 
 void Node::run_stirred(Time now) {
@@ -171,9 +164,6 @@ void Node::tick(Time now) {
 
   checkpoints_.tick(now);
   const bool is_beat = ++ticks_ % 2 == 0;
-  if (is_beat) {
-    context_.thrift.release();
-  }
   for (const auto& [group, replica] : replicas_) {
     replica->run(now);
     replica->tick(is_beat, now);

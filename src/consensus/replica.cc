@@ -214,9 +214,7 @@ void Replica::handle(RaftOutput output, Time now) {
     if (drops_notices && message.type == RaftType::kAppend && message.entries.empty()) {
       continue;
     }
-    if (!message.entries.empty() && leader_ && leader_->can_spare(to, now)) {
-      context_.thrift.hold(group_, std::move(message), now);
-    } else if (message.type != RaftType::kSnapshot) {
+    if (message.type != RaftType::kSnapshot) {
       context_.peers.send(to, {group_, std::move(message)});
     } else if (leader_) {
       leader_->on_snapshot_needed(to);
