@@ -73,7 +73,7 @@ class Owner {
   ShardWrites writes_{context_, links_};
   WriteWindow window_{context_};
   Reservations reservations_{context_, copies_, room_, window_};
-  Puts puts_{context_, fleet_, copies_, reservations_, window_, writes_, auditor_};
+  Puts puts_{context_, fleet_, copies_, lookups_, reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_, links_, copies_, fetcher_, writes_, replicas_, auditor_};

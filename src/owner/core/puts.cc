@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kFirstPatience = 300ms;  // Doubles, so that a busy fleet is not made busier.
 constexpr size_t kMostTargets = 16;
+constexpr Duration kLongestLook = 20ms;  // A silent shard must not keep the window full.
 // A request's blocks go to the same holders in runs of this size, to share their notes and
 // wake-ups. Longer runs would leave a restore too few sources.
 constexpr uint64_t kRunBytes = 4 * kMiB;
@@ -54,6 +55,31 @@ void Puts::start_one(Put fresh, Time deadline, Run& run) {
   put.deadline = context_.alarms.set(deadline, [this, &put] {
     give_up(put, put.submitted ? WriteOutcome::kNoQuorum : WriteOutcome::kTimedOut);
   });
+  if (put.commit.if_absent && !put.commit.pin && window_.has_line() && KNOB(LOOK, 1)) {
+    look_first(put);
+  } else {
+    place(put, run);
+  }
+}
+
+// Writers that are behind save much that others have saved meanwhile. To send it all the same would
+// put them further behind: see journal/overload.md.
+void Puts::look_first(Put& put) {
+  const auto go_on = [this, id = put.commit.value.id](bool is_there) {
+    const auto found = puts_.find(id);
+    if (found == puts_.end() || !found->second.targets.empty()) {
+      return;
+    }
+    Run own;
+    is_there ? give_up(found->second, WriteOutcome::kAlreadyThere) : place(found->second, own);
+  };
+  const Time deadline = context_.now + kLongestLook;
+  put.reminder = context_.alarms.set(deadline, [go_on] { go_on(false); });
+  lookups_.ask({.key = put.commit.value.key, .is_use = true}, deadline,
+               [go_on](const Answer& answer) { go_on(answer.found && !answer.found->degraded); });
+}
+
+void Puts::place(Put& put, Run& run) {
   const Candidate self{copies_.space().load(context_.now), context_.identity.pool_bytes};
   writing_.add(put.commit.value.size, context_.now);
   if (should_hold_locally(self, writing_.at(context_.now), fleet_.candidates())) {

@@ -11,11 +11,12 @@ namespace poolkv::owner {
 // The writer's side of a put: have R machines hold the bytes, then commit their names.
 class Puts {
  public:
-  Puts(Context& context, Fleet& fleet, Copies& copies, Reservations& reservations,
+  Puts(Context& context, Fleet& fleet, Copies& copies, Lookups& lookups, Reservations& reservations,
        WriteWindow& window, ShardWrites& writes, Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
+        lookups_(lookups),
         reservations_(reservations),
         window_(window),
         writes_(writes),
@@ -60,6 +61,8 @@ class Puts {
   };
 
   void start_one(Put put, Time deadline, Run& run);
+  void look_first(Put& put);
+  void place(Put& put, Run& run);
   void join(Run& run, Put& put);
   // Asks more owners, commits, or gives up: whichever the put's targets now call for.
   void advance(Put& put);
@@ -79,6 +82,7 @@ class Puts {
   Context& context_;
   Fleet& fleet_;
   Copies& copies_;
+  Lookups& lookups_;
   Reservations& reservations_;
   WriteWindow& window_;
   ShardWrites& writes_;

@@ -1,5 +1,7 @@
 #include "owner/core/reservations.h"
 
+#include <numeric>
+
 namespace poolkv::owner {
 
 using protocol::WriteOutcome;
@@ -18,7 +20,8 @@ uint64_t charge_for(uint32_t size) {
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
-  window_.enter(message.deadline, [this, worker, message](bool in_time) {
+  const uint64_t bytes = std::reduce(message.sizes.begin(), message.sizes.end(), uint64_t{0});
+  window_.enter(bytes, message.deadline, [this, worker, message](bool in_time) {
     if (!workers_.contains(worker)) {
       return;
     }

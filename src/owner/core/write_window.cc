@@ -1,5 +1,7 @@
 #include "owner/core/write_window.h"
 
+#include "owner/space/knobs.h"
+
 namespace poolkv::owner {
 
 namespace {
@@ -10,12 +12,16 @@ constexpr uint64_t kLargestWindow = 128 * kMiB;
 
 }  // namespace
 
-void WriteWindow::enter(Time deadline, Done done) {
+void WriteWindow::enter(uint64_t bytes, Time deadline, Done done) {
   if (line_.empty() && !is_full()) {
     done(true);
     return;
   }
-  Waiter& waiter = line_.emplace_back(Waiter{std::move(done)});
+  Waiter& waiter =
+      line_
+          .emplace(context_.now + duration_cast<Duration>(KNOB(SJF, 0) * 1ms * bytes / kMiB),
+                   Waiter{std::move(done)})
+          ->second;
   waiter.deadline =
       context_.alarms.set(deadline, [&waiter] { std::exchange(waiter.done, {})(false); });
 }
@@ -26,9 +32,9 @@ WriteWindow::Share WriteWindow::take(uint64_t bytes) {
 }
 
 void WriteWindow::poll() {
-  while (!line_.empty() && (!line_.front().done || !is_full())) {
-    const Done done = std::move(line_.front().done);
-    line_.pop_front();
+  while (!line_.empty() && (!line_.begin()->second.done || !is_full())) {
+    const Done done = std::move(line_.begin()->second.done);
+    line_.erase(line_.begin());
     if (done) {
       done(true);
     }
@@ -36,7 +42,7 @@ void WriteWindow::poll() {
 }
 
 bool WriteWindow::is_full() const {
-  return taken_ > std::min(context_.identity.pool_bytes / kPoolShare, kLargestWindow);
+  return taken_ > std::min(context_.identity.pool_bytes / (uint64_t)KNOB(WIN, 32), kLargestWindow);
 }
 
 }  // namespace poolkv::owner

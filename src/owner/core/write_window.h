@@ -1,8 +1,9 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "owner/core/context.h"
+#include "owner/space/knobs.h"
 
 namespace poolkv::owner {
 
@@ -31,9 +32,10 @@ class WriteWindow {
   explicit WriteWindow(Context& context) : context_(context) {}
 
   // Calls `done` once the window is not full, which may be at once. First come, first served.
-  void enter(Time deadline, Done done);
+  void enter(uint64_t bytes, Time deadline, Done done);
   // Never fails, so that a write of any size can pass.
   [[nodiscard]] Share take(uint64_t bytes);
+  bool has_line() const { return !line_.empty(); }
   void poll();
 
  private:
@@ -46,7 +48,7 @@ class WriteWindow {
 
   Context& context_;
   uint64_t taken_ = 0;
-  std::deque<Waiter> line_;
+  std::multimap<Time, Waiter> line_;
 };
 
 }  // namespace poolkv::owner
