@@ -31,6 +31,21 @@ TEST(WriteWindow, WorkersThatNeverFillTheirSlotsHoldNobodyBack) {
   EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, 20 * kBlock);
 }
 
+TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
+  for (const bool is_there : {true, false}) {
+    Rig rig;
+    ASSERT_TRUE(rig.put_and_get({1, 1}));
+    protocol::Commit request = *rig.reserve(is_there ? Digest{1, 1} : Digest{2, 2});
+    request.if_absent = true;
+    reserve_in_a_burst(rig, 10, 10s);
+    const size_t slots_before = rig.owner(1).copies().slot_count();
+    rig.commit(request);
+    rig.pass(1ms);
+    EXPECT_EQ(rig.owner(1).copies().slot_count(), slots_before + (is_there ? 0 : 1));
+    EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, 0);
+  }
+}
+
 TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
   Rig rig;
   Random random(1);

@@ -175,9 +175,17 @@ void Rig::ask(size_t host, const transfer::Route& route) {
   owner(host).on_asked(transfer::ServeId{nodes_.at(host)->next_stray_ask++}, route, now_);
 }
 
+std::optional<protocol::Commit> Rig::reserve(const Digest& key) {
+  return nodes_[0]->reserve(key);
+}
+
+void Rig::commit(const protocol::Commit& request) {
+  owner(0).on_request(kHonest, request, now_);
+}
+
 void Rig::start_put(const Digest& key) {
-  if (const auto commit = nodes_[0]->reserve(key)) {
-    owner(0).on_request(kHonest, *commit, now_);
+  if (const auto request = reserve(key)) {
+    commit(*request);
   }
 }
 

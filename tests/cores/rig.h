@@ -27,6 +27,9 @@ class Rig : private master::Host, private consensus::Groups {
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void ask(size_t host, const transfer::Route& route);
+  // On the first owner. Returns what would commit the slot.
+  std::optional<protocol::Commit> reserve(const Digest& key);
+  void commit(const protocol::Commit& request);
   void start_put(const Digest& key);
   bool put_and_get(const Digest& key = {1000, 1000});
   bool is_full_of_pins();

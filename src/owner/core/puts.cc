@@ -55,7 +55,7 @@ void Puts::start_one(Put fresh, Time deadline, Run& run) {
   put.deadline = context_.alarms.set(deadline, [this, &put] {
     give_up(put, put.submitted ? WriteOutcome::kNoQuorum : WriteOutcome::kTimedOut);
   });
-  if (put.commit.if_absent && !put.commit.pin && window_.has_line() && KNOB(LOOK, 1)) {
+  if (put.commit.if_absent && !put.commit.pin && window_.has_line()) {
     look_first(put);
   } else {
     place(put, run);
@@ -70,8 +70,12 @@ void Puts::look_first(Put& put) {
     if (found == puts_.end() || !found->second.targets.empty()) {
       return;
     }
-    Run own;
-    is_there ? give_up(found->second, WriteOutcome::kAlreadyThere) : place(found->second, own);
+    if (is_there) {
+      give_up(found->second, WriteOutcome::kAlreadyThere);
+    } else {
+      Run own;
+      place(found->second, own);
+    }
   };
   const Time deadline = context_.now + kLongestLook;
   put.reminder = context_.alarms.set(deadline, [go_on] { go_on(false); });

@@ -1,7 +1,5 @@
 #include "owner/core/reservations.h"
 
-#include <numeric>
-
 namespace poolkv::owner {
 
 using protocol::WriteOutcome;
@@ -20,8 +18,7 @@ uint64_t charge_for(uint32_t size) {
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
-  const uint64_t bytes = std::reduce(message.sizes.begin(), message.sizes.end(), uint64_t{0});
-  window_.enter(bytes, message.deadline, [this, worker, message](bool in_time) {
+  window_.enter(message.deadline, [this, worker, message](bool in_time) {
     if (!workers_.contains(worker)) {
       return;
     }

@@ -1,7 +1,5 @@
 #include "owner/core/write_window.h"
 
-#include "owner/space/knobs.h"
-
 namespace poolkv::owner {
 
 namespace {
@@ -12,16 +10,12 @@ constexpr uint64_t kLargestWindow = 128 * kMiB;
 
 }  // namespace
 
-void WriteWindow::enter(uint64_t bytes, Time deadline, Done done) {
+void WriteWindow::enter(Time deadline, Done done) {
   if (line_.empty() && !is_full()) {
     done(true);
     return;
   }
-  Waiter& waiter =
-      line_
-          .emplace(context_.now + duration_cast<Duration>(KNOB(SJF, 0) * 1ms * bytes / kMiB),
-                   Waiter{std::move(done)})
-          ->second;
+  Waiter& waiter = line_.emplace_back(Waiter{std::move(done)});
   waiter.deadline =
       context_.alarms.set(deadline, [&waiter] { std::exchange(waiter.done, {})(false); });
 }
@@ -32,9 +26,9 @@ WriteWindow::Share WriteWindow::take(uint64_t bytes) {
 }
 
 void WriteWindow::poll() {
-  while (!line_.empty() && (!line_.begin()->second.done || !is_full())) {
-    const Done done = std::move(line_.begin()->second.done);
-    line_.erase(line_.begin());
+  while (!line_.empty() && (!line_.front().done || !is_full())) {
+    const Done done = std::move(line_.front().done);
+    line_.pop_front();
     if (done) {
       done(true);
     }
@@ -42,7 +36,7 @@ void WriteWindow::poll() {
 }
 
 bool WriteWindow::is_full() const {
-  return taken_ > std::min(context_.identity.pool_bytes / (uint64_t)KNOB(WIN, 32), kLargestWindow);
+  return taken_ > std::min(context_.identity.pool_bytes / kPoolShare, kLargestWindow);
 }
 
 }  // namespace poolkv::owner

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
+#include <deque>
 
 #include "owner/core/context.h"
-#include "owner/space/knobs.h"
 
 namespace poolkv::owner {
 
@@ -32,7 +31,7 @@ class WriteWindow {
   explicit WriteWindow(Context& context) : context_(context) {}
 
   // Calls `done` once the window is not full, which may be at once. First come, first served.
-  void enter(uint64_t bytes, Time deadline, Done done);
+  void enter(Time deadline, Done done);
   // Never fails, so that a write of any size can pass.
   [[nodiscard]] Share take(uint64_t bytes);
   bool has_line() const { return !line_.empty(); }
@@ -48,7 +47,7 @@ class WriteWindow {
 
   Context& context_;
   uint64_t taken_ = 0;
-  std::multimap<Time, Waiter> line_;
+  std::deque<Waiter> line_;
 };
 
 }  // namespace poolkv::owner
