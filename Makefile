@@ -43,7 +43,7 @@ test: build
 test-units: everything
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS) $(CTEST_FLAGS)
 
-test-e2e: programs python tools-test $(VENV)/bin/promtool
+test-e2e: programs python tools-test $(VENV)/bin/prometheus
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
 
 test-faults: everything python
@@ -102,10 +102,10 @@ $(VENV)/requirements-%: scripts/requirements-%.txt | $(VENV)/pyvenv.cfg
 	@touch $@
 
 # Unpacked and not installed, since Debian's package would start a Prometheus server.
-$(VENV)/bin/promtool: | tools-test
+$(VENV)/bin/prometheus: | tools-test
 	cd $$(mktemp -d) && (apt-get -qq download prometheus || \
 	  (apt-get -qq update && apt-get -qq download prometheus)) && \
-	  dpkg-deb -x prometheus_*.deb . && mv usr/bin/promtool $@ && rm -rf "$$PWD"
+	  dpkg-deb -x prometheus_*.deb . && mv usr/bin/prom* $(@D) && rm -rf "$$PWD"
 
 $(ENGINES)/requirements: scripts/requirements-engines.txt | $(ENGINES)/pyvenv.cfg
 	$(ENGINES)/bin/python $(PIP_INSTALL) --no-deps --no-compile -r $<

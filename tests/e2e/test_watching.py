@@ -1,16 +1,21 @@
 """Metrics, alerts, the dashboard, and the status page in a real browser."""
 
+import json
 import os
 import re
 import shutil
 import subprocess
 import sys
+import urllib.parse
+import urllib.request
+from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from harness import PATIENCE, ROOT, wait_until
+from harness import PATIENCE, ROOT, free_port, read, running, wait_until
 
 expect.set_options(timeout=1000 * PATIENCE)
 
@@ -43,6 +48,35 @@ def test_alerts_and_dashboard_use_metrics_that_promtool_accepts(cluster):
     assert set(re.findall(r"poolkv_\w+", alerts + dashboard)) <= served
     runbook = (ROOT / "docs/operations.md").read_text()
     assert all(name in runbook for name in re.findall(r"alert: (\w+)", alerts))
+
+
+def test_every_panel_of_the_dashboard_gets_figures_from_prometheus(cluster, store, key, tmp_path):
+    targets = [node.http for node in cluster.masters + cluster.owners]
+    job = {"job_name": "poolkv", "scrape_interval": "1s", "static_configs": [{"targets": targets}]}
+    (tmp_path / "config").write_text(json.dumps({"scrape_configs": [job]}))
+    address = f"127.0.0.1:{free_port()}"
+    flags = [f"--config.file={tmp_path}/config", f"--storage.tsdb.path={tmp_path}/data"]
+    panels = json.loads((ROOT / "deploy/grafana/dashboard.json").read_text())["panels"]
+
+    def is_ready():
+        with suppress(OSError), urllib.request.urlopen(f"http://{address}/-/ready"):
+            return True
+        return False
+
+    def has_figures(expression):
+        store.put(key, b"value")
+        read(store, key)
+        query = urllib.parse.urlencode({"query": expression.replace("$__rate_interval", "1m")})
+        with urllib.request.urlopen(f"http://{address}/api/v1/query?{query}") as response:
+            series = json.load(response)["data"]["result"]
+        return series and all(one["value"][1] != "NaN" for one in series)
+
+    program = Path(sys.executable).with_name("prometheus")
+    with running(program, *flags, f"--web.listen-address={address}"):
+        wait_until(is_ready, "Prometheus is ready")
+        for panel in panels:
+            for target in panel["targets"]:
+                wait_until(partial(has_figures, target["expr"]), f"{panel['title']} has figures")
 
 
 def test_an_owner_without_masters_is_healthy_but_not_ready(start_cluster):
