@@ -65,7 +65,8 @@ std::optional<GroupId> Checkpoints::next_due() const {
   for (const auto& [group, size] : sizes_) {
     all_snapshots += size;
   }
-  const uint64_t budget = std::max(context_.options.disk_log_bytes, all_snapshots);
+  // A restart takes several times as long over a byte of log as over a byte of snapshot.
+  const uint64_t budget = std::max(context_.options.disk_log_bytes, all_snapshots / 2);
   const bool is_next_turn = (context_.log.end() - last_turn_) * replicas_.size() >= budget;
   const bool is_behind = log_bytes() > budget + budget / 2;
   return is_next_turn || is_behind ? holding_back_the_log() : std::nullopt;

@@ -14,7 +14,7 @@ struct Options {
   // The operator's word that these masters are gone for good, so recovery need not hear from them.
   std::vector<MasterId> abandoned;
 
-  // The log on disk is kept to about this size, or that of all snapshots if they are larger.
+  // The log on disk is kept to about this size, or half that of all snapshots if that is more.
   uint64_t disk_log_bytes = 64 * kMiB;
   // How much applied log each replica keeps in memory, for followers that fall behind.
   uint64_t memory_log_bytes = 2 * kMiB;

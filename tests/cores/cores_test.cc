@@ -70,6 +70,39 @@ TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
   EXPECT_EQ(std::ranges::count_if(copies.by_slot(), is_unaudited), 0);
 }
 
+TEST(ServingLeases, OutliveALeadersPause) {
+  Rig rig;
+  rig.set_sure(false);
+  for (int step = 0; step < 30; ++step) {
+    rig.pass(50ms);
+  }
+  EXPECT_FALSE(rig.owner(0).is_ready(rig.now()));
+  const auto has_grant = [&](const owner::Copy& copy) {
+    return copy.in_use && rig.owner(0).copies().has_current_grant(copy);
+  };
+  EXPECT_TRUE(std::ranges::any_of(rig.owner(0).copies().by_slot(), has_grant));
+  rig.set_sure(true);
+  rig.pass(50ms);
+  EXPECT_TRUE(rig.owner(0).is_ready(rig.now()));
+}
+
+TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
+  Rig rig;
+  Bytes flood;  // For no shard, so it changes nothing.
+  for (int count = 0; count < 100'000; ++count) {
+    encode(protocol::ToMaster{protocol::ShardRequest{.body = protocol::Evict{}}}, flood);
+  }
+  ASSERT_TRUE(rig.master().on_batch(LinkId{9}, flood, rig.now()));
+  rig.pass(400ms);
+  for (const uint64_t refused : {0, 1}) {
+    rig.start_put({1, refused});
+    rig.pass(1ms);
+    EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, refused);
+  }
+  rig.pass(5s);
+  EXPECT_TRUE(rig.put_and_get({1, 2}));
+}
+
 TEST(Orders, AreTakenFromOperatorsAlone) {
   Rig rig;
   const auto state_after_order_on = [&](LinkId link) {

@@ -26,6 +26,7 @@ class Rig : private master::Host, private consensus::Groups {
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
+  void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
   void ask(size_t host, const transfer::Route& route);
   // On the first owner. Returns what would commit the slot.
   std::optional<protocol::Commit> reserve(const Digest& key);
@@ -42,12 +43,13 @@ class Rig : private master::Host, private consensus::Groups {
   void send(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   bool propose(GroupId group, ByteSpan entry) override;
-  bool is_sure_leader(GroupId /*group*/, Time /*now*/) const override { return true; }
+  bool is_sure_leader(GroupId /*group*/, Time /*now*/) const override { return is_sure_; }
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   bool caught_up() const override { return true; }
 
   Time now_{1s};
+  bool is_sure_ = true;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;

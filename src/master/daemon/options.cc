@@ -9,7 +9,7 @@ void add_flags(service::Flags& flags, Options& options) {
   service::add_daemon_flags(flags, options.daemon);
   flags.add("--data-dir", options.data_dir, "the folder for its log and snapshots").required();
   flags.add_size("--log-size", options.log_bytes,
-                 "keep the log to about this size, or that of the snapshots if they are larger");
+                 "keep the log to about this size, or half that of the snapshots if that is more");
   flags.add("--recover-without", options.recover_without,
             "masters that are gone for good, and that recovery after a majority has restarted must "
             "not wait for; what only they knew is lost");
