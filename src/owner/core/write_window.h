@@ -34,6 +34,7 @@ class WriteWindow {
   void enter(Time deadline, Done done);
   // Never fails, so that a write of any size can pass.
   [[nodiscard]] Share take(uint64_t bytes);
+  bool has_line() const { return !line_.empty(); }
   void poll();
 
  private:
