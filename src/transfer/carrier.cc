@@ -83,6 +83,7 @@ void Carrier::work() {
     if (getenv("NICE")) setpriority(PRIO_PROCESS, gettid(), atoi(getenv("NICE")));
     sched_param none{};
     if (getenv("BATCH")) sched_setscheduler(0, SCHED_BATCH, &none);
+    if (getenv("IDLE")) sched_setscheduler(0, SCHED_IDLE, &none);
   }
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
