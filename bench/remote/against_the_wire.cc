@@ -121,6 +121,31 @@ void add_rows(const Case& what, const Timings& timings, Report& report) {
   }
 }
 
+// Beside the same call once the blocks are local, which is the copy alone.
+Result<> measure_restore_into(Testbed& testbed, const Case& what, Report& report) {
+  const auto stock = testbed.stock(
+      std::min<size_t>(what.samples, kStockBytes / what.bytes()) * what.blocks, what.block_bytes);
+  if (!stock) {
+    return stock.error();
+  }
+  Bytes room(what.bytes());
+  std::vector<Histogram> waits(2);
+  for (Blocks left = *stock; !left.empty(); left = left.subspan(what.blocks)) {
+    for (Histogram& histogram : waits) {
+      std::this_thread::sleep_for(kPause);
+      const Result<Duration> wait = testbed.restore_into(left.first(what.blocks), room);
+      if (!wait) {
+        return wait.error();
+      }
+      histogram.record(*wait);
+    }
+  }
+  testbed.remove(*stock);
+  report.set("restore_into_of_32_us.remote", waits[0]);
+  report.set("restore_into_of_32_us.local", waits[1]);
+  return {};
+}
+
 }  // namespace
 
 Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
@@ -128,7 +153,9 @@ Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samp
   const uint32_t fewer = std::max(samples / 4, 1U);
   for (const Case& what : {Case{256 * kKiB, 1, samples}, Case{kMiB, 1, samples},
                            Case{8 * kMiB, 1, fewer}, Case{kMiB, 32, fewer}}) {
-    if (getenv("BIG") && what.bytes() < 8 * kMiB) continue;
+    if (getenv("BIG") && what.bytes() < 8 * kMiB) {
+      continue;
+    }
     const auto untimed = std::make_unique<Timings>();
     const auto timings = std::make_unique<Timings>();
     const Case warm_up{what.block_bytes, what.blocks, std::min(kUntimedSamples, samples)};
@@ -139,7 +166,7 @@ Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samp
     }
     add_rows(what, *timings, report);
   }
-  return {};
+  return measure_restore_into(testbed, {kMiB, 32, fewer}, report);
 }
 
 }  // namespace poolkv::bench

@@ -17,6 +17,10 @@ std::vector<Key> keys_of(Blocks blocks) {
   return keys;
 }
 
+Error came_back_short() {
+  return {ErrorCode::kRetry, "a restore of pinned blocks came back short"};
+}
+
 Result<std::vector<View>> read(Client& reader, Keys keys) {
   if (keys.size() > 1) {
     return reader.restore(keys);
@@ -96,7 +100,7 @@ Result<Testbed::Restored> Testbed::restore(Client& reader, Blocks blocks) {
     return views.error();
   }
   if (views->size() < blocks.size()) {
-    return Error{ErrorCode::kRetry, "a restore of pinned blocks came back short"};
+    return came_back_short();
   }
   for (size_t index = 0; index < blocks.size(); ++index) {
     const ByteSpan bytes = (*views)[index].bytes();
@@ -115,6 +119,25 @@ Result<Duration> Testbed::restore_unseen(Blocks blocks) {
     return Error{ErrorCode::kRetry, "a block that should have been remote was a local hit"};
   }
   return restored->wait;
+}
+
+Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room) {
+  const std::vector<Key> keys = keys_of(blocks);
+  std::vector<Scatter> buffers;
+  for (const Block& block : blocks) {
+    buffers.push_back({room.subspan(buffers.size() * block.size, block.size)});
+  }
+  const Time start = Clock::now();
+  const Result<std::vector<size_t>> sizes = clients_[kReaderHost].restore_into(keys, buffers);
+  const Duration wait = Clock::now() - start;
+  if (!sizes || sizes->size() < blocks.size()) {
+    return sizes ? came_back_short() : sizes.error();
+  }
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    wrong_answers_ += (*sizes)[index] != blocks[index].size ||
+                      !is_payload(buffers[index][0], blocks[index].stamp);
+  }
+  return wait;
 }
 
 }  // namespace poolkv::bench

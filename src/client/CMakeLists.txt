@@ -1,8 +1,10 @@
-set(sources attachment.cc channel.cc client.cc commits.cc connection.cc deadline.cc errors.cc fork.cc
-            handshake.cc lease.cc local_hit.cc lookup.cc queue.cc reads.cc threads.cc writes.cc)
+set(sources attachment.cc channel.cc client.cc commits.cc connection.cc copier.cc deadline.cc
+            errors.cc fork.cc handshake.cc lease.cc local_hit.cc lookup.cc queue.cc reads.cc
+            threads.cc writes.cc)
 
 add_library(poolkv_client_objects OBJECT ${sources})
 target_link_libraries(poolkv_client_objects PRIVATE poolkv_pool)
+# A stub for a call to a library is one more cold page in a local hit.
 target_compile_options(poolkv_client_objects PRIVATE -fno-semantic-interposition -fno-plt)
 
 # For programs and modules that should need no library of ours when they run.

@@ -20,6 +20,26 @@ Call::~Call() {
   }
 }
 
+void Call::work_until_answered(const std::function<bool()>& work, Deadline& deadline) {
+  constexpr Duration kShortestPause = 100us;
+  constexpr Duration kLongestPause = 5ms;
+  Time idle_since = Clock::now();
+  deadline.wait([&](Duration longest) {
+    for (const Time until = Clock::now() + longest; Clock::now() < until;) {
+      Duration pause{};
+      if (work()) {
+        idle_since = Clock::now();
+      } else {
+        pause = std::clamp((Clock::now() - idle_since) / 4, kShortestPause, kLongestPause);
+      }
+      if (channel_->mailboxes_.wait(mailbox_, pause)) {
+        return true;
+      }
+    }
+    return false;
+  });
+}
+
 std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
   const pool::Mailboxes& mailboxes = channel_->mailboxes_;
   if (!deadline.wait([&](Duration longest) { return mailboxes.wait(mailbox_, longest); })) {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -30,6 +31,10 @@ class Call {
     Reply* reply = any ? std::get_if<Reply>(&*any) : nullptr;
     return reply != nullptr ? std::optional(std::move(*reply)) : std::nullopt;
   }
+
+  // Returns when `wait` would. Nothing announces `work`, so when it returns false it is tried again
+  // after a pause.
+  void work_until_answered(const std::function<bool()>& work, Deadline& deadline);
 
  private:
   std::optional<protocol::WorkerReply> wait_for_any(Deadline& deadline);

@@ -17,7 +17,7 @@ void Attachment::prefetch() const {
   __builtin_prefetch(segments_.data(), /*for writing*/ 1);
 }
 
-std::optional<View> Attachment::hit(const Digest& key) {
+std::optional<View> Attachment::peek(const Digest& key) {
   const GroupId shard = shard_of(key, settings_.shards);
   index_->prefetch(shard);
   const std::optional<pool::IndexEntry> entry =
@@ -25,9 +25,13 @@ std::optional<View> Attachment::hit(const Digest& key) {
   if (!entry) {
     return std::nullopt;
   }
-  std::optional<View> view = open_view(entry->slot, entry->extent, /*was_local=*/true);
+  return open_view(entry->slot, entry->extent, /*was_local=*/true);
+}
+
+std::optional<View> Attachment::hit(const Digest& key) {
+  std::optional<View> view = peek(key);
   if (view) {
-    leases_->record_hit(entry->slot);
+    leases_->record_hit(SlotId{view->slot_});
   }
   return view;
 }

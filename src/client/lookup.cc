@@ -77,7 +77,7 @@ bool take_results(Attachment& owner, const protocol::ReadDone& reply, std::span<
 
 // False if some findings are still open, and should be asked for again.
 bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
-               std::span<Finding> findings) {
+               const Meanwhile& meanwhile, std::span<Finding> findings) {
   std::vector<Digest> digests;
   std::vector<Finding*> asked;
   for (size_t i = 0; i < keys.size(); ++i) {
@@ -97,7 +97,11 @@ bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
   }
   protocol::Read request{
       .mode = mode_for(want), .budget_bytes = owner.budget_left(), .keys = digests};
-  const auto reply = owner.channel().ask<protocol::ReadDone>(std::move(request), deadline);
+  std::optional<Call> call = owner.channel().start(std::move(request), deadline);
+  if (call && meanwhile) {
+    call->work_until_answered([&] { return meanwhile(owner); }, deadline);
+  }
+  const auto reply = call ? call->wait<protocol::ReadDone>(deadline) : std::nullopt;
   if (reply) {
     return take_results(owner, *reply, digests, want, asked);
   }
@@ -113,7 +117,8 @@ bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
 
 }  // namespace
 
-std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline) {
+std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline,
+                             const Meanwhile& meanwhile) {
   std::vector<Finding> findings(keys.size());
   for (size_t i = 0; i < keys.size(); ++i) {
     if (const Result<> valid = check_key(keys[i]); !valid) {
@@ -121,7 +126,7 @@ std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadl
     }
   }
   Result<Visit> owner = connection.visit(deadline);
-  while (owner && !ask_owner(**owner, keys, want, deadline, findings)) {
+  while (owner && !ask_owner(**owner, keys, want, deadline, meanwhile, findings)) {
     owner->reset();
     owner = connection.visit(deadline);
   }

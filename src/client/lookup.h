@@ -21,8 +21,12 @@ struct Finding {
   bool is_present() const { return !error && status != protocol::ReadStatus::kMissing; }
 };
 
+// Something to do while the owner works on a request. False if there is nothing just now.
+using Meanwhile = std::function<bool(Attachment&)>;
+
 // For at most protocol::kMaxBatchKeys. Starts again with the next owner if this one ends.
-std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline);
+std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline,
+                             const Meanwhile& meanwhile = {});
 
 // The part of a batch, from `first` on, that fits one request.
 template <class T>
@@ -32,9 +36,10 @@ std::span<T> batch_at(std::span<T> all, size_t first) {
 
 // Calls `take` with the finding for each key, in order, until it returns false.
 template <class Take>
-void for_each_finding(Connection& connection, Keys keys, Want want, Deadline& deadline, Take take) {
+void for_each_finding(Connection& connection, Keys keys, Want want, Deadline& deadline, Take take,
+                      const Meanwhile& meanwhile = {}) {
   for (size_t first = 0; first < keys.size(); first += protocol::kMaxBatchKeys) {
-    for (Finding& finding : look_up(connection, batch_at(keys, first), want, deadline)) {
+    for (Finding& finding : look_up(connection, batch_at(keys, first), want, deadline, meanwhile)) {
       if (!take(finding)) {
         return;
       }

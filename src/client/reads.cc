@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "client/copier.h"
 #include "client/errors.h"
-#include "client/lookup.h"
 
 namespace poolkv {
 namespace {
@@ -30,33 +30,12 @@ Result<> check_end_of_prefix(const Finding& end, size_t length) {
   return {};
 }
 
-Result<size_t> copy_out(ByteSpan value, const Scatter& buffers) {
-  size_t room = 0;
-  for (const MutableByteSpan buffer : buffers) {
-    room += buffer.size();
+// Takes the finding, so that its view ends here.
+Result<std::optional<size_t>> copy_out(Finding finding, Copier& copier, size_t index) {
+  if (!finding.view && !copier.has_copied(index)) {
+    return finding.error ? Result<std::optional<size_t>>(*finding.error) : std::optional<size_t>();
   }
-  if (value.size() > room) {
-    return Error{ErrorCode::kInvalidArgument, "the value has " + std::to_string(value.size()) +
-                                                  " bytes, and its buffers only " +
-                                                  std::to_string(room) + "; give larger ones"};
-  }
-  ByteSpan rest = value;
-  for (const MutableByteSpan buffer : buffers) {
-    const ByteSpan piece = rest.first(std::min(rest.size(), buffer.size()));
-    std::ranges::copy(piece, buffer.begin());
-    rest = rest.subspan(piece.size());
-  }
-  return value.size();
-}
-
-Result<std::optional<size_t>> copy_out(Finding finding, const Scatter& buffers) {
-  if (finding.error) {
-    return *finding.error;
-  }
-  if (!finding.view) {
-    return std::optional<size_t>();
-  }
-  const Result<size_t> size = copy_out(finding.view->bytes(), buffers);
+  const Result<size_t> size = copier.copy(index, finding.view);
   if (!size) {
     return size.error();
   }
@@ -136,25 +115,27 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
   verdict = verdict ? check_keys(keys) : verdict;
   Deadline deadline(timeout);
   std::vector<size_t> sizes;
+  Copier copier(keys, buffers);
   for (bool over_budget = true; verdict && over_budget;) {
     const size_t first = sizes.size();
     over_budget = false;
-    for_each_finding(*connection_, keys.subspan(first), Want::kPrefix, deadline,
-                     [&](Finding& found) {
-                       if (!found.view) {
-                         over_budget = found.status == ReadStatus::kOverBudget &&
-                                       (sizes.size() > first || deadline.pause());
-                         verdict = over_budget ? verdict : check_end_of_prefix(found, sizes.size());
-                         return false;
-                       }
-                       const auto size = copy_out(std::move(found), buffers[sizes.size()]);
-                       if (size) {
-                         sizes.push_back(**size);
-                       } else {
-                         verdict = size.error();
-                       }
-                       return size.ok();
-                     });
+    const auto take = [&](Finding& found) {
+      if (!found.view && !copier.has_copied(sizes.size())) {
+        over_budget =
+            found.status == ReadStatus::kOverBudget && (sizes.size() > first || deadline.pause());
+        verdict = over_budget ? verdict : check_end_of_prefix(found, sizes.size());
+        return false;
+      }
+      const auto size = copy_out(std::move(found), copier, sizes.size());
+      if (size) {
+        sizes.push_back(**size);
+      } else {
+        verdict = size.error();
+      }
+      return size.ok();
+    };
+    for_each_finding(*connection_, keys.subspan(first), Want::kPrefix, deadline, take,
+                     getenv("LATE") ? Meanwhile() : copier.meanwhile());
   }
   if (!verdict) {
     return verdict.error();
@@ -172,19 +153,22 @@ std::vector<Result<std::optional<size_t>>> Client::get_many_into(Keys keys,
     return results;
   }
   Deadline deadline(timeout);
+  Copier copier(keys, buffers);
   std::vector<size_t> waiting(keys.size());
   std::iota(waiting.begin(), waiting.end(), 0);
   for (bool again = true; again;) {
     const std::vector<size_t> round = std::exchange(waiting, {});
     auto index = round.begin();
-    for_each_finding(*connection_, pick(keys, round), Want::kEach, deadline, [&](Finding& found) {
-      if (found.status == ReadStatus::kOverBudget) {
+    const auto take = [&](Finding& found) {
+      if (found.status == ReadStatus::kOverBudget && !copier.has_copied(*index)) {
         waiting.push_back(*index);
       }
-      results[*index] = copy_out(std::move(found), buffers[*index]);
+      results[*index] = copy_out(std::move(found), copier, *index);
       ++index;
       return true;
-    });
+    };
+    for_each_finding(*connection_, pick(keys, round), Want::kEach, deadline, take,
+                     copier.meanwhile());
     again = !waiting.empty() && (waiting.size() < round.size() || deadline.pause());
   }
   return results;

@@ -107,6 +107,28 @@ TEST_F(Calls, ViewsStopAtTheBudgetButCopiesGoOn) {
   EXPECT_EQ(owner_->leased(), 0);
 }
 
+TEST_F(Calls, CopiesBeginBeforeTheOwnerHasAnsweredForEveryKey) {
+  const Chain chain("block", 12, kBlock);
+  std::vector<Bytes> copies(chain.keys.size(), Bytes(kBlock));
+  std::vector<Scatter> buffers;
+  for (Bytes& copy : copies) {
+    buffers.push_back({copy});
+  }
+  owner_->stall();
+  size_t stored = 0;
+  // The call itself lets three blocks arrive, one at a time, and then gives up on the owner.
+  const Interruptible arrivals([&] {
+    if (stored < 3) {
+      EXPECT_TRUE(owner_->store(chain.keys[stored], chain.blocks[stored]));
+      ++stored;
+      return false;
+    }
+    return true;
+  });
+  EXPECT_EQ(client_.restore_into(chain.keys, buffers, kPatience)->size(), 3);
+  EXPECT_TRUE(std::ranges::equal(std::span(copies).first(3), std::span(chain.values).first(3)));
+}
+
 TEST_F(Calls, BatchesMayBeLongerThanARequest) {
   owner_.emplace(socket_, LoneOwner::Options{.slot_bytes = 8 * kKiB});
   const Chain chain("block", 2500, 10);
