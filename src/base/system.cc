@@ -1,8 +1,10 @@
 #include "base/system.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -31,6 +33,11 @@ void allow_many_descriptors() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // Each time that the kernel doubles the table of a process with threads, whichever of them opens
+  // a file waits for tens of milliseconds. So it is grown once, now.
+  constexpr rlim_t kMostExpected = 65536;
+  const Fd any(open("/", O_PATH | O_CLOEXEC));
+  const Fd last(fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kMostExpected) - 1));
 }
 
 uint64_t entropy() {

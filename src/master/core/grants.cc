@@ -1,6 +1,11 @@
 #include "master/core/grants.h"
 
 namespace poolkv::master {
+namespace {
+
+constexpr uint64_t kPutsInAStretch = 8;
+
+}  // namespace
 
 // Each holder is the root of a tree, with one child, and each cache has two children. A reader's
 // second source is its parent's sibling, so that using it makes no way longer.
@@ -16,8 +21,8 @@ protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owne
   const auto holders = protocol::named(record.holders);
   const size_t roots = holders.size();
   if (place < roots) {
-    // Different keys start at different holders, so that a restore draws on all of them.
-    const size_t first = place + record.value.key.high % roots;
+    // A long restore draws on all the holders, but blocks that were saved together share a link.
+    const size_t first = place + record.value.id.sequence / kPutsInAStretch % roots;
     return {holders[first % roots], holders[(first + 1) % roots]};
   }
   const size_t parent = (place - roots) / 2;
