@@ -51,5 +51,16 @@ TEST_F(LineTest, ALineThatStaysLongIsAnOverloadUntilItIsShort) {
   EXPECT_FALSE(line_.is_overloaded());
 }
 
+TEST_F(LineTest, TurnsShrinkWhileRoundsAreSlowAndThenGrowBack) {
+  add(100 * kTurn);
+  for (const Duration round : {100ms, 10ms}) {
+    for (int count = 0; count < 20; ++count) {
+      serve_after(round);
+    }
+    EXPECT_EQ(line_.take_turn(now_ += round).size(), round == 10ms ? kTurn : 1);
+    served_ = added_ - line_.size();
+  }
+}
+
 }  // namespace
 }  // namespace poolkv::master

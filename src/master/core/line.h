@@ -16,7 +16,7 @@ struct Request {
 // renewals and consensus ever wait behind more than one turn.
 class Line {
  public:
-  explicit Line(size_t turn) : turn_(turn) {}
+  explicit Line(size_t longest_turn) : longest_turn_(longest_turn), turn_(longest_turn) {}
 
   size_t size() const { return requests_.size() - served_; }
   // A burst is no overload. A long line that has not been cleared for a while is.
@@ -29,9 +29,13 @@ class Line {
  private:
   static constexpr size_t kTurnsInOverload = 3;
 
-  const size_t turn_;
+  void fit_turn(Duration round);
+
+  const size_t longest_turn_;
+  size_t turn_;
   std::vector<Request> requests_;
   size_t served_ = 0;
+  Time last_turn_;
   Time last_cleared_;
   bool is_standing_ = false;
 };
