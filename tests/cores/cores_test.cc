@@ -46,6 +46,15 @@ TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
   }
 }
 
+TEST(Hits, AreCollectedBeforeAnyRoomIsTaken) {
+  Rig rig;
+  rig.hits(0).push_back(SlotId{0});
+  const Time before_any_chore = rig.now() + 1us;
+  rig.owner(0).on_request(WorkerId{100}, protocol::Reserve{{}, rig.now() + 1s, {kBlock}},
+                          before_any_chore);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).local_hits, 1);
+}
+
 TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
   Rig rig;
   Random random(1);

@@ -79,6 +79,10 @@ bool Copies::has_current_grant(const Copy& copy) const {
 }
 
 bool Copies::allocate(Copy& copy) {
+  // A cached copy that is dropped now would take the news of its hits with it.
+  if (std::exchange(allocated_at_, context_.now) != context_.now) {
+    collect_hits();
+  }
   copy.tenure = copy.role == Role::kCached ? Tenure::kCached : Tenure::kPending;
   copy.extent = space_.allocate(copy.slot, copy.value.size, copy.tenure, context_.now);
   refresh(copy);
@@ -154,6 +158,17 @@ void Copies::note_read(Copy& copy, bool tell_holders) {
   if (tell_holders && context_.now >= copy.quiet_until && has_current_grant(copy)) {
     copy.quiet_until = context_.now + space_.touch_interval();
     links_.send_lazily(context_.shard_of(copy.value.key), protocol::Touch{copy.value.key});
+  }
+}
+
+void Copies::collect_hits() {
+  hits_.clear();
+  context_.shelf.collect_hits(hits_);
+  for (const SlotId slot : hits_) {
+    if (const Hold copy = at(slot); copy && copy->published) {
+      ++context_.counters.local_hits;
+      note_read(*copy, true);
+    }
   }
 }
 

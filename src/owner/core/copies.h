@@ -46,6 +46,8 @@ class Copies : private Tenants {
 
   // Counts a read for eviction. With `tell_holders`, on the value's other holders too.
   void note_read(Copy& copy, bool tell_holders);
+  // Passes the workers' local hits on to Space, and to the values' other holders.
+  void collect_hits();
 
   // Frees what nobody needs any more.
   void sweep();
@@ -76,6 +78,8 @@ class Copies : private Tenants {
 
   std::vector<SlotId> review_;
   std::vector<SlotId> leased_;
+  std::vector<SlotId> hits_;
+  Time allocated_at_;
   std::vector<protocol::Forget> forgotten_;
 };
 

@@ -30,17 +30,6 @@ void Evictor::poll() {
   }
 }
 
-void Evictor::collect_hits() {
-  hits_.clear();
-  context_.shelf.collect_hits(hits_);
-  for (const SlotId slot : hits_) {
-    if (const Hold copy = copies_.at(slot); copy && copy->published) {
-      ++context_.counters.local_hits;
-      copies_.note_read(*copy, true);
-    }
-  }
-}
-
 void Evictor::on_moved(const Move& move) {
   const Hold copy = std::exchange(moving_, {});
   copies_.space().finish_move(move, copies_.relocate(*copy, move.to));

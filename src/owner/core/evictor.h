@@ -14,8 +14,6 @@ class Evictor {
       : context_(context), links_(links), copies_(copies) {}
 
   void poll();
-  // Passes the workers' local hits on to Space, and to the values' other holders.
-  void collect_hits();
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
@@ -31,7 +29,6 @@ class Evictor {
   // An eviction rides with other traffic, unless its room is wanted before it is done.
   std::map<WriteId, GroupId> unhurried_;
   Hold moving_;
-  std::vector<SlotId> hits_;
 };
 
 }  // namespace poolkv::owner

@@ -218,7 +218,7 @@ void Owner::do_chores() {
     lookups_.drop_expired();
     copies_.space().go_by(agreed_worths(fleet_.candidates()));
   }
-  evictor_.collect_hits();
+  copies_.collect_hits();
   copies_.sweep_leased();
   auditor_.step();
 }

@@ -80,7 +80,12 @@ void Puts::look_first(Put& put) {
   const Time deadline = context_.now + kLongestLook;
   put.reminder = context_.alarms.set(deadline, [go_on] { go_on(false); });
   lookups_.ask({.key = put.commit.value.key, .is_use = true}, deadline,
-               [go_on](const Answer& answer) { go_on(answer.found && !answer.found->degraded); });
+               [this, go_on](const Answer& answer) {
+                 if (answer.copy) {
+                   copies_.note_read(*answer.copy, false);
+                 }
+                 go_on(answer.found && !answer.found->degraded);
+               });
 }
 
 void Puts::place(Put& put, Run& run) {
