@@ -63,8 +63,9 @@ struct Abort {
 struct Evict {
   Digest key;
   WriteId value;
-  uint8_t uses = 0;     // Remembered for the key's next put.
-  Incarnation asker{};  // Hears of the eviction at once, since it needs the room.
+  uint8_t uses = 0;      // Remembered for the key's next put.
+  Incarnation asker{};   // Hears of the eviction at once, since it needs the room.
+  bool is_cold = false;  // The asker has heard of no read for twice kTouchUnderWay.
 };
 
 // Confirms the epoch's first `revocations` revocations.
@@ -137,6 +138,11 @@ struct Released {
   WriteId value;
 };
 
+// The value was read while its Evict was on the way, so it stays.
+struct Spared {
+  WriteId value;
+};
+
 // The value has ended for good: stop serving it, confirm, and free it when no lease is left.
 struct Revoke {
   WriteId value;
@@ -158,7 +164,7 @@ struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Delayed>
+               Repair, Touch, Delayed, Spared>
       body;
 };
 

@@ -16,6 +16,8 @@ inline constexpr Duration kLongestGap = 50ms;
 
 // A leader tells a value's holders of its reads no more often than this.
 inline constexpr Duration kTouchInterval = 20ms;
+// News of a read may be this long on its way, as it waits for other messages to ride with.
+inline constexpr Duration kTouchUnderWay = 100ms;
 
 // An owner that has not reported for this long is silent, and is routed around.
 inline constexpr Duration kSilentAfter = 1500ms;

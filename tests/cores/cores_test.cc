@@ -55,6 +55,23 @@ TEST(Hits, AreCollectedBeforeAnyRoomIsTaken) {
   EXPECT_EQ(rig.owner(0).report(rig.now()).local_hits, 1);
 }
 
+TEST(Eviction, SparesAColdValueThatWasReadMeanwhile) {
+  for (const bool is_cold : {true, false}) {
+    Rig rig;
+    const owner::Copy copy = rig.owner(0).copies().by_slot().front();
+    const Incarnation self = copy.value.id.writer;
+    const auto send = [&](const owner::MasterLinks::Request& body) {
+      const protocol::ShardRequest request{shard_of(copy.value.key, 2), self, copy.grant, body};
+      EXPECT_TRUE(rig.master().on_batch(LinkId{1}, encode(protocol::ToMaster{request}), rig.now()));
+      rig.pass(50ms);
+    };
+    send(protocol::Touch{copy.value.key});
+    send(protocol::Evict{copy.value.key, copy.value.id, 1, self, is_cold});
+    rig.pass(200ms);
+    EXPECT_EQ(rig.owner(0).copies().peek(copy.value.id) != nullptr, is_cold);
+  }
+}
+
 TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
   Rig rig;
   Random random(1);

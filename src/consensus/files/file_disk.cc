@@ -9,7 +9,7 @@ namespace poolkv::consensus {
 namespace {
 
 // Raise it with every change to what is on disk: records, log entries or snapshots.
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 struct Label {
   uint32_t version = 0;

@@ -13,17 +13,23 @@ class RecentTouches {
  public:
   bool is_news(const Digest& key, Time now) {
     Entry& entry = entries_[key.low % entries_.size()];
-    if (entry.key == key.high && now < entry.quiet_until) {
+    if (entry.key == key.high && now - entry.passed_on < protocol::kTouchInterval) {
       return false;
     }
-    entry = {key.high, now + protocol::kTouchInterval};
+    entry = {key.high, now};
     return true;
+  }
+
+  // Whether the key's holders may not have heard yet. In a busy shard it is soon forgotten.
+  bool is_under_way(const Digest& key, Time now) const {
+    const Entry& entry = entries_[key.low % entries_.size()];
+    return entry.key == key.high && now - entry.passed_on < protocol::kTouchUnderWay;
   }
 
  private:
   struct Entry {
     uint64_t key = 0;
-    Time quiet_until;
+    Time passed_on;
   };
 
   std::array<Entry, 256> entries_{};

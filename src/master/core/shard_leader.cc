@@ -99,6 +99,9 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
   } else if (record->pinned) {
     // The owner missed the pin. A decision about no write brings it the record.
     ask({.key = evict.key, .asker = owner, .about = protocol::Decided{}}, now);
+  } else if (evict.is_cold && touches_.is_under_way(evict.key, now)) {
+    // No mere chance: to save a broken chain again takes room, and the rest of it is the oldest.
+    leases_.send(owner, protocol::Spared{evict.value});
   } else {
     proposals_.add(evict);  // It rides with the next round.
   }

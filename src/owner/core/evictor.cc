@@ -1,5 +1,7 @@
 #include "owner/core/evictor.h"
 
+#include "protocol/timing.h"
+
 namespace poolkv::owner {
 
 void Evictor::poll() {
@@ -12,8 +14,9 @@ void Evictor::poll() {
     ++context_.counters.evictions;
     const GroupId shard = context_.shard_of(copy->value.key);
     unhurried_[copy->value.id] = shard;
+    const bool is_cold = context_.now - space.last_used(*victim) > 2 * protocol::kTouchUnderWay;
     links_.send_lazily(shard, protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim),
-                                              context_.self});
+                                              context_.self, is_cold});
   }
   if (space.is_pressed()) {
     for (const auto& [value, shard] : std::exchange(unhurried_, {})) {
@@ -38,6 +41,14 @@ void Evictor::on_moved(const Move& move) {
 void Evictor::on_gone(WriteId value) {
   asked_.erase(value);
   unhurried_.erase(value);
+}
+
+void Evictor::on_spared(WriteId value) {
+  on_gone(value);
+  if (const Hold copy = copies_.find(value); copy && std::exchange(copy->evicting, false)) {
+    copies_.note_read(*copy, false);
+    copies_.refresh(*copy);
+  }
 }
 
 void Evictor::on_cut_off(GroupId shard) {

@@ -18,6 +18,7 @@ class Evictor {
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
   void on_gone(WriteId value);
+  void on_spared(WriteId value);
   // The evictions asked of this shard may be lost, so room must be found elsewhere.
   void on_cut_off(GroupId shard);
 

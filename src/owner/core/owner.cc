@@ -68,6 +68,7 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
           auditor_.keep_as_cache(*copy, Role::kSaved);
         }
       },
+      [&](const protocol::Spared& spared) { evictor_.on_spared(spared.value); },
       [&](const protocol::Revoke& revoke) { on_revoked(shard, revoke.value); },
       [&](const protocol::Hurry&) { links_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },

@@ -35,6 +35,8 @@ void Reads::start(WorkerId worker, const protocol::Read& request) {
     Item& item = read.items[index];
     if (request.mode != ReadMode::kProbe && (item.copy = copies_.granted(request.keys[index]))) {
       item.stage = Stage::kFound;
+      // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
+      copies_.note_read(*item.copy, true);
     } else {
       ask({id, index});
     }

@@ -19,6 +19,7 @@ class Ranking {
   void reset(SlotId slot);
   void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
   void touch(SlotId slot, Time now);
+  Time last_used(SlotId slot) const { return entries_[slot].used.value_or(Time{}); }
   uint8_t uses(SlotId slot) const { return entries_[slot].uses; }
 
   // A value that leaves and enters again keeps its age.

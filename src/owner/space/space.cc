@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "owner/space/fitting.h"
 
 namespace poolkv::owner {
 namespace {
 
 // Bounds on the work of one call.
 constexpr int kPlacesToTry = 64;
-constexpr int kSparesToTry = 8;
 constexpr int kVictimsToTry = 16;
 constexpr size_t kMostAsked = 2048;
 constexpr size_t kBusyPerPoll = 2;
@@ -66,7 +66,7 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, Tenure tenure,
 std::optional<uint64_t> Space::make_hole(uint64_t size, Tenure tenure, Time now) {
   bool reviewed = false;
   for (int tries = 0; tries < kPlacesToTry; ++tries) {
-    if (const auto offset = choose_place(size, tenure)) {
+    if (const auto offset = choose_place(size, tenure, blocks_, reserve_, clearing_)) {
       if (blocks_.empty_out({*offset, *offset + size}, now)) {
         return offset;
       }
@@ -80,33 +80,6 @@ std::optional<uint64_t> Space::make_hole(uint64_t size, Tenure tenure, Time now)
     }
   }
   return std::nullopt;
-}
-
-std::optional<uint64_t> Space::choose_place(uint64_t size, Tenure tenure) const {
-  const Layout& layout = blocks_.layout();
-  const auto is_open = [&](Range room) { return !clearing_.claims(room, size); };
-  // A cached block leaves a room as large as it was, so it may as well spare the other cached ones.
-  // A block that stays takes the tightest room, unless there is plenty of empty space.
-  if (tenure == Tenure::kCached || layout.holes().bytes() > 2 * reserve_.bytes()) {
-    if (const auto hole = layout.holes().best_fit(size, is_open)) {
-      return hole->begin;
-    }
-  }
-  if (tenure == Tenure::kCached) {
-    auto spare = blocks_.oldest(Standing::kSpare);
-    for (int tries = 0; spare && tries < kSparesToTry; ++tries) {
-      const uint64_t offset = blocks_[*spare].offset;
-      const Range room = *layout.rooms().containing(offset);
-      if (room.size() >= size && is_open(room)) {
-        const auto hole_below = layout.holes().containing(offset - 1);
-        const uint64_t begin = hole_below ? hole_below->begin : offset;
-        return std::clamp(begin, room.begin, room.end - size);
-      }
-      spare = blocks_.next_oldest(*spare);
-    }
-  }
-  const auto room = layout.rooms().best_fit(size, is_open);
-  return room ? std::optional(room->begin) : std::nullopt;
 }
 
 void Space::release(SlotId slot) {

@@ -38,6 +38,7 @@ class Space {
   void touch(SlotId slot, Time now);
   // What the key's next put should get as `past_uses`: at least 1, and at most 7.
   uint8_t uses(SlotId slot) const;
+  Time last_used(SlotId slot) const { return ranking_.last_used(slot); }
   // How often a value's holders should hear that it is being read.
   Duration touch_interval() const;
   // The worths that the fleet has agreed on, from those in each owner's `load`.
@@ -62,7 +63,6 @@ class Space {
 
  private:
   std::optional<uint64_t> make_hole(uint64_t size, Tenure tenure, Time now);
-  std::optional<uint64_t> choose_place(uint64_t size, Tenure tenure) const;
   void set_standing(SlotId slot, Standing standing, Time now);
 
   void review(Time now);

@@ -1,0 +1,40 @@
+#include "owner/space/fitting.h"
+
+#include <algorithm>
+
+namespace poolkv::owner {
+namespace {
+
+constexpr int kSparesToTry = 8;
+
+}  // namespace
+
+std::optional<uint64_t> choose_place(uint64_t size, Tenure tenure, const Blocks& blocks,
+                                     const Reserve& reserve, const Clearing& clearing) {
+  const Layout& layout = blocks.layout();
+  const auto is_open = [&](Range room) { return !clearing.claims(room, size); };
+  // A cached block leaves a room as large as it was, so it may as well spare the other cached ones.
+  // A block that stays takes the tightest room, unless there is plenty of empty space.
+  if (tenure == Tenure::kCached || layout.holes().bytes() > 2 * reserve.bytes()) {
+    if (const auto hole = layout.holes().best_fit(size, is_open)) {
+      return hole->begin;
+    }
+  }
+  if (tenure == Tenure::kCached) {
+    auto spare = blocks.oldest(Standing::kSpare);
+    for (int tries = 0; spare && tries < kSparesToTry; ++tries) {
+      const uint64_t offset = blocks[*spare].offset;
+      const Range room = *layout.rooms().containing(offset);
+      if (room.size() >= size && is_open(room)) {
+        const auto hole_below = layout.holes().containing(offset - 1);
+        const uint64_t begin = hole_below ? hole_below->begin : offset;
+        return std::clamp(begin, room.begin, room.end - size);
+      }
+      spare = blocks.next_oldest(*spare);
+    }
+  }
+  const auto room = layout.rooms().best_fit(size, is_open);
+  return room ? std::optional(room->begin) : std::nullopt;
+}
+
+}  // namespace poolkv::owner
