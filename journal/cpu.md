@@ -30,4 +30,5 @@ monitor only preempts long goroutines and takes idle processors back, and neithe
 evictions that nobody awaited ride with the next commit of any shard, for up to 10 ms. On the
 conversation trace the masters then took 2.1 cores at load 90, against 1.9 at load 70 without it. The
 two were never run at the same load, the gain looked like 2% of the whole at best, and it delays room
-that a fetch may soon want. It was not committed.
+that a fetch may soon want. It was not committed then; [counting wake-ups](wake-ups.md) later
+showed its worth.

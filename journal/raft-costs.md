@@ -35,7 +35,7 @@ alternating runs:
 Over 48 shards, a shard seldom has a second entry ready before its first commits, so there is
 nothing to merge. It was taken out. What is left is mostly system calls: a master makes a round as
 soon as it can, and batches only as much as arrives meanwhile. Pacing the whole master's rounds
-would trade latency for CPU, and has not been tried.
+trades much latency for little CPU: see [wake-ups.md](wake-ups.md).
 
 ## A leader's own disk
 

@@ -26,3 +26,8 @@ in µs, three runs:
 Stripes cost about an eighth of the work per core, and take a quarter off the p99, which is the
 number that matters. Two stripes for 1 MiB gained nothing on that machine, though on another they take
 a bare copy from 320 to 220 µs.
+
+**Blocks in company.** A restore of many blocks has several sources already, so a link now takes up
+to 3 MiB of them before a stripe is used. A lone block is cut as before. At 4 MiB, beside a cluster
+with 2 on the same VM, `chat` got 0.96 GB per core-second against 0.93, twice, at the same p99; its
+large restores took a tenth longer at p50. That trial also asked one holder for neighbouring blocks.

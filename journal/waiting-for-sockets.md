@@ -24,7 +24,7 @@ io_uring saves system calls, and they were never the cost: an idle one takes 1 Â
 moves to the least busy thread, for two more `epoll_ctl` calls. Threads start when first needed.
 
 **Short time slices.** Since Linux 6.12 a thread may ask for short slices, without privilege, and then
-takes a busy core when it wakes. The gateway, the masters' loops and the reading lanes do. The gain is
+takes a busy core when it wakes. The owners' and the masters' loops and the reading lanes do. The gain is
 small: behind large restores a small get's p50 was 1,001, 968 and 1,069 Âµs with them and 1,232,
 1,134 and 1,224 without (`no-slices`), and its p99 3.5, 3.1 and 4.3 ms against 4.1, 3.7 and 4.1.
 `chat`, with cores to spare, showed no difference.
