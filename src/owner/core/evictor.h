@@ -14,12 +14,11 @@ class Evictor {
       : context_(context), links_(links), copies_(copies) {}
 
   void poll();
-  // Passes the workers' local hits on to Space, and to the values' other holders.
-  void collect_hits();
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
   void on_gone(WriteId value);
+  void on_spared(WriteId value);
   // The evictions asked of this shard may be lost, so room must be found elsewhere.
   void on_cut_off(GroupId shard);
 
@@ -31,7 +30,6 @@ class Evictor {
   // An eviction rides with other traffic, unless its room is wanted before it is done.
   std::map<WriteId, GroupId> unhurried_;
   Hold moving_;
-  std::vector<SlotId> hits_;
 };
 
 }  // namespace poolkv::owner

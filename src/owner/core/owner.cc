@@ -68,6 +68,7 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
           auditor_.keep_as_cache(*copy, Role::kSaved);
         }
       },
+      [&](const protocol::Spared& spared) { evictor_.on_spared(spared.value); },
       [&](const protocol::Revoke& revoke) { on_revoked(shard, revoke.value); },
       [&](const protocol::Hurry&) { links_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
@@ -218,7 +219,7 @@ void Owner::do_chores() {
     lookups_.drop_expired();
     copies_.space().go_by(agreed_worths(fleet_.candidates()));
   }
-  evictor_.collect_hits();
+  copies_.collect_hits();
   copies_.sweep_leased();
   auditor_.step();
 }
