@@ -90,7 +90,6 @@ class LocalCommand final : public Command {
     std::vector<HitRun> runs;
     const auto length = std::chrono::duration_cast<Duration>(seconds_ * 1.0s);
     for (const uint64_t size : kBlockSizes) {
-      if (getenv("BIG") && size < kMiB) continue;
       const uint32_t many = std::clamp<uint64_t>(pool_bytes_ / 4 / size, 1, kMostKeys);
       runs.push_back({socket_, workers_, size, 1, length, rate_});
       runs.push_back({socket_, workers_, size, many, length, rate_});

@@ -153,9 +153,6 @@ Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samp
   const uint32_t fewer = std::max(samples / 4, 1U);
   for (const Case& what : {Case{256 * kKiB, 1, samples}, Case{kMiB, 1, samples},
                            Case{8 * kMiB, 1, fewer}, Case{kMiB, 32, fewer}}) {
-    if (getenv("BIG") && what.bytes() < 8 * kMiB) {
-      continue;
-    }
     const auto untimed = std::make_unique<Timings>();
     const auto timings = std::make_unique<Timings>();
     const Case warm_up{what.block_bytes, what.blocks, std::min(kUntimedSamples, samples)};

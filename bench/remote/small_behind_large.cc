@@ -156,7 +156,7 @@ Result<> measure_small_behind_large(Testbed& testbed, uint32_t samples, Report& 
   }
   testbed.remove(*chains);
   const auto figures = std::make_unique<Figures>();
-  Result<> timed = time_behind_repair(testbed, getenv("NOREPAIR") ? 0 : samples / 2, *figures);
+  Result<> timed = time_behind_repair(testbed, samples / 2, *figures);
   add_row("repair", *figures, quiet_p99, report);
   return timed;
 }

@@ -23,11 +23,13 @@ struct Attributes {
 
 }  // namespace
 
-void set_time_slice(Duration slice) {
+void set_time_slice(Duration slice, Waking waking) {
   Attributes attributes{};
-  // Any other policy is the operator's choice.
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) == 0 &&
+  // Any other policy is the operator's choice. The first thread is asked, since this one has the
+  // policy of whichever started it.
+  if (syscall(SYS_sched_getattr, getpid(), &attributes, sizeof attributes, 0) == 0 &&
       attributes.policy == SCHED_NORMAL) {
+    attributes.policy = waking == Waking::kInTurn ? SCHED_BATCH : SCHED_NORMAL;
     attributes.runtime = slice.count();
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }

@@ -9,11 +9,15 @@ namespace poolkv {
 // For a thread whose work is brief, and that somebody always waits for.
 inline constexpr Duration kBriefSlice = 200us;
 
+// Whether a thread may take the core of a running one as it wakes. That is often its waker, which
+// has others yet to wake.
+enum class Waking : uint8_t { kAtOnce, kInTurn };
+
 // Asks for the calling thread, and those that it starts, to run in slices of this length. Where
 // every core is busy, a thread that wakes then takes one from a thread with longer slices, and does
 // not wait milliseconds for it. Its share of the cores stays the same, so this needs no privilege.
 // Linux ignores it before 6.12.
-void set_time_slice(Duration slice);
+void set_time_slice(Duration slice, Waking waking = Waking::kAtOnce);
 
 // Keeps the core for up to `longest`, unless another thread wants it. False if that was in vain.
 template <class Condition>

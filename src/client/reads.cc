@@ -135,7 +135,7 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
       return size.ok();
     };
     for_each_finding(*connection_, keys.subspan(first), Want::kPrefix, deadline, take,
-                     getenv("LATE") ? Meanwhile() : copier.meanwhile());
+                     copier.meanwhile());
   }
   if (!verdict) {
     return verdict.error();

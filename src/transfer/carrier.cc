@@ -2,12 +2,10 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/resource.h>
 
 #include <csignal>
 
 #include "base/check.h"
-#include "base/scheduling.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -77,14 +75,7 @@ void Carrier::start_locked() {
 
 void Carrier::work() {
   pthread_setname_np(pthread_self(), name_);
-  set_time_slice(manners_.time_slice);
-  if (manners_.time_slice >= 1ms) {
-    if (getenv("SLICE")) set_time_slice(atoi(getenv("SLICE")) * 1us);
-    if (getenv("NICE")) setpriority(PRIO_PROCESS, gettid(), atoi(getenv("NICE")));
-    sched_param none{};
-    if (getenv("BATCH")) sched_setscheduler(0, SCHED_BATCH, &none);
-    if (getenv("IDLE")) sched_setscheduler(0, SCHED_IDLE, &none);
-  }
+  set_time_slice(manners_.time_slice, manners_.waking);
   block_broken_pipes();
   for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
     epoll_event event{};

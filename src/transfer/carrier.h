@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/clock.h"
+#include "base/scheduling.h"
 #include "base/system.h"
 
 namespace poolkv::transfer {
@@ -18,6 +18,7 @@ namespace poolkv::transfer {
 // How a carrier shares its core.
 struct Manners {
   Duration time_slice{};
+  Waking waking{};
   Duration spin{};
 };
 

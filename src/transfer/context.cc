@@ -10,14 +10,18 @@
 namespace poolkv::transfer {
 namespace {
 
-unsigned crew_size(const TcpOptions& options, int cores_for_each) {
+// Work that is spread over n links takes a few more, one for each source's remainder. Without
+// `spare` threads for those, the last block waits for a thread that has two.
+Crew make_crew(const char* name, const TcpOptions& options, int cores_for_each, bool spare,
+               Manners manners) {
   if (options.threads != 0) {
-    return options.threads;
+    return {name, options.threads, options.threads, manners};
   }
   cpu_set_t cores;
   CPU_ZERO(&cores);
   sched_getaffinity(0, sizeof cores, &cores);
-  return std::max(std::min(CPU_COUNT(&cores), 32) / cores_for_each, 2);
+  const unsigned width = std::max(std::min(CPU_COUNT(&cores), 32) / cores_for_each, 2);
+  return {name, width, spare ? 2 * width : width, manners};
 }
 
 }  // namespace
@@ -26,9 +30,10 @@ Context::Context(std::vector<Segment> pool, TransportEvents& events, const TcpOp
     : events(events),
       options(options),
       pool_(std::move(pool)),
-      small_reads_("small-reads", crew_size(options, 8), {2 * kBriefSlice, options.spin}),
-      large_reads_("large-reads", crew_size(options, 2) * (getenv("CREW") ? 2 : 1), {1ms}),
-      background_("saves-repair", crew_size(options, 4), {3ms}) {}
+      small_reads_(make_crew("small-reads", options, 8, /*spare=*/false,
+                             {2 * kBriefSlice, Waking::kAtOnce, options.spin})),
+      large_reads_(make_crew("large-reads", options, 2, /*spare=*/true, {1ms, Waking::kInTurn})),
+      background_(make_crew("saves-repair", options, 4, /*spare=*/false, {3ms, Waking::kInTurn})) {}
 
 PoolRange Context::locate(Extent extent) const {
   if (extent.size == 0) {

@@ -39,6 +39,7 @@ class Context {
   std::atomic<uint64_t> bytes_sent = 0;
   std::atomic<uint64_t> bytes_received = 0;
   std::atomic<uint64_t> silent_sources = 0;
+  std::atomic<uint64_t> rationed_pieces = 0;
   std::atomic<uint64_t> protocol_errors = 0;
 
  private:

@@ -11,13 +11,14 @@ namespace poolkv::transfer {
 // Thread-safe.
 class Crew {
  public:
-  Crew(const char* name, unsigned size, Manners manners) {
+  Crew(const char* name, unsigned width, unsigned size, Manners manners) : width_(width) {
     while (carriers_.size() < size) {
       carriers_.emplace_back(name, manners);
     }
   }
 
-  unsigned size() const { return carriers_.size(); }
+  // How many links the work should be spread over.
+  unsigned width() const { return width_; }
 
   Carrier& first() { return carriers_.front(); }
   Carrier& next_in_turn() { return carriers_[++turns_ % carriers_.size()]; }
@@ -29,6 +30,7 @@ class Crew {
   void stop() { std::ranges::for_each(carriers_, &Carrier::stop); }
 
  private:
+  const unsigned width_;
   std::deque<Carrier> carriers_;
   std::atomic<unsigned> turns_ = 0;
 };

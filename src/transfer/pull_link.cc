@@ -137,10 +137,6 @@ void PullLink::take_abandoned() {
 
 Link::Next PullLink::read_replies() {
   for (size_t moved = 0; moved < kBytesPerTurn;) {
-    static const bool yields = getenv("YIELD");
-    static thread_local size_t since = 0;
-    if (yields && moved > since && moved - since >= kBytesPerRead) { sched_yield(); since = moved; }
-    if (moved == 0) since = 0;
     const auto receipt = receipts_.find(chunk_ask_);
     MutableByteSpan body;
     if (chunk_left_ > 0) {

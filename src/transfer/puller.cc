@@ -189,10 +189,9 @@ void Puller::ask_next_piece(Progress& progress, Time now) {
   Source& source = *progress.source;
   const uint64_t ration = lane.ration.size(now);
   const uint64_t at_once = std::min(lane.bytes_wanted, ration);
-  const uint64_t share =
-      link_share(std::min<uint64_t>(pull.value.size, at_once), at_once, pull.urgency,
-                 context_.crew(pull.urgency).size() /
-                     (pull.urgency == Urgency::kLargeRead && getenv("CREW") ? 2 : 1));
+  const uint64_t share = link_share(std::min<uint64_t>(pull.value.size, at_once), at_once,
+                                    pull.urgency, context_.crew(pull.urgency).width());
+  context_.rationed_pieces += ration != Ration::kNoLimit ? 1 : 0;
   const uint32_t offset = pull.value.size - progress.unasked;
   // Half of the ration at most, so that one piece travels while the next is asked for.
   const auto size =

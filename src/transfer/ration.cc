@@ -24,11 +24,7 @@ constexpr Duration kLongestSample = 250ms;
 }  // namespace
 
 uint64_t Ration::size(Time now) const {
-  if (getenv("NORATION")) {
-    return UINT64_MAX;
-  }
-  return now < in_force_until_ || (getenv("ALWAYS") && bytes_per_second_ > 0) ? size_in_force()
-                                                                              : UINT64_MAX;
+  return now < in_force_until_ ? size_in_force() : kNoLimit;
 }
 
 bool Ration::has_room(Time now) {

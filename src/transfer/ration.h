@@ -20,7 +20,8 @@ class Ration {
     Time taken;
   };
 
-  // Has no limit unless it is in force.
+  static constexpr uint64_t kNoLimit = UINT64_MAX;
+
   uint64_t size(Time now) const;
   // A portion that is long overdue stops counting: its source is stopped, slow, or waits itself.
   bool has_room(Time now);

@@ -37,7 +37,7 @@ std::shared_ptr<PullLink> Sources::choose_link(Source& source, Urgency lane, uin
   });
   // A new stripe is for later pulls: this one does not wait for a connection.
   if (chosen->bytes_awaited() >= full && !chosen->is_connecting() && stripes_ < kMaxStripes &&
-      links.size() < context_.crew(lane).size()) {
+      links.size() < context_.crew(lane).width()) {
     to_flush.push_back(add_link(source, lane));
     ++stripes_;
   }

@@ -13,8 +13,7 @@ namespace poolkv::transfer {
 inline uint64_t link_share(uint64_t value_bytes, uint64_t bytes_under_way, Urgency lane,
                            unsigned threads) {
   // In bytes. For a save, cores are worth more than haste.
-  static const double cost = getenv("COST") ? atoi(getenv("COST")) : 128;
-  const double cost_of_a_link = lane <= Urgency::kLargeRead ? cost * kKiB : 2 * kMiB;
+  const double cost_of_a_link = lane <= Urgency::kLargeRead ? 128 * kKiB : 2 * kMiB;
   constexpr uint64_t kLeastShare = 384 * kKiB;
   const auto best = static_cast<uint64_t>(std::sqrt(cost_of_a_link * bytes_under_way));
   // A value in company has its parallel streams already.

@@ -56,7 +56,8 @@ class Tcp : public TcpTransport {
 
   TcpCounters counters() const override {
     return {context_.connections,    context_.connections_opened, context_.bytes_sent,
-            context_.bytes_received, context_.silent_sources,     context_.protocol_errors};
+            context_.bytes_received, context_.silent_sources,     context_.rationed_pieces,
+            context_.protocol_errors};
   }
 
  private:

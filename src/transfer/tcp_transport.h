@@ -39,6 +39,7 @@ struct TcpCounters {
   uint64_t bytes_sent = 0;  // Of values.
   uint64_t bytes_received = 0;
   uint64_t silent_sources = 0;   // Times that a pull's patience ran out.
+  uint64_t rationed_pieces = 0;  // Asked for while small reads had imposed a ration.
   uint64_t protocol_errors = 0;  // Links closed for what they sent.
 };
 

@@ -66,7 +66,7 @@ TEST_F(BadReceiverTest, DiesBeforeTheCoreAnswers) {
   ASSERT_TRUE(source_.eventually([&](const State&) {
     return source_.counters().connections_opened == 1 && source_.counters().connections == 0;
   }));
-  source_.answer_late_asks();
+  source_.answer_late_asks(value);
   EXPECT_TRUE(source_.eventually([](const State& state) { return state.leases == 0; }));
 }
 

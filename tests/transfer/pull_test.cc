@@ -92,7 +92,7 @@ TEST_P(PullTest, ALateAnswerHoldsNothingUp) {
   source_.delay(late);
   const Pull waiting = receiver_.pull(source_.peer(), late);
   expect_arrival(receiver_.pull(source_.peer(), source_.store(100'000)));
-  source_.answer_late_asks();
+  source_.answer_late_asks(late);
   expect_arrival(waiting);
 }
 
@@ -101,7 +101,35 @@ TEST_P(PullTest, ALateAnswerIsNotSilence) {
   source_.delay(late);
   const Pull waiting = receiver_.pull(source_.peer(), late, Urgency::kSmallRead, 1s);
   std::this_thread::sleep_for(waiting.patience * 3 / 2);
-  source_.answer_late_asks();
+  source_.answer_late_asks(late);
+  expect_arrival(waiting);
+}
+
+TEST_P(PullTest, ASourceThatWaitsDoesNotHoldTheRation) {
+  const protocol::Value large = source_.store(4 * kMiB + 5);
+  const Time start = Clock::now();
+  expect_arrival(receiver_.pull(source_.peer(), large, Urgency::kLargeRead));
+  const Duration far_too_long = 50ms + (Clock::now() - start);
+
+  const protocol::Value stuck = source_.store(60 * kMiB);
+  source_.delay(stuck);
+  const Pull waiting = receiver_.pull(source_.peer(), stuck, Urgency::kLargeRead);
+  for (int i = 0; i < 4; ++i) {
+    const protocol::Value small = source_.store(1000);
+    source_.delay(small);
+    const Pull late = receiver_.pull(source_.peer(), small);
+    std::this_thread::sleep_for(far_too_long);
+    source_.answer_late_asks(small);
+    expect_arrival(late);
+  }
+
+  protocol::Value unknown = stuck;
+  unknown.id.sequence += 1000;
+  const Pull declined = receiver_.pull(source_.peer(), unknown, Urgency::kLargeRead);
+  expect_arrival(receiver_.pull(source_.peer(), large, Urgency::kLargeRead));
+  EXPECT_EQ(receiver_.result_of(declined), PullResult::kDeclined);
+  EXPECT_GT(receiver_.counters().rationed_pieces, 0);
+  source_.answer_late_asks(stuck);
   expect_arrival(waiting);
 }
 

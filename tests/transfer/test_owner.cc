@@ -71,12 +71,15 @@ void TestOwner::delay(const protocol::Value& value) {
   locked([&] { state_.late.push_back(value.id); });
 }
 
-void TestOwner::answer_late_asks() {
+void TestOwner::answer_late_asks(const protocol::Value& value) {
   locked([&] {
-    state_.late.clear();
-    for (const auto& [id, route] : std::exchange(state_.held, {})) {
-      answer(id, route);
-    }
+    std::erase(state_.late, value.id);
+    std::erase_if(state_.held, [&](const auto& ask) {
+      if (ask.second.value == value.id) {
+        answer(ask.first, ask.second);
+      }
+      return ask.second.value == value.id;
+    });
   });
 }
 

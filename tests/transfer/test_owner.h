@@ -35,7 +35,7 @@ class TestOwner : private TransportEvents {
   protocol::Value store(uint32_t size);
   // Holds the asks for a value back, as a relay does, until `answer_late_asks`.
   void delay(const protocol::Value& value);
-  void answer_late_asks();
+  void answer_late_asks(const protocol::Value& value);
 
   Pull pull(const Peer& source, const protocol::Value& value, Urgency urgency = Urgency::kSmallRead,
             Duration patience = 60s);
