@@ -131,9 +131,12 @@ TEST(Space, AfterAQuietSpellBlocksAreMovedRatherThanEvicted) {
       fill(pool, 1, 256 * kKiB + random.below(kMiB), Tenure::kSaved);
     }
     pool.idle(25ms);
-    fill(pool, 1, 4 * kMiB + random.below(4 * kMiB), Tenure::kSaved);
+    const uint32_t large = 4 * kMiB + random.below(4 * kMiB);
+    while (pool.try_add(large, Tenure::kSaved)) {
+    }
+    fill(pool, 1, large, Tenure::kSaved);
   };
-  EXPECT_LT(share_evicted_young(pool, small_then_large), 0.02);
+  EXPECT_LT(share_evicted_young(pool, small_then_large), 0.01);
 }
 
 TEST(Space, FetchesDoNotPushOutSavedValues) {
