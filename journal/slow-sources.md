@@ -37,3 +37,10 @@ Under the thread sanitizer on loaded cores, a source that sent 10 bytes every 2 
 up. Each moment in which the receiver was behind set the measure of the source's pace back to zero,
 and a busy receiver has such a moment in every 300 ms. Those moments are now left out of the count,
 as they already were for silence.
+
+**A trickle under a light load.** The independent check found a link that stayed clogged for over a
+minute after the network had healed (`faults run --scenario network --seed 302`, at c9035df). It
+carried 300 bytes a second. A lone reader never got three seconds behind on it, and yet each of its
+gets ran out of time. So a link is now also replaced when pulls were given up on it in three sweeps,
+without its having brought much in between. With four keys a get, the last `Retry` then came 3 and
+5 s after the healing, against 32 s before.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <optional>
 
 #include "base/bytes.h"
@@ -12,6 +13,9 @@ namespace poolkv::transfer {
 // window scale was flipped. Its pulls give up, but only a new connection cures it.
 class ClogDetector {
  public:
+  // From any thread.
+  void note_given_up() { has_given_up_ = true; }
+
   // Call it twice a second. It counts calls and not time, so a pause of our own proves nothing.
   bool is_clogged(bool is_within_chunk, uint64_t received, std::optional<net::SendProgress> sent) {
     ++calls_since_received_;
@@ -24,17 +28,32 @@ class ClogDetector {
       accepted_ = sent->accepted;
       calls_since_delivered_ = 0;
     }
-    return std::max(calls_since_received_, calls_since_delivered_) > kMostCalls;
+    return std::max(calls_since_received_, calls_since_delivered_) > kMostCalls ||
+           keeps_failing(received);
   }
 
  private:
   static constexpr int kMostCalls = 6;
+  static constexpr int kMostFailures = 2;
   static constexpr uint64_t kLeastBytes = 768 * kKiB;
+
+  // Under a light load nothing piles up, and still every pull may be too late.
+  bool keeps_failing(uint64_t received) {
+    if (received >= received_when_well_ + kLeastBytes) {
+      received_when_well_ = received;
+      failures_ = 0;
+    }
+    failures_ += has_given_up_.exchange(false) ? 1 : 0;
+    return failures_ > kMostFailures;
+  }
 
   uint64_t received_ = 0;
   uint64_t accepted_ = 0;
   int calls_since_received_ = 0;
   int calls_since_delivered_ = 0;
+  std::atomic<bool> has_given_up_ = false;
+  uint64_t received_when_well_ = 0;
+  int failures_ = 0;  // Calls before which some pull was given up.
 };
 
 }  // namespace poolkv::transfer

@@ -29,6 +29,9 @@ void PullLink::ask(const Piece& piece) {
 }
 
 void PullLink::abandon(PullId pull, PullResult why) {
+  if (why == PullResult::kUnreachable) {
+    clogs_.note_given_up();
+  }
   const std::lock_guard lock(inbox_mutex_);
   abandoned_.emplace_back(pull, why);
 }

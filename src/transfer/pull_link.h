@@ -80,7 +80,7 @@ class PullLink : public Link {
   std::atomic<uint32_t> chunk_left_ = 0;
   std::atomic<bool> is_retired_ = false;
 
-  ClogDetector clogs_;  // The sweep's.
+  ClogDetector clogs_;
 
   std::mutex inbox_mutex_;
   std::vector<Piece> new_pieces_;

@@ -95,6 +95,18 @@ TEST_F(BadSourceTest, LosesALinkThatStaysCloggedThoughNoPullIsLeft) {
   EXPECT_TRUE(clogged.is_closed_soon());
 }
 
+TEST_F(BadSourceTest, LosesALinkOnWhichPullAfterPullIsGivenUp) {
+  Pull late = pull(25ms);
+  RawPeer sluggish = accept();
+  // No bytes ever wait in a socket, and no chunk is left half sent.
+  for (int pulls = 0; pulls < 4; ++pulls) {
+    ASSERT_EQ(receiver_.result_of(late), PullResult::kUnreachable);
+    std::this_thread::sleep_for(600ms);
+    late = pull(25ms);
+  }
+  EXPECT_TRUE(sluggish.is_closed_soon());
+}
+
 TEST_F(BadSourceTest, GoesOnSendingAfterThePullHasGivenUp) {
   const Pull given_up = pull(25ms);
   RawPeer source = accept();
