@@ -130,8 +130,11 @@ class ControlCommand final : public Command {
     if (done) {
       done = complete(Phase::kFilling, "fill_seconds", report);
     }
-    if (done) {
-      std::this_thread::sleep_until(std::chrono::system_clock::from_time_t(time_t(start_at_)));
+    if (done && start_at_ > 0) {
+      const auto start = std::chrono::system_clock::from_time_t(time_t(start_at_));
+      // Its phases are then later than the other machines', and than any fault from outside.
+      report.set("started_late", std::chrono::system_clock::now() > start);
+      std::this_thread::sleep_until(start);
     }
     while (done && costs_.size() < loads_.size()) {
       done = measure_calm(costs_.emplace_back());

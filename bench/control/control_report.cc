@@ -74,6 +74,7 @@ void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds,
   report_waits("calm", waits, report);
   report.set("bare.round_trip_us", yardsticks.round_trip);
   report.set("bare.fdatasync_us", yardsticks.fdatasync);
+  report.set("bare.unanswered", yardsticks.unanswered);
   const double round_trip = yardsticks.round_trip.percentile_us(0.99);
   report.set("p99_over_bare.lookup", ratio(waits[kLookup].percentile_us(0.99), round_trip));
   report.set("p99_over_bare.commit", ratio(waits[kPut].percentile_us(0.99),

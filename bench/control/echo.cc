@@ -107,7 +107,9 @@ Result<> measure_yardsticks(const std::string& echo_address, Time end, Yardstick
     Probe answer;
     while (answer.number != number && recv(socket.get(), &answer, sizeof answer, 0) > 0) {
     }
-    if (answer.number == number) {
+    if (answer.number != number) {
+      ++into.unanswered;
+    } else {
       probe.wants_sync != 0 ? into.fdatasync.record(answer.sync_took)
                             : into.round_trip.record(Clock::now() - start);
     }

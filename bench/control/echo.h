@@ -31,6 +31,7 @@ class EchoServer {
 struct Yardsticks {
   Histogram round_trip;
   Histogram fdatasync;
+  uint64_t unanswered = 0;  // Within half a second: lost, or caught in a stall.
 };
 
 // Takes a sample every few milliseconds until `end`.

@@ -29,8 +29,8 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::Hello&) { greet(link); },
       [&](const protocol::Pace& pace) {
         // Twice the owner's, so that most decisions ride with the answers to its lookups.
-        context_.outbox.set_gap(link,
-                                2 * std::clamp<Duration>(pace.gap, 0s, protocol::kLongestGap));
+        const Duration gap = std::clamp<Duration>(pace.gap, 0s, protocol::kLongestGap);
+        context_.outbox.set_gap(link, std::min(2 * gap, protocol::kLongestGap));
       },
       [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
       [&](const protocol::Register& request) { root_->on_register(request); },
