@@ -33,8 +33,8 @@ Result<> RepairStorm::begin() {
     return restarted;
   }
   for (const Time deadline = Clock::now() + kPatience; Clock::now() < deadline;) {
-    if (std::erase_if(watched_, [&](const Block& block) { return is_repaired(block); }) > 0) {
-      bytes_left_ = watched_.size() * kBlocksInBatch * kBlockBytes;
+    if (forget_repaired() > 0) {
+      watched_at_start_ = watched_.size();
       return {};
     }
   }
@@ -49,9 +49,13 @@ bool RepairStorm::goes_on() {
 }
 
 uint64_t RepairStorm::end() {
+  forget_repaired();
   testbed_.remove(std::exchange(blocks_, {}));
-  watched_.clear();
-  return bytes_left_;
+  return (watched_at_start_ - std::exchange(watched_, {}).size()) * kBlocksInBatch * kBlockBytes;
+}
+
+size_t RepairStorm::forget_repaired() {
+  return std::erase_if(watched_, [&](const Block& block) { return is_repaired(block); });
 }
 
 // Only the new victim is sure to have heard of the old one's end.

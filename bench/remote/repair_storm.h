@@ -16,17 +16,18 @@ class RepairStorm {
   Result<> begin();
   // False a little before the last value is repaired, never after.
   bool goes_on();
-  // Gives the bytes that were still to be repaired when `begin` returned, roughly.
+  // Gives the bytes that have been repaired since `begin` returned, roughly.
   uint64_t end();
 
  private:
+  size_t forget_repaired();
   bool is_repaired(const Block& block);
 
   Testbed& testbed_;
   local::Node victim_;
   std::vector<Block> blocks_;
   std::vector<Block> watched_;  // Some of them, until they are seen repaired.
-  uint64_t bytes_left_ = 0;
+  size_t watched_at_start_ = 0;
 };
 
 }  // namespace poolkv::bench

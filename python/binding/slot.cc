@@ -15,7 +15,7 @@ Result<Slot> copy_of(Reservation& original, Timeout timeout) {
   const ByteSpan bytes = original.slot.buffer();
   Result<Slot> copy = original.client.reserve(original.key, bytes.size(), timeout);
   if (copy) {
-    std::ranges::copy(bytes, copy->buffer().begin());
+    std::copy_n(bytes.data(), bytes.size(), copy->buffer().data());
   }
   return copy;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -22,6 +23,11 @@ inline ByteSpan as_bytes(std::string_view text) {
 
 inline std::string_view as_text(ByteSpan bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// Not std::ranges::copy, which GCC 12 turns into a loop over single bytes if they are const.
+inline void copy_bytes(ByteSpan from, std::byte* to) {
+  std::copy(from.begin(), from.end(), to);
 }
 
 // A range of an owner's pool. It means nothing on another machine, and never leaves this one.

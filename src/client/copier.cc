@@ -40,7 +40,7 @@ Result<size_t> Copier::copy(size_t index, const std::optional<View>& view) {
   ByteSpan rest = value;
   for (const MutableByteSpan buffer : buffers_[index]) {
     const ByteSpan piece = rest.first(std::min(rest.size(), buffer.size()));
-    std::ranges::copy(piece, buffer.begin());
+    copy_bytes(piece, buffer.data());
     rest = rest.subspan(piece.size());
   }
   if (index == sizes_.size()) {

@@ -44,7 +44,7 @@ void Mailboxes::deliver(const protocol::WorkerReply& reply) {
   Mailbox& mailbox = at(std::visit([](const auto& any) { return mailbox_of(any.id); }, reply));
   const Bytes encoded = encode(reply);
   POOLKV_CHECK(encoded.size() <= mailbox.reply.size());
-  std::ranges::copy(encoded, mailbox.reply.begin());
+  copy_bytes(encoded, mailbox.reply.data());
   mailbox.state = encoded.size();
   wake(mailbox.state);
 }

@@ -17,7 +17,7 @@ inline uint64_t link_share(uint64_t value_bytes, uint64_t bytes_under_way, Urgen
   constexpr uint64_t kLeastShare = 384 * kKiB;
   const auto best = static_cast<uint64_t>(std::sqrt(cost_of_a_link * bytes_under_way));
   // A value in company has its parallel streams already.
-  const uint64_t company = std::min<uint64_t>(bytes_under_way - value_bytes, 3 * kMiB);
+  const uint64_t company = std::min<uint64_t>(bytes_under_way - value_bytes, 2 * kMiB);
   return std::max({best, kLeastShare, company, bytes_under_way / threads});
 }
 

@@ -140,7 +140,7 @@ void Daemon::reply(WorkerId worker, const protocol::WorkerReply& reply) {
 
 void Daemon::start_move(const Move& move) {
   mover_.post([this, move] {
-    std::ranges::copy(parts_.pool->bytes(move.from), parts_.pool->bytes(move.to).begin());
+    copy_bytes(parts_.pool->bytes(move.from), parts_.pool->bytes(move.to).data());
     tell([&](Time now) { core_.on_moved(move, now); });
     act();
   });
