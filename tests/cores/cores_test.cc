@@ -125,7 +125,10 @@ TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
     rig.pass(1ms);
     EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, refused);
   }
-  rig.pass(5s);
+  while (rig.master().has_backlog()) {
+    rig.pass(1ms);
+  }
+  rig.pass(50ms);
   EXPECT_TRUE(rig.put_and_get({1, 2}));
 }
 
