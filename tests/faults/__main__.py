@@ -35,6 +35,8 @@ def run_command(options):
     if options.faults:
         chosen = [FAULTS_BY_NAME[name] for name in options.faults]
         scenario = dataclasses.replace(scenario, run=functools.partial(storm, faults=chosen))
+    shape = dataclasses.replace(scenario.shape, spin=options.spin, encrypt_data=options.encrypt_data)
+    scenario = dataclasses.replace(scenario, shape=shape)
     run(scenario, options.build / "bin", options.record, options.seed, options.seconds)
     check_command(options)
 
@@ -108,6 +110,8 @@ def parser() -> argparse.ArgumentParser:
     add("--scenario", choices=SCENARIOS, default="storm")
     add("--seconds", type=float, default=60, help="start no new round of faults after this")
     add("--faults", nargs="+", choices=FAULTS_BY_NAME, help="a storm of only these instead")
+    add("--spin", default="0", help="for every daemon")
+    add("--encrypt-data", action="store_true", help="for every owner")
     command(check_command, "record", "--build")
     add = command(show_command, "record")
     add("key")

@@ -10,9 +10,10 @@ from faults.inject import network_faults as network
 from faults.inject import process_faults as process
 from faults.inject.cluster import Shape
 from faults.inject.rig import Rig
+from faults.record import audit
 from faults.record.store import fresh_value
 from faults.record.tool import wait_for
-from faults.record.workloads import PREFIX
+from faults.record.workloads import COLD, PREFIX
 
 # While any one of these lasts, the rest of the cluster must go on serving every key.
 TOLERATED = [
@@ -26,9 +27,11 @@ TOLERATED = [
     process.stop_leader,
     process.terminate_leader,
     network.isolate_leader,
+    network.cut_leader_from_masters,
     network.isolate_owner,
     network.strand_leader_with_owner,
     disk.wipe_disk,
+    disk.format_disk,
     disk.roll_back_disk,
     disk.tear_disk,
     disk.corrupt_disk,
@@ -39,6 +42,8 @@ TOLERATED = [
 DISRUPTIVE = [
     process.kill_majority,
     process.stop_majority,
+    process.stop_followers,
+    process.starve_masters,
     process.stop_many_owners,
     process.fill_pools,
     network.cut_owner_from_leader,
@@ -152,6 +157,51 @@ def stale_routes(rig: Rig, seconds: float):
             rig.pause(0.2, 2.5)
 
 
+def stalls(rig: Rig, seconds: float):
+    """Faults that end about when a lease does, or a successor is elected, and then strike again."""
+    faults = [process.stop_leader, process.stop_followers, process.stop_owner]
+    faults += [network.cut_leader_from_masters, network.cut_leader_from_masters]
+    faults += [network.isolate_leader, network.strand_leader_with_owner]
+    faults += [network.isolate_owner, network.cut_owner_from_leader, network.cut_random_paths]
+    for _ in rounds(rig, seconds):
+        rig.pause(0.5, 1)
+        for _ in range(8):
+            with contextlib.ExitStack() as stack:
+                for fault in rig.random.choices(faults, k=rig.random.randint(1, 2)):
+                    stack.enter_context(rig.inject(fault))
+                rig.pause(0.3, 1.2)
+            rig.pause(0, rig.random.choice([0.05, 0.5, 1.5]))
+
+
+def overload(rig: Rig, seconds: float):
+    """Masters have more to do than they can, and writes queue, while other faults strike."""
+    faults = [process.kill_machine, process.stop_owner, process.kill_worker]
+    faults += [network.cut_leader_from_masters, network.cut_owner_from_leader, network.throttle]
+    faults += [network.reset_connections, network.lose_packets]
+    for _ in rounds(rig, seconds):
+        rig.pause(0.5, 1)
+        with rig.inject(process.starve_masters):
+            for fault in rig.random.choices(faults, k=2):
+                rig.pause(1, 2)
+                with rig.inject(fault):
+                    rig.pause(0.3, 1.5)
+
+
+def dead_holders(rig: Rig, seconds: float):
+    """A put with `if_absent` must not count on a copy whose owner is known to be silent."""
+    for _ in rounds(rig, seconds):
+        for fault in (process.kill_machine, process.stop_owner, network.isolate_owner):
+            keys = rig.random.sample(COLD[:1000], 100)
+            for store in rig.stores:
+                audit.save(store, keys)
+                audit.read(store, keys)  # So that each host could answer from a copy of its own.
+            with rig.inject(fault) as victims:
+                if victims:
+                    names = {victim.name for victim in victims}
+                    audit.check_saves_avoid(names, rig.store(victims), rig.cluster.tool, keys)
+            rig.await_recovery()
+
+
 def squeeze_prefix(rig: Rig) -> str | None:
     """A prefix so hot is evicted only when pins leave room for nothing else."""
     store = rig.stores[0]
@@ -192,6 +242,8 @@ class Scenario:
 
 
 FIVE_MASTERS = Shape(masters=5, owners=6, replicas=3)
+SMALL_POOLS = Shape(pool="24MiB")
+FLOOD = Crew("flood", threads=16, pause=0.2)
 SCENARIOS = {
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),
@@ -204,6 +256,10 @@ SCENARIOS = {
     "double-loss": Scenario(double_loss, FIVE_MASTERS),
     "disaster": Scenario(disaster),
     "stale-routes": Scenario(stale_routes, crews=(Crew("refill", threads=6),)),
+    "stalls": Scenario(stalls),
+    "small-pools": Scenario(stalls, SMALL_POOLS, (Crew("contested", threads=4),)),
+    "overload": Scenario(overload, SMALL_POOLS, (FLOOD, Crew("contested", threads=2))),
+    "dead-holders": Scenario(dead_holders, crews=(Crew(), Crew("flood", threads=2, pause=0.05))),
     "hot-prefix": Scenario(
         hot_prefix,
         crews=(Crew("prefix-reader", 2, 500, 0.5), Crew("prefix-writer", 1, 1, 1), Crew(threads=2)),

@@ -73,6 +73,7 @@ GOOD = {
         *(FIRST, note("fault", 3)),
         *(put(4, 5, B, if_absent=True), get(6, 7, B)),
     ],
+    "a read just after an eviction's commit": [FIRST, event(3, "eviction", 10), get(4, 5, A)],
     "a slow call of a stopped worker": [get(1, 200, "retry"), note("stalled", 199, since=SECOND)],
 }
 
@@ -113,9 +114,17 @@ BAD = {
         ],
     ),
     "if_absent that replaces": (ORDER, [FIRST, put(3, 4, B, if_absent=True), get(5, 6, B)]),
+    "if_absent that replaces after the repair": (
+        ORDER,
+        [FIRST, note("fault", 3), note("repaired", 4), put(5, 6, B, if_absent=True), get(7, 8, B)],
+    ),
     "if_absent that does nothing": (ORDER, [put(1, 2, A, if_absent=True), get(3, 4, "absent")]),
     "an untold loss": (ORDER, [PINNED, lose(3, "x"), lose(4, "y"), get(6, 7, "absent")]),
     "a pinned value evicted": ("endings", [PINNED, event(3, "eviction", 10)]),
+    "an eviction that is told but not done": (
+        "endings",
+        [FIRST, event(3, "eviction", 10), get(20, 21, A)],
+    ),
     "a loss within R": (
         "endings",
         [PINNED, lose(3, "x"), note("repaired", 4), lose(5, "y"), event(6, "loss", 10)],

@@ -16,7 +16,7 @@ class Excuses:
                 value = keys[event["digest"]], event["size"]
                 ends[value] = max(ends[value], note["t"])
         self.disasters = disasters(history)
-        self._first_fault = min((note["t"] for note in history.notes["fault"]), default=NEVER)
+        self._troubles = troubles(history)
 
     def was_evicted(self, key: str, put: Operation) -> bool:
         return self._ended("eviction", key, put)
@@ -26,10 +26,19 @@ class Excuses:
 
     def may_replace(self, put: Operation) -> bool:
         """`if_absent` may replace a value one of whose holders has failed."""
-        return put.result != "ok" or put.returned > self._first_fault
+        overlaps = (start < put.returned and put.call < end for start, end in self._troubles)
+        return put.result != "ok" or any(overlaps)
 
     def _ended(self, how: str, key: str, put: Operation) -> bool:
         return self.ends[how].get((key, size_of(put.value)), 0) > put.call
+
+
+def troubles(history: History) -> list[tuple[int, int]]:
+    """From each fault to the next full repair."""
+    repairs, starts = [note["t"] for note in history.notes["repaired"]], {}
+    for start in sorted(note["t"] for note in history.notes["fault"]):
+        starts.setdefault(min((t for t in repairs if t > start), default=NEVER), start)
+    return [(start, end) for end, start in starts.items()]
 
 
 def disasters(history: History) -> list[int]:

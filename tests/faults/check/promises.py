@@ -2,14 +2,15 @@
 
 import json
 import subprocess
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from faults.check.excuses import Excuses
-from faults.check.history import SECOND, History, size_of
+from faults.check.history import NEVER, SECOND, History, size_of
 from faults.check.registers import register
 
 TIMEOUT_SLACK = 2 * SECOND
+SETTLING = 5 * SECOND  # From the commit of an end until no host serves the value: some leases.
 ALLOWED = {"put": {"ok", "refused", "unknown"}, "get": {"absent", "present", "retry"}}
 ALLOWED["delete"] = ALLOWED["put"]
 
@@ -60,6 +61,20 @@ def endings(history: History, excuses: Excuses):
             yield f"{key} ({size} bytes) was lost, though fewer than R machines failed"
 
 
+def false_endings(history: History, excuses: Excuses):
+    for how, ends in excuses.ends.items():
+        late = defaultdict(dict)
+        for (key, size), told in ends.items():
+            late[key][size] = told + SETTLING
+        for key, sizes in late.items():
+            operations = history.operations[key]
+            puts = Counter(size_of(op.value) for op in operations if op.op == "put")
+            for op in operations:
+                size = size_of(op.result) if op.has_bytes else None
+                if puts[size] == 1 and op.call > sizes.get(size, NEVER):
+                    yield f"{key} was read long after its {how} was told: {op}"
+
+
 def linearizability(history: History, excuses: Excuses, program: Path):
     registers = (register(key, ops, excuses) for key, ops in history.operations.items())
     lines = "\n".join(json.dumps(one) for one in registers if one["operations"])
@@ -90,7 +105,7 @@ def violations(history: History, program: Path) -> dict[str, list[str]]:
         "held bytes": held_bytes(history),
         "errors": errors(history),
         "timeouts": timeouts(history),
-        "endings": endings(history, excuses),
+        "endings": [*endings(history, excuses), *false_endings(history, excuses)],
         "linearizability": linearizability(history, excuses, program),
         "completeness": completeness(history),
     }

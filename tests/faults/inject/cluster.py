@@ -18,6 +18,8 @@ class Shape:
     replicas: int = 2
     shard_replicas: int = 5
     pool: str = "64MiB"
+    spin: str = "0"
+    encrypt_data: bool = False
 
 
 class Master(Daemon):
@@ -54,12 +56,15 @@ class Cluster:
             capture_output=True,
         )
         for master in self.masters:
-            settings = ["--replicas", str(self.shape.replicas), "--max-value", "8MiB"]
-            settings += ["--shard-replicas", str(self.shape.shard_replicas)]
-            subprocess.run([*master.argv, "--format", *settings], check=True, capture_output=True)
+            self.format(master)
         for daemon in self.daemons:
             daemon.start()
         self.await_health()
+
+    def format(self, master: Master):
+        settings = ["--replicas", str(self.shape.replicas), "--max-value", "8MiB"]
+        settings += ["--shard-replicas", str(self.shape.shard_replicas)]
+        subprocess.run([*master.argv, "--format", *settings], check=True, capture_output=True)
 
     def add_worker(self, owner: Owner, *flags) -> Process:
         argv = [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]
@@ -92,7 +97,8 @@ class Cluster:
 
     def _argv(self, role: str, name: str, listen: str) -> list:
         launch = [*self.network.launcher(name), self._programs / f"poolkv-{role}"]
-        return [*launch, "--listen", listen, "--plain-http", *self._common_flags(role)]
+        launch += ["--listen", listen, "--plain-http", "--spin", self.shape.spin]
+        return [*launch, *self._common_flags(role)]
 
     def _master(self, name: str) -> Master:
         disk = Disk(self._scratch / name)
@@ -106,7 +112,7 @@ class Cluster:
         machine, socket = f"machine{machine_number}", str(self._scratch / f"{name}.socket")
         argv = self._argv("owner", name, self.network.new_address(name))
         argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
-        argv += ["--drain-timeout", "5s"]
+        argv += ["--drain-timeout", "5s"] + ["--encrypt-data"] * self.shape.encrypt_data
         owner = Owner(name, argv, self._record, self.network.new_address(name))
         owner.machine, owner.socket = machine, socket
         return owner

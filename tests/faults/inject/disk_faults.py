@@ -38,6 +38,19 @@ def corrupt_disk(rig: Rig):
     yield from come_back_damaged(rig, Disk.corrupt, [])
 
 
+def format_disk(rig: Rig):
+    """An operator's mistake: the master runs as the founder of another fleet until it is wiped."""
+    master = rig.leader()
+    with rig.claim([master]):
+        rig.damage_disk(master)
+        with dead([master]):
+            master.disk.wipe(rig.random)
+            rig.cluster.format(master)
+        yield [master]
+        with dead([master]):
+            master.disk.wipe(rig.random)
+
+
 def kill_all_and_damage_one(rig: Rig):
     """The damaged master and one that lagged make a majority that misses committed writes."""
     damage = rig.random.choice([Disk.wipe, Disk.roll_back, Disk.tear, Disk.corrupt])

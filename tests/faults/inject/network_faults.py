@@ -32,6 +32,13 @@ def isolate_leader(rig: Rig):
     yield from cut(rig, leader, both_ways(leader, rig.cluster.daemons))
 
 
+def cut_leader_from_masters(rig: Rig):
+    """Every owner can still ask it. It may be only deaf, or only mute."""
+    leader, masters = [rig.leader()], rig.cluster.masters
+    ways = [both_ways(leader, masters), one_way(leader, masters), one_way(masters, leader)]
+    yield from cut(rig, leader, rig.random.choice(ways))
+
+
 def isolate_owner(rig: Rig):
     owner = [rig.any(rig.cluster.owners)]
     yield from cut(rig, owner, both_ways(owner, rig.cluster.daemons))

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from faults.inject.rig import Rig, Unsuitable
@@ -131,6 +132,35 @@ def kill_majority(rig: Rig):
 
 def stop_majority(rig: Rig):
     yield from stop(rig, majority(rig))
+
+
+def stop_followers(rig: Rig):
+    """The leader runs on with no quorum, and no successor is elected meanwhile."""
+    leader = rig.leader()
+    yield from stop(rig, [master for master in rig.cluster.masters if master is not leader])
+
+
+def starve_masters(rig: Rig):
+    """Some masters run for a moment in every 100 ms: too little for the work, enough to lead."""
+    masters = rig.cluster.masters
+    victims, healed = rig.random.choice([masters, [rig.leader()]]), threading.Event()
+    moment = rig.random.choice([0.0002, 0.001, 0.003])
+
+    def ration():
+        while not healed.wait(moment):
+            for victim in victims:
+                victim.signal(signal.SIGSTOP)
+            healed.wait(0.1)
+            for victim in victims:
+                victim.signal(signal.SIGCONT)
+
+    with rig.claim(victims), ThreadPoolExecutor() as pool:
+        rationed = pool.submit(ration)
+        try:
+            yield victims
+        finally:
+            healed.set()
+        rationed.result()
 
 
 def fill_pools(rig: Rig):

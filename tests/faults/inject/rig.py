@@ -93,9 +93,12 @@ class Rig:
             yield victims
         self.log.write("healed", name=name, nodes=nodes)
 
-    def await_service(self, avoiding: list):
+    def store(self, avoiding: list) -> RecordedStore:
         pairs = zip(self.cluster.owners, self.stores, strict=True)
-        store = self.random.choice([store for owner, store in pairs if owner not in avoiding])
+        return self.random.choice([store for owner, store in pairs if owner not in avoiding])
+
+    def await_service(self, avoiding: list):
+        store = self.store(avoiding)
         audit.await_service(store)
         audit.read(store, STEADY + self.random.sample(COLD, 200))
 

@@ -1,13 +1,17 @@
 """What must be true of a cluster once its faults are healed and its workers have stopped."""
 
+import contextlib
 import itertools
+import time
 
+import poolkv
 from faults.record.store import RecordedStore, fresh_value
 from faults.record.tool import Tool, wait_for
 from faults.record.workloads import ALL_KEYS, BALLAST, family
 
 PROBES = family("probe", 200)  # Enough to touch every shard.
 BALLAST_BYTES = 1 << 20
+ROSTER_DELAY = 0.3  # Seconds for the shards to copy what the root knows.
 NO_ANSWER = ("retry", "refused", "unknown")
 USES = ("copies", "saved_bytes", "cached_bytes", "passing_bytes")
 
@@ -36,6 +40,10 @@ def read(store: RecordedStore, keys: list[str]):
 
 def delete(store: RecordedStore, keys: list[str]):
     insist("deletes to succeed", keys, store.delete)
+
+
+def save(store: RecordedStore, keys: list[str]):
+    insist("saves to succeed", keys, lambda some: store.save(some, [fresh_value(64) for _ in some]))
 
 
 def await_service(store: RecordedStore):
@@ -76,6 +84,30 @@ def check_copies(store: RecordedStore, tool: Tool, replicas: int):
         return None
 
     wait_for("R copies of every value", complaint)
+
+
+def check_saves_avoid(silent: set[str], store: RecordedStore, tool: Tool, keys: list[str]):
+    """Once those owners are known to be silent, a save leaves no value on them."""
+
+    def heard():
+        states = [o["state"] for o in tool.status()["owners"] if o["name"] in silent]
+        return set(states) != {"silent"} and str(states)
+
+    def count_on_them() -> list[str]:
+        found = []
+        for key in keys:
+            with contextlib.suppress(poolkv.Retry):
+                placement = store.client.where(key)
+                found += [key] if placement and silent.intersection(placement.owners) else []
+        return found
+
+    wait_for("silence to be noticed", heard)
+    time.sleep(ROSTER_DELAY)
+    before = count_on_them()
+    save(store, keys)
+    store.log.write("saved_again", short=len(before))
+    for key in count_on_them():
+        store.log.write("violation", promise="copies", text=f"{key} was left on one of {silent}")
 
 
 def check_nothing_is_left(store: RecordedStore, tool: Tool):

@@ -25,9 +25,10 @@ EMPTY = family("empty", 8)
 COLD = family("cold", 2000)
 CHAINS = [family(f"chain{index}", 6) for index in range(120)]
 PREFIX = family("prefix", 6)
+CONTESTED = family("contested", 160)
 BALLAST = family("ballast", 1000)
 HOT = STEADY + PINNED + LOOSE + EITHER
-ALL_KEYS = [*HOT, *EMPTY, *COLD, *PREFIX, *BALLAST, *itertools.chain(*CHAINS)]
+ALL_KEYS = [*HOT, *EMPTY, *COLD, *PREFIX, *CONTESTED, *BALLAST, *itertools.chain(*CHAINS)]
 
 
 class Workload:
@@ -154,6 +155,52 @@ class Refill(Workload):
             self.store.get([key])
 
 
+class Flood(Workload):
+    """More small calls than slow masters can serve. Half of its keys are never deleted."""
+
+    def step(self):
+        keys = self.random.sample(COLD, 200)
+        self.random.choices([self.write, self.store.get, self.delete], [4, 4, 1])[0](keys)
+
+    def write(self, keys: list[str]):
+        values = [fresh_value(self.size(16, KIB)) for _ in keys]
+        self.store.put(keys, values, pin=self.chance(0.5), if_absent=self.chance(0.5))
+
+    def delete(self, keys: list[str]):
+        self.store.delete(self.random.sample(COLD[1000:], len(keys)))
+
+
+class Contested(Workload):
+    """Twice what small pools can hold, so that evictions cross reads, pins and deletes."""
+
+    def step(self):
+        start = self.random.randrange(len(CONTESTED))
+        keys = CONTESTED[start : start + self.size(1, 7)]
+        weights = {self.read: 12, self.save: 6, self.overwrite: 2, self.pin: 1, self.delete: 1}
+        self.random.choices([*weights], [*weights.values()])[0](keys)
+        self.release(time.monotonic())
+
+    def blocks(self, keys: list[str]) -> list[bytes]:
+        return [fresh_value(self.size(64 * KIB, 1500 * KIB)) for _ in keys]
+
+    def read(self, keys: list[str]):
+        self.hold(keys, self.store.get(keys), self.random.expovariate(100))
+
+    def save(self, keys: list[str]):
+        self.store.save(keys, self.blocks(keys))
+
+    def overwrite(self, keys: list[str]):
+        self.store.put(keys, self.blocks(keys))
+
+    def pin(self, keys: list[str]):
+        self.store.put(keys, self.blocks(keys), pin=True, if_absent=True)
+
+    def delete(self, keys: list[str]):
+        self.store.delete(keys[:1])
+        self.store.save(keys, self.blocks(keys))
+        self.store.contains(keys)
+
+
 class PrefixReader(Workload):
     def step(self):
         results = self.store.restore(PREFIX)
@@ -178,6 +225,8 @@ WORKLOADS = {
     "mixed": Mixed,
     "hasty": Hasty,
     "refill": Refill,
+    "flood": Flood,
+    "contested": Contested,
     "prefix-reader": PrefixReader,
     "prefix-writer": PrefixWriter,
 }
