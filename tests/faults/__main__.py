@@ -35,7 +35,9 @@ def run_command(options):
     if options.faults:
         chosen = [FAULTS_BY_NAME[name] for name in options.faults]
         scenario = dataclasses.replace(scenario, run=functools.partial(storm, faults=chosen))
-    shape = dataclasses.replace(scenario.shape, spin=options.spin, encrypt_data=options.encrypt_data)
+    shape = dataclasses.replace(
+        scenario.shape, spin=options.spin, encrypt_data=options.encrypt_data
+    )
     scenario = dataclasses.replace(scenario, shape=shape)
     run(scenario, options.build / "bin", options.record, options.seed, options.seconds)
     check_command(options)

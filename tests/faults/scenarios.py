@@ -3,6 +3,7 @@
 import contextlib
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from faults.inject import disk_faults as disk
@@ -191,15 +192,30 @@ def dead_holders(rig: Rig, seconds: float):
     """A put with `if_absent` must not count on a copy whose owner is known to be silent."""
     for _ in rounds(rig, seconds):
         for fault in (process.kill_machine, process.stop_owner, network.isolate_owner):
-            keys = rig.random.sample(COLD[:1000], 100)
+            keys = rig.random.sample(COLD, 100)
+            for index, store in enumerate(rig.stores):
+                audit.pin(store, keys[index :: len(rig.stores)])
             for store in rig.stores:
-                audit.save(store, keys)
                 audit.read(store, keys)  # So that each host could answer from a copy of its own.
             with rig.inject(fault) as victims:
                 if victims:
                     names = {victim.name for victim in victims}
                     audit.check_saves_avoid(names, rig.store(victims), rig.cluster.tool, keys)
             rig.await_recovery()
+
+
+def trickles(rig: Rig, seconds: float):
+    """Links that only trickle must be replaced, even if too little is asked of them to pile up."""
+    for _ in rounds(rig, seconds):
+        keys = rig.random.sample(COLD, 1500)
+        for some in audit.batches(keys):
+            values = [fresh_value(int(16 * 1024 ** rig.random.random())) for _ in some]
+            rig.random.choice(rig.stores).put(some, values, pin=True)
+        with rig.inject(network.spoil_new_connections, rig.cluster.owners):
+            rig.pause(1.4, 1.4)
+        rig.pause(1.5, 1.5)
+        with rig.inject(process.stop, rig.cluster.workers), ThreadPoolExecutor() as pool:
+            list(pool.map(audit.check_light_reads_resume, rig.stores, [keys] * len(rig.stores)))
 
 
 def squeeze_prefix(rig: Rig) -> str | None:
@@ -260,6 +276,7 @@ SCENARIOS = {
     "small-pools": Scenario(stalls, SMALL_POOLS, (Crew("contested", threads=4),)),
     "overload": Scenario(overload, SMALL_POOLS, (FLOOD, Crew("contested", threads=2))),
     "dead-holders": Scenario(dead_holders, crews=(Crew(), Crew("flood", threads=2, pause=0.05))),
+    "trickles": Scenario(trickles),
     "hot-prefix": Scenario(
         hot_prefix,
         crews=(Crew("prefix-reader", 2, 500, 0.5), Crew("prefix-writer", 1, 1, 1), Crew(threads=2)),

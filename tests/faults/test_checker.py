@@ -51,6 +51,10 @@ FRAME = [
 ]
 FIRST = put(1, 2, A)
 PINNED = put(1, 2, A, pin=True)
+REPLACED_AND_EVICTED = [
+    *(PINNED, note("fault", 5), put(6, 7, C, if_absent=True)),
+    *(event(8, "eviction", 30), get(9, 10, "absent")),
+]
 ORDER = "linearizability"
 
 GOOD = {
@@ -73,6 +77,7 @@ GOOD = {
         *(FIRST, note("fault", 3)),
         *(put(4, 5, B, if_absent=True), get(6, 7, B)),
     ],
+    "if_absent that replaces an unseen put": [*REPLACED_AND_EVICTED, put(3, 4, B, "unknown")],
     "a read just after an eviction's commit": [FIRST, event(3, "eviction", 10), get(4, 5, A)],
     "a slow call of a stopped worker": [get(1, 200, "retry"), note("stalled", 199, since=SECOND)],
 }
@@ -117,6 +122,15 @@ BAD = {
     "if_absent that replaces after the repair": (
         ORDER,
         [FIRST, note("fault", 3), note("repaired", 4), put(5, 6, B, if_absent=True), get(7, 8, B)],
+    ),
+    "if_absent that drops a pin": (ORDER, REPLACED_AND_EVICTED),
+    "a pin dropped before an unseen put": (
+        ORDER,
+        [*REPLACED_AND_EVICTED, put(8, 9, B, "unknown")],
+    ),
+    "a pin dropped after an unseen save": (
+        ORDER,
+        [*REPLACED_AND_EVICTED, put(3, 4, B, "unknown", if_absent=True)],
     ),
     "if_absent that does nothing": (ORDER, [put(1, 2, A, if_absent=True), get(3, 4, "absent")]),
     "an untold loss": (ORDER, [PINNED, lose(3, "x"), lose(4, "y"), get(6, 7, "absent")]),

@@ -31,7 +31,7 @@ def register(key: str, operations: list[Operation], excuses: Excuses) -> dict:
             # Bytes that several puts wrote, as with an empty value, name none of them.
             answers["present" if writers[op.result] > 1 else op.result].append(op)
 
-    entries, erasers, fillers, first_seen = [], [], [], {}
+    entries, erasers, fillers, unpinners, first_seen = [], [], [], [], {}
     for result, alike in answers.items():
         alike = narrowest(alike)
         if result in ("absent", "present"):
@@ -51,6 +51,8 @@ def register(key: str, operations: list[Operation], excuses: Excuses) -> dict:
         evicted, lost = excuses.was_evicted(key, op), excuses.was_lost(key, op)
         if op.result != "ok" and op.value not in first_seen:
             fillers.append(op.call)
+            if not op.pin and not op.if_absent:
+                unpinners.append(op.call)
             if evicted or lost:
                 erasers.append(op.call)
             continue
@@ -65,4 +67,5 @@ def register(key: str, operations: list[Operation], excuses: Excuses) -> dict:
         "operations": entries,
         "erasers": sorted(erasers),
         "fillers": sorted(fillers),
+        "unpinners": sorted(unpinners),
     }

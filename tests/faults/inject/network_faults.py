@@ -92,10 +92,10 @@ def flip_bytes(rig: Rig):
     yield from cut(rig, nodes, one_way(nodes, nodes), *flips)
 
 
-def spoil_new_connections(rig: Rig):
+def spoil_new_connections(rig: Rig, nodes: list | None = None):
     """Connections are reset, and made again with a damaged window scale. Those stay open after the
     healing, but only trickle."""
-    nodes = rig.random.choice([rig.cluster.owners, rig.cluster.daemons])
+    nodes = nodes or rig.random.choice([rig.cluster.owners, rig.cluster.daemons])
     no_scale = f"tcp flags syn @th,{8 * WINDOW_SCALE_OFFSET},8 set 0"
     with rig.cluster.network.treat(one_way(nodes, nodes), no_scale):
         with rig.cluster.network.treat(

@@ -14,8 +14,9 @@ type history struct {
 	// Writes with an unknown outcome that nobody saw may take effect at any time after their call.
 	// As open-ended operations they would make the search exponential, so they are tokens that a
 	// step spends when it needs one, oldest first. These are their calls, in order.
-	Erasers []int64 // can leave the key with no value
-	Fillers []int64 // can give it one
+	Erasers   []int64 // can leave the key with no value
+	Fillers   []int64 // can give it one
+	Unpinners []int64 // can give it one that is not pinned, in place of one that is
 }
 
 type operation struct {
@@ -31,9 +32,9 @@ type operation struct {
 
 // world is one way in which the operations so far can be explained.
 type world struct {
-	writer           *operation // nil: no value
-	pinned           bool
-	erasers, fillers int // tokens spent
+	writer                      *operation // nil: no value
+	pinned                      bool
+	erasers, fillers, unpinners int // tokens spent
 }
 
 type state struct {
@@ -74,6 +75,10 @@ func (h *history) successors(w world, op *operation) (next []world) {
 			next = append(next, w.holding(w.writer, w.pinned || op.Pin))
 			if op.MayReplace {
 				next = append(next, w.holding(op, w.pinned || op.Pin))
+				if w.pinned && !op.Pin && w.unpinners < len(h.Unpinners) && h.Unpinners[w.unpinners] <= op.Return {
+					w.unpinners++
+					next = append(next, w.holding(op, false))
+				}
 			}
 		}
 	case "read":
@@ -107,11 +112,13 @@ func (w world) value() string {
 // cheapest drops each world that another matches with no more tokens spent.
 func cheapest(worlds []world) (kept []world) {
 	slices.SortStableFunc(worlds, func(a, b world) int {
-		return cmp.Or(cmp.Compare(a.value(), b.value()), a.erasers-b.erasers, a.fillers-b.fillers)
+		return cmp.Or(cmp.Compare(a.value(), b.value()), a.erasers-b.erasers, a.fillers-b.fillers,
+			a.unpinners-b.unpinners)
 	})
 	for _, w := range worlds {
 		covers := func(k world) bool {
-			return k.writer == w.writer && k.pinned == w.pinned && k.fillers <= w.fillers
+			return k.writer == w.writer && k.pinned == w.pinned && k.fillers <= w.fillers &&
+				k.unpinners <= w.unpinners
 		}
 		if !slices.ContainsFunc(kept, covers) {
 			kept = append(kept, w)

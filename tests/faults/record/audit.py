@@ -12,6 +12,7 @@ from faults.record.workloads import ALL_KEYS, BALLAST, family
 PROBES = family("probe", 200)  # Enough to touch every shard.
 BALLAST_BYTES = 1 << 20
 ROSTER_DELAY = 0.3  # Seconds for the shards to copy what the root knows.
+RESUMPTION = 10  # Seconds for a reader to get past a bad link to each of the other owners.
 NO_ANSWER = ("retry", "refused", "unknown")
 USES = ("copies", "saved_bytes", "cached_bytes", "passing_bytes")
 
@@ -44,6 +45,13 @@ def delete(store: RecordedStore, keys: list[str]):
 
 def save(store: RecordedStore, keys: list[str]):
     insist("saves to succeed", keys, lambda some: store.save(some, [fresh_value(64) for _ in some]))
+
+
+def pin(store: RecordedStore, keys: list[str]):
+    def attempt(some: list[str]):
+        return store.put(some, [fresh_value(64) for _ in some], pin=True)
+
+    insist("pinned puts to succeed", keys, attempt)
 
 
 def await_service(store: RecordedStore):
@@ -87,27 +95,37 @@ def check_copies(store: RecordedStore, tool: Tool, replicas: int):
 
 
 def check_saves_avoid(silent: set[str], store: RecordedStore, tool: Tool, keys: list[str]):
-    """Once those owners are known to be silent, a save leaves no value on them."""
+    """Once those owners are known to be silent, a save moves each value off them, pin and all."""
 
     def heard():
         states = [o["state"] for o in tool.status()["owners"] if o["name"] in silent]
         return set(states) != {"silent"} and str(states)
 
-    def count_on_them() -> list[str]:
-        found = []
+    def placements():
         for key in keys:
             with contextlib.suppress(poolkv.Retry):
-                placement = store.client.where(key)
-                found += [key] if placement and silent.intersection(placement.owners) else []
-        return found
+                yield key, store.client.where(key)
 
     wait_for("silence to be noticed", heard)
     time.sleep(ROSTER_DELAY)
-    before = count_on_them()
+    short = sum(bool(place and silent.intersection(place.owners)) for _, place in placements())
     save(store, keys)
-    store.log.write("saved_again", short=len(before))
-    for key in count_on_them():
-        store.log.write("violation", promise="copies", text=f"{key} was left on one of {silent}")
+    store.log.write("saved_again", short=short)
+    for key, place in placements():
+        if not place or not place.pinned or silent.intersection(place.owners):
+            text = f"{key} was pinned, saved again while {silent} were silent, and is now {place}"
+            store.log.write("violation", promise="copies", text=text)
+
+
+def check_light_reads_resume(store: RecordedStore, keys: list[str]):
+    """With no fault in force, a few gets at a time soon stop failing."""
+    began = time.monotonic()
+    for some in batches(keys, 4):
+        waited = time.monotonic() - began
+        if any(word == "retry" for word, _ in store.get(some)) and waited > RESUMPTION:
+            text = f"gets of {some} still fail, {waited:.0f} s after the healing"
+            store.log.write("violation", promise="recovery", text=text)
+            return
 
 
 def check_nothing_is_left(store: RecordedStore, tool: Tool):

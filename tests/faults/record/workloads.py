@@ -27,8 +27,10 @@ CHAINS = [family(f"chain{index}", 6) for index in range(120)]
 PREFIX = family("prefix", 6)
 CONTESTED = family("contested", 160)
 BALLAST = family("ballast", 1000)
+# About one for each call that a flood has in flight. With fewer, Porcupine's search never ends.
+FLOODED = family("flooded", 12_000)
 HOT = STEADY + PINNED + LOOSE + EITHER
-ALL_KEYS = [*HOT, *EMPTY, *COLD, *PREFIX, *CONTESTED, *BALLAST, *itertools.chain(*CHAINS)]
+ALL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, FLOODED, *CHAINS)]
 
 
 class Workload:
@@ -159,7 +161,7 @@ class Flood(Workload):
     """More small calls than slow masters can serve. Half of its keys are never deleted."""
 
     def step(self):
-        keys = self.random.sample(COLD, 200)
+        keys = self.random.sample(FLOODED, 200)
         self.random.choices([self.write, self.store.get, self.delete], [4, 4, 1])[0](keys)
 
     def write(self, keys: list[str]):
@@ -167,7 +169,7 @@ class Flood(Workload):
         self.store.put(keys, values, pin=self.chance(0.5), if_absent=self.chance(0.5))
 
     def delete(self, keys: list[str]):
-        self.store.delete(self.random.sample(COLD[1000:], len(keys)))
+        self.store.delete(self.random.sample(FLOODED[::2], len(keys)))
 
 
 class Contested(Workload):
