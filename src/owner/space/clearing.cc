@@ -197,7 +197,8 @@ double Clearing::cost_to_clear(SlotId slot, Range window, Goal goal) const {
   }
   // Even a small one cuts its chain. Most reads come early in a value's life.
   const double left = ranking_.life_left(slot, looked_at_);
-  return kCostOfYoungVictim * left * left * static_cast<double>(size + goal.size / 8);
+  const uint64_t harm = size + goal.size / 8;
+  return kCostOfYoungVictim * left * left * static_cast<double>(harm);
 }
 
 bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
