@@ -51,7 +51,21 @@ pointer and a second reference count from each view, and prefetches. Alternating
 
 What is left is a chain of misses that each need the one before: the connection, the attachment, the
 bucket, the entry and the lease's word, each on a small page of its own, and libsodium's code for the
-digest. Next would be huge pages for the index and the tables, and a digest that is inlined.
+digest.
+
+A profile agreed: no page faults, but a third of a hit in the digest's cold code and a third in the
+bucket and the entry. f191132 prefetches that code and everything whose address does not depend on the
+key, and calls the library without a stub. With 8 MiB on uneven keys, alternating on the quiet machine:
+
+| | Before | After |
+|---|---|---|
+| p50 | 7.8, 7.2, 7.2 | 6.9, 6.7, 6.1 |
+| p99 | 21.1, 17.2, 18.1 | 16.6, 17.3, 18.9 |
+
+That is little. With every line flushed by hand before each hit, on an idle memory bus, it took the p99
+from 3.3–4.0 to 2.7–3.1, so we kept it. Prefetching the hit's own code as well gained nothing. Those
+flushed hits take 2 µs at p50: the other 4 or 5 are the bus, which the 24 readers saturate. The bucket
+and the entry are still two misses in turn. Huge pages for the index are untried.
 
 ## At a real host's rate
 

@@ -5,7 +5,7 @@ answers late on purpose, a full link is slow, and a machine that is short of cor
 A false alarm wastes the bytes so far, and in a fan-out it sends a whole subtree to the holders.
 
 **The rules** (`src/transfer/source.cc`). A source that has been quiet for a fifth of the patience is
-pinged, on two lanes, and any byte on any link answers. One that sends less than 256 KiB of a chunk in
+pinged, and any byte on any link answers. One that sends less than 256 KiB of a chunk in
 a whole patience is too slow, unless many sources are filling our own link. Time in which the receiver
 itself was behind does not count, and the patience stretches when its own timer runs late.
 
@@ -23,10 +23,8 @@ itself was behind does not count, and the patience stretches when its own timer 
   | 400 ms, stretched (`6c717fd`) | 0.2 to 0.6 | 5 |
 
   Pinging on a second lane, in case the first one's thread was in the core, made no clear difference:
-  whole processes went without a core for 200 ms. The price of 400 ms is paid by the children of a
-  relay that has really stopped, once on each host. The fifth copy is a holder's: one for the put, two
-  for its own children, and two for those that gave up on the other holder. To do better, the leader
-  would have to name a new parent.
+  whole processes went without a core for 200 ms. The fifth copy was a holder's, and the 400 ms were
+  paid for every stopped relay: [fan-out](fan-out.md) has what became of both.
 - A relay declined asks after waiting 1 s, which a long prefix on slow links can exceed. Now 4 s.
 - The fault tests flipped a bit in a handshake's window scale. That link trickled for ever: its pulls
   gave up, but it stayed open, and every put was refused. A clogged link is now closed (`dc42814`).
