@@ -268,6 +268,9 @@ SCENARIOS = {
     "storm-r3": Scenario(storm, FIVE_MASTERS),
     "master-storm": Scenario(master_storm, Shape(masters=5, shard_replicas=3)),
     "owner-storm": Scenario(owner_storm, Shape(owners=4)),
+    "large-storm": Scenario(
+        owner_storm, Shape(pool="192MiB"), (Crew("large", threads=1, pause=0.05), Crew(threads=2))
+    ),
     "membership": Scenario(membership, Shape(masters=4, shard_replicas=3)),
     "double-loss": Scenario(double_loss, FIVE_MASTERS),
     "disaster": Scenario(disaster),

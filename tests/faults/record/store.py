@@ -145,6 +145,17 @@ class RecordedStore:
 
         self._call("get", keys, send, reading)
 
+    def restore_into(self, keys: list[str], room: int) -> list[tuple[str, memoryview]]:
+        """Gives each whole buffer, as it was when the call returned."""
+        buffers = [memoryview(bytearray(room)) for _ in keys]
+
+        def send():
+            sizes = self.client.restore_into(keys, buffers, timeout=self.timeout)
+            return [buffer[:size] for size, buffer in zip(sizes, buffers, strict=False)]
+
+        self._call("get", keys, send, reading)
+        return [(name_of(buffer), buffer) for buffer in buffers]
+
     def release(self, key: str, name: str, view, copy: bool = False) -> None:
         with view:
             self.log.write("held", key=key, was=name, now=name_of(bytes(view) if copy else view))

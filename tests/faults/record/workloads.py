@@ -24,13 +24,16 @@ EITHER = family("either", 8)
 EMPTY = family("empty", 8)
 COLD = family("cold", 2000)
 CHAINS = [family(f"chain{index}", 6) for index in range(120)]
+LARGE = [family(f"large{index}", 4) for index in range(6)]
 PREFIX = family("prefix", 6)
 CONTESTED = family("contested", 160)
 BALLAST = family("ballast", 1000)
 # About one for each call that a flood has in flight. With fewer, Porcupine's search never ends.
 FLOODED = family("flooded", 12_000)
 HOT = STEADY + PINNED + LOOSE + EITHER
-ALL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, FLOODED, *CHAINS)]
+ALL_KEYS = [
+    *itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, FLOODED, *CHAINS, *LARGE)
+]
 
 
 class Workload:
@@ -203,6 +206,21 @@ class Contested(Workload):
         self.store.contains(keys)
 
 
+class Large(Workload):
+    """Blocks that go in stripes, and are copied out while others arrive. A call that has timed out
+    must leave its buffers alone."""
+
+    def step(self):
+        keys, largest = self.random.choice(LARGE), 8 * KIB * KIB
+        store = copy.copy(self.store)
+        store.timeout = self.size(2, 2000) / 1e3
+        if self.chance(0.7):
+            self.hold(keys, store.restore_into(keys, largest), 0.1)
+        else:
+            store.put(keys, [fresh_value(self.size(largest // 8, largest)) for _ in keys])
+        self.release(time.monotonic())
+
+
 class PrefixReader(Workload):
     def step(self):
         results = self.store.restore(PREFIX)
@@ -229,6 +247,7 @@ WORKLOADS = {
     "refill": Refill,
     "flood": Flood,
     "contested": Contested,
+    "large": Large,
     "prefix-reader": PrefixReader,
     "prefix-writer": PrefixWriter,
 }
