@@ -53,8 +53,30 @@ back in smoother eviction.
   16,000 blocks. With a bound on the search it takes 2 ms. A put of 4 KiB into that pool costs
   2.5 µs, with its eviction.
 
+## Fewer moves
+
+Moves were 8% of the main job's CPU time. Most of them kept large rooms ready, and half of those were
+made while a large room was only lent to a fetched block. The trials are in cbccbde. On `chat` with 8
+owners of 1 GiB, all with the same hits to within 0.004:
+
+| Large rooms are cleared ahead | Bytes moved for each byte put | A fetch's mean wait for room |
+|---|---|---|
+| Whenever one is lacking | 0.70 | 27 µs |
+| Counting what readers hold as room, in a third map of the pool (`COMMONS`) | 0.37 | 48 µs |
+| **Only while readers hold little** (`LAZY`) | 0.36 | 59 µs |
+| Never (`ROOMS=0`) | 0.16 | 168 µs |
+
+The choice is one line, and as good as the third map. Never clearing ahead would also make a lone get
+in a quiet pool wait: on `recency` its p99 rose from 2.6 to 3.3 ms.
+
+Those rows tidy only for a gain of 0.3 bytes for each byte moved. That halves the moves among large
+blocks, but costs them a point of fill, so the bar stays at 0.1. The reserve now gives way instead when
+over 4% of the pool lies empty, and in the smallest pools it is one large block rather than two. In
+all, moves fell from 0.80 to 0.41 here, and from 0.94 to 0.40 at load 14. Pools of 16 GiB move 0.03.
+
 ## Still open
 
-Pools of only a few hundred blocks fall short of 95%, as the table shows. When the smallest blocks
-give way to the largest, moves cannot keep up and windows are evicted out of turn, whatever their
-age; and a sudden large value among small ones may evict up to 3% of the pool more than it needs.
+Pools of only a few hundred blocks fall short of 95%: sizes spread evenly, or all large, fill 94.2 to
+94.3% of 2 GiB. When the smallest blocks give way to the largest, moves cannot keep up, and a put waits
+15 ms before a window is evicted out of turn. A sudden large value among small ones may evict up to 3%
+of the pool more than it needs.

@@ -60,8 +60,8 @@ share.
   block came back as new, with a shorter life than its neighbours. In the model, even four times
   the table gave only 1.08. Queues of sixteen forget in order, in the same memory: 1.14.
 
-## Still open
+## Larger fleets
 
-On 64 owners of 1 GiB the trace gets 0.96 (plain LRU 0.91): more owners make a weaker weakest. So do
-pools that are small beside one restore: `chat` on 4 owners of 256 MiB gets 0.91. Sending a whole
-chain to the same two holders made no clear difference to hits, and cost 1% of the fill.
+On 64 owners of 1 GiB the trace got 0.96 (plain LRU 0.91), and we blamed the weakest block again.
+Sending a whole chain to the same two holders made no clear difference to hits, and cost 1% of the
+fill. The cause was [values that went out of turn](out-of-turn.md); without those it gets 0.99.

@@ -30,6 +30,34 @@ without a leader does not either.
 | Load 20, with the window (9edd59e) | 1.4 s | 58% | 88% | 0 |
 | Load 30, with the window | 5.5 s | 27% | 85% | 0 |
 
-**What remains.** Past the knee there is still a spiral, for every store that we measured: a save
-that is late for its conversation's next turn is a miss, and a miss is a longer save. `chat` makes
-that sharp, since at these loads a conversation comes back within tens of milliseconds.
+## Past the knee
+
+There is still a spiral, for every store that we measured: a save that is late for its conversation's
+next turn is a miss, and a miss is a longer save. `chat` makes that sharp, since at these loads a
+conversation comes back within tens of milliseconds.
+
+In the spiral **half of all puts found their value there already**, after their bytes had been sent.
+Others had saved it while they queued. At an ordinary load it is 6%.
+
+- *Refuse saves when the queue is long.* A bulk loader that is willing to wait would be refused too,
+  and a caller has its timeout for that. Not built.
+- *The worker asks first*, as `save` does. It helped, but the answer is stale after the queue, and
+  it is a round of lookups for every save.
+- *The owner looks first*, after the queue and only while there is one. It costs nothing otherwise.
+- *Short writes pass long ones* in the window, so that live conversations go on.
+
+The last two are in fb81c4e. On 4 owners of 512 MiB and four shared cores, the range of four runs each,
+taking turns:
+
+| | Load 13: byte hits | p50, s | Load 16: byte hits | p50, s |
+|---|---|---|---|---|
+| Before | 37–48% | 0.16–2.4 | 31–36% | 3.2–4.2 |
+| **The owner looks first** | 42–57% | 0.01–0.6 | 38–41% | 1.0–1.7 |
+| And short writes pass (`SJF=50`) | 32–43% | 0.03–1.2 | 28% | 2.1–2.4 |
+
+Letting short writes pass loses, probably because a short save is useless while the long one before it
+in its chain still waits.
+
+On 32 quiet cores, 8 owners of 1 GiB collapsed at load 17 (1379e57: a p50 of 1.2 s, and 35% of the
+bytes hit). At 5eabb9d, which has other savings too, they keep up with load 20 for 12 s: a p50 of 10 to
+14 ms, a p99 of 66 to 139 ms, and 59 to 66%. The spiral is gentler and comes later, but it is not gone.

@@ -23,3 +23,19 @@ The first rule weighted owners by a fixed multiple of their slack. Loads are up 
 a fleet that turns over in a second that made the writers stampede. The weight now aims to even out
 the slack in one second, whatever the rate. It is capped at three times an owner's share, so that
 600 writers do not bury a newcomer.
+
+## A writer gave up its copy for nothing
+
+That rule still took chance for imbalance when pools turn over in a second or two, and each copy given
+up is a transfer more and a local hit less. A writer now always holds its puts while they alone are
+less than an owner's mean intake. The others can then even things out by sending it less. On `chat`
+with 8 owners of 1 GiB at load 14, in the model (cbccbde):
+
+| | Transfers for each put | Local hits | Against the ideal LRU |
+|---|---|---|---|
+| Before | 1.44 | 43% | 0.969 |
+| **Within its share, it holds** (`OWN=1`) | 1.00 | 50% | 0.968 |
+
+A wider tolerance (`TOL=0.3`) did the same here, but would let a writer get 30% of its pool ahead. With
+two writers of eight nothing changes. The price is 0.4 points of fill on the conversation trace, whose
+long saves now stay where they were written.
