@@ -12,8 +12,8 @@ inline constexpr Duration kServingLease = 1s;
 inline constexpr Duration kRenewalInterval = 200ms;
 
 // However congested a link to a master is, its frames are kept no further apart than this. A
-// revocation and its confirmation may each wait so long, and must not become overdue.
-inline constexpr Duration kLongestGap = 100ms;
+// revocation may wait twice as long, and must not become overdue.
+inline constexpr Duration kLongestGap = 50ms;
 
 // A leader tells a value's holders of its reads no more often than this.
 inline constexpr Duration kTouchInterval = 20ms;

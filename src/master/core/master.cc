@@ -30,7 +30,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::Pace& pace) {
         // Twice the owner's, so that most decisions ride with the answers to its lookups.
         const Duration gap = std::clamp<Duration>(pace.gap, 0s, protocol::kLongestGap);
-        context_.outbox.set_gap(link, std::min(2 * gap, protocol::kLongestGap));
+        context_.outbox.set_gap(link, 2 * gap);
       },
       [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
       [&](const protocol::Register& request) { root_->on_register(request); },
