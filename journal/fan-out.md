@@ -42,6 +42,8 @@ On links limited to 400 Mbit/s, most alarms were of another kind: a relay that s
 its children looks like a trickle. On 64 machines that made 148 failed pulls in 100, and the wait was
 1,743 ms against 1,325 before. So a relay that has given any sign of life since the pull began gets
 400 ms again (`c1469f7`). One that was stopped beforehand, which is the common case, still gets 25.
+On another 64 such machines there were then 3 failed pulls in 100, and the wait was 1,360 ms against
+1,350 for the old code, which sent five copies where this sent three.
 
 ## Why the wait had not looked logarithmic
 
@@ -52,7 +54,7 @@ guesses, and both were wrong.
   whether 8 or 64 took part. But single links ranged from 65 to 300.
 - *Blocks travel side by side, so a relay has nothing to pass on early.* With 16 transfer threads in
   place of 2, the wait was 167 ms against 163 to 178 on 32 machines, and 268 against 220 to 245 on 64.
-  Asking for blocks strictly in order, under [a ration](small-behind-large.md), doubled it.
+  Asking for blocks strictly in order, under [a ration](small-behind-large.md), made it up to twice as long.
 
 The old code itself, run again, gave 100 and 129 ms on 8 machines, 312, 150 and 197 on 32, and 309 and
 202 on 64. So 308 was one draw from a wide spread, probably of where the slow links fell in the tree.

@@ -53,7 +53,7 @@ What is left is a chain of misses that each need the one before: the connection,
 bucket, the entry and the lease's word, each on a small page of its own, and libsodium's code for the
 digest.
 
-A profile agreed: no page faults, but a third of a hit in the digest's cold code and a third in the
+A profile agreed: about a quarter of a hit is the digest's cold code, and a quarter the
 bucket and the entry. f191132 prefetches that code and everything whose address does not depend on the
 key, and calls the library without a stub. With 8 MiB on uneven keys, alternating on the quiet machine:
 
