@@ -10,7 +10,7 @@ hash table fails both: it rehashes at once, and just after growing it is under h
 So a shard is a linear hash of pages of about 128 records, each a dense vector with a vector of
 16-bit tags beside it. Growth splits one page. A snapshot copies the pointers to the pages, and a
 page is copied when it is next changed. Repair walks a few pages at a time. Each page also remembers
-evicted keys. At 70 million keys a master takes 115 bytes for each replica, everything included.
+evicted keys. At 70 million keys a master takes 115 to 131 bytes for each replica, everything included.
 
 ## Wrong guess: that Raft would be the cost
 
@@ -55,6 +55,39 @@ themselves: 12 masters served all 1.2 million lookups, but only 106,000 puts a s
 
 What we would try next is to shard by a chain's first key, so that a restore asks one master. It
 needs the caller to name the chain at every get, and puts a hot prompt's whole tree on one shard.
+
+## Wrong guess: long pauses
+
+Lookups took 40 to 80 ms at p99 at loads that looked moderate, so we looked for pauses: snapshots, a
+growing table. The profiles show none. The master's thread is always busy, since it makes a round as
+soon as it can, and a lookup waits for one visit to every socket. That lap grows with the owners, and
+without bound as the work nears a whole core: with 200 owners the median went from 0.9 ms to 3, 7 and
+11 ms as the load rose, and the p99 stayed 3 to 5 times the median. So the cure is less work for each
+request, and [fewer frames](masters-overload.md).
+
+## Page tables
+
+The prefetches themselves were the top of the profile, and adding more (3b74aee) only moved the time
+into them: they were waiting for the page tables, which in a VM are two deep. Lookups a second that
+three overloaded masters served to 400 owners, the four side by side on one machine whose host was
+busy, in three runs:
+
+| | Lookups a second | Memory |
+|---|---|---|
+| before | 228k, 247k, 267k | 2.1 GB |
+| more prefetches | 233k, 257k, 273k | 2.2 GB |
+| and jemalloc with huge pages | 269k, 288k, 321k | 2.4 GB |
+| and the C library's allocator with huge pages | 302k, 329k, 335k | 2.3 GB |
+
+The last needs no new library, but a variable at the program's start, so a master starts itself again.
+
+## A restart
+
+Most of a restart went into applying the log, which was kept as large as the snapshots. It is half that
+now, at the price of saving snapshots twice as often. With that and huge pages, a master with 20 million
+keys is ready in 5.8 s and not 13.5 s, one run each, and was not so far behind as to need 19 snapshots
+besides. Reading the groups on several threads was not built: the C library would leave the records in
+those threads' arenas, which the master's own thread never allocates from.
 
 ## 24 masters held elections
 

@@ -1,0 +1,99 @@
+// What a synthetic owner makes of the masters' answers, each of which it checks.
+#include "base/overloaded.h"
+#include "bench/control/synthetic_owner.h"
+
+namespace poolkv::bench::control {
+
+using protocol::WriteOutcome;
+using State = KeyLedger::State;
+
+void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
+  fleet_version_ = std::max(fleet_version_, update.version);
+  if (situation_.self != Incarnation{}) {
+    return;
+  }
+  situation_.settings = update.settings;
+  for (const protocol::Member& member : update.changed) {
+    if (member.identity.nonce == situation_.identity.nonce) {
+      situation_.self = member.incarnation;
+      return;
+    }
+    if (member.identity.name == situation_.identity.name) {
+      predecessor_ = member.incarnation;
+    }
+  }
+  masters_.send_to_root(protocol::Register{situation_.identity, predecessor_});
+}
+
+void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
+  const GroupId shard = reply.shard;
+  const Overloaded handle{
+      [&](const protocol::Renewed& renewed) { masters_.on_renewed(shard, renewed.sent); },
+      [&](const protocol::Lapsed&) { masters_.on_lapsed(shard); },
+      [&](const protocol::Found& found) { on_answer(found.record.value.key, &found); },
+      [&](const protocol::Missing& missing) { on_answer(missing.key, nullptr); },
+      [&](const protocol::Busy& busy) { on_busy(busy.key); },
+      [&](const protocol::Released& released) { on_evicted(released.value); },
+      [&](const protocol::Revoke& revoke) {
+        on_evicted(revoke.value);
+        masters_.confirm_revocation(shard);
+      },
+      [&](const protocol::Hurry&) { masters_.confirm_now(shard); },
+      [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
+      [&](const protocol::Delayed& delayed) { writes_.on_delayed(shard, delayed.id); },
+      [&](const protocol::Repair& repair) {
+        const protocol::Value& value = repair.record.value;
+        const WriteId id = writes_.begin(value.key);
+        writes_.submit(value.key, id, protocol::Adopt{id, value.key, value.id, repair.replaces},
+                       [this](WriteOutcome outcome) {
+                         commons_.tally.repairs += outcome == WriteOutcome::kApplied ? 1 : 0;
+                       });
+      },
+      [&](const auto& /*about the bytes*/) {},
+  };
+  std::visit(handle, reply.body);
+}
+
+void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* found) {
+  const auto entry = lookups_.extract(digest);
+  Tally& tally = commons_.tally;
+  if (!entry) {
+    ++tally.wrong_answers;
+    return;
+  }
+  const auto& [key, due, then, is_sent] = entry.mapped();
+  record(kLookup, digest, due);
+  const WriteId value = found != nullptr ? found->record.value.id : WriteId{};
+  bool is_right = !found || found->record.value.checksum == KeyLedger::checksum(digest, value);
+  const KeyLedger::Entry now = ledger_.entry(key);
+  if (then.state == State::kAbsent ||
+      (then.state == State::kSaved && now.state == State::kSaved && then.value == now.value)) {
+    ++tally.checked_answers;
+    is_right = is_right && value == (then.state == State::kSaved ? then.value : WriteId{});
+  }
+  tally.wrong_answers += is_right ? 0 : 1;
+  if (found == nullptr || !found->granted) {
+    return;
+  }
+  cache_.push_back({digest, value});
+  if (cache_.size() > cached_copies_) {
+    masters_.send_lazily(situation_.shard_of(cache_.front().key), cache_.front());
+    cache_.pop_front();
+  }
+}
+
+void SyntheticOwner::on_busy(const Digest& digest) {
+  count_refusal(&Step::refused_lookups);
+  if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
+    look_up(entry.mapped().key, entry.mapped().due);
+  }
+}
+
+void SyntheticOwner::on_evicted(WriteId value) {
+  if (const auto entry = evictions_.extract(value)) {
+    ledger_.set(entry.mapped().key, State::kAbsent);
+    record(kEviction, ledger_.digest(entry.mapped().key), entry.mapped().due);
+  }
+}
+
+}  // namespace poolkv::bench::control
