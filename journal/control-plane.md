@@ -59,11 +59,12 @@ needs the caller to name the chain at every get, and puts a hot prompt's whole t
 ## Wrong guess: long pauses
 
 Lookups took 40 to 80 ms at p99 at loads that looked moderate, so we looked for pauses: snapshots, a
-growing table. The profiles show none. The master's thread is always busy, since it makes a round as
-soon as it can, and a lookup waits for one visit to every socket. That lap grows with the owners, and
-without bound as the work nears a whole core: with 200 owners the median went from 0.9 ms to 3, 7 and
-11 ms as the load rose, and the p99 stayed 3 to 5 times the median. So the cure is less work for each
-request, and [fewer frames](masters-overload.md).
+growing table. Neither weighs much in a profile, and the whole distribution moves with the load, not
+its tail alone. The master's thread is always busy, since it makes a round as soon as it can, and a
+lookup waits for one visit to every socket. That lap grows with the owners, and without bound as the
+work nears a whole core: with 200 owners the median went from 0.9 ms to 3, 7 and 11 ms as the load
+rose, and the p99 stayed 3 to 5 times the median. So the cure is less work for each request, and
+[fewer frames](masters-overload.md).
 
 ## Page tables
 
