@@ -156,10 +156,9 @@ void Node::tick(Time now) {
   const Duration earned = std::clamp<Duration>(6 * (lateness - 2 * kTick), 0s, kMostPatience);
   context_.patience = std::max(earned, context_.patience - kTick / 2);
   next_tick_ = now + kTick;
-  // A master that the root has dismissed is no longer part of the fleet.
+  // Without the root it cannot learn that it has been removed, or where its groups should go.
   const Replica* root = find(kRootGroup);
-  const bool is_removed = !root && farewells_.contains(kRootGroup);
-  context_.would_lead = !leaving_ && !is_removed && !context_.log.is_stalled();
+  context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
   context_.placements_are_current = root && root->caught_up();
 
   checkpoints_.tick(now);

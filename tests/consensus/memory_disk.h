@@ -20,6 +20,7 @@ class MemoryDisk final : public Disk {
   void crash(Random& random);
   // Damages a snapshot, or cuts the log short. Only between a crash and the next start.
   void corrupt(Random& random);
+  void lose_snapshot(GroupId group) { snapshots_.erase(group); }
   // While it is full, appends wait and saves fail.
   void set_full(bool full) { full_ = full; }
 

@@ -219,6 +219,18 @@ TEST_F(NodeTest, AnOldDiskDoesNotReviveAGroupWhereItUsedToBe) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
+  for (int master = 0; master < 3; ++master) {
+    machine(master).node->place(kRootGroup, {.voters = {Fleet::id_of(0), Fleet::id_of(2)}});
+  }
+  fleet_->run(5s);
+  fleet_->crash(1);
+  machine(1).disk.lose_snapshot(kRootGroup);
+  fleet_->start(1);
+  fleet_->run(10s);
+  EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
+}
+
 TEST_F(NodeTest, ADeadVoterIsReplaced) {
   begin(4, 3);
   fleet_->crash(3);
