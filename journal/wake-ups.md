@@ -20,6 +20,10 @@ where the same run's CPU time moves by 15% from one minute to the next.
 | Syncs of a log | 2,413 | 1,562 |
 | GB per core-second, in the same minutes | 1.02 | 1.24 |
 
+In the end, at 70% of Redis's knee on the AMD VM, the ratio to Redis was 1.3: still a miss. Next to
+try: sending a put's bytes with its `Store`, which saves two of its four wake-ups, and a log that
+wakes nobody when a follower's answer is about to.
+
 The second column is with `LAZY=1 LINK=512`, and includes the changes in [eviction](eviction.md) that
 halved the bytes moved.
 
@@ -77,7 +81,8 @@ The p99.9 was 25 to 50 ms on 32 cores, and 10 to 13 ms on 16. The wrong guesses 
 acknowledgements and closed windows: larger receive buffers ended the closed windows and changed
 nothing. More cores mean more stripes, and those took the owner past 256 open files. When the kernel
 doubles the table of a process that has threads, it waits for a grace period, measured at 30 to
-35 ms. The daemons now grow the table as they start.
+35 ms. The daemons now grow the table as they start. That was not run as a trial of its own; afterwards the
+p99.9 on 32 cores was 14 to 16 ms, at load 10.
 
 ## One remote get
 
