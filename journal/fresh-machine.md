@@ -20,3 +20,10 @@ ports, and guards each until its nodes are running.
 
 At ee23411, in a new clone that was already built, `make test` passed as one command on 2 cores in
 12 min 24 s. That was as root, on the development machine.
+
+## A probe that stayed behind
+
+A test that fills a pool exactly with pins was once refused its last put. One byte was in the way, in 4
+of 900 new clusters: the value with which `poolkv up` tries each owner. Its second holder had probably no
+lease on that shard yet, so it heard of neither the put nor the delete, and kept the copy for a placement
+lease. The tool now has every owner look the key up first. That gave 0 of 900.

@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProbeTimeout = 2s;
+constexpr const char* kProbeKey = "poolkv up";
 
 Result<> clear_out(const std::string& dir) {
   const Result<Cluster> old = read_cluster(dir);
@@ -79,14 +80,19 @@ Result<> check_health(const Cluster& cluster) {
   return {};
 }
 
-Result<> probe(const Node& owner) {
+Result<> look_up_probe(Client& client) {
+  const auto placement = client.where(kProbeKey, kProbeTimeout);
+  return placement ? Result<>() : placement.error();
+}
+
+Result<> put_and_delete_probe(Client& client) {
+  const Result<> put = client.put(kProbeKey, as_bytes("?"), {}, kProbeTimeout);
+  return put ? client.delete_(kProbeKey, kProbeTimeout) : put;
+}
+
+Result<> as_worker_of(const Node& owner, Result<> action(Client&)) {
   Result<Client> client = Client::connect(owner.socket, kProbeTimeout);
-  if (!client) {
-    return client.error();
-  }
-  const std::string key = "poolkv up " + owner.name;
-  const Result<> put = client->put(key, as_bytes("?"), {}, kProbeTimeout);
-  return put ? client->delete_(key, kProbeTimeout) : put;
+  return client ? action(*client) : client.error();
 }
 
 // Tries until it succeeds, a node stops, or the time is up.
@@ -125,8 +131,12 @@ Result<> bring_up(Cluster& cluster, const LaunchOptions& options) {
   if (done) {
     done = await(cluster, deadline, [&] { return check_health(cluster); });
   }
-  for (size_t i = 0; done && i < cluster.owners.size(); ++i) {
-    done = await(cluster, deadline, [&] { return probe(cluster.owners[i]); });
+  // An owner that has yet to reach the probe's shard would hear nothing of the copy that it holds,
+  // and keep it for a whole placement lease.
+  for (const auto step : {look_up_probe, put_and_delete_probe}) {
+    for (size_t i = 0; done && i < cluster.owners.size(); ++i) {
+      done = await(cluster, deadline, [&] { return as_worker_of(cluster.owners[i], step); });
+    }
   }
   return done;
 }
