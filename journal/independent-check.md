@@ -12,7 +12,7 @@ without reading the implementation.
 | **A stale read.** A worker in a time namespace compared its owner's lease deadline with a shifted clock. With the owner stopped, it read the old value after the overwrite was acknowledged | by hand, with `unshare --time --boottime -3` | such a worker is refused (c1e7f0a) |
 | **An owner that never came back.** A flipped bit in a SYN's window scale left a control link that moved 300 bytes a second. Keepalives got through, so nobody closed it | `flip_bytes`, once | a link that trickles is closed (b75113d) |
 | **Every put refused, with a healthy status.** The same on links between owners, which the first fix had missed | `spoil_new_connections`, written to do that damage on purpose: 2 seeds of 3 | dc42814 |
-| **Gets that failed for good, with a healthy status.** A trickling link between owners was closed only if bytes piled up on it. Under one light reader none did, and gets still ended in `Retry` 75 s after the healing. No answer was wrong | `network`, seed 302, at c9035df. `trickles` now does it on purpose, and fails there | a link on which pull after pull is given up is replaced (1042296); reads resume in about 4 s |
+| **Gets that failed for good, with a healthy status.** A trickling link between owners was closed only if bytes piled up on it. Under one light reader none did, and gets still ended in `Retry` 75 s after the healing. No answer was wrong | `network`, seed 302, at c9035df. `trickles` now does it on purpose, and fails there | a link on which pull after pull is given up is replaced (d878d2c); reads resume in about 4 s |
 | Owners of a fleet whose masters were all formatted anew waited for ever, and said nothing | by hand | they exit with status 3 (c6ee452) |
 | With about 12 runnable threads for each core, masters kept deposing each other for over a minute with no fault in force. No answer was wrong | 2 runs on an overloaded machine | open: masters need cores |
 
@@ -99,16 +99,16 @@ gets that failed for good above. After its fix **every promise held**:
 
 | | Commit | Operations | Faults |
 |---|---|---|---|
-| One machine: all 18 scenarios, in 20 runs of `--seconds 100` (seeds 401 to 420) | a1b8c3d | 12,396,811 | 1,109 of 40 kinds |
-| The same with `--seconds 80` (seeds 501 to 520), after the last fix to the daemons | 571ef4d | 10,657,104 | 851 of 40 kinds |
-| 11 machines: 3 masters, 8 owners, R = 2 | 571ef4d | 606,410 | 17 |
+| One machine: all 18 scenarios, in 20 runs of `--seconds 100` (seeds 401 to 420) | be186ef | 12,396,811 | 1,109 of 40 kinds |
+| The same with `--seconds 80` (seeds 501 to 520), after the last fix to the daemons | 6955dcd | 10,657,104 | 851 of 40 kinds |
+| 11 machines: 3 masters, 8 owners, R = 2 | 6955dcd | 606,410 | 17 |
 
-One run of each twenty had `--encrypt-data`, and one `--spin 1ms`. At 571ef4d there were 613,022
+One run of each twenty had `--encrypt-data`, and one `--spin 1ms`. At 6955dcd there were 613,022
 evictions, 57,009 repairs and 776 losses, all of those in `disaster`. The separate machines lost power
 singly and all masters at once, and were paused, wiped, partitioned both ways and one way, and given
 lost, repeated and reordered packets.
 
-Also at 571ef4d:
+Also at 6955dcd:
 
 | | Result |
 |---|---|
@@ -122,8 +122,8 @@ Three faults were the harness's own:
 - **A false alarm.** In `overload`, a pinned key was replaced by a save and then evicted. Between the
   two lay a plain put with an unknown outcome, which nobody read. If it landed it took the pin away,
   and the model had no way to say so. Such a put may now drop one pin before a save that replaces
-  (de89c93). That is a little lenient, since the same put may also explain a `match`. In return
-  `dead-holders` looks at the pin of each value that a save has replaced: over a thousand at 571ef4d.
+  (e40b2fa). That is a little lenient, since the same put may also explain a `match`. In return
+  `dead-holders` looks at the pin of each value that a save has replaced: over a thousand at 6955dcd.
 - **No verdict.** With 16,000 calls in flight on 2,000 keys, the search had not ended after two
   minutes. A flood now has 12,000 keys of its own.
 - **A check that saw little.** Half of `dead-holders`' rounds found no value on the silent owner. Its

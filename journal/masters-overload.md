@@ -37,7 +37,7 @@ a busy machine, one run each:
 | after | 2.6 | 625k | 131k | 89 ms | 53k | 0 | 1.47 GB |
 
 The longest gap is 50 ms. With 2,000 owners the tunnels were still saturated at that, so 100 ms was tried
-(5503c65). It halved the frames, and far more leases were lost. The machines were worse too, so the cause is
+(4ee9c6f). It halved the frames, and far more leases were lost. The machines were worse too, so the cause is
 not known, but a revocation that waits at both ends comes close to being overdue. It was taken back.
 
 ## A slow master

@@ -49,7 +49,7 @@ which the model's instant messages hide.
   `Evict` that crosses a `Touch`. On 4 owners of 512 MiB at load 7, in five pairs of runs, hits went
   from 75.4–77.5% to 76.7–77.6%, and were higher in four of the pairs.
 
-| Real clusters | At 9bc6870 | At de89c93 |
+| Real clusters | At 9bc6870 | At e40b2fa |
 |---|---|---|
 | 48 owners, with blocks and pools a 16th of the size | 0.92 | 0.97 |
 | The demo, seeds 1 to 4 | 0.86, 0.95, 0.90, 0.96 | 0.92, 0.97, 0.96, 0.99 |

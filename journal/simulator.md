@@ -62,7 +62,7 @@ seeds are those of its first version.
 Seed 281 showed that calls rarely overlapped on one owner. With short rushes of traffic added, that
 safeguard's absence is caught at seed 8.
 
-A later seed, 1907 at 248258a, left a removed master leading a shard for ever. Its disk had lost the
+A later seed, 1907 at 6447025, left a removed master leading a shard for ever. Its disk had lost the
 root's snapshot while it was being forgotten, so nobody told it where its groups should go. A master
 with no replica of the root now hands over whatever it leads.
 

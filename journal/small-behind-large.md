@@ -65,7 +65,7 @@ up to three times slower. In the slowest twentieth, the largest parts were the r
 reads' thread waiting behind the crowd's own *workers*, which check and fill blocks in slices of 3 ms.
 The core's mutex and the master were minor.
 
-Tried for the bulk threads (`41af582`, `4463c95`):
+Tried for the bulk threads (`41af582`, `5cf6bea`):
 
 | | Result |
 |---|---|

@@ -57,7 +57,7 @@ lookups and a checksum. A link for each block is what is left to try, at a furth
 
 `restore_into` had never been timed, and took 12 ms for 32 MiB that were already local. GCC 12's
 `std::ranges::copy` falls back to a loop over single bytes when they are const. With `memmove` it takes
-3.8 (`00a49c0`).
+3.8 (`912f3a1`).
 
 It now also copies each leading block as soon as that is in the index, without waiting for the owner's
 answer. Several smaller requests would have needed no looking, but each would pay for its own round
