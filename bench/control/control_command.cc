@@ -23,6 +23,8 @@ class ControlCommand final : public Command {
     flags.add("--owners", &owners_, "Synthetic owners");
     flags.add("--load", &loads_,
               "Times 2,000 lookups and 500 puts a second on each; several are run in turn");
+    flags.add("--slice", &slice_,
+              "The masters are this share of a larger fleet's, and get that of each request");
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
@@ -38,7 +40,7 @@ class ControlCommand final : public Command {
     flags.add("--burst", &burst_, "Placements that are ready to commit at that moment");
     flags.add("--connect", &addresses_, "Use these running masters, and start none");
     flags.add("--credentials", &credentials_, "An owner's, for those masters");
-    flags.add("--echo", &echo_, "Where `poolkv-bench echo` runs beside one of them");
+    flags.add("--echo", &echoes_, "Where `poolkv-bench echo` runs beside each of them");
     flags.add("--name", &name_, "Starts the owners' names; differs between machines");
     flags.add("--start-at", &start_at_, "Unix time at which to start the load, once filled");
   }
@@ -89,6 +91,7 @@ class ControlCommand final : public Command {
           .owners = share(owners_),
           .keys = share(keys_),
           .loads = loads_,
+          .slice = slice_,
           .restarting = share(restarting_),
           .lost = share(lost_),
           .burst = share(burst_)});
@@ -119,7 +122,7 @@ class ControlCommand final : public Command {
       return echo.error();
     }
     echo_server_ = std::move(*echo);
-    echo_ = echo_server_->address();
+    echoes_ = {echo_server_->address()};
     return {};
   }
 
@@ -173,7 +176,7 @@ class ControlCommand final : public Command {
     const Time end = Clock::now() + std::chrono::seconds(calm_seconds_);
     enter(Phase::kCalm);
     Yardsticks& yardsticks = yardsticks_.emplace_back();
-    Result<> measured = echo_.empty() ? Result<>() : measure_yardsticks(echo_, end, yardsticks);
+    Result<> measured = echoes_.empty() ? Result<>() : measure_yardsticks(echoes_, end, yardsticks);
     sleep_until(end);
     enter(Phase::kWarming);
     report.set("cores.owners", driver.read().process_seconds / calm_seconds_);
@@ -237,6 +240,7 @@ class ControlCommand final : public Command {
 
   uint32_t owners_ = 60;
   std::vector<double> loads_{1};
+  double slice_ = 1;
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() / 3);
@@ -251,7 +255,7 @@ class ControlCommand final : public Command {
   uint64_t burst_ = 0;
   std::vector<std::string> addresses_;
   std::string credentials_;
-  std::string echo_;
+  std::vector<std::string> echoes_;
   std::string name_ = "s";
   uint64_t start_at_ = 0;
 

@@ -20,7 +20,9 @@ void Step::merge(const Step& other) {
   for (size_t kind = 0; kind < kKinds; ++kind) {
     waits[kind].merge(other.waits[kind]);
   }
-  for (const auto count : {&Step::refused_lookups, &Step::refused_writes, &Step::leases_lost,
+  renewals.merge(other.renewals);
+  lateness.merge(other.lateness);
+  for (const auto count : {&Step::refused_lookups, &Step::refused_writes, &Step::leases_lost, &Step::epochs_lost,
                            &Step::elections, &Step::frames_sent}) {
     this->*count += other.*count;
   }
@@ -70,8 +72,11 @@ void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds,
   report.set("per_second.refused_writes", ratio(step.refused_writes, seconds));
   report.set("per_second.frames_to_masters", ratio(step.frames_sent, seconds));
   report.set("leases_lost", step.leases_lost);
+  report.set("epochs_lost", step.epochs_lost);
   report.set("elections_heard", step.elections);
   report_waits("calm", waits, report);
+  report.set("calm.renewal_us", step.renewals);
+  report.set("calm.own_lateness_us", step.lateness);
   report.set("bare.round_trip_us", yardsticks.round_trip);
   report.set("bare.fdatasync_us", yardsticks.fdatasync);
   report.set("bare.unanswered", yardsticks.unanswered);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
+#include "base/random.h"
 #include "bench/common/command.h"
 #include "net/socket.h"
 
@@ -94,13 +95,19 @@ void EchoServer::serve(const std::stop_token& stop) const {
   }
 }
 
-Result<> measure_yardsticks(const std::string& echo_address, Time end, Yardsticks& into) {
-  const Result<net::Address> address = net::resolve_address(echo_address);
-  if (!address) {
-    return address.error();
+Result<> measure_yardsticks(const std::vector<std::string>& echoes, Time end, Yardsticks& into) {
+  std::vector<net::Address> addresses;
+  for (const std::string& echo : echoes) {
+    const Result<net::Address> address = net::resolve_address(echo);
+    if (!address) {
+      return address.error();
+    }
+    addresses.push_back(*address);
   }
-  const Fd socket = open_socket(*address);
+  const Fd socket = open_socket(addresses.front());
+  Random random(entropy());
   for (uint64_t number = 1; Clock::now() < end; ++number) {
+    const net::Address* address = &addresses[random.below(addresses.size())];
     const Probe probe{number, number % 8 == 0 ? 1U : 0U};
     const Time start = Clock::now();
     sendto(socket.get(), &probe, sizeof probe, 0, address->get(), address->size);

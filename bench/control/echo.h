@@ -3,7 +3,9 @@
 
 #include <poolkv/result.h>
 
+#include <string>
 #include <thread>
+#include <vector>
 
 #include "base/system.h"
 #include "bench/common/histogram.h"
@@ -34,7 +36,7 @@ struct Yardsticks {
   uint64_t unanswered = 0;  // Within half a second: lost, or caught in a stall.
 };
 
-// Takes a sample every few milliseconds until `end`.
-Result<> measure_yardsticks(const std::string& echo_address, Time end, Yardsticks& into);
+// Takes a sample every few milliseconds until `end`, from any of the machines, as lookups go to any.
+Result<> measure_yardsticks(const std::vector<std::string>& echoes, Time end, Yardsticks& into);
 
 }  // namespace poolkv::bench::control

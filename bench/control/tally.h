@@ -38,7 +38,10 @@ struct Step {
   Waits waits;
   uint64_t refused_lookups = 0;  // By an owner or a master that was overloaded.
   uint64_t refused_writes = 0;
-  uint64_t leases_lost = 0;
+  Histogram renewals;
+  Histogram lateness;        // Of the pod's own clockwork, which a stalled machine holds up too.
+  uint64_t leases_lost = 0;  // If only for a moment.
+  uint64_t epochs_lost = 0;  // Those of them that the leader had given up as well.
   uint64_t elections = 0;  // Once for each owner that heard of one.
   uint64_t frames_sent = 0;
 
