@@ -18,7 +18,9 @@ constexpr size_t kReadBytesPerRound = 256 * kKiB;
 Link::Link(EventLoop& loop, Stream stream, Side side)
     : loop_(loop),
       stream_(std::move(stream)),
-      stage_(side == Side::kDialer ? Stage::kConnecting : Stage::kShakingHands) {}
+      stage_(side == Side::kDialer ? Stage::kConnecting : Stage::kShakingHands) {
+  resend_promptly(fd());
+}
 
 void Link::send(ByteSpan payload) {
   const std::lock_guard lock(mutex_);

@@ -87,6 +87,14 @@ void set_urgent(int socket, bool urgent) {
   setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &band, sizeof band);
 }
 
+void resend_promptly(int socket) {
+  constexpr int kTcpRtoMinUs = 45;     // Not in older headers.
+  const int shortest_wait_us = 50'000;  // Just over a delayed acknowledgement's.
+  const int on = 1;
+  setsockopt(socket, IPPROTO_TCP, kTcpRtoMinUs, &shortest_wait_us, sizeof shortest_wait_us);
+  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &on, sizeof on);
+}
+
 void choose_congestion_control(int socket, std::string_view name) {
   for (const std::string_view choice : {name, std::string_view("reno")}) {
     if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, choice.data(), choice.size()) == 0) {

@@ -21,6 +21,10 @@ void connect_from(const Address& address);
 // switches can do the same. Dialled sockets start so: a lookup must not wait behind values.
 void set_urgent(int socket, bool urgent);
 
+// For a connection with few packets in flight, where TCP would notice a loss only after 200 ms, and
+// double that each time. Kernels before 6.15 only leave out the doubling.
+void resend_promptly(int socket);
+
 // Falls back on Reno, which every user may choose. Call it before the socket connects.
 void choose_congestion_control(int socket, std::string_view name);
 

@@ -91,7 +91,8 @@ struct OwnerReport {
   bool leaving = false;  // It takes no new copies, by its own wish or because it has been told.
 };
 
-// Owner to the root's leader, at every renewal. Answered with a FleetUpdate.
+// Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large
+// fleet only now and then, unless there is news.
 struct Heartbeat {
   LogIndex known_version{};
   OwnerReport report;  // Its incarnation is zero until the owner has registered.

@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t kChunkBytes = 192 * kKiB;
 constexpr size_t kLoadsPerUpdate = 48;
+// An update is several kilobytes, and this master has shards to serve too. So in a larger fleet the
+// owners take turns to hear the loads.
+constexpr size_t kUpdatesPerRenewal = 128;
 
 class RootSnapshot : public consensus::Snapshot {
  public:
@@ -72,12 +75,17 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
     return;
   }
   const Incarnation owner = heartbeat.report.load.incarnation;
+  const FleetState::Facts& facts = fleet.facts();
   if (fleet.find(owner) != nullptr) {
     Watch& watch = leader_->watches[owner];
     watch.last_heard = now;
     watch.heartbeat = heartbeat;
+    const size_t turns = 1 + (facts.members.size() - 1) / kUpdatesPerRenewal;
+    if ((raw(owner) + ++watch.heartbeats) % turns != 0 &&
+        heartbeat.known_version == facts.version) {
+      return;
+    }
   }
-  const FleetState::Facts& facts = fleet.facts();
   protocol::FleetUpdate update{facts.version, facts.settings, facts.masters, {}, sample_loads()};
   if (heartbeat.known_version < facts.version) {
     std::ranges::copy_if(

@@ -34,6 +34,7 @@ class Root : public consensus::StateMachine {
   struct Watch {
     std::optional<Time> last_heard;
     protocol::Heartbeat heartbeat;
+    uint64_t heartbeats = 0;
     Time proposed_until;  // Its health has just been proposed; give that time to apply.
   };
 
