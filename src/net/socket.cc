@@ -88,7 +88,7 @@ void set_urgent(int socket, bool urgent) {
 }
 
 void resend_promptly(int socket) {
-  constexpr int kTcpRtoMinUs = 45;     // Not in older headers.
+  constexpr int kTcpRtoMinUs = 45;      // Not in older headers.
   const int shortest_wait_us = 50'000;  // Just over a delayed acknowledgement's.
   const int on = 1;
   setsockopt(socket, IPPROTO_TCP, kTcpRtoMinUs, &shortest_wait_us, sizeof shortest_wait_us);
