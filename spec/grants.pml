@@ -21,6 +21,7 @@
  *   BREAK=15  a fence does not end a lease: the dead owner's workers go on reading
  *   BREAK=16  a clearing covers a fence only once that owner's leases have run out
  *   BREAK=17  a leader renews only owners that are in the roster in its log
+ *   BREAK=18  a renewal reaches the owner behind the revocations that were sent before it
  */
 #ifndef BREAK
 #define BREAK 0
@@ -56,15 +57,17 @@ byte granted = NONE; /* the version on which the owner has a grant */
 bool revoking;
 byte deposed_version; /* what the last leader knew; kept only where rule 6 is left out */
 
-/* The renewal under way, on its own link. */
+/* The renewal under way. It may overtake anything but a revocation. */
 mtype = { Idle, Asked, Renewed };
 mtype renewal = Idle;
 byte renewal_term, renewal_epoch;
+bool renewal_is_later; /* than the last revocation */
 
 /* The owner, and what its workers see. */
 byte owner_term, epoch = 1;
 bool leased;
 byte lease_term;
+bool lease_is_later;
 byte published = NONE, fetching = NONE;
 bool looking;
 byte joined = NONE; /* `told` when a get joined the lookup after it was sent */
@@ -72,12 +75,14 @@ byte joined = NONE; /* `told` when a get joined the lookup after it was sent */
 #define GRANT_ENDED (granted != NONE && granted != version)
 #define WAITS ((GRANT_ENDED && RULE(1)) || (inherited && RULE(2)))
 #define SETTLED (tombstone == 0 || !WAITS)
+#define REVOKE_UNDER_WAY(e) (to_owner[e % 2] ?? [Revoke, eval(e), _])
 #define MAY_HOLD_LEASE (session_leased || inherited)
 
 inline forget_renewal() {
   renewal = Idle;
   renewal_term = 0;
-  renewal_epoch = 0
+  renewal_epoch = 0;
+  renewal_is_later = false
 }
 
 inline forget_grants() {
@@ -169,6 +174,8 @@ end:
   :: d_step { SETTLED -> told = version } /* acknowledges a write, or answers another owner */
   :: d_step { GRANT_ENDED && !revoking && nfull(to_owner[session % 2]) ->
        revoking = true;
+       renewal_is_later = false;
+       lease_is_later = false;
        to_owner[session % 2] ! Revoke, session, granted }
   :: d_step { clearing == NONE && SETTLED && (tombstone != 0 || (fenced && !fence_cleared)) ->
        clearing = tombstone;
@@ -185,7 +192,15 @@ end:
        session = renewal_epoch;
        session_leased = true;
        inherited = false;
-       renewal = Renewed }
+       renewal = Renewed;
+       renewal_is_later = revoking || REVOKE_UNDER_WAY(session) }
+  :: d_step { revoking -> /* the lease runs out as it stood when the revocation was sent */
+       leased = leased && lease_is_later;
+       if
+       :: renewal == Renewed && !renewal_is_later -> forget_renewal()
+       :: else
+       fi;
+       forget_grants() }
   :: d_step { session_leased -> /* the lease lapses */
        outlive_leases(term + 1);
        session_leased = false;
@@ -234,8 +249,10 @@ end:
        renewal = Asked;
        renewal_term = owner_term;
        renewal_epoch = epoch }
-  :: d_step { renewal == Renewed && renewal_epoch == epoch ->
+  :: d_step { renewal == Renewed && renewal_epoch == epoch &&
+              !(renewal_is_later && REVOKE_UNDER_WAY(epoch) && RULE(18)) ->
        leased = true;
+       lease_is_later = renewal_is_later;
        lease_term = renewal_term;
        forget_renewal() }
   :: d_step { renewal != Idle -> forget_renewal() } /* lost or refused */

@@ -11,8 +11,7 @@ inline constexpr Duration kServingLease = 1s;
 // How often an owner renews its serving leases and reports to the root.
 inline constexpr Duration kRenewalInterval = 200ms;
 
-// However congested a link to a master is, its frames are kept no further apart than this. A
-// revocation may wait twice as long, and must not become overdue.
+// However congested a link to a master is, its frames are kept no further apart than this.
 inline constexpr Duration kLongestGap = 50ms;
 
 // A leader tells a value's holders of its reads no more often than this.

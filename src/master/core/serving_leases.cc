@@ -7,12 +7,6 @@ namespace poolkv::master {
 using protocol::kServingLease;
 using protocol::ShardReply;
 
-namespace {
-
-constexpr Duration kRevocationOverdue = kServingLease / 2;
-
-}  // namespace
-
 void ServingLeases::open(Incarnation owner, Epoch epoch, LinkId link, Time now,
                          std::vector<Digest>& cleared) {
   Lease& lease = leases_[owner];
@@ -22,25 +16,24 @@ void ServingLeases::open(Incarnation owner, Epoch epoch, LinkId link, Time now,
   }
 }
 
-bool ServingLeases::extend(Incarnation owner, Time now) {
-  Lease* lease = find_open(owner);
-  if (lease == nullptr ||
-      (!lease->owed.empty() && now - lease->owed.front().sent > kRevocationOverdue)) {
-    return false;
+void ServingLeases::extend(Incarnation owner, Time now) {
+  if (Lease* lease = find_open(owner)) {
+    lease->expires = now + with_drift(kServingLease);
   }
-  lease->expires = now + with_drift(kServingLease);
-  return true;
 }
 
 void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
-  const auto has_run_out = [&](Incarnation /*owner*/, const Lease& lease) {
-    return lease.open && now >= lease.expires;
+  const auto is_in_force = [&](const Revocation& owed) { return now >= owed.in_force_by; };
+  const auto is_due = [&](Incarnation /*owner*/, const Lease& lease) {
+    return lease.open && (lease.owed.empty() ? now >= lease.expires : is_in_force(lease.owed[0]));
   };
-  for (const Incarnation owner : owners_in_order(leases_, has_run_out)) {
-    send(owner, protocol::Lapsed{});
+  for (const Incarnation owner : owners_in_order(leases_, is_due)) {
     Lease& lease = leases_.at(owner);
-    lease.open = false;
-    clear(lease, lease.owed.size(), cleared);
+    clear(lease, std::ranges::count_if(lease.owed, is_in_force), cleared);
+    if (now >= lease.expires) {
+      send(owner, protocol::Lapsed{});
+      lease.open = false;
+    }
   }
 }
 
@@ -73,7 +66,7 @@ void ServingLeases::send_lazily(Incarnation owner, const Body& body) {
 }
 
 bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool awaited,
-                           bool urgent, Time now) {
+                           bool urgent) {
   Lease* lease = find_open(owner);
   if (lease == nullptr) {
     return false;
@@ -84,7 +77,7 @@ bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool
   } else {
     context_.outbox.send_lazily(lease->link, revocation);
   }
-  lease->owed.push_back({awaited ? std::optional(value.key) : std::nullopt, now});
+  lease->owed.push_back({awaited ? std::optional(value.key) : std::nullopt, lease->expires});
   return true;
 }
 

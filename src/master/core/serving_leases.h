@@ -18,8 +18,7 @@ class ServingLeases {
 
   // A later epoch proves that the owner has voided all its earlier grants.
   void open(Incarnation owner, Epoch epoch, LinkId link, Time now, std::vector<Digest>& cleared);
-  // False while a revocation is overdue, so that a wedged owner cannot hold up a key for ever.
-  [[nodiscard]] bool extend(Incarnation owner, Time now);
+  void extend(Incarnation owner, Time now);
   void expire(Time now, std::vector<Digest>& cleared);
 
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
@@ -31,13 +30,15 @@ class ServingLeases {
   void send_paced(Incarnation owner, const Body& body);
   void send_lazily(Incarnation owner, const Body& body);
   // True if the owner now owes a confirmation. With `awaited`, that will clear the value's key.
-  bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, bool urgent, Time now);
+  bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, bool urgent);
   void confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared);
 
  private:
   struct Revocation {
     std::optional<Digest> awaited_by;
-    Time sent;
+    // The end of the lease as it stood when this was sent. Any later renewal reaches the owner
+    // behind it, so by then the owner has either obeyed or stopped serving.
+    Time in_force_by;
   };
 
   struct Lease {

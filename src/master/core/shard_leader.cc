@@ -75,7 +75,8 @@ void ShardLeader::renew(LinkId link, const ShardRequest& request, const protocol
 
 // The lease is extended even if the owner cannot be told yet, so that a pause ends no epoch.
 bool ShardLeader::answer_renewal(Incarnation owner, Time sent, Time now) {
-  if (!leases_.extend(owner, now) || !is_sure(now)) {
+  leases_.extend(owner, now);
+  if (!is_sure(now)) {
     return false;
   }
   leases_.send(owner, protocol::Renewed{sent});
@@ -159,7 +160,7 @@ void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Incarn
     owners.push_back(holder);
   }
   for (const Incarnation owner : owners) {
-    if (leases_.revoke(owner, record.value, awaited, owner == evictor, now) && awaited) {
+    if (leases_.revoke(owner, record.value, awaited, owner == evictor) && awaited) {
       settlement_.await(key, owner);
     }
   }
