@@ -22,8 +22,8 @@ void Step::merge(const Step& other) {
   }
   renewals.merge(other.renewals);
   lateness.merge(other.lateness);
-  for (const auto count : {&Step::refused_lookups, &Step::refused_writes, &Step::leases_lost, &Step::epochs_lost,
-                           &Step::elections, &Step::frames_sent}) {
+  for (const auto count : {&Step::refused_lookups, &Step::refused_writes, &Step::leases_lost,
+                           &Step::epochs_lost, &Step::elections, &Step::frames_sent}) {
     this->*count += other.*count;
   }
 }

@@ -36,7 +36,8 @@ struct Yardsticks {
   uint64_t unanswered = 0;  // Within half a second: lost, or caught in a stall.
 };
 
-// Takes a sample every few milliseconds until `end`, from any of the machines, as lookups go to any.
+// Takes a sample every few milliseconds until `end`, from any of the machines, as lookups go to
+// any.
 Result<> measure_yardsticks(const std::vector<std::string>& echoes, Time end, Yardsticks& into);
 
 }  // namespace poolkv::bench::control

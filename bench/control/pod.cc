@@ -167,7 +167,8 @@ void Pod::make_request(Time due) {
     put(owner, ledger.add(), due);
   }
   if (const uint64_t key = ledger.draw(random_);
-      random_.fraction() < kChangesPerRequest * options_.slice && ledger.entry(key).state == State::kSaved) {
+      random_.fraction() < kChangesPerRequest * options_.slice &&
+      ledger.entry(key).state == State::kSaved) {
     random_.below(2) == 0 ? put(owner, key, due) : owner.erase(key, due);
   }
   // So that a pod that is behind does not batch more than a real host could.

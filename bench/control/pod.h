@@ -16,7 +16,7 @@ class Pod {
     size_t owners = 0;
     uint64_t keys = 0;
     std::vector<double> loads;  // Times the user's rate for each host.
-    double slice = 1;  // The share of each request's keys that falls to these masters.
+    double slice = 1;           // The share of each request's keys that falls to these masters.
     // When the fault phase begins:
     size_t restarting = 0;
     size_t lost = 0;

@@ -30,8 +30,12 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
   const Overloaded handle{
       [&](const protocol::Renewed& renewed) {
         commons_.step->renewals.record(Clock::now() - renewed.sent);
-        masters_.on_renewed(shard, renewed.sent); },
-      [&](const protocol::Lapsed&) { ++commons_.step->epochs_lost; masters_.on_lapsed(shard); },
+        masters_.on_renewed(shard, renewed.sent);
+      },
+      [&](const protocol::Lapsed&) {
+        ++commons_.step->epochs_lost;
+        masters_.on_lapsed(shard);
+      },
       [&](const protocol::Found& found) { on_answer(found.record.value.key, &found); },
       [&](const protocol::Missing& missing) { on_answer(missing.key, nullptr); },
       [&](const protocol::Busy& busy) { on_busy(busy.key); },

@@ -42,7 +42,7 @@ struct Step {
   Histogram lateness;        // Of the pod's own clockwork, which a stalled machine holds up too.
   uint64_t leases_lost = 0;  // If only for a moment.
   uint64_t epochs_lost = 0;  // Those of them that the leader had given up as well.
-  uint64_t elections = 0;  // Once for each owner that heard of one.
+  uint64_t elections = 0;    // Once for each owner that heard of one.
   uint64_t frames_sent = 0;
 
   void merge(const Step& other);

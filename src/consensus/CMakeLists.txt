@@ -11,7 +11,7 @@ add_custom_command(
 add_custom_target(poolkv_raft_binding DEPENDS ${binding})
 
 add_library(poolkv_consensus STATIC
-  checkpoints.cc election_timer.cc format.cc leader.cc ledger.cc log.cc node.cc peers.cc
+  checkpoints.cc election_timer.cc format.cc lag.cc leader.cc ledger.cc log.cc node.cc peers.cc
   placement.cc raft.cc rejoin.cc replica.cc snapshot.cc snapshot_stream.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)
 target_link_libraries(poolkv_consensus PUBLIC poolkv_base PRIVATE ${binding})

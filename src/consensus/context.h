@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "consensus/groups.h"
+#include "consensus/lag.h"
 #include "consensus/log.h"
 #include "consensus/options.h"
 #include "consensus/peers.h"
@@ -18,6 +19,7 @@ struct Counters {
   Duration last_silence{};
   uint64_t terms_led = 0;
   uint64_t handovers = 0;
+  uint64_t reliefs = 0;  // Those of them that were for its lag.
   uint64_t snapshots_saved = 0;
   uint64_t snapshots_received = 0;
 };
@@ -42,6 +44,7 @@ struct Context {
   Time awake_since;                     // See kOwnStall.
   Duration patience{};                  // See kMostPatience.
   Duration unrest{};                    // See kMostUnrest.
+  Lag lag;
   Time next_rebalance;
   int snapshot_streams = 0;
 };

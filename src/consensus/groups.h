@@ -80,6 +80,9 @@ class Groups {
   // Every master repeats this for every group whenever it learns of a change.
   virtual void place(GroupId group, const GroupPlacement& placement) = 0;
 
+  // How long this master's callers are kept waiting. If far longer than others', it leads less.
+  virtual void set_lag(Duration lag, Time now) = 0;
+
   // Whether every replica here has been brought up to date since the process started.
   virtual bool caught_up() const = 0;
 };

@@ -80,6 +80,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   }
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;
+  follower.lag = promise.lag;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
 }
@@ -183,6 +184,10 @@ void Leader::tick(Time now) {
   }
   if (const auto successor = choose_successor(now)) {
     hand_over(*successor, now);
+  } else if (const auto reliever = choose_reliever(now)) {
+    context_.lag.on_relief(now);
+    ++context_.counters.reliefs;
+    hand_over(*reliever, now);
   } else {
     move_toward_placement(now);
   }
@@ -252,8 +257,24 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
     if (candidate == context_.options.self && !must_go) {
       break;
     }
-    if (could_lead(candidate, must_go ? Duration{} : kProbation, now)) {
+    if (could_lead(candidate, must_go ? Duration{} : kProbation, now) &&
+        (must_go || followers_.at(candidate).lag < Lag::kHarmful)) {
       return candidate;
+    }
+  }
+  return std::nullopt;
+}
+
+// In the placement's order, or the heir would pass the group on at once.
+std::optional<MasterId> Leader::choose_reliever(Time now) const {
+  const auto placement = context_.placements.find(group_);
+  if (placement == context_.placements.end()) {
+    return std::nullopt;
+  }
+  for (const MasterId voter : placement->second.voters) {
+    if (could_lead(voter, kProbation, now) &&
+        context_.lag.calls_for_relief(followers_.at(voter).lag, now)) {
+      return voter;
     }
   }
   return std::nullopt;

@@ -46,6 +46,7 @@ class Leader {
     Time heard;     // When that or any later answer came.
     bool keeps_up = false;
     std::optional<Time> would_lead_since;
+    Duration lag{};
     LogIndex needs_from{};
 
     std::optional<LifeId> rejoining;
@@ -63,6 +64,7 @@ class Leader {
   void send_snapshot(MasterId master, Follower& follower, Time now);
   void move_toward_placement(Time now);
   std::optional<MasterId> choose_successor(Time now) const;
+  std::optional<MasterId> choose_reliever(Time now) const;
   bool could_lead(MasterId master, Duration proven_for, Time now) const;
   void hand_over(MasterId successor, Time now);
 

@@ -35,6 +35,7 @@ struct Promise {
   LogIndex applied{};
   bool keeps_up = false;
   bool would_lead = false;  // Its disk works, and it is not leaving.
+  Duration lag{};
 };
 
 // ---- Rejoining; see rejoin.h.

@@ -216,6 +216,7 @@ NodeStatus Node::status() const {
   NodeStatus status{.replicas = static_cast<uint32_t>(replicas_.size()),
                     .disk_stalled = context_.log.is_stalled(),
                     .log_bytes = checkpoints_.log_bytes(),
+                    .lag = context_.lag.current(),
                     .counters = context_.counters};
   for (const auto& [group, replica] : replicas_) {
     status.leads += replica->leader() ? 1 : 0;

@@ -30,6 +30,7 @@ struct NodeStatus {
   uint32_t leads = 0;
   bool disk_stalled = false;
   uint64_t log_bytes = 0;
+  Duration lag{};
   Counters counters;
   // Those that must answer before some group can recover from the restart of its majority.
   std::vector<MasterId> awaited;
@@ -61,6 +62,7 @@ class Node final : public Groups {
   bool is_sure_leader(GroupId group, Time now) const override;
   std::vector<MasterId> voters(GroupId group) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
+  void set_lag(Duration lag, Time now) override { context_.lag.set(lag, now); }
   bool caught_up() const override;
 
  private:

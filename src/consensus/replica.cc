@@ -254,7 +254,8 @@ void Replica::answer_beat(Time now) {
                                              .sent = beat.sent,
                                              .applied = applied,
                                              .keeps_up = caught_up_ && applied >= beat.expected,
-                                             .would_lead = context_.would_lead}});
+                                             .would_lead = context_.would_lead,
+                                             .lag = context_.lag.reputed(now)}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

@@ -13,9 +13,10 @@ namespace poolkv::protocol {
 // leads, now and from then on.
 struct Hello {};
 
-// The owner keeps its frames on this link this far apart, and the master may do likewise.
+// How far the link's round trip has lately stood above its best. Repeated until it is zero. Both
+// sides keep their frames apart by it, and a master that is far slower than others leads less.
 struct Pace {
-  Duration gap{};
+  Duration delay{};
 };
 
 struct Leading {

@@ -107,6 +107,10 @@ void Fleet::set_weather(double loss, Duration longest_delay) {
   longest_delay_ = longest_delay;
 }
 
+void Fleet::set_lag(int master, Duration lag) {
+  machines_[master].node->set_lag(lag, clock_of(machines_[master]));
+}
+
 void Fleet::heal() {
   cuts_.clear();
   set_weather(0, {});

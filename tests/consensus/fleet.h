@@ -42,6 +42,7 @@ class Fleet {
   void cut(int from, int to) { cuts_.emplace(from, to); }
   void isolate(int master);
   void set_weather(double loss, Duration longest_delay);
+  void set_lag(int master, Duration lag);
   void heal();  // Everything, and starts those that are down.
 
   void set_writing(bool writing) { is_writing_ = writing; }

@@ -132,6 +132,28 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, ALaggingLeaderGivesWayAndIsTriedAgainLessAndLessOften) {
+  for (const Duration rest : {20s, 40s}) {
+    fleet_->set_lag(1, 200ms);
+    EXPECT_THAT(time_to_new_leader(), testing::AllOf(testing::Ge(2s), testing::Lt(2500ms)));
+    fleet_->set_lag(1, 0s);
+    fleet_->set_writing(false);
+    fleet_->run(rest - 1s);
+    EXPECT_NE(fleet_->sure_leader(kShard), 1);
+    fleet_->run(2s);
+    EXPECT_EQ(fleet_->sure_leader(kShard), 1);
+  }
+}
+
+TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int master = 0; master < 3; ++master) {
+    fleet_->set_lag(master, 100ms * (1 + master));
+  }
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
 TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
   machine(1).disk.set_full(true);
   EXPECT_TRUE(commits(10, 900ms));

@@ -112,6 +112,46 @@ TEST(ServingLeases, OutliveALeadersPause) {
   EXPECT_TRUE(rig.owner(0).is_ready(rig.now()));
 }
 
+TEST(ServingLeases, OutliveSlowConfirmations) {
+  Rig rig;
+  rig.set_latency(1, 700ms);
+  for (int step = 0; step < 100; ++step) {
+    rig.start_put({1, static_cast<uint64_t>(step % 20)});
+    rig.pass(50ms);
+    ASSERT_TRUE(rig.owner(1).is_ready(rig.now())) << step;
+  }
+}
+
+TEST(ServingLeases, AnOwnerThatRenewsButHearsNothingHoldsAKeyUpForOneLease) {
+  Rig rig;
+  const Time deafened = rig.now();
+  rig.set_latency(1, 1h);
+  const protocol::OwnerReport before = rig.owner(0).report(rig.now());
+  rig.start_put({});
+  rig.pass(1ms);
+  rig.owner(0).on_request(
+      WorkerId{100}, protocol::Read{.deadline = rig.now() + 9s, .budget_bytes = kMiB, .keys = {{}}},
+      rig.now());
+  while (rig.owner(0).report(rig.now()).local_hits == before.local_hits) {
+    ASSERT_LT(rig.now() - deafened, 1200ms);
+    rig.pass(10ms);
+  }
+  EXPECT_FALSE(rig.owner(1).is_ready(rig.now()));
+}
+
+TEST(Lag, IsWhatMostOwnersSee) {
+  Rig rig;
+  const auto lag_with = [&](Duration first, Duration second) {
+    rig.set_latency(0, first);
+    rig.set_latency(1, second);
+    rig.pass(2s);
+    return rig.lag();
+  };
+  EXPECT_EQ(lag_with(0s, 300ms), 0s);
+  EXPECT_EQ(lag_with(200ms, 300ms), 200ms);
+  EXPECT_EQ(lag_with(0s, 0s), 0s);
+}
+
 TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
   Rig rig;
   Bytes flood;  // For no shard, so it changes nothing.

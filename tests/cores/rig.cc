@@ -94,6 +94,13 @@ struct Rig::Node : owner::Host, pool::Shelf, transfer::Transport {
     }
   }
 
+  void receive() {
+    for (; !incoming.empty() && incoming.front().first + latency <= rig.now_;
+         incoming.pop_front()) {
+      POOLKV_CHECK(core.on_master_batch(LinkId{1}, incoming.front().second, rig.now_));
+    }
+  }
+
   template <class Reply>
   const Reply* await(const protocol::WorkerRequest& request) {
     last_reply.reset();
@@ -118,6 +125,8 @@ struct Rig::Node : owner::Host, pool::Shelf, transfer::Transport {
 
   Rig& rig;
   const LinkId link;
+  Duration latency{};
+  std::deque<std::pair<Time, Bytes>> incoming;  // With when each was sent.
   std::vector<SlotId> hits;
   uint64_t next_stray_ask = kFirstStrayAsk;
   std::optional<protocol::WorkerReply> last_reply;
@@ -150,6 +159,10 @@ std::vector<SlotId>& Rig::hits(size_t host) {
   return nodes_.at(host)->hits;
 }
 
+void Rig::set_latency(size_t host, Duration latency) {
+  nodes_.at(host)->latency = latency;
+}
+
 void Rig::pass(Duration span) {
   const Time end = now_ + span;
   do {
@@ -166,6 +179,7 @@ void Rig::settle() {
     }
     master_.poll(now_);
     for (const auto& node : nodes_) {
+      node->receive();
       node->core.poll(now_);
     }
   } while (!under_way_.empty());
@@ -204,9 +218,7 @@ bool Rig::is_full_of_pins() {
 
 void Rig::send(LinkId link, ByteSpan batch) {
   if (raw(link) <= nodes_.size()) {
-    under_way_.emplace_back([this, link, bytes = Bytes(batch.begin(), batch.end())] {
-      POOLKV_CHECK(owner(raw(link) - 1).on_master_batch(LinkId{1}, bytes, now_));
-    });
+    nodes_[raw(link) - 1]->incoming.emplace_back(now_, Bytes(batch.begin(), batch.end()));
   }
 }
 

@@ -27,6 +27,8 @@ class Rig : private master::Host, private consensus::Groups {
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
+  void set_latency(size_t host, Duration latency);     // Of what the master sends it.
+  Duration lag() const { return lag_; }
   void ask(size_t host, const transfer::Route& route);
   // On the first owner. Returns what would commit the slot.
   std::optional<protocol::Commit> reserve(const Digest& key);
@@ -46,10 +48,12 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_sure_leader(GroupId /*group*/, Time /*now*/) const override { return is_sure_; }
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
+  void set_lag(Duration lag, Time /*now*/) override { lag_ = lag; }
   bool caught_up() const override { return true; }
 
   Time now_{1s};
   bool is_sure_ = true;
+  Duration lag_{};
   std::deque<std::function<void()>> under_way_;
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;

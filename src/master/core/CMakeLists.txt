@@ -1,9 +1,11 @@
 add_library(poolkv_master_core STATIC
-  event_feed.cc fleet_state.cc
+  event_feed.cc
+  fleet_state.cc
   founding.cc
   grants.cc
   line.cc
   master.cc
+  owner_delays.cc
   record_table.cc
   repairer.cc
   root.cc

@@ -27,11 +27,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
         admit({link, request}, now);
       },
       [&](const protocol::Hello&) { greet(link); },
-      [&](const protocol::Pace& pace) {
-        // Twice the owner's, so that most decisions ride with the answers to its lookups.
-        const Duration gap = std::clamp<Duration>(pace.gap, 0s, protocol::kLongestGap);
-        context_.outbox.set_gap(link, 2 * gap);
-      },
+      [&](const protocol::Pace& pace) { follow_pace(link, pace, now); },
       [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
       [&](const protocol::Register& request) { root_->on_register(request); },
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
@@ -53,6 +49,9 @@ void Master::on_link_down(LinkId link) {
 void Master::poll(Time now) {
   if (root_->take_masters_changed()) {
     follow_shard_map();
+  }
+  if (lag_reports_.due(now)) {
+    context_.groups.set_lag(delays_.median(context_.owners.size(), now), now);
   }
   root_->poll(now);
   serve_turn(reads_, now);
@@ -199,6 +198,13 @@ void Master::greet(LinkId link) {
       context_.outbox.send(link, context_.leading(id, leader->term()));
     }
   }
+}
+
+void Master::follow_pace(LinkId link, const protocol::Pace& pace, Time now) {
+  const Duration delay = std::clamp<Duration>(pace.delay, 0s, protocol::kServingLease);
+  delays_.note(link, delay, now);
+  // Twice the owner's, so that most decisions ride with the answers to its lookups.
+  context_.outbox.set_gap(link, 2 * std::min(delay, protocol::kLongestGap));
 }
 
 void Master::subscribe(LinkId link, const protocol::Subscribe& request) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "master/core/line.h"
+#include "master/core/owner_delays.h"
 #include "master/core/root.h"
 #include "master/core/shard.h"
 
@@ -34,9 +35,8 @@ class Master : public consensus::Application {
   void on_link_down(LinkId link);
   // Runs timers, proposes, and sends. Call it after each round of events, and every 20 ms or less.
   void poll(Time now);
-  bool has_backlog() const {
-    return reads_.size() + writes_.size() > 0;
-  }  // Then poll again at once.
+  // Then poll again at once.
+  bool has_backlog() const { return reads_.size() + writes_.size() > 0; }
 
   protocol::MasterStatus status(Time now) const;
   // Null unless this master has a replica of the shard.
@@ -52,6 +52,7 @@ class Master : public consensus::Application {
   void serve(const Request& request, Time now);
   void make_round(Time now);
   void greet(LinkId link);
+  void follow_pace(LinkId link, const protocol::Pace& pace, Time now);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   void take_order(LinkId link, const protocol::Order& order);
   void follow_shard_map();
@@ -67,6 +68,8 @@ class Master : public consensus::Application {
   Line reads_{4096};
   Line writes_{1024};  // Bounded by the owners, which keep only so many in flight.
   Time next_round_;
+  OwnerDelays delays_;
+  Ticker lag_reports_{100ms};
 };
 
 }  // namespace poolkv::master

@@ -18,13 +18,11 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
   if (node.replicas == 0) {
     spdlog::warn(
         "the disk is empty, and no other master has called; a new fleet needs --format first, and "
-        "a "
-        "new master must be added with the poolkv tool");
+        "a new master must be added with the poolkv tool");
   } else if (!names.empty()) {
     spdlog::warn(
         "no quorum is left that did not restart, so recovery waits for {0}; only if that is gone "
-        "for "
-        "good, restart the others with --recover-without {0}",
+        "for good, restart the others with --recover-without {0}",
         names);
   } else {
     spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);
@@ -72,6 +70,12 @@ void Vitals::log_changes(const Server& server, const consensus::NodeStatus& node
   }
   if (node.counters.campaigns != node_.counters.campaigns) {
     spdlog::info("called an election for want of a leader");
+  }
+  if (node.counters.reliefs != node_.counters.reliefs) {
+    spdlog::warn(
+        "owners wait {} ms for this master, far longer than for others, so it hands a group over; "
+        "is its machine short of cores?",
+        node.lag / 1ms);
   }
   if (node.leads != node_.leads) {
     spdlog::info("leads {} groups", node.leads);
@@ -123,6 +127,8 @@ void Vitals::collect(service::Metrics& metrics) {
   gauge("groups_rejoining", "Groups in which it has yet to catch up", node_.rejoining);
   gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
   gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
+  metrics.gauge("master_lag_seconds", "The standing delay that its median owner sees",
+                in_seconds(node_.lag));
   count_owners(status_, metrics);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
@@ -130,6 +136,7 @@ void Vitals::collect(service::Metrics& metrics) {
   counter("silences", "Times that a group's leader was that late", counters.silences);
   counter("terms_led", "Terms that it was elected for", counters.terms_led);
   counter("handovers", "Times that it passed a group to another master", counters.handovers);
+  counter("reliefs", "Those of them that were for its lag", counters.reliefs);
   counter("snapshots_saved", "Snapshots written to disk", counters.snapshots_saved);
   counter("snapshots_received", "Snapshots taken from a leader", counters.snapshots_received);
 }

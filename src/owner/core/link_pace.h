@@ -12,9 +12,10 @@ namespace poolkv::owner {
 // many requests. Where frames wait in a queue anyway, they may as well wait here and go as one.
 class LinkPace {
  public:
-  Duration gap() const { return gap_; }
+  Duration delay() const { return delay_; }
+  Duration gap() const { return std::min(delay_, protocol::kLongestGap); }
 
-  // True if the gap has changed.
+  // True if the master should hear of it: there is a delay, or there was one until now.
   bool on_round_trip(Time sent, Time now) {
     if (sent <= last_sent_) {
       return false;  // Renewals travel together, one for each shard.
@@ -25,8 +26,8 @@ class LinkPace {
     delays_.front() = now - sent - shortest_;
     // Only a standing queue counts, so a hiccup slows nothing down afterwards.
     const Duration standing = std::ranges::min(delays_);
-    const Duration gap = standing < kShortestGap ? 0s : std::min(standing, protocol::kLongestGap);
-    return std::exchange(gap_, gap) != gap;
+    const Duration before = std::exchange(delay_, standing < kShortestGap ? 0s : standing);
+    return before > 0s || delay_ > 0s;
   }
 
  private:
@@ -35,7 +36,7 @@ class LinkPace {
   Time last_sent_;
   Duration shortest_ = Duration::max();
   std::array<Duration, 3> delays_{};
-  Duration gap_{};
+  Duration delay_{};
 };
 
 }  // namespace poolkv::owner

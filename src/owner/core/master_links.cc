@@ -55,7 +55,7 @@ void MasterLinks::on_renewed(GroupId shard, Time sent) {
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (LinkPace& pace = links_.at(group.link); pace.on_round_trip(sent, situation_.now)) {
     outbox_.set_gap(group.link, pace.gap());
-    outbox_.send_lazily(group.link, protocol::Pace{pace.gap()});
+    outbox_.send_lazily(group.link, protocol::Pace{pace.delay()});
   }
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);

@@ -1,0 +1,45 @@
+#include "consensus/lag.h"
+
+#include <algorithm>
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr Duration kLongestBurst = 2s;
+constexpr Duration kBetweenReliefs = 200ms;  // A part of its groups may be enough.
+constexpr int kMuchBetter = 4;
+
+// It doubles with each relapse, since the only way to tell that a master is well is to try it.
+constexpr Duration kShortestMemory = 20s;
+constexpr Duration kLongestMemory = 320s;
+
+}  // namespace
+
+void Lag::set(Duration lag, Time now) {
+  current_ = lag;
+  if (lag < kHarmful) {
+    next_relief_.reset();
+  } else if (!next_relief_) {
+    next_relief_ = now + kLongestBurst;
+  }
+}
+
+Duration Lag::reputed(Time now) const {
+  return now < forgotten_at_ ? std::max(current_, remembered_) : current_;
+}
+
+bool Lag::calls_for_relief(Duration heirs_lag, Time now) const {
+  return next_relief_ && now >= *next_relief_ && kMuchBetter * heirs_lag < current_;
+}
+
+void Lag::on_relief(Time now) {
+  if (now >= forgotten_at_) {
+    const bool is_relapse = now < forgotten_at_ + kLongestMemory;
+    memory_ = std::clamp(is_relapse ? 2 * memory_ : 0s, kShortestMemory, kLongestMemory);
+  }
+  remembered_ = current_;
+  forgotten_at_ = now + memory_;
+  next_relief_ = now + kBetweenReliefs;
+}
+
+}  // namespace poolkv::consensus
