@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kLongestBurst = 2s;
 constexpr Duration kBetweenReliefs = 200ms;  // A part of its groups may be enough.
 constexpr int kMuchBetter = 4;
+constexpr Duration kHealthyLateness = 5ms;
 
 // It doubles with each relapse, since the only way to tell that a master is well is to try it.
 constexpr Duration kShortestMemory = 20s;
@@ -21,6 +22,13 @@ void Lag::set(Duration lag, Time now) {
     next_relief_.reset();
   } else if (!next_relief_) {
     next_relief_ = now + kLongestBurst;
+  }
+}
+
+void Lag::note_lateness(Duration lateness, Time now) {
+  usual_lateness_ += (lateness - usual_lateness_) / 32;
+  if (now < forgotten_at_ && usual_lateness_ > kHealthyLateness) {
+    forgotten_at_ = std::max(forgotten_at_, now + kShortestMemory);
   }
 }
 

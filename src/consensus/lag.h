@@ -11,9 +11,11 @@ namespace poolkv::consensus {
 class Lag {
  public:
   // A new leader costs every owner its grants, so anything less is borne.
-  static constexpr Duration kHarmful = 100ms;
+  static constexpr Duration kHarmful = 50ms;
 
   void set(Duration lag, Time now);
+  // Of its own timers. A master that is short of its core shows it there even when it leads nothing.
+  void note_lateness(Duration lateness, Time now);
   Duration current() const { return current_; }
   // What it tells other leaders. With less to do it looks well, so it remembers for a while.
   Duration reputed(Time now) const;
@@ -25,6 +27,7 @@ class Lag {
  private:
   Duration current_{};
   std::optional<Time> next_relief_;  // While the lag is harmful.
+  Duration usual_lateness_{};
   Duration remembered_{};
   Duration memory_{};
   Time forgotten_at_;

@@ -272,7 +272,7 @@ std::optional<MasterId> Leader::choose_reliever(Time now) const {
     return std::nullopt;
   }
   for (const MasterId voter : placement->second.voters) {
-    if (could_lead(voter, kProbation, now) &&
+    if (could_lead(voter, {}, now) &&
         context_.lag.calls_for_relief(followers_.at(voter).lag, now)) {
       return voter;
     }
@@ -287,7 +287,7 @@ bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {
   }
   const Follower& follower = found->second;
   return follower.would_lead_since && now >= *follower.would_lead_since + proven_for &&
-         now < follower.promised + 6 * kTick;
+         now < follower.heard + 6 * kTick;
 }
 
 // The successor's election overrides the followers' promises, however late it comes. So the lease

@@ -156,6 +156,7 @@ void Node::tick(Time now) {
   const Duration earned = std::clamp<Duration>(6 * (lateness - 2 * kTick), 0s, kMostPatience);
   context_.patience = std::max(earned, context_.patience - kTick / 2);
   next_tick_ = now + kTick;
+  context_.lag.note_lateness(lateness, now);
   // Without the root it cannot learn that it has been removed, or where its groups should go.
   const Replica* root = find(kRootGroup);
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();

@@ -10,6 +10,7 @@ namespace poolkv::master {
 struct Request {
   LinkId link{};
   protocol::ShardRequest message;
+  Time arrived;
 };
 
 // Requests of one kind, served in turns of a bounded size, so that neither the other kind nor
@@ -19,6 +20,7 @@ class Line {
   explicit Line(size_t longest_turn) : longest_turn_(longest_turn), turn_(longest_turn) {}
 
   size_t size() const { return requests_.size() - served_; }
+  Duration wait(Time now) const { return size() > 0 ? now - requests_[served_].arrived : 0s; }
   // A burst is no overload. A long line that has not been cleared for a while is.
   bool is_overloaded() const { return is_standing_ && size() >= kTurnsInOverload * turn_; }
 

@@ -24,7 +24,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
   context_.outbox.open(link);
   const Overloaded handle{
       [&](const protocol::ShardRequest& request) {
-        admit({link, request}, now);
+        admit({link, request, now}, now);
       },
       [&](const protocol::Hello&) { greet(link); },
       [&](const protocol::Pace& pace) { follow_pace(link, pace, now); },
@@ -51,7 +51,7 @@ void Master::poll(Time now) {
     follow_shard_map();
   }
   if (lag_reports_.due(now)) {
-    context_.groups.set_lag(delays_.median(context_.owners.size(), now), now);
+    context_.groups.set_lag(delays_.median(context_.owners.size(), now) + reads_.wait(now), now);
   }
   root_->poll(now);
   serve_turn(reads_, now);
