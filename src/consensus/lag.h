@@ -14,7 +14,8 @@ class Lag {
   static constexpr Duration kHarmful = 50ms;
 
   void set(Duration lag, Time now);
-  // Of its own timers. A master that is short of its core shows it there even when it leads nothing.
+  // Of its own timers. A master that is short of its core shows it there even when it leads
+  // nothing.
   void note_lateness(Duration lateness, Time now);
   Duration current() const { return current_; }
   // What it tells other leaders. With less to do it looks well, so it remembers for a while.

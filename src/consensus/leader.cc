@@ -14,6 +14,8 @@ constexpr Duration kLongestPause = 1s;
 constexpr Duration kHandoverLimit = 300ms;
 // A change of leader costs every owner its grants, so a preferred master first has to stay well.
 constexpr Duration kProbation = 1s;
+// Longer between two stand-ins, or overwrites would wait out the old leases twice in one failover.
+constexpr Duration kStandInsProbation = 5s;
 // Saving a large snapshot keeps a follower from answering, but it still needs the log.
 constexpr Duration kLogKeptFor = 10s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
@@ -257,7 +259,8 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
     if (candidate == context_.options.self && !must_go) {
       break;
     }
-    if (could_lead(candidate, must_go ? Duration{} : kProbation, now) &&
+    const Duration probation = candidate == candidates.front() ? kProbation : kStandInsProbation;
+    if (could_lead(candidate, must_go ? Duration{} : probation, now) &&
         (must_go || followers_.at(candidate).lag < Lag::kHarmful)) {
       return candidate;
     }

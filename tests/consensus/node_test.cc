@@ -53,6 +53,17 @@ TEST_F(NodeTest, ALeaderThatIsKilledPausedOrCutOffIsReplacedInHalfASecond) {
   }
 }
 
+TEST_F(NodeTest, AStandInThatWonOutOfTurnIsNotReplacedAtOnce) {
+  fleet_->crash(1);
+  time_to_new_leader();
+  const int winner = *fleet_->sure_leader(kShard);
+  fleet_->place(kShard, {1, 2 - winner, winner});
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), winner);
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), 2 - winner);
+}
+
 TEST_F(NodeTest, ALeaderThatIsHeardButCannotHearStepsDown) {
   fleet_->cut(0, 1);
   fleet_->cut(2, 1);
@@ -143,6 +154,21 @@ TEST_F(NodeTest, ALaggingLeaderGivesWayAndIsTriedAgainLessAndLessOften) {
     fleet_->run(2s);
     EXPECT_EQ(fleet_->sure_leader(kShard), 1);
   }
+}
+
+TEST_F(NodeTest, ALeaderThatGaveWayIsNotTriedAgainWhileItIsStarved) {
+  fleet_->set_lag(1, 200ms);
+  time_to_new_leader();
+  fleet_->set_lag(1, 0s);
+  fleet_->set_writing(false);
+  for (int step = 0; step < 500; ++step) {
+    machine(1).is_paused = true;
+    fleet_->run(50ms);
+    machine(1).is_paused = false;
+    fleet_->run(10ms);
+  }
+  EXPECT_NE(fleet_->sure_leader(kShard), 1);
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
