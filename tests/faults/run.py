@@ -11,6 +11,7 @@ from faults.record import audit
 from faults.record.log import Log
 from faults.record.store import RecordedStore
 from faults.record.tool import Stuck, wait_for
+from faults.record.workloads import ALL_KEYS, USUAL_KEYS
 from faults.scenarios import Scenario
 
 OWN_TIMEOUT = 1
@@ -53,7 +54,8 @@ def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seco
     start_workers(cluster, scenario, record, seed)
     scenario.run(Rig(cluster, Log(record, "faults"), stores, seed), seconds)
     stop_workers(cluster)
-    audit.audit(stores, cluster.tool, cluster.shape.replicas)
+    floods = any(crew.workload == "flood" for crew in scenario.crews)
+    audit.audit(stores, cluster.tool, cluster.shape.replicas, ALL_KEYS if floods else USUAL_KEYS)
 
 
 def run(scenario: Scenario, programs: Path, record: Path, seed: int, seconds: float):

@@ -7,14 +7,15 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from faults.inject import disk_faults as disk
+from faults.inject import late_faults as late
 from faults.inject import network_faults as network
 from faults.inject import process_faults as process
-from faults.inject.cluster import Shape
+from faults.inject.cluster import Master, Shape
 from faults.inject.rig import Rig
 from faults.record import audit
 from faults.record.store import fresh_value
-from faults.record.tool import wait_for
-from faults.record.workloads import COLD, PREFIX
+from faults.record.tool import PATIENCE, wait_for
+from faults.record.workloads import COLD, CONTESTED, PREFIX
 
 # While any one of these lasts, the rest of the cluster must go on serving every key.
 TOLERATED = [
@@ -60,7 +61,16 @@ DISRUPTIVE = [
     disk.kill_all_and_damage_one,
 ]
 FAULTS = TOLERATED + DISRUPTIVE
+LATE_OWNERS = [
+    late.deafen_owner,
+    late.answer_owner_late,
+    late.feed_owner_scraps,
+    late.hear_owner_late,
+]
+RELIEFS = "poolkv_master_reliefs_total"
+HALF_A_SHARE = 8  # Of the shards, with three masters.
 BEYOND_EVERY_LEASE = 25
+LONGEST_RELIEF = 320 + PATIENCE  # Seconds for which a slow master may be left with no group.
 TRANSFER_LEASE = 11  # Seconds, for the largest value here.
 
 
@@ -218,6 +228,92 @@ def trickles(rig: Rig, seconds: float):
             list(pool.map(audit.check_light_reads_resume, rig.stores, [keys] * len(rig.stores)))
 
 
+def late_owners(rig: Rig, seconds: float):
+    """An owner renews, but confirms late or never, while its workers read what others overwrite."""
+    for _ in rounds(rig, seconds):
+        for fault in LATE_OWNERS:
+            rig.pause(0.5, 0.8)
+            with contextlib.ExitStack() as after, rig.inject(fault) as owners:
+                if not owners:
+                    return
+                rig.pause(*rig.random.choice([(0, 1.2), (1.2, 2.2)]))
+                if rig.random.random() < 0.4:
+                    with rig.inject(process.stop, owners):
+                        rig.pause(0.1, 1.2)
+                if rig.random.random() < 0.3:  # It wakes to find the whole backlog.
+                    after.enter_context(rig.inject(process.stop, owners))
+                    after.callback(rig.pause, 0, 1)
+                rig.pause(0, 0.5)
+
+
+def late_evictions(rig: Rig, seconds: float):
+    """An eviction's revocation waits for other traffic, and a renewal must not get past it."""
+    for _ in rounds(rig, seconds):
+        for _ in range(3):
+            with rig.inject(late.deafen_owner_of_slow_link) as owners:
+                if not owners:
+                    return
+                # Only now are the keys read: one that is read all the time is not evicted.
+                deaf = rig.stores[rig.cluster.owners.index(owners[0])]
+                audit.compare_hosts(deaf, rig.store(avoiding=owners), CONTESTED, seconds=1.4)
+
+
+def late_storm(rig: Rig, seconds: float):
+    faults = [process.kill_leader, process.stop_leader, process.terminate_leader]
+    faults += [process.stop_owner, process.kill_machine, late.crowd_master, late.crowd_master]
+    storm(rig, seconds, faults + LATE_OWNERS * 2)
+
+
+def slow_masters(rig: Rig, seconds: float):
+    """Faults strike while a slow master hands its groups over, and while it gets them back."""
+    faults = [process.kill_leader, process.stop_leader, process.stop_followers]
+    faults += [process.stop_owner, process.kill_machine]
+
+    def strike(master: Master):
+        rig.pause(0, 0.5)
+        aimed = [(process.kill, [master]), (process.stop, [master])]
+        with rig.inject(*rig.random.choice(aimed + [(fault,) for fault in faults])):
+            rig.pause(0.3, 1.5)
+
+    master = None
+    for _ in rounds(rig, seconds):
+        if master:
+            await_shards(master, 1)
+            strike(master)
+            rig.await_recovery()
+        master = rig.random.choice(rig.cluster.masters)
+        await_shards(master, HALF_A_SHARE)
+        reliefs = master.metric(RELIEFS)
+        fault = rig.random.choice([late.slow_master_link, late.starve_master])
+        with rig.inject(fault, master) as victims:
+            if not victims:
+                return
+            await_relief(rig, master, reliefs)
+            with rig.inject(late.deafen_owner):  # Its leases outlast the leader that gave them.
+                rig.pause(0, 1)
+                strike(master)
+            strike(master)
+
+
+def await_shards(master: Master, count: int):
+    def complaint():
+        return master.metric("poolkv_master_shards_led") < count and f"it leads under {count}"
+
+    wait_for(f"{master.name} to get its shards back", complaint, LONGEST_RELIEF)
+
+
+def await_relief(rig: Rig, master: Master, earlier: float):
+    """A starved master may lose its groups in elections first, and then has none to hand over."""
+
+    def complaint():
+        if master.metric(RELIEFS) > earlier:
+            rig.log.write("relieved", name=master.name)
+            return None
+        return master.metric("poolkv_master_groups_led") and "it goes on leading"
+
+    wait_for(f"{master.name} to hand over", complaint)
+
+
 def squeeze_prefix(rig: Rig) -> str | None:
     """A prefix so hot is evicted only when pins leave room for nothing else."""
     store = rig.stores[0]
@@ -260,6 +356,12 @@ class Scenario:
 FIVE_MASTERS = Shape(masters=5, owners=6, replicas=3)
 SMALL_POOLS = Shape(pool="24MiB")
 FLOOD = Crew("flood", threads=16, pause=0.2)
+RELAYED = Shape(relayed=True)
+RACERS = (
+    Crew("watcher", threads=2, pause=0.003),
+    Crew("overwriter", threads=6, pause=0.15),
+    Crew(threads=1),
+)
 SCENARIOS = {
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),
@@ -280,6 +382,16 @@ SCENARIOS = {
     "overload": Scenario(overload, SMALL_POOLS, (FLOOD, Crew("contested", threads=2))),
     "dead-holders": Scenario(dead_holders, crews=(Crew(), Crew("flood", threads=2, pause=0.05))),
     "trickles": Scenario(trickles),
+    "late-owners": Scenario(late_owners, RELAYED, RACERS),
+    "late-evictions": Scenario(
+        late_evictions, Shape(pool="24MiB", relayed=True), (Crew("contested", threads=4),)
+    ),
+    "late-storm": Scenario(
+        late_storm,
+        Shape(masters=5, shard_replicas=3, pool="24MiB", relayed=True),
+        (*RACERS[:2], Crew("contested", threads=1)),
+    ),
+    "slow-masters": Scenario(slow_masters, RELAYED, RACERS),
     "hot-prefix": Scenario(
         hot_prefix,
         crews=(Crew("prefix-reader", 2, 500, 0.5), Crew("prefix-writer", 1, 1, 1), Crew(threads=2)),

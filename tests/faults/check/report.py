@@ -22,6 +22,8 @@ def summary(history: History, violations: dict[str, list[str]]) -> str:
     ]
     lines.append(f"holds: {len(history.notes['held']):,}")
     lines.append("faults: " + tally(note["name"] for note in history.notes["fault"]))
+    if reliefs := history.notes["relieved"]:
+        lines.append("slow masters that handed over: " + tally(note["name"] for note in reliefs))
     lines.append("events: " + tally(note["event"]["event"] for note in history.notes["event"]))
     lines += sorted(
         {f"skipped: {note['name']}: {note['why']}" for note in history.notes["skipped"]}

@@ -1,5 +1,6 @@
 """Masters, owners and workers as real processes, started as an operator would start them."""
 
+import contextlib
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from pathlib import Path
 from faults.inject.disk import Disk
 from faults.inject.network import make_network
 from faults.inject.process import Daemon, Process
+from faults.inject.sandbox import Unsupported
 from faults.record.tool import Tool, wait_for
 
 
@@ -18,6 +20,7 @@ class Shape:
     replicas: int = 2
     shard_replicas: int = 5
     pool: str = "64MiB"
+    relayed: bool = False  # Links to the masters go through a relay, which can delay them.
     spin: str = "0"
     encrypt_data: bool = False
 
@@ -55,6 +58,9 @@ class Cluster:
             check=True,
             capture_output=True,
         )
+        if self.shape.relayed:
+            with contextlib.suppress(Unsupported):  # The faults that need it say so.
+                self.network.relay([*self._addresses.values()])
         for master in self.masters:
             self.format(master)
         for daemon in self.daemons:

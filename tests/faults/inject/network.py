@@ -5,10 +5,13 @@ The operator's tool runs in the middle, so no partition cuts it off.
 
 import contextlib
 import itertools
+import json
 import socket
+import subprocess
+import sys
 from pathlib import Path
 
-from faults.inject import sandbox
+from faults.inject import relay, sandbox
 from faults.inject.sandbox import Unsupported, shell
 
 
@@ -16,6 +19,7 @@ class Network:
     def __init__(self, nodes: list[str]):
         self._hosts = {node: f"10.213.{index}.2" for index, node in enumerate(nodes)}
         self._numbers = itertools.count(7000)
+        self._relay: subprocess.Popen | None = None
         sandbox.require()
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         shell("ip", "link", "set", "lo", "up")
@@ -60,6 +64,34 @@ class Network:
         finally:
             shell(*f"tc qdisc del dev {node} root".split())
 
+    def relay(self, addresses: list[str]):
+        """From now on, nodes reach those addresses through the relay, and past `treat`'s rules."""
+        ports = ", ".join(address.split(":")[1] for address in addresses)
+        rule = f"tcp dport {{ {ports} }} redirect"
+        chain = f"chain divert {{ type nat hook prerouting priority -100;\n{rule}\n}}"
+        shell("nft", "-f", "-", stdin=f"table ip relay {{\n{chain}\n}}")
+        command = [sys.executable, "-I", relay.__file__, *addresses]
+        self._relay = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0)
+
+    @contextlib.contextmanager
+    def delay(self, paths: list[tuple[str, str]], seconds: float):
+        """What the relay carries along each (from, to) comes late. At the end, it comes at once."""
+        self._order("delay", paths, seconds)
+        try:
+            yield
+        finally:
+            self._order("delay", paths, 0)
+
+    def release(self, paths: list[tuple[str, str]], share: float):
+        self._order("release", paths, share)
+
+    def _order(self, order: str, paths: list[tuple[str, str]], amount: float):
+        if self._relay is None:
+            raise Unsupported("there is no relay")
+        for a, b in paths:
+            line = json.dumps([order, self._hosts[a], self._hosts[b], amount])
+            self._relay.stdin.write(line.encode() + b"\n")
+
 
 class Loopback:
     """Stands in where there can be no namespaces. It has no faults."""
@@ -77,7 +109,7 @@ class Loopback:
     def treat(self, *_):
         raise self._why
 
-    throttle = treat
+    throttle = relay = delay = treat
 
 
 def make_network(nodes: list[str]) -> Network | Loopback:

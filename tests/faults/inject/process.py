@@ -1,5 +1,8 @@
 """A program that the run starts, signals and starts again. Any other end of it is a violation."""
 
+import contextlib
+import os
+import re
 import signal
 import subprocess
 import urllib.request
@@ -33,6 +36,13 @@ class Process:
         self.check_alive()
         self._child.send_signal(number)
 
+    def confine(self, cores: set[int]):
+        """Every thread, if it runs."""
+        if self._child is not None:
+            for thread in Path(f"/proc/{self._child.pid}/task").glob("*"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), cores)
+
     def kill(self):
         if self._child is not None:
             self._child.kill()
@@ -60,3 +70,8 @@ class Daemon(Process):
                 return response.read().decode()
         except OSError:
             return None
+
+    def metric(self, name: str) -> float:
+        """Zero, if the daemon does not answer."""
+        row = re.search(rf"^{name} (\S+)$", self.page("/metrics") or "", re.MULTILINE)
+        return float(row[1]) if row else 0

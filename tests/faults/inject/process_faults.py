@@ -21,6 +21,27 @@ def dead(victims: list):
         victim.start()
 
 
+@contextlib.contextmanager
+def rationed(victims: list, moment: float, rest: float):
+    healed = threading.Event()
+
+    def ration():
+        while not healed.wait(moment):
+            for victim in victims:
+                victim.signal(signal.SIGSTOP)
+            healed.wait(rest)
+            for victim in victims:
+                victim.signal(signal.SIGCONT)
+
+    with ThreadPoolExecutor() as pool:
+        rationing = pool.submit(ration)
+        try:
+            yield
+        finally:
+            healed.set()
+        rationing.result()
+
+
 def kill(rig: Rig, victims: list):
     with rig.claim(victims), dead(victims):
         yield victims
@@ -142,25 +163,10 @@ def stop_followers(rig: Rig):
 
 def starve_masters(rig: Rig):
     """Some masters run for a moment in every 100 ms: too little for the work, enough to lead."""
-    masters = rig.cluster.masters
-    victims, healed = rig.random.choice([masters, [rig.leader()]]), threading.Event()
+    victims = rig.random.choice([rig.cluster.masters, [rig.leader()]])
     moment = rig.random.choice([0.0002, 0.001, 0.003])
-
-    def ration():
-        while not healed.wait(moment):
-            for victim in victims:
-                victim.signal(signal.SIGSTOP)
-            healed.wait(0.1)
-            for victim in victims:
-                victim.signal(signal.SIGCONT)
-
-    with rig.claim(victims), ThreadPoolExecutor() as pool:
-        rationed = pool.submit(ration)
-        try:
-            yield victims
-        finally:
-            healed.set()
-        rationed.result()
+    with rig.claim(victims), rationed(victims, moment, rest=0.1):
+        yield victims
 
 
 def fill_pools(rig: Rig):

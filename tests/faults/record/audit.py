@@ -1,6 +1,7 @@
 """What must be true of a cluster once its faults are healed and its workers have stopped."""
 
 import contextlib
+import copy
 import itertools
 import time
 
@@ -71,14 +72,14 @@ def fill(stores: list[RecordedStore]) -> int:
     return saved
 
 
-def check_copies(store: RecordedStore, tool: Tool, replicas: int):
+def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str]):
     """Every value has R holders on distinct machines, and the owners hold exactly those bytes."""
 
     def complaint():
         status = tool.status()
         machines = {owner["name"]: owner["machine"] for owner in status["owners"]}
         expected, values = dict.fromkeys(machines, 0), 0
-        for key in ALL_KEYS + PROBES:
+        for key in keys + PROBES:
             if (placement := store.client.where(key)) is None:
                 continue
             if len({machines.get(name) for name in placement.owners} - {None}) != replicas:
@@ -128,23 +129,34 @@ def check_light_reads_resume(store: RecordedStore, keys: list[str]):
             return
 
 
-def check_nothing_is_left(store: RecordedStore, tool: Tool):
+def compare_hosts(one: RecordedStore, other: RecordedStore, keys: list[str], seconds: float):
+    """Asks both about every key, in haste and in turn, so the record shows if they disagree."""
+    one, other = copy.copy(one), copy.copy(other)
+    one.timeout, other.timeout = 0.001, 0.01
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        other.contains(keys)
+        one.get(keys)
+
+
+def check_nothing_is_left(store: RecordedStore, tool: Tool, keys: list[str]):
     def complaint():
         status = tool.status()
         used = [(o["name"], use, o[use]) for o in status["owners"] for use in USES if o[use]]
         return (status["values"] or used) and f"{status['values']} values, and {used}"
 
-    delete(store, ALL_KEYS + PROBES)
+    delete(store, keys + PROBES)
     wait_for("empty pools", complaint)
 
 
-def audit(stores: list[RecordedStore], tool: Tool, replicas: int):
+def audit(stores: list[RecordedStore], tool: Tool, replicas: int, keys: list[str] = ALL_KEYS):
+    """A value under any other key fails it."""
     wait_for("health", tool.ailment)
     for store in stores:
         await_service(store)
-        read(store, ALL_KEYS)
-    check_copies(stores[0], tool, replicas)
-    check_nothing_is_left(stores[0], tool)
+        read(store, keys)
+    check_copies(stores[0], tool, replicas, keys)
+    check_nothing_is_left(stores[0], tool, keys)
     stores[0].log.write("audited")
 
 

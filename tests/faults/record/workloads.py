@@ -31,9 +31,8 @@ BALLAST = family("ballast", 1000)
 # About one for each call that a flood has in flight. With fewer, Porcupine's search never ends.
 FLOODED = family("flooded", 12_000)
 HOT = STEADY + PINNED + LOOSE + EITHER
-ALL_KEYS = [
-    *itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, FLOODED, *CHAINS, *LARGE)
-]
+USUAL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, *CHAINS, *LARGE)]
+ALL_KEYS = USUAL_KEYS + FLOODED
 
 
 class Workload:
@@ -149,6 +148,28 @@ class Hasty(Mixed):
         self.random.choices([self.read_hot, self.write_hot, super().step], [8, 1, 1])[0]()
 
 
+class Watcher(Mixed):
+    """Reads the hot keys and never waits long, so it sees any stale copy that its host serves."""
+
+    def __init__(self, store: RecordedStore, seed: str):
+        super().__init__(copy.copy(store), seed)
+
+    def step(self):
+        self.store.timeout = self.size(500, 20_000) / 1e6
+        self.store.get(self.random.sample(HOT, self.random.choice([1, 4])))
+
+
+class Overwriter(Mixed):
+    """Ends the values of the hot keys, and is patient enough to be told so after a lease."""
+
+    def __init__(self, store: RecordedStore, seed: str):
+        super().__init__(copy.copy(store), seed)
+        self.store.timeout = 3
+
+    def step(self):
+        self.random.choices([self.write_hot, self.delete], [5, 1])[0]()
+
+
 class Refill(Workload):
     """Blocks of one size, so that a restarted owner puts new ones just where the old ones lay."""
 
@@ -244,6 +265,8 @@ class PrefixWriter(Workload):
 WORKLOADS = {
     "mixed": Mixed,
     "hasty": Hasty,
+    "watcher": Watcher,
+    "overwriter": Overwriter,
     "refill": Refill,
     "flood": Flood,
     "contested": Contested,
