@@ -128,3 +128,42 @@ Three faults were the harness's own:
   minutes. A flood now has 12,000 keys of its own.
 - **A check that saw little.** Half of `dead-holders`' rounds found no value on the silent owner. Its
   values were unpinned, and shared their keys with the flood. Now 19 to 84 of each 100 lie there.
+
+## Late owners and slow masters
+
+A revocation now takes force when the lease before it ends, and a slow master hands its shards over.
+Dropped packets bring about neither, since they soon stop the sender too. So [a relay](../tests/faults/inject/relay.py)
+delays the masters' streams, whole and in order. At 8cab51f **no answer was wrong**:
+
+| Scenario | Runs | Operations | Faults | |
+|---|---|---|---|---|
+| `late-owners` | 6 | 1,499,408 | 277 | |
+| `late-evictions` | 3 | 3,972,478 | 135 | |
+| `late-storm` | 4 | 1,219,851 | 136 | masters among busy loops handed 20 groups over |
+| `slow-masters` | 7 | 3,157,750 | 152 | a slow master began to hand over 34 times |
+| the other 18, and two storms of lost packets | 20 | 4,492,694 | 534 | `overload` failed |
+
+**Open: repair starves under a flood.** In `overload`, seeds 1 and 635, a value was still short of
+copies 60 s after the healing. Nine puts in ten are refused meanwhile, pulls between owners are given
+up, and pools that are three quarters empty say that they are full. It failed in 2 runs of 5, and in 1 of 3 at
+b271bea, so it is older than this work. The failures had four or five runs on 12 cores; with fewer, a
+repair still took 48 s.
+
+**Open: a starved master may keep its shards.** One that runs for 10 ms in every 210 is often deposed
+before it hands over. It is given the shards back some seconds later, still starved, and once kept them
+for the remaining 50 s: its lag was 63 ms at the end, and the others' about 25. `slow-masters` at first demanded
+a handover of it, and so failed with seeds 703 and 706. Now it accepts a deposal too. Behind a
+slow link the handover began after about 3 s.
+
+The model has one renewal under way, and does not tell a revocation that waits for other traffic from
+one that is on the link. `late-evictions` is aimed at that gap. The scenarios can fail:
+
+| Daemons | Scenario | Keys not linearizable |
+|---|---|---|
+| without `await-revocations` | `late-owners`, `late-evictions`, one round each | 32, 35 |
+| masters' clocks 30% fast, so that a lease ends a little early | the same, for 20 s | 9, 16 |
+| masters' clocks 4.5% fast, which is allowed | the same, for 90 and 150 s | none |
+| without `await-old-leases` | `slow-masters` | 3; none until an owner was deafened at each handover |
+
+The first table of sabotage was run again. Nine rows were caught as before. `withhold-vote` was **not
+caught**, in two runs of `disks`, and the last row was not tried.
