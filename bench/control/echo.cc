@@ -13,8 +13,7 @@ namespace {
 
 struct Probe {
   uint64_t number = 0;
-  uint64_t wants_sync = 0;
-  Duration sync_took{};
+  Duration last_sync{};
 };
 
 Fd open_socket(const net::Address& address) {
@@ -71,27 +70,33 @@ Result<std::unique_ptr<EchoServer>> EchoServer::start(const std::string& address
 EchoServer::EchoServer(Fd socket, Fd file)
     : socket_(std::move(socket)),
       file_(std::move(file)),
-      thread_([this](const std::stop_token& stop) { serve(stop); }) {}
+      syncer_([this](const std::stop_token& stop) { time_syncs(stop); }),
+      server_([this](const std::stop_token& stop) { serve(stop); }) {}
 
 std::string EchoServer::address() const {
   return net::local_address(socket_.get()).text();
 }
 
-void EchoServer::serve(const std::stop_token& stop) const {
+// On a thread of its own, or the round trips would include it.
+void EchoServer::time_syncs(const std::stop_token& stop) {
   const Bytes page(4 * kKiB);
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(25ms)) {
+    // Over the same bytes each time, as in a log that was written out beforehand.
+    const Time start = Clock::now();
+    if (pwrite(file_.get(), page.data(), page.size(), 0) > 0 && fdatasync(file_.get()) == 0) {
+      last_sync_ = Clock::now() - start;
+    }
+  }
+}
+
+void EchoServer::serve(const std::stop_token& stop) const {
   while (!stop.stop_requested()) {
     Probe probe;
     net::Address from;
-    if (recvfrom(socket_.get(), &probe, sizeof probe, 0, from.get(), &from.size) != sizeof probe) {
-      continue;
+    if (recvfrom(socket_.get(), &probe, sizeof probe, 0, from.get(), &from.size) == sizeof probe) {
+      probe.last_sync = last_sync_;
+      sendto(socket_.get(), &probe, sizeof probe, 0, from.get(), from.size);
     }
-    // Over the same bytes each time, as in a log that was written out beforehand.
-    if (const Time start = Clock::now(); probe.wants_sync != 0 &&
-                                         pwrite(file_.get(), page.data(), page.size(), 0) > 0 &&
-                                         fdatasync(file_.get()) == 0) {
-      probe.sync_took = Clock::now() - start;
-    }
-    sendto(socket_.get(), &probe, sizeof probe, 0, from.get(), from.size);
   }
 }
 
@@ -108,7 +113,7 @@ Result<> measure_yardsticks(const std::vector<std::string>& echoes, Time end, Ya
   Random random(entropy());
   for (uint64_t number = 1; Clock::now() < end; ++number) {
     const net::Address* address = &addresses[random.below(addresses.size())];
-    const Probe probe{number, number % 8 == 0 ? 1U : 0U};
+    const Probe probe{number};
     const Time start = Clock::now();
     sendto(socket.get(), &probe, sizeof probe, 0, address->get(), address->size);
     Probe answer;
@@ -117,8 +122,8 @@ Result<> measure_yardsticks(const std::vector<std::string>& echoes, Time end, Ya
     if (answer.number != number) {
       ++into.unanswered;
     } else {
-      probe.wants_sync != 0 ? into.fdatasync.record(answer.sync_took)
-                            : into.round_trip.record(Clock::now() - start);
+      into.round_trip.record(Clock::now() - start);
+      into.fdatasync.record(answer.last_sync);
     }
     std::this_thread::sleep_for(3ms);
   }

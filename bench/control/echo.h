@@ -3,6 +3,7 @@
 
 #include <poolkv/result.h>
 
+#include <atomic>
 #include <string>
 #include <thread>
 #include <vector>
@@ -23,11 +24,14 @@ class EchoServer {
   std::string address() const;
 
  private:
+  void time_syncs(const std::stop_token& stop);
   void serve(const std::stop_token& stop) const;
 
   Fd socket_;
   Fd file_;
-  std::jthread thread_;
+  std::atomic<Duration> last_sync_{};
+  std::jthread syncer_;
+  std::jthread server_;
 };
 
 struct Yardsticks {
