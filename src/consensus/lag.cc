@@ -18,6 +18,7 @@ constexpr Duration kLongestMemory = 320s;
 
 void Lag::set(Duration lag, Time now) {
   current_ = lag;
+  usual_ += (lag - usual_) / 16;
   if (lag < kHarmful) {
     next_relief_.reset();
   } else if (!next_relief_) {
@@ -33,11 +34,12 @@ void Lag::note_lateness(Duration lateness, Time now) {
 }
 
 Duration Lag::reputed(Time now) const {
-  return now < forgotten_at_ ? std::max(current_, remembered_) : current_;
+  return std::max({current_, usual_, now < forgotten_at_ ? remembered_ : 0s});
 }
 
 bool Lag::calls_for_relief(Duration heirs_lag, Time now) const {
-  return next_relief_ && now >= *next_relief_ && kMuchBetter * heirs_lag < current_;
+  return next_relief_ && now >= *next_relief_ &&
+         kMuchBetter * heirs_lag < std::min(current_, usual_);
 }
 
 void Lag::on_relief(Time now) {

@@ -13,6 +13,7 @@ class Lag {
   // A new leader costs every owner its grants, so anything less is borne.
   static constexpr Duration kHarmful = 50ms;
 
+  // About ten times a second.
   void set(Duration lag, Time now);
   // Of its own timers. A master that is short of its core shows it there even when it leads
   // nothing.
@@ -27,6 +28,7 @@ class Lag {
 
  private:
   Duration current_{};
+  Duration usual_{};  // Near its knee, a lag swings too much to be compared from one moment.
   std::optional<Time> next_relief_;  // While the lag is harmful.
   Duration usual_lateness_{};
   Duration remembered_{};

@@ -107,10 +107,6 @@ void Fleet::set_weather(double loss, Duration longest_delay) {
   longest_delay_ = longest_delay;
 }
 
-void Fleet::set_lag(int master, Duration lag) {
-  machines_[master].node->set_lag(lag, clock_of(machines_[master]));
-}
-
 void Fleet::heal() {
   cuts_.clear();
   set_weather(0, {});
@@ -233,6 +229,9 @@ void Fleet::step(Machine& machine) {
   if (is_writing_ && random_.below(4) == 0) {
     const GroupId group{static_cast<uint16_t>(random_.below(placements_.size()))};
     std::ignore = machine.node->propose(group, encode(random_.next()));
+  }
+  if (machine.lag_reports.due(now)) {
+    machine.node->set_lag(machine.lag, now);
   }
   machine.node->poll(now);
 }

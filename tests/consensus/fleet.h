@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/ticker.h"
 #include "consensus/history.h"
 #include "consensus/memory_disk.h"
 #include "consensus/node.h"
@@ -19,6 +20,8 @@ class Fleet {
     std::unique_ptr<Node> node;  // Null while it is down.
     std::vector<MasterId> abandoned;
     double clock_rate = 1;
+    Duration lag{};
+    Ticker lag_reports{100ms};
     bool is_paused = false;
     bool is_disk_stalled = false;
     std::vector<std::pair<MasterId, Bytes>> inbox;
@@ -42,7 +45,6 @@ class Fleet {
   void cut(int from, int to) { cuts_.emplace(from, to); }
   void isolate(int master);
   void set_weather(double loss, Duration longest_delay);
-  void set_lag(int master, Duration lag);
   void heal();  // Everything, and starts those that are down.
 
   void set_writing(bool writing) { is_writing_ = writing; }

@@ -145,9 +145,9 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
 
 TEST_F(NodeTest, ALaggingLeaderGivesWayAndIsTriedAgainLessAndLessOften) {
   for (const Duration rest : {20s, 40s}) {
-    fleet_->set_lag(1, 200ms);
+    machine(1).lag = 200ms;
     EXPECT_THAT(time_to_new_leader(), testing::AllOf(testing::Ge(2s), testing::Lt(2500ms)));
-    fleet_->set_lag(1, 0s);
+    machine(1).lag = 0s;
     fleet_->set_writing(false);
     fleet_->run(rest - 1s);
     EXPECT_NE(fleet_->sure_leader(kShard), 1);
@@ -157,9 +157,9 @@ TEST_F(NodeTest, ALaggingLeaderGivesWayAndIsTriedAgainLessAndLessOften) {
 }
 
 TEST_F(NodeTest, ALeaderThatGaveWayIsNotTriedAgainWhileItIsStarved) {
-  fleet_->set_lag(1, 200ms);
+  machine(1).lag = 200ms;
   time_to_new_leader();
-  fleet_->set_lag(1, 0s);
+  machine(1).lag = 0s;
   fleet_->set_writing(false);
   for (int step = 0; step < 500; ++step) {
     machine(1).is_paused = true;
@@ -174,7 +174,7 @@ TEST_F(NodeTest, ALeaderThatGaveWayIsNotTriedAgainWhileItIsStarved) {
 TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
   const uint64_t terms = fleet_->total(&Counters::terms_led);
   for (int master = 0; master < 3; ++master) {
-    fleet_->set_lag(master, 100ms * (1 + master));
+    machine(master).lag = 100ms * (1 + master);
   }
   fleet_->run(10s);
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
