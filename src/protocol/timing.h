@@ -12,7 +12,7 @@ inline constexpr Duration kServingLease = 1s;
 inline constexpr Duration kRenewalInterval = 200ms;
 
 // However congested a link to a master is, its frames are kept no further apart than this.
-inline constexpr Duration kLongestGap = 50ms;
+inline constexpr Duration kLongestGap = 150ms;
 
 // A leader tells a value's holders of its reads no more often than this.
 inline constexpr Duration kTouchInterval = 20ms;
