@@ -1,7 +1,8 @@
 // The control links of one process: authenticated, ordered frames to and from masters.
 #pragma once
 
-#include <map>
+#include <absl/container/node_hash_map.h>
+
 #include <set>
 #include <shared_mutex>
 
@@ -78,7 +79,7 @@ class Links {
   LinkEvents& events_;
 
   std::shared_mutex mutex_;  // Only the loop's thread changes `entries_`, so it reads without.
-  std::map<LinkId, Entry> entries_;
+  absl::node_hash_map<LinkId, Entry> entries_;
   std::set<LinkId> strangers_;  // Accepted and not yet up, oldest first.
   LinkId last_id_{};
   Time next_report_;

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <queue>
-#include <unordered_map>
 #include <vector>
 
 #include "base/codec.h"
@@ -144,7 +145,7 @@ class Outbox {
     queue.has_waited = false;
   }
 
-  std::unordered_map<LinkId, Queue> queues_;
+  absl::flat_hash_map<LinkId, Queue> queues_;
   std::vector<LinkId> urgent_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> paced_;
   std::vector<LinkId> lazy_;
