@@ -6,8 +6,8 @@ namespace poolkv::consensus {
 namespace {
 
 constexpr Duration kLongestBurst = 2s;
-constexpr Duration kBetweenReliefs = 200ms;  // A part of its groups may be enough.
-constexpr int kMuchBetter = 4;
+// Near the knee a little more load makes much more lag, and an heir must have room for a group.
+constexpr int kMuchBetter = 8;
 constexpr Duration kHealthyLateness = 5ms;
 
 // It doubles with each relapse, since the only way to tell that a master is well is to try it.
@@ -49,7 +49,8 @@ void Lag::on_relief(Time now) {
   }
   remembered_ = current_;
   forgotten_at_ = now + memory_;
-  next_relief_ = now + kBetweenReliefs;
+  // One group may be enough, and that takes a while to show. With a gross lag it will not be.
+  next_relief_ = now + kLongestBurst / std::clamp<int64_t>(current_ / kHarmful, 1, 10);
 }
 
 }  // namespace poolkv::consensus

@@ -11,7 +11,7 @@ namespace poolkv::consensus {
 class Lag {
  public:
   // A new leader costs every owner its grants, so anything less is borne.
-  static constexpr Duration kHarmful = 50ms;
+  static constexpr Duration kHarmful = 100ms;
 
   // About ten times a second.
   void set(Duration lag, Time now);
