@@ -139,6 +139,31 @@ TEST(Space, AfterAQuietSpellBlocksAreMovedRatherThanEvicted) {
   EXPECT_LT(share_evicted_young(pool, small_then_large), 0.01);
 }
 
+// The largest rooms soon lie between large blocks, where they cannot grow.
+TEST(Space, ClearsAheadWhenSmallBlocksGiveWayToLarge) {
+  TestPool pool(kGiB);
+  Random random(8);
+  fill(pool, 4000, 256 * kKiB, Tenure::kSaved);
+  // So that neighbours do not go together.
+  for (int index = 0; index < 12000; ++index) {
+    pool.idle(1ms);
+    if (const auto slot = static_cast<SlotId>(random.below(4000)); pool.has(slot)) {
+      pool.touch(slot);
+    }
+  }
+  int waits = 0;
+  for (int index = 0; index < 100; ++index) {
+    for (int polls = 0; polls < 12; ++polls) {  // Time for 48 moves, where 32 make a room.
+      pool.poll();
+    }
+    if (!pool.try_add(8 * kMiB, Tenure::kSaved)) {
+      waits += 1;
+      fill(pool, 1, 8 * kMiB, Tenure::kSaved);
+    }
+  }
+  EXPECT_LT(waits, 15);
+}
+
 TEST(Space, FetchesDoNotPushOutSavedValues) {
   TestPool pool(256 * kMiB);
   fill(pool, 1000, kMiB, Tenure::kSaved);
@@ -215,7 +240,7 @@ TEST(Space, AnOutageOfTheMastersDoesNotEmptyThePool) {
   pool.masters_answer = false;
   while (pool.try_add(kMiB, Tenure::kPinned)) {
   }
-  for (int polls = 0; polls < 5000; ++polls) {
+  for (int polls = 0; polls < 8; ++polls) {
     pool.poll();
   }
   EXPECT_GT(pool.share(Tenure::kSaved), 0.8);

@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kRoomsToGrow = 8;
 constexpr int kVictimsToLookAt = 64;
+constexpr int kPlacesAtRandom = 16;
 constexpr uint64_t kBlocksPerSearch = 4096;
 constexpr Duration kLookAgainAfter = 1ms;
 // Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
@@ -89,33 +90,45 @@ bool Clearing::is_hopeless(uint64_t size, Time now) const {
   return !sweep(sweep_from_, {size, true, counts_on_masters}).window;
 }
 
-// Tries to grow each seed, upwards and downwards.
-std::optional<Range> Clearing::cheapest_window() const {
+std::optional<Range> Clearing::cheapest_window() {
+  Search search;
+  for (const Range room : seeds()) {
+    grow(room, search);
+  }
+  if (search.window && search.cost <= static_cast<double>(goal_.size)) {
+    return search.window;
+  }
+  // Rooms that can grow are used up, so the largest that remain are often hemmed in by blocks too
+  // large to move. Any stretch of small blocks does better.
   const Layout& layout = blocks_.layout();
-  std::optional<Range> best;
-  double best_cost = 0;
-  uint64_t seen = 0;
+  for (int tries = 0; tries < kPlacesAtRandom; ++tries) {
+    if (const auto occupant = layout.first_in({random_.below(layout.bytes()), layout.bytes()})) {
+      grow(occupant->range, search);
+    }
+  }
+  return search.window;
+}
+
+// Considers the windows that reach from the seed upwards and downwards.
+void Clearing::grow(Range seed, Search& search) const {
   const auto consider = [&](Range window) {
-    if (seen >= kBlocksPerSearch) {
+    if (search.blocks_seen >= kBlocksPerSearch) {
       return;
     }
     const Survey found = survey(window, goal_);
-    seen += found.blocks_seen;
-    if (!found.obstacle && (!best || found.cost < best_cost)) {
-      best = window;
-      best_cost = found.cost;
+    search.blocks_seen += found.blocks_seen;
+    if (!found.obstacle && (!search.window || found.cost < search.cost)) {
+      search.window = window;
+      search.cost = found.cost;
     }
   };
-  for (const Range room : seeds()) {
-    const Range segment = layout.segment_at(room.begin);
-    if (room.begin + goal_.size <= segment.end) {
-      consider({room.begin, room.begin + goal_.size});
-    }
-    if (segment.begin + goal_.size <= room.end) {
-      consider({room.end - goal_.size, room.end});
-    }
+  const Range segment = blocks_.layout().segment_at(seed.begin);
+  if (seed.begin + goal_.size <= segment.end) {
+    consider({seed.begin, seed.begin + goal_.size});
   }
-  return best;
+  if (segment.begin + goal_.size <= seed.end) {
+    consider({seed.end - goal_.size, seed.end});
+  }
 }
 
 // The largest of the rooms that evictions under way will leave, and of those that are too small.

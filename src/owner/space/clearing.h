@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/random.h"
 #include "owner/space/blocks.h"
 #include "owner/space/ranking.h"
 
@@ -47,6 +48,11 @@ class Clearing {
     uint64_t blocks_seen = 0;
     std::optional<Range> obstacle;
   };
+  struct Search {
+    std::optional<Range> window;  // The cheapest so far.
+    double cost = 0;
+    uint64_t blocks_seen = 0;
+  };
   struct Sweep {
     std::optional<Range> window;
     uint64_t distance = 0;
@@ -57,7 +63,8 @@ class Clearing {
     uint64_t swept = 0;
   };
 
-  std::optional<Range> cheapest_window() const;
+  std::optional<Range> cheapest_window();
+  void grow(Range seed, Search& search) const;
   std::vector<Range> seeds() const;
   std::optional<Range> sweep_on(Time now);
   Sweep sweep(uint64_t from, Goal goal) const;
@@ -74,6 +81,7 @@ class Clearing {
   Time looked_at_;
   uint64_t sweep_from_ = 0;
   std::optional<Stuck> stuck_;
+  Random random_{1};
 };
 
 }  // namespace poolkv::owner
