@@ -93,6 +93,7 @@ class StormCommand final : public Command {
     flags.add("--workers", &workers_, "Processes on each host");
     flags.add("--threads", &threads_, "Puts that one worker can have under way");
     flags.add("--share", &share_, "The rate of puts, as a share of the most that empty pools take");
+    flags.add("--rate", &gb_per_second_, "The rate in GB/s instead, to compare two versions");
     flags.add("--seed", &seed_, "Of the traffic. Keys and bytes are new in every run");
   }
 
@@ -115,7 +116,8 @@ class StormCommand final : public Command {
       return Error{ErrorCode::kInvalidArgument, "empty pools took no put; give a larger --pool"};
     }
 
-    const Storm storm = generate_storm(layout, capacity, share_ * highest_rate, seed_);
+    const double rate = gb_per_second_ > 0 ? gb_per_second_ * 1e9 : share_ * highest_rate;
+    const Storm storm = generate_storm(layout, capacity, rate, seed_);
     const Result<Recording> recording = play(storm.trace, "the storm");
     if (!recording) {
       return recording.error();
@@ -123,7 +125,7 @@ class StormCommand final : public Command {
     const PutFigures puts(storm.trace, *recording, storm.trace.warm_up(), storm.trace.length());
     Report report;
     report.set("highest_gb_per_second", highest_rate / 1e9);
-    report.set("put_gb_per_second", share_ * highest_rate / 1e9);
+    report.set("put_gb_per_second", rate / 1e9);
     add_phases(storm, *recording, report);
     report.set("longest_stall_ms", 1000 * in_seconds(puts.stall));
     report.set("refused_put_share", ratio(puts.unsaved, puts.waits.count()));
@@ -152,6 +154,7 @@ class StormCommand final : public Command {
   uint32_t workers_ = 2;
   uint32_t threads_ = 8;
   double share_ = 0.2;
+  double gb_per_second_ = 0;
   uint64_t seed_ = 1;
 };
 
