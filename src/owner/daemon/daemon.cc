@@ -25,7 +25,7 @@ Daemon::Daemon(const Options& options, Parts parts)
       parts_(std::move(parts)),
       links_(loop_, {net::Role::kOwner, parts_.identity.name}, parts_.credentials, *this),
       outbox_(links_),
-      core_timer_(loop_, [] {}),
+      core_timer_(loop_, [] {}),  // It only wakes the loop, which acts after each round.
       transport_(transfer::TcpTransport::create(
           segments_of(*parts_.pool), *this,
           {.threads = options.transfer_threads,

@@ -22,6 +22,21 @@ Tenure tenure_of(Standing standing) {
   }
 }
 
+Standing first_standing(Tenure tenure) {
+  switch (tenure) {
+    case Tenure::kCached:
+      return Standing::kHeld;
+    case Tenure::kPending:
+      return Standing::kPending;
+    case Tenure::kSaved:
+      return Standing::kSaved;
+    case Tenure::kPinned:
+      return Standing::kPinned;
+    default:
+      return Standing::kEnded;
+  }
+}
+
 void Blocks::add(SlotId slot, Extent extent, Standing standing, Time now) {
   blocks_[slot] = {
       .offset = extent.offset, .since = now, .size = extent.size, .standing = standing};

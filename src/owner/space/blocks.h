@@ -27,6 +27,7 @@ enum class Standing : uint8_t {
 inline constexpr size_t kStandings = raw(Standing::kEnded) + 1;
 
 Tenure tenure_of(Standing standing);
+Standing first_standing(Tenure tenure);
 
 struct Block {
   uint64_t offset = 0;

@@ -20,7 +20,6 @@ constexpr Duration kOverdueAfter = 80ms;
 // When allocations have queued for this long, moves are not keeping up.
 constexpr Duration kPatienceWithMoves = 5ms;
 constexpr Duration kPatienceForTheYoungest = 15ms;
-constexpr Duration kPauseInTidying = 2ms;
 
 // A read that a holder does not hear of takes up to one interval off the value's life.
 constexpr Duration kLongestTouchInterval = 200ms;
@@ -29,21 +28,6 @@ constexpr int kTouchesPerLifetime = 32;
 // Shares of the pool, as divisors.
 constexpr uint64_t kFavouredShare = 64;
 constexpr uint64_t kOverdueShare = 16;
-
-Standing first_standing(Tenure tenure) {
-  switch (tenure) {
-    case Tenure::kCached:
-      return Standing::kHeld;
-    case Tenure::kPending:
-      return Standing::kPending;
-    case Tenure::kSaved:
-      return Standing::kSaved;
-    case Tenure::kPinned:
-      return Standing::kPinned;
-    default:
-      return Standing::kEnded;
-  }
-}
 
 }  // namespace
 
@@ -265,15 +249,7 @@ std::optional<Relocation> Space::next_relocation(Time now) {
     const auto room = clearing_.destination(footprint(blocks_[*slot].size));
     return room ? std::optional(Relocation{*slot, *room}) : std::nullopt;
   }
-  if (first_waiting_ > 0 || now < next_tidying_ || !is_untidy(blocks_, reserve_)) {
-    return std::nullopt;
-  }
-  const auto tidying = best_tidying(blocks_, reserve_);
-  if (!tidying || clearing_.claims(tidying->room, 0)) {
-    next_tidying_ = now + kPauseInTidying;
-    return std::nullopt;
-  }
-  return tidying;
+  return first_waiting_ == 0 ? tidying_.next(now) : std::nullopt;
 }
 
 void Space::finish_move(const Move& move, bool moved) {

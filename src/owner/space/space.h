@@ -77,12 +77,12 @@ class Space {
   Ranking ranking_;
   Reserve reserve_{blocks_};
   Clearing clearing_{blocks_, ranking_};
+  Tidying tidying_{blocks_, reserve_, clearing_};
 
   uint64_t waiting_bytes_ = 0;
   uint64_t first_waiting_ = 0;  // The footprint of the first in line, or zero.
   Time waiting_since_ = Time::max();
   Time reviewed_at_;
-  Time next_tidying_;
 
   FadingRate intake_;  // Of bytes that became saved.
 };

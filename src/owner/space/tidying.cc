@@ -5,6 +5,7 @@ namespace {
 
 constexpr int kSliversToTry = 24;
 constexpr double kLeastYield = 0.1;  // Bytes won for each byte moved.
+constexpr Duration kPauseAfterFailing = 2ms;
 
 // Shares of the pool.
 constexpr double kAcceptablyEmpty = 0.0475;
@@ -16,8 +17,7 @@ bool is_here_to_stay(Standing standing) {
          standing == Standing::kFavoured;
 }
 
-}  // namespace
-
+// Whether so much of the pool lies empty, and so much of that in slivers, that moves would pay.
 bool is_untidy(const Blocks& blocks, const Reserve& reserve) {
   const Layout& layout = blocks.layout();
   const auto share = [&](uint64_t bytes) {
@@ -62,6 +62,20 @@ std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& rese
     consider(sliver.begin - 1);
     consider(sliver.end);
   });
+  return best;
+}
+
+}  // namespace
+
+std::optional<Relocation> Tidying::next(Time now) {
+  if (now < paused_until_ || !is_untidy(blocks_, reserve_)) {
+    return std::nullopt;
+  }
+  const auto best = best_tidying(blocks_, reserve_);
+  if (!best || clearing_.claims(best->room, 0)) {
+    paused_until_ = now + kPauseAfterFailing;
+    return std::nullopt;
+  }
   return best;
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "owner/space/blocks.h"
+#include "owner/space/clearing.h"
 #include "owner/space/reserve.h"
 
 namespace poolkv::owner {
@@ -12,11 +13,21 @@ struct Relocation {
   Range room;  // The block goes to its low end.
 };
 
-// Whether so much of the pool lies empty, and so much of that in slivers, that moves would pay.
-bool is_untidy(const Blocks& blocks, const Reserve& reserve);
+// Wins slivers back. A block beside one moves to a room that it fits tightly, so that its place and
+// the sliver become one.
+class Tidying {
+ public:
+  Tidying(const Blocks& blocks, const Reserve& reserve, const Clearing& clearing)
+      : blocks_(blocks), reserve_(reserve), clearing_(clearing) {}
 
-// Looks for a block beside a sliver that would fit tightly into another room, so that its place and
-// the sliver become one. Empty if no move gains enough.
-std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& reserve);
+  // Empty if the pool is tidy enough, or no move gains enough.
+  std::optional<Relocation> next(Time now);
+
+ private:
+  const Blocks& blocks_;
+  const Reserve& reserve_;
+  const Clearing& clearing_;
+  Time paused_until_;
+};
 
 }  // namespace poolkv::owner
