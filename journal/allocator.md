@@ -77,6 +77,6 @@ all, moves fell from 0.80 to 0.41 here, and from 0.94 to 0.40 at load 14. Pools 
 ## Still open
 
 Pools of only a few hundred blocks fall short of 95%: sizes spread evenly, or all large, fill 94.2 to
-94.3% of 2 GiB. When the smallest blocks give way to the largest, moves cannot keep up, and a put waits
-15 ms before a window is evicted out of turn. A sudden large value among small ones may evict up to 3%
+94.3% of 2 GiB. When the smallest blocks give way to the largest, moves do not always keep up
+([large after small](large-after-small.md)). A sudden large value among small ones may evict up to 3%
 of the pool more than it needs.
