@@ -24,6 +24,16 @@ TEST(WriteWindow, ABurstOfWritesWaitsOutsideThePool) {
   EXPECT_GT(rig.owner(0).report(rig.now()).refused_puts, 90);
 }
 
+TEST(WriteWindow, TinyValuesCountForTheRoomThatTheyTake) {
+  Rig rig;
+  const size_t slots_before = rig.owner(0).copies().slot_count();
+  for (uint32_t worker = 0; worker < 1000; ++worker) {
+    rig.owner(0).on_request(WorkerId{100 + worker}, protocol::Reserve{{}, rig.now() + 10ms, {16}},
+                            rig.now());
+  }
+  EXPECT_LT((rig.owner(0).copies().slot_count() - slots_before) * 4 * kKiB, Rig::kPoolBytes / 16);
+}
+
 TEST(WriteWindow, WorkersThatNeverFillTheirSlotsHoldNobodyBack) {
   Rig rig;
   reserve_in_a_burst(rig, 20, 10s);

@@ -1,5 +1,7 @@
 #include "owner/core/write_window.h"
 
+#include "owner/space/layout.h"
+
 namespace poolkv::owner {
 
 namespace {
@@ -20,7 +22,10 @@ void WriteWindow::enter(Time deadline, Done done) {
       context_.alarms.set(deadline, [&waiter] { std::exchange(waiter.done, {})(false); });
 }
 
-WriteWindow::Share WriteWindow::take(uint64_t bytes) {
+WriteWindow::Share WriteWindow::take(uint32_t size) {
+  // By the room that it takes, or a flood of tiny values would fill whole pools with puts that then
+  // wait for each other.
+  const uint64_t bytes = footprint(size);
   taken_ += bytes;
   return {this, bytes};
 }

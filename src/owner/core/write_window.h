@@ -33,7 +33,7 @@ class WriteWindow {
   // Calls `done` once the window is not full, which may be at once. First come, first served.
   void enter(Time deadline, Done done);
   // Never fails, so that a write of any size can pass.
-  [[nodiscard]] Share take(uint64_t bytes);
+  [[nodiscard]] Share take(uint32_t size);
   bool has_line() const { return !line_.empty(); }
   void poll();
 
