@@ -109,6 +109,10 @@ std::vector<std::string> FleetStatus::problems() const {
       machines.insert(owner.member.identity.machine);
     }
   }
+  if (constexpr size_t kMostNamed = 12; silent.size() > kMostNamed + 1) {
+    silent[kMostNamed] = fmt::format("and {} more", silent.size() - kMostNamed);
+    silent.resize(kMostNamed + 1);
+  }
   if (!silent.empty()) {
     found.push_back(fmt::format("silent owners: {}", fmt::join(silent, ", ")));
   }
