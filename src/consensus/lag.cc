@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "consensus/timing.h"
+
 namespace poolkv::consensus {
 namespace {
 
 constexpr Duration kLongestBurst = 2s;
 // Near the knee a little more load makes much more lag, and an heir must have room for a group.
 constexpr int kMuchBetter = 8;
-constexpr Duration kHealthyLateness = 5ms;
+constexpr Duration kHealthyLateness = 10ms;
+constexpr Duration kLongestLateness = 300ms;
 
 // It doubles with each relapse, since the only way to tell that a master is well is to try it.
 constexpr Duration kShortestMemory = 20s;
@@ -17,9 +20,9 @@ constexpr Duration kLongestMemory = 320s;
 }  // namespace
 
 void Lag::set(Duration lag, Time now) {
-  current_ = lag;
-  usual_ += (lag - usual_) / 16;
-  if (lag < kHarmful) {
+  current_ = lag + usual_lateness_;
+  usual_ += (current_ - usual_) / 16;
+  if (current_ < kHarmful) {
     next_relief_.reset();
   } else if (!next_relief_) {
     next_relief_ = now + kLongestBurst;
@@ -27,9 +30,11 @@ void Lag::set(Duration lag, Time now) {
 }
 
 void Lag::note_lateness(Duration lateness, Time now) {
-  usual_lateness_ += (lateness - usual_lateness_) / 32;
+  // By the time that it stands for, since a starved master has few ticks. One stall is no habit.
+  lateness = std::min(lateness, kLongestLateness);
+  usual_lateness_ += (lateness - usual_lateness_) * (1 + lateness / kTick) / 32;
   if (now < forgotten_at_ && usual_lateness_ > kHealthyLateness) {
-    forgotten_at_ = std::max(forgotten_at_, now + kShortestMemory);
+    forgotten_at_ = std::max(forgotten_at_, now + kShortestMemory / 4);
   }
 }
 

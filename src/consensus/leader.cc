@@ -289,8 +289,10 @@ bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {
     return false;
   }
   const Follower& follower = found->second;
+  // A starved leader's news is never fresh.
+  const Duration lately = 6 * kTick + std::min(context_.patience, kLeaderLease);
   return follower.would_lead_since && now >= *follower.would_lead_since + proven_for &&
-         now < follower.heard + 6 * kTick;
+         now < follower.heard + lately;
 }
 
 // The successor's election overrides the followers' promises, however late it comes. So the lease

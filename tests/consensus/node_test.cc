@@ -171,6 +171,22 @@ TEST_F(NodeTest, ALeaderThatGaveWayIsNotTriedAgainWhileItIsStarved) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, AMasterThatIsRunInScrapsLosesItsGroupsForGood) {
+  const auto starve = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      machine(1).is_paused = true;
+      fleet_->run(200ms);
+      machine(1).is_paused = false;
+      fleet_->run(10ms);
+    }
+  };
+  starve(40);
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  starve(200);
+  EXPECT_EQ(machine(1).node->status().leads, 0);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
 TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
   const uint64_t terms = fleet_->total(&Counters::terms_led);
   for (int master = 0; master < 3; ++master) {

@@ -127,8 +127,7 @@ void Vitals::collect(service::Metrics& metrics) {
   gauge("groups_rejoining", "Groups in which it has yet to catch up", node_.rejoining);
   gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
   gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
-  metrics.gauge("master_lag_seconds", "The standing delay that its median owner sees",
-                in_seconds(node_.lag));
+  metrics.gauge("master_lag_seconds", "How long it keeps owners waiting", in_seconds(node_.lag));
   count_owners(status_, metrics);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
