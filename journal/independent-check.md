@@ -143,17 +143,20 @@ delays the masters' streams, whole and in order. At 8cab51f **no answer was wron
 | `slow-masters` | 7 | 3,157,750 | 152 | a slow master began to hand over 34 times |
 | the other 18, and two storms of lost packets | 20 | 4,492,694 | 534 | `overload` failed |
 
-**Open: repair starves under a flood.** In `overload`, seeds 1 and 635, a value was still short of
+**Repair starved under a flood.** In `overload`, seeds 1 and 635, a value was still short of
 copies 60 s after the healing. Nine puts in ten are refused meanwhile, pulls between owners are given
 up, and pools that are three quarters empty say that they are full. It failed in 2 runs of 5, and in 1 of 3 at
 b271bea, so it is older than this work. The failures had four or five runs on 12 cores; with fewer, a
-repair still took 48 s.
+repair still took 48 s. An owner's window had counted tiny writes by their bytes and not by the 4 KiB that
+each takes, so pools filled with pending puts (e80082e). At aab7e76 five runs at once on 12 cores held,
+seeds 1 and 635 among them.
 
 **Open: a starved master may keep its shards.** One that runs for 10 ms in every 210 is often deposed
 before it hands over. It is given the shards back some seconds later, still starved, and once kept them
-for the remaining 50 s: its lag was 63 ms at the end, and the others' about 25. `slow-masters` at first demanded
-a handover of it, and so failed with seeds 703 and 706. Now it accepts a deposal too. Behind a
-slow link the handover began after about 3 s.
+for the remaining 50 s: its lag was 63 ms at the end, and the others' about 25. Behind a slow link the handover began after about 3 s.
+A master now counts its own lateness as lag (aab7e76). One that runs for 3 ms in every 103 still fails the
+check: it led 4 groups after a minute (`slow-masters`, seed 703), and was handed groups while it starved
+(`starved-master`, seed 1).
 
 The model has one renewal under way, and does not tell a revocation that waits for other traffic from
 one that is on the link. `late-evictions` is aimed at that gap. The scenarios can fail:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+from faults import relief
 from faults.inject import disk_faults as disk
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
@@ -14,7 +15,7 @@ from faults.inject.cluster import Master, Shape
 from faults.inject.rig import Rig
 from faults.record import audit
 from faults.record.store import fresh_value
-from faults.record.tool import PATIENCE, wait_for
+from faults.record.tool import wait_for
 from faults.record.workloads import COLD, CONTESTED, PREFIX
 
 # While any one of these lasts, the rest of the cluster must go on serving every key.
@@ -67,10 +68,8 @@ LATE_OWNERS = [
     late.feed_owner_scraps,
     late.hear_owner_late,
 ]
-RELIEFS = "poolkv_master_reliefs_total"
 HALF_A_SHARE = 8  # Of the shards, with three masters.
 BEYOND_EVERY_LEASE = 25
-LONGEST_RELIEF = 320 + PATIENCE  # Seconds for which a slow master may be left with no group.
 TRANSFER_LEASE = 11  # Seconds, for the largest value here.
 
 
@@ -278,40 +277,35 @@ def slow_masters(rig: Rig, seconds: float):
     master = None
     for _ in rounds(rig, seconds):
         if master:
-            await_shards(master, 1)
+            relief.await_shards(master, 1)
             strike(master)
             rig.await_recovery()
         master = rig.random.choice(rig.cluster.masters)
-        await_shards(master, HALF_A_SHARE)
-        reliefs = master.metric(RELIEFS)
+        relief.await_shards(master, HALF_A_SHARE)
+        reliefs = master.metrics()[relief.RELIEFS]
         fault = rig.random.choice([late.slow_master_link, late.starve_master])
         with rig.inject(fault, master) as victims:
             if not victims:
                 return
-            await_relief(rig, master, reliefs)
+            relief.await_start(master, reliefs, rig.log)
             with rig.inject(late.deafen_owner):  # Its leases outlast the leader that gave them.
                 rig.pause(0, 1)
                 strike(master)
             strike(master)
+            if fault is late.starve_master:
+                relief.check_is_given_no_group(master)
 
 
-def await_shards(master: Master, count: int):
-    def complaint():
-        return master.metric("poolkv_master_shards_led") < count and f"it leads under {count}"
-
-    wait_for(f"{master.name} to get its shards back", complaint, LONGEST_RELIEF)
-
-
-def await_relief(rig: Rig, master: Master, earlier: float):
-    """A starved master may lose its groups in elections first, and then has none to hand over."""
-
-    def complaint():
-        if master.metric(RELIEFS) > earlier:
-            rig.log.write("relieved", name=master.name)
-            return None
-        return master.metric("poolkv_master_groups_led") and "it goes on leading"
-
-    wait_for(f"{master.name} to hand over", complaint)
+def starved_master(rig: Rig, seconds: float):
+    """A master that was deposed, and so never handed over, gets nothing back while it starves."""
+    for _ in rounds(rig, seconds):
+        master = rig.random.choice(rig.cluster.masters)
+        relief.await_shards(master, HALF_A_SHARE)
+        with rig.inject(process.stop, [master]):
+            rig.await_service(avoiding=[])
+        with rig.inject(late.starve_master, master):
+            relief.check_is_given_no_group(master)
+        relief.await_shards(master, HALF_A_SHARE)
 
 
 def squeeze_prefix(rig: Rig) -> str | None:
@@ -392,6 +386,7 @@ SCENARIOS = {
         (*RACERS[:2], Crew("contested", threads=1)),
     ),
     "slow-masters": Scenario(slow_masters, RELAYED, RACERS),
+    "starved-master": Scenario(starved_master, crews=RACERS),
     "hot-prefix": Scenario(
         hot_prefix,
         crews=(Crew("prefix-reader", 2, 500, 0.5), Crew("prefix-writer", 1, 1, 1), Crew(threads=2)),

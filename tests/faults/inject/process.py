@@ -8,7 +8,7 @@ import subprocess
 import urllib.request
 from pathlib import Path
 
-from faults.record.tool import PATIENCE, Stuck
+from faults.record.tool import PATIENCE, Stuck, wait_for
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -71,7 +71,14 @@ class Daemon(Process):
         except OSError:
             return None
 
-    def metric(self, name: str) -> float:
-        """Zero, if the daemon does not answer."""
-        row = re.search(rf"^{name} (\S+)$", self.page("/metrics") or "", re.MULTILINE)
-        return float(row[1]) if row else 0
+    def metrics(self) -> dict[str, float]:
+        """Those without labels. It waits for an answer, so that silence never passes for zero."""
+        page = None
+
+        def complaint():
+            nonlocal page
+            page = self.page("/metrics")
+            return page is None and "no answer"
+
+        wait_for(f"the metrics of {self.name}", complaint)
+        return {name: float(value) for name, value in re.findall(r"(?m)^(\w+) (\S+)$", page)}
