@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kLongestBurst = 2s;
 // Near the knee a little more load makes much more lag, and an heir must have room for a group.
 constexpr int kMuchBetter = 8;
+// The owners see only their best round trips, which a master that is run in scraps still has.
+constexpr int kRoundsForAWrite = 4;
 constexpr Duration kHealthyLateness = 10ms;
 constexpr Duration kLongestLateness = 300ms;
 
@@ -20,7 +22,7 @@ constexpr Duration kLongestMemory = 320s;
 }  // namespace
 
 void Lag::set(Duration lag, Time now) {
-  current_ = lag + usual_lateness_;
+  current_ = lag + kRoundsForAWrite * usual_lateness_;
   usual_ += (current_ - usual_) / 16;
   if (current_ < kHarmful) {
     next_relief_.reset();

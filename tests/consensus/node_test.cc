@@ -172,19 +172,23 @@ TEST_F(NodeTest, ALeaderThatGaveWayIsNotTriedAgainWhileItIsStarved) {
 }
 
 TEST_F(NodeTest, AMasterThatIsRunInScrapsLosesItsGroupsForGood) {
-  const auto starve = [&](int rounds) {
-    for (int round = 0; round < rounds; ++round) {
-      machine(1).is_paused = true;
-      fleet_->run(200ms);
-      machine(1).is_paused = false;
-      fleet_->run(10ms);
-    }
-  };
-  starve(40);
-  const uint64_t terms = fleet_->total(&Counters::terms_led);
-  starve(200);
-  EXPECT_EQ(machine(1).node->status().leads, 0);
-  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+  for (const Duration pause : {100ms, 200ms}) {
+    begin(3, 3);
+    const auto starve = [&](int rounds) {
+      for (int round = 0; round < rounds; ++round) {
+        machine(1).is_paused = true;
+        fleet_->run(pause);
+        machine(1).is_paused = false;
+        fleet_->run(pause / 20);
+      }
+    };
+    starve(40);
+    const uint64_t terms = fleet_->total(&Counters::terms_led);
+    starve(400);
+    EXPECT_EQ(machine(1).node->status().leads, 0);
+    EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+    EXPECT_EQ(fleet_->history().violation, "");
+  }
 }
 
 TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
