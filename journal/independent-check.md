@@ -151,12 +151,11 @@ repair still took 48 s. An owner's window had counted tiny writes by their bytes
 each takes, so pools filled with pending puts (e80082e). At aab7e76 five runs at once on 12 cores held,
 seeds 1 and 635 among them.
 
-**Open: a starved master may keep its shards.** One that runs for 10 ms in every 210 is often deposed
-before it hands over. It is given the shards back some seconds later, still starved, and once kept them
-for the remaining 50 s: its lag was 63 ms at the end, and the others' about 25. Behind a slow link the handover began after about 3 s.
-A master now counts its own lateness as lag (aab7e76). One that runs for 3 ms in every 103 still fails the
-check: it led 4 groups after a minute (`slow-masters`, seed 703), and was handed groups while it starved
-(`starved-master`, seed 1).
+**A starved master kept its shards.** One that ran for 10 ms in every 210 was often deposed before it
+handed over. It was given the shards back some seconds later, still starved, and once kept them for the
+remaining 50 s. Counting a master's own lateness as lag (aab7e76) was not enough: one that ran for 3 ms
+in every 103 still led 4 groups after a minute (`slow-masters`, seed 703), and was handed groups while
+it starved (`starved-master`, seed 1). That lateness now counts four times (935582f), and both seeds hold.
 
 The model has one renewal under way, and does not tell a revocation that waits for other traffic from
 one that is on the link. `late-evictions` is aimed at that gap. The scenarios can fail:
@@ -170,3 +169,24 @@ one that is on the link. `late-evictions` is aimed at that gap. The scenarios ca
 
 The first table of sabotage was run again. Nine rows were caught as before. `withhold-vote` was **not
 caught**, in two runs of `disks`, and the last row was not tried.
+
+## The last pass
+
+At 935582f **every promise held**, and no run was repeated. `make test-faults` passed, and `late-owners`
+still catches daemons without `await-revocations`, on 32 keys.
+
+| | Operations | Faults |
+|---|---|---|
+| One machine: all 23 scenarios, in 35 runs of 60 to 200 s, seven at once on 30 cores | 18,168,773 | 1,042 of 49 kinds |
+| 9 machines: 3 masters, 6 owners, R = 2 | 2,237,231 | 16 |
+
+One run had `--encrypt-data`, and one `--spin 1ms`. The only losses were 137 in `disaster`. The separate
+machines lost power singly and all masters at once, and were paused, wiped, partitioned both ways and
+one way, and given lost, repeated and reordered packets.
+
+- **Handing over is slow.** A starved master took 9 to 23 s to lead nothing, and one whose packets were
+  delayed by 150 ms took 35 s. Milder starvation than the two rations above was not tried.
+- **The check has one excuse**, for a group that a starved master wins in an election of its own. It was
+  not needed: by their logs, none of the 21 starved masters led again once it had led nothing.
+- **A run that is cut short can raise a false alarm.** It stops following events before it stops its
+  workers, so their last not-founds lack their evictions. Such a run has failed already.
