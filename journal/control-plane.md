@@ -53,6 +53,14 @@ On one 32-core machine the full load does not fit, since the synthetic owners ne
 themselves: 12 masters served all 1.2 million lookups, but only 106,000 puts a second with TLS and
 202,000 without, with the 32 KiB window.
 
+At its share of the full load a master of 48 reads 18,000 to 22,000 frames a second and writes a quarter
+more. Half of its time is then in the kernel and a sixth in OpenSSL, nearly all of it for each frame and not
+for each byte. Finding a link in trees and chained tables was 5% more, and they are flat now (c880160). With
+that and a lighter root, three overloaded masters served 461k, 452k and 425k lookups a second against 422k,
+403k and 427k, in alternating runs. A thread for the sockets would be much like more masters, since a lookup
+already has a frame nearly to itself. Six masters of eight threads each would need a third of the frames, but
+our test machines could not carry one such master's packets, so neither was built.
+
 What we would try next is to shard by a chain's first key, so that a restore asks one master. It
 needs the caller to name the chain at every get, and puts a hot prompt's whole tree on one shard.
 

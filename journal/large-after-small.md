@@ -13,7 +13,7 @@ only one with a value to evict. So nothing was cleared ahead. The put then waite
 of its two owners, and the value was evicted after all. The older code had the same search, but
 evicted at once.
 
-Such a search now also tries sixteen places at random (cd430ab). In the model, the 8 MiB phase of a
+Such a search now also tries sixteen places at random (0323add). In the model, the 8 MiB phase of a
 shortened storm on 8 owners at 3.1 GB/s, one run each; the trials were not kept:
 
 | | Wait for room, p99, ms | Evicted out of turn | Fill |
@@ -52,6 +52,18 @@ over those runs rose from 94.6–95.0% to 95.2–95.3%.
 
 In three pairs of the demo, a restore's p99 was 13–15 ms before and 10–16 after, on 0.98–1.16 and
 0.92–1.07 cores. Byte hits were 71.6–73.6% and 71.9–73.2%: no gain.
+
+On 32 quiet cores the gain is smaller, and not free. Alternating 98e72b5 and 935582f, which has other
+changes too, the p99 in ms:
+
+| | Before | After |
+|---|---|---|
+| Storm, only 8 MiB | 37, 32, 33 | 23, 25, 23 |
+| Storm, only 256 KiB | 8.6, 7.5, 10.0 | 12.4, 13.3, 10.6 |
+| A restore in `chat`, 6 owners at load 6, a seed for each pair | 6.5, 7.8, 7.2, 6.8, 7.6, 7.1 | 8.5, 7.4, 6.9, 7.0, 8.8, 7.4 |
+
+The restores are 3% slower at the median of the pairs, which is within the noise. If it is real, the
+further moves are the first suspect.
 
 ## Wrong guesses
 

@@ -36,9 +36,9 @@ a busy machine, one run each:
 | before | 2.4 | 180k | 234k | 3.1 s | 192k | 19,276 | 2.20 GB |
 | after | 2.6 | 625k | 131k | 89 ms | 53k | 0 | 1.47 GB |
 
-The longest gap is 50 ms. With 2,000 owners the tunnels were still saturated at that, so 100 ms was tried
-(4ee9c6f). It halved the frames, and far more leases were lost. The machines were worse too, so the cause is
-not known, but a revocation that waits at both ends comes close to being overdue. It was taken back.
+The longest gap was 50 ms. With 2,000 owners the tunnels were still saturated at that, so 100 ms was tried
+(4ee9c6f). It halved the frames, and far more leases were lost, so it was taken back. It is 150 ms now that
+[a late confirmation costs no lease](lost-leases.md).
 
 ## A slow master
 
@@ -49,8 +49,8 @@ masters on a core shared with a busy loop, neither version lost a lease in two r
 throughput was the same within the noise. So it costs nothing, and its gain is likely and not shown.
 
 It is not enough for a master that is really starved. One of three, whose host took most of a core
-from it, lost all its leases at over twice the knee. The next thing to try is that such a master hands
-its shards over, as one with a stalled disk does.
+from it, lost all its leases at over twice the knee. Such a master now
+[hands its shards over](slow-masters.md).
 
 ## Stalls
 
@@ -69,5 +69,5 @@ Waiting those 200 ms always would be simpler, but under load a failover already 
 Two more such runs had no election. In one, a follower campaigned twice during a second in which its
 machine sent 324 segments again, while no master and no machine stood still; it won nothing. In the other,
 on busier hosts, leaders went unheard for over 200 ms 58 times, and for 354 ms at most. So the stalls are the
-network's. Some owners' leases still lapsed. Only a longer serving lease would prevent that, and every
-overwrite after a failure would wait for it.
+network's. Some owners' leases still lapsed, and we wrongly thought that
+[only a longer lease](lost-leases.md) could prevent it.

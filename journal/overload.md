@@ -24,6 +24,12 @@ is not full. Two details keep one party from stopping the rest. A reservation co
 so a stopped worker holds nobody back. A put stops counting once its copies are made, so a shard
 without a leader does not either.
 
+A write counts for the room that it takes, which is at least 4 KiB. At first it counted for its bytes, and
+the [independent check](independent-check.md) brought the same collapse about with values of 16 bytes to
+1 KiB. Our first guess was the line for room, where a large block holds up the small ones behind it.
+Letting them pass made it worse: four runs of four failed to recover, where none had. Counting the room
+(e80082e) took the puts that succeed under that flood from about 500 a second to several thousand.
+
 | 4 owners of 1 GiB, 16 shared cores, one run each | p99 | Byte hits | Fill | Refused |
 |---|---|---|---|---|
 | Load 20, before | 4.8 s | 55% | 69% | 0.56% |
