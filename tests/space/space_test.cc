@@ -240,7 +240,7 @@ TEST(Space, AnOutageOfTheMastersDoesNotEmptyThePool) {
   pool.masters_answer = false;
   while (pool.try_add(kMiB, Tenure::kPinned)) {
   }
-  for (int polls = 0; polls < 8; ++polls) {
+  for (int polls = 0; polls < 5000; ++polls) {
     pool.poll();
   }
   EXPECT_GT(pool.share(Tenure::kSaved), 0.8);
