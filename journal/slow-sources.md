@@ -4,7 +4,7 @@
 answers late on purpose, a full link is slow, and a machine that is short of cores looks stopped.
 A false alarm wastes the bytes so far, and in a fan-out it sends a whole subtree to the holders.
 
-**The rules** (`src/transfer/source.cc`). A source that has been quiet for a fifth of the patience is
+**The rules** (`src/transfer/tcp/source.cc`). A source that has been quiet for a fifth of the patience is
 pinged, and any byte on any link answers. One that sends less than 256 KiB of a chunk in
 a whole patience is too slow, unless many sources are filling our own link. Time in which the receiver
 itself was behind does not count, and the patience stretches when its own timer runs late.

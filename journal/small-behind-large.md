@@ -33,7 +33,7 @@ unshare -n sh -c 'ip link set lo up txqueuelen 1000
 ## A link that ignores priorities
 
 TCP fills its queue, and the lookup and the bytes each wait through it. So the receiver rations the
-bytes that each bulk lane has asked for (`src/transfer/ration.h`), to what the lane has ever brought in
+bytes that each bulk lane has asked for (`src/transfer/policy/inflight_limiter.h`), to what the lane has ever brought in
 a millisecond. Pieces that are four times overdue stop counting, and a silent source's never count, so
 no stopped or relaying source holds the ration. With one queue at 5 Gbit/s, behind restores, in µs:
 

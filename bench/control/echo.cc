@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "base/random.h"
 #include "bench/common/command.h"
-#include "net/socket.h"
+#include "net/io/socket.h"
 
 namespace poolkv::bench::control {
 namespace {

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "bench/control/synthetic_owner.h"
-#include "net/timer.h"
+#include "net/io/timer.h"
 
 namespace poolkv::bench::control {
 

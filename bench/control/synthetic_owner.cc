@@ -20,12 +20,11 @@ SyntheticOwner::SyntheticOwner(Commons& commons, const Options& options)
     : commons_(commons),
       ledger_(commons.ledger),
       cached_copies_(options.cached_copies),
-      situation_{.identity = {options.name, options.name, "127.0.0.1:1", kPoolBytes, entropy()}},
-      masters_(situation_,
-               {.transmit = [this](LinkId link, ByteSpan batch) { transmit(link, batch); },
-                .show_lease = [](GroupId, Epoch, Time) {},
-                .cut_off = [this](GroupId shard) { on_cut_off(shard); },
-                .serving = [this](GroupId shard) { on_serving(shard); }}),
+      state_{.identity = {options.name, options.name, "127.0.0.1:1", kPoolBytes, entropy()}},
+      masters_(state_, {.transmit = [this](LinkId link, ByteSpan batch) { transmit(link, batch); },
+                        .show_lease = [](GroupId, Epoch, Time) {},
+                        .cut_off = [this](GroupId shard) { on_cut_off(shard); },
+                        .serving = [this](GroupId shard) { on_serving(shard); }}),
       links_(commons.loop, {net::Role::kOwner, options.name}, options.credentials, *this),
       renewals_(protocol::kRenewalInterval) {
   links_.dial(options.masters);
@@ -33,7 +32,7 @@ SyntheticOwner::SyntheticOwner(Commons& commons, const Options& options)
 
 SyntheticOwner::~SyntheticOwner() {
   std::erase(commons_.busy, this);
-  ledger_.on_owner_gone(situation_.self);
+  ledger_.on_owner_gone(state_.self);
   for (const uint64_t key : writing_) {
     ledger_.set(key, State::kDoubtful);
   }
@@ -78,7 +77,7 @@ void SyntheticOwner::put(uint64_t key, Incarnation other_holder, Time due, bool 
         }
         if (is_burst) {
           ++(outcome == WriteOutcome::kApplied ? tally.burst_committed : tally.burst_aborted);
-          tally.burst_ended = situation_.now;
+          tally.burst_ended = state_.now;
         } else {
           record(is_new ? kPut : kChange, digest, due);
         }
@@ -107,9 +106,9 @@ void SyntheticOwner::evict(uint64_t key, Time due) {
 
 void SyntheticOwner::tick() {
   wake();
-  const bool is_renewal_due = renewals_.due(situation_.now);
+  const bool is_renewal_due = renewals_.due(state_.now);
   if (is_renewal_due) {
-    masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.load = {situation_.self}}});
+    masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.load = {state_.self}}});
   }
   masters_.renew(is_renewal_due);
 }
@@ -156,18 +155,18 @@ void SyntheticOwner::transmit(LinkId link, ByteSpan batch) {
 
 void SyntheticOwner::wake() {
   if (!std::exchange(is_busy_, true)) {
-    situation_.now = Clock::now();
+    state_.now = Clock::now();
     commons_.busy.push_back(this);
   }
 }
 
 void SyntheticOwner::on_cut_off(GroupId shard) {
   writes_.on_cut_off(shard);
-  if (commons_.phase >= Phase::kCalm && situation_.self != Incarnation{}) {
+  if (commons_.phase >= Phase::kCalm && state_.self != Incarnation{}) {
     affected_.insert(shard);
   }
   const auto unsend = [&](Asked& asked) {
-    if (situation_.shard_of(ledger_.digest(asked.key)) == shard) {
+    if (state_.shard_of(ledger_.digest(asked.key)) == shard) {
       commons_.tally.asked_again += std::exchange(asked.is_sent, false) ? 1 : 0;
     }
   };
@@ -191,7 +190,7 @@ void SyntheticOwner::on_serving(GroupId shard) {
 }
 
 void SyntheticOwner::send_lookup(const Digest& digest, Asked& asked) {
-  const GroupId shard = situation_.shard_of(digest);
+  const GroupId shard = state_.shard_of(digest);
   if (!asked.is_sent && masters_.can_ask(shard)) {
     asked.is_sent = true;
     const bool is_use = commons_.phase != Phase::kSweeping;
@@ -201,10 +200,10 @@ void SyntheticOwner::send_lookup(const Digest& digest, Asked& asked) {
 
 void SyntheticOwner::send_eviction(Asked& asked) {
   const Digest digest = ledger_.digest(asked.key);
-  const GroupId shard = situation_.shard_of(digest);
+  const GroupId shard = state_.shard_of(digest);
   if (!asked.is_sent && masters_.can_ask(shard)) {
     asked.is_sent = true;
-    masters_.send_lazily(shard, protocol::Evict{digest, asked.then.value, 1, situation_.self});
+    masters_.send_lazily(shard, protocol::Evict{digest, asked.then.value, 1, state_.self});
   }
 }
 
@@ -230,7 +229,7 @@ void SyntheticOwner::record(Kind kind, const Digest& digest, Time due) {
   const Duration wait = Clock::now() - due;
   commons_.step->waits[kind].record(wait);
   if (commons_.phase == Phase::kFault) {
-    (affected_.contains(situation_.shard_of(digest)) ? tally.affected : tally.others)[kind].record(
+    (affected_.contains(state_.shard_of(digest)) ? tally.affected : tally.others)[kind].record(
         wait);
   }
 }

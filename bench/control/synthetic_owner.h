@@ -5,8 +5,8 @@
 
 #include "bench/control/key_ledger.h"
 #include "bench/control/tally.h"
-#include "net/links.h"
-#include "owner/core/shard_writes.h"
+#include "net/links/links.h"
+#include "owner/core/write/shard_writes.h"
 
 namespace poolkv::bench::control {
 
@@ -36,7 +36,7 @@ class SyntheticOwner : private net::LinkEvents {
   SyntheticOwner(Commons& commons, const Options& options);
   ~SyntheticOwner() override;
 
-  Incarnation incarnation() const { return situation_.self; }
+  Incarnation incarnation() const { return state_.self; }
   bool is_ready() const;
   size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
   size_t writes_in_flight() const { return writes_.in_flight(); }
@@ -83,9 +83,9 @@ class SyntheticOwner : private net::LinkEvents {
   Commons& commons_;
   KeyLedger& ledger_;
   size_t cached_copies_;
-  owner::Situation situation_;
+  owner::LocalState state_;
   owner::MasterLinks masters_;
-  owner::ShardWrites writes_{situation_, masters_};
+  owner::ShardWrites writes_{state_, masters_};
   net::Links links_;
 
   LogIndex fleet_version_{};

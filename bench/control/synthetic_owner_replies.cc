@@ -9,20 +9,20 @@ using State = KeyLedger::State;
 
 void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
   fleet_version_ = std::max(fleet_version_, update.version);
-  if (situation_.self != Incarnation{}) {
+  if (state_.self != Incarnation{}) {
     return;
   }
-  situation_.settings = update.settings;
+  state_.settings = update.settings;
   for (const protocol::Member& member : update.changed) {
-    if (member.identity.nonce == situation_.identity.nonce) {
-      situation_.self = member.incarnation;
+    if (member.identity.nonce == state_.identity.nonce) {
+      state_.self = member.incarnation;
       return;
     }
-    if (member.identity.name == situation_.identity.name) {
+    if (member.identity.name == state_.identity.name) {
       predecessor_ = member.incarnation;
     }
   }
-  masters_.send_to_root(protocol::Register{situation_.identity, predecessor_});
+  masters_.send_to_root(protocol::Register{state_.identity, predecessor_});
 }
 
 void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
@@ -83,7 +83,7 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
   }
   cache_.push_back({digest, value});
   if (cache_.size() > cached_copies_) {
-    masters_.send_lazily(situation_.shard_of(cache_.front().key), cache_.front());
+    masters_.send_lazily(state_.shard_of(cache_.front().key), cache_.front());
     cache_.pop_front();
   }
 }

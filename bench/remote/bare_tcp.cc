@@ -10,9 +10,9 @@
 
 #include "base/check.h"
 #include "bench/common/payload.h"
-#include "net/socket.h"
+#include "net/io/socket.h"
 #include "pool/segments.h"
-#include "transfer/tcp_transport.h"
+#include "transfer/tcp/tcp_transport.h"
 
 namespace poolkv::bench {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/local/launch.h"
-#include "net/timer.h"
+#include "net/io/timer.h"
 #include "service/daemon.h"
 #include "service/units.h"
 

@@ -3,11 +3,11 @@
 #include <map>
 
 #include "base/random.h"
+#include "consensus/election/lag.h"
 #include "consensus/groups.h"
-#include "consensus/lag.h"
-#include "consensus/log.h"
 #include "consensus/options.h"
 #include "consensus/peers.h"
+#include "consensus/storage/log.h"
 
 namespace poolkv::consensus {
 

@@ -22,17 +22,17 @@ constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
 
-Leader::Leader(Context& context, GroupId group, StateMachine& machine, Ledger& ledger, Raft& raft,
-               Time now)
+Leader::Leader(Context& context, GroupId group, StateMachine& machine, ReplicaState& state,
+               Raft& raft, Time now)
     : context_(context),
       group_(group),
       machine_(machine),
-      ledger_(ledger),
+      state_(state),
       raft_(raft),
-      term_(ledger.term()),
+      term_(state.term()),
       elected_(now),
       give_up_at_(now + kLongestPause),
-      applied_at_last_beat_(ledger.applied().index) {
+      applied_at_last_beat_(state.applied().index) {
   ++context_.counters.terms_led;
   beat(now);
 }
@@ -42,12 +42,12 @@ bool Leader::is_sure(Time now) const {
 }
 
 bool Leader::has_heir(Time now) const {
-  return std::ranges::any_of(ledger_.membership().voters,
+  return std::ranges::any_of(state_.membership().voters,
                              [&](MasterId voter) { return could_lead(voter, {}, now); });
 }
 
 bool Leader::propose(ByteSpan entry) {
-  if (phase_ != Phase::kServing || ledger_.unapplied_bytes() > kMaxUncommittedBytes ||
+  if (phase_ != Phase::kServing || state_.unapplied_bytes() > kMaxUncommittedBytes ||
       context_.log.is_backed_up()) {
     return false;
   }
@@ -56,7 +56,7 @@ bool Leader::propose(ByteSpan entry) {
 }
 
 LogIndex Leader::first_needed(Time now) const {
-  LogIndex first = successor(ledger_.applied().index);
+  LogIndex first = successor(state_.applied().index);
   for (const auto& [master, follower] : followers_) {
     if (now < follower.promised + kLogKeptFor && !follower.needs_snapshot) {
       first = std::min(first, follower.needs_from);
@@ -89,7 +89,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
 
 Time Leader::quorum_time(Time Follower::*which, Time own) {
   std::vector<Time> times;
-  for (const MasterId voter : ledger_.membership().voters) {
+  for (const MasterId voter : state_.membership().voters) {
     times.push_back(voter == context_.options.self ? own : followers_[voter].*which);
   }
   std::ranges::sort(times, std::greater());
@@ -105,9 +105,9 @@ void Leader::on_query(MasterId from, const Query& query) {
   if (phase_ != Phase::kServing) {
     return;
   }
-  if (ledger_.membership().role_of(from) == Role::kNone) {
-    const Standing farewell{term_, ledger_.applied(), ledger_.applied(),
-                            ledger_.membership().voters};
+  if (state_.membership().role_of(from) == Role::kNone) {
+    const LogSummary farewell{term_, state_.applied(), state_.applied(),
+                              state_.membership().voters};
     context_.peers.send(from, {group_, Dismiss{query.life, farewell}});
     return;
   }
@@ -117,15 +117,15 @@ void Leader::on_query(MasterId from, const Query& query) {
   if (followers_[from].rejoining != query.life) {
     forget(from);
     followers_[from].rejoining = query.life;
-    followers_[from].marker_after = ledger_.last().index;
+    followers_[from].marker_after = state_.last().index;
     raft_.propose({});
   }
   admit_if_marked(from, followers_[from]);
 }
 
 void Leader::admit_if_marked(MasterId master, const Follower& follower) {
-  if (follower.rejoining && ledger_.applied().index > follower.marker_after) {
-    context_.peers.send(master, {group_, Admit{*follower.rejoining, ledger_.applied()}});
+  if (follower.rejoining && state_.applied().index > follower.marker_after) {
+    context_.peers.send(master, {group_, Admit{*follower.rejoining, state_.applied()}});
   }
 }
 
@@ -136,14 +136,14 @@ void Leader::forget(MasterId follower) {
 
 void Leader::on_applied(Time now) {
   // The voters that elected this replica had all waited out their promises to the last leader.
-  if (phase_ == Phase::kElected && ledger_.applied().term == term_) {
+  if (phase_ == Phase::kElected && state_.applied().term == term_) {
     phase_ = Phase::kServing;
     machine_.lead(term_, now);
   }
 }
 
 void Leader::beat(Time now) {
-  const Membership& members = ledger_.membership();
+  const Membership& members = state_.membership();
   std::erase_if(followers_, [&](const auto& follower) {
     return members.role_of(follower.first) == Role::kNone;
   });
@@ -154,7 +154,7 @@ void Leader::beat(Time now) {
     raft_.heartbeat();
   }
   const Beat beat{term_, is_deaf ? Time{} : now,
-                  std::exchange(applied_at_last_beat_, ledger_.applied().index)};
+                  std::exchange(applied_at_last_beat_, state_.applied().index)};
   if (phase_ == Phase::kHandingOver) {
     return;
   }
@@ -217,16 +217,16 @@ void Leader::send_snapshot(MasterId master, Follower& follower, Time now) {
   } else if (follower.needs_snapshot && now < follower.promised + kLeaderLease &&
              SnapshotSender::has_room(context_)) {
     follower.needs_snapshot = false;
-    follower.needs_from = successor(ledger_.applied().index);
+    follower.needs_from = successor(state_.applied().index);
     follower.sender =
-        std::make_unique<SnapshotSender>(context_, group_, term_, master, ledger_.snapshot(), now);
+        std::make_unique<SnapshotSender>(context_, group_, term_, master, state_.snapshot(), now);
   }
 }
 
 void Leader::move_toward_placement(Time now) {
   const auto placement = context_.placements.find(group_);
   if (!context_.placements_are_current || placement == context_.placements.end() ||
-      ledger_.is_changing_members()) {
+      state_.is_changing_members()) {
     return;
   }
   std::vector<MasterId> keeping_up{context_.options.self};
@@ -236,7 +236,7 @@ void Leader::move_toward_placement(Time now) {
     }
   }
   const auto change =
-      next_change(ledger_.membership(), placement->second, context_.options.self, keeping_up);
+      next_change(state_.membership(), placement->second, context_.options.self, keeping_up);
   if (change) {
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }
@@ -250,7 +250,7 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
     candidates = placement->second.voters;
   }
   if (must_go) {
-    const std::vector<MasterId>& voters = ledger_.membership().voters;
+    const std::vector<MasterId>& voters = state_.membership().voters;
     candidates.insert(candidates.end(), voters.begin(), voters.end());
   } else if (now < context_.next_rebalance || context_.patience > kLeaderLease) {
     return std::nullopt;
@@ -285,7 +285,7 @@ std::optional<MasterId> Leader::choose_reliever(Time now) const {
 
 bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {
   const auto found = followers_.find(master);
-  if (found == followers_.end() || ledger_.membership().role_of(master) != Role::kVoter) {
+  if (found == followers_.end() || state_.membership().role_of(master) != Role::kVoter) {
     return false;
   }
   const Follower& follower = found->second;

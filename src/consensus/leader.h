@@ -3,9 +3,9 @@
 #include <map>
 
 #include "consensus/context.h"
-#include "consensus/ledger.h"
-#include "consensus/raft.h"
-#include "consensus/snapshot_stream.h"
+#include "consensus/raft/raft.h"
+#include "consensus/replica_state.h"
+#include "consensus/snapshot/snapshot_stream.h"
 
 namespace poolkv::consensus {
 
@@ -13,7 +13,7 @@ namespace poolkv::consensus {
 // rejoin, sends snapshots, moves the group toward its placement, and hands over.
 class Leader {
  public:
-  Leader(Context& context, GroupId group, StateMachine& machine, Ledger& ledger, Raft& raft,
+  Leader(Context& context, GroupId group, StateMachine& machine, ReplicaState& state, Raft& raft,
          Time now);
 
   Term term() const { return term_; }
@@ -71,7 +71,7 @@ class Leader {
   Context& context_;
   const GroupId group_;
   StateMachine& machine_;
-  Ledger& ledger_;
+  ReplicaState& state_;
   Raft& raft_;
   const Term term_;
   Phase phase_ = Phase::kElected;

@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "base/clock.h"
-#include "consensus/raft.h"
+#include "consensus/raft/raft.h"
 
 namespace poolkv::consensus {
 
@@ -54,7 +54,7 @@ struct Admit {
 };
 
 // What one master knows of a group. All zero if it knows nothing.
-struct Standing {
+struct LogSummary {
   Term term{};
   EntryId last;
   EntryId applied;
@@ -66,13 +66,13 @@ struct Standing {
 struct Answer {
   LifeId life{};
   uint64_t round = 0;
-  Standing standing;
+  LogSummary summary;
 };
 
 // From the leader: the asker is no member.
 struct Dismiss {
   LifeId life{};
-  Standing standing;
+  LogSummary summary;
 };
 
 // ---- Snapshots.

@@ -30,7 +30,7 @@ void Node::start(Application& application, Time now) {
   }
   context_.log.replay([&](Position position, LogRecord& record) {
     if (Replica* replica = find(record.group)) {
-      replica->ledger().replay(position, record, now);
+      replica->state().replay(position, record, now);
     }
   });
   next_tick_ = now;
@@ -55,7 +55,7 @@ void Node::load_snapshot(GroupId group, Time now) {
   if (farewell) {
     farewells_[group] = {farewell->term, farewell->last, farewell->last,
                          farewell->membership.voters};
-  } else if (intake && is_whole && find(group)->ledger().install(*intake)) {
+  } else if (intake && is_whole && find(group)->state().install(*intake)) {
     checkpoints_.on_loaded(group, bytes);
   } else if (intake) {
     intake.reset();
@@ -115,7 +115,7 @@ void Node::deliver(MasterId from, Message& message, Time now) {
         if constexpr (!std::is_same_v<Body, Dismiss>) {
           replica->on(from, body, now);
         } else if (replica->is_dismissed_by(body)) {
-          dismiss(group, body.standing);
+          dismiss(group, body.summary);
         }
       },
       message.body);
@@ -185,7 +185,7 @@ bool Node::is_sure_leader(GroupId group, Time now) const {
 
 std::vector<MasterId> Node::voters(GroupId group) const {
   Replica* replica = find(group);
-  return replica ? replica->ledger().membership().voters : std::vector<MasterId>();
+  return replica ? replica->state().membership().voters : std::vector<MasterId>();
 }
 
 void Node::place(GroupId group, const GroupPlacement& placement) {
@@ -248,15 +248,15 @@ void Node::close(GroupId group) {
   application_->close(group);
 }
 
-void Node::dismiss(GroupId group, const Standing& farewell) {
+void Node::dismiss(GroupId group, const LogSummary& farewell) {
   close(group);
   farewells_[group] = farewell;
   checkpoints_.save_farewell(group, farewell);
 }
 
-Standing Node::farewell_of(GroupId group) const {
+LogSummary Node::farewell_of(GroupId group) const {
   const auto found = farewells_.find(group);
-  return found == farewells_.end() ? Standing{} : found->second;
+  return found == farewells_.end() ? LogSummary{} : found->second;
 }
 
 }  // namespace poolkv::consensus

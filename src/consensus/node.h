@@ -13,12 +13,12 @@
 #include <memory>
 #include <set>
 
-#include "consensus/checkpoints.h"
 #include "consensus/context.h"
-#include "consensus/disk.h"
 #include "consensus/groups.h"
 #include "consensus/network.h"
 #include "consensus/options.h"
+#include "consensus/snapshot/checkpoints.h"
+#include "consensus/storage/disk.h"
 
 namespace poolkv::consensus {
 
@@ -71,8 +71,8 @@ class Node final : public Groups {
   void close(GroupId group);
   void load_snapshot(GroupId group, Time now);
   void deliver(MasterId from, Message& message, Time now);
-  void dismiss(GroupId group, const Standing& farewell);
-  Standing farewell_of(GroupId group) const;
+  void dismiss(GroupId group, const LogSummary& farewell);
+  LogSummary farewell_of(GroupId group) const;
   void on_new_run(MasterId master, Time now);
   void tick(Time now);
   void run_stirred(Time now);
@@ -85,7 +85,7 @@ class Node final : public Groups {
   Checkpoints checkpoints_;
   // What was known of each group when its replica here was dismissed. A master with an old disk
   // may still count this one as a member, and must be told where the group went.
-  std::map<GroupId, Standing> farewells_;
+  std::map<GroupId, LogSummary> farewells_;
   Time next_tick_;
   uint64_t ticks_ = 0;
   bool leaving_ = false;

@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "consensus/entry.h"
 #include "consensus/groups.h"
+#include "consensus/raft/entry.h"
 
 namespace poolkv::consensus {
 

@@ -2,13 +2,13 @@
 
 namespace poolkv::consensus {
 
-Replica::Replica(Context& context, GroupId group, StateMachine& machine, Standing farewell,
+Replica::Replica(Context& context, GroupId group, StateMachine& machine, LogSummary farewell,
                  Time now)
     : context_(context),
       group_(group),
       machine_(machine),
       farewell_(std::move(farewell)),
-      ledger_(group, machine, context.log),
+      state_(group, machine, context.log),
       rejoin_(context.options.self, LifeId{context.random.next()}, context.options.abandoned),
       timer_(context, group, now),
       memory_log_(context.options.memory_log_bytes) {}
@@ -38,7 +38,7 @@ bool Replica::may_vote(const RaftMessage& request, Time now) const {
 }
 
 bool Replica::has_reached_floor() const {
-  return rejoin_.floor() && ledger_.last() >= rejoin_.floor()->last;
+  return rejoin_.floor() && state_.last() >= rejoin_.floor()->last;
 }
 
 void Replica::on(MasterId from, const Beat& beat, Time /*now*/) {
@@ -58,7 +58,7 @@ void Replica::on(MasterId from, const Query& query, Time now) {
   if (leader_) {
     leader_->on_query(from, query);
   } else {
-    context_.peers.send(from, {group_, Answer{query.life, query.round, standing()}});
+    context_.peers.send(from, {group_, Answer{query.life, query.round, summary()}});
   }
 }
 
@@ -69,14 +69,14 @@ void Replica::on(MasterId /*from*/, const Admit& admit, Time now) {
 
 void Replica::on(MasterId from, Answer& answer, Time /*now*/) {
   // The group may have moved on without this replica, to a leader that it has never heard from.
-  for (const MasterId voter : answer.standing.voters) {
+  for (const MasterId voter : answer.summary.voters) {
     context_.peers.meet(voter);
   }
   rejoin_.on_answer(from, std::move(answer));
 }
 
 void Replica::on(MasterId from, const Chunk& chunk, Time now) {
-  if (!raft_ || chunk.term != ledger_.term() || leader_) {
+  if (!raft_ || chunk.term != state_.term() || leader_) {
     return;
   }
   if (chunk.number == 0) {
@@ -100,22 +100,22 @@ void Replica::on(MasterId from, const ChunkTaken& taken, Time now) {
 }
 
 bool Replica::is_dismissed_by(const Dismiss& dismiss) const {
-  return dismiss.life == rejoin_.life() && dismiss.standing.term >= ledger_.term() && !leader_;
+  return dismiss.life == rejoin_.life() && dismiss.summary.term >= state_.term() && !leader_;
 }
 
-Standing Replica::standing() const {
-  Standing standing =
-      ledger_.last() < farewell_.last ? farewell_ : ledger_.standing(context_.options.self);
-  standing.term = std::max(standing.term, ledger_.term());
-  return standing;
+LogSummary Replica::summary() const {
+  LogSummary summary =
+      state_.last() < farewell_.last ? farewell_ : state_.summary(context_.options.self);
+  summary.term = std::max(summary.term, state_.term());
+  return summary;
 }
 
 void Replica::start_raft_if_allowed(Time now) {
   if (raft_ || awaits_save_ || !rejoin_.floor()) {
     return;
   }
-  ledger_.raise_term(rejoin_.floor()->term);
-  raft_.emplace(ledger_.raft_start(context_.options.self));
+  state_.raise_term(rejoin_.floor()->term);
+  raft_.emplace(state_.raft_start(context_.options.self));
   memory_log_ = MemoryLog(context_.options.memory_log_bytes);
   timer_.defer(now);
   if (snapshot_receipt_) {
@@ -136,12 +136,12 @@ void Replica::tick(bool is_beat, Time now) {
   if (!raft_) {
     return;
   }
-  const LogIndex applied = ledger_.applied().index;
+  const LogIndex applied = state_.applied().index;
   if (const auto through =
           memory_log_.trim(applied, leader_ ? leader_->first_needed(now) : successor(applied))) {
     raft_->compact(*through);
   }
-  const Membership& members = ledger_.membership();
+  const Membership& members = state_.membership();
   if (!leader_ && held_.empty() && has_reached_floor() &&
       members.role_of(context_.options.self) == Role::kVoter &&
       timer_.should_campaign(members, now)) {
@@ -155,7 +155,7 @@ void Replica::query(Time now) {
     return;
   }
   if (!has_reached_floor()) {
-    for (const MasterId voter : rejoin_.tally(standing())) {
+    for (const MasterId voter : rejoin_.tally(summary())) {
       context_.peers.meet(voter);
     }
   }
@@ -196,15 +196,15 @@ void Replica::handle(RaftOutput output, Time now) {
     leader_.reset();
     timer_.on_deposed(now);
   }
-  if (output.term != ledger_.term()) {
+  if (output.term != state_.term()) {
     timer_.defer(now);
     receiver_.reset();
   }
   known_leader_ = output.leader;
-  ledger_.raise_term(output.term);
-  ledger_.record(output.term_before_appended, std::move(output.appended), output.committed);
+  state_.raise_term(output.term);
+  state_.record(output.term_before_appended, std::move(output.appended), output.committed);
   if (leads && !leader_) {
-    leader_.emplace(context_, group_, machine_, ledger_, *raft_, now);
+    leader_.emplace(context_, group_, machine_, state_, *raft_, now);
   }
   // Raft tells each follower of each commit at once, which doubles the messages. The next entry or
   // heartbeat tells it too. Only the root's followers act on what they apply.
@@ -221,20 +221,20 @@ void Replica::handle(RaftOutput output, Time now) {
     }
   }
   for (RaftMessage& message : output.once_durable) {
-    held_.push_back({ledger_.written(), std::move(message)});
+    held_.push_back({state_.written(), std::move(message)});
   }
   apply(output.committed, now);
 }
 
 void Replica::apply(LogIndex committed, Time now) {
-  while (ledger_.applied().index < committed) {
-    memory_log_.add(ledger_.apply_next(now));
+  while (state_.applied().index < committed) {
+    memory_log_.add(state_.apply_next(now));
     if (leader_) {
       leader_->on_applied(now);
     }
   }
-  if (known_leader_ != MasterId{} && ledger_.applied().term == ledger_.term() &&
-      ledger_.applied() >= rejoin_.floor()->last) {
+  if (known_leader_ != MasterId{} && state_.applied().term == state_.term() &&
+      state_.applied() >= rejoin_.floor()->last) {
     caught_up_ = true;
   }
 }
@@ -243,13 +243,13 @@ void Replica::apply(LogIndex committed, Time now) {
 void Replica::answer_beat(Time now) {
   const auto [from, beat] = *std::exchange(unanswered_, std::nullopt);
   const bool binds = beat.sent != Time{};
-  if (beat.term != ledger_.term() || (binds && from != known_leader_)) {
+  if (beat.term != state_.term() || (binds && from != known_leader_)) {
     return;
   }
   if (binds) {
     timer_.on_beat(from, now);
   }
-  const LogIndex applied = ledger_.applied().index;
+  const LogIndex applied = state_.applied().index;
   context_.peers.send(from, {group_, Promise{.term = beat.term,
                                              .sent = beat.sent,
                                              .applied = applied,
@@ -271,9 +271,9 @@ void Replica::take_snapshot() {
                             .term = receiver_->term(),
                             .log = last,
                             .commit = last.index};
-  if (last.index <= ledger_.applied().index || ledger_.has(last)) {
+  if (last.index <= state_.applied().index || state_.has(last)) {
     raft_->step(receipt);
-  } else if (ledger_.install(receiver_->intake())) {
+  } else if (state_.install(receiver_->intake())) {
     ++context_.counters.snapshots_received;
     raft_.reset();
     held_.clear();
@@ -283,9 +283,9 @@ void Replica::take_snapshot() {
   receiver_.reset();
 }
 
-void Replica::on_saved(const Ledger::Checkpoint& checkpoint) {
-  ledger_.on_saved(checkpoint);
-  if (checkpoint.applied == ledger_.applied()) {
+void Replica::on_saved(const ReplicaState::Checkpoint& checkpoint) {
+  state_.on_saved(checkpoint);
+  if (checkpoint.applied == state_.applied()) {
     awaits_save_ = false;
   }
 }

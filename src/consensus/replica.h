@@ -3,13 +3,13 @@
 #include <deque>
 
 #include "consensus/context.h"
-#include "consensus/election_timer.h"
+#include "consensus/election/election_timer.h"
 #include "consensus/leader.h"
-#include "consensus/ledger.h"
-#include "consensus/memory_log.h"
-#include "consensus/raft.h"
-#include "consensus/rejoin.h"
-#include "consensus/snapshot_stream.h"
+#include "consensus/raft/memory_log.h"
+#include "consensus/raft/raft.h"
+#include "consensus/recovery/rejoin.h"
+#include "consensus/replica_state.h"
+#include "consensus/snapshot/snapshot_stream.h"
 
 namespace poolkv::consensus {
 
@@ -18,10 +18,10 @@ namespace poolkv::consensus {
 class Replica {
  public:
   // `farewell` is what was known when an earlier replica of the group was dismissed from here.
-  Replica(Context& context, GroupId group, StateMachine& machine, Standing farewell, Time now);
+  Replica(Context& context, GroupId group, StateMachine& machine, LogSummary farewell, Time now);
 
   StateMachine& machine() { return machine_; }
-  Ledger& ledger() { return ledger_; }
+  ReplicaState& state() { return state_; }
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   const Rejoin& rejoin() const { return rejoin_; }
   bool caught_up() const { return caught_up_; }
@@ -43,7 +43,7 @@ class Replica {
 
   // It has taken a snapshot from its leader, and is deaf until that is on its own disk.
   bool awaits_save() const { return awaits_save_; }
-  void on_saved(const Ledger::Checkpoint& checkpoint);
+  void on_saved(const ReplicaState::Checkpoint& checkpoint);
 
  private:
   struct Held {
@@ -55,7 +55,7 @@ class Replica {
     Beat beat;
   };
 
-  Standing standing() const;
+  LogSummary summary() const;
   void start_raft_if_allowed(Time now);
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;
@@ -69,8 +69,8 @@ class Replica {
   Context& context_;
   const GroupId group_;
   StateMachine& machine_;
-  const Standing farewell_;
-  Ledger ledger_;
+  const LogSummary farewell_;
+  ReplicaState state_;
   Rejoin rejoin_;
   ElectionTimer timer_;
   MemoryLog memory_log_;

@@ -1,4 +1,4 @@
 add_subdirectory(space)
 add_subdirectory(core)
-add_subdirectory(workers)
+add_subdirectory(ipc)
 add_subdirectory(daemon)

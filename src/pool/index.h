@@ -9,7 +9,7 @@
 #include <optional>
 
 #include "pool/memory.h"
-#include "pool/shelf.h"
+#include "pool/shared_index_writer.h"
 
 namespace poolkv::pool {
 

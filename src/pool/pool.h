@@ -7,12 +7,12 @@
 #include "pool/index.h"
 #include "pool/lease_table.h"
 #include "pool/segments.h"
-#include "pool/shelf.h"
+#include "pool/shared_index_writer.h"
 
 namespace poolkv::pool {
 
 // The owner's side of all that it shares with its workers.
-class Pool final : public Shelf {
+class Pool final : public SharedIndexWriter {
  public:
   // Backs every byte before it returns.
   static Result<std::unique_ptr<Pool>> create(uint64_t bytes,

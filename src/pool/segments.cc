@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "pool/available_memory.h"
-#include "pool/shelf.h"
+#include "pool/shared_index_writer.h"
 
 namespace poolkv::pool {
 namespace {

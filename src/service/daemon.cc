@@ -9,7 +9,7 @@
 #include <csignal>
 
 #include "base/check.h"
-#include "net/socket.h"
+#include "net/io/socket.h"
 
 namespace poolkv::service {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <csignal>
 
-#include "net/credentials.h"
-#include "net/event_loop.h"
+#include "net/io/event_loop.h"
+#include "net/tls/credentials.h"
 #include "service/flags.h"
 
 namespace poolkv::service {

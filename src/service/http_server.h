@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "net/listener.h"
-#include "net/stream.h"
+#include "net/io/listener.h"
+#include "net/tls/stream.h"
 
 namespace poolkv::service {
 

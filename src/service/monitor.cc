@@ -1,6 +1,6 @@
 #include "service/monitor.h"
 
-#include "net/greeting.h"
+#include "net/links/greeting.h"
 
 namespace poolkv::service {
 namespace {

@@ -1,7 +1,7 @@
 // The bytes of a control link, cut anywhere: frames, and the greeting in them.
 #include "input.h"
-#include "net/frame.h"
-#include "net/greeting.h"
+#include "net/links/frame.h"
+#include "net/links/greeting.h"
 
 namespace poolkv::fuzz {
 

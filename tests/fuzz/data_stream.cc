@@ -1,7 +1,7 @@
 // The bytes of a data link, in both directions.
 #include "base/checksum.h"
 #include "input.h"
-#include "transfer/wire.h"
+#include "transfer/tcp/wire.h"
 
 namespace poolkv::fuzz {
 

@@ -1,7 +1,7 @@
 // Anything that a master could send, to an owner of a working fleet and to the tool.
 #include "admin/json.h"
-#include "cores/rig.h"
 #include "input.h"
+#include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
 

@@ -1,7 +1,7 @@
 // Anything that another owner could send: notes, and asks for bytes.
-#include "cores/rig.h"
 #include "input.h"
 #include "protocol/peer.h"
+#include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
 

@@ -1,7 +1,7 @@
 // Anything that a worker could send or write in shared memory. Others must still be served.
-#include "cores/rig.h"
 #include "input.h"
-#include "owner/workers/worker.h"
+#include "owner/ipc/worker.h"
+#include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
 

@@ -1,8 +1,8 @@
 // A master's log: the file, its records, and the commands in them.
-#include "consensus/files/record_file.h"
-#include "consensus/log.h"
+#include "consensus/storage/log.h"
+#include "consensus/storage/record_file.h"
 #include "input.h"
-#include "master/core/shard_state.h"
+#include "master/core/shard_state/shard_state.h"
 #include "memory_file.h"
 
 namespace poolkv::fuzz {

@@ -1,6 +1,6 @@
 // Real snapshots, damaged in ways that their checksums have missed, and then used.
-#include "cores/rig.h"
 #include "input.h"
+#include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
 

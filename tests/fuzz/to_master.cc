@@ -1,6 +1,6 @@
 // Anything that an owner or the tool could send, to a master of a working fleet.
-#include "cores/rig.h"
 #include "input.h"
+#include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
 

@@ -1,6 +1,6 @@
 #include "sim/master_process.h"
 
-#include "master/core/founding.h"
+#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::sim {
 

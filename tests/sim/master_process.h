@@ -1,9 +1,9 @@
 #pragma once
 
-#include "consensus/memory_disk.h"
 #include "consensus/node.h"
 #include "master/core/master.h"
 #include "sim/cluster.h"
+#include "unit/consensus/memory_disk.h"
 
 namespace poolkv::sim {
 

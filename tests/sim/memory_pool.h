@@ -4,12 +4,12 @@
 #include <optional>
 #include <set>
 
-#include "pool/shelf.h"
+#include "pool/shared_index_writer.h"
 
 namespace poolkv::sim {
 
 // An owner's shared memory. As in life, its workers can go on reading it after the owner has died.
-class MemoryPool : public pool::Shelf {
+class MemoryPool : public pool::SharedIndexWriter {
  public:
   MemoryPool(uint64_t size, uint16_t shards) : bytes_(size), shards_(shards) {}
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "master/core/shard_state.h"
+#include "master/core/shard_state/shard_state.h"
 #include "sim/world.h"
 
 namespace poolkv::sim {

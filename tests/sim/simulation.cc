@@ -1,7 +1,7 @@
 #include "sim/simulation.h"
 
-#include "consensus/format.h"
-#include "master/core/founding.h"
+#include "consensus/recovery/format.h"
+#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::sim {
 
@@ -76,9 +76,9 @@ void Simulation::found_masters(size_t count) {
     founders.push_back(masters_.back().info());
   }
   for (MasterProcess& master : masters_) {
-    for (const master::FoundingGroup& group : master::founding_groups(settings_, founders)) {
+    for (const master::BootstrapGroup& group : master::bootstrap_groups(settings_, founders)) {
       if (std::ranges::count(group.placement.voters, master.info().id) > 0) {
-        consensus::found_group(master.disk(), group.group, group.placement, group.first_entry);
+        consensus::bootstrap_group(master.disk(), group.group, group.placement, group.first_entry);
       }
     }
     master.disk().sync();

@@ -1,6 +1,6 @@
 #include "cli/local/ports.h"
 
-#include "net/socket.h"
+#include "net/io/socket.h"
 
 namespace poolkv::local {
 namespace {

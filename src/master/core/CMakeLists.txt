@@ -1,23 +1,23 @@
 add_library(poolkv_master_core STATIC
   event_feed.cc
-  fleet_state.cc
-  founding.cc
-  grants.cc
-  line.cc
+  membership/fleet_state.cc
+  membership/bootstrap.cc
+  shard_leader/grants.cc
+  admission/admission_queue.cc
   master.cc
-  owner_delays.cc
-  record_table.cc
-  repairer.cc
-  root.cc
-  roster.cc
-  serving_leases.cc
-  settlement.cc
+  admission/owner_delays.cc
+  shard_state/record_table.cc
+  shard_leader/repairer.cc
+  membership/root.cc
+  membership/roster.cc
+  shard_leader/serving_leases.cc
+  shard_leader/revocation_tracker.cc
   shard.cc
-  shard_leader.cc
-  shard_map.cc
-  shard_snapshot.cc
-  shard_state.cc
-  write_ledger.cc
+  shard_leader/shard_leader.cc
+  membership/shard_map.cc
+  shard_state/shard_snapshot.cc
+  shard_state/shard_state.cc
+  shard_state/dedup_table.cc
 )
 target_link_libraries(poolkv_master_core PUBLIC poolkv_protocol absl::btree absl::flat_hash_map
                                                 absl::inlined_vector)

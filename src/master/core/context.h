@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "consensus/groups.h"
 #include "master/core/event_feed.h"
-#include "master/core/fleet_state.h"
+#include "master/core/membership/fleet_state.h"
 #include "protocol/control.h"
 #include "protocol/outbox.h"
 

@@ -167,7 +167,7 @@ void Master::reply(const Request& request, const ServingLeases::Body& body) {
   context_.outbox.send(request.link, protocol::ShardReply{message.shard, message.epoch, body});
 }
 
-void Master::serve_turn(Line& line, Time now) {
+void Master::serve_turn(AdmissionQueue& line, Time now) {
   for_each_prefetched(
       line.take_turn(now),
       [&](const Request& request, int step) {

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "master/core/line.h"
-#include "master/core/owner_delays.h"
-#include "master/core/root.h"
+#include "master/core/admission/admission_queue.h"
+#include "master/core/admission/owner_delays.h"
+#include "master/core/membership/root.h"
 #include "master/core/shard.h"
 
 namespace poolkv::master {
@@ -48,7 +48,7 @@ class Master : public consensus::Application {
  private:
   void admit(const Request& request, Time now);
   void reply(const Request& request, const ServingLeases::Body& body);
-  void serve_turn(Line& line, Time now);
+  void serve_turn(AdmissionQueue& line, Time now);
   void serve(const Request& request, Time now);
   void make_round(Time now);
   void greet(LinkId link);
@@ -65,8 +65,8 @@ class Master : public consensus::Application {
   std::map<GroupId, Shard> shards_;
   std::set<LinkId> operators_;
   // A write costs several reads, and a master's followers as much again.
-  Line reads_{4096};
-  Line writes_{1024};  // Bounded by the owners, which keep only so many in flight.
+  AdmissionQueue reads_{4096};
+  AdmissionQueue writes_{1024};  // Bounded by the owners, which keep only so many in flight.
   Time next_round_;
   OwnerDelays delays_;
   Ticker lag_reports_{100ms};

@@ -3,7 +3,7 @@
 #include <span>
 #include <variant>
 
-#include "master/core/record_table.h"
+#include "master/core/shard_state/record_table.h"
 
 namespace poolkv::master {
 

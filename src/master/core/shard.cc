@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "master/core/prefetch.h"
-#include "master/core/shard_snapshot.h"
+#include "master/core/shard_state/shard_snapshot.h"
 
 namespace poolkv::master {
 

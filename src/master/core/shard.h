@@ -1,6 +1,6 @@
 #pragma once
 
-#include "master/core/shard_leader.h"
+#include "master/core/shard_leader/shard_leader.h"
 
 namespace poolkv::master {
 

@@ -1,10 +1,10 @@
 #include "master/daemon/format.h"
 
-#include "consensus/entry.h"
-#include "consensus/files/file_disk.h"
-#include "consensus/format.h"
-#include "master/core/founding.h"
-#include "master/daemon/origin.h"
+#include "consensus/raft/entry.h"
+#include "consensus/recovery/format.h"
+#include "consensus/storage/file_disk.h"
+#include "master/core/membership/bootstrap.h"
+#include "master/daemon/cluster_id.h"
 
 namespace poolkv::master {
 namespace {
@@ -13,8 +13,8 @@ Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
-Result<> write_disk(const Options& options, const Origin& origin,
-                    const std::vector<FoundingGroup>& groups) {
+Result<> write_disk(const Options& options, const ClusterId& origin,
+                    const std::vector<BootstrapGroup>& groups) {
   std::mutex mutex;
   std::optional<Error> trouble;
   const auto on_trouble = [&](const Error& error) {
@@ -30,14 +30,14 @@ Result<> write_disk(const Options& options, const Origin& origin,
     return invalid(options.data_dir +
                    " is formatted already; start without --format, or give an empty folder");
   }
-  if (auto written = write_origin(options.data_dir, origin); !written) {
+  if (auto written = write_cluster_id(options.data_dir, origin); !written) {
     return written;
   }
   const MasterId self = master_id(options.daemon.name);
   for (const auto& [group, placement, first_entry] : groups) {
     if (consensus::contains(placement.voters, self) ||
         consensus::contains(placement.observers, self)) {
-      consensus::found_group(**disk, group, placement, first_entry);
+      consensus::bootstrap_group(**disk, group, placement, first_entry);
     }
   }
   disk->reset();
@@ -60,8 +60,8 @@ Result<> format_disk(const Options& options) {
   }
   protocol::Settings settings = options.settings;
   settings.max_value_bytes = static_cast<uint32_t>(options.max_value_bytes);
-  return write_disk(options, draw_origin(settings, *masters, options.daemon.name),
-                    founding_groups(settings, *masters));
+  return write_disk(options, draw_cluster_id(settings, *masters, options.daemon.name),
+                    bootstrap_groups(settings, *masters));
 }
 
 }  // namespace poolkv::master

@@ -4,11 +4,11 @@
 
 #include "admin/status_page.h"
 #include "base/scheduling.h"
-#include "consensus/files/file_disk.h"
+#include "consensus/storage/file_disk.h"
 #include "master/daemon/format.h"
+#include "master/daemon/health_reporter.h"
 #include "master/daemon/huge_pages.h"
-#include "master/daemon/vitals.h"
-#include "net/socket.h"
+#include "net/io/socket.h"
 
 namespace poolkv::master {
 namespace {
@@ -39,7 +39,7 @@ void log_disk_trouble(const Error& error) {
 
 [[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints,
                         admin::StatusPage& page) {
-  Vitals vitals;
+  HealthReporter vitals;
   const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
   std::optional<Time> exit_by;
   const service::StopSignals signals(loop, [&] {

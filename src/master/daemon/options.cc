@@ -1,6 +1,6 @@
 #include "master/daemon/options.h"
 
-#include "master/core/founding.h"
+#include "master/core/membership/bootstrap.h"
 #include "protocol/value.h"
 
 namespace poolkv::master {

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 #include "base/system.h"
-#include "master/core/founding.h"
+#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::master {
 namespace {
@@ -31,7 +31,7 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
     : self_(master_id(options.daemon.name)),
       listed_(listed),
       data_dir_(options.data_dir),
-      origin_(read_origin(data_dir_)),
+      cluster_id_(read_cluster_id(data_dir_)),
       links_(loop, {net::Role::kMaster, options.daemon.name}, endpoints.credentials, *this),
       node_(node_options(options), *this, disk),
       master_(options.daemon.name, {entropy(), entropy()}, node_, *this, entropy()) {
@@ -56,7 +56,7 @@ void Server::on_link_up(LinkId link, const net::Peer& peer) {
   if (peer.role == net::Role::kMaster) {
     const MasterId master = master_id(peer.name);
     raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
-    links_.send(link, encode(origin_));
+    links_.send(link, encode(cluster_id_));
   } else if (peer.role == net::Role::kOperator) {
     master_.admit_operator(link);
   }
@@ -71,13 +71,13 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
   if (peer.is_kin) {
     return node_.on_frame(peer.master, payload, Clock::now());
   }
-  peer.is_kin = check_origin(link, peer.master, payload);
+  peer.is_kin = check_cluster_id(link, peer.master, payload);
   return peer.is_kin;
 }
 
-bool Server::check_origin(LinkId link, MasterId master, ByteSpan frame) {
-  const std::optional<Origin> theirs = decode<Origin>(frame);
-  const std::optional<Origin> merged = theirs ? merge(origin_, *theirs) : std::nullopt;
+bool Server::check_cluster_id(LinkId link, MasterId master, ByteSpan frame) {
+  const std::optional<ClusterId> theirs = decode<ClusterId>(frame);
+  const std::optional<ClusterId> merged = theirs ? merge(cluster_id_, *theirs) : std::nullopt;
   if (!merged) {
     if (theirs && foreigners_.insert(master).second) {
       spdlog::error(
@@ -88,20 +88,20 @@ bool Server::check_origin(LinkId link, MasterId master, ByteSpan frame) {
     return false;
   }
   foreigners_.erase(master);
-  if (*merged == origin_) {
+  if (*merged == cluster_id_) {
     return true;
   }
-  if (const auto written = write_origin(data_dir_, *merged); !written) {
+  if (const auto written = write_cluster_id(data_dir_, *merged); !written) {
     spdlog::error(written.error().message);
     return false;
   }
   // Those who took this master for one with an empty disk must look again.
   for (const auto& [other, raft] : raft_links_) {
-    if (!origin_.is_known() && other != link) {
+    if (!cluster_id_.is_known() && other != link) {
       links_.close(other);
     }
   }
-  origin_ = *merged;
+  cluster_id_ = *merged;
   return true;
 }
 

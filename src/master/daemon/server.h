@@ -5,9 +5,9 @@
 
 #include "consensus/node.h"
 #include "master/core/master.h"
+#include "master/daemon/cluster_id.h"
 #include "master/daemon/options.h"
-#include "master/daemon/origin.h"
-#include "net/links.h"
+#include "net/links/links.h"
 
 namespace poolkv::master {
 
@@ -39,12 +39,12 @@ class Server final : net::LinkEvents, consensus::Network, Host {
     bool is_kin = false;        // Its first frame has come, with an origin that fits ours.
   };
 
-  bool check_origin(LinkId link, MasterId master, ByteSpan frame);
+  bool check_cluster_id(LinkId link, MasterId master, ByteSpan frame);
 
   const MasterId self_;
   const std::vector<protocol::MasterInfo> listed_;
   const std::filesystem::path data_dir_;
-  Origin origin_;
+  ClusterId cluster_id_;
   std::set<MasterId> foreigners_;  // Reported already.
   std::map<MasterId, std::string> names_;
   net::Links links_;

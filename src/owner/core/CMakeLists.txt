@@ -1,24 +1,24 @@
 add_library(poolkv_owner_core STATIC
   alarms.cc
-  attempts.cc
-  auditor.cc
-  copies.cc
-  deletes.cc
-  evictor.cc
-  fetcher.cc
-  fleet.cc
-  lookups.cc
-  master_links.cc
+  read/attempts.cc
+  repair/auditor.cc
+  copies/copies.cc
+  write/deletes.cc
+  copies/evictor.cc
+  read/fetcher.cc
+  cluster/fleet.cc
+  read/lookups.cc
+  cluster/master_links.cc
   owner.cc
-  puts.cc
-  reads.cc
-  repairs.cc
-  replicas.cc
-  reservations.cc
-  sender.cc
-  shard_writes.cc
-  waiting_room.cc
-  write_window.cc
+  write/puts.cc
+  read/reads.cc
+  repair/repairs.cc
+  write/replicas.cc
+  write/reservations.cc
+  read/sender.cc
+  write/shard_writes.cc
+  copies/allocation_queue.cc
+  write/write_window.cc
 )
 target_link_libraries(poolkv_owner_core PUBLIC poolkv_protocol poolkv_owner_space absl::btree
                                                absl::flat_hash_map absl::inlined_vector)

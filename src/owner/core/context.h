@@ -2,13 +2,13 @@
 
 #include "base/random.h"
 #include "owner/core/alarms.h"
-#include "owner/core/situation.h"
-#include "owner/core/surroundings.h"
+#include "owner/core/environment.h"
+#include "owner/core/local_state.h"
 
 namespace poolkv::owner {
 
 // What the parts of the owner's core share.
-struct Context : Situation, Surroundings {
+struct Context : LocalState, Environment {
   Random random;
   Alarms alarms;
   protocol::OwnerReport counters;

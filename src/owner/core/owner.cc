@@ -11,13 +11,13 @@ constexpr Duration kPollWhileShortOfRoom = 1ms;
 
 }  // namespace
 
-Owner::Owner(protocol::OwnerIdentity identity, Surroundings surroundings, uint64_t seed)
-    : context_{{std::move(identity)}, surroundings, Random(seed)},
-      links_(context_,
-             {.transmit = std::bind_front(&Host::send_to_master, &context_.host),
-              .show_lease = std::bind_front(&pool::Shelf::set_serving_lease, &context_.shelf),
-              .cut_off = [this](GroupId shard) { on_cut_off(shard); },
-              .serving = [this](GroupId shard) { on_serving(shard); }}) {}
+Owner::Owner(protocol::OwnerIdentity identity, Environment environment, uint64_t seed)
+    : context_{{std::move(identity)}, environment, Random(seed)},
+      links_(context_, {.transmit = std::bind_front(&Host::send_to_master, &context_.host),
+                        .show_lease = std::bind_front(&pool::SharedIndexWriter::set_serving_lease,
+                                                      &context_.shared_index),
+                        .cut_off = [this](GroupId shard) { on_cut_off(shard); },
+                        .serving = [this](GroupId shard) { on_serving(shard); }}) {}
 
 void Owner::on_link_up(LinkId link, Time now) {
   context_.now = now;
@@ -185,12 +185,12 @@ Time Owner::poll(Time now) {
   window_.poll();
   do {
     reads_.poll();
-    if (room_.empty()) {
+    if (allocations_.empty()) {
       copies_.sweep();
     } else {
       copies_.sweep_leased();
     }
-    room_.poll();
+    allocations_.poll();
   } while (reads_.has_work());
   sender_.poll();
   evictor_.poll();
@@ -202,7 +202,7 @@ Time Owner::poll(Time now) {
   }
   links_.flush();
   const Time next = std::min({chores_.next(), context_.alarms.next(), links_.next_flush()});
-  return room_.empty() ? next : std::min(next, now + kPollWhileShortOfRoom);
+  return allocations_.empty() ? next : std::min(next, now + kPollWhileShortOfRoom);
 }
 
 void Owner::do_chores() {

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "base/ticker.h"
-#include "owner/core/deletes.h"
-#include "owner/core/evictor.h"
-#include "owner/core/puts.h"
-#include "owner/core/reads.h"
-#include "owner/core/repairs.h"
-#include "owner/core/sender.h"
+#include "owner/core/copies/evictor.h"
+#include "owner/core/read/reads.h"
+#include "owner/core/read/sender.h"
+#include "owner/core/repair/repairs.h"
+#include "owner/core/write/deletes.h"
+#include "owner/core/write/puts.h"
 #include "protocol/timing.h"
 
 namespace poolkv::owner {
@@ -17,7 +17,7 @@ namespace poolkv::owner {
 // which saves a wake-up for each event.
 class Owner {
  public:
-  Owner(protocol::OwnerIdentity identity, Surroundings surroundings, uint64_t seed);
+  Owner(protocol::OwnerIdentity identity, Environment environment, uint64_t seed);
 
   void on_link_up(LinkId link, Time now);
   void on_link_down(LinkId link, Time now);
@@ -63,16 +63,16 @@ class Owner {
   MasterLinks links_;
   Fleet fleet_{context_, links_};
   Copies copies_{context_, links_};
-  WaitingRoom room_{context_, copies_};
+  AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, copies_};
   Auditor auditor_{context_, links_, copies_, lookups_};
-  Fetcher fetcher_{context_, fleet_, copies_, room_};
+  Fetcher fetcher_{context_, fleet_, copies_, allocations_};
   Sender sender_{context_, copies_, lookups_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_};
   ShardWrites writes_{context_, links_};
   WriteWindow window_{context_};
-  Reservations reservations_{context_, copies_, room_, window_};
+  Reservations reservations_{context_, copies_, allocations_, window_};
   Puts puts_{context_, fleet_, copies_, lookups_, reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};

@@ -2,12 +2,12 @@
 
 #include <thread>
 
-#include "net/links.h"
+#include "net/links/links.h"
 #include "owner/core/owner.h"
 #include "owner/daemon/metrics.h"
 #include "owner/daemon/options.h"
 #include "owner/daemon/outbox.h"
-#include "transfer/tcp_transport.h"
+#include "transfer/tcp/tcp_transport.h"
 
 namespace poolkv::owner {
 

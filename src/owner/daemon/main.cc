@@ -1,6 +1,6 @@
 #include <spdlog/spdlog.h>
 
-#include "net/socket.h"
+#include "net/io/socket.h"
 #include "owner/daemon/daemon.h"
 #include "service/monitor.h"
 #include "service/units.h"

@@ -51,7 +51,7 @@ void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {
   out.counter("transfer_silent_sources_total", "Times that a source gave no sign of life.",
               counters.silent_sources);
   out.counter("transfer_rationed_pieces_total",
-              "Pieces of values asked for under a ration, since small reads queued behind them.",
+              "Pieces of values asked for under a limiter, since small reads queued behind them.",
               counters.rationed_pieces);
   out.counter("transfer_protocol_errors_total", "Connections closed for what they sent.",
               counters.protocol_errors);

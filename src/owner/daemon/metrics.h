@@ -3,7 +3,7 @@
 #include "pool/pool.h"
 #include "protocol/fleet.h"
 #include "service/metrics.h"
-#include "transfer/tcp_transport.h"
+#include "transfer/tcp/tcp_transport.h"
 
 namespace poolkv::owner {
 

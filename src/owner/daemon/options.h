@@ -1,7 +1,7 @@
 #pragma once
 
-#include "net/address.h"
-#include "owner/workers/gateway.h"
+#include "net/io/address.h"
+#include "owner/ipc/gateway.h"
 #include "service/daemon.h"
 
 namespace poolkv::owner {

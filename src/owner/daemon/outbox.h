@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/links.h"
+#include "net/links/links.h"
 
 namespace poolkv::owner {
 

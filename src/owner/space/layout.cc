@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "pool/shelf.h"
+#include "pool/shared_index_writer.h"
 
 namespace poolkv::owner {
 namespace {

@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "base/check.h"
-#include "pool/shelf.h"
+#include "pool/shared_index_writer.h"
 
 namespace poolkv::owner {
 namespace {

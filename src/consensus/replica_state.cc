@@ -1,0 +1,156 @@
+#include "consensus/replica_state.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace poolkv::consensus {
+
+ReplicaState::ReplicaState(GroupId group, StateMachine& machine, Log& log)
+    : group_(group), machine_(machine), log_(log) {}
+
+bool ReplicaState::is_changing_members() const {
+  return std::ranges::any_of(unapplied_, &Entry::changes_members);
+}
+
+LogSummary ReplicaState::summary(MasterId self) const {
+  LogSummary summary{term_, last(), applied_, membership_.voters,
+                     contains(membership_.voters, self)};
+  for (const Entry& entry : unapplied_) {
+    if (entry.changes_members) {
+      const MemberChange change = *decode<MemberChange>(entry.data);
+      if (change.role == Role::kVoter && !contains(summary.voters, change.master)) {
+        summary.voters.push_back(change.master);
+      }
+    }
+  }
+  return summary;
+}
+
+RaftStart ReplicaState::raft_start(MasterId self) const {
+  return {self, term_, applied_, membership_, {unapplied_.begin(), unapplied_.end()}};
+}
+
+void ReplicaState::replay(Position position, LogRecord& record, Time now) {
+  note_write(position, position + 1);
+  term_ = std::max(term_, record.term);
+  append(record.term_before_entries, record.entries);
+  if (has(record.committed)) {
+    while (applied_ != record.committed) {
+      apply_next(now);
+    }
+  }
+}
+
+void ReplicaState::raise_term(Term term) {
+  if (term > term_) {
+    term_ = term;
+    write({group_, term_, applied_});
+  }
+}
+
+// What is committed goes into the same record, since raft relies on a replica that holds one change
+// of members knowing that the one before is committed.
+void ReplicaState::record(Term term_before_entries, std::vector<Entry> entries,
+                          LogIndex committed) {
+  if (entries.empty()) {
+    return;
+  }
+  const uint64_t first = raw(entries.front().id.index);
+  const EntryId committed_id =
+      raw(committed) >= first ? entries[raw(committed) - first].id : id_at(committed);
+  LogRecord record{group_, term_, committed_id, term_before_entries, std::move(entries)};
+  write(record);
+  append(term_before_entries, record.entries);
+}
+
+size_t ReplicaState::apply_next(Time now) {
+  POOLKV_CHECK(!unapplied_.empty());
+  const Entry entry = std::move(unapplied_.front());
+  unapplied_.pop_front();
+  unapplied_bytes_ -= entry.data.size();
+  applied_ = entry.id;
+  if (entry.changes_members) {
+    membership_.apply(*decode<MemberChange>(entry.data));
+  } else if (!entry.data.empty()) {
+    machine_.apply(entry.id.index, entry.data, now);
+  }
+  return entry.data.size();
+}
+
+std::unique_ptr<Snapshot> ReplicaState::snapshot() {
+  return with_header({.term = term_, .last = applied_, .membership = membership_},
+                     applied_ == kFoundation ? nullptr : machine_.snapshot());
+}
+
+bool ReplicaState::install(SnapshotIntake& intake) {
+  if (!intake.finish()) {
+    return false;
+  }
+  truncate_from(LogIndex{});
+  term_ = std::max(term_, intake.header()->term);
+  applied_ = intake.header()->last;
+  membership_ = intake.header()->membership;
+  return true;
+}
+
+ReplicaState::Checkpoint ReplicaState::checkpoint() {
+  const Position start = log_.end();
+  if (!unapplied_.empty()) {
+    write({group_, term_, applied_, applied_.term, {unapplied_.begin(), unapplied_.end()}});
+  }
+  return {.applied = applied_, .needs_from = start, .written = written_};
+}
+
+void ReplicaState::on_saved(const Checkpoint& checkpoint) {
+  needs_from_.reset();
+  if (written_ > checkpoint.needs_from) {
+    needs_from_ = checkpoint.needs_from;
+  }
+}
+
+bool ReplicaState::has(EntryId id) const {
+  return id.index >= applied_.index && id.index <= last().index && id_at(id.index) == id;
+}
+
+EntryId ReplicaState::id_at(LogIndex index) const {
+  return index == applied_.index ? applied_
+                                 : unapplied_.at(raw(index) - raw(applied_.index) - 1).id;
+}
+
+// On replay the entries may be older than the snapshot, or follow on from some that were lost.
+void ReplicaState::append(Term term_before_entries, std::vector<Entry>& entries) {
+  if (entries.empty()) {
+    return;
+  }
+  truncate_from(entries.front().id.index);
+  EntryId previous{term_before_entries, LogIndex{raw(entries.front().id.index) - 1}};
+  for (Entry& entry : entries) {
+    if (std::exchange(previous, entry.id) == last()) {
+      unapplied_bytes_ += entry.data.size();
+      unapplied_.push_back(std::move(entry));
+    }
+  }
+}
+
+void ReplicaState::truncate_from(LogIndex index) {
+  while (!unapplied_.empty() && unapplied_.back().id.index >= index) {
+    unapplied_bytes_ -= unapplied_.back().data.size();
+    unapplied_.pop_back();
+  }
+}
+
+void ReplicaState::write(const LogRecord& record) {
+  const Position start = log_.end();
+  log_.write(record);
+  note_write(start, log_.end());
+}
+
+void ReplicaState::note_write(Position start, Position end) {
+  written_ = end;
+  // Without a snapshot to follow on from, nothing in the log would be read back.
+  if (!needs_from_ && applied_ != EntryId{}) {
+    needs_from_ = start;
+  }
+}
+
+}  // namespace poolkv::consensus

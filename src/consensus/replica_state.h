@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/messages.h"
+#include "consensus/snapshot/snapshot.h"
+#include "consensus/storage/log.h"
+
+namespace poolkv::consensus {
+
+// All that one replica has on record: its state machine, the entries that it has yet to apply, and
+// which part of the disk it would need to get them back.
+class ReplicaState {
+ public:
+  // Says what a snapshot makes unnecessary, once it is on disk.
+  struct Checkpoint {
+    EntryId applied;
+    Position needs_from = 0;
+    Position written = 0;
+  };
+
+  ReplicaState(GroupId group, StateMachine& machine, Log& log);
+
+  Term term() const { return term_; }
+  EntryId applied() const { return applied_; }
+  EntryId last() const { return unapplied_.empty() ? applied_ : unapplied_.back().id; }
+  const Membership& membership() const { return membership_; }
+  uint64_t unapplied_bytes() const { return unapplied_bytes_; }
+  bool has(EntryId id) const;  // As its last applied entry, or a later one.
+  bool is_changing_members() const;
+  LogSummary summary(MasterId self) const;
+  RaftStart raft_start(MasterId self) const;
+
+  void replay(Position position, LogRecord& record, Time now);
+  // These write to the log what is new.
+  void raise_term(Term term);
+  void record(Term term_before_entries, std::vector<Entry> entries, LogIndex committed);
+  // Returns the size of the entry.
+  size_t apply_next(Time now);
+  // Everything that this replica has written lies before here.
+  Position written() const { return written_; }
+
+  std::unique_ptr<Snapshot> snapshot();
+  // Takes the snapshot's place in the log, and drops every entry.
+  [[nodiscard]] bool install(SnapshotIntake& intake);
+  // Writes the unapplied entries again, so that a group with no quorum does not pin the log.
+  Checkpoint checkpoint();
+  void on_saved(const Checkpoint& checkpoint);
+  std::optional<Position> needs_from() const { return needs_from_; }
+
+ private:
+  EntryId id_at(LogIndex index) const;
+  void append(Term term_before_entries, std::vector<Entry>& entries);
+  void truncate_from(LogIndex index);
+  void write(const LogRecord& record);
+  void note_write(Position start, Position end);
+
+  GroupId group_;
+  StateMachine& machine_;
+  Log& log_;
+  Term term_{};
+  EntryId applied_;
+  Membership membership_;
+  std::deque<Entry> unapplied_;
+  uint64_t unapplied_bytes_ = 0;
+  Position written_ = 0;
+  std::optional<Position> needs_from_;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,56 @@
+#include "consensus/snapshot/snapshot_stream.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr int kMaxStreams = 2;
+constexpr uint32_t kChunksInFlight = 3;
+
+}  // namespace
+
+bool SnapshotSender::has_room(const Context& context) {
+  return context.snapshot_streams < kMaxStreams;
+}
+
+SnapshotSender::SnapshotSender(Context& context, GroupId group, Term term, MasterId to,
+                               std::unique_ptr<Snapshot> snapshot, Time now)
+    : context_(context),
+      group_(group),
+      to_(to),
+      snapshot_(std::move(snapshot)),
+      next_{.term = term, .stream = context.random.next()},
+      last_headway_(now) {
+  ++context_.snapshot_streams;
+  fill_window();
+}
+
+void SnapshotSender::on_taken(const ChunkTaken& taken, Time now) {
+  if (taken.stream == next_.stream && taken.number >= taken_ && taken.number < next_.number) {
+    taken_ = taken.number + 1;
+    last_headway_ = now;
+    fill_window();
+  }
+}
+
+void SnapshotSender::fill_window() {
+  while (snapshot_ && next_.number - taken_ < kChunksInFlight) {
+    Chunk chunk = next_;
+    ++next_.number;
+    if (!snapshot_->next(chunk.bytes)) {
+      chunk.is_end = true;
+      chunk.bytes.clear();
+      snapshot_.reset();
+    }
+    context_.peers.send(to_, {group_, std::move(chunk)});
+  }
+}
+
+bool SnapshotReceiver::add(const Chunk& chunk) {
+  if (chunk.stream != stream_ || chunk.number != next_++ || is_complete_) {
+    return false;
+  }
+  is_complete_ = chunk.is_end;
+  return is_complete_ ? intake_.header().has_value() : intake_.add(chunk.bytes);
+}
+
+}  // namespace poolkv::consensus

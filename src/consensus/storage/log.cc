@@ -1,0 +1,36 @@
+#include "consensus/storage/log.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "consensus/timing.h"
+
+namespace poolkv::consensus {
+
+void Log::replay(const std::function<void(Position, LogRecord&)>& add) {
+  flushed_ = disk_.read_log([&](Position start, ByteSpan records) {
+    POOLKV_CHECK(decode_each<LogRecord>(records, [&](LogRecord& record) { add(start, record); }));
+  });
+  durable_ = flushed_;
+}
+
+void Log::write(const LogRecord& record) {
+  encode(record, unflushed_);
+}
+
+void Log::flush() {
+  if (!unflushed_.empty()) {
+    flushed_ += unflushed_.size();
+    disk_.append(std::exchange(unflushed_, {}));
+  }
+}
+
+void Log::observe(Time now) {
+  const Position durable = disk_.durable();
+  if (durable != durable_ || durable == end()) {
+    last_headway_ = now;
+  }
+  durable_ = durable;
+  is_stalled_ = now - last_headway_ > kDiskStall;
+}
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "consensus/raft/entry.h"
+#include "consensus/storage/disk.h"
+
+namespace poolkv::consensus {
+
+// A record says what it follows on from, so that replay never joins two logs that do not fit. It
+// holds no vote: a replica never votes in the term that it starts in.
+struct LogRecord {
+  GroupId group{};
+  Term term{};
+  EntryId committed;
+  Term term_before_entries{};
+  std::vector<Entry> entries;
+};
+
+// The one log of all groups. What they write during one poll is one append.
+class Log {
+ public:
+  explicit Log(Disk& disk) : disk_(disk) {}
+
+  void replay(const std::function<void(Position, LogRecord&)>& add);
+
+  void write(const LogRecord& record);
+  void flush();
+  void observe(Time now);
+
+  Position end() const { return flushed_ + unflushed_.size(); }
+  Position durable() const { return durable_; }
+  bool is_stalled() const { return is_stalled_; }
+  // So much waits for the disk that no more entries should be taken.
+  bool is_backed_up() const { return end() - durable_ > 64 * kMiB; }
+
+ private:
+  Disk& disk_;
+  Bytes unflushed_;
+  Position flushed_ = 0;
+  Position durable_ = 0;
+  Time last_headway_;
+  bool is_stalled_ = false;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "consensus/storage/disk.h"
+#include "consensus/storage/record_file.h"
+
+namespace poolkv::consensus {
+
+inline constexpr uint64_t kSegmentBytes = 8 * kMiB;
+
+// The log's files, each named for the position at which it starts. A thread of its own keeps a
+// spare one ready whose blocks are all written, because overwriting needs no sync of the file
+// system's journal. Trimmed segments become spares, so a log in its steady state allocates nothing.
+class SegmentStock {
+ public:
+  explicit SegmentStock(Path folder);
+
+  std::vector<Position> list() const;
+  Path path_of(Position start) const;
+
+  Result<Fd> begin_segment(Position start);
+  void trim(Position position);
+
+ private:
+  void run(const std::stop_token& stop);
+  std::optional<Position> take_trimmed();
+  Path new_spare_path();
+  static bool prewrite(const Path& path);
+
+  const Path folder_;
+  uint64_t spares_made_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::deque<Position> segments_;
+  std::vector<Path> spares_;
+  Position trimmed_ = 0;
+  uint64_t changes_ = 1;
+
+  std::jthread thread_;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,123 @@
+#include "consensus/storage/snapshot_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/check.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr std::string_view kPrefix = "snapshot-";
+
+// A record for each chunk, which is never empty, and an empty one at the end.
+uint64_t place_of(GroupId group, uint64_t chunks_before) {
+  return uint64_t{raw(group)} << 32 | chunks_before;
+}
+
+// Sends the bytes on their way now. One large sync at the end would hold up the log's.
+void write_back(const Fd& file, uint64_t offset, uint64_t size) {
+  sync_file_range(file.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                  SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+}
+
+}  // namespace
+
+SnapshotFiles::SnapshotFiles(Path folder, DiskEvents events)
+    : folder_(std::move(folder)),
+      events_(std::move(events)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+std::vector<GroupId> SnapshotFiles::groups() const {
+  std::vector<GroupId> groups;
+  for (const uint64_t number : list_numbered(folder_, kPrefix)) {
+    groups.push_back(static_cast<GroupId>(number));
+  }
+  return groups;
+}
+
+bool SnapshotFiles::read(GroupId group, const std::function<bool(ByteSpan)>& add) const {
+  RecordReader reader(path_of(group));
+  for (uint64_t chunks = 0;; ++chunks) {
+    const auto chunk = reader.next(place_of(group, chunks));
+    if (chunk && chunk->empty()) {
+      return true;
+    }
+    if (!chunk || !add(*chunk)) {
+      events_.on_trouble(
+          {ErrorCode::kSystem,
+           path_of(group).string() + " is damaged; the other masters will replace it"});
+      return false;
+    }
+  }
+}
+
+void SnapshotFiles::save(GroupId group, std::unique_ptr<Snapshot> snapshot) {
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back({group, std::move(snapshot)});
+  changed_.notify_one();
+}
+
+std::optional<SaveResult> SnapshotFiles::take_result() {
+  const std::lock_guard lock(mutex_);
+  if (results_.empty()) {
+    return std::nullopt;
+  }
+  const SaveResult result = results_.front();
+  results_.pop_front();
+  return result;
+}
+
+Path SnapshotFiles::path_of(GroupId group) const {
+  return folder_ / (std::string(kPrefix) + std::to_string(raw(group)));
+}
+
+void SnapshotFiles::run(const std::stop_token& stop) {
+  const Path draft = folder_ / "snapshot-new";
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return !jobs_.empty(); })) {
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    const Result<uint64_t> size = write(std::move(job), draft);
+    if (!size) {
+      unlink(draft.c_str());
+      events_.on_trouble(size.error());
+    }
+    lock.lock();
+    results_.push_back({.ok = size.ok(), .bytes = size ? *size : 0});
+  }
+}
+
+Result<uint64_t> SnapshotFiles::write(Job job, const Path& draft) const {
+  unlink(draft.c_str());
+  const Result<Fd> file = open_for_writing(draft);
+  if (!file) {
+    return file.error();
+  }
+  uint64_t size = 0;
+  Bytes chunk;
+  Bytes records;
+  bool is_end = false;
+  for (uint64_t chunks = 0; !is_end; ++chunks) {
+    is_end = !job.snapshot->next(chunk);
+    POOLKV_CHECK(is_end || !chunk.empty());
+    append_record(place_of(job.group, chunks), is_end ? ByteSpan() : chunk, records);
+    if (is_end || records.size() >= 512 * kKiB) {
+      if (const auto written = write_at(*file, size, records); !written) {
+        return written.error();
+      }
+      write_back(*file, size, records.size());
+      size += records.size();
+      records.clear();
+    }
+  }
+  job.snapshot.reset();
+  Result<> result = sync(*file);
+  if (!result || !(result = rename_durably(draft, path_of(job.group)))) {
+    return result.error();
+  }
+  return size;
+}
+
+}  // namespace poolkv::consensus

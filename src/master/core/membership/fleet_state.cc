@@ -1,0 +1,150 @@
+#include "master/core/membership/fleet_state.h"
+
+#include "base/checksum.h"
+#include "master/core/membership/bootstrap.h"
+
+namespace poolkv::master {
+
+using protocol::Action;
+using protocol::MasterInfo;
+using protocol::Member;
+using protocol::OwnerState;
+
+RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
+  facts_.version = index;
+  RootEffect effect;
+  std::visit([&](const auto& body) { carry_out(body, effect); }, command);
+  if (effect.fenced) {
+    ++facts_.events;
+  }
+  if (effect.masters_changed) {
+    facts_.shard_map = balance(std::move(facts_.shard_map), facts_.settings, facts_.masters);
+  }
+  index_members();
+  return effect;
+}
+
+void FleetState::restore(Facts facts) {
+  facts_ = std::move(facts);
+  index_members();
+}
+
+const Member* FleetState::find(Incarnation owner) const {
+  const auto found = positions_.find(owner);
+  return found != positions_.end() ? &facts_.members[found->second] : nullptr;
+}
+
+void FleetState::carry_out(const FoundFleet& found, RootEffect& effect) {
+  facts_.settings = found.settings;
+  facts_.masters = found.masters;
+  effect.masters_changed = true;
+}
+
+void FleetState::carry_out(const SetSecret& set, RootEffect& /*effect*/) {
+  if (!has_secret()) {
+    facts_.settings.secret = set.secret;
+  }
+}
+
+void FleetState::carry_out(const protocol::Register& request, RootEffect& effect) {
+  Member* member = member_named(request.identity.name);
+  if (request.replaces != (member != nullptr ? member->incarnation : Incarnation{})) {
+    return;
+  }
+  if (member == nullptr) {
+    member = &facts_.members.emplace_back();
+  } else if (member->state != OwnerState::kRemoved) {
+    effect.fenced = *member;
+  }
+  facts_.newest = successor(facts_.newest);
+  *member = {
+      .identity = request.identity, .incarnation = facts_.newest, .changed_at = facts_.version};
+}
+
+void FleetState::carry_out(const SetHealth& health, RootEffect& /*effect*/) {
+  if (const auto found = positions_.find(health.owner); found != positions_.end()) {
+    set_health(facts_.members[found->second], health.silent, health.leaving);
+  }
+}
+
+void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
+  const bool about_owner =
+      order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner;
+  effect.result = {order.nonce, about_owner ? change_owner(order, effect) : change_masters(order)};
+  effect.masters_changed = !about_owner && effect.result->error.empty();
+}
+
+std::string FleetState::change_owner(const protocol::Order& order, RootEffect& effect) {
+  Member* member = member_named(order.name);
+  if (member == nullptr) {
+    return "there is no owner named '" + order.name + "'; `poolkv status` lists them";
+  }
+  if (member->state == OwnerState::kRemoved) {
+    return "";
+  }
+  if (order.action == Action::kDrainOwner) {
+    set_health(*member, member->state == OwnerState::kSilent, true);
+  } else {
+    member->state = OwnerState::kRemoved;
+    member->changed_at = facts_.version;
+    effect.fenced = *member;
+  }
+  return "";
+}
+
+std::string FleetState::change_masters(const protocol::Order& order) {
+  std::vector<MasterInfo>& masters = facts_.masters;
+  const MasterId id = master_id(order.name);
+  const auto master = std::ranges::find(masters, id, &MasterInfo::id);
+  if (master != masters.end() && master->name != order.name) {
+    return "the name '" + order.name + "' has the id of '" + master->name + "'; choose another";
+  }
+  if (order.action == Action::kAddMaster) {
+    (master != masters.end() ? *master : masters.emplace_back()) = {id, order.name, order.address};
+    return "";
+  }
+  if (master == masters.end()) {
+    return "there is no master named '" + order.name + "'; `poolkv status` lists them";
+  }
+  if (!master->leaving && std::ranges::count(masters, false, &MasterInfo::leaving) == 1) {
+    return "'" + order.name + "' is the last master; add another first";
+  }
+  if (order.action == Action::kForgetMaster) {
+    masters.erase(master);
+  } else {
+    master->leaving = true;
+  }
+  return "";
+}
+
+Member* FleetState::member_named(const std::string& name) {
+  const auto found = std::ranges::find_if(
+      facts_.members, [&](const Member& member) { return member.identity.name == name; });
+  return found != facts_.members.end() ? &*found : nullptr;
+}
+
+void FleetState::set_health(Member& member, bool silent, bool leaving) const {
+  member.leaving = member.leaving || leaving;
+  if (silent) {
+    member.state = OwnerState::kSilent;
+  } else {
+    member.state = member.leaving ? OwnerState::kDraining : OwnerState::kLive;
+  }
+  member.changed_at = facts_.version;
+}
+
+void FleetState::index_members() {
+  roster_ = {facts_.version, facts_.newest};
+  positions_.clear();
+  for (size_t position = 0; position < facts_.members.size(); ++position) {
+    const Member& member = facts_.members[position];
+    if (member.state != OwnerState::kRemoved) {
+      positions_[member.incarnation] = position;
+      roster_.entries.push_back(
+          {member.incarnation, member.state, crc32c(as_bytes(member.identity.machine))});
+    }
+  }
+  std::ranges::sort(roster_.entries, {}, &Roster::Entry::incarnation);
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,83 @@
+// The root group's replicated state: the settings, the masters, the shard map and the members.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <variant>
+
+#include "master/core/membership/roster.h"
+#include "master/core/membership/shard_map.h"
+#include "protocol/admin.h"
+
+namespace poolkv::master {
+
+struct FoundFleet {
+  protocol::Settings settings;
+  std::vector<protocol::MasterInfo> masters;
+};
+
+// Only the first one counts.
+struct SetSecret {
+  DigestSecret secret{};
+};
+
+struct SetHealth {
+  Incarnation owner{};
+  bool silent = false;
+  bool leaving = false;
+};
+
+// A log entry is a batch of these.
+using RootCommand =
+    std::variant<FoundFleet, SetSecret, protocol::Register, SetHealth, protocol::Order>;
+
+struct RootEffect {
+  std::optional<protocol::Member> fenced;
+  bool masters_changed = false;
+  std::optional<protocol::OrderResult> result;
+};
+
+class FleetState {
+ public:
+  // All that is replicated. It is small enough for a snapshot to copy it whole.
+  struct Facts {
+    LogIndex version{};
+    protocol::Settings settings;
+    std::vector<protocol::MasterInfo> masters;
+    ShardMap shard_map;
+    std::vector<protocol::Member> members;  // One for each name.
+    Incarnation newest{};
+    uint64_t events = 0;
+  };
+
+  RootEffect apply(LogIndex index, const RootCommand& command);
+  void restore(Facts facts);
+
+  const Facts& facts() const { return facts_; }
+  bool has_secret() const { return facts_.settings.secret != DigestSecret{}; }
+  const Roster& roster() const { return roster_; }
+  // Null if it is fenced, or not known yet.
+  const protocol::Member* find(Incarnation owner) const;
+
+ private:
+  void carry_out(const FoundFleet& found, RootEffect& effect);
+  void carry_out(const SetSecret& set, RootEffect& effect);
+  void carry_out(const protocol::Register& request, RootEffect& effect);
+  void carry_out(const SetHealth& health, RootEffect& effect);
+  void carry_out(const protocol::Order& order, RootEffect& effect);
+
+  // These return what is wrong with the order, if anything.
+  std::string change_owner(const protocol::Order& order, RootEffect& effect);
+  std::string change_masters(const protocol::Order& order);
+
+  protocol::Member* member_named(const std::string& name);
+  void set_health(protocol::Member& member, bool silent, bool leaving) const;
+  void index_members();
+
+  Facts facts_;
+  Roster roster_;
+  absl::flat_hash_map<Incarnation, size_t> positions_;
+};
+
+}  // namespace poolkv::master

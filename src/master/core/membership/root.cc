@@ -1,0 +1,206 @@
+#include "master/core/membership/root.h"
+
+#include "base/check.h"
+#include "protocol/timing.h"
+
+namespace poolkv::master {
+
+using protocol::Member;
+using protocol::OwnerState;
+
+namespace {
+
+constexpr size_t kChunkBytes = 192 * kKiB;
+constexpr size_t kLoadsPerUpdate = 48;
+// An update is several kilobytes, and this master has shards to serve too. So in a larger fleet the
+// owners take turns to hear the loads.
+constexpr size_t kUpdatesPerRenewal = 128;
+
+class RootSnapshot : public consensus::Snapshot {
+ public:
+  explicit RootSnapshot(const FleetState::Facts& facts) : bytes_(encode(facts)), rest_(bytes_) {}
+
+  bool next(Bytes& chunk) override {
+    const ByteSpan piece = rest_.first(std::min(rest_.size(), kChunkBytes));
+    rest_ = rest_.subspan(piece.size());
+    chunk.assign(piece.begin(), piece.end());
+    return !chunk.empty();
+  }
+
+ private:
+  Bytes bytes_;
+  ByteSpan rest_;
+};
+
+class RootRestoration : public consensus::Restoration {
+ public:
+  RootRestoration(FleetState& target, bool& changed) : target_(target), changed_(changed) {}
+
+  bool add(ByteSpan chunk) override {
+    bytes_.insert(bytes_.end(), chunk.begin(), chunk.end());
+    return true;
+  }
+
+  bool finish() override {
+    std::optional<FleetState::Facts> facts = decode<FleetState::Facts>(bytes_);
+    if (facts) {
+      target_.restore(std::move(*facts));
+      changed_ = true;
+    }
+    return facts.has_value();
+  }
+
+ private:
+  FleetState& target_;
+  bool& changed_;
+  Bytes bytes_;
+};
+
+}  // namespace
+
+std::optional<Term> Root::leading_term() const {
+  return leader_ ? std::optional(leader_->term) : std::nullopt;
+}
+
+protocol::OwnerReport Root::report_of(Incarnation owner) const {
+  if (!leader_ || !leader_->watches.contains(owner)) {
+    return {};
+  }
+  return leader_->watches.at(owner).heartbeat.report;
+}
+
+void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now) {
+  const FleetState& fleet = context_.fleet;
+  if (!leader_ || !fleet.has_secret()) {
+    return;
+  }
+  const Incarnation owner = heartbeat.report.load.incarnation;
+  const FleetState::Facts& facts = fleet.facts();
+  if (fleet.find(owner) != nullptr) {
+    Watch& watch = leader_->watches[owner];
+    watch.last_heard = now;
+    watch.heartbeat = heartbeat;
+    const size_t turns = 1 + (facts.members.size() - 1) / kUpdatesPerRenewal;
+    if ((raw(owner) + ++watch.heartbeats) % turns != 0 &&
+        heartbeat.known_version == facts.version) {
+      return;
+    }
+  }
+  protocol::FleetUpdate update{facts.version, facts.settings, facts.masters, {}, sample_loads()};
+  if (heartbeat.known_version < facts.version) {
+    std::ranges::copy_if(
+        facts.members, std::back_inserter(update.changed),
+        [&](const auto& member) { return member.changed_at > heartbeat.known_version; });
+  }
+  context_.outbox.send(link, update);
+}
+
+void Root::on_register(const protocol::Register& request) {
+  if (leader_) {
+    leader_->proposals.add(request);
+  }
+}
+
+void Root::on_order(LinkId link, const protocol::Order& order) {
+  if (!leader_) {
+    context_.outbox.send(
+        link, protocol::OrderResult{order.nonce, "this master does not lead the root; try again"});
+    return;
+  }
+  leader_->orders[order.nonce] = link;
+  leader_->proposals.add(order);
+}
+
+void Root::poll(Time now) {
+  if (!leader_) {
+    return;
+  }
+  if (!context_.groups.is_sure_leader(kRootGroup, now) ||
+      now - leader_->reviews.next() > protocol::kSilentAfter / 2) {
+    leader_->listening_since = now;
+  }
+  if (leader_->reviews.due(now)) {
+    review_health(now);
+  }
+  leader_->proposals.flush();
+}
+
+void Root::review_health(Time now) {
+  const FleetState& fleet = context_.fleet;
+  absl::erase_if(leader_->watches,
+                 [&](const auto& watch) { return fleet.find(watch.first) == nullptr; });
+  for (const Member& member : fleet.facts().members) {
+    if (member.state == OwnerState::kRemoved) {
+      continue;
+    }
+    Watch& watch = leader_->watches[member.incarnation];
+    const bool was_silent = member.state == OwnerState::kSilent;
+    const bool heard = watch.last_heard && now - *watch.last_heard < protocol::kSilentAfter;
+    const bool silent =
+        !heard && (was_silent || now - leader_->listening_since >= protocol::kSilentAfter);
+    const bool asks_to_leave = watch.heartbeat.report.leaving && !member.leaving;
+    if ((silent != was_silent || asks_to_leave) && now >= watch.proposed_until) {
+      watch.proposed_until = now + protocol::kRenewalInterval;
+      leader_->proposals.add(SetHealth{member.incarnation, silent, asks_to_leave});
+    }
+  }
+}
+
+std::vector<protocol::OwnerLoad> Root::sample_loads() {
+  const auto& watches = leader_->watches;
+  const uint32_t start = context_.random.below(uint64_t{raw(context_.fleet.facts().newest)} + 1);
+  std::vector<protocol::OwnerLoad> loads;
+  auto watch = watches.lower_bound(Incarnation{start});
+  for (size_t i = 0; i < std::min<size_t>(watches.size(), kLoadsPerUpdate); ++i, ++watch) {
+    if (watch == watches.end()) {
+      watch = watches.begin();
+    }
+    loads.push_back(watch->second.heartbeat.report.load);
+  }
+  return loads;
+}
+
+void Root::apply(LogIndex index, ByteSpan entry, Time now) {
+  const bool understood = decode_each<RootCommand>(entry, [&](const RootCommand& command) {
+    const Incarnation newest = context_.fleet.facts().newest;
+    const RootEffect effect = context_.fleet.apply(index, command);
+    masters_changed_ = masters_changed_ || effect.masters_changed;
+    if (effect.fenced) {
+      context_.publish({kRootGroup, index, context_.fleet.facts().events,
+                        protocol::EventKind::kFence, protocol::Value{}, effect.fenced->incarnation,
+                        effect.fenced->identity.name});
+    }
+    if (!leader_) {
+      return;
+    }
+    if (context_.fleet.facts().newest != newest) {
+      leader_->watches[context_.fleet.facts().newest].last_heard = now;
+    }
+    if (effect.result) {
+      context_.outbox.send(leader_->orders[effect.result->nonce], *effect.result);
+      leader_->orders.erase(effect.result->nonce);
+    }
+  });
+  POOLKV_CHECK(understood);
+  if (leader_) {
+    leader_->proposals.on_applied(entry.size());
+  }
+}
+
+void Root::lead(Term term, Time now) {
+  leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup}, now});
+  if (!context_.fleet.has_secret()) {
+    leader_->proposals.add(SetSecret{fresh_secret_});
+  }
+  context_.announce(kRootGroup, term);
+}
+
+std::unique_ptr<consensus::Snapshot> Root::snapshot() {
+  return std::make_unique<RootSnapshot>(context_.fleet.facts());
+}
+
+std::unique_ptr<consensus::Restoration> Root::restore() {
+  return std::make_unique<RootRestoration>(context_.fleet, masters_changed_);
+}
+
+}  // namespace poolkv::master

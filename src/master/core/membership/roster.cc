@@ -1,0 +1,54 @@
+#include "master/core/membership/roster.h"
+
+namespace poolkv::master {
+
+using protocol::Holders;
+using protocol::named;
+using protocol::names;
+
+const Roster::Entry* Roster::find(Incarnation owner) const {
+  if (entries.empty() || owner < entries.front().incarnation ||
+      owner > entries.back().incarnation) {
+    return nullptr;
+  }
+  // Incarnations are numbered in a row, so only the gaps that fences left need searching.
+  const size_t last = entries.size() - 1;
+  const size_t from = last - std::min<size_t>(last, raw(entries.back().incarnation) - raw(owner));
+  const size_t to = std::min<size_t>(last, raw(owner) - raw(entries.front().incarnation));
+  const Entry* found =
+      std::ranges::lower_bound(&entries[from], &entries[to], owner, {}, &Entry::incarnation);
+  return found->incarnation == owner ? found : nullptr;
+}
+
+bool Roster::is_fenced(Incarnation owner) const {
+  return owner <= newest && find(owner) == nullptr;
+}
+
+bool Roster::is_away(Incarnation owner) const {
+  const Entry* entry = find(owner);
+  return entry != nullptr ? entry->state == protocol::OwnerState::kSilent : owner <= newest;
+}
+
+bool Roster::is_degraded(const Holders& holders) const {
+  return std::ranges::any_of(named(holders), [&](Incarnation owner) { return is_away(owner); });
+}
+
+bool Roster::is_lost(const Holders& holders) const {
+  return std::ranges::all_of(named(holders), [&](Incarnation owner) { return is_fenced(owner); });
+}
+
+bool Roster::can_replace(const Holders& holders, Incarnation replaces, Incarnation owner) const {
+  const Entry* newcomer = find(owner);
+  if (newcomer == nullptr || names(holders, owner) || !names(holders, replaces)) {
+    return false;
+  }
+  return std::ranges::all_of(named(holders), [&](Incarnation holder) {
+    if (holder == replaces || is_fenced(holder)) {
+      return true;
+    }
+    const Entry* staying = find(holder);
+    return staying != nullptr && staying->machine != newcomer->machine;
+  });
+}
+
+}  // namespace poolkv::master

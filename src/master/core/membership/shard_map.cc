@@ -1,0 +1,139 @@
+#include "master/core/membership/shard_map.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <span>
+
+namespace poolkv::master {
+
+using consensus::GroupPlacement;
+
+namespace {
+
+constexpr size_t kRootVoters = 5;
+
+struct Load {
+  MasterId master{};
+  size_t count = 0;
+};
+
+bool votes_in(const GroupPlacement& group, MasterId master) {
+  return std::ranges::count(group.voters, master) > 0;
+}
+
+// The least loaded of the masters for which `eligible` holds. There must be one.
+Load& lightest(std::vector<Load>& loads, auto eligible) {
+  return *std::ranges::min_element(
+      loads, {}, [&](const Load& load) { return std::pair(!eligible(load.master), load.count); });
+}
+
+void spread_replicas(std::span<GroupPlacement> shards, size_t replicas, std::vector<Load> loads) {
+  const auto load_of = [&](MasterId id) { return std::ranges::find(loads, id, &Load::master); };
+  for (GroupPlacement& shard : shards) {
+    std::erase_if(shard.voters, [&](MasterId voter) { return load_of(voter) == loads.end(); });
+    for (const MasterId voter : shard.voters) {
+      ++load_of(voter)->count;
+    }
+  }
+  const auto lightest_outside = [&](const GroupPlacement& shard) -> Load& {
+    return lightest(loads, [&](MasterId master) { return !votes_in(shard, master); });
+  };
+  for (GroupPlacement& shard : shards) {
+    while (shard.voters.size() < replicas) {
+      Load& load = lightest_outside(shard);
+      shard.voters.push_back(load.master);
+      ++load.count;
+    }
+  }
+  for (bool moved = replicas < loads.size(); std::exchange(moved, false);) {
+    for (GroupPlacement& shard : shards) {
+      const auto heaviest = std::ranges::max_element(
+          shard.voters, {}, [&](MasterId voter) { return load_of(voter)->count; });
+      Load& from = *load_of(*heaviest);
+      Load& to = lightest_outside(shard);
+      if (from.count > to.count + 1) {
+        *heaviest = to.master;
+        --from.count;
+        ++to.count;
+        moved = true;
+      }
+    }
+  }
+}
+
+using Leads = std::map<MasterId, size_t>;
+
+// Passes one of `from`'s shards to a master that leads fewer than `limit`, if need be through a
+// chain of others that each take one and pass one on.
+bool pass_one_on(std::span<GroupPlacement> shards, Leads& leads, MasterId from, size_t limit,
+                 std::set<MasterId>& tried) {
+  tried.insert(from);
+  for (const bool through_others : {false, true}) {
+    for (GroupPlacement& shard : shards) {
+      for (MasterId& heir : shard.voters) {
+        if (shard.voters.front() == from && !tried.contains(heir) &&
+            (through_others ? pass_one_on(shards, leads, heir, limit, tried)
+                            : leads[heir] < limit)) {
+          --leads[from];
+          ++leads[heir];
+          std::swap(shard.voters.front(), heir);
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
+// A change of leader costs every owner its grants, so a shard keeps its own unless that has too
+// many.
+void spread_leaders(std::span<GroupPlacement> shards) {
+  Leads leads;
+  for (const GroupPlacement& shard : shards) {
+    ++leads[shard.voters.front()];
+  }
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (const auto& [master, count] : leads) {
+      std::set<MasterId> tried;
+      moved |= count > 1 && pass_one_on(shards, leads, master, count - 1, tried);
+    }
+  }
+}
+
+// A leader's shards have different heirs, so that its failure overloads nobody.
+void spread_heirs(std::span<GroupPlacement> shards) {
+  Leads seen;
+  for (GroupPlacement& shard : shards) {
+    const auto heirs = std::span(shard.voters).subspan(1);
+    if (!heirs.empty()) {
+      std::ranges::sort(heirs);
+      const size_t turn = seen[shard.voters.front()]++ % heirs.size();
+      std::ranges::rotate(heirs, heirs.begin() + static_cast<std::ptrdiff_t>(turn));
+    }
+  }
+}
+
+}  // namespace
+
+ShardMap balance(ShardMap map, const protocol::Settings& settings,
+                 const std::vector<protocol::MasterInfo>& masters) {
+  map.resize(size_t{settings.shards} + 1);
+  // Every master follows the root, since that is how it learns the members and this map.
+  GroupPlacement& root = map[raw(kRootGroup)] = {};
+  std::vector<Load> loads;
+  for (const protocol::MasterInfo& master : masters) {
+    const bool votes = !master.leaving && root.voters.size() < kRootVoters;
+    (votes ? root.voters : root.observers).push_back(master.id);
+    if (!master.leaving) {
+      loads.push_back({master.id});
+    }
+  }
+  const auto shards = std::span(map).subspan(1);
+  spread_replicas(shards, std::min<size_t>(settings.shard_replicas, loads.size()), loads);
+  spread_leaders(shards);
+  spread_heirs(shards);
+  return map;
+}
+
+}  // namespace poolkv::master

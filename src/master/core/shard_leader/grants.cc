@@ -1,0 +1,51 @@
+#include "master/core/shard_leader/grants.h"
+
+namespace poolkv::master {
+namespace {
+
+constexpr uint64_t kPutsInAStretch = 8;
+
+}  // namespace
+
+// Each holder is the root of a tree, with one child, and each cache has two children. A reader's
+// second source is its parent's sibling, so that using it makes no way longer.
+protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owner) {
+  if (protocol::names(record.holders, owner)) {
+    return {};
+  }
+  Owners& caches = table_of(record.value.key)[record.value.key];
+  const size_t place = std::ranges::find(caches, owner) - caches.begin();
+  if (place == caches.size()) {
+    caches.push_back(owner);
+  }
+  const auto holders = protocol::named(record.holders);
+  const size_t roots = holders.size();
+  if (place < roots) {
+    // A long restore draws on all the holders, but blocks that were saved together share a link.
+    const size_t first = place + record.value.id.sequence / kPutsInAStretch % roots;
+    return {holders[first % roots], holders[(first + 1) % roots]};
+  }
+  const size_t parent = (place - roots) / 2;
+  const size_t sibling = parent < roots ? (parent + 1) % roots : roots + ((parent - roots) ^ 1);
+  return {caches[parent], sibling != parent ? caches[sibling] : holders[0]};
+}
+
+void Grants::forget(const Digest& key, Incarnation owner) {
+  Table& table = table_of(key);
+  const auto found = table.find(key);
+  if (found == table.end()) {
+    return;
+  }
+  Owners& caches = found->second;
+  caches.erase(std::remove(caches.begin(), caches.end(), owner), caches.end());
+  if (caches.empty()) {
+    table.erase(found);
+  }
+}
+
+Grants::Owners Grants::take(const Digest& key) {
+  auto entry = table_of(key).extract(key);
+  return entry ? std::move(entry.mapped()) : Owners{};
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "master/core/proposals.h"
+#include "master/core/shard_leader/serving_leases.h"
+#include "master/core/shard_state/shard_state.h"
+
+namespace poolkv::master {
+
+// Walks a shard's records a few pages at a time, pinned values first, and has the copies of owners
+// that are fenced, draining or long silent made again elsewhere.
+class Repairer {
+ public:
+  Repairer(const ShardState& state, Context& context, ServingLeases& leases,
+           Proposals<ShardCommand>& proposals)
+      : state_(state), context_(context), leases_(leases), proposals_(proposals) {}
+
+  // Finds out whose copies must go. Cheap, but not for every round.
+  void review_owners(Time now);
+  void step(Time now);
+  bool is_active() const { return !going_.empty(); }
+  void stop_waiting(const Digest& key) { under_way_.erase(key); }
+
+ private:
+  bool must_go(Incarnation holder) const { return std::ranges::binary_search(going_, holder); }
+  void scan_next_page(Time now);
+  void repair(const Digest& key, Time now);
+  std::optional<Incarnation> choose_target(const protocol::Record& record, Incarnation replaces);
+
+  const ShardState& state_;
+  Context& context_;
+  ServingLeases& leases_;
+  Proposals<ShardCommand>& proposals_;
+
+  absl::btree_map<Incarnation, Time> silent_since_;
+  std::vector<Incarnation> going_;  // Sorted. Only those that some record still names.
+
+  size_t next_page_ = 0;
+  bool pinned_lap_ = true;
+  Time rest_until_;
+  std::vector<Digest> found_;
+  absl::btree_map<Digest, Time> under_way_;  // Until when each is waited for.
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,100 @@
+#include "master/core/shard_leader/revocation_tracker.h"
+
+#include "base/sabotage.h"
+#include "protocol/timing.h"
+
+namespace poolkv::master {
+
+RevocationTracker::RevocationTracker(const ShardState& state, Time now)
+    : state_(state),
+      in_doubt_(enforced(Safeguard::kAwaitOldLeases)),
+      old_leases_end_(now + with_drift(protocol::kServingLease)),
+      fenced_leases_end_(old_leases_end_) {
+  for (const Roster::Entry& entry : state.roster().entries) {
+    unheard_.insert(entry.incarnation);
+  }
+  if (state.unsettled_fence() != LogIndex{}) {
+    unheard_.insert(Incarnation{});  // Stands for the fenced, who will never be heard from.
+  }
+  std::vector<Question> none;
+  for (const Tombstone& tombstone : state.tombstones()) {
+    if (begin(tombstone.key, tombstone.index)) {
+      clear(tombstone.key, none);
+    }
+  }
+}
+
+bool RevocationTracker::begin(const Digest& key, LogIndex index) {
+  const auto [entry, was_settled] = unsettled_.try_emplace(key);
+  if (!was_settled) {
+    return false;
+  }
+  entry->second.since = index;
+  entry->second.debts = in_doubt_ ? 2 : 1;
+  if (in_doubt_) {
+    doubted_.push_back(key);
+  }
+  return true;
+}
+
+void RevocationTracker::await(const Digest& key, Incarnation debtor) {
+  Unsettled& unsettled = unsettled_.at(key);
+  ++unsettled.debts;
+  unsettled.unhurried.push_back(debtor);
+}
+
+void RevocationTracker::clear(const Digest& key, std::vector<Question>& freed) {
+  Unsettled& unsettled = unsettled_.at(key);
+  if (--unsettled.debts == 0) {
+    freed.insert(freed.end(), unsettled.questions.begin(), unsettled.questions.end());
+    unsettled_.erase(key);
+  }
+}
+
+std::optional<Grants::Owners> RevocationTracker::withhold(const Question& question) {
+  const auto found = unsettled_.find(question.key);
+  if (found == unsettled_.end()) {
+    return std::nullopt;
+  }
+  found->second.questions.push_back(question);
+  std::optional<Grants::Owners> debtors = found->second.unhurried;
+  found->second.unhurried.clear();
+  return debtors;
+}
+
+void RevocationTracker::on_fence(Time now) {
+  fenced_leases_end_ = now + with_drift(protocol::kServingLease);
+}
+
+void RevocationTracker::end_inherited_doubt(Time now, std::vector<Question>& freed) {
+  if (!in_doubt_ || (!unheard_.empty() && now < old_leases_end_)) {
+    return;
+  }
+  in_doubt_ = false;
+  for (const Digest& key : std::exchange(doubted_, {})) {
+    clear(key, freed);
+  }
+}
+
+std::optional<Settle> RevocationTracker::progress(Time now) {
+  Settle settle = proposed_;
+  for (const Tombstone& tombstone : state_.tombstones()) {
+    const auto found = unsettled_.find(tombstone.key);
+    if (found != unsettled_.end() && found->second.since <= tombstone.index) {
+      // One entry can end many values, and is settled only when all of them are.
+      settle.tombstones = LogIndex{raw(tombstone.index) - 1};
+      break;
+    }
+    settle.tombstones = tombstone.index;
+  }
+  if (now >= fenced_leases_end_) {
+    settle.fences = std::max(settle.fences, state_.unsettled_fence());
+  }
+  if (settle.tombstones <= proposed_.tombstones && settle.fences == proposed_.fences) {
+    return std::nullopt;
+  }
+  proposed_ = settle;
+  return settle;
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "master/core/shard_leader/grants.h"
+#include "master/core/shard_state/shard_state.h"
+
+namespace poolkv::master {
+
+// Something that an owner is waiting to hear about a key.
+struct Question {
+  Digest key;
+  Incarnation asker{};
+  Epoch epoch{};  // Of a lookup. A decision is a fact, and goes out in whichever epoch is open.
+  bool tell_holders = false;
+  std::variant<protocol::Lookup, protocol::Decided> about;
+};
+
+// The keys whose old value may still be served somewhere, and the questions that wait on them.
+// Calls that can settle a key append its questions to `freed`.
+class RevocationTracker {
+ public:
+  // A new leader knows no grants, so it inherits a doubt about every key that has a tombstone.
+  RevocationTracker(const ShardState& state, Time now);
+
+  // The key's value has ended. False if the key was unsettled already: then that value was never
+  // granted, and its revocations need not be awaited.
+  [[nodiscard]] bool begin(const Digest& key, LogIndex index);
+  // `begin` and each `await` are undone by one `clear`.
+  void await(const Digest& key, Incarnation debtor);
+  void clear(const Digest& key, std::vector<Question>& freed);
+
+  // Keeps the question if its key is unsettled, and then returns the debtors to hurry.
+  [[nodiscard]] std::optional<Grants::Owners> withhold(const Question& question);
+
+  void on_renewed(Incarnation owner) { unheard_.erase(owner); }
+  void on_fence(Time now);
+  void end_inherited_doubt(Time now, std::vector<Question>& freed);
+
+  // What can now be cleared from the replicated state, if there is anything new.
+  std::optional<Settle> progress(Time now);
+
+ private:
+  struct Unsettled {
+    LogIndex since{};
+    uint32_t debts = 0;
+    Grants::Owners unhurried;
+    std::vector<Question> questions;
+  };
+
+  const ShardState& state_;
+  absl::flat_hash_map<Digest, Unsettled> unsettled_;
+
+  // Earlier leaders' leases are over when all their owners have renewed here, or have outlived
+  // them.
+  bool in_doubt_;
+  absl::btree_set<Incarnation> unheard_;
+  Time old_leases_end_;
+  std::vector<Digest> doubted_;
+
+  Time fenced_leases_end_;
+  Settle proposed_;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,106 @@
+#include "master/core/shard_leader/serving_leases.h"
+
+#include "protocol/timing.h"
+
+namespace poolkv::master {
+
+using protocol::kServingLease;
+using protocol::ShardReply;
+
+void ServingLeases::open(Incarnation owner, Epoch epoch, LinkId link, Time now,
+                         std::vector<Digest>& cleared) {
+  Lease& lease = leases_[owner];
+  if (epoch > lease.epoch) {
+    clear(lease, lease.owed.size(), cleared);
+    lease = {epoch, link, now + with_drift(kServingLease), true};
+  }
+}
+
+void ServingLeases::extend(Incarnation owner, Time now) {
+  if (Lease* lease = find_open(owner)) {
+    lease->expires = now + with_drift(kServingLease);
+  }
+}
+
+void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
+  const auto is_in_force = [&](const Revocation& owed) { return now >= owed.in_force_by; };
+  const auto is_due = [&](Incarnation /*owner*/, const Lease& lease) {
+    return lease.open && (lease.owed.empty() ? now >= lease.expires : is_in_force(lease.owed[0]));
+  };
+  for (const Incarnation owner : owners_in_order(leases_, is_due)) {
+    Lease& lease = leases_.at(owner);
+    clear(lease, std::ranges::count_if(lease.owed, is_in_force), cleared);
+    if (now >= lease.expires) {
+      send(owner, protocol::Lapsed{});
+      lease.open = false;
+    }
+  }
+}
+
+bool ServingLeases::is_open(Incarnation owner) const {
+  const auto found = leases_.find(owner);
+  return found != leases_.end() && found->second.open;
+}
+
+bool ServingLeases::is_open(Incarnation owner, Epoch epoch) const {
+  const auto found = leases_.find(owner);
+  return found != leases_.end() && found->second.open && found->second.epoch == epoch;
+}
+
+void ServingLeases::send(Incarnation owner, const Body& body) {
+  if (const Lease* lease = find_open(owner)) {
+    context_.outbox.send(lease->link, ShardReply{shard_, lease->epoch, body});
+  }
+}
+
+void ServingLeases::send_paced(Incarnation owner, const Body& body) {
+  if (const Lease* lease = find_open(owner)) {
+    context_.outbox.send_paced(lease->link, ShardReply{shard_, lease->epoch, body});
+  }
+}
+
+void ServingLeases::send_lazily(Incarnation owner, const Body& body) {
+  if (const Lease* lease = find_open(owner)) {
+    context_.outbox.send_lazily(lease->link, ShardReply{shard_, lease->epoch, body});
+  }
+}
+
+bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool awaited,
+                           bool urgent) {
+  Lease* lease = find_open(owner);
+  if (lease == nullptr) {
+    return false;
+  }
+  const ShardReply revocation{shard_, lease->epoch, protocol::Revoke{value.id}};
+  if (urgent) {
+    context_.outbox.send_paced(lease->link, revocation);
+  } else {
+    context_.outbox.send_lazily(lease->link, revocation);
+  }
+  lease->owed.push_back({awaited ? std::optional(value.key) : std::nullopt, lease->expires});
+  return true;
+}
+
+void ServingLeases::confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared) {
+  Lease* lease = find_open(owner);
+  if (lease != nullptr && revocations > lease->confirmed) {
+    clear(*lease, std::min<uint64_t>(revocations - lease->confirmed, lease->owed.size()), cleared);
+  }
+}
+
+ServingLeases::Lease* ServingLeases::find_open(Incarnation owner) {
+  const auto found = leases_.find(owner);
+  return found != leases_.end() && found->second.open ? &found->second : nullptr;
+}
+
+void ServingLeases::clear(Lease& lease, size_t count, std::vector<Digest>& cleared) {
+  lease.confirmed += count;
+  for (const Revocation& revocation : std::span(lease.owed).first(count)) {
+    if (revocation.awaited_by) {
+      cleared.push_back(*revocation.awaited_by);
+    }
+  }
+  lease.owed.erase(lease.owed.begin(), lease.owed.begin() + static_cast<std::ptrdiff_t>(count));
+}
+
+}  // namespace poolkv::master

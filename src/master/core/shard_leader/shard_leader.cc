@@ -1,0 +1,279 @@
+#include "master/core/shard_leader/shard_leader.h"
+
+#include "base/overloaded.h"
+#include "base/sabotage.h"
+
+namespace poolkv::master {
+
+using protocol::named;
+using protocol::names;
+using protocol::Record;
+using protocol::ShardRequest;
+
+ShardLeader::ShardLeader(GroupId shard, Term term, const ShardState& state, Context& context,
+                         Time now)
+    : shard_(shard),
+      term_(term),
+      state_(state),
+      context_(context),
+      proposals_(context.groups, shard),
+      leases_(shard, context),
+      revocations_(state, now),
+      repairer_(state, context, leases_, proposals_) {}
+
+void ShardLeader::on_request(LinkId link, const ShardRequest& request, Time now) {
+  const Incarnation owner = request.owner;
+  if (!std::holds_alternative<protocol::Renew>(request.body) &&
+      !leases_.is_open(owner, request.epoch)) {
+    return;  // The owner's next renewal will tell it so, and it will ask again.
+  }
+  const Overloaded handle{
+      [&](const protocol::Renew& body) { renew(link, request, body, now); },
+      [&](const protocol::Lookup& lookup) {
+        ask({.key = lookup.key, .asker = owner, .epoch = request.epoch, .about = lookup}, now);
+      },
+      [&](const protocol::Evict& body) { evict(owner, body, now); },
+      [&](const protocol::Decline& decline) { repairer_.stop_waiting(decline.key); },
+      [&](const protocol::Confirm& confirm) {
+        leases_.confirm(owner, confirm.revocations, cleared_);
+        clear_debts(now);
+      },
+      [&](const protocol::Forget& forget) {
+        const Record* record = state_.records().find(forget.key);
+        if (record != nullptr && record->value.id == forget.value) {
+          grants_.forget(forget.key, owner);
+        }
+      },
+      [&](const protocol::Touch& touch) {
+        if (const Record* record = state_.records().find(touch.key)) {
+          pass_on_touch(*record, owner, now);
+        }
+      },
+      [&](const protocol::Hurry&) { context_.needs_round = true; },
+      [&](const auto& write) { propose_now(write); },
+  };
+  std::visit(handle, request.body);
+}
+
+void ShardLeader::renew(LinkId link, const ShardRequest& request, const protocol::Renew& renew,
+                        Time now) {
+  const Incarnation owner = request.owner;
+  // Only an owner in the replicated roster gets a lease, so that a successor knows whom to wait
+  // for.
+  if (renew.term != term_ || state_.roster().find(owner) == nullptr) {
+    return;
+  }
+  leases_.open(owner, request.epoch, link, now, cleared_);
+  revocations_.on_renewed(owner);
+  clear_debts(now);
+  if (!leases_.is_open(owner, request.epoch)) {
+    context_.outbox.send(link, protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
+  } else if (!answer_renewal(owner, renew.sent, now)) {
+    postponed_[owner] = {request.epoch, renew.sent};
+  }
+}
+
+// The lease is extended even if the owner cannot be told yet, so that a pause ends no epoch.
+bool ShardLeader::answer_renewal(Incarnation owner, Time sent, Time now) {
+  leases_.extend(owner, now);
+  if (!is_sure(now)) {
+    return false;
+  }
+  leases_.send(owner, protocol::Renewed{sent});
+  return true;
+}
+
+// After a stall the next renewal could come too late.
+void ShardLeader::answer_postponed_renewals(Time now) {
+  for (const Incarnation owner : owners_in_order(postponed_, [](auto&&...) { return true; })) {
+    const auto [epoch, sent] = postponed_.at(owner);
+    if (!leases_.is_open(owner, epoch) || answer_renewal(owner, sent, now)) {
+      postponed_.erase(owner);
+    }
+  }
+}
+
+void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time now) {
+  const Record* record = state_.records().find(evict.key);
+  if (record == nullptr || record->value.id != evict.value || !names(record->holders, owner)) {
+    leases_.send(owner, protocol::Released{evict.key, evict.value});
+  } else if (record->pinned) {
+    // The owner missed the pin. A decision about no write brings it the record.
+    ask({.key = evict.key, .asker = owner, .about = protocol::Decided{}}, now);
+  } else if (evict.is_cold && touches_.is_under_way(evict.key, now)) {
+    // No mere chance: to save a broken chain again takes room, and the rest of it is the oldest.
+    leases_.send(owner, protocol::Spared{evict.value});
+  } else {
+    proposals_.add(evict);  // It rides with the next round.
+  }
+}
+
+void ShardLeader::propose_now(const ShardCommand& command) {
+  proposals_.add(command);
+  context_.needs_round = true;
+}
+
+void ShardLeader::pass_on_touch(const Record& record, Incarnation reader, Time now) {
+  if (!touches_.is_news(record.value.key, now)) {
+    return;
+  }
+  for (const Incarnation holder : named(record.holders)) {
+    if (holder != reader) {
+      leases_.send_lazily(holder, protocol::Touch{record.value.key});
+    }
+  }
+}
+
+void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
+  if (effect.fenced) {
+    revocations_.on_fence(now);
+  }
+  if (!effect.key) {
+    return;
+  }
+  const Digest& key = *effect.key;
+  if (effect.ended) {
+    revoke_everywhere(*effect.ended, index, effect.evictor, now);
+  }
+  if (effect.dismissed != Incarnation{}) {
+    // It may still be serving the value, now as a cache.
+    const Record& record = *state_.records().find(key);
+    grants_.grant(record, effect.dismissed);
+    leases_.send(effect.dismissed, protocol::Released{key, record.value.id});
+  }
+  if (effect.asker != Incarnation{}) {
+    ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
+  }
+  repairer_.stop_waiting(key);
+  if (auto waiting = until_lost_.extract(key)) {
+    ask_all(std::move(waiting.mapped()), now);
+  }
+}
+
+void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Incarnation evictor,
+                                    Time now) {
+  const Digest& key = record.value.key;
+  const bool was_settled = revocations_.begin(key, index);
+  const bool awaited = was_settled && enforced(Safeguard::kAwaitRevocations);
+  Grants::Owners owners = grants_.take(key);
+  for (const Incarnation holder : named(record.holders)) {
+    owners.push_back(holder);
+  }
+  for (const Incarnation owner : owners) {
+    if (leases_.revoke(owner, record.value, awaited, owner == evictor) && awaited) {
+      revocations_.await(key, owner);
+    }
+  }
+  if (was_settled) {
+    cleared_.push_back(key);
+    clear_debts(now);
+  }
+}
+
+void ShardLeader::clear_debts(Time now) {
+  std::vector<Question> freed;
+  for (const Digest& key : cleared_) {
+    revocations_.clear(key, freed);
+  }
+  cleared_.clear();
+  revocations_.end_inherited_doubt(now, freed);
+  ask_all(std::move(freed), now);
+}
+
+void ShardLeader::poll(Time now) {
+  if (!until_sure_.empty() && is_sure(now)) {
+    ask_all(std::exchange(until_sure_, {}), now);
+  }
+  const Roster& roster = context_.fleet.roster();
+  if (roster.version > std::max(state_.roster().version, proposed_roster_)) {
+    proposed_roster_ = roster.version;
+    proposals_.add(roster);
+  }
+  if (chores_.due(now)) {
+    do_chores(now);
+  }
+  repairer_.step(now);
+  proposals_.flush();
+  context_.needs_round |= !until_sure_.empty() || repairer_.is_active() || !proposals_.empty();
+}
+
+void ShardLeader::do_chores(Time now) {
+  if (is_sure(now)) {
+    answer_postponed_renewals(now);
+  }
+  leases_.expire(now, cleared_);
+  clear_debts(now);
+  if (settling_.due(now)) {
+    repairer_.review_owners(now);
+    if (const std::optional<Settle> settle = revocations_.progress(now)) {
+      proposals_.add(*settle);
+    }
+  }
+}
+
+void ShardLeader::ask(const Question& question, Time now) {
+  if (const std::optional<Grants::Owners> debtors = revocations_.withhold(question)) {
+    for (const Incarnation debtor : *debtors) {
+      leases_.send(debtor, protocol::Hurry{});
+    }
+  } else if (!is_sure(now)) {
+    until_sure_.push_back(question);
+    context_.needs_round = true;
+  } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
+    answer_lookup(question, *lookup, now);
+  } else {
+    tell_decision(question, std::get<protocol::Decided>(question.about), now);
+  }
+}
+
+void ShardLeader::ask_all(std::vector<Question> questions, Time now) {
+  for (const Question& question : questions) {
+    ask(question, now);
+  }
+}
+
+void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup& lookup,
+                                Time now) {
+  if (!leases_.is_open(question.asker, question.epoch)) {
+    return;
+  }
+  const Record* record = state_.records().find(question.key);
+  if (record == nullptr) {
+    leases_.send(question.asker, protocol::Missing{question.key});
+    return;
+  }
+  const Roster& roster = state_.roster();
+  if (roster.is_lost(record->holders)) {
+    // Not-found is told only once the loss is committed and the caches have let go.
+    propose_now(Lose{question.key});
+    until_lost_[question.key].push_back(question);
+    return;
+  }
+  protocol::Found found{*record, lookup.wants_grant, roster.is_degraded(record->holders)};
+  if (lookup.wants_grant) {
+    found.sources = grants_.grant(*record, question.asker);
+  }
+  leases_.send(question.asker, found);
+  if (lookup.is_use) {
+    pass_on_touch(*record, question.asker, now);
+  }
+}
+
+void ShardLeader::tell_decision(const Question& question, const protocol::Decided& decided,
+                                Time now) {
+  // From the record as it is now, not as the write left it: that makes it safe as a grant.
+  if (const Record* record = state_.records().find(question.key)) {
+    for (const Incarnation holder : named(record->holders)) {
+      if (question.tell_holders || holder == question.asker) {
+        leases_.send_lazily(holder, protocol::Saved{*record});
+      }
+    }
+    // The block is wanted again, with the rest of a chain that has just been saved.
+    if (decided.outcome == protocol::WriteOutcome::kAlreadyThere) {
+      pass_on_touch(*record, Incarnation{}, now);
+    }
+  }
+  leases_.send_paced(question.asker, decided);
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "master/core/shard_leader/grants.h"
+#include "master/core/shard_leader/recent_touches.h"
+#include "master/core/shard_leader/repairer.h"
+#include "master/core/shard_leader/revocation_tracker.h"
+
+namespace poolkv::master {
+
+// One shard's leader for one term: commit, revoke, then tell. All its state is soft, and ends with
+// the term. docs/protocol.md has the rules.
+class ShardLeader {
+ public:
+  ShardLeader(GroupId shard, Term term, const ShardState& state, Context& context, Time now);
+
+  Term term() const { return term_; }
+  bool is_sure(Time now) const { return context_.groups.is_sure_leader(shard_, now); }
+
+  void on_request(LinkId link, const protocol::ShardRequest& request, Time now);
+  void on_applied(LogIndex index, const Effect& effect, Time now);
+  void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
+  void prefetch(const Digest& key) { grants_.prefetch(key); }
+  void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
+  void poll(Time now);
+
+ private:
+  struct Renewal {
+    Epoch epoch{};
+    Time sent;
+  };
+
+  void renew(LinkId link, const protocol::ShardRequest& request, const protocol::Renew& renew,
+             Time now);
+  bool answer_renewal(Incarnation owner, Time sent, Time now);
+  void answer_postponed_renewals(Time now);
+  void evict(Incarnation owner, const protocol::Evict& evict, Time now);
+  void propose_now(const ShardCommand& command);
+  void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
+
+  void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
+                         Time now);
+  void clear_debts(Time now);
+  void do_chores(Time now);
+
+  // Answers now if that is safe, and otherwise once it is.
+  void ask(const Question& question, Time now);
+  void ask_all(std::vector<Question> questions, Time now);
+  void answer_lookup(const Question& question, const protocol::Lookup& lookup, Time now);
+  void tell_decision(const Question& question, const protocol::Decided& decided, Time now);
+
+  GroupId shard_;
+  Term term_;
+  const ShardState& state_;
+  Context& context_;
+
+  Proposals<ShardCommand> proposals_;
+  ServingLeases leases_;
+  Grants grants_;
+  RevocationTracker revocations_;
+  Repairer repairer_;
+  RecentTouches touches_;
+
+  std::vector<Digest> cleared_;  // Debts that are paid, and not yet passed to the settlement.
+  ByOwner<Renewal> postponed_;
+  std::vector<Question> until_sure_;
+  absl::flat_hash_map<Digest, std::vector<Question>> until_lost_;
+  LogIndex proposed_roster_{};
+  Ticker chores_{25ms};
+  Ticker settling_{100ms};
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,98 @@
+#include "master/core/shard_state/shard_snapshot.h"
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace poolkv::master {
+
+namespace {
+
+constexpr size_t kChunkBytes = 192 * kKiB;
+
+struct Summary {
+  Roster roster;
+  LogIndex unsettled_fence{};
+  uint64_t events = 0;
+  uint64_t pages = 0;
+};
+
+struct SavedAccount {
+  Incarnation writer{};
+  DedupTable::Account account;
+};
+
+struct SavedPage {
+  std::vector<protocol::Record> records;
+  RecordTable::Ghosts ghosts{};
+};
+
+// A chunk is a batch of these.
+using Piece = std::variant<Summary, SavedAccount, Tombstone, SavedPage>;
+
+}  // namespace
+
+ShardSnapshot::ShardSnapshot(ShardState& state) : chunks_(1), pages_(state.records_.freeze()) {
+  const auto add = [&](const Piece& piece) {
+    if (chunks_.back().size() >= kChunkBytes) {
+      chunks_.emplace_back();
+    }
+    encode(piece, chunks_.back());
+  };
+  add(Summary{state.roster_, state.unsettled_fence_, state.events_, pages_.size()});
+  const auto& accounts = state.dedup_.accounts();
+  for (const Incarnation writer : owners_in_order(accounts, [](auto&&...) { return true; })) {
+    add(SavedAccount{writer, accounts.at(writer)});
+  }
+  for (const Tombstone& tombstone : state.tombstones_) {
+    add(tombstone);
+  }
+}
+
+bool ShardSnapshot::next(Bytes& chunk) {
+  if (!chunks_.empty()) {
+    chunk = std::move(chunks_.front());
+    chunks_.pop_front();
+    return true;
+  }
+  chunk.clear();
+  while (next_page_ < pages_.size() && chunk.size() < kChunkBytes) {
+    // Let go of each page once it is written: the table may have replaced it with a copy.
+    const auto page = std::move(pages_[next_page_++]);
+    encode(Piece{SavedPage{page->records, page->ghosts}}, chunk);
+  }
+  return !chunk.empty();
+}
+
+ShardRestoration::ShardRestoration(ShardState& target) : target_(target) {
+  state_.records_ = RecordTable::blank();
+}
+
+bool ShardRestoration::add(ByteSpan chunk) {
+  const Overloaded take{
+      [&](Summary& summary) {
+        state_.roster_ = std::move(summary.roster);
+        state_.unsettled_fence_ = summary.unsettled_fence;
+        state_.events_ = summary.events;
+        expected_pages_ = summary.pages;
+      },
+      [&](SavedAccount& saved) { state_.dedup_.restore(saved.writer, std::move(saved.account)); },
+      [&](Tombstone& tombstone) { state_.tombstones_.push_back(tombstone); },
+      [&](SavedPage& page) {
+        for (const protocol::Record& record : page.records) {
+          state_.count_copies(record.holders, +1);
+        }
+        state_.records_.append_page(std::move(page.records), page.ghosts);
+      },
+  };
+  return decode_each<Piece>(chunk, [&](Piece& piece) { std::visit(take, piece); });
+}
+
+bool ShardRestoration::finish() {
+  if (expected_pages_ == 0 || expected_pages_ != state_.records_.page_count()) {
+    return false;
+  }
+  target_ = std::move(state_);
+  return true;
+}
+
+}  // namespace poolkv::master

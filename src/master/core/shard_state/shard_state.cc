@@ -1,0 +1,183 @@
+#include "master/core/shard_state/shard_state.h"
+
+#include "base/sabotage.h"
+#include "master/core/prefetch.h"
+
+namespace poolkv::master {
+
+using protocol::EventKind;
+using protocol::named;
+using protocol::Record;
+using protocol::WriteOutcome;
+
+Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
+  Effect effect;
+  std::visit([&](const auto& body) { carry_out(body, effect); }, command);
+  if (effect.ended) {
+    tombstones_.push_back({index, *effect.key});
+  }
+  if (effect.event) {
+    ++events_;
+  }
+  if (effect.fenced) {
+    unsettled_fence_ = index;
+  }
+  return effect;
+}
+
+void ShardState::prefetch(const ShardCommand& command, int step) const {
+  if (const Digest* key = key_of(command)) {
+    records_.prefetch_for_change(*key, step);
+  }
+  if (const auto* put = std::get_if<protocol::Put>(&command)) {
+    dedup_.prefetch(put->value.id.writer, step);
+  }
+}
+
+uint64_t ShardState::under_replicated() const {
+  uint64_t away = 0;
+  for (const auto& [owner, count] : copies_) {
+    away += roster_.is_away(owner) ? count : 0;
+  }
+  return std::min<uint64_t>(away, records_.size());
+}
+
+template <class Write>
+void ShardState::decide_once(WriteId id, const Digest& key, uint64_t floor, Effect& effect,
+                             Write write) {
+  effect.key = key;
+  effect.asker = id.writer;
+  effect.decided.id = id;
+  if (roster_.is_fenced(id.writer)) {
+    // It cannot happen now, but it may have before the fence, and the account is gone.
+    effect.decided.outcome = WriteOutcome::kUnknown;
+    return;
+  }
+  const std::optional<WriteOutcome> earlier = dedup_.outcome(id);
+  if (earlier && enforced(Safeguard::kApplyOnce)) {
+    effect.decided.outcome = *earlier;
+    return;
+  }
+  effect.decided.outcome = write();
+  dedup_.record(id, effect.decided.outcome, floor);
+}
+
+void ShardState::carry_out(const protocol::Put& put, Effect& effect) {
+  decide_once(put.value.id, put.value.key, put.floor, effect, [&] { return save(put, effect); });
+}
+
+WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
+  const auto is_fenced = [&](Incarnation holder) { return roster_.is_fenced(holder); };
+  if (std::ranges::any_of(named(put.holders), is_fenced) &&
+      enforced(Safeguard::kCheckIncarnation)) {
+    return WriteOutcome::kHolderFenced;
+  }
+  Record record{put.value, put.holders, put.pin, records_.evicted_uses(put.value.key)};
+  if (const Record* old = records_.find(put.value.key)) {
+    if (put.if_absent && !roster_.is_degraded(old->holders)) {
+      if (put.pin && !old->pinned) {
+        Record pinned = *old;
+        pinned.pinned = true;
+        records_.put(pinned);
+        effect.record_changed = true;
+      }
+      return WriteOutcome::kAlreadyThere;
+    }
+    record.pinned = put.pin || (put.if_absent && old->pinned);
+    end_value(*old, effect);
+  }
+  records_.put(record);
+  count_copies(record.holders, +1);
+  effect.record_changed = true;
+  return WriteOutcome::kApplied;
+}
+
+void ShardState::carry_out(const protocol::Delete& erase, Effect& effect) {
+  decide_once(erase.id, erase.key, erase.floor, effect, [&] {
+    if (const Record* record = records_.find(erase.key)) {
+      end_value(*record, effect);
+    }
+    return WriteOutcome::kApplied;
+  });
+}
+
+void ShardState::carry_out(const protocol::Adopt& adopt, Effect& effect) {
+  decide_once(adopt.id, adopt.key, adopt.floor, effect, [&] {
+    const Record* old = records_.find(adopt.key);
+    if (old == nullptr || old->value.id != adopt.value ||
+        !roster_.can_replace(old->holders, adopt.replaces, adopt.id.writer)) {
+      return WriteOutcome::kTimedOut;
+    }
+    Record record = *old;
+    count_copies(record.holders, -1);
+    *std::ranges::find(record.holders, adopt.replaces) = adopt.id.writer;
+    count_copies(record.holders, +1);
+    records_.put(record);
+    effect.record_changed = true;  // A holder that is draining waits to hear of the new one.
+    effect.dismissed = adopt.replaces;
+    effect.event = EventKind::kRepair;
+    return WriteOutcome::kApplied;
+  });
+}
+
+void ShardState::carry_out(const protocol::Abort& abort, Effect& effect) {
+  decide_once(abort.id, abort.key, 0, effect, [] { return WriteOutcome::kTimedOut; });
+  effect.asker = abort.asker;
+}
+
+void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
+  const Record* record = records_.find(evict.key);
+  if (record == nullptr || record->value.id != evict.value || record->pinned) {
+    return;
+  }
+  end_value(*record, effect);
+  records_.remember_evicted(evict.key, evict.uses);
+  effect.evictor = evict.asker;
+  effect.event = EventKind::kEviction;
+}
+
+void ShardState::carry_out(const Lose& lose, Effect& effect) {
+  effect.key = lose.key;
+  const Record* record = records_.find(lose.key);
+  if (record != nullptr && roster_.is_lost(record->holders)) {
+    end_value(*record, effect);
+    effect.event = EventKind::kLoss;
+  }
+}
+
+void ShardState::carry_out(const Roster& roster, Effect& effect) {
+  if (roster.version <= roster_.version) {
+    return;
+  }
+  effect.fenced = std::ranges::any_of(roster_.entries, [&](const Roster::Entry& entry) {
+    return roster.is_fenced(entry.incarnation);
+  });
+  roster_ = roster;
+  dedup_.close_fenced(roster_);
+}
+
+void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
+  while (!tombstones_.empty() && tombstones_.front().index <= settle.tombstones) {
+    tombstones_.pop_front();
+  }
+  if (unsettled_fence_ <= settle.fences) {
+    unsettled_fence_ = LogIndex{};
+  }
+}
+
+void ShardState::end_value(const Record& record, Effect& effect) {
+  effect.key = record.value.key;
+  effect.ended = record;
+  count_copies(record.holders, -1);
+  records_.erase(*effect.key);
+}
+
+void ShardState::count_copies(const protocol::Holders& holders, int change) {
+  for (const Incarnation holder : named(holders)) {
+    if ((copies_[holder] += change) == 0) {
+      copies_.erase(holder);
+    }
+  }
+}
+
+}  // namespace poolkv::master

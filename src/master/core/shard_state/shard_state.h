@@ -1,0 +1,95 @@
+// A shard's replicated state. Every replica applies the same commands and comes to the same state.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "master/core/membership/roster.h"
+#include "master/core/shard_state/dedup_table.h"
+#include "master/core/shard_state/record_table.h"
+#include "protocol/admin.h"
+#include "protocol/shard.h"
+
+namespace poolkv::master {
+
+// Ends a value whose holders are all fenced.
+struct Lose {
+  Digest key;
+};
+
+// Nobody can still be serving a value that ended up to `tombstones`, or serving at all under an
+// incarnation that was fenced up to `fences`.
+struct Settle {
+  LogIndex tombstones{};
+  LogIndex fences{};
+};
+
+// A log entry is a batch of these.
+using ShardCommand = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort,
+                                  protocol::Evict, Lose, Roster, Settle>;
+
+// What applying one command did, for the leader to act on.
+struct Effect {
+  std::optional<Digest> key;
+  std::optional<protocol::Record> ended;
+  bool record_changed = false;  // Its holders should be told.
+  Incarnation dismissed{};      // A holder that the record names no longer.
+  Incarnation asker{};          // Who is waiting for `decided`, if anyone.
+  protocol::Decided decided;
+  Incarnation evictor{};
+  std::optional<protocol::EventKind> event;
+  bool fenced = false;
+};
+
+struct Tombstone {
+  LogIndex index{};
+  Digest key;
+};
+
+class ShardState {
+ public:
+  Effect apply(LogIndex index, const ShardCommand& command);
+  void prefetch(const ShardCommand& command, int step) const;
+
+  const RecordTable& records() const { return records_; }
+  const Roster& roster() const { return roster_; }
+  // Keys whose old value may still be served somewhere, oldest first.
+  const std::deque<Tombstone>& tombstones() const { return tombstones_; }
+  // The latest fence, until it is settled; then zero.
+  LogIndex unsettled_fence() const { return unsettled_fence_; }
+
+  // How many records name each incarnation.
+  const ByOwner<uint64_t>& copies() const { return copies_; }
+  uint64_t under_replicated() const;
+  uint64_t events() const { return events_; }
+
+ private:
+  friend class ShardSnapshot;
+  friend class ShardRestoration;
+
+  void carry_out(const protocol::Put& put, Effect& effect);
+  void carry_out(const protocol::Delete& erase, Effect& effect);
+  void carry_out(const protocol::Adopt& adopt, Effect& effect);
+  void carry_out(const protocol::Abort& abort, Effect& effect);
+  void carry_out(const protocol::Evict& evict, Effect& effect);
+  void carry_out(const Lose& lose, Effect& effect);
+  void carry_out(const Roster& roster, Effect& effect);
+  void carry_out(const Settle& settle, Effect& effect);
+
+  // Runs `write`, which returns its outcome, unless it is decided already.
+  template <class Write>
+  void decide_once(WriteId id, const Digest& key, uint64_t floor, Effect& effect, Write write);
+  protocol::WriteOutcome save(const protocol::Put& put, Effect& effect);
+  void end_value(const protocol::Record& record, Effect& effect);
+  void count_copies(const protocol::Holders& holders, int change);
+
+  RecordTable records_;
+  Roster roster_;
+  DedupTable dedup_;
+  std::deque<Tombstone> tombstones_;
+  LogIndex unsettled_fence_{};
+  uint64_t events_ = 0;
+  ByOwner<uint64_t> copies_;
+};
+
+}  // namespace poolkv::master

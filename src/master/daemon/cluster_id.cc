@@ -1,0 +1,57 @@
+#include "master/daemon/cluster_id.h"
+
+#include "base/checksum.h"
+#include "base/codec.h"
+#include "consensus/storage/record_file.h"
+
+namespace poolkv::master {
+namespace {
+
+constexpr const char* kFileName = "origin";
+
+}  // namespace
+
+ClusterId draw_cluster_id(const protocol::Settings& settings,
+                          const std::vector<protocol::MasterInfo>& founders,
+                          const std::string& self) {
+  std::vector<std::string> names;
+  for (const protocol::MasterInfo& founder : founders) {
+    names.push_back(founder.name);
+  }
+  std::ranges::sort(names);
+  ClusterId origin{.charter = crc32c(encode(names), crc32c(encode(settings)))};
+  for (const std::string& name : names) {
+    origin.lots.push_back(name == self ? entropy() | 1 : 0);
+  }
+  return origin;
+}
+
+std::optional<ClusterId> merge(ClusterId ours, const ClusterId& theirs) {
+  if (!ours.is_known() || !theirs.is_known()) {
+    return ours.is_known() ? ours : theirs;
+  }
+  if (ours.charter != theirs.charter || ours.lots.size() != theirs.lots.size()) {
+    return std::nullopt;
+  }
+  for (size_t founder = 0; founder < ours.lots.size(); ++founder) {
+    uint64_t& lot = ours.lots[founder];
+    if (lot == 0) {
+      lot = theirs.lots[founder];
+    } else if (theirs.lots[founder] != 0 && theirs.lots[founder] != lot) {
+      return std::nullopt;
+    }
+  }
+  return ours;
+}
+
+ClusterId read_cluster_id(const std::filesystem::path& data_dir) {
+  consensus::RecordReader reader(data_dir / kFileName);
+  const auto record = reader.next(0);
+  return record ? decode<ClusterId>(*record).value_or(ClusterId{}) : ClusterId{};
+}
+
+Result<> write_cluster_id(const std::filesystem::path& data_dir, const ClusterId& origin) {
+  return consensus::replace_file(data_dir / kFileName, encode(origin));
+}
+
+}  // namespace poolkv::master

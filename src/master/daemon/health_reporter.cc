@@ -1,0 +1,143 @@
+#include "master/daemon/health_reporter.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/status.h"
+
+namespace poolkv::master {
+namespace {
+
+constexpr Duration kUpdateInterval = 250ms;
+constexpr Duration kComplaintInterval = 5s;
+
+void explain_wait(const Server& server, const consensus::NodeStatus& node) {
+  std::string names;
+  for (const MasterId master : node.awaited) {
+    names += (names.empty() ? "" : ",") + server.name_of(master);
+  }
+  if (node.replicas == 0) {
+    spdlog::warn(
+        "the disk is empty, and no other master has called; a new fleet needs --format first, and "
+        "a new master must be added with the poolkv tool");
+  } else if (!names.empty()) {
+    spdlog::warn(
+        "no quorum is left that did not restart, so recovery waits for {0}; only if that is gone "
+        "for good, restart the others with --recover-without {0}",
+        names);
+  } else {
+    spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);
+  }
+}
+
+// Only the root's leader tells, so that a sum over the masters counts each owner once.
+void count_owners(const protocol::MasterStatus& status, service::Metrics& metrics) {
+  using enum protocol::OwnerState;
+  for (const auto state : {kLive, kDraining, kSilent, kRemoved}) {
+    const auto count = std::ranges::count_if(
+        status.owners, [&](const auto& owner) { return owner.member.state == state; });
+    metrics.gauge("master_owners", "Owners in each state, if it leads the root",
+                  status.leads_root ? static_cast<double>(count) : 0,
+                  {{"state", std::string(admin::name_of(state))}});
+  }
+}
+
+}  // namespace
+
+void HealthReporter::update(Server& server, Time now) {
+  if (now < next_update_) {
+    return;
+  }
+  next_update_ = now + kUpdateInterval;
+  protocol::MasterStatus status = server.master().status(now);
+  consensus::NodeStatus node = server.node().status();
+  log_changes(server, node, status.caught_up, now);
+  const std::lock_guard lock(mutex_);
+  status_ = std::move(status);
+  node_ = std::move(node);
+}
+
+void HealthReporter::log_changes(const Server& server, const consensus::NodeStatus& node,
+                                 bool caught_up, Time now) {
+  if (caught_up && !status_.caught_up) {
+    spdlog::info("caught up in all {} groups", node.replicas);
+  }
+  if (node.counters.stalls != node_.counters.stalls) {
+    spdlog::warn("this master stood still for {} ms; is its machine short of cores or memory?",
+                 node.counters.last_stall / 1ms);
+  }
+  if (node.counters.silences != node_.counters.silences) {
+    spdlog::info("a leader went unheard for {} ms", node.counters.last_silence / 1ms);
+  }
+  if (node.counters.campaigns != node_.counters.campaigns) {
+    spdlog::info("called an election for want of a leader");
+  }
+  if (node.counters.reliefs != node_.counters.reliefs) {
+    spdlog::warn(
+        "owners wait {} ms for this master, far longer than for others, so it hands a group over; "
+        "is its machine short of cores?",
+        node.lag / 1ms);
+  }
+  if (node.leads != node_.leads) {
+    spdlog::info("leads {} groups", node.leads);
+  }
+  if (node.disk_stalled != node_.disk_stalled) {
+    spdlog::warn(node.disk_stalled ? "the disk is stalled or full, so this master gives up leading"
+                                   : "the disk works again");
+  }
+  if (caught_up) {
+    next_complaint_.reset();
+  } else if (!next_complaint_ || now >= *next_complaint_) {
+    if (next_complaint_) {
+      explain_wait(server, node);
+    }
+    next_complaint_ = now + kComplaintInterval;
+  }
+}
+
+service::Vitals HealthReporter::for_monitor(service::HttpRoutes pages) {
+  const auto is_ready = [this] {
+    const std::lock_guard lock(mutex_);
+    return status_.caught_up;
+  };
+  return {.is_ready = is_ready,
+          .collect = [this](service::Metrics& metrics) { collect(metrics); },
+          .pages = std::move(pages)};
+}
+
+void HealthReporter::collect(service::Metrics& metrics) {
+  const std::lock_guard lock(mutex_);
+  uint64_t values = 0;
+  uint64_t under_replicated = 0;
+  for (const protocol::ShardStatus& shard : status_.shards) {
+    values += shard.values;
+    under_replicated += shard.under_replicated;
+  }
+  const auto gauge = [&](const char* name, const char* help, uint64_t value) {
+    metrics.gauge(std::string("master_") + name, help, static_cast<double>(value));
+  };
+  const auto counter = [&](const char* name, const char* help, uint64_t value) {
+    metrics.counter(std::string("master_") + name + "_total", help, static_cast<double>(value));
+  };
+  gauge("values", "Values in the shards that it leads", values);
+  gauge("under_replicated", "Those of them that are short of copies", under_replicated);
+  gauge("shards", "Shards in the fleet", status_.settings.shards);
+  gauge("shards_led", "Shards that it leads, sure of its place", status_.shards.size());
+  gauge("groups", "Groups that it has a replica of", node_.replicas);
+  gauge("groups_led", "Groups that it leads", node_.leads);
+  gauge("groups_rejoining", "Groups in which it has yet to catch up", node_.rejoining);
+  gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
+  gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
+  metrics.gauge("master_lag_seconds", "How long it keeps owners waiting", in_seconds(node_.lag));
+  count_owners(status_, metrics);
+  const consensus::Counters& counters = node_.counters;
+  counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
+  counter("stalls", "Times that it was not run for 150 ms", counters.stalls);
+  counter("silences", "Times that a group's leader was that late", counters.silences);
+  counter("terms_led", "Terms that it was elected for", counters.terms_led);
+  counter("handovers", "Times that it passed a group to another master", counters.handovers);
+  counter("reliefs", "Those of them that were for its lag", counters.reliefs);
+  counter("snapshots_saved", "Snapshots written to disk", counters.snapshots_saved);
+  counter("snapshots_received", "Snapshots taken from a leader", counters.snapshots_received);
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <mutex>
+
+#include "master/daemon/server.h"
+#include "service/monitor.h"
+
+namespace poolkv::master {
+
+// What the master tells of itself, in its log and over HTTP. The monitor's thread reads a copy, so
+// it never waits for the main one.
+class HealthReporter {
+ public:
+  void update(Server& server, Time now);
+  service::Vitals for_monitor(service::HttpRoutes pages);
+
+ private:
+  void collect(service::Metrics& metrics);
+  void log_changes(const Server& server, const consensus::NodeStatus& node, bool caught_up,
+                   Time now);
+
+  Time next_update_;
+  std::optional<Time> next_complaint_;
+
+  std::mutex mutex_;
+  protocol::MasterStatus status_;
+  consensus::NodeStatus node_;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,105 @@
+#include "net/io/address.h"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+
+#include <array>
+#include <charconv>
+#include <cstddef>
+#include <cstring>
+
+namespace poolkv::net {
+namespace {
+
+const sockaddr_in& v4(const Address& address) {
+  return reinterpret_cast<const sockaddr_in&>(address.storage);
+}
+
+const sockaddr_in6& v6(const Address& address) {
+  return reinterpret_cast<const sockaddr_in6&>(address.storage);
+}
+
+bool is_v4(const Address& address) {
+  return address.storage.ss_family == AF_INET;
+}
+
+Result<Address> look_up(std::string_view text, int flags) {
+  const auto parts = split_address(text);
+  if (!parts) {
+    return parts.error();
+  }
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  const std::string port = std::to_string(parts->port);
+  if (const int error = getaddrinfo(parts->host.c_str(), port.c_str(), &hints, &found)) {
+    return Error{ErrorCode::kSystem,
+                 "cannot resolve '" + parts->host + "': " + gai_strerror(error)};
+  }
+  // Listener and dialer must pick alike when a name has both kinds of address.
+  const addrinfo* chosen = found;
+  while (chosen->ai_family != AF_INET && chosen->ai_next != nullptr) {
+    chosen = chosen->ai_next;
+  }
+  Address address{.size = chosen->ai_addrlen};
+  std::memcpy(&address.storage, chosen->ai_addr, chosen->ai_addrlen);
+  freeaddrinfo(found);
+  return address;
+}
+
+}  // namespace
+
+uint16_t Address::port() const {
+  return ntohs(is_v4(*this) ? v4(*this).sin_port : v6(*this).sin6_port);
+}
+
+Address Address::with_port(uint16_t port) const {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  Address address = *this;
+  reinterpret_cast<sockaddr_in&>(address.storage).sin_port = htons(port);
+  return address;
+}
+
+bool Address::is_loopback() const {
+  return is_v4(*this) ? ntohl(v4(*this).sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET
+                      : IN6_IS_ADDR_LOOPBACK(&v6(*this).sin6_addr);
+}
+
+bool Address::is_wildcard() const {
+  return is_v4(*this) ? v4(*this).sin_addr.s_addr == INADDR_ANY
+                      : IN6_IS_ADDR_UNSPECIFIED(&v6(*this).sin6_addr);
+}
+
+std::string Address::text() const {
+  std::array<char, NI_MAXHOST> buffer{};
+  getnameinfo(get(), size, buffer.data(), buffer.size(), nullptr, 0, NI_NUMERICHOST);
+  const std::string host = buffer.data();
+  return (is_v4(*this) ? host : "[" + host + "]") + ":" + std::to_string(port());
+}
+
+Result<HostAndPort> split_address(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
+  if (colon != std::string_view::npos && !host.empty()) {
+    const std::string_view digits = text.substr(colon + 1);
+    uint16_t port = 0;
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), port);
+    if (error == std::errc() && end == digits.end()) {
+      return HostAndPort{std::string(host), port};
+    }
+  }
+  return Error{ErrorCode::kInvalidArgument,
+               "'" + std::string(text) + "' is not an address: write HOST:PORT"};
+}
+
+Result<Address> parse_address(std::string_view text) {
+  return look_up(text, AI_NUMERICHOST);
+}
+
+Result<Address> resolve_address(std::string_view text) {
+  return look_up(text, 0);
+}
+
+}  // namespace poolkv::net

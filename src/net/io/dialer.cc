@@ -1,0 +1,74 @@
+#include "net/io/dialer.h"
+
+#include <algorithm>
+
+#include "net/io/socket.h"
+
+namespace poolkv::net {
+namespace {
+
+constexpr Duration kShortestPause = 10ms;
+constexpr Duration kLongestPause = 200ms;
+constexpr Duration kLookupPollInterval = 2ms;
+
+// An attempt that lasted this long has had its pause.
+constexpr Duration kSteadyAfter = 1s;
+
+}  // namespace
+
+Dialer::Dialer(EventLoop& loop, Handler handler)
+    : handler_(std::move(handler)),
+      random_(entropy()),
+      timer_(loop, [this] { dial_those_due(); }) {}
+
+void Dialer::set_addresses(const std::vector<std::string>& addresses) {
+  wanted_ = {addresses.begin(), addresses.end()};
+  for (const std::string& address : addresses) {
+    targets_.try_emplace(address);
+  }
+  timer_.ring_by(Clock::now());
+}
+
+bool Dialer::ended(const std::string& address, const std::string& reason) {
+  Target& target = targets_.at(address);
+  const Time now = Clock::now();
+  const Duration doubled = now - target.started > kSteadyAfter ? 0ms : 2 * target.pause;
+  target.pause = std::clamp(doubled, kShortestPause, kLongestPause);
+  // Spread out, or a whole fleet would come back to a restarted master at the same instant.
+  target.due = now + target.pause / 2 + Duration(random_.below(target.pause.count() / 2));
+  timer_.ring_by(target.due);
+  return std::exchange(target.last_reason, reason) != reason && wants(address);
+}
+
+void Dialer::dial_those_due() {
+  const Time now = Clock::now();
+  std::erase_if(targets_, [&](const auto& entry) {
+    return entry.second.due != Time::max() && !wants(entry.first);
+  });
+  for (auto& [address, target] : targets_) {
+    if (target.due <= now) {
+      dial(address, target, now);
+    }
+    timer_.ring_by(target.due);
+  }
+}
+
+void Dialer::dial(const std::string& address, Target& target, Time now) {
+  Result<Address> found = parse_address(address);
+  if (!found) {
+    // A name is looked up afresh each time, and on another thread: that may take seconds.
+    if (!target.lookup.valid()) {
+      target.lookup = std::async(std::launch::async, resolve_address, address);
+    }
+    if (target.lookup.wait_for(0s) != std::future_status::ready) {
+      target.due = now + kLookupPollInterval;
+      return;
+    }
+    found = target.lookup.get();
+  }
+  target.due = Time::max();
+  target.started = now;
+  handler_(address, found ? start_connect(*found) : found.error());
+}
+
+}  // namespace poolkv::net

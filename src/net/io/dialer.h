@@ -1,0 +1,47 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <set>
+
+#include "base/random.h"
+#include "net/io/address.h"
+#include "net/io/timer.h"
+
+namespace poolkv::net {
+
+// Keeps connecting to a set of addresses, with a short pause that grows while they fail.
+class Dialer {
+ public:
+  // Gets a socket from `start_connect`, or why there is none. Either way it must call `ended`
+  // once that attempt or connection is over.
+  using Handler = std::function<void(const std::string& address, Result<Fd> socket)>;
+
+  Dialer(EventLoop& loop, Handler handler);
+
+  void set_addresses(const std::vector<std::string>& addresses);
+  bool wants(const std::string& address) const { return wanted_.contains(address); }
+
+  // True if this is news, and not the same trouble as the last time.
+  bool ended(const std::string& address, const std::string& reason);
+
+ private:
+  struct Target {
+    Time due;  // Time::max() while the handler has it.
+    Time started;
+    Duration pause{};
+    std::string last_reason;
+    std::future<Result<Address>> lookup;
+  };
+
+  void dial_those_due();
+  void dial(const std::string& address, Target& target, Time now);
+
+  Handler handler_;
+  std::set<std::string> wanted_;
+  std::map<std::string, Target> targets_;  // Also unwanted ones, until they have ended.
+  Random random_;
+  Timer timer_;
+};
+
+}  // namespace poolkv::net

@@ -1,0 +1,126 @@
+#include "net/io/event_loop.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+#include "base/scheduling.h"
+
+namespace poolkv::net {
+namespace {
+
+constexpr int kEventsPerRound = 128;
+
+void control(int epoll, int operation, int fd, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = fd}};
+  POOLKV_CHECK(epoll_ctl(epoll, operation, fd, &event) == 0);
+}
+
+int milliseconds_until(Time deadline) {
+  if (deadline == Time::max()) {
+    return -1;
+  }
+  const Duration left = std::clamp<Duration>(deadline - Clock::now(), 0s, 1h);
+  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count());
+}
+
+}  // namespace
+
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      favoured_(epoll_create1(EPOLL_CLOEXEC)),
+      wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  POOLKV_CHECK(epoll_ && favoured_ && wake_);
+  watch(wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
+}
+
+void EventLoop::watch(int fd, uint32_t epoll_events, Handler handler) {
+  handlers_[fd] = std::make_shared<Handler>(std::move(handler));
+  control(epoll_.get(), EPOLL_CTL_ADD, fd, epoll_events);
+}
+
+void EventLoop::rewatch(int fd, uint32_t epoll_events) {
+  control(epoll_.get(), EPOLL_CTL_MOD, fd, epoll_events);
+}
+
+void EventLoop::unwatch(int fd) {
+  control(epoll_.get(), EPOLL_CTL_DEL, fd, 0);
+  epoll_ctl(favoured_.get(), EPOLL_CTL_DEL, fd, nullptr);  // Most are not in it.
+  handlers_.erase(fd);
+}
+
+void EventLoop::favour(int fd) {
+  control(favoured_.get(), EPOLL_CTL_ADD, fd, EPOLLIN);
+}
+
+void EventLoop::post(Task task) {
+  const std::lock_guard lock(mutex_);
+  posted_.push_back(std::move(task));
+  if (posted_.size() == 1) {
+    eventfd_write(wake_.get(), 1);
+  }
+}
+
+void EventLoop::stop() {
+  stopped_ = true;
+  eventfd_write(wake_.get(), 1);
+}
+
+void EventLoop::run() {
+  while (!stopped_) {
+    run_once();
+  }
+}
+
+void EventLoop::run_once(Time deadline) {
+  int count = 0;
+  const auto has_run_some = [&] { return (count = run_handlers(epoll_, 0)) > 0; };
+  if (!spin_until(has_run_some, std::min(spin_, deadline - Clock::now()))) {
+    count = run_handlers(epoll_, milliseconds_until(deadline));
+  }
+  if (count == kEventsPerRound) {
+    run_handlers(favoured_, 0);
+  }
+  if (after_round_) {
+    after_round_();
+  }
+}
+
+int EventLoop::run_handlers(const Fd& epoll, int timeout_ms) {
+  std::array<epoll_event, kEventsPerRound> events;
+  const int count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
+  for (int i = 0; i < count; ++i) {
+    if (const auto found = handlers_.find(events[i].data.fd); found != handlers_.end()) {
+      const std::shared_ptr<Handler> outlives_unwatch = found->second;
+      (*outlives_unwatch)(events[i].events);
+    }
+  }
+  return count;
+}
+
+bool EventLoop::run_until(const std::function<bool()>& done, Time deadline) {
+  while (!done()) {
+    if (stopped_ || Clock::now() >= deadline) {
+      return false;
+    }
+    run_once(deadline);
+  }
+  return true;
+}
+
+void EventLoop::run_posted() {
+  eventfd_t ignored = 0;
+  eventfd_read(wake_.get(), &ignored);
+  std::vector<Task> tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    tasks.swap(posted_);
+  }
+  for (const Task& task : tasks) {
+    task();
+  }
+}
+
+}  // namespace poolkv::net

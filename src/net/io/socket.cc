@@ -1,0 +1,123 @@
+#include "net/io/socket.h"
+
+#include <linux/pkt_sched.h>
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <netinet/ip.h>
+#include <sys/ioctl.h>
+
+#include <cerrno>
+#include <optional>
+
+namespace poolkv::net {
+namespace {
+
+std::optional<Address> source;
+
+// Accepted sockets inherit these options from their listener.
+Fd open_socket(const Address& address) {
+  Fd fd(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (fd) {
+    const int on = 1;
+    setsockopt(fd.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+    set_urgent(fd.get(), true);
+    // BBR, a common default, paces a mostly idle link's bursts as if the link were slow.
+    choose_congestion_control(fd.get(), "cubic");
+    // Also when dialling, so that a port that we were lent never keeps a listener from restarting.
+    setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  }
+  return fd;
+}
+
+bool bind_source(const Fd& fd, const Address& destination) {
+  if (!source || source->storage.ss_family != destination.storage.ss_family ||
+      source->is_loopback() != destination.is_loopback()) {
+    return true;
+  }
+  const int on = 1;
+  setsockopt(fd.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
+  return bind(fd.get(), source->get(), source->size) == 0;
+}
+
+}  // namespace
+
+Result<Fd> listen_on(const Address& address) {
+  const std::string what = "cannot listen on " + address.text();
+  Fd fd = open_socket(address);
+  if (fd && bind(fd.get(), address.get(), address.size) == 0 && listen(fd.get(), SOMAXCONN) == 0) {
+    return fd;
+  }
+  const bool in_use = errno == EADDRINUSE;
+  Error error = errno_error(what);
+  error.message += in_use ? "; stop the program that has this port, or choose another"
+                          : "; choose an address of this machine";
+  return error;
+}
+
+Result<Fd> start_connect(const Address& address) {
+  Fd fd = open_socket(address);
+  if (!fd || !bind_source(fd, address) ||
+      (connect(fd.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
+    return errno_error("cannot connect");
+  }
+  return fd;
+}
+
+Result<> connect_result(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0) {
+    errno = error;
+    return errno_error("cannot connect");
+  }
+  return {};
+}
+
+void connect_from(const Address& address) {
+  source = address.with_port(0);
+}
+
+void set_urgent(int socket, bool urgent) {
+  const int mark = urgent ? IPTOS_DSCP_AF41 : 0;
+  const int band = urgent ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT;
+  setsockopt(socket, IPPROTO_IP, IP_TOS, &mark, sizeof mark);
+  setsockopt(socket, IPPROTO_IPV6, IPV6_TCLASS, &mark, sizeof mark);
+  setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &band, sizeof band);
+}
+
+void resend_promptly(int socket) {
+  constexpr int kTcpRtoMinUs = 45;      // Not in older headers.
+  const int shortest_wait_us = 50'000;  // Just over a delayed acknowledgement's.
+  const int on = 1;
+  setsockopt(socket, IPPROTO_TCP, kTcpRtoMinUs, &shortest_wait_us, sizeof shortest_wait_us);
+  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &on, sizeof on);
+}
+
+void choose_congestion_control(int socket, std::string_view name) {
+  for (const std::string_view choice : {name, std::string_view("reno")}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, choice.data(), choice.size()) == 0) {
+      return;
+    }
+  }
+}
+
+SendProgress send_progress(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  int waiting = 0;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_bytes_acked == 0 ||
+      ioctl(socket, SIOCOUTQ, &waiting) != 0) {
+    return {};  // Some sandboxes do not count.
+  }
+  return {info.tcpi_bytes_acked, info.tcpi_bytes_acked + waiting};
+}
+
+Address local_address(int socket) {
+  Address address;
+  getsockname(socket, address.get(), &address.size);
+  return address;
+}
+
+}  // namespace poolkv::net

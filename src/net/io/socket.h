@@ -1,0 +1,41 @@
+// TCP sockets. All are non-blocking, close on exec, and send small writes without delay.
+#pragma once
+
+#include "base/system.h"
+#include "net/io/address.h"
+
+namespace poolkv::net {
+
+// Port 0 picks a free one, which `local_address` tells.
+Result<Fd> listen_on(const Address& address);
+
+// The socket turns writable once the attempt has ended, and `connect_result` says how.
+Result<Fd> start_connect(const Address& address);
+Result<> connect_result(int socket);
+
+// Makes this process's connections leave from the host of `address`, so that routes and firewalls
+// know a node by one address in both directions. Call it before any thread starts.
+void connect_from(const Address& address);
+
+// An urgent socket's packets go first in this machine's queues, and are marked (DSCP AF41) so that
+// switches can do the same. Dialled sockets start so: a lookup must not wait behind values.
+void set_urgent(int socket, bool urgent);
+
+// For a connection with few packets in flight, where TCP would notice a loss only after 200 ms, and
+// double that each time. Kernels before 6.15 only leave out the doubling.
+void resend_promptly(int socket);
+
+// Falls back on Reno, which every user may choose. Call it before the socket connects.
+void choose_congestion_control(int socket, std::string_view name);
+
+// Bytes since the connection was made.
+struct SendProgress {
+  uint64_t delivered = 0;
+  uint64_t accepted = 0;  // By the kernel, delivered or not.
+};
+
+SendProgress send_progress(int socket);
+
+Address local_address(int socket);
+
+}  // namespace poolkv::net

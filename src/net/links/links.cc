@@ -1,0 +1,224 @@
+#include "net/links/links.h"
+
+#include <spdlog/spdlog.h>
+
+namespace poolkv::net {
+namespace {
+
+// Patience is counted in ticks, so a process that was itself stopped blames nobody for it.
+constexpr Duration kTick = 250ms;
+constexpr int kTicksToConnect = 6;  // Soon after TCP's first retry. Its second is slow to come.
+constexpr int kTicksToGreet = 20;
+constexpr int kTicksOfSilence = 16;
+constexpr int kTicksToDeliver = 12;
+constexpr int kTicksForOneFrame = 120;
+
+constexpr size_t kMaxStrangers = 512;
+constexpr size_t kMaxLinks = 8192;
+constexpr Duration kReportInterval = 200ms;
+
+Error trouble(std::string what) {
+  return {ErrorCode::kSystem, std::move(what)};
+}
+
+}  // namespace
+
+void LinkEvents::on_trouble(const Peer& peer, const std::string& reason) {
+  const bool routine = peer.role == Role::kOperator;  // The tool hangs up when it is done.
+  spdlog::log(routine ? spdlog::level::debug : spdlog::level::warn, "link {} {}{}{}: {}",
+              peer.side == Side::kDialer ? "to" : "from", peer.name,
+              peer.name.empty() ? "" : " at ", peer.address, reason);
+}
+
+Links::Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events)
+    : loop_(loop),
+      greeting_(encode_greeting(self)),
+      is_master_(self.role == Role::kMaster),
+      credentials_(std::move(credentials)),
+      events_(events),
+      dialer_(loop,
+              [this](const std::string& address, Result<Fd> socket) {
+                const Peer peer{Side::kDialer, address};
+                socket ? add(std::move(*socket), peer) : report(peer, socket.error());
+              }),
+      ticker_(loop, kTick, [this] { tick(); }),
+      finisher_(loop, [this] {
+        for (const LinkId id : std::exchange(unfinished_, {})) {
+          on_events(id, EPOLLIN);
+        }
+      }) {}
+
+Links::~Links() {
+  for (const auto& [id, entry] : entries_) {
+    loop_.unwatch(entry.link->fd());
+  }
+}
+
+void Links::accept_from(Fd socket) {
+  listener_.emplace(loop_, std::move(socket),
+                    [this](Fd accepted, const Address& from) { admit(std::move(accepted), from); });
+}
+
+void Links::dial(const std::vector<std::string>& addresses) {
+  dialer_.set_addresses(addresses);
+  for (const auto& [id, entry] : entries_) {
+    if (entry.peer.side == Side::kDialer && !dialer_.wants(entry.peer.address)) {
+      close(id);
+    }
+  }
+}
+
+void Links::send(LinkId link, ByteSpan payload) {
+  if (const auto found = find(link)) {
+    found->send(payload);
+  }
+}
+
+size_t Links::backlog(LinkId link) {
+  const auto found = find(link);
+  return found ? found->backlog() : 0;
+}
+
+void Links::close(LinkId link) {
+  if (const auto found = find(link)) {
+    found->fail(trouble("closed by this side"));
+  }
+}
+
+std::shared_ptr<Link> Links::find(LinkId id) {
+  const std::shared_lock lock(mutex_);
+  const auto found = entries_.find(id);
+  return found != entries_.end() ? found->second.link : nullptr;
+}
+
+void Links::admit(Fd socket, const Address& from) {
+  const Peer peer{Side::kListener, from.text()};
+  // The oldest stranger makes way, so idle connections cannot keep a real peer out.
+  if (strangers_.size() >= kMaxStrangers) {
+    remove(*strangers_.begin(), trouble("too many connections are waiting to be admitted"));
+  }
+  if (entries_.size() >= kMaxLinks) {
+    report(peer, trouble("there are too many links"));
+    return;
+  }
+  add(std::move(socket), peer);
+  strangers_.insert(last_id_);
+}
+
+void Links::add(Fd socket, Peer peer) {
+  const LinkId id = last_id_ = successor(last_id_);
+  const auto link =
+      std::make_shared<Link>(loop_, Stream(std::move(socket), peer.side, credentials_), peer.side);
+  loop_.watch(link->fd(), EPOLLIN | EPOLLOUT,
+              [this, id](uint32_t epoll_events) { on_events(id, epoll_events); });
+  link->send(greeting_);
+  const std::lock_guard lock(mutex_);
+  entries_.emplace(id, Entry{link, std::move(peer)});
+}
+
+void Links::on_events(LinkId id, uint32_t epoll_events) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) {
+    return;
+  }
+  Entry& entry = found->second;
+  const Result<> advanced = entry.link->advance(epoll_events);
+  const Result<> delivered = deliver(id, entry);
+  if (!delivered || !advanced) {
+    remove(id, delivered ? advanced.error() : delivered.error());
+  } else if (entry.link->has_unfinished_read()) {
+    unfinished_.push_back(id);
+    finisher_.ring_by(Clock::now());
+  }
+}
+
+Result<> Links::deliver(LinkId id, Entry& entry) {
+  while (true) {
+    const auto frame = entry.link->next_frame(entry.up ? kMaxFrameBytes : kMaxGreetingBytes);
+    if (!frame) {
+      return frame.error();
+    }
+    if (!frame->has_value()) {
+      return {};
+    }
+    const ByteSpan payload = **frame;
+    entry.ticks_without_frame = 0;
+    if (!entry.up) {
+      if (auto greeted = greet(id, entry, payload); !greeted) {
+        return greeted;
+      }
+    } else if (!payload.empty() && !events_.on_frame(id, payload)) {
+      return trouble("it sent a message that makes no sense");
+    }
+  }
+}
+
+Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
+  Result<Greeting> greeting = decode_greeting(payload);
+  if (!greeting) {
+    return greeting.error();
+  }
+  const Role needed = entry.peer.side == Side::kDialer ? Role::kMaster : greeting->role;
+  if (greeting->role != needed || !entry.link->peer_may_act_as(needed)) {
+    return trouble("it does not have the fleet's " + std::string(name_of(needed)) + " credentials");
+  }
+  entry.peer.role = greeting->role;
+  entry.peer.name = std::move(greeting->name);
+  entry.up = true;
+  if (is_master_ && entry.peer.role == Role::kMaster) {
+    loop_.favour(entry.link->fd());  // A heartbeat must not wait for 600 owners to have a turn.
+  }
+  strangers_.erase(id);
+  events_.on_link_up(id, entry.peer);
+  return {};
+}
+
+void Links::tick() {
+  for (auto& [id, entry] : entries_) {
+    Link& link = *entry.link;
+    entry.silent_ticks = link.take_heard() ? 0 : entry.silent_ticks + 1;
+    ++entry.ticks_without_frame;
+    if (link.is_connecting() && entry.silent_ticks >= kTicksToConnect) {
+      link.fail(trouble("cannot connect: no answer"));
+    } else if (!entry.up && entry.ticks_without_frame >= kTicksToGreet) {
+      link.fail(trouble("it did not greet in time"));
+    } else if (entry.up && entry.silent_ticks >= kTicksOfSilence) {
+      link.fail(trouble("it has gone silent"));
+    } else if (entry.ticks_without_frame >= kTicksForOneFrame) {
+      link.fail(trouble("it sends too slowly"));
+    } else if (++entry.ticks % kTicksToDeliver == 0 && link.has_fallen_behind()) {
+      // A connection that trickles is never silent, but all that it brings is too late.
+      link.fail(trouble("it takes what it is sent too slowly"));
+    } else if (entry.up && !link.take_spoke()) {
+      link.send({});
+    }
+  }
+}
+
+void Links::remove(LinkId id, const Error& reason) {
+  const Entry entry = entries_.at(id);
+  entry.link->fail(reason);  // No other thread touches the loop for it after this.
+  loop_.unwatch(entry.link->fd());
+  strangers_.erase(id);
+  {
+    const std::lock_guard lock(mutex_);
+    entries_.erase(id);
+  }
+  report(entry.peer, reason);
+  if (entry.up) {
+    events_.on_link_down(id);
+  }
+}
+
+void Links::report(const Peer& peer, const Error& reason) {
+  if (peer.side == Side::kDialer) {
+    if (dialer_.ended(peer.address, reason.message)) {
+      events_.on_trouble(peer, reason.message);
+    }
+  } else if (const Time now = Clock::now(); now >= next_report_) {
+    next_report_ = now + kReportInterval;
+    events_.on_trouble(peer, reason.message);
+  }
+}
+
+}  // namespace poolkv::net

@@ -1,0 +1,94 @@
+// The control links of one process: authenticated, ordered frames to and from masters.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <set>
+#include <shared_mutex>
+
+#include "base/ids.h"
+#include "net/io/dialer.h"
+#include "net/io/listener.h"
+#include "net/links/greeting.h"
+#include "net/links/link.h"
+
+namespace poolkv::net {
+
+struct Peer {
+  Side side{};          // Ours.
+  std::string address;  // As it was given to `dial`, or where the connection came from.
+  Role role{};          // Proved by its certificate, if there are credentials.
+  std::string name;     // Its own word.
+};
+
+// Called on the loop's thread, and never from within a call to `Links`.
+class LinkEvents {
+ public:
+  virtual ~LinkEvents() = default;
+
+  virtual void on_link_up(LinkId link, const Peer& peer) = 0;
+  virtual bool on_frame(LinkId link, ByteSpan payload) = 0;  // False: garbage, close the link.
+  virtual void on_link_down(LinkId link) = 0;                // Once for each link that was up.
+
+  // Why a link ended or never came up, without repeats. It is logged, unless this is overridden.
+  virtual void on_trouble(const Peer& peer, const std::string& reason);
+};
+
+// Frames arrive whole and in order, or the link goes down. A link also goes down when it has been
+// silent for some seconds, or when what it is given leaves too slowly.
+class Links {
+ public:
+  Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events);
+  ~Links();
+
+  // Admits the links that come to `socket`, which is from `listen_on`.
+  void accept_from(Fd socket);
+
+  // Keeps a link to the master at each of these addresses, and to no other.
+  void dial(const std::vector<std::string>& addresses);
+
+  // Any thread may call these. They never block, and do nothing if the link is down.
+  void send(LinkId link, ByteSpan payload);  // Writes to the socket at once, if it has room.
+  size_t backlog(LinkId link);               // Bytes that the socket has had no room for.
+  void close(LinkId link);                   // A dialled link comes back, under a new id.
+
+ private:
+  struct Entry {
+    std::shared_ptr<Link> link;
+    Peer peer;
+    bool up = false;
+    uint64_t ticks = 0;
+    int silent_ticks = 0;
+    int ticks_without_frame = 0;
+  };
+
+  void admit(Fd socket, const Address& from);
+  void add(Fd socket, Peer peer);
+  void on_events(LinkId id, uint32_t epoll_events);
+  Result<> deliver(LinkId id, Entry& entry);
+  Result<> greet(LinkId id, Entry& entry, ByteSpan payload);
+  void tick();
+  void remove(LinkId id, const Error& reason);
+  void report(const Peer& peer, const Error& reason);
+  std::shared_ptr<Link> find(LinkId id);
+
+  EventLoop& loop_;
+  const Bytes greeting_;
+  const bool is_master_;
+  const Credentials credentials_;
+  LinkEvents& events_;
+
+  std::shared_mutex mutex_;  // Only the loop's thread changes `entries_`, so it reads without.
+  absl::node_hash_map<LinkId, Entry> entries_;
+  std::set<LinkId> strangers_;  // Accepted and not yet up, oldest first.
+  LinkId last_id_{};
+  Time next_report_;
+
+  std::optional<Listener> listener_;
+  Dialer dialer_;
+  Timer ticker_;
+  std::vector<LinkId> unfinished_;
+  Timer finisher_;
+};
+
+}  // namespace poolkv::net

@@ -1,0 +1,147 @@
+#include "net/tls/stream.h"
+
+#include <openssl/ssl.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "base/check.h"
+
+namespace poolkv::net {
+namespace {
+
+constexpr size_t kReadAheadBytes = 64 * kKiB;
+
+Error closed_by_peer() {
+  return {ErrorCode::kSystem, "the other side closed the connection"};
+}
+
+Result<size_t> plain_result(ssize_t moved) {
+  if (moved >= 0) {
+    return static_cast<size_t>(moved);
+  }
+  if (errno == EAGAIN || errno == EINTR) {
+    return size_t{0};
+  }
+  return errno_error("the connection broke");
+}
+
+bool would_block(int kind) {
+  return kind == SSL_ERROR_WANT_READ || kind == SSL_ERROR_WANT_WRITE;
+}
+
+std::optional<Role> role_in(const X509* certificate) {
+  std::array<char, 32> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                            name.size());
+  for (const Role role : kRoles) {
+    if (name_of(role) == name.data()) {
+      return role;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Stream::Stream(Fd socket, Side side, const Credentials& credentials)
+    : socket_(std::move(socket)), tls_(nullptr, SSL_free), authenticated_(credentials) {
+  if (!credentials) {
+    return;
+  }
+  tls_.reset(SSL_new(credentials.context()));
+  POOLKV_CHECK(tls_ && SSL_set_fd(tls_.get(), fd()) == 1);
+  if (side == Side::kDialer) {
+    SSL_set_connect_state(tls_.get());
+  } else {
+    SSL_set_accept_state(tls_.get());
+  }
+}
+
+Result<uint32_t> Stream::handshake() {
+  if (!tls_) {
+    return 0U;
+  }
+  const int result = SSL_do_handshake(tls_.get());
+  if (result == 1) {
+    // No session is ever resumed but the one that the role's secret stands for.
+    const bool shares_our_key = SSL_session_reused(tls_.get()) == 1;
+    peer_role_ = role_in(shares_our_key ? SSL_get_certificate(tls_.get())
+                                        : SSL_get0_peer_certificate(tls_.get()));
+    return 0U;
+  }
+  const int kind = SSL_get_error(tls_.get(), result);
+  if (!would_block(kind)) {
+    return tls_failure(kind);
+  }
+  return uint32_t{kind == SSL_ERROR_WANT_READ ? EPOLLIN : EPOLLOUT};
+}
+
+bool Stream::peer_may_act_as(Role role) const {
+  // A master asks the others as an operator would, for its status page.
+  return !authenticated_ || peer_role_ == role ||
+         (peer_role_ == Role::kMaster && role == Role::kOperator);
+}
+
+Result<size_t> Stream::read(MutableByteSpan into) {
+  if (!tls_) {
+    const ssize_t moved = recv(fd(), into.data(), into.size(), 0);
+    return moved == 0 ? closed_by_peer() : plain_result(moved);
+  }
+  size_t moved = 0;
+  if (SSL_read_ex(tls_.get(), into.data(), into.size(), &moved) != 1) {
+    if (const int kind = SSL_get_error(tls_.get(), 0); !would_block(kind)) {
+      return tls_failure(kind);
+    }
+  }
+  has_read_ = has_read_ || moved > 0;
+  return moved;
+}
+
+Result<size_t> Stream::write(ByteSpan bytes) {
+  if (!tls_) {
+    return plain_result(send(fd(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+  }
+  size_t total = 0;
+  while (total < bytes.size()) {
+    size_t moved = 0;
+    if (SSL_write_ex(tls_.get(), bytes.data() + total, bytes.size() - total, &moved) != 1) {
+      if (const int kind = SSL_get_error(tls_.get(), 0); !would_block(kind)) {
+        return tls_failure(kind);
+      }
+      break;
+    }
+    total += moved;
+  }
+  return total;
+}
+
+bool Stream::has_buffered_input() const {
+  return tls_ && SSL_has_pending(tls_.get()) == 1;
+}
+
+void Stream::keep_encryption() {
+  if (tls_) {
+    SSL_set_read_ahead(tls_.get(), 1);
+    // Only now, so that strangers never get the large buffer. The next read makes it.
+    SSL_set_default_read_buffer_len(tls_.get(), kReadAheadBytes);
+    SSL_free_buffers(tls_.get());
+  }
+}
+
+Error Stream::tls_failure(int kind) const {
+  if (kind != SSL_ERROR_SSL) {
+    ERR_clear_error();
+    return closed_by_peer();
+  }
+  std::string message = "TLS: " + take_openssl_error();
+  if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
+    message += std::string(" (") + X509_verify_cert_error_string(verdict) + ")";
+  }
+  return {ErrorCode::kSystem,
+          message + (has_read_ ? "; the network has damaged the connection"
+                               : "; both sides need credentials of the same fleet")};
+}
+
+}  // namespace poolkv::net

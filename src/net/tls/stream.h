@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/system.h"
+#include "net/tls/credentials.h"
+#include "net/tls/openssl.h"
+
+struct ssl_st;
+
+namespace poolkv::net {
+
+enum class Side : uint8_t { kDialer, kListener };
+
+// A connected, non-blocking socket: mutual TLS 1.3 if there are credentials, else plain TCP.
+// One thread at a time. After an error it is good for nothing.
+class Stream {
+ public:
+  Stream(Fd socket, Side side, const Credentials& credentials);
+
+  int fd() const { return socket_.get(); }
+
+  // Call until it returns zero, each time after the epoll events that it returned before. In TLS
+  // 1.3 the dialer finishes first, and learns that it was refused only from its first `read`.
+  Result<uint32_t> handshake();
+
+  // Once the handshake is over. Without credentials a peer may act in any role.
+  bool peer_may_act_as(Role role) const;
+
+  // Both return how many bytes moved: zero if the socket is not ready. The end of the stream is an
+  // error. The next `write` after a short one must begin with all the bytes that were left.
+  Result<size_t> read(MutableByteSpan into);
+  Result<size_t> write(ByteSpan bytes);
+
+  // True if `read` has taken bytes from the socket that it has not returned: epoll will not tell.
+  bool has_buffered_input() const;
+
+  // Choose one of these, at the same place in the conversation on both sides, and only once the
+  // dialer has read something and so knows that it was admitted.
+  void drop_encryption() { tls_.reset(); }  // From now on `fd` may be used directly.
+  void keep_encryption();                   // Reads ahead, which halves the system calls.
+
+ private:
+  Error tls_failure(int kind) const;
+
+  Fd socket_;
+  OpenSslPointer<ssl_st> tls_;
+  bool authenticated_;
+  bool has_read_ = false;  // So both sides have accepted each other's certificate.
+  std::optional<Role> peer_role_;
+};
+
+}  // namespace poolkv::net

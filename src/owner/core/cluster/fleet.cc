@@ -1,0 +1,148 @@
+#include "owner/core/cluster/fleet.h"
+
+#include <set>
+
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+using protocol::Member;
+using protocol::OwnerState;
+
+namespace {
+
+auto find_candidate(std::vector<Candidate>& candidates, Incarnation owner) {
+  const auto found = std::ranges::lower_bound(
+      candidates, owner, {}, [](const Candidate& candidate) { return candidate.load.incarnation; });
+  return found != candidates.end() && found->load.incarnation == owner ? &*found : nullptr;
+}
+
+}  // namespace
+
+void Fleet::send_heartbeat(const protocol::OwnerReport& report) {
+  links_.send_to_root(protocol::Heartbeat{version_, report});
+}
+
+void Fleet::on_update(const protocol::FleetUpdate& update) {
+  if (update.version < version_ || fenced_) {
+    return;
+  }
+  if (version_ == LogIndex{}) {
+    context_.settings = update.settings;
+  }
+  version_ = update.version;
+  for (const Member& member : update.changed) {
+    take_member(member);
+  }
+  if (!update.changed.empty()) {
+    list_candidates();
+  }
+  for (const protocol::OwnerLoad& load : update.loads) {
+    note_load(load);
+  }
+  follow_masters(update.masters);
+  check_own_place();
+}
+
+void Fleet::on_leading(const protocol::Leading& leading) {
+  const bool is_foreign = context_.self != Incarnation{} && leading.fleet != protocol::FleetId{} &&
+                          leading.fleet != fleet_id(context_.settings);
+  if (is_foreign && leading.group == kRootGroup && !links_.has_root() &&
+      !std::exchange(fenced_, true)) {
+    context_.host.on_fenced();
+  }
+}
+
+bool Fleet::is_leaving() const {
+  const Member* self = find(context_.self);
+  return leaving_ || (self != nullptr && self->leaving);
+}
+
+const Member* Fleet::find(Incarnation owner) const {
+  const auto found = members_.find(owner);
+  return found != members_.end() ? &found->second : nullptr;
+}
+
+bool Fleet::is_live(Incarnation owner) const {
+  const Member* member = find(owner);
+  return member != nullptr && member->state == OwnerState::kLive;
+}
+
+void Fleet::note_load(const protocol::OwnerLoad& load) {
+  if (Candidate* candidate = find_candidate(candidates_, load.incarnation)) {
+    candidate->load = load;
+  }
+}
+
+void Fleet::suspect(Incarnation owner) {
+  if (find(owner) != nullptr) {
+    suspects_[owner] = context_.now + protocol::kSilentAfter + 2 * protocol::kRenewalInterval;
+  }
+}
+
+bool Fleet::is_doubtful(Incarnation owner) const {
+  const Member* member = find(owner);
+  const auto suspected = suspects_.find(owner);
+  return member == nullptr || member->state == OwnerState::kSilent ||
+         (suspected != suspects_.end() && context_.now < suspected->second);
+}
+
+void Fleet::post(Incarnation to, const protocol::PeerNote& note) {
+  if (const Member* member = find(to)) {
+    context_.transport.post({to, member->identity.address}, encode(note));
+  }
+}
+
+void Fleet::take_member(const Member& member) {
+  const Incarnation previous = std::exchange(latest_[member.identity.name], member.incarnation);
+  members_.erase(previous);
+  suspects_.erase(previous);
+  if (member.state != OwnerState::kRemoved) {
+    members_[member.incarnation] = member;
+  }
+}
+
+void Fleet::list_candidates() {
+  std::vector<Candidate> before = std::exchange(candidates_, {});
+  std::set<std::string_view> machines;
+  for (const auto& [incarnation, member] : members_) {
+    if (member.state != OwnerState::kLive) {
+      continue;
+    }
+    const Candidate* known = find_candidate(before, incarnation);
+    candidates_.push_back({known != nullptr ? known->load : protocol::OwnerLoad{incarnation},
+                           member.identity.pool_bytes});
+    machines.insert(member.identity.machine);
+  }
+  live_machines_ = machines.size();
+}
+
+void Fleet::follow_masters(const std::vector<protocol::MasterInfo>& masters) {
+  if (std::ranges::equal(masters, master_addresses_, {}, &protocol::MasterInfo::address)) {
+    return;
+  }
+  master_addresses_.clear();
+  for (const protocol::MasterInfo& master : masters) {
+    master_addresses_.push_back(master.address);
+  }
+  context_.host.set_masters(master_addresses_);
+}
+
+void Fleet::check_own_place() {
+  const Incarnation latest = latest_[context_.identity.name];
+  const Member* member = find(latest);
+  const bool is_this_run = member != nullptr && member->identity.nonce == context_.identity.nonce;
+  if (context_.self != Incarnation{}) {
+    fenced_ = !is_this_run;
+    if (fenced_) {
+      context_.host.on_fenced();
+    }
+  } else if (is_this_run) {
+    context_.self = latest;
+    context_.host.on_registered(latest, context_.settings);
+  } else {
+    links_.send_to_root(protocol::Register{context_.identity, latest});
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "owner/core/cluster/master_links.h"
+#include "owner/core/context.h"
+#include "owner/space/placer.h"
+#include "protocol/peer.h"
+
+namespace poolkv::owner {
+
+// This owner's place in the fleet, and what it knows of the other owners.
+class Fleet {
+ public:
+  Fleet(Context& context, MasterLinks& links) : context_(context), links_(links) {}
+
+  void send_heartbeat(const protocol::OwnerReport& report);
+  // Registers this owner if it has not yet, and notices if it has been fenced.
+  void on_update(const protocol::FleetUpdate& update);
+
+  // Notices if the masters have founded another fleet in place of this one.
+  void on_leading(const protocol::Leading& leading);
+
+  void leave() { leaving_ = true; }
+  bool is_leaving() const;
+
+  // Null if it is fenced, or not known yet.
+  const protocol::Member* find(Incarnation owner) const;
+  bool is_live(Incarnation owner) const;
+  size_t live_machines() const { return live_machines_; }
+  // The live owners, for placement.
+  std::span<const Candidate> candidates() const { return candidates_; }
+  void note_load(const protocol::OwnerLoad& load);
+
+  // An owner that has just failed to answer is tried last, well before the root calls it silent.
+  void suspect(Incarnation owner);
+  void trust(Incarnation owner) { suspects_.erase(owner); }
+  bool is_doubtful(Incarnation owner) const;
+
+  void post(Incarnation to, const protocol::PeerNote& note);
+
+ private:
+  void take_member(const protocol::Member& member);
+  void list_candidates();
+  void follow_masters(const std::vector<protocol::MasterInfo>& masters);
+  void check_own_place();
+
+  Context& context_;
+  MasterLinks& links_;
+  LogIndex version_{};
+  bool leaving_ = false;
+  bool fenced_ = false;
+  std::vector<std::string> master_addresses_;
+
+  absl::btree_map<Incarnation, protocol::Member> members_;
+  absl::flat_hash_map<std::string, Incarnation> latest_;  // By name, removed ones too.
+  std::vector<Candidate> candidates_;                     // In order of incarnation.
+  size_t live_machines_ = 0;
+  absl::flat_hash_map<Incarnation, Time> suspects_;
+};
+
+}  // namespace poolkv::owner

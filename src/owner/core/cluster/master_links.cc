@@ -1,0 +1,159 @@
+#include "owner/core/cluster/master_links.h"
+
+#include "protocol/timing.h"
+
+namespace poolkv::owner {
+
+using protocol::ShardRequest;
+
+void MasterLinks::on_link_up(LinkId link) {
+  outbox_.open(link);
+  links_.try_emplace(link);
+  outbox_.send(link, protocol::Hello{});
+}
+
+void MasterLinks::on_link_down(LinkId link) {
+  outbox_.close(link);
+  links_.erase(link);
+  // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
+  for (size_t id = 0; id < groups_.size(); ++id) {
+    if (groups_[id].link == link) {
+      groups_[id].link = LinkId{};
+      hooks_.cut_off(static_cast<GroupId>(id));
+    }
+  }
+}
+
+void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
+  if (state_.self != Incarnation{} && leading.fleet != fleet_id(state_.settings)) {
+    return;
+  }
+  groups_.resize(std::max<size_t>(groups_.size(), raw(leading.group) + 1));
+  Group& group = groups_[raw(leading.group)];
+  if (leading.term < group.term || (leading.term == group.term && link == group.link)) {
+    return;
+  }
+  group.term = leading.term;
+  group.link = link;
+  if (leading.group != kRootGroup) {
+    start_epoch(leading.group);
+    renew_lease(leading.group);
+  }
+}
+
+bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) const {
+  const Group& shard = group(reply.shard);
+  return reply.shard != kRootGroup && raw(reply.shard) <= state_.settings.shards &&
+         state_.self != Incarnation{} && link == shard.link && reply.epoch == shard.epoch;
+}
+
+void MasterLinks::on_renewed(GroupId shard, Time sent) {
+  Group& group = groups_[raw(shard)];
+  const bool was_serving = can_ask(shard);
+  group.deadline = std::max(group.deadline, std::min(sent, state_.now) + protocol::kServingLease);
+  hooks_.show_lease(shard, group.epoch, group.deadline);
+  if (LinkPace& pace = links_.at(group.link); pace.on_round_trip(sent, state_.now)) {
+    outbox_.set_gap(group.link, pace.gap());
+    outbox_.send_lazily(group.link, protocol::Pace{pace.delay()});
+  }
+  if (!was_serving && can_ask(shard)) {
+    hooks_.serving(shard);
+  }
+}
+
+void MasterLinks::on_lapsed(GroupId shard) {
+  const bool had_lease = group(shard).deadline != Time{};
+  start_epoch(shard);
+  // A leader that refuses one epoch after another is asked again by `renew`, not at once.
+  if (had_lease) {
+    renew_lease(shard);
+  }
+}
+
+void MasterLinks::confirm_revocation(GroupId shard) {
+  Group& group = groups_[raw(shard)];
+  ++group.revocations;
+  if (!std::exchange(group.owes_confirmation, true)) {
+    owing_.push_back(shard);
+  }
+}
+
+void MasterLinks::confirm_now(GroupId shard) {
+  send_now(shard, protocol::Confirm{group(shard).revocations});
+}
+
+bool MasterLinks::has_every_lease(Time now) const {
+  for (size_t shard = 1; shard <= state_.settings.shards; ++shard) {
+    if (!has_lease(static_cast<GroupId>(shard), now)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool MasterLinks::can_ask(GroupId shard) const {
+  return group(shard).link != LinkId{} && has_lease(shard, state_.now);
+}
+
+void MasterLinks::send(GroupId shard, const Request& request) {
+  outbox_.send_paced(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_now(GroupId shard, const Request& request) {
+  outbox_.send(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_lazily(GroupId shard, const Request& request) {
+  outbox_.send_lazily(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
+}
+
+void MasterLinks::send_to_root(const protocol::ToMaster& message) {
+  outbox_.send(group(kRootGroup).link, message);
+}
+
+void MasterLinks::renew(bool all) {
+  if (all && (!has_root() || !has_every_lease(state_.now))) {
+    for (const auto& [link, pace] : links_) {
+      outbox_.send(link, protocol::Hello{});
+    }
+  }
+  for (size_t id = 1; id < groups_.size(); ++id) {
+    if (all || state_.now >= groups_[id].deadline) {
+      renew_lease(static_cast<GroupId>(id));
+    }
+  }
+}
+
+void MasterLinks::flush() {
+  for (const GroupId shard : owing_) {
+    Group& group = groups_[raw(shard)];
+    group.owes_confirmation = false;
+    send_lazily(shard, protocol::Confirm{group.revocations});
+  }
+  owing_.clear();
+  outbox_.flush(state_.now, hooks_.transmit);
+}
+
+const MasterLinks::Group& MasterLinks::group(GroupId id) const {
+  static constexpr Group kUnheardOf;
+  return raw(id) < groups_.size() ? groups_[raw(id)] : kUnheardOf;
+}
+
+void MasterLinks::start_epoch(GroupId shard) {
+  Group& group = groups_[raw(shard)];
+  group.epoch = successor(group.epoch);
+  group.revocations = 0;
+  // Before the leader hears of the new epoch, since it takes that as proof that the old is void.
+  if (std::exchange(group.deadline, Time{}) != Time{}) {
+    hooks_.show_lease(shard, group.epoch, group.deadline);
+  }
+  hooks_.cut_off(shard);
+}
+
+void MasterLinks::renew_lease(GroupId shard) {
+  if (state_.self != Incarnation{}) {
+    send_now(shard, protocol::Renew{group(shard).term, state_.now});
+  }
+}
+
+}  // namespace poolkv::owner

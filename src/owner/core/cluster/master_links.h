@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "owner/core/cluster/link_pace.h"
+#include "owner/core/local_state.h"
+#include "protocol/control.h"
+#include "protocol/outbox.h"
+
+namespace poolkv::owner {
+
+// Who leads each group, and this owner's serving lease on each shard.
+class MasterLinks {
+ public:
+  using Request = decltype(protocol::ShardRequest::body);
+
+  struct Hooks {
+    std::function<void(LinkId, ByteSpan batch)> transmit;
+    // Workers must see this before anything more is transmitted.
+    std::function<void(GroupId, Epoch, Time deadline)> show_lease;
+    // What was asked of the shard will not be answered. May come twice in a row.
+    std::function<void(GroupId)> cut_off;
+    // The shard can be asked again.
+    std::function<void(GroupId)> serving;
+  };
+
+  MasterLinks(const LocalState& state, Hooks hooks) : state_(state), hooks_(std::move(hooks)) {}
+
+  void on_link_up(LinkId link);
+  void on_link_down(LinkId link);
+  void on_leading(LinkId link, const protocol::Leading& leading);
+  // False if the reply is from an older epoch, and so void.
+  bool is_current(LinkId link, const protocol::ShardReply& reply) const;
+  void on_renewed(GroupId shard, Time sent);
+  void on_lapsed(GroupId shard);
+  // Call it once the value is unpublished.
+  void confirm_revocation(GroupId shard);
+  void confirm_now(GroupId shard);
+
+  Epoch epoch(GroupId shard) const { return group(shard).epoch; }
+  bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
+  bool has_root() const { return group(kRootGroup).link != LinkId{}; }
+  bool has_every_lease(Time now) const;
+  bool can_ask(GroupId shard) const;
+
+  void send(GroupId shard, const Request& request);
+  void send_lazily(GroupId shard, const Request& request);
+  void send_to_root(const protocol::ToMaster& message);
+
+  // Renews every lease if `all`, and otherwise those that have lapsed.
+  void renew(bool all);
+  void flush();
+  // When something that `flush` has held back is due.
+  Time next_flush() const { return outbox_.next_due(); }
+
+ private:
+  struct Group {
+    Term term{};
+    LinkId link{};
+    Epoch epoch{};
+    Time deadline;
+    uint64_t revocations = 0;  // In this epoch.
+    bool owes_confirmation = false;
+  };
+
+  const Group& group(GroupId id) const;
+  void start_epoch(GroupId shard);
+  void renew_lease(GroupId shard);
+  void send_now(GroupId shard, const Request& request);
+
+  const LocalState& state_;
+  Hooks hooks_;
+  protocol::Outbox<protocol::ToMaster> outbox_;
+  std::map<LinkId, LinkPace> links_;
+  std::vector<Group> groups_;
+  std::vector<GroupId> owing_;
+};
+
+}  // namespace poolkv::owner

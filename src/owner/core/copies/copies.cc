@@ -1,0 +1,277 @@
+#include "owner/core/copies/copies.h"
+
+#include "base/check.h"
+#include "base/sabotage.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+Tenure tenure_of(const Copy& copy) {
+  if (copy.ended || copy.evicting) {
+    return Tenure::kLeaving;
+  }
+  if (copy.role == Role::kSaved) {
+    return copy.pinned ? Tenure::kPinned : Tenure::kSaved;
+  }
+  return copy.role == Role::kPending ? Tenure::kPending : Tenure::kCached;
+}
+
+template <class Key>
+void erase_if_names(absl::flat_hash_map<Key, SlotId>& index, const Key& key, SlotId slot) {
+  const auto found = index.find(key);
+  if (found != index.end() && found->second == slot) {
+    index.erase(found);
+  }
+}
+
+}  // namespace
+
+Copies::Copies(Context& context, MasterLinks& links)
+    : context_(context), links_(links), space_(context.identity.pool_bytes, *this) {}
+
+const Copy* Copies::peek(WriteId value) const {
+  const auto found = by_value_.find(value);
+  return found != by_value_.end() ? &copies_[raw(found->second)] : nullptr;
+}
+
+Hold Copies::at(SlotId slot) {
+  if (raw(slot) >= copies_.size() || !copies_[raw(slot)].in_use) {
+    return {};
+  }
+  return {copies_[raw(slot)], review_};
+}
+
+Hold Copies::find(WriteId value) {
+  const auto found = by_value_.find(value);
+  return found != by_value_.end() ? at(found->second) : Hold{};
+}
+
+Hold Copies::find_or_add(const protocol::Value& value) {
+  Hold copy = find(value.id);
+  if (!copy && (copy = add())) {
+    copy->value = value;
+    by_value_[value.id] = copy->slot;
+  }
+  return copy;
+}
+
+Hold Copies::add_reservation(uint32_t size) {
+  Hold copy = add();
+  if (copy) {
+    copy->value.size = size;
+    copy->role = Role::kPending;
+  }
+  return copy;
+}
+
+Hold Copies::granted(const Digest& key) {
+  const auto found = by_key_.find(key);
+  if (found == by_key_.end() || !links_.has_lease(context_.shard_of(key), context_.now)) {
+    return {};
+  }
+  Hold copy = at(found->second);
+  return has_current_grant(*copy) || !enforced(Safeguard::kVoidOldEpochs) ? copy : Hold{};
+}
+
+bool Copies::has_current_grant(const Copy& copy) const {
+  return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key));
+}
+
+bool Copies::allocate(Copy& copy) {
+  // A cached copy that is dropped now would take the news of its hits with it.
+  if (std::exchange(allocated_at_, context_.now) != context_.now) {
+    collect_hits();
+  }
+  copy.tenure = copy.role == Role::kCached ? Tenure::kCached : Tenure::kPending;
+  copy.extent = space_.allocate(copy.slot, copy.value.size, copy.tenure, context_.now);
+  refresh(copy);
+  return copy.extent.has_value();
+}
+
+void Copies::seal(Copy& copy, const protocol::Value& value) {
+  copy.value = value;
+  copy.whole = true;
+  by_value_[value.id] = copy.slot;
+}
+
+void Copies::refresh(Copy& copy) {
+  if (!copy.extent) {
+    return;
+  }
+  if (const Tenure tenure = tenure_of(copy); tenure != copy.tenure) {
+    copy.tenure = tenure;
+    space_.set_tenure(copy.slot, tenure, context_.now);
+  }
+  if (copy.whole && !copy.published && has_current_grant(copy)) {
+    copy.published = true;
+    context_.shared_index.publish({copy.value.key, copy.slot, *copy.extent, copy.grant});
+  }
+}
+
+void Copies::apply_record(Copy& copy, const protocol::Record& record, bool granted) {
+  copy.holders = record.holders;
+  copy.pinned = record.pinned;
+  if (protocol::names(record.holders, context_.self) && copy.whole) {
+    if (std::exchange(copy.role, Role::kSaved) != Role::kSaved) {
+      space_.describe(copy.slot, copy.position, record.past_uses);
+    }
+  } else if (copy.role == Role::kSaved) {
+    copy.role = Role::kCached;
+  }
+  copy.evicting = copy.evicting && copy.role == Role::kSaved && !copy.pinned;
+
+  if (granted && !has_current_grant(copy)) {
+    const Digest& key = copy.value.key;
+    if (const auto before = by_key_.find(key);
+        before != by_key_.end() && before->second != copy.slot) {
+      end(*at(before->second));  // Its revocation went to an earlier epoch.
+    }
+    unpublish(copy);
+    by_key_[key] = copy.slot;
+    copy.grant = links_.epoch(context_.shard_of(key));
+  }
+  refresh(copy);
+}
+
+void Copies::end(Copy& copy) {
+  unlist(copy);
+  copy.ended = true;
+  copy.evicting = false;
+  refresh(copy);
+}
+
+bool Copies::relocate(Copy& copy, Extent to) {
+  unpublish(copy);
+  const bool is_free_to_move = copy.holds == 1 && !is_leased(copy.slot);
+  if (is_free_to_move) {
+    copy.extent = to;
+  }
+  refresh(copy);
+  return is_free_to_move;
+}
+
+void Copies::note_read(Copy& copy, bool tell_holders) {
+  if (copy.extent && !copy.ended) {
+    space_.touch(copy.slot, context_.now);
+  }
+  if (tell_holders && context_.now >= copy.quiet_until && has_current_grant(copy)) {
+    copy.quiet_until = context_.now + space_.touch_interval();
+    links_.send_lazily(context_.shard_of(copy.value.key), protocol::Touch{copy.value.key});
+  }
+}
+
+void Copies::collect_hits() {
+  hits_.clear();
+  context_.shared_index.collect_hits(hits_);
+  for (const SlotId slot : hits_) {
+    if (const Hold copy = at(slot); copy && copy->published) {
+      ++context_.counters.local_hits;
+      note_read(*copy, true);
+    }
+  }
+}
+
+void Copies::sweep() {
+  for (const SlotId slot : review_) {
+    Copy& copy = copies_[raw(slot)];
+    copy.in_review = false;
+    if (!copy.in_use || copy.holds > 0 || (copy.whole && !copy.ended)) {
+      continue;
+    }
+    give_up_grant(copy);
+    end(copy);
+    if (copy.extent && is_leased(slot)) {
+      copy.in_review = true;
+      leased_.push_back(slot);
+      continue;
+    }
+    if (copy.extent) {
+      space_.release(slot);
+    }
+    recycle(copy);
+  }
+  review_.clear();
+}
+
+void Copies::sweep_leased() {
+  review_.insert(review_.end(), leased_.begin(), leased_.end());
+  leased_.clear();
+  sweep();
+}
+
+std::vector<protocol::Forget> Copies::take_forgotten() {
+  // A key may have been granted again in the meantime.
+  std::erase_if(forgotten_, [&](const auto& forget) { return by_key_.contains(forget.key); });
+  return std::exchange(forgotten_, {});
+}
+
+bool Copies::is_busy(SlotId slot) const {
+  const Copy& copy = copies_[raw(slot)];
+  // While one shard fails over, eviction goes on in the others.
+  const bool cannot_evict =
+      copy.tenure == Tenure::kSaved && !links_.can_ask(context_.shard_of(copy.value.key));
+  return copy.holds > 0 || cannot_evict || is_leased(slot);
+}
+
+bool Copies::try_drop(SlotId slot) {
+  Copy& copy = copies_[raw(slot)];
+  if (is_busy(slot)) {
+    return false;
+  }
+  POOLKV_CHECK(copy.role == Role::kCached);
+  // Only a look after unpublishing can be trusted: a worker may have just taken a lease.
+  unpublish(copy);
+  if (is_leased(slot)) {
+    refresh(copy);
+    return false;
+  }
+  give_up_grant(copy);
+  unlist(copy);
+  recycle(copy);
+  return true;
+}
+
+Hold Copies::add() {
+  if (free_slots_.empty()) {
+    if (copies_.size() == pool::slot_limit(context_.identity.pool_bytes)) {
+      return {};
+    }
+    free_slots_.push_back(static_cast<SlotId>(copies_.size()));
+    copies_.push_back({.slot = free_slots_.back()});
+  }
+  Copy& copy = copies_[raw(free_slots_.back())];
+  free_slots_.pop_back();
+  copy.in_use = true;
+  return {copy, review_};
+}
+
+bool Copies::is_leased(SlotId slot) const {
+  return context_.shared_index.is_leased(slot) && enforced(Safeguard::kHonourReadLeases);
+}
+
+void Copies::unpublish(Copy& copy) {
+  if (std::exchange(copy.published, false)) {
+    context_.shared_index.unpublish(copy.value.key);
+  }
+}
+
+void Copies::unlist(Copy& copy) {
+  unpublish(copy);
+  copy.grant = Epoch{};
+  erase_if_names(by_key_, copy.value.key, copy.slot);
+  erase_if_names(by_value_, copy.value.id, copy.slot);
+}
+
+void Copies::give_up_grant(const Copy& copy) {
+  if (has_current_grant(copy)) {
+    forgotten_.push_back({copy.value.key, copy.value.id});
+  }
+}
+
+void Copies::recycle(Copy& copy) {
+  free_slots_.push_back(copy.slot);
+  copy = {.slot = copy.slot, .in_review = copy.in_review};
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "owner/core/cluster/master_links.h"
+#include "owner/core/context.h"
+#include "owner/core/copies/copy.h"
+
+namespace poolkv::owner {
+
+// Every copy on this owner. It keeps the shared index and the allocator in step with them, and is
+// the only code that frees bytes.
+class Copies : private Tenants {
+ public:
+  Copies(Context& context, MasterLinks& links);
+
+  Space& space() { return space_; }
+  const Space& space() const { return space_; }
+  size_t slot_count() const { return copies_.size(); }
+  size_t size() const { return copies_.size() - free_slots_.size(); }
+  // For inspection only. Null if there is no such copy.
+  const Copy* peek(WriteId value) const;
+  const std::deque<Copy>& by_slot() const { return copies_; }
+
+  // Each of these gives an empty Hold if there is no such copy, or no slot for a new one.
+  Hold at(SlotId slot);
+  Hold find(WriteId value);
+  Hold find_or_add(const protocol::Value& value);
+  Hold add_reservation(uint32_t size);
+  // The key's copy, whole or on its way, if it may be served now.
+  Hold granted(const Digest& key);
+
+  bool has_current_grant(const Copy& copy) const;
+  [[nodiscard]] bool allocate(Copy& copy);
+  // A filled reservation becomes a value.
+  void seal(Copy& copy, const protocol::Value& value);
+  // Call it after changing a copy's role, `whole` or `evicting`.
+  void refresh(Copy& copy);
+  // Takes in what the shard's leader has just said of the copy's value.
+  void apply_record(Copy& copy, const protocol::Record& record, bool granted);
+  void end(Copy& copy);
+  // Switches to the bytes at `to`, unless someone besides the caller is using the old ones.
+  [[nodiscard]] bool relocate(Copy& copy, Extent to);
+
+  // Counts a read for eviction. With `tell_holders`, on the value's other holders too.
+  void note_read(Copy& copy, bool tell_holders);
+  // Passes the workers' local hits on to Space, and to the values' other holders.
+  void collect_hits();
+
+  // Frees what nobody needs any more.
+  void sweep();
+  // Tries again to free the copies that workers' leases kept.
+  void sweep_leased();
+  // The grants that can be given up since the last call.
+  std::vector<protocol::Forget> take_forgotten();
+
+ private:
+  bool is_busy(SlotId slot) const override;
+  bool is_leased(SlotId slot) const override;
+  bool try_drop(SlotId slot) override;
+
+  Hold add();
+  void unpublish(Copy& copy);
+  void unlist(Copy& copy);
+  void give_up_grant(const Copy& copy);
+  void recycle(Copy& copy);
+
+  Context& context_;
+  MasterLinks& links_;
+  Space space_;
+
+  std::deque<Copy> copies_;  // By slot.
+  std::vector<SlotId> free_slots_;
+  absl::flat_hash_map<WriteId, SlotId> by_value_;
+  absl::flat_hash_map<Digest, SlotId> by_key_;  // The copy that was last granted.
+
+  std::vector<SlotId> review_;
+  std::vector<SlotId> leased_;
+  std::vector<SlotId> hits_;
+  Time allocated_at_;
+  std::vector<protocol::Forget> forgotten_;
+};
+
+}  // namespace poolkv::owner

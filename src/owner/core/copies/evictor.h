@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "owner/core/copies/copies.h"
+
+namespace poolkv::owner {
+
+// Makes room ahead of need, as Space advises: asks shards to evict values, and moves blocks.
+class Evictor {
+ public:
+  Evictor(Context& context, MasterLinks& links, Copies& copies)
+      : context_(context), links_(links), copies_(copies) {}
+
+  void poll();
+
+  void on_moved(const Move& move);
+  // The value has ended, or is no longer saved here.
+  void on_gone(WriteId value);
+  void on_spared(WriteId value);
+  // The evictions asked of this shard may be lost, so room must be found elsewhere.
+  void on_cut_off(GroupId shard);
+
+ private:
+  Context& context_;
+  MasterLinks& links_;
+  Copies& copies_;
+  std::set<WriteId> asked_;
+  // An eviction rides with other traffic, unless its room is wanted before it is done.
+  std::map<WriteId, GroupId> unhurried_;
+  Hold moving_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "owner/space/space.h"
+#include "pool/shared_index_writer.h"
+#include "protocol/worker.h"
+#include "transfer/transport.h"
+
+namespace poolkv::owner {
+
+// The rest of what the owner's core asks of its process. No call blocks or calls the core back.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  // A batch of protocol::ToMaster. It arrives in order, or the link goes down.
+  virtual void send_to_master(LinkId link, ByteSpan batch) = 0;
+  // Keep a link to each of these, in place of the addresses that the owner was started with.
+  virtual void set_masters(const std::vector<std::string>& addresses) = 0;
+
+  virtual void reply(WorkerId worker, const protocol::WorkerReply& reply) = 0;
+
+  // Copies the bytes, then calls Owner::on_moved.
+  virtual void start_move(const Move& move) = 0;
+
+  // Once, before anything is published. Workers and peers may be let in from now on.
+  virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;
+  // A successor has registered, an operator has removed this owner, or the masters have been
+  // formatted anew. The process should end.
+  virtual void on_fenced() = 0;
+};
+
+// Everything outside the core. The daemon gives it the real ones, and the simulator its own.
+struct Environment {
+  Host& host;
+  pool::SharedIndexWriter& shared_index;
+  transfer::Transport& transport;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,114 @@
+#include "owner/core/read/fetcher.h"
+
+namespace poolkv::owner {
+
+using transfer::Peer;
+using transfer::PullResult;
+using transfer::Urgency;
+
+namespace {
+
+constexpr Duration kLongestWaitForRoom = 2s;
+
+}  // namespace
+
+void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
+  Fetch* fetch = join(copy, urgency, std::move(done));
+  if (fetch == nullptr) {
+    return;
+  }
+  fetch->attempts = plan(*copy);
+  if (fetch->attempts.are_over()) {
+    finish(copy->slot, FetchResult::kNoSource);
+  } else {
+    find_room(copy->slot);
+  }
+}
+
+void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
+  if (Fetch* fetch = join(copy, Urgency::kSave, std::move(done))) {
+    fetch->attempts.add(std::move(source), /*is_relay=*/false);
+    find_room(copy->slot);
+  }
+}
+
+void Fetcher::on_pulled(transfer::PullId id, PullResult result) {
+  const SlotId slot = pulls_.extract(id).mapped();
+  Fetch& fetch = fetches_.at(slot);
+  const Incarnation source = fetch.attempts.source().incarnation;
+  if (result == PullResult::kComplete) {
+    fleet_.trust(source);
+    fetch.copy->whole = true;
+    copies_.refresh(*fetch.copy);
+    finish(slot, FetchResult::kWhole);
+    return;
+  }
+  if (result == PullResult::kUnreachable) {
+    fleet_.suspect(source);
+    fetch.attempts.on_silence();
+  } else {
+    fetch.attempts.on_refusal();
+  }
+  pull_next(fetch);
+}
+
+Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done) {
+  if (copy->whole) {
+    done(FetchResult::kWhole);
+    return nullptr;
+  }
+  const auto [entry, is_new] = fetches_.try_emplace(copy->slot, Fetch{copy, urgency});
+  entry->second.waiters.push_back(std::move(done));
+  return is_new ? &entry->second : nullptr;
+}
+
+Attempts Fetcher::plan(const Copy& copy) const {
+  Attempts attempts;
+  const auto add = [&](std::span<const Incarnation> owners, bool are_named) {
+    for (const bool doubtful : {false, true}) {
+      for (const Incarnation owner : owners) {
+        const protocol::Member* member = fleet_.find(owner);
+        if (member != nullptr && owner != context_.self && fleet_.is_doubtful(owner) == doubtful &&
+            !(are_named && member->state == protocol::OwnerState::kSilent)) {
+          attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner));
+        }
+      }
+    }
+  };
+  add(copy.sources, /*are_named=*/true);
+  add(protocol::named(copy.holders), /*are_named=*/false);
+  return attempts;
+}
+
+void Fetcher::find_room(SlotId slot) {
+  allocations_.enter(fetches_.at(slot).copy, context_.now + kLongestWaitForRoom,
+                     [this, slot](bool has_room) {
+                       if (has_room) {
+                         pull_next(fetches_.at(slot));
+                       } else {
+                         finish(slot, FetchResult::kNoRoom);
+                       }
+                     });
+}
+
+void Fetcher::pull_next(Fetch& fetch) {
+  const Copy& copy = *fetch.copy;
+  if (fetch.attempts.are_over() || copy.ended) {
+    finish(copy.slot, FetchResult::kNoSource);
+    return;
+  }
+  last_pull_ = successor(last_pull_);
+  pulls_[last_pull_] = copy.slot;
+  context_.transport.pull({last_pull_, fetch.attempts.source(), copy.value, *copy.extent,
+                           fetch.urgency, fetch.attempts.patience(),
+                           fetch.attempts.patience_once_heard()});
+}
+
+void Fetcher::finish(SlotId slot, FetchResult result) {
+  const auto fetch = fetches_.extract(slot);
+  for (const Done& done : fetch.mapped().waiters) {
+    done(result);
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include "owner/core/cluster/fleet.h"
+#include "owner/core/copies/allocation_queue.h"
+#include "owner/core/read/attempts.h"
+
+namespace poolkv::owner {
+
+enum class FetchResult : uint8_t { kWhole, kNoRoom, kNoSource };
+
+// Brings a copy's bytes here, once however many want them, from the first source that delivers.
+class Fetcher {
+ public:
+  using Done = std::function<void(FetchResult)>;
+
+  Fetcher(Context& context, Fleet& fleet, Copies& copies, AllocationQueue& room)
+      : context_(context), fleet_(fleet), copies_(copies), allocations_(room) {}
+
+  // From the copy's `sources`, or failing that its holders. May call `done` at once.
+  void fetch(const Hold& copy, transfer::Urgency urgency, Done done);
+  // From this peer alone, which the fleet may not have heard of yet.
+  void fetch_from(const Hold& copy, transfer::Peer source, Done done);
+
+  void on_pulled(transfer::PullId id, transfer::PullResult result);
+
+ private:
+  struct Fetch {
+    Hold copy;
+    transfer::Urgency urgency{};
+    Attempts attempts;
+    std::vector<Done> waiters;
+  };
+
+  // Null if a fetch was under way already, or none is needed.
+  Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done);
+  Attempts plan(const Copy& copy) const;
+  void find_room(SlotId slot);
+  void pull_next(Fetch& fetch);
+  void finish(SlotId slot, FetchResult result);
+
+  Context& context_;
+  Fleet& fleet_;
+  Copies& copies_;
+  AllocationQueue& allocations_;
+  absl::node_hash_map<SlotId, Fetch> fetches_;
+  absl::flat_hash_map<transfer::PullId, SlotId> pulls_;
+  transfer::PullId last_pull_{};
+};
+
+}  // namespace poolkv::owner

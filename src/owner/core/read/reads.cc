@@ -1,0 +1,230 @@
+#include "owner/core/read/reads.h"
+
+namespace poolkv::owner {
+
+using protocol::ReadMode;
+using protocol::ReadStatus;
+
+namespace {
+
+constexpr uint64_t kSmallReadBytes = 2 * kMiB;
+constexpr Duration kRetryPause = 20ms;
+// A restore can use a shorter prefix, while a get has nothing to show without its one value.
+constexpr Duration kPrefixGivesUpAfter = 50ms;
+constexpr Duration kGetGivesUpAfter = 2s;
+
+ReadStatus presence(const Answer& answer) {
+  if (answer.found == nullptr) {
+    return answer.is_refused ? ReadStatus::kOverloaded : ReadStatus::kMissing;
+  }
+  return answer.found->degraded ? ReadStatus::kDegraded : ReadStatus::kPresent;
+}
+
+}  // namespace
+
+void Reads::start(WorkerId worker, const protocol::Read& request) {
+  const uint64_t id = ++last_id_;
+  Read& read = reads_[id];
+  read.worker = worker;
+  read.request = request;
+  read.request.budget_bytes =
+      std::min(request.budget_bytes, protocol::worker_budget(context_.identity.pool_bytes));
+  read.items.resize(request.keys.size());
+  read.deadline = context_.alarms.set(request.deadline, [this, id] { finish(id); });
+  for (size_t index = 0; index < read.items.size(); ++index) {
+    Item& item = read.items[index];
+    if (request.mode != ReadMode::kProbe && (item.copy = copies_.granted(request.keys[index]))) {
+      item.stage = Stage::kFound;
+      // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
+      copies_.note_read(*item.copy, true);
+    } else {
+      ask({id, index});
+    }
+  }
+  touch_read(id);
+}
+
+void Reads::locate(WorkerId worker, const protocol::Locate& request) {
+  const uint64_t id = ++last_id_;
+  const auto reply = [this, id, worker](const protocol::Located& located) {
+    if (locates_.erase(id) > 0) {
+      context_.host.reply(worker, located);
+    }
+  };
+  locates_[id] = context_.alarms.set(request.deadline, [=] {
+    reply({request.id, ReadStatus::kNoQuorum});
+  });
+  lookups_.ask({request.key}, request.deadline, [=, this](const Answer& answer) {
+    protocol::Located located{request.id, presence(answer)};
+    if (answer.found != nullptr) {
+      const protocol::Record& record = answer.found->record;
+      located.size = record.value.size;
+      located.pinned = record.pinned;
+      for (const Incarnation holder : protocol::named(record.holders)) {
+        if (const protocol::Member* member = fleet_.find(holder)) {
+          located.owners.push_back(member->identity.name);
+        }
+      }
+    }
+    reply(located);
+  });
+}
+
+void Reads::on_worker_gone(WorkerId worker) {
+  std::erase_if(reads_, [&](const auto& read) { return read.second.worker == worker; });
+}
+
+void Reads::poll() {
+  for (const uint64_t id : std::exchange(changed_, {})) {
+    const auto found = reads_.find(id);
+    if (found == reads_.end()) {
+      continue;
+    }
+    found->second.changed = false;
+    if (advance(id, found->second)) {
+      finish(id);
+    }
+  }
+}
+
+void Reads::ask(Ticket ticket) {
+  const protocol::Read& request = reads_.at(ticket.read).request;
+  lookups_.ask({.key = request.keys[ticket.item],
+                .wants_grant = request.mode != ReadMode::kProbe,
+                .is_use = true},
+               request.deadline,
+               [this, ticket](const Answer& answer) { on_answer(ticket, answer); });
+}
+
+void Reads::on_answer(Ticket ticket, const Answer& answer) {
+  Read* read = touch_read(ticket.read);
+  if (read == nullptr) {
+    return;
+  }
+  Item& item = read->items[ticket.item];
+  item.asked = true;
+  item.stage = Stage::kDone;
+  if (answer.found == nullptr || read->request.mode == ReadMode::kProbe) {
+    item.status = presence(answer);
+    if (answer.copy) {
+      copies_.note_read(*answer.copy, false);
+    }
+  } else if (!answer.copy) {
+    item.status = ReadStatus::kPoolFull;
+  } else {
+    item.stage = Stage::kFound;
+    item.status = ReadStatus::kNoSource;
+    item.copy = answer.copy;
+  }
+}
+
+void Reads::on_fetched(Ticket ticket, FetchResult result) {
+  Read* read = touch_read(ticket.read);
+  if (read == nullptr) {
+    return;
+  }
+  Item& item = read->items[ticket.item];
+  if (result == FetchResult::kNoSource) {
+    retry_or_fail(ticket, *read, item);
+    return;
+  }
+  item.stage = Stage::kDone;
+  item.status = result == FetchResult::kWhole ? ReadStatus::kFetched : ReadStatus::kPoolFull;
+}
+
+// The value may have ended or moved since the lookup, so the way on is another lookup.
+void Reads::retry_or_fail(Ticket ticket, Read& read, Item& item) {
+  const WriteId value = std::exchange(item.copy, {})->value.id;
+  read.charged_bytes -= std::exchange(item.charged_bytes, 0);
+  item.stage = Stage::kAsking;
+  if (std::exchange(item.failing, value) != value) {
+    item.failing_since = context_.now;
+    ask(ticket);
+    return;
+  }
+  const bool is_prefix = read.request.mode == ReadMode::kPrefix;
+  if (context_.now - item.failing_since >= (is_prefix ? kPrefixGivesUpAfter : kGetGivesUpAfter)) {
+    item.stage = Stage::kDone;
+    return;
+  }
+  item.retry = context_.alarms.set(context_.now + kRetryPause, [this, ticket] { ask(ticket); });
+}
+
+Reads::Read* Reads::touch_read(uint64_t id) {
+  const auto found = reads_.find(id);
+  if (found == reads_.end()) {
+    return nullptr;
+  }
+  if (!std::exchange(found->second.changed, true)) {
+    changed_.push_back(id);
+  }
+  return &found->second;
+}
+
+bool Reads::advance(uint64_t id, Read& read) {
+  const bool is_prefix = read.request.mode == ReadMode::kPrefix;
+  bool is_done = true;
+  for (size_t index = 0; index < read.items.size(); ++index) {
+    Item& item = read.items[index];
+    if (item.stage == Stage::kFound) {
+      start_fetch({id, index}, read, item);
+    }
+    is_done = is_done && item.stage == Stage::kDone;
+    // A block is of no use without all those before it, so it is not fetched on a guess.
+    if (is_prefix &&
+        (item.stage == Stage::kAsking || (item.stage == Stage::kDone && !is_leased(item.status)))) {
+      break;
+    }
+  }
+  return is_done;
+}
+
+void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
+  const uint32_t size = item.copy->value.size;
+  item.stage = Stage::kDone;
+  if (read.charged_bytes + size > read.request.budget_bytes) {
+    item.status = ReadStatus::kOverBudget;
+    return;
+  }
+  item.charged_bytes = size;
+  read.charged_bytes += size;
+  if (item.copy->whole) {
+    item.status = ReadStatus::kLocal;
+    return;
+  }
+  item.stage = Stage::kFetching;
+  item.status = ReadStatus::kNoSource;
+  const bool is_small = uint64_t{size} * read.items.size() <= kSmallReadBytes;
+  fetcher_.fetch(Hold(item.copy),
+                 is_small ? transfer::Urgency::kSmallRead : transfer::Urgency::kLargeRead,
+                 [this, ticket](FetchResult result) { on_fetched(ticket, result); });
+}
+
+void Reads::finish(uint64_t id) {
+  const auto entry = reads_.extract(id);
+  const Read& read = entry.mapped();
+  protocol::ReadDone done{read.request.id};
+  done.results.reserve(read.items.size());
+  for (const Item& item : read.items) {
+    done.results.push_back(hand_over(read.worker, item));
+    if (read.request.mode == ReadMode::kPrefix && !is_leased(item.status)) {
+      break;
+    }
+  }
+  done.results.resize(read.items.size(), {ReadStatus::kSkipped});
+  context_.host.reply(read.worker, done);
+}
+
+protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
+  protocol::OwnerReport& counters = context_.counters;
+  if (!is_leased(item.status)) {
+    counters.misses += item.status == ReadStatus::kMissing ? 1 : 0;
+    return {item.status};
+  }
+  ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
+  copies_.note_read(*item.copy, !item.asked);
+  context_.shared_index.lend(worker, item.copy->slot);
+  return {item.status, item.copy->slot, *item.copy->extent};
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "owner/core/repair/auditor.h"
+#include "owner/core/write/replicas.h"
+
+namespace poolkv::owner {
+
+// Takes over the copies of owners that are gone or going, a few at a time.
+class Repairs {
+ public:
+  Repairs(Context& context, MasterLinks& links, Copies& copies, Fetcher& fetcher,
+          ShardWrites& writes, Replicas& replicas, Auditor& auditor)
+      : context_(context),
+        links_(links),
+        copies_(copies),
+        fetcher_(fetcher),
+        writes_(writes),
+        replicas_(replicas),
+        auditor_(auditor) {}
+
+  void on_repair(const protocol::Repair& repair);
+  void poll();
+
+ private:
+  struct Order {
+    protocol::Repair repair;
+    Time expires;
+  };
+
+  void start(const protocol::Repair& repair);
+  void adopt(const Hold& copy, Incarnation replaces);
+  void finish(Copy& copy);
+
+  Context& context_;
+  MasterLinks& links_;
+  Copies& copies_;
+  Fetcher& fetcher_;
+  ShardWrites& writes_;
+  Replicas& replicas_;
+  Auditor& auditor_;
+  std::deque<Order> orders_;
+  std::set<WriteId> under_way_;
+  uint64_t fetching_bytes_ = 0;
+};
+
+}  // namespace poolkv::owner

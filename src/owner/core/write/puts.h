@@ -1,0 +1,94 @@
+#pragma once
+
+#include "owner/core/cluster/fleet.h"
+#include "owner/core/repair/auditor.h"
+#include "owner/core/write/reservations.h"
+#include "owner/core/write/shard_writes.h"
+#include "owner/core/write/write_receipt.h"
+
+namespace poolkv::owner {
+
+// The writer's side of a put: have R machines hold the bytes, then commit their names.
+class Puts {
+ public:
+  Puts(Context& context, Fleet& fleet, Copies& copies, Lookups& lookups, Reservations& reservations,
+       WriteWindow& window, ShardWrites& writes, Auditor& auditor)
+      : context_(context),
+        fleet_(fleet),
+        copies_(copies),
+        lookups_(lookups),
+        reservations_(reservations),
+        window_(window),
+        writes_(writes),
+        auditor_(auditor) {}
+
+  void start(WorkerId worker, const protocol::Commit& request);
+  void on_stored(const protocol::Stored& stored);
+  void on_unreachable(Incarnation peer);
+
+ private:
+  enum class Standing : uint8_t {
+    kAsked,
+    kSlow,  // Still in the race, but another has been asked in its place.
+    kStored,
+    kOut,
+  };
+
+  struct Target {
+    Incarnation owner{};
+    std::string machine;
+    Standing standing{};
+  };
+
+  struct Put {
+    Hold copy;
+    WriteWindow::Share share;  // Until it is submitted, so that a silent shard stops no others.
+    WriteReceipt receipt;
+    protocol::Put commit;  // Its holders are filled in when it is submitted.
+    bool submitted = false;
+    std::vector<Target> targets;
+    Duration patience{};
+    Alarms::Handle reminder;
+    Alarms::Handle deadline;
+
+    size_t count(Standing standing) const;
+  };
+
+  // Puts of one request that are offered to the same owners.
+  struct Run {
+    std::vector<Incarnation> holders;
+    uint64_t bytes = 0;
+  };
+
+  void start_one(Put put, Time deadline, Run& run);
+  void look_first(Put& put);
+  void place(Put& put, Run& run);
+  void join(Run& run, Put& put);
+  // Asks more owners, commits, or gives up: whichever the put's targets now call for.
+  void advance(Put& put);
+  bool can_hold(const Put& put, Incarnation owner) const;
+  bool hold_locally(Put& put);
+  bool ask_another(Put& put);
+  void ask(Put& put, Incarnation owner);
+  void send_store(const Put& put, Incarnation target);
+  void remind_later(Put& put);
+  void remind(Put& put);
+  void submit(Put& put);
+
+  // Ends a put that has not been sent to its shard. One that has is answered, but goes on.
+  void give_up(Put& put, protocol::WriteOutcome reason);
+  void finish(WriteId id, protocol::WriteOutcome outcome);
+
+  Context& context_;
+  Fleet& fleet_;
+  Copies& copies_;
+  Lookups& lookups_;
+  Reservations& reservations_;
+  WriteWindow& window_;
+  ShardWrites& writes_;
+  Auditor& auditor_;
+  std::map<WriteId, Put> puts_;
+  FadingRate writing_;
+};
+
+}  // namespace poolkv::owner

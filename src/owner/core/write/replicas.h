@@ -1,0 +1,37 @@
+#pragma once
+
+#include "owner/core/read/fetcher.h"
+#include "owner/core/write/shard_writes.h"
+
+namespace poolkv::owner {
+
+// Copies that this owner holds for other owners' puts, until each put is decided.
+class Replicas {
+ public:
+  Replicas(Context& context, Fleet& fleet, Copies& copies, Fetcher& fetcher, ShardWrites& writes)
+      : context_(context), fleet_(fleet), copies_(copies), fetcher_(fetcher), writes_(writes) {}
+
+  void on_store(const protocol::Store& store);
+  // No record names the copy, and its put can no longer make one do so.
+  void discard(WriteId value);
+  // The shard has spoken of the value, so the copy's fate no longer hangs on its put.
+  void on_committed(WriteId value) { waiting_.erase(value); }
+
+ private:
+  struct Waiting {
+    Hold copy;
+    Alarms::Handle placement_lease;
+  };
+
+  void answer(const protocol::Store& store, bool ok);
+  void on_lease_expired(WriteId value);
+
+  Context& context_;
+  Fleet& fleet_;
+  Copies& copies_;
+  Fetcher& fetcher_;
+  ShardWrites& writes_;
+  absl::flat_hash_map<WriteId, Waiting> waiting_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,117 @@
+#include "owner/core/write/reservations.h"
+
+namespace poolkv::owner {
+
+using protocol::WriteOutcome;
+
+namespace {
+
+// A worker that keeps a slot for longer no longer holds the other writers back.
+constexpr Duration kTimeToFill = 20ms;
+
+// So that empty values, too, count against the budget.
+uint64_t charge_for(uint32_t size) {
+  return std::max<uint64_t>(size, 4 * kKiB);
+}
+
+}  // namespace
+
+void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
+  workers_.try_emplace(worker);
+  window_.enter(message.deadline, [this, worker, message](bool in_time) {
+    if (!workers_.contains(worker)) {
+      return;
+    }
+    if (in_time) {
+      find_room(worker, message);
+      return;
+    }
+    const size_t count = message.sizes.size();
+    context_.counters.puts += count;
+    context_.counters.refused_puts += count;
+    context_.host.reply(worker,
+                        protocol::Reserved{message.id, {count, {WriteOutcome::kOverloaded}}});
+  });
+}
+
+void Reservations::find_room(WorkerId worker, const protocol::Reserve& message) {
+  Worker& account = workers_.at(worker);
+  const size_t count = message.sizes.size();
+  const auto request = std::make_shared<Request>(Request{worker, {message.id}, count + 1});
+  request->reply.reservations.resize(count);
+  for (size_t index = 0; index < count; ++index) {
+    Hold copy;
+    protocol::Reservation& reservation = request->reply.reservations[index];
+    reservation.outcome = admit(account, message.sizes[index], copy);
+    if (!copy) {
+      close_one(*request);
+      continue;
+    }
+    reservation.slot = copy->slot;
+    allocations_.enter(copy, message.deadline,
+                       [this, request, index, copy = &*copy](bool has_room) {
+                         on_room(*request, index, has_room ? copy : nullptr);
+                       });
+  }
+  close_one(*request);
+}
+
+Hold Reservations::take(WorkerId id, SlotId slot) {
+  const auto worker = workers_.find(id);
+  if (worker == workers_.end()) {
+    return {};
+  }
+  const auto entry = worker->second.slots.extract(slot);
+  if (!entry) {
+    return {};
+  }
+  worker->second.bytes -= charge_for(entry.mapped().copy->value.size);
+  return entry.mapped().copy;
+}
+
+WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
+  const uint64_t budget = protocol::worker_budget(context_.identity.pool_bytes);
+  if (size > context_.settings.max_value_bytes || size > budget) {
+    return WriteOutcome::kTooLarge;
+  }
+  if (worker.bytes + charge_for(size) > budget) {
+    return WriteOutcome::kOverBudget;
+  }
+  copy = copies_.add_reservation(size);
+  if (!copy) {
+    return WriteOutcome::kPoolFull;
+  }
+  worker.bytes += charge_for(size);
+  worker.slots[copy->slot] = {copy, window_.take(size)};
+  return WriteOutcome::kApplied;
+}
+
+void Reservations::on_room(Request& request, size_t index, const Copy* copy) {
+  protocol::Reservation& reservation = request.reply.reservations[index];
+  if (copy != nullptr) {
+    reservation.extent = *copy->extent;
+    start_filling(request.worker, copy->slot);
+  } else {
+    take(request.worker, reservation.slot);
+    reservation = {WriteOutcome::kPoolFull};
+    ++context_.counters.puts;
+    ++context_.counters.refused_puts;
+  }
+  close_one(request);
+}
+
+void Reservations::start_filling(WorkerId id, SlotId slot_id) {
+  const auto worker = workers_.find(id);
+  if (worker != workers_.end() && worker->second.slots.contains(slot_id)) {
+    Slot& slot = worker->second.slots.at(slot_id);
+    slot.filled = context_.alarms.set(context_.now + kTimeToFill, [&slot] { slot.share = {}; });
+  }
+}
+
+void Reservations::close_one(Request& request) {
+  if (--request.open == 0 && workers_.contains(request.worker)) {
+    context_.host.reply(request.worker, request.reply);
+  }
+}
+
+}  // namespace poolkv::owner

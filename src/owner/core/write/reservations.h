@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "owner/core/copies/allocation_queue.h"
+#include "owner/core/write/write_window.h"
+
+namespace poolkv::owner {
+
+// Slots that workers are writing. No clock ends one: a stopped writer could still write to it.
+class Reservations {
+ public:
+  Reservations(Context& context, Copies& copies, AllocationQueue& room, WriteWindow& window)
+      : context_(context), copies_(copies), allocations_(room), window_(window) {}
+
+  void reserve(WorkerId worker, const protocol::Reserve& message);
+  // Ends the reservation. Empty if the worker has no such slot.
+  Hold take(WorkerId id, SlotId slot);
+  void on_worker_gone(WorkerId worker) { workers_.erase(worker); }
+
+ private:
+  struct Slot {
+    Hold copy;
+    WriteWindow::Share share;  // Until the worker has had time to fill it.
+    Alarms::Handle filled;
+  };
+
+  struct Worker {
+    std::map<SlotId, Slot> slots;  // Those that wait for room too.
+    uint64_t bytes = 0;
+  };
+
+  struct Request {
+    WorkerId worker{};
+    protocol::Reserved reply;
+    size_t open = 0;
+  };
+
+  void find_room(WorkerId worker, const protocol::Reserve& message);
+  protocol::WriteOutcome admit(Worker& worker, uint32_t size, Hold& copy);
+  void on_room(Request& request, size_t index, const Copy* copy);
+  void start_filling(WorkerId id, SlotId slot_id);
+  void close_one(Request& request);
+
+  Context& context_;
+  Copies& copies_;
+  AllocationQueue& allocations_;
+  WriteWindow& window_;
+  std::map<WorkerId, Worker> workers_;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "owner/core/cluster/master_links.h"
+
+namespace poolkv::owner {
+
+// Writes on their way through the shards' logs. Each is sent again in every epoch until it is
+// decided, and the shard applies it once.
+class ShardWrites {
+ public:
+  using Write = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort>;
+  using Done = std::function<void(protocol::WriteOutcome)>;
+
+  ShardWrites(const LocalState& state, MasterLinks& links) : state_(state), links_(links) {}
+
+  // An id for a write of this key. It must be submitted or withdrawn.
+  WriteId begin(const Digest& key);
+  // `id` comes from `begin`, or is the other owner's write that an Abort is about. `done` is never
+  // called at once.
+  void submit(const Digest& key, WriteId id, const Write& write, Done done);
+  // True if the write was never sent, and so never will happen. Otherwise it goes on to a decision,
+  // which from the next epoch on is asked to go against it.
+  [[nodiscard]] bool withdraw(const Digest& key, WriteId id);
+  // Whether so many wait for the key's shard that a new write should be refused.
+  bool is_overloaded(const Digest& key);
+  size_t in_flight() const;
+
+  void on_decided(GroupId id, const protocol::Decided& decided);
+  void on_delayed(GroupId id, WriteId write) { shards_[id].delayed = write; }
+  void on_cut_off(GroupId id);
+  void on_serving(GroupId id);
+
+ private:
+  struct Entry {
+    std::optional<Write> write;
+    Done done;
+    Time submitted;
+    bool ever_sent = false;
+    bool in_flight = false;
+  };
+
+  struct Shard {
+    std::map<WriteId, Entry> undecided;
+    std::set<WriteId> queued;
+    size_t in_flight = 0;
+    Time serving_since;
+    WriteId delayed;  // See protocol::Delayed.
+  };
+
+  void send_queued(GroupId id);
+
+  const LocalState& state_;
+  MasterLinks& links_;
+  std::map<GroupId, Shard> shards_;
+  uint64_t last_sequence_ = 0;
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,2 @@
+add_library(poolkv_owner_ipc STATIC gateway.cc lease_watch.cc peer.cc unix_listener.cc worker.cc)
+target_link_libraries(poolkv_owner_ipc PUBLIC poolkv_pool poolkv_net PRIVATE spdlog::spdlog)

@@ -1,0 +1,222 @@
+#include "owner/ipc/gateway.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+
+#include <map>
+
+#include "base/codec.h"
+#include "net/io/timer.h"
+#include "owner/ipc/unix_listener.h"
+#include "owner/ipc/worker.h"
+#include "pool/handover.h"
+
+namespace poolkv::owner {
+namespace {
+
+constexpr Duration kSurveyInterval = 500ms;
+
+class SocketGateway final : public Gateway {
+ public:
+  SocketGateway(GatewayOptions options, std::unique_ptr<UnixListener> door)
+      : options_(std::move(options)), listener_(std::move(door)) {}
+  ~SocketGateway() override;
+
+  void admit(net::EventLoop& loop, pool::Pool& pool, const protocol::Settings& settings,
+             GatewayEvents& events) override;
+  void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
+  WorkerFacts facts() const override;
+
+ private:
+  void accept_worker();
+  Result<> attach(Fd& socket);
+  void read_request(Worker& worker);
+  void hang_up(Worker& worker);
+  void disown(Worker& worker);
+  void remove(Worker& worker);
+  void survey();
+
+  const GatewayOptions options_;
+  std::unique_ptr<UnixListener> listener_;
+  net::EventLoop* loop_ = nullptr;
+  pool::Pool* pool_ = nullptr;
+  GatewayEvents* events_ = nullptr;
+  protocol::Settings settings_;
+
+  std::optional<net::Timer> surveys_;
+  WorkerId last_id_{};
+  Bytes buffer_ = Bytes(pool::kMaxMessageBytes);
+
+  // Only the loop's thread changes these, so it alone may read them without the lock.
+  mutable std::mutex mutex_;
+  std::map<WorkerId, std::shared_ptr<Worker>> workers_;
+  WorkerFacts facts_;
+};
+
+SocketGateway::~SocketGateway() {
+  // The socket goes first, so that no worker that is hung up on connects to it again.
+  listener_.reset();
+}
+
+void SocketGateway::admit(net::EventLoop& loop, pool::Pool& pool,
+                          const protocol::Settings& settings, GatewayEvents& events) {
+  loop_ = &loop;
+  pool_ = &pool;
+  events_ = &events;
+  settings_ = settings;
+  loop_->watch(listener_->socket().get(), EPOLLIN, [this](uint32_t) { accept_worker(); });
+  surveys_.emplace(loop, kSurveyInterval, [this] { survey(); });
+}
+
+void SocketGateway::accept_worker() {
+  Fd socket(accept4(listener_->socket().get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) {
+    if (errno == EMFILE || errno == ENFILE) {
+      spdlog::warn("cannot accept a worker: too many open files; raise the owner's limit");
+      loop_->rewatch(listener_->socket().get(), 0);  // Until the next survey.
+    }
+    return;
+  }
+  if (const Result<> attached = attach(socket); !attached) {
+    const pool::Greeting refusal{.refusal = attached.error().message};
+    spdlog::debug("refused a worker: {}", refusal.refusal);
+    pool::send_message(socket, encode(refusal));
+  }
+}
+
+Result<> SocketGateway::attach(Fd& socket) {
+  Result<LocalPeer> peer = admit_peer(socket, options_.group);
+  if (!peer) {
+    return peer.error();
+  }
+  if (workers_.size() >= options_.max_workers) {
+    return Error{ErrorCode::kSystem, "the owner has " + std::to_string(options_.max_workers) +
+                                         " clients already; threads can share one"};
+  }
+  last_id_ = successor(last_id_);
+  const auto welcomed =
+      welcome(last_id_, *std::move(peer), socket, *pool_, settings_, options_.spin);
+  if (!welcomed) {
+    return welcomed.error();
+  }
+  Worker& worker = **welcomed;
+  worker.socket = std::move(socket);
+  loop_->watch(worker.socket.get(), EPOLLIN, [this, &worker](uint32_t) { read_request(worker); });
+  loop_->watch(worker.peer.pidfd.get(), EPOLLIN, [this, &worker](uint32_t) {
+    // The loop can wake a handler for nothing, and this must never be a guess.
+    if (has_died(worker.peer)) {
+      remove(worker);
+    }
+  });
+  const std::lock_guard lock(mutex_);
+  workers_.emplace(worker.id, *welcomed);
+  return {};
+}
+
+// One request for each turn of the loop, so that no worker can starve the others.
+void SocketGateway::read_request(Worker& worker) {
+  const std::optional<ByteSpan> message = pool::receive_message(worker.socket, buffer_);
+  if (!message) {
+    if (errno != EAGAIN) {
+      hang_up(worker);
+    }
+    return;
+  }
+  const std::optional<protocol::WorkerRequest> request = parse_request(*message);
+  const bool has_reply = request && !std::holds_alternative<protocol::Abandon>(*request);
+  if (!request || (has_reply && ++worker.requests_in_flight > pool::kMailboxes)) {
+    spdlog::warn("hung up on the worker with pid {}, which broke the protocol", worker.peer.pid);
+    hang_up(worker);
+    return;
+  }
+  events_->on_request(worker.id, *request);
+}
+
+void SocketGateway::hang_up(Worker& worker) {
+  loop_->unwatch(worker.socket.get());
+  worker.socket = {};
+  if (worker.leases->turn_away() || worker.leases->has_departed()) {
+    remove(worker);
+  }
+}
+
+// Garbage in a table says nothing of what the worker reads, and would hold the whole pool. Its
+// reservations stay, since it can still write to those.
+void SocketGateway::disown(Worker& worker) {
+  if (pool_->remove_worker(worker.id)) {
+    spdlog::warn("the worker with pid {} has overwritten its lease table, and lost its leases",
+                 worker.peer.pid);
+  }
+  if (worker.socket) {
+    hang_up(worker);
+  }
+}
+
+void SocketGateway::remove(Worker& worker) {
+  const WorkerId id = worker.id;
+  if (worker.socket) {
+    loop_->unwatch(worker.socket.get());
+  }
+  loop_->unwatch(worker.peer.pidfd.get());
+  pool_->remove_worker(id);
+  events_->on_worker_gone(id);
+  std::unique_lock lock(mutex_);
+  const auto last_reference = workers_.extract(id);
+  lock.unlock();  // Unmapping takes a while.
+}
+
+void SocketGateway::survey() {
+  loop_->rewatch(listener_->socket().get(), EPOLLIN);
+  WorkerFacts facts;
+  const Time now = Clock::now();
+  for (auto next = workers_.begin(); next != workers_.end();) {
+    Worker& worker = *(next++)->second;
+    if (worker.leases->has_departed()) {
+      remove(worker);
+      continue;
+    }
+    if (!worker.leases->is_intact()) {
+      disown(worker);
+      continue;
+    }
+    const auto seconds = worker.watch.oldest(*worker.leases, pool_->slots_used(), now) / 1s;
+    if (seconds > facts.oldest_lease_seconds) {
+      facts.oldest_lease_pid = worker.peer.pid;
+      facts.oldest_lease_seconds = seconds;
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  facts_ = facts;
+}
+
+void SocketGateway::reply(WorkerId id, const protocol::WorkerReply& reply) {
+  std::unique_lock lock(mutex_);
+  const auto found = workers_.find(id);
+  if (found == workers_.end()) {
+    return;
+  }
+  const std::shared_ptr<Worker> worker = found->second;
+  lock.unlock();  // The worker that is woken may take this thread's core.
+  --worker->requests_in_flight;
+  worker->mailboxes.deliver(reply);
+}
+
+WorkerFacts SocketGateway::facts() const {
+  const std::lock_guard lock(mutex_);
+  WorkerFacts facts = facts_;
+  facts.workers = workers_.size();
+  return facts;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Gateway>> Gateway::open(const GatewayOptions& options) {
+  Result<std::unique_ptr<UnixListener>> door =
+      UnixListener::open(options.socket_path, options.group);
+  if (!door) {
+    return door.error();
+  }
+  return std::unique_ptr<Gateway>(new SocketGateway(options, *std::move(door)));
+}
+
+}  // namespace poolkv::owner

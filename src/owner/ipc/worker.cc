@@ -1,0 +1,66 @@
+#include "owner/ipc/worker.h"
+
+#include "base/codec.h"
+#include "pool/handover.h"
+
+namespace poolkv::owner {
+namespace {
+
+size_t batch_size(const protocol::WorkerRequest& request) {
+  const auto size = [](const auto& any) -> size_t {
+    if constexpr (requires { any.keys; }) {
+      return any.keys.size();
+    } else if constexpr (requires { any.slots; }) {
+      return any.slots.size();
+    } else if constexpr (requires { any.sizes; }) {
+      return any.sizes.size();
+    } else {
+      return 1;
+    }
+  };
+  return std::visit(size, request);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
+                                        pool::Pool& pool, const protocol::Settings& settings,
+                                        Duration spin) {
+  using namespace pool;
+  const uint32_t slots = slot_limit(pool.size());
+  auto leases = share_memory("poolkv-leases", LeaseTable::bytes_for(slots), Writers::kAnyone);
+  auto mailboxes = share_memory("poolkv-mailboxes", Mailboxes::bytes(), Writers::kAnyone);
+  if (!leases || !mailboxes) {
+    return leases ? mailboxes.error() : leases.error();
+  }
+  std::shared_ptr<Worker> worker(new Worker{
+      id, std::move(peer), std::make_shared<LeaseTable>(std::move(leases->mapping), slots),
+      Mailboxes(std::move(mailboxes->mapping))});
+  pool.add_worker(id, worker->leases);
+
+  std::vector<const Fd*> files = {&pool.index_file(), &leases->file, &mailboxes->file};
+  for (const SharedMemory& segment : pool.segments()) {
+    files.push_back(&segment.file);
+  }
+  const Greeting greeting{.pool_bytes = pool.size(),
+                          .settings = settings,
+                          .clock_offset = clock_offset(),
+                          .sent_at = Clock::now(),
+                          .spin = spin};
+  if (!send_message(socket, encode(greeting)) || !send_files(socket, files)) {
+    const Error error = errno_error("cannot hand the pool over");
+    pool.remove_worker(id);
+    return error;
+  }
+  return worker;
+}
+
+std::optional<protocol::WorkerRequest> parse_request(ByteSpan message) {
+  auto request = decode<protocol::WorkerRequest>(message);
+  if (request && batch_size(*request) > protocol::kMaxBatchKeys) {
+    request.reset();
+  }
+  return request;
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "owner/ipc/lease_watch.h"
+#include "owner/ipc/peer.h"
+#include "pool/mailboxes.h"
+#include "pool/pool.h"
+#include "protocol/fleet.h"
+
+namespace poolkv::owner {
+
+// One attached client. It lasts until its process dies or it says that it has departed, which may
+// be long after its socket has closed.
+struct Worker {
+  WorkerId id;
+  LocalPeer peer;
+  std::shared_ptr<pool::LeaseTable> leases;
+  pool::Mailboxes mailboxes;
+  Fd socket;
+  std::atomic<uint32_t> requests_in_flight = 0;
+  LeaseWatch watch;
+};
+
+// Makes the worker's own shared memory, adds it to the pool, and hands everything over. A client
+// that gets only some of the files uses none of them.
+Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
+                                        pool::Pool& pool, const protocol::Settings& settings,
+                                        Duration spin);
+
+// Empty if the message is not one that the client would ever send.
+std::optional<protocol::WorkerRequest> parse_request(ByteSpan message);
+
+}  // namespace poolkv::owner

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/digest.h"
+#include "base/ids.h"
+
+namespace poolkv::pool {
+
+// The pool comes in segments of this size, the last one shorter. No extent crosses two.
+inline constexpr uint64_t kSegmentBytes = kGiB;
+
+// How many copies a pool can hold at once. Every SlotId is below this.
+constexpr uint32_t slot_limit(uint64_t pool_bytes) {
+  return static_cast<uint32_t>(pool_bytes / (4 * kKiB)) + 16384;
+}
+
+struct IndexEntry {
+  Digest key;
+  SlotId slot{};
+  Extent extent;
+  Epoch epoch{};  // Workers use the entry only while this is its shard's epoch.
+};
+
+// What the owner shows its workers, and what they hold of it. Used by one thread at a time.
+class SharedIndexWriter {
+ public:
+  virtual ~SharedIndexWriter() = default;
+
+  // Replaces any entry for the key.
+  virtual void publish(const IndexEntry& entry) = 0;
+  // Once this returns, `is_leased` sees every lease that will ever be taken through the entry.
+  virtual void unpublish(const Digest& key) = 0;
+
+  virtual void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) = 0;
+
+  // Takes a read lease in a worker's name. The worker releases it like any other.
+  virtual void lend(WorkerId worker, SlotId slot) = 0;
+  virtual bool is_leased(SlotId slot) const = 0;
+
+  // Appends the slots that had local hits since the last call. A hint: workers write these.
+  virtual void collect_hits(std::vector<SlotId>& slots) = 0;
+};
+
+}  // namespace poolkv::pool

@@ -1,0 +1,52 @@
+// What every part of one TCP transport shares.
+#pragma once
+
+#include <atomic>
+
+#include "transfer/tcp/io_thread_pool.h"
+#include "transfer/tcp/tcp_transport.h"
+
+namespace poolkv::transfer {
+
+inline constexpr size_t kLanes = raw(Urgency::kRepair) + 1;
+
+// Bytes of the pool, both as memory and as part of a file.
+struct PoolRange {
+  int memfd = -1;
+  uint64_t file_offset = 0;
+  MutableByteSpan bytes;
+
+  PoolRange slice(size_t offset, size_t size) const {
+    return {memfd, file_offset + offset, bytes.subspan(offset, size)};
+  }
+};
+
+class Context {
+ public:
+  Context(std::vector<Segment> pool, TransportEvents& events, const TcpOptions& options);
+
+  PoolRange locate(Extent extent) const;
+
+  // Each urgency has a lane: links of its own, on threads that slower lanes cannot occupy.
+  IoThreadPool& threads(Urgency lane);
+  void stop_crews();
+
+  TransportEvents& events;
+  const TcpOptions options;
+
+  std::atomic<uint64_t> connections = 0;
+  std::atomic<uint64_t> connections_opened = 0;
+  std::atomic<uint64_t> bytes_sent = 0;
+  std::atomic<uint64_t> bytes_received = 0;
+  std::atomic<uint64_t> silent_sources = 0;
+  std::atomic<uint64_t> rationed_pieces = 0;
+  std::atomic<uint64_t> protocol_errors = 0;
+
+ private:
+  const std::vector<Segment> pool_;
+  IoThreadPool small_reads_;
+  IoThreadPool large_reads_;
+  IoThreadPool background_;
+};
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,109 @@
+#include "transfer/tcp/io_thread.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <csignal>
+
+#include "base/check.h"
+
+namespace poolkv::transfer {
+namespace {
+
+// sendfile has no MSG_NOSIGNAL.
+void block_broken_pipes() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace
+
+IoThread::IoThread(const char* name, SchedulingOptions scheduling)
+    : name_(name),
+      scheduling_(scheduling),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      doorbell_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  POOLKV_CHECK(epoll_ && doorbell_);
+  arm(doorbell_.get(), EPOLL_CTL_ADD, EPOLLIN | EPOLLET);
+}
+
+IoThread::~IoThread() {
+  stop();
+}
+
+void IoThread::watch(int socket, bool also_writable, std::shared_ptr<Task> task) {
+  std::unique_lock lock(mutex_);
+  start_locked();
+  const bool is_new = watched_.try_emplace(socket, std::move(task)).second;
+  lock.unlock();
+  arm(socket, is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD,
+      EPOLLONESHOT | (also_writable ? EPOLLIN | EPOLLOUT : EPOLLIN));
+}
+
+void IoThread::forget(int socket) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket, nullptr);
+  const std::lock_guard lock(mutex_);
+  watched_.erase(socket);
+}
+
+void IoThread::schedule(std::shared_ptr<Task> task) {
+  std::unique_lock lock(mutex_);
+  start_locked();
+  scheduled_.push_back(std::move(task));
+  lock.unlock();
+  eventfd_write(doorbell_.get(), 1);
+}
+
+void IoThread::stop() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  std::thread thread = std::move(thread_);
+  lock.unlock();
+  if (thread.joinable()) {
+    eventfd_write(doorbell_.get(), 1);
+    thread.join();
+  }
+}
+
+void IoThread::start_locked() {
+  if (!thread_.joinable() && !stopping_) {
+    thread_ = std::thread(&IoThread::work, this);
+  }
+}
+
+void IoThread::work() {
+  pthread_setname_np(pthread_self(), name_);
+  set_time_slice(scheduling_.time_slice, scheduling_.waking);
+  block_broken_pipes();
+  for (std::vector<std::shared_ptr<Task>> tasks;; tasks.clear()) {
+    epoll_event event{};
+    const auto take_event = [&](int timeout_ms) {
+      return epoll_wait(epoll_.get(), &event, 1, timeout_ms) == 1;
+    };
+    if (!spin_until([&] { return take_event(0); }, scheduling_.spin) && !take_event(-1)) {
+      continue;
+    }
+    std::unique_lock lock(mutex_);
+    if (stopping_) {
+      return;
+    }
+    if (event.data.fd == doorbell_.get()) {
+      tasks.swap(scheduled_);
+    } else if (const auto found = watched_.find(event.data.fd); found != watched_.end()) {
+      tasks.push_back(found->second);
+    }
+    lock.unlock();
+    for (const auto& task : tasks) {
+      task->run();
+    }
+  }
+}
+
+void IoThread::arm(int fd, int operation, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = fd}};
+  POOLKV_CHECK(epoll_ctl(epoll_.get(), operation, fd, &event) == 0);
+}
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,67 @@
+// A thread with an epoll of its own. Threads that share an epoll balance their work perfectly, but
+// every packet wakes one more of them, which costs more: see journal/waiting-for-sockets.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/scheduling.h"
+#include "base/system.h"
+
+namespace poolkv::transfer {
+
+// How a thread shares its core.
+struct SchedulingOptions {
+  Duration time_slice{};
+  Waking waking{};
+  Duration spin{};
+};
+
+class Task {
+ public:
+  virtual ~Task() = default;
+
+  // May be called needlessly, and by several threads at once.
+  virtual void run() = 0;
+};
+
+// Thread-safe. The thread starts with the first task.
+class IoThread {
+ public:
+  IoThread(const char* name, SchedulingOptions scheduling);
+  ~IoThread();
+
+  // Runs the task once, when the socket is next ready. The thread keeps the task until `forget`.
+  void watch(int socket, bool also_writable, std::shared_ptr<Task> task);
+  void forget(int socket);
+
+  void schedule(std::shared_ptr<Task> task);
+
+  // Joins the thread. No task runs afterwards.
+  void stop();
+
+  std::atomic<unsigned> busy_links = 0;  // Those with bytes of values under way.
+
+ private:
+  void start_locked();
+  void work();
+  void arm(int fd, int operation, uint32_t events);
+
+  const char* const name_;
+  const SchedulingOptions scheduling_;
+  const Fd epoll_;
+  const Fd doorbell_;
+
+  std::mutex mutex_;
+  absl::flat_hash_map<int, std::shared_ptr<Task>> watched_;
+  std::vector<std::shared_ptr<Task>> scheduled_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace poolkv::transfer

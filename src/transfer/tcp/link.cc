@@ -1,0 +1,172 @@
+#include "transfer/tcp/link.h"
+
+namespace poolkv::transfer {
+namespace {
+
+// Only a peer that has stopped reading lets this much wait.
+constexpr size_t kMaxOutboxBytes = 512 * kKiB;
+
+}  // namespace
+
+void Link::run() {
+  std::unique_lock lock(turn_mutex_);
+  is_scheduled_ = false;
+  wants_turn_ = true;
+  if (std::exchange(in_turn_, true)) {
+    return;
+  }
+  Next next = Next::kAwaitInput;
+  while (std::exchange(wants_turn_, false) && next != Next::kMoreToDo) {
+    lock.unlock();
+    next = turn();
+    if (next == Next::kClose) {
+      close();
+    } else if (next != Next::kMoreToDo) {
+      thread_.load()->watch(channel_->socket(), next == Next::kAwaitRoom, shared_from_this());
+    }
+    lock.lock();
+  }
+  in_turn_ = false;
+  awaits_room_ = next == Next::kAwaitRoom;
+  lock.unlock();
+  if (next == Next::kMoreToDo) {
+    wake();
+  }
+}
+
+void Link::wake() {
+  std::unique_lock lock(turn_mutex_);
+  if (in_turn_) {
+    wants_turn_ = true;
+  } else if (!std::exchange(is_scheduled_, true)) {
+    lock.unlock();
+    thread_.load()->schedule(shared_from_this());
+  }
+}
+
+void Link::wake_if_due(Time now) {
+  if (now >= due_.load()) {
+    wake();
+  }
+}
+
+bool Link::is_behind() {
+  const std::lock_guard lock(turn_mutex_);
+  return in_turn_ || is_scheduled_ || (channel_ && channel_->is_ready(awaits_room_));
+}
+
+Duration Link::round_trip() {
+  const std::lock_guard lock(turn_mutex_);
+  return !in_turn_ && channel_ ? channel_->round_trip() : Duration::zero();
+}
+
+std::optional<net::SendProgress> Link::send_progress() {
+  const std::lock_guard lock(turn_mutex_);
+  if (in_turn_ || !channel_) {
+    return std::nullopt;
+  }
+  return net::send_progress(channel_->socket());
+}
+
+void Link::open(Channel channel) {
+  channel_.emplace(std::move(channel));
+  channel_->set_priority(lane_);
+  ++context_.connections;
+  ++context_.connections_opened;
+}
+
+void Link::join_lane(Urgency lane) {
+  lane_ = lane;
+  channel_->set_priority(lane);
+  move_to(context_.threads(lane).next_in_turn());
+}
+
+void Link::set_busy(bool busy) {
+  if (std::exchange(is_busy_, busy) == busy) {
+    return;
+  }
+  if (!busy) {
+    --thread_.load()->busy_links;
+    return;
+  }
+  if (IoThread& idlest = context_.threads(lane_).least_busy();
+      idlest.busy_links < thread_.load()->busy_links) {
+    move_to(idlest);
+  }
+  ++thread_.load()->busy_links;
+}
+
+void Link::move_to(IoThread& thread) {
+  IoThread* const former = thread_.exchange(&thread);
+  if (channel_) {
+    former->forget(channel_->socket());
+    thread.watch(channel_->socket(), false, shared_from_this());
+  }
+}
+
+Link::Next Link::reject() {
+  ++context_.protocol_errors;
+  return Next::kClose;
+}
+
+Link::Next Link::write_outbox(bool more_follows) {
+  while (!outbox_.empty()) {
+    const auto written = channel_->write(outbox_, more_follows);
+    if (!written) {
+      return Next::kClose;
+    }
+    if (*written == 0) {
+      return Next::kAwaitRoom;
+    }
+    outbox_.erase(outbox_.begin(), outbox_.begin() + static_cast<ptrdiff_t>(*written));
+  }
+  return Next::kAwaitInput;
+}
+
+bool Link::begin_turn() {
+  const std::lock_guard lock(turn_mutex_);
+  wants_turn_ = in_turn_;
+  return !std::exchange(in_turn_, true);
+}
+
+void Link::end_short_turn(bool finished) {
+  std::unique_lock lock(turn_mutex_);
+  in_turn_ = false;
+  if (std::exchange(wants_turn_, false) || !finished) {
+    lock.unlock();
+    wake();
+  }
+}
+
+Link::Next Link::turn() {
+  if (!prepare() || !channel_ || outbox_.size() > kMaxOutboxBytes) {
+    return Next::kClose;
+  }
+  if (!is_secure_) {
+    switch (channel_->handshake()) {
+      case Channel::Handshake::kWantsInput:
+        return Next::kAwaitInput;
+      case Channel::Handshake::kWantsRoom:
+        return Next::kAwaitRoom;
+      case Channel::Handshake::kFailed:
+        return Next::kClose;
+      case Channel::Handshake::kDone:
+        is_secure_ = true;
+    }
+  }
+  return exchange();
+}
+
+void Link::close() {
+  if (channel_) {
+    thread_.load()->forget(channel_->socket());
+    channel_.reset();
+    --context_.connections;
+  }
+  is_secure_ = false;
+  outbox_ = Bytes();
+  wind_up();
+  set_busy(false);
+}
+
+}  // namespace poolkv::transfer

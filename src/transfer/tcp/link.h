@@ -1,0 +1,83 @@
+// One connection. Its work is done in turns, by one thread at a time, and no thread waits for
+// another's turn: it leaves word, and that thread takes one more.
+#pragma once
+
+#include <optional>
+
+#include "net/io/socket.h"
+#include "transfer/tcp/channel.h"
+#include "transfer/tcp/context.h"
+
+namespace poolkv::transfer {
+
+class Link : public Task, public std::enable_shared_from_this<Link> {
+ public:
+  void run() final;
+
+  // These may be called from any thread.
+  void wake();
+  void wake_if_due(Time now);
+  // Whether it is this process, and not the peer, that the link is waiting for.
+  bool is_behind();
+  Duration round_trip();
+  std::optional<net::SendProgress> send_progress();  // Empty during a turn.
+
+ protected:
+  // What a turn moves before it lets other links have the thread.
+  static constexpr size_t kBytesPerTurn = 2 * kMiB;
+
+  // Of two, the later one holds.
+  enum class Next { kAwaitInput, kAwaitRoom, kMoreToDo, kClose };
+
+  Link(Context& context, Urgency lane)
+      : context_(context), lane_(lane), thread_(&context.threads(lane).first()) {}
+
+  // Called only while the channel is open and its handshake is over.
+  virtual Next exchange() = 0;
+  // Called at every turn that ends without a channel.
+  virtual void wind_up() = 0;
+  // Called at the start of every turn. False closes the link.
+  virtual bool prepare() = 0;
+
+  // A short turn on the caller's thread, which saves waking the link's own. If the link is busy, or
+  // `write` returns false, a full turn follows.
+  template <class Write>
+  void write_now(Write write) {
+    if (begin_turn()) {
+      end_short_turn(is_secure_ && write());
+    }
+  }
+
+  // The rest are for the thread whose turn it is.
+  void open(Channel channel);
+  void join_lane(Urgency lane);
+  // A link that turns busy moves to an idler thread, if its own has other busy links.
+  void set_busy(bool busy);
+  Next reject();
+  Next write_outbox(bool more_follows = false);
+
+  Context& context_;
+  std::optional<Channel> channel_;
+  Bytes outbox_;
+  std::atomic<Time> due_ = Time::max();  // When it needs a turn even if nothing happens.
+
+ private:
+  bool begin_turn();
+  void end_short_turn(bool finished);
+  Next turn();
+  void move_to(IoThread& thread);
+  void close();
+
+  bool is_secure_ = false;
+  bool is_busy_ = false;
+  Urgency lane_;
+  std::atomic<IoThread*> thread_;
+
+  std::mutex turn_mutex_;
+  bool in_turn_ = false;
+  bool wants_turn_ = false;
+  bool is_scheduled_ = false;
+  bool awaits_room_ = false;
+};
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,100 @@
+// The receiver's end of a link: it asks for pieces, and reads them straight into the pool.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "transfer/policy/clog_detector.h"
+#include "transfer/policy/inflight_limiter.h"
+#include "transfer/tcp/link.h"
+#include "transfer/tcp/wire.h"
+
+namespace poolkv::transfer {
+
+// A part of a pull that travels on one link.
+struct Piece {
+  PullId pull{};
+  Route route;
+  uint32_t offset = 0;
+  MutableByteSpan into;
+  InflightLimiter::Portion portion;
+};
+
+class PullLink : public Link {
+ public:
+  // Called in the link's turns, with no lock held.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // The link no longer writes to the piece.
+    virtual void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
+                                uint32_t checksum) = 0;
+    // Once this returns, the link is given nothing more.
+    virtual void on_closed(PullLink& link) = 0;
+  };
+
+  PullLink(Context& context, Listener& listener, Peer peer, Urgency lane);
+
+  // From any thread. These only queue: follow them with `flush`.
+  void ask(const Piece& piece);
+  void abandon(PullId pull, PullResult why);
+  void send(const Request& request);
+  void flush();
+
+  void retire();
+  void retire_if_clogged();  // At each sweep.
+
+  const Peer& peer() const { return peer_; }
+  bool is_connecting() const { return last_heard() == Time(); }
+  Time last_heard() const { return last_heard_; }
+  Time last_used() const { return last_used_; }
+  bool is_within_chunk() const { return chunk_left_ > 0; }
+  uint64_t bytes_received() const { return bytes_received_; }
+  uint64_t bytes_awaited() const { return bytes_awaited_; }
+
+ private:
+  struct Receipt {
+    Piece piece;
+    Time deadline;
+    uint32_t received = 0;
+    uint32_t checksum = 0;
+  };
+
+  bool prepare() override;
+  Next exchange() override;
+  void wind_up() override;
+
+  void take_asks();
+  void take_abandoned();
+  Next read_replies();
+  bool start_reply(const Reply& reply);
+  void take_chunk_bytes(ByteSpan bytes);
+  void end_piece(AskId ask, PullResult result);
+
+  Listener& listener_;
+  const Peer peer_;
+  std::atomic<Time> last_heard_{};
+  std::atomic<Time> last_used_ = Clock::now();
+  std::atomic<uint64_t> bytes_awaited_ = 0;
+  std::atomic<uint64_t> bytes_received_ = 0;
+  std::atomic<uint32_t> chunk_left_ = 0;
+  std::atomic<bool> is_retired_ = false;
+
+  ClogDetector clogs_;
+
+  std::mutex inbox_mutex_;
+  std::vector<Piece> new_pieces_;
+  std::vector<std::pair<PullId, PullResult>> abandoned_;
+  Bytes new_requests_;
+
+  // The rest belongs to the turn.
+  bool has_dialled_ = false;
+  bool has_closed_ = false;
+  AskId last_ask_{};
+  absl::flat_hash_map<AskId, Receipt> receipts_;
+  ReplyBytes reply_bytes_{};
+  size_t reply_bytes_read_ = 0;
+  AskId chunk_ask_{};
+};
+
+}  // namespace poolkv::transfer

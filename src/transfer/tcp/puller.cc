@@ -1,0 +1,270 @@
+#include "transfer/tcp/puller.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "transfer/policy/striping.h"
+
+namespace poolkv::transfer {
+namespace {
+
+constexpr Duration kSilenceThatFreesRation = 10ms;
+
+constexpr Duration kLatenessThatDoublesPatience = 3ms;
+constexpr Duration kMostLateness = 30ms;
+constexpr Duration kLongestStretch = 1s;
+
+// Well below the time after which a source takes a busy block for a leased one.
+constexpr Duration kLongestDoneDelay = 48ms;
+
+// A note that is older than this when its link fails has arrived, or no longer matters.
+constexpr Duration kNoteLifetime = 10s;
+
+}  // namespace
+
+void Puller::order(Order order) {
+  const std::lock_guard lock(orders_mutex_);
+  orders_.push_back(std::move(order));
+}
+
+void Puller::flush() {
+  if (const std::lock_guard lock(orders_mutex_); orders_.empty()) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  std::unique_lock orders_lock(orders_mutex_);
+  const std::vector<Order> orders = std::exchange(orders_, {});
+  orders_lock.unlock();
+
+  for (const Order& order : orders) {
+    std::visit([this](const auto& what) { carry_out(what); }, order);
+  }
+  // Only now, so that the whole batch counts when its first pull is cut into pieces.
+  ask_more();
+  unlock_and_flush(std::move(lock));
+}
+
+Puller::Activity Puller::tick(Time now, Duration lateness) {
+  std::unique_lock lock(mutex_);
+  recent_lateness_ = std::clamp(lateness, recent_lateness_ - recent_lateness_ / 64, kMostLateness);
+  const bool is_active = !pulls_.empty() || !owed_dones_.empty();
+  flush_overdue_dones(now);
+  absl::flat_hash_set<Source*> in_use;
+  for (const auto& [id, progress] : pulls_) {
+    if (!progress.links.empty() && now - progress.started >= kTickInterval) {
+      in_use.insert(progress.source.get());
+    }
+  }
+  for (Source* source : in_use) {
+    source->measure(context_.bytes_received, in_use.size(), now);
+  }
+  for (auto& [id, progress] : pulls_) {
+    if (progress.result != PullResult::kComplete || progress.links.empty()) {
+      continue;
+    }
+    Source& source = *progress.source;
+    const Pull& pull = progress.pull;
+    if (Lane& lane = lanes_[raw(pull.urgency)]; !lane.backlog.empty()) {
+      lane.limiter.note_round_trip(progress.links.front()->round_trip());
+    }
+    const bool has_answered = source.last_heard() > progress.started;
+    const Duration patience =
+        stretched(has_answered ? std::max(pull.patience, pull.patience_once_heard) : pull.patience);
+    if (source.is_silent(patience) ||
+        (source.is_slow(patience) && now - progress.started > patience)) {
+      ++context_.silent_sources;
+      abandon(progress, PullResult::kUnreachable);
+    } else if (source.should_ping(progress.started, patience, now)) {
+      ping(source, progress);
+    }
+  }
+  ask_more();
+  unlock_and_flush(std::move(lock));
+  return !in_use.empty() ? Activity::kWaiting : is_active ? Activity::kFlowing : Activity::kIdle;
+}
+
+void Puller::flush_overdue_dones(Time now) {
+  for (; !owed_dones_.empty() && now - owed_dones_.front().since >= kLongestDoneDelay;
+       owed_dones_.pop_front()) {
+    if (const auto& [link, since] = owed_dones_.front(); link->last_used() <= since) {
+      to_flush_.push_back(link);
+    }
+  }
+}
+
+void Puller::sweep(Time now) {
+  const std::lock_guard lock(mutex_);
+  sources_.sweep(now);
+}
+
+void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
+                            uint32_t checksum) {
+  const uint32_t share =
+      crc32c_share(checksum, piece.route.size - piece.offset - piece.into.size());
+  std::unique_lock lock(mutex_);
+  Progress& progress = pulls_.at(piece.pull);
+  account_for(piece, progress.pull.urgency, result == PullResult::kComplete);
+  progress.mismatch ^= share;
+  const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
+  owed_dones_.push_back({std::move(*own), Clock::now()});
+  progress.links.erase(own);
+  if (result != PullResult::kComplete) {
+    abandon(progress, result);
+  }
+  const bool is_over = progress.links.empty() && progress.unasked == 0;
+  ask_more();
+  if (!is_over) {
+    unlock_and_flush(std::move(lock));
+    return;
+  }
+  const bool is_corrupt = progress.result == PullResult::kComplete && progress.mismatch != 0;
+  const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
+  pulls_.erase(piece.pull);
+  unlock_and_flush(std::move(lock));
+  // `poolkv-bench fanout` rebuilds the relay trees from these lines.
+  spdlog::debug("{} {} bytes of value {}:{} from incarnation {}",
+                outcome == PullResult::kComplete ? "pulled" : "failed to pull", piece.route.size,
+                raw(piece.route.value.writer), piece.route.value.sequence, raw(piece.route.source));
+  context_.events.on_pulled(piece.pull, outcome);
+}
+
+void Puller::on_closed(PullLink& link) {
+  std::unique_lock lock(mutex_);
+  Source* source = sources_.find(link.peer().incarnation);
+  if (source == nullptr) {
+    return;
+  }
+  const PullLinks& notes = source->lane(Urgency::kSave);
+  const bool lost_notes = !notes.empty() && notes.front().get() == &link &&
+                          Clock::now() - source->last_note < kNoteLifetime;
+  source->remove(link);
+  lock.unlock();
+  if (lost_notes) {
+    context_.events.on_unreachable(link.peer().incarnation);
+  }
+}
+
+void Puller::carry_out(const Pull& pull) {
+  POOLKV_CHECK(pull.into.size == pull.value.size && !pulls_.contains(pull.id));
+  pulls_[pull.id] = {.pull = pull, .unasked = pull.value.size, .mismatch = pull.value.checksum};
+  Lane& lane = lanes_[raw(pull.urgency)];
+  lane.backlog.push_back(pull.id);
+  lane.bytes_wanted += pull.value.size;
+}
+
+void Puller::carry_out(const Post& post) {
+  POOLKV_CHECK(post.note.text.size() <= kMaxNoteBytes);
+  Source& source = *sources_.with_lane(post.to, Urgency::kSave);
+  source.last_note = Clock::now();
+  to_flush_.push_back(source.lane(Urgency::kSave).front());
+  to_flush_.back()->send(post.note);
+}
+
+void Puller::ask_more() {
+  const Time now = Clock::now();
+  for (Lane& lane : lanes_) {
+    while (!lane.backlog.empty() && lane.limiter.has_room(now)) {
+      Progress& progress = pulls_.at(lane.backlog.front());
+      ask_next_piece(progress, now);
+      if (progress.unasked == 0) {
+        lane.backlog.pop_front();
+      }
+      if (progress.source->is_silent(stretched(progress.pull.patience))) {
+        abandon(progress, PullResult::kUnreachable);
+      }
+    }
+  }
+}
+
+void Puller::ask_next_piece(Progress& progress, Time now) {
+  const Pull& pull = progress.pull;
+  Lane& lane = lanes_[raw(pull.urgency)];
+  progress.source = sources_.with_lane(pull.source, pull.urgency);
+  progress.started = progress.links.empty() ? now : progress.started;
+  Source& source = *progress.source;
+  const uint64_t limiter = lane.limiter.size(now);
+  const uint64_t at_once = std::min(lane.bytes_wanted, limiter);
+  const uint64_t share = link_share(std::min<uint64_t>(pull.value.size, at_once), at_once,
+                                    pull.urgency, context_.threads(pull.urgency).width());
+  context_.rationed_pieces += limiter != InflightLimiter::kNoLimit ? 1 : 0;
+  const uint32_t offset = pull.value.size - progress.unasked;
+  // Half of the limit at most, so that one piece travels while the next is asked for.
+  const auto size =
+      std::min<uint64_t>({piece_size(pull.value.size, share), limiter / 2, progress.unasked});
+  const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
+  // Nothing will come from a source that has fallen silent, so it is kept from holding the limit.
+  const uint64_t counted = source.is_silent(kSilenceThatFreesRation) ? 0 : size;
+  const std::shared_ptr<PullLink> link =
+      sources_.choose_link(source, pull.urgency, share - share / 4, to_flush_);
+  link->ask({pull.id, route, offset, context_.locate(pull.into).bytes.subspan(offset, size),
+             lane.limiter.take(counted, now)});
+  progress.unasked -= size;
+  progress.links.push_back(link);
+  to_flush_.push_back(link);
+}
+
+void Puller::account_for(const Piece& piece, Urgency urgency, bool has_arrived) {
+  const Time now = Clock::now();
+  Lane& lane = lanes_[raw(urgency)];
+  lane.bytes_wanted -= piece.into.size();
+  lane.limiter.give_back(piece.portion, has_arrived, now);
+  if (urgency == Urgency::kSmallRead && has_arrived) {
+    for (Lane& bulk : lanes_ | std::views::drop(1)) {
+      bulk.limiter.note_small_read(now - piece.portion.taken, now);
+    }
+  }
+}
+
+// On the small reads' lane too, whose threads get a core sooner. But a source that is short of
+// cores is not given a handshake to do for that.
+void Puller::ping(Source& source, const Progress& progress) {
+  PullLinks links{progress.links.front()};
+  if (const PullLinks& urgent = source.lane(Urgency::kSmallRead);
+      !urgent.empty() && progress.pull.urgency != Urgency::kSmallRead) {
+    links.push_back(urgent.front());
+  }
+  for (const auto& link : links) {
+    link->send(Ping{});
+    to_flush_.push_back(link);
+  }
+}
+
+// If we wait for a core, the sources may too, and pulls begun afresh would only add to the load.
+Duration Puller::stretched(Duration patience) const {
+  const double factor = in_seconds(recent_lateness_) / in_seconds(kLatenessThatDoublesPatience);
+  return patience + std::min(std::chrono::round<Duration>(patience * factor), kLongestStretch);
+}
+
+void Puller::abandon(Progress& progress, PullResult why) {
+  if (progress.result != PullResult::kComplete) {
+    return;
+  }
+  progress.result = why;
+  if (progress.unasked > 0) {
+    Lane& lane = lanes_[raw(progress.pull.urgency)];
+    lane.bytes_wanted -= std::exchange(progress.unasked, 0);
+    lane.backlog.pop_front();  // Only the first has been asked for in part.
+  }
+  for (const auto& link : progress.links) {
+    link->abandon(progress.pull.id, why);
+    to_flush_.push_back(link);
+  }
+}
+
+void Puller::unlock_and_flush(std::unique_lock<std::mutex> lock) {
+  const PullLinks links = std::exchange(to_flush_, {});
+  lock.unlock();
+  absl::flat_hash_set<const PullLink*> flushed;
+  for (const auto& link : links) {
+    if (flushed.insert(link.get()).second) {
+      link->flush();
+    }
+  }
+}
+
+}  // namespace poolkv::transfer

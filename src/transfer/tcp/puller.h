@@ -1,0 +1,88 @@
+// The receiving half of the transport. It cuts pulls into pieces, spreads them over links, puts
+// their checksums together again, and notices sources that have gone silent.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "transfer/tcp/sources.h"
+
+namespace poolkv::transfer {
+
+struct Post {
+  Peer to;
+  Note note;
+};
+
+using Order = std::variant<Pull, Post>;
+
+// Thread-safe. Only its links' turns call the events.
+class Puller : private PullLink::Listener {
+ public:
+  explicit Puller(Context& context) : context_(context) {}
+
+  // Orders take effect in the order of these calls, at the next flush.
+  void order(Order order);
+  void flush();
+
+  // How soon the next tick is needed. Most pulls end before any tick has seen them.
+  enum class Activity : uint8_t { kIdle, kFlowing, kWaiting };
+
+  // `lateness` is how long after its time this tick has come.
+  Activity tick(Time now, Duration lateness);
+  void sweep(Time now);
+
+ private:
+  struct Progress {
+    Pull pull;
+    std::shared_ptr<Source> source;  // Set with `started`, by the first piece.
+    Time started;
+    uint32_t unasked = 0;
+    uint32_t mismatch = 0;  // The value's checksum, less the shares of the pieces so far.
+    PullResult result = PullResult::kComplete;
+    absl::InlinedVector<std::shared_ptr<PullLink>, 2> links;  // One for each piece under way.
+  };
+
+  struct Lane {
+    std::deque<PullId> backlog;  // Pulls with pieces that wait for the limit, in order.
+    uint64_t bytes_wanted = 0;   // Of those, and under way.
+    InflightLimiter limiter;
+  };
+
+  // A Done would wake its source for nothing, so it waits for the link's next request.
+  struct OwedDone {
+    std::shared_ptr<PullLink> link;
+    Time since;
+  };
+
+  void on_piece_ended(PullLink& link, const Piece& piece, PullResult result,
+                      uint32_t checksum) override;
+  void on_closed(PullLink& link) override;
+
+  void carry_out(const Pull& pull);
+  void carry_out(const Post& post);
+  void account_for(const Piece& piece, Urgency urgency, bool has_arrived);
+  void ask_more();
+  void ask_next_piece(Progress& progress, Time now);
+  void flush_overdue_dones(Time now);
+  void ping(Source& source, const Progress& progress);
+  Duration stretched(Duration patience) const;
+  void abandon(Progress& progress, PullResult why);
+  void unlock_and_flush(std::unique_lock<std::mutex> lock);
+
+  Context& context_;
+
+  std::mutex orders_mutex_;  // Taken under the core's lock, so never held for long.
+  std::vector<Order> orders_;
+
+  std::mutex mutex_;
+  Sources sources_{context_, *this};
+  absl::flat_hash_map<PullId, Progress> pulls_;
+  std::array<Lane, kLanes> lanes_;
+  Duration recent_lateness_{};
+  PullLinks to_flush_;
+  std::deque<OwedDone> owed_dones_;
+};
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,236 @@
+#include "transfer/tcp/serve_link.h"
+
+namespace poolkv::transfer {
+namespace {
+
+constexpr Duration kHelloTimeout = 5s;
+constexpr size_t kMaxServices = 16384;
+constexpr size_t kMaxWaitingReplyBytes = 2 * kMaxServices * sizeof(ReplyBytes);
+constexpr int kReadsPerTurn = 16;
+
+}  // namespace
+
+ServeLink::ServeLink(Context& context, Listener& listener, Channel channel)
+    : Link(context, Urgency::kSmallRead), listener_(listener) {
+  open(std::move(channel));
+  due_ = Clock::now() + kHelloTimeout;
+}
+
+bool ServeLink::answer(ServeId id, std::optional<Extent> from) {
+  const std::lock_guard lock(inbox_mutex_);
+  answers_.emplace_back(id, from);
+  return !is_reading_;
+}
+
+void ServeLink::close_if_stranger() {
+  due_ = Time{};
+  wake();
+}
+
+bool ServeLink::prepare() {
+  const Time now = Clock::now();
+  if (now < due_.load()) {
+    return true;
+  }
+  Time due = Time::max();
+  for (const auto& [ask, service] : services_) {
+    if (service.is_wanted || service.unsent) {
+      due = std::min(due, service.deadline);
+    }
+  }
+  due_ = due;
+  return has_hello_ && now < due;
+}
+
+Link::Next ServeLink::exchange() {
+  is_reading_ = true;
+  const Next after_reading = read_requests();
+  is_reading_ = false;
+  take_answers();
+  set_busy(is_sending());
+  const Next next =
+      after_reading == Next::kClose ? Next::kClose : std::max(after_reading, write_chunks());
+  set_busy(is_sending());
+  may_be_believed_ = channel_->may_expose_pool();
+  end_run_of_events();
+  return next;
+}
+
+void ServeLink::wind_up() {
+  chunk_ask_ = {};
+  take_answers();
+  const Time now = Clock::now();
+  Time due = Time::max();
+  std::vector<AskId> over;
+  for (auto& [ask, service] : services_) {
+    // Bytes that may be in a socket somewhere stay as they are until nobody can believe them.
+    if (service.is_wanted && service.unsent && may_be_believed_ && now < service.deadline) {
+      due = std::min(due, service.deadline);
+    } else {
+      service.is_wanted = false;
+      over.push_back(ask);
+    }
+  }
+  due_ = due;
+  for (const AskId ask : over) {
+    release_if_unwanted(ask);
+  }
+  end_run_of_events();
+  if (services_.empty()) {
+    listener_.on_finished(*this);
+  }
+}
+
+Link::Next ServeLink::read_requests() {
+  for (int reads = 0; reads < kReadsPerTurn; ++reads) {
+    const MutableByteSpan room = reader_.room();
+    const auto count = channel_->read(room, {});
+    if (!count) {
+      return Next::kClose;
+    }
+    reader_.received(*count);
+    while (const auto request = reader_.next()) {
+      const bool in_order = has_hello_ != std::holds_alternative<Hello>(*request);
+      if (!in_order || !std::visit([this](const auto& what) { return handle(what); }, *request)) {
+        return reject();
+      }
+    }
+    if (reader_.saw_garbage() || replies_.size() > kMaxWaitingReplyBytes) {
+      return reject();
+    }
+    if (*count < room.size() && !channel_->has_buffered_input()) {
+      return Next::kAwaitInput;
+    }
+  }
+  return Next::kMoreToDo;
+}
+
+bool ServeLink::handle(const Hello& hello) {
+  if (hello.version != kWireVersion || raw(hello.lane) >= kLanes ||
+      hello.lease > context_.options.lease) {
+    return false;
+  }
+  has_hello_ = true;
+  join_lane(hello.lane);
+  return true;
+}
+
+bool ServeLink::handle(const Ask& ask) {
+  if (ask.id == AskId{} || services_.contains(ask.id) || services_.size() == kMaxServices ||
+      uint64_t{ask.offset} + ask.size > ask.route.size) {
+    return false;
+  }
+  const ServeId id = listener_.new_serve(*this);
+  const Time deadline = Clock::now() + with_drift(transfer_lease(context_.options.lease, ask.size));
+  services_.emplace(ask.id, Service{id, ask, deadline});
+  unanswered_.emplace(id, ask.id);
+  due_ = std::min(due_.load(), deadline);
+  context_.events.on_asked(id, ask.route);
+  owes_lull_ = true;
+  return true;
+}
+
+bool ServeLink::handle(const Done& done) {
+  if (const auto found = services_.find(done.id); found != services_.end()) {
+    found->second.is_wanted = false;
+    release_if_unwanted(done.id);
+  }
+  return true;
+}
+
+bool ServeLink::handle(const Ping& /*ping*/) {
+  append_reply({.kind = ReplyKind::kPong}, replies_);
+  return true;
+}
+
+bool ServeLink::handle(const Note& note) {
+  context_.events.on_note(note.text);
+  owes_lull_ = true;
+  return true;
+}
+
+void ServeLink::take_answers() {
+  std::unique_lock lock(inbox_mutex_);
+  const auto answers = std::exchange(answers_, {});
+  lock.unlock();
+  for (const auto& [id, from] : answers) {
+    const AskId ask = unanswered_.extract(id).mapped();
+    if (!from) {
+      services_.erase(ask);
+      append_reply({ask, ReplyKind::kDeclined}, replies_);
+      continue;
+    }
+    Service& service = services_.at(ask);
+    if (from->size == service.ask.route.size) {
+      service.unsent = context_.locate(*from).slice(service.ask.offset, service.ask.size);
+      send_queue_.push_back(ask);
+    } else {
+      service.unsent.emplace();
+      service.is_wanted = false;
+      append_reply({ask, ReplyKind::kDeclined}, replies_);
+    }
+    release_if_unwanted(ask);
+  }
+}
+
+Link::Next ServeLink::write_chunks() {
+  for (size_t moved = 0; moved < kBytesPerTurn;) {
+    if (chunk_ask_ == AskId{} && outbox_.empty()) {
+      std::swap(outbox_, replies_);
+      start_chunk();
+      if (outbox_.empty()) {
+        return Next::kAwaitInput;
+      }
+    }
+    if (const Next next = write_outbox(!chunk_.bytes.empty()); next != Next::kAwaitInput) {
+      return next;
+    }
+    while (!chunk_.bytes.empty()) {
+      const auto written = channel_->write(chunk_);
+      if (!written || *written == 0) {
+        return written ? Next::kAwaitRoom : Next::kClose;
+      }
+      chunk_ = chunk_.slice(*written, chunk_.bytes.size() - *written);
+      context_.bytes_sent += *written;
+      moved += *written;
+    }
+    release_if_unwanted(std::exchange(chunk_ask_, {}));
+  }
+  return Next::kMoreToDo;
+}
+
+void ServeLink::start_chunk() {
+  for (; !send_queue_.empty(); send_queue_.pop_front()) {
+    const auto found = services_.find(send_queue_.front());
+    if (found == services_.end() || !found->second.unsent) {
+      continue;
+    }
+    PoolRange& unsent = *found->second.unsent;
+    const size_t size = std::min(unsent.bytes.size(), kMaxChunkBytes);
+    chunk_ask_ = found->first;
+    chunk_ = unsent.slice(0, size);
+    unsent = unsent.slice(size, unsent.bytes.size() - size);
+    append_reply({chunk_ask_, ReplyKind::kChunk, static_cast<uint32_t>(size)}, outbox_);
+    if (unsent.bytes.empty()) {
+      send_queue_.pop_front();
+    }
+    return;
+  }
+}
+
+void ServeLink::release_if_unwanted(AskId ask) {
+  const auto found = services_.find(ask);
+  if (found != services_.end() && !found->second.is_wanted && found->second.unsent &&
+      ask != chunk_ask_) {
+    context_.events.on_served(services_.extract(found).mapped().id);
+    owes_lull_ = true;
+  }
+}
+
+void ServeLink::end_run_of_events() {
+  if (std::exchange(owes_lull_, false)) {
+    context_.events.on_lull();
+  }
+}
+
+}  // namespace poolkv::transfer

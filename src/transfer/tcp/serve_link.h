@@ -1,0 +1,77 @@
+// The source's end of a link. It outlives its connection for as long as it holds the core's leases.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "transfer/tcp/link.h"
+#include "transfer/tcp/wire.h"
+
+namespace poolkv::transfer {
+
+class ServeLink : public Link {
+ public:
+  // Called in the link's turns, with no lock held.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // An id whose answer will be passed to this link.
+    virtual ServeId new_serve(ServeLink& link) = 0;
+    virtual void on_finished(ServeLink& link) = 0;
+  };
+
+  ServeLink(Context& context, Listener& listener, Channel channel);
+
+  // From any thread. No extent declines. True if it has to be followed by `wake`.
+  [[nodiscard]] bool answer(ServeId id, std::optional<Extent> from);
+  // From any thread. Closes the link unless the peer has said Hello.
+  void close_if_stranger();
+
+ private:
+  struct Service {
+    ServeId id{};
+    Ask ask;
+    Time deadline;
+    bool is_wanted = true;
+    std::optional<PoolRange> unsent;  // Set once the core has lent the bytes.
+  };
+
+  bool prepare() override;
+  Next exchange() override;
+  void wind_up() override;
+
+  Next read_requests();
+  bool handle(const Hello& hello);
+  bool handle(const Ask& ask);
+  bool handle(const Done& done);
+  bool handle(const Ping& ping);
+  bool handle(const Note& note);
+  void take_answers();
+  Next write_chunks();
+  bool is_sending() const { return chunk_ask_ != AskId{} || !send_queue_.empty(); }
+  void start_chunk();
+  void release_if_unwanted(AskId ask);
+  void end_run_of_events();
+
+  Listener& listener_;
+
+  std::mutex inbox_mutex_;
+  std::vector<std::pair<ServeId, std::optional<Extent>>> answers_;
+  std::atomic<bool> is_reading_ = false;  // Then the turn is about to take the answers.
+
+  // The rest belongs to the turn.
+  RequestReader reader_;
+  bool has_hello_ = false;
+  bool owes_lull_ = false;
+  bool may_be_believed_ = true;  // Whether a receiver could still take bytes from the pool as good.
+  absl::flat_hash_map<AskId, Service> services_;
+  absl::flat_hash_map<ServeId, AskId> unanswered_;
+  std::deque<AskId> send_queue_;
+  Bytes replies_;  // They wait here while a chunk is under way.
+  AskId chunk_ask_{};
+  PoolRange chunk_;
+};
+
+}  // namespace poolkv::transfer

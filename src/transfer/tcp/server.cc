@@ -1,0 +1,99 @@
+#include "transfer/tcp/server.h"
+
+#include <sys/socket.h>
+
+#include "base/check.h"
+#include "net/io/socket.h"
+
+namespace poolkv::transfer {
+namespace {
+
+// Every lane of 2,000 peers, and stripes for some of them.
+constexpr size_t kMaxLinks = 10'000;
+
+// The oldest stranger makes way, so idle connections cannot keep a real peer out.
+constexpr size_t kMaxStrangers = 512;
+
+}  // namespace
+
+void Server::accept_from(Fd listener) {
+  listener_ = std::move(listener);
+  // A connection that begins under BBR goes on pacing, with a timer for each packet, whatever it is
+  // switched to afterwards.
+  net::choose_congestion_control(listener_.get(), context_.options.congestion_control);
+  await_connections();
+}
+
+void Server::answer(ServeId id, std::optional<Extent> from) {
+  const std::lock_guard lock(mutex_);
+  const auto waiting = unanswered_.extract(id);
+  POOLKV_CHECK(!waiting.empty());
+  if (waiting.mapped()->answer(id, from)) {
+    to_wake_.push_back(waiting.mapped()->shared_from_this());
+  }
+}
+
+void Server::flush() {
+  std::unique_lock lock(mutex_);
+  const auto links = std::exchange(to_wake_, {});
+  lock.unlock();
+  for (const auto& link : links) {
+    link->wake();
+  }
+}
+
+void Server::sweep(Time now) {
+  if (is_resting_.exchange(false)) {
+    await_connections();
+  }
+  const std::lock_guard lock(mutex_);
+  for (const auto& [link, kept] : links_) {
+    link->wake_if_due(now);
+  }
+}
+
+void Server::run() {
+  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM)) {
+    is_resting_ = true;
+    return;
+  }
+  await_connections();
+  if (const std::lock_guard lock(mutex_); !socket || links_.size() >= kMaxLinks) {
+    return;
+  }
+  ServeLink::Listener& listener = *this;
+  const auto link = std::make_shared<ServeLink>(
+      context_, listener, Channel::accept(std::move(socket), context_.options));
+  std::unique_lock lock(mutex_);
+  links_.emplace(link.get(), link);
+  newest_.push_back(link);
+  std::shared_ptr<ServeLink> oldest;
+  if (newest_.size() > kMaxStrangers) {
+    oldest = newest_.front().lock();
+    newest_.pop_front();
+  }
+  lock.unlock();
+  if (oldest) {
+    oldest->close_if_stranger();
+  }
+  link->run();
+}
+
+void Server::await_connections() {
+  context_.threads(Urgency::kSmallRead).first().watch(listener_.get(), false, shared_from_this());
+}
+
+ServeId Server::new_serve(ServeLink& link) {
+  const std::lock_guard lock(mutex_);
+  last_serve_ = successor(last_serve_);
+  unanswered_.emplace(last_serve_, &link);
+  return last_serve_;
+}
+
+void Server::on_finished(ServeLink& link) {
+  const std::lock_guard lock(mutex_);
+  links_.erase(&link);
+}
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,41 @@
+// The sending half of the transport. It lets receivers in, and passes the core's answers to them.
+#pragma once
+
+#include "transfer/tcp/serve_link.h"
+
+namespace poolkv::transfer {
+
+// Thread-safe.
+class Server : public Task,
+               public std::enable_shared_from_this<Server>,
+               private ServeLink::Listener {
+ public:
+  explicit Server(Context& context) : context_(context) {}
+
+  void accept_from(Fd listener);
+
+  // Takes effect at the next flush. No extent declines.
+  void answer(ServeId id, std::optional<Extent> from);
+  void flush();
+
+  void sweep(Time now);
+
+ private:
+  void run() override;
+  void await_connections();
+  ServeId new_serve(ServeLink& link) override;
+  void on_finished(ServeLink& link) override;
+
+  Context& context_;
+  Fd listener_;
+  std::atomic<bool> is_resting_ = false;  // Out of descriptors, until the next sweep.
+
+  std::mutex mutex_;
+  std::deque<std::weak_ptr<ServeLink>> newest_;
+  absl::flat_hash_map<ServeLink*, std::shared_ptr<ServeLink>> links_;
+  absl::flat_hash_map<ServeId, ServeLink*> unanswered_;
+  ServeId last_serve_{};
+  std::vector<std::shared_ptr<Link>> to_wake_;
+};
+
+}  // namespace poolkv::transfer

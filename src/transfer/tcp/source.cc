@@ -1,0 +1,120 @@
+#include "transfer/tcp/source.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace poolkv::transfer {
+namespace {
+
+constexpr Duration kKeepFirstLinks = 10min;
+constexpr Duration kKeepStripes = 30s;
+
+// A pull waits this part of its patience before the ping, and the rest for the answer.
+constexpr int kPartBeforePing = 5;
+
+// A source that needs a pull's whole patience to send this much is as good as silent.
+constexpr uint64_t kLeastPace = 256 * kKiB;
+
+}  // namespace
+
+void Source::remove(const PullLink& link) {
+  for (PullLinks& links : lanes_) {
+    std::erase_if(links, [&](const auto& kept) { return kept.get() == &link; });
+  }
+  pinged_at_ = {};  // The ping may have gone with it.
+}
+
+bool Source::has_links() const {
+  return !std::ranges::all_of(lanes_, &PullLinks::empty);
+}
+
+size_t Source::stripes() const {
+  size_t count = 0;
+  for (const PullLinks& links : lanes_) {
+    count += std::max<size_t>(links.size(), 1) - 1;
+  }
+  return count;
+}
+
+bool Source::should_ping(Time since, Duration patience, Time now) {
+  if (awaits_pong() || now - std::max(since, last_heard()) < patience / kPartBeforePing) {
+    return false;
+  }
+  pinged_at_ = now;
+  silence_ = {};
+  round_trip_ = {};
+  return true;
+}
+
+void Source::measure(uint64_t bytes_from_all, size_t sources, Time now) {
+  // Time in which the receiver was behind counts against no source: a ping may not even have left.
+  const Duration interval = std::min(now - std::exchange(measured_at_, now), 2 * kTickInterval);
+  const Duration counted = is_receiver_behind() ? Duration{} : interval;
+  measure_silence(counted);
+  measure_pace(bytes_from_all, sources, counted);
+}
+
+bool Source::is_silent(Duration patience) const {
+  return silence_ - round_trip_ > patience - patience / kPartBeforePing && awaits_pong();
+}
+
+void Source::sweep(Time now) {
+  for (PullLinks& links : lanes_) {
+    for (const auto& link : links) {
+      link->wake_if_due(now);
+      link->retire_if_clogged();
+    }
+    while (!links.empty() && links.back()->bytes_awaited() == 0 &&
+           now - links.back()->last_used() > (links.size() > 1 ? kKeepStripes : kKeepFirstLinks)) {
+      links.back()->retire();
+      links.pop_back();
+    }
+  }
+}
+
+void Source::measure_silence(Duration counted) {
+  if (!awaits_pong()) {
+    return;
+  }
+  silence_ += counted;
+  for (const auto& link : std::views::join(lanes_)) {
+    round_trip_ = std::max(round_trip_, link->round_trip());
+  }
+}
+
+// Only time within a chunk counts: between chunks, the source may be waiting for bytes itself.
+void Source::measure_pace(uint64_t bytes_from_all, size_t sources, Duration counted) {
+  uint64_t bytes = 0;
+  bool is_within_chunk = false;
+  for (const auto& link : std::views::join(lanes_)) {
+    bytes += link->bytes_received();
+    is_within_chunk |= link->is_within_chunk();
+  }
+  const Mark mark = kept_up_.value_or(Mark{bytes, bytes_from_all});
+  const uint64_t brought = bytes - mark.bytes;
+  const uint64_t brought_by_all = bytes_from_all - mark.bytes_from_all;
+  // Many sources that fill our own link get little through each, and none is to blame.
+  const bool has_its_share =
+      brought_by_all >= kLeastPace && brought * sources * 4 >= brought_by_all;
+  if (!is_within_chunk || brought >= kLeastPace || has_its_share) {
+    kept_up_.reset();
+    trickled_ = {};
+  } else {
+    trickled_ += kept_up_ ? counted : Duration{};
+    kept_up_ = mark;
+  }
+}
+
+bool Source::is_receiver_behind() const {
+  return std::ranges::any_of(std::views::join(lanes_), &Link::is_behind);
+}
+
+Time Source::last_heard() const {
+  Time latest{};
+  for (const auto& link : std::views::join(lanes_)) {
+    latest = std::max(latest, link->last_heard());
+  }
+  return latest;
+}
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,62 @@
+// A receiver's links to one other owner, and what they say of its health.
+#pragma once
+
+#include "transfer/tcp/pull_link.h"
+
+namespace poolkv::transfer {
+
+// How often a source with pulls under way is measured.
+inline constexpr Duration kTickInterval = 4ms;
+
+using PullLinks = std::vector<std::shared_ptr<PullLink>>;
+
+// Not thread-safe.
+class Source {
+ public:
+  explicit Source(Peer peer) : peer_(std::move(peer)) {}
+
+  const Peer& peer() const { return peer_; }
+
+  // A lane's first link is kept for long. The others are its stripes.
+  PullLinks& lane(Urgency urgency) { return lanes_[raw(urgency)]; }
+  void remove(const PullLink& link);
+  bool has_links() const;
+  size_t stripes() const;
+  Time last_heard() const;
+
+  // Whether to send a ping now, for a pull that has waited since `since`.
+  bool should_ping(Time since, Duration patience, Time now);
+  // Takes stock, given what all of the `sources` in use have brought since the start.
+  void measure(uint64_t bytes_from_all, size_t sources, Time now);
+  // As last measured. Silence outlasts the pulls, so that the next ones need not find it out again.
+  bool is_silent(Duration patience) const;
+  bool is_slow(Duration patience) const { return trickled_ > patience; }
+
+  // Wakes the links with a deadline past, and retires those that are clogged or long idle.
+  void sweep(Time now);
+
+  Time last_note{};
+
+ private:
+  // When the source was last seen to keep up, and the counts of bytes then.
+  struct Mark {
+    uint64_t bytes = 0;
+    uint64_t bytes_from_all = 0;
+  };
+
+  void measure_silence(Duration counted);
+  void measure_pace(uint64_t bytes_from_all, size_t sources, Duration counted);
+  bool is_receiver_behind() const;
+  bool awaits_pong() const { return pinged_at_ > last_heard(); }
+
+  const Peer peer_;
+  std::array<PullLinks, kLanes> lanes_;
+  Time pinged_at_{};
+  Time measured_at_{};
+  Duration silence_{};
+  Duration round_trip_{};
+  std::optional<Mark> kept_up_;
+  Duration trickled_{};
+};
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,120 @@
+#include "transfer/tcp/tcp_transport.h"
+
+#include <condition_variable>
+
+#include "transfer/tcp/puller.h"
+#include "transfer/tcp/server.h"
+
+namespace poolkv::transfer {
+namespace {
+
+constexpr Duration kSweepInterval = 500ms;
+constexpr Duration kGlanceInterval = 10ms;  // While no pull has had to wait.
+// Ticks go on for this long after the last pull, so that a steady trickle need not restart them.
+constexpr Duration kTickLinger = 40ms;
+
+class Tcp : public TcpTransport {
+ public:
+  Tcp(std::vector<Segment> pool, TransportEvents& events, const TcpOptions& options)
+      : context_(std::move(pool), events, options), timer_(&Tcp::keep_time, this) {}
+
+  ~Tcp() override { stop(); }
+
+  void pull(const Pull& pull) override {
+    puller_.order(pull);
+    has_new_pulls_ = true;
+  }
+
+  void serve(ServeId id, Extent from) override { server_->answer(id, from); }
+  void decline(ServeId id) override { server_->answer(id, std::nullopt); }
+
+  void post(const Peer& to, ByteSpan note) override {
+    puller_.order(Post{to, Note{{note.begin(), note.end()}}});
+  }
+
+  void accept_from(Fd listener) override { server_->accept_from(std::move(listener)); }
+
+  void flush() override {
+    const bool needs_ticks = has_new_pulls_.exchange(false);
+    puller_.flush();
+    server_->flush();
+    if (needs_ticks) {
+      start_ticking();
+    }
+  }
+
+  void stop() final {
+    std::unique_lock lock(timer_mutex_);
+    if (std::exchange(stopping_, true)) {
+      return;
+    }
+    lock.unlock();
+    timer_bell_.notify_one();
+    timer_.join();
+    context_.stop_crews();
+  }
+
+  TcpCounters counters() const override {
+    return {context_.connections,    context_.connections_opened, context_.bytes_sent,
+            context_.bytes_received, context_.silent_sources,     context_.rationed_pieces,
+            context_.protocol_errors};
+  }
+
+ private:
+  void start_ticking() {
+    const Time now = Clock::now();
+    std::unique_lock lock(timer_mutex_);
+    tick_until_ = now + kTickLinger;
+    if (!std::exchange(is_ticking_, true)) {
+      lock.unlock();
+      timer_bell_.notify_one();
+    }
+  }
+
+  void keep_time() {
+    pthread_setname_np(pthread_self(), "transfer-timer");
+    Time next_tick = Time::max();
+    Time next_sweep{};
+    std::unique_lock lock(timer_mutex_);
+    while (!stopping_) {
+      lock.unlock();
+      const Time now = Clock::now();
+      const Puller::Activity activity = puller_.tick(now, now - std::min(now, next_tick));
+      if (now >= next_sweep) {
+        puller_.sweep(now);
+        server_->sweep(now);
+        next_sweep = now + kSweepInterval;
+      }
+      lock.lock();
+      const bool ticks = activity != Puller::Activity::kIdle || now < tick_until_;
+      is_ticking_ = ticks;
+      const Duration pause = activity == Puller::Activity::kWaiting ? kTickInterval
+                             : ticks                                ? kGlanceInterval
+                                                                    : kSweepInterval;
+      next_tick = Clock::now() + pause;
+      timer_bell_.wait_for(lock, pause, [&] { return stopping_ || is_ticking_ != ticks; });
+    }
+  }
+
+  Context context_;
+  Puller puller_{context_};
+  const std::shared_ptr<Server> server_ = std::make_shared<Server>(context_);
+  std::atomic<bool> has_new_pulls_ = false;
+
+  std::mutex timer_mutex_;
+  std::condition_variable timer_bell_;
+  Time tick_until_{};
+  bool is_ticking_ = false;
+  bool stopping_ = false;
+  std::thread timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<TcpTransport> TcpTransport::create(std::vector<Segment> pool,
+                                                   TransportEvents& events,
+                                                   const TcpOptions& options) {
+  return std::make_unique<Tcp>(std::move(pool), events, options);
+}
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,67 @@
+// The transport over TCP. It runs on a few threads of its own, which sleep when idle.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/system.h"
+#include "transfer/transport.h"
+
+namespace poolkv::net {
+class Credentials;
+}
+
+namespace poolkv::transfer {
+
+// One of the pool's segments. Neither the file nor the mapping is owned.
+struct Segment {
+  int memfd = -1;
+  MutableByteSpan mapping;
+};
+
+struct TcpOptions {
+  unsigned threads = 0;  // The most for each kind of transfer. Zero goes by the cores.
+  // With credentials, which must outlive the transport, both ends of a link prove who they are.
+  const net::Credentials* credentials = nullptr;
+  bool encrypt = false;  // Needs credentials.
+  // How long a transfer may take, and a second more for each 4 MB. The same in the whole fleet.
+  Duration lease = 10s;
+  // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every
+  // burst as if the link were new: see journal/congestion-control.md.
+  std::string congestion_control = "cubic";
+  Duration spin{};  // How long the threads for small reads poll before they sleep.
+};
+
+// Totals since the start, except for `connections`.
+struct TcpCounters {
+  uint64_t connections = 0;
+  uint64_t connections_opened = 0;
+  uint64_t bytes_sent = 0;  // Of values.
+  uint64_t bytes_received = 0;
+  uint64_t silent_sources = 0;   // Times that a pull's patience ran out.
+  uint64_t rationed_pieces = 0;  // Asked for while small reads had imposed a limit.
+  uint64_t protocol_errors = 0;  // Links closed for what they sent.
+};
+
+class TcpTransport : public Transport {
+ public:
+  // Every segment but the last has the same size.
+  static std::unique_ptr<TcpTransport> create(std::vector<Segment> pool, TransportEvents& events,
+                                              const TcpOptions& options);
+
+  // Lets peers in, through a non-blocking socket that is already listening. Call it once.
+  virtual void accept_from(Fd listener) = 0;
+
+  // The calls of Transport only queue their work, since they are made under the core's lock. This
+  // starts it, in batches. Call it each time that lock has been released. It calls no event.
+  virtual void flush() = 0;
+
+  // Joins the threads, so it must not be called under a lock that the events take. No event
+  // follows. The destructor does it too, but by then the events could no longer use their pointer
+  // to this.
+  virtual void stop() = 0;
+
+  virtual TcpCounters counters() const = 0;
+};
+
+}  // namespace poolkv::transfer

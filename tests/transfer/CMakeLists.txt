@@ -1,3 +1,0 @@
-poolkv_test(transfer_test
-  SOURCES bad_receiver_test.cc bad_source_test.cc pull_test.cc ration_test.cc test_owner.cc
-  LIBRARIES poolkv_transfer)

@@ -1,0 +1,14 @@
+add_library(poolkv_client_harness STATIC harness.cc lone_owner.cc)
+target_include_directories(poolkv_client_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(poolkv_client_harness PUBLIC poolkv_client_static poolkv_owner_ipc)
+
+poolkv_test(client_test SOURCES calls_test.cc lifetime_test.cc queue_test.cc gateway_test.cc
+            LIBRARIES poolkv_client_harness)
+
+poolkv_test(client_cluster_test SOURCES cluster_test.cc LIBRARIES poolkv_client_harness poolkv_local)
+add_dependencies(client_cluster_test poolkv-master poolkv-owner)
+set_tests_properties(client_cluster_test PROPERTIES
+  LABELS go ENVIRONMENT POOLKV_BUILD=${PROJECT_BINARY_DIR})
+
+add_test(NAME client_exports
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_exports.sh $<TARGET_FILE:poolkv_client>)

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <poolkv/types.h>
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "owner/ipc/gateway.h"
+
+namespace poolkv::test {
+
+// The real pool and gateway around the simplest core that a client can talk to: no masters, no
+// peers, slots of one size, and answers that a test can hold back.
+class LoneOwner final : private owner::GatewayEvents {
+ public:
+  struct Options {
+    uint64_t pool_bytes = 24 * kMiB;
+    uint32_t slot_bytes = 256 * kKiB;
+    bool honour_leases = true;
+  };
+
+  LoneOwner(const std::string& socket_path, Options options);
+  explicit LoneOwner(const std::string& socket_path) : LoneOwner(socket_path, Options()) {}
+  ~LoneOwner() override;
+
+  // Requests wait from now until `resume`.
+  void stall();
+  void resume();
+  // No value is a local hit, though all are still there.
+  void lose_serving_lease();
+
+  // Writes a value as a fetch would, into the first slot that is free. False if none is.
+  bool store(Key key, ByteSpan value);
+
+  size_t requests() const;  // That have arrived.
+  size_t reservations_made() const;
+  size_t reserved() const;
+  size_t leased() const;
+  owner::WorkerFacts facts() const { return gateway_->facts(); }
+
+ private:
+  struct Cell {
+    uint32_t size = 0;
+    WorkerId reserved_by{};
+    bool has_value = false;
+  };
+
+  void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
+  void on_worker_gone(WorkerId worker) override;
+
+  void handle(WorkerId worker, const protocol::Read& read);
+  void handle(WorkerId worker, const protocol::Reserve& reserve);
+  void handle(WorkerId worker, const protocol::Commit& commit);
+  void handle(WorkerId worker, const protocol::Abandon& abandon);
+  void handle(WorkerId worker, const protocol::Erase& erase);
+  void handle(WorkerId worker, const protocol::Locate& locate);
+
+  std::optional<SlotId> free_slot() const;
+  Extent extent_of(SlotId slot) const;
+  bool take_back(WorkerId worker, SlotId slot);
+  void set_value(const Digest& key, SlotId slot);
+  void end_value(const Digest& key);
+
+  const Options options_;
+  const protocol::Settings settings_;
+  std::unique_ptr<pool::Pool> pool_;
+
+  mutable std::mutex mutex_;
+  std::vector<Cell> cells_;
+  std::map<Digest, SlotId> values_;
+  bool stalled_ = false;
+  std::vector<std::pair<WorkerId, protocol::WorkerRequest>> held_back_;
+  size_t requests_ = 0;
+  size_t reservations_made_ = 0;
+
+  net::EventLoop loop_;
+  std::unique_ptr<owner::Gateway> gateway_;
+  std::jthread thread_;
+};
+
+}  // namespace poolkv::test

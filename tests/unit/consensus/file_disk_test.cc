@@ -1,0 +1,207 @@
+#include "consensus/storage/file_disk.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+namespace poolkv::consensus {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Texts = std::vector<std::string>;
+
+constexpr GroupId kGroup{7};
+
+class TextSnapshot final : public Snapshot {
+ public:
+  explicit TextSnapshot(Texts chunks) : chunks_(std::move(chunks)) {}
+
+  bool next(Bytes& chunk) override {
+    if (next_ == chunks_.size()) {
+      return false;
+    }
+    const ByteSpan bytes = as_bytes(chunks_[next_++]);
+    chunk.assign(bytes.begin(), bytes.end());
+    return true;
+  }
+
+ private:
+  Texts chunks_;
+  size_t next_ = 0;
+};
+
+bool eventually(const std::function<bool()>& holds) {
+  const Time deadline = Clock::now() + 60s;
+  while (!holds()) {
+    if (Clock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  return true;
+}
+
+// Makes writes beyond `bytes` into any file fail, as on a full disk.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t bytes) {
+    std::signal(SIGXFSZ, SIG_IGN);
+    getrlimit(RLIMIT_FSIZE, &before_);
+    const rlimit limit{bytes, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  ~FileSizeLimit() { setrlimit(RLIMIT_FSIZE, &before_); }
+
+ private:
+  rlimit before_{};
+};
+
+class FileDiskTest : public testing::Test {
+ protected:
+  void SetUp() override { reopen(); }
+  void TearDown() override {
+    disk_.reset();
+    fs::remove_all(folder_);
+  }
+
+  Result<std::unique_ptr<FileDisk>> open(const std::string& name) {
+    return FileDisk::open(folder_, name, {[] {}, [this](const Error&) { ++troubles_; }});
+  }
+
+  Texts reopen() {
+    disk_.reset();
+    disk_ = *open("m0");
+    Texts log;
+    end_ = disk_->read_log([&](Position, ByteSpan bytes) { log.emplace_back(as_text(bytes)); });
+    return log;
+  }
+
+  void append(std::string_view text) {
+    end_ += text.size();
+    disk_->append(Bytes(as_bytes(text).begin(), as_bytes(text).end()));
+  }
+
+  bool syncs() {
+    return eventually([&] { return disk_->durable() == end_; });
+  }
+
+  bool save(Texts chunks) {
+    disk_->save(kGroup, std::make_unique<TextSnapshot>(std::move(chunks)));
+    std::optional<SaveResult> result;
+    return eventually([&] { return (result = disk_->take_save_result()).has_value(); }) &&
+           result->ok;
+  }
+
+  std::optional<Texts> read_snapshot() {
+    Texts chunks;
+    const bool is_whole = disk_->read_snapshot(kGroup, [&](ByteSpan chunk) {
+      chunks.emplace_back(as_text(chunk));
+      return true;
+    });
+    return is_whole ? std::optional(chunks) : std::nullopt;
+  }
+
+  void flip_byte(const std::string& name, std::streamoff offset) {
+    std::fstream file(folder_ / name, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(offset).get();
+    ASSERT_TRUE(file.seekp(offset).put(static_cast<char>(~byte)));
+  }
+
+  const Path folder_ = fs::temp_directory_path() / ("poolkv-disk-" + std::to_string(entropy()));
+  std::unique_ptr<FileDisk> disk_;
+  Position end_ = 0;
+  std::atomic<int> troubles_ = 0;
+};
+
+TEST_F(FileDiskTest, TheLogGoesOnAcrossRuns) {
+  append("one");
+  append("two");
+  ASSERT_TRUE(syncs());
+  reopen();
+  reopen();
+  append("three");
+  EXPECT_THAT(reopen(), ElementsAre("one", "two", "three"));
+  EXPECT_EQ(troubles_, 0);
+}
+
+TEST_F(FileDiskTest, NothingBehindATornRecordComesBack) {
+  for (const char* text : {"one", "two", "old"}) {
+    append(text);
+  }
+  disk_.reset();
+  flip_byte("log-0", 11 + 8);
+  EXPECT_THAT(reopen(), ElementsAre("one"));
+  append("new");
+  EXPECT_THAT(reopen(), ElementsAre("one", "new"));
+}
+
+TEST_F(FileDiskTest, DamageToAnEarlierSegmentSparesTheLaterOnes) {
+  append("one");
+  append("two");
+  reopen();
+  append("three");
+  disk_.reset();
+  flip_byte("log-0", 11);
+  EXPECT_THAT(reopen(), ElementsAre("one", "three"));
+  EXPECT_EQ(troubles_, 1);
+}
+
+TEST_F(FileDiskTest, RecycledSegmentsShowNoneOfTheirOldRecords) {
+  constexpr int kRecords = 45;
+  const auto record = [](int number) { return std::string(kMiB, static_cast<char>(number)); };
+  for (int number = 1; number <= kRecords; ++number) {
+    disk_->trim(end_);
+    append(record(number));
+    ASSERT_TRUE(syncs());
+  }
+  ASSERT_TRUE(eventually([&] { return list_numbered(folder_, "log-").size() == 1; }));
+  const Texts log = reopen();
+  EXPECT_EQ(end_, kRecords * kMiB);
+  ASSERT_FALSE(log.empty());
+  EXPECT_TRUE(log.back() == record(kRecords));
+}
+
+TEST_F(FileDiskTest, AFullDiskHoldsWritesUpAndLosesNone) {
+  ASSERT_TRUE(save({"old"}));
+  const std::string large(2 * kMiB, 'x');
+  {
+    const FileSizeLimit full(kMiB);
+    append(large);
+    ASSERT_TRUE(eventually([&] { return troubles_ > 0; }));
+    EXPECT_EQ(disk_->durable(), 0);
+    EXPECT_FALSE(save({large}));
+  }
+  ASSERT_TRUE(syncs());
+  EXPECT_TRUE(reopen() == Texts{large});
+  EXPECT_EQ(read_snapshot(), Texts{"old"});
+}
+
+TEST_F(FileDiskTest, ASnapshotThatIsDamagedOrCutAnywhereIsNotBelieved) {
+  const Texts chunks{"header", "state"};
+  ASSERT_TRUE(save(chunks));
+  EXPECT_THAT(disk_->groups_with_snapshots(), ElementsAre(kGroup));
+  const auto size = static_cast<std::streamoff>(fs::file_size(folder_ / "snapshot-7"));
+  for (std::streamoff offset = 0; offset < size; ++offset) {
+    flip_byte("snapshot-7", offset);
+    EXPECT_EQ(read_snapshot(), std::nullopt) << offset;
+    flip_byte("snapshot-7", offset);
+  }
+  EXPECT_EQ(read_snapshot(), chunks);
+  for (std::streamoff kept = size - 1; kept >= 0; --kept) {
+    fs::resize_file(folder_ / "snapshot-7", kept);
+    EXPECT_EQ(read_snapshot(), std::nullopt) << kept;
+  }
+}
+
+TEST_F(FileDiskTest, AFolderBelongsToOneProcessAndOneMaster) {
+  EXPECT_THAT(open("m0").error().message, HasSubstr("another process"));
+  disk_.reset();
+  EXPECT_THAT(open("m1").error().message, HasSubstr("belongs to the master 'm0'"));
+}
+
+}  // namespace
+}  // namespace poolkv::consensus

@@ -1,0 +1,257 @@
+#include "unit/consensus/fleet.h"
+
+#include <sstream>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "consensus/recovery/format.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr Duration kStep = 2ms;
+
+bool is_member(const GroupPlacement& placement, MasterId master) {
+  return contains(placement.voters, master) || contains(placement.observers, master);
+}
+
+}  // namespace
+
+class Fleet::Port final : public Network {
+ public:
+  Port(Fleet& fleet, int master) : fleet_(fleet), master_(master) {}
+
+  void send(MasterId to, ByteSpan frame) override {
+    fleet_.send(master_, static_cast<int>(raw(to)) - 1, frame);
+  }
+
+ private:
+  Fleet& fleet_;
+  int master_;
+};
+
+Fleet::Fleet(uint64_t seed, int masters, int groups, int voters)
+    : random_(seed), machines_(masters), placements_(groups) {
+  for (int group = 0; group < groups; ++group) {
+    std::vector<int> chosen;
+    for (int voter = 0; voter < voters; ++voter) {
+      chosen.push_back((group + voter) % masters);
+    }
+    place(GroupId(group), chosen);
+  }
+  for (int master = 0; master < masters; ++master) {
+    Machine& machine = machines_[master];
+    machine.clock_rate = 1 + 0.05 * random_.fraction();
+    for (int group = 0; group < groups; ++group) {
+      if (is_member(placements_[group], id_of(master))) {
+        bootstrap_group(machine.disk, GroupId(group), placements_[group], {});
+      }
+    }
+    machine.disk.sync();
+    machine.disk.crash(random_);
+    start(master);
+  }
+}
+
+void Fleet::start(int master) {
+  Machine& machine = machines_[master];
+  if (machine.node) {
+    return;
+  }
+  const Options options{.self = id_of(master),
+                        .seed = random_.next(),
+                        .abandoned = machine.abandoned,
+                        .disk_log_bytes = 8 * kKiB,
+                        .memory_log_bytes = 2 * kKiB};
+  machine.lists = std::make_unique<Lists>(history_);
+  machine.network = std::make_unique<Port>(*this, master);
+  machine.node = std::make_unique<Node>(options, *machine.network, machine.disk);
+  machine.node->start(*machine.lists, clock_of(machine));
+  for (size_t group = 0; group < placements_.size(); ++group) {
+    machine.node->place(GroupId(group), placements_[group]);
+  }
+}
+
+void Fleet::crash(int master) {
+  Machine& machine = machines_[master];
+  machine.node.reset();
+  machine.inbox.clear();
+  machine.is_paused = false;
+  machine.disk.crash(random_);
+}
+
+void Fleet::place(GroupId group, const std::vector<int>& voters) {
+  GroupPlacement& placement = placements_[raw(group)] = {};
+  std::ranges::transform(voters, std::back_inserter(placement.voters), id_of);
+  for (int master = 0; master < size(); ++master) {
+    if (group == kRootGroup && !contains(placement.voters, id_of(master))) {
+      placement.observers.push_back(id_of(master));
+    }
+  }
+  for (const Machine& machine : machines_) {
+    if (machine.node) {
+      machine.node->place(group, placement);
+    }
+  }
+}
+
+void Fleet::isolate(int master) {
+  for (int other = 0; other < size(); ++other) {
+    cut(master, other);
+    cut(other, master);
+  }
+}
+
+void Fleet::set_weather(double loss, Duration longest_delay) {
+  loss_ = loss;
+  longest_delay_ = longest_delay;
+}
+
+void Fleet::heal() {
+  cuts_.clear();
+  set_weather(0, {});
+  for (int master = 0; master < size(); ++master) {
+    machines_[master].is_paused = false;
+    machines_[master].is_disk_stalled = false;
+    machines_[master].disk.set_full(false);
+    start(master);
+  }
+}
+
+void Fleet::run(Duration span) {
+  run_until([] { return false; }, span);
+}
+
+bool Fleet::run_until(const std::function<bool()>& done, Duration limit) {
+  for (const Duration end = elapsed_ + limit; !done(); step()) {
+    if (elapsed_ >= end || !history_.violation.empty()) {
+      return false;
+    }
+  }
+  return history_.violation.empty();
+}
+
+std::optional<int> Fleet::sure_leader(GroupId group) const {
+  for (int master = 0; master < size(); ++master) {
+    const Machine& machine = machines_[master];
+    if (machine.node && machine.node->is_sure_leader(group, clock_of(machine))) {
+      return master;
+    }
+  }
+  return std::nullopt;
+}
+
+uint64_t Fleet::total(uint64_t Counters::*counter) const {
+  uint64_t sum = 0;
+  for (const Machine& machine : machines_) {
+    sum += machine.node ? machine.node->status().counters.*counter : 0;
+  }
+  return sum;
+}
+
+bool Fleet::is_settled() const {
+  for (size_t number = 0; number < placements_.size(); ++number) {
+    const GroupId group{static_cast<uint16_t>(number)};
+    const auto leader = sure_leader(group);
+    if (!leader || id_of(*leader) != placements_[number].voters.front()) {
+      return false;
+    }
+    for (int master = 0; master < size(); ++master) {
+      const Machine& machine = machines_[master];
+      if (!machine.node || !machine.node->caught_up() || machine.disk.has_work()) {
+        return false;
+      }
+      const ListMachine* list = machine.lists->find(group);
+      if (is_member(placements_[number], id_of(master)) ? !list || !list->is_current() : !!list) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+std::string Fleet::describe() const {
+  std::ostringstream text;
+  for (size_t number = 0; number < placements_.size(); ++number) {
+    const GroupId group{static_cast<uint16_t>(number)};
+    text << "\ngroup " << number << ":";
+    for (int master = 0; master < size(); ++master) {
+      const Machine& machine = machines_[master];
+      const ListMachine* list = machine.lists->find(group);
+      text << " " << master << (contains(placements_[number].voters, id_of(master)) ? "*" : "")
+           << (!list                ? "=none"
+               : list->is_current() ? "=current"
+                                    : "=behind")
+           << (list && list->leads() ? ",leads" : "")
+           << (machine.node && machine.node->caught_up() ? "" : ",rejoining");
+    }
+  }
+  return text.str();
+}
+
+Time Fleet::clock_of(const Machine& machine) const {
+  return Time(1h + std::chrono::duration_cast<Duration>(elapsed_ * machine.clock_rate));
+}
+
+void Fleet::send(int from, int to, ByteSpan bytes) {
+  if (cuts_.contains({from, to}) || random_.fraction() < loss_) {
+    return;
+  }
+  const bool is_late = random_.below(8) == 0;
+  const Duration delay(is_late ? random_.below(longest_delay_.count() + 1) : 0);
+  in_flight_.emplace(elapsed_ + delay, Frame{from, to, Bytes(bytes.begin(), bytes.end())});
+}
+
+void Fleet::step() {
+  elapsed_ += kStep;
+  while (!in_flight_.empty() && in_flight_.begin()->first < elapsed_) {
+    Frame frame = std::move(in_flight_.extract(in_flight_.begin()).mapped());
+    if (machines_[frame.to].node) {
+      machines_[frame.to].inbox.emplace_back(id_of(frame.from), std::move(frame.bytes));
+    }
+  }
+  for (Machine& machine : machines_) {
+    if (machine.node && !machine.is_paused) {
+      step(machine);
+    }
+  }
+  check_leaders();
+}
+
+void Fleet::step(Machine& machine) {
+  const Time now = clock_of(machine);
+  if (!machine.is_disk_stalled && machine.disk.has_work() && random_.below(2) == 0) {
+    machine.disk.sync();
+  }
+  for (const auto& [from, bytes] : std::exchange(machine.inbox, {})) {
+    POOLKV_CHECK(machine.node->on_frame(from, bytes, now));
+  }
+  if (is_writing_ && random_.below(4) == 0) {
+    const GroupId group{static_cast<uint16_t>(random_.below(placements_.size()))};
+    std::ignore = machine.node->propose(group, encode(random_.next()));
+  }
+  if (machine.lag_reports.due(now)) {
+    machine.node->set_lag(machine.lag, now);
+  }
+  machine.node->poll(now);
+}
+
+// Paused masters count too: they could answer the moment they wake.
+void Fleet::check_leaders() {
+  for (size_t number = 0; number < placements_.size(); ++number) {
+    const GroupId group{static_cast<uint16_t>(number)};
+    int sure = 0;
+    for (const Machine& machine : machines_) {
+      if (!machine.node || !machine.node->is_sure_leader(group, clock_of(machine))) {
+        continue;
+      }
+      const ListMachine& list = *machine.lists->find(group);
+      if (++sure > 1 || !list.leads() || !list.is_current()) {
+        history_.fail("a stale leader of group " + std::to_string(number) +
+                      " is sure of its place");
+      }
+    }
+  }
+}
+
+}  // namespace poolkv::consensus

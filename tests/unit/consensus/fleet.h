@@ -1,0 +1,87 @@
+// Real Nodes on a simulated network, disks and clocks. It checks at every step that replicas agree,
+// and that a leader that is sure of its place is the only one and lacks nothing.
+#pragma once
+
+#include <set>
+
+#include "base/ticker.h"
+#include "consensus/node.h"
+#include "unit/consensus/history.h"
+#include "unit/consensus/memory_disk.h"
+
+namespace poolkv::consensus {
+
+class Fleet {
+ public:
+  struct Machine {
+    MemoryDisk disk;
+    std::unique_ptr<Lists> lists;
+    std::unique_ptr<Network> network;
+    std::unique_ptr<Node> node;  // Null while it is down.
+    std::vector<MasterId> abandoned;
+    double clock_rate = 1;
+    Duration lag{};
+    Ticker lag_reports{100ms};
+    bool is_paused = false;
+    bool is_disk_stalled = false;
+    std::vector<std::pair<MasterId, Bytes>> inbox;
+  };
+
+  // Each group has `voters` of the masters. The others observe the root. All are started.
+  Fleet(uint64_t seed, int masters, int groups, int voters);
+
+  static MasterId id_of(int master) { return MasterId(master + 1); }
+  int size() const { return static_cast<int>(machines_.size()); }
+  Machine& operator[](int master) { return machines_[master]; }
+  Random& random() { return random_; }
+  const History& history() const { return history_; }
+  const std::vector<GroupPlacement>& placements() const { return placements_; }
+  Duration elapsed() const { return elapsed_; }
+
+  void start(int master);  // Unless it is up.
+  void crash(int master);
+  void place(GroupId group, const std::vector<int>& voters);
+
+  void cut(int from, int to) { cuts_.emplace(from, to); }
+  void isolate(int master);
+  void set_weather(double loss, Duration longest_delay);
+  void heal();  // Everything, and starts those that are down.
+
+  void set_writing(bool writing) { is_writing_ = writing; }
+  void run(Duration span);
+  bool run_until(const std::function<bool()>& done, Duration limit = 30s);
+
+  std::optional<int> sure_leader(GroupId group) const;
+  size_t committed(GroupId group) { return history_.groups[group].size(); }
+  uint64_t total(uint64_t Counters::*counter) const;
+  // Every group is where it is placed, led by its first voter, and current on all its members.
+  bool is_settled() const;
+  std::string describe() const;
+
+ private:
+  class Port;
+  struct Frame {
+    int from = 0;
+    int to = 0;
+    Bytes bytes;
+  };
+
+  Time clock_of(const Machine& machine) const;
+  void send(int from, int to, ByteSpan bytes);
+  void step();
+  void step(Machine& machine);
+  void check_leaders();
+
+  Random random_;
+  History history_;
+  std::vector<Machine> machines_;
+  std::vector<GroupPlacement> placements_;
+  std::multimap<Duration, Frame> in_flight_;
+  std::set<std::pair<int, int>> cuts_;
+  double loss_ = 0;
+  Duration longest_delay_{};
+  Duration elapsed_{};
+  bool is_writing_ = true;
+};
+
+}  // namespace poolkv::consensus

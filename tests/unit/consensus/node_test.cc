@@ -1,0 +1,321 @@
+#include <gmock/gmock.h>
+
+#include "unit/consensus/fleet.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr GroupId kShard{1};
+
+// Three masters unless a test says otherwise. The shard is led by master 1.
+class NodeTest : public testing::Test {
+ protected:
+  void SetUp() override { begin(3, 3); }
+  void TearDown() override { EXPECT_EQ(fleet_->history().violation, ""); }
+
+  void begin(int masters, int voters) {
+    fleet_.emplace(1, masters, 3, voters);
+    ASSERT_TRUE(commits());
+    ASSERT_TRUE(settles());
+  }
+
+  bool settles() {
+    fleet_->set_writing(false);
+    const bool settled = fleet_->run_until([&] { return fleet_->is_settled(); });
+    fleet_->set_writing(true);
+    return settled;
+  }
+
+  bool commits(size_t count = 20, Duration limit = 30s) {
+    const size_t goal = fleet_->committed(kShard) + count;
+    return fleet_->run_until([&] { return fleet_->committed(kShard) >= goal; }, limit);
+  }
+
+  Duration time_to_new_leader() {
+    const Duration start = fleet_->elapsed();
+    fleet_->run_until([&] { return fleet_->sure_leader(kShard).value_or(1) != 1; });
+    return fleet_->elapsed() - start;
+  }
+
+  Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
+
+  std::optional<Fleet> fleet_;
+};
+
+TEST_F(NodeTest, ALeaderThatIsKilledPausedOrCutOffIsReplacedInHalfASecond) {
+  const std::vector<std::function<void()>> faults{
+      [&] { fleet_->crash(1); }, [&] { machine(1).is_paused = true; }, [&] { fleet_->isolate(1); }};
+  for (const auto& fault : faults) {
+    fault();
+    EXPECT_LT(time_to_new_leader(), 500ms);
+    fleet_->heal();
+    ASSERT_TRUE(settles());
+  }
+}
+
+TEST_F(NodeTest, AStandInThatWonOutOfTurnIsNotReplacedAtOnce) {
+  fleet_->crash(1);
+  time_to_new_leader();
+  const int winner = *fleet_->sure_leader(kShard);
+  fleet_->place(kShard, {1, 2 - winner, winner});
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), winner);
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), 2 - winner);
+}
+
+TEST_F(NodeTest, ALeaderThatIsHeardButCannotHearStepsDown) {
+  fleet_->cut(0, 1);
+  fleet_->cut(2, 1);
+  EXPECT_LT(time_to_new_leader(), 1100ms);
+}
+
+TEST_F(NodeTest, ALeaderWhoseLeaseLapsesBrieflyKeepsItsTerm) {
+  fleet_->place(kRootGroup, {1, 0, 2});
+  fleet_->place(GroupId{2}, {1, 0, 2});
+  ASSERT_TRUE(settles());
+  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  machine(0).is_paused = true;
+  machine(2).is_paused = true;
+  fleet_->run(900ms);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  fleet_->heal();
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 1; }, 200ms));
+  EXPECT_EQ(machine(1).node->status().counters.terms_led, terms);
+}
+
+TEST_F(NodeTest, AfterLateBeatsALongerStallIsBorneAndAFailureIsNot) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (const Duration stall : {150ms, 530ms}) {
+    machine(1).is_paused = true;
+    fleet_->run(stall);
+    fleet_->heal();
+    fleet_->run(10s);
+  }
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+  fleet_->crash(1);
+  EXPECT_LT(time_to_new_leader(), 700ms);
+}
+
+TEST_F(NodeTest, ALeavingLeaderHandsOverAtOnce) {
+  machine(1).node->leave();
+  EXPECT_LT(time_to_new_leader(), 100ms);
+}
+
+TEST_F(NodeTest, AFollowersTroublesCostNoTerm) {
+  fleet_->place(kRootGroup, {1, 0, 2});
+  fleet_->place(GroupId{2}, {1, 0, 2});
+  ASSERT_TRUE(settles());
+  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  fleet_->isolate(0);
+  fleet_->run(3s);
+  fleet_->heal();
+  fleet_->run(1s);
+  fleet_->crash(2);
+  machine(2).disk = {};
+  fleet_->start(2);
+  ASSERT_TRUE(settles());
+  EXPECT_EQ(machine(1).node->status().counters.terms_led, terms);
+}
+
+TEST_F(NodeTest, AStallOfTheWholeMachineCausesNoElection) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int master = 0; master < 3; ++master) {
+    machine(master).is_paused = true;
+  }
+  fleet_->run(3s);
+  fleet_->heal();
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
+TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  // Each is run for a moment about three times a second, and sometimes not for over a second.
+  for (int step = 0; step < 3000; ++step) {
+    for (int master = 0; master < 3; ++master) {
+      machine(master).is_paused = fleet_->random().below(16) != 0;
+    }
+    fleet_->run(20ms);
+  }
+  EXPECT_LE(fleet_->total(&Counters::terms_led) - terms, 6);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, ALaggingLeaderGivesWayAndIsTriedAgainLessAndLessOften) {
+  for (const Duration rest : {20s, 40s}) {
+    machine(1).lag = 200ms;
+    EXPECT_THAT(time_to_new_leader(), testing::AllOf(testing::Ge(2s), testing::Lt(2500ms)));
+    machine(1).lag = 0s;
+    fleet_->set_writing(false);
+    fleet_->run(rest - 1s);
+    EXPECT_NE(fleet_->sure_leader(kShard), 1);
+    fleet_->run(2s);
+    EXPECT_EQ(fleet_->sure_leader(kShard), 1);
+  }
+}
+
+TEST_F(NodeTest, ALeaderThatGaveWayIsNotTriedAgainWhileItIsStarved) {
+  machine(1).lag = 200ms;
+  time_to_new_leader();
+  machine(1).lag = 0s;
+  fleet_->set_writing(false);
+  for (int step = 0; step < 500; ++step) {
+    machine(1).is_paused = true;
+    fleet_->run(50ms);
+    machine(1).is_paused = false;
+    fleet_->run(10ms);
+  }
+  EXPECT_NE(fleet_->sure_leader(kShard), 1);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AMasterThatIsRunInScrapsLosesItsGroupsForGood) {
+  for (const Duration pause : {100ms, 200ms}) {
+    begin(3, 3);
+    const auto starve = [&](int rounds) {
+      for (int round = 0; round < rounds; ++round) {
+        machine(1).is_paused = true;
+        fleet_->run(pause);
+        machine(1).is_paused = false;
+        fleet_->run(pause / 20);
+      }
+    };
+    starve(40);
+    const uint64_t terms = fleet_->total(&Counters::terms_led);
+    starve(400);
+    EXPECT_EQ(machine(1).node->status().leads, 0);
+    EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+    EXPECT_EQ(fleet_->history().violation, "");
+  }
+}
+
+TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int master = 0; master < 3; ++master) {
+    machine(master).lag = 100ms * (1 + master);
+  }
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
+TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
+  machine(1).disk.set_full(true);
+  EXPECT_TRUE(commits(10, 900ms));
+  EXPECT_LT(time_to_new_leader(), 2s);
+  EXPECT_TRUE(commits(200));
+  EXPECT_NE(fleet_->sure_leader(kShard), 1);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, TheLogOnDiskStaysBounded) {
+  ASSERT_TRUE(commits(300));
+  for (int master = 0; master < 3; ++master) {
+    EXPECT_LT(machine(master).disk.log_bytes(), 32 * kKiB);
+  }
+}
+
+// Masters 1 and 2 commit while 0 is cut off. Then 2 forgets it all, and only 0 and 2 can talk.
+TEST_F(NodeTest, AnOldDiskDoesNotHelpElectAStaleLog) {
+  const MemoryDisk old_disk = machine(2).disk;
+  fleet_->isolate(0);
+  ASSERT_TRUE(commits());
+  fleet_->crash(2);
+  machine(2).disk = old_disk;
+  fleet_->heal();
+  fleet_->isolate(1);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_FALSE(machine(2).node->caught_up());
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+  }
+  machine(0).disk = {};
+  fleet_->start(0);
+  fleet_->start(1);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_THAT(machine(1).node->status().awaited, testing::ElementsAre(Fleet::id_of(2)));
+  fleet_->start(2);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AnOperatorCanRecoverWithoutAVoter) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+    machine(master).abandoned = {Fleet::id_of(2)};
+  }
+  fleet_->start(0);
+  fleet_->start(1);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(NodeTest, EmptyDisksFoundNothing) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+    machine(master).disk = {};
+  }
+  fleet_->heal();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kRootGroup), std::nullopt);
+  EXPECT_EQ(machine(0).node->status().replicas, 0);
+}
+
+TEST_F(NodeTest, AnOldDiskDoesNotReviveAGroupWhereItUsedToBe) {
+  begin(6, 3);
+  const MemoryDisk old_disk = machine(1).disk;
+  fleet_->place(kShard, {4, 5, 0});
+  ASSERT_TRUE(settles());
+  ASSERT_TRUE(commits());
+  for (int master = 0; master < 6; ++master) {
+    fleet_->crash(master);
+  }
+  machine(1).disk = old_disk;
+  for (const int former_voter : {1, 2, 3}) {
+    fleet_->start(former_voter);
+  }
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
+  for (int master = 0; master < 3; ++master) {
+    machine(master).node->place(kRootGroup, {.voters = {Fleet::id_of(0), Fleet::id_of(2)}});
+  }
+  fleet_->run(5s);
+  fleet_->crash(1);
+  machine(1).disk.lose_snapshot(kRootGroup);
+  fleet_->start(1);
+  fleet_->run(10s);
+  EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
+}
+
+TEST_F(NodeTest, ADeadVoterIsReplaced) {
+  begin(4, 3);
+  fleet_->crash(3);
+  fleet_->place(kShard, {1, 2, 0});
+  fleet_->run(3s);
+  fleet_->crash(2);
+  EXPECT_TRUE(commits());
+}
+
+TEST_F(NodeTest, ASingleMasterGrowsIntoThree) {
+  begin(3, 1);
+  fleet_->crash(1);
+  fleet_->start(1);
+  ASSERT_TRUE(commits());
+  fleet_->place(kShard, {2, 0, 1});
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace poolkv::consensus

@@ -1,0 +1,199 @@
+// Cases that the simulator's checks would let pass, since no promise is broken.
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+constexpr uint32_t kBlock = Rig::kPoolBytes / 64;
+
+void reserve_in_a_burst(Rig& rig, uint32_t workers, Duration patience) {
+  for (uint32_t worker = 0; worker < workers; ++worker) {
+    rig.owner(0).on_request(WorkerId{100 + worker},
+                            protocol::Reserve{{}, rig.now() + patience, {kBlock}}, rig.now());
+  }
+  rig.pass(1ms);
+}
+
+TEST(WriteWindow, ABurstOfWritesWaitsOutsideThePool) {
+  Rig rig;
+  reserve_in_a_burst(rig, 100, 10ms);
+  EXPECT_LT(rig.owner(0).report(rig.now()).passing_bytes, Rig::kPoolBytes / 16);
+  rig.pass(10ms);
+  EXPECT_GT(rig.owner(0).report(rig.now()).refused_puts, 90);
+}
+
+TEST(WriteWindow, TinyValuesCountForTheRoomThatTheyTake) {
+  Rig rig;
+  const size_t slots_before = rig.owner(0).copies().slot_count();
+  for (uint32_t worker = 0; worker < 1000; ++worker) {
+    rig.owner(0).on_request(WorkerId{100 + worker}, protocol::Reserve{{}, rig.now() + 10ms, {16}},
+                            rig.now());
+  }
+  EXPECT_LT((rig.owner(0).copies().slot_count() - slots_before) * 4 * kKiB, Rig::kPoolBytes / 16);
+}
+
+TEST(WriteWindow, WorkersThatNeverFillTheirSlotsHoldNobodyBack) {
+  Rig rig;
+  reserve_in_a_burst(rig, 20, 10s);
+  EXPECT_TRUE(rig.put_and_get());
+  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, 20 * kBlock);
+}
+
+TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
+  for (const bool is_there : {true, false}) {
+    Rig rig;
+    ASSERT_TRUE(rig.put_and_get({1, 1}));
+    protocol::Commit request = *rig.reserve(is_there ? Digest{1, 1} : Digest{2, 2});
+    request.if_absent = true;
+    reserve_in_a_burst(rig, 10, 10s);
+    const size_t slots_before = rig.owner(1).copies().slot_count();
+    rig.commit(request);
+    rig.pass(1ms);
+    EXPECT_EQ(rig.owner(1).copies().slot_count(), slots_before + (is_there ? 0 : 1));
+    EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, 0);
+  }
+}
+
+TEST(Hits, AreCollectedBeforeAnyRoomIsTaken) {
+  Rig rig;
+  rig.hits(0).push_back(SlotId{0});
+  const Time before_any_chore = rig.now() + 1us;
+  rig.owner(0).on_request(WorkerId{100}, protocol::Reserve{{}, rig.now() + 1s, {kBlock}},
+                          before_any_chore);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).local_hits, 1);
+}
+
+TEST(Eviction, SparesAColdValueThatWasReadMeanwhile) {
+  for (const bool is_cold : {true, false}) {
+    Rig rig;
+    const owner::Copy copy = rig.owner(0).copies().by_slot().front();
+    const Incarnation self = copy.value.id.writer;
+    const auto send = [&](const owner::MasterLinks::Request& body) {
+      const protocol::ShardRequest request{shard_of(copy.value.key, 2), self, copy.grant, body};
+      EXPECT_TRUE(rig.master().on_batch(LinkId{1}, encode(protocol::ToMaster{request}), rig.now()));
+      rig.pass(50ms);
+    };
+    send(protocol::Touch{copy.value.key});
+    send(protocol::Evict{copy.value.key, copy.value.id, 1, self, is_cold});
+    rig.pass(200ms);
+    EXPECT_EQ(rig.owner(0).copies().peek(copy.value.id) != nullptr, is_cold);
+  }
+}
+
+TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
+  Rig rig;
+  Random random(1);
+  for (int count = 0; count < 600; ++count) {
+    ASSERT_TRUE(rig.put_and_get({random.next(), random.next()}));
+  }
+  Term term{2};
+  const auto fail_over = [&](GroupId shard) {
+    rig.machine(shard).follow();
+    rig.machine(shard).lead(term = successor(term), rig.now());
+    rig.pass(100ms);
+  };
+  fail_over(GroupId{2});
+  for (int count = 0; count < 50; ++count) {
+    fail_over(GroupId{1});
+  }
+  const owner::Copies& copies = rig.owner(0).copies();
+  const auto is_unaudited = [&](const owner::Copy& copy) {
+    return copy.in_use && shard_of(copy.value.key, 2) == GroupId{2} &&
+           !copies.has_current_grant(copy);
+  };
+  EXPECT_EQ(std::ranges::count_if(copies.by_slot(), is_unaudited), 0);
+}
+
+TEST(ServingLeases, OutliveALeadersPause) {
+  Rig rig;
+  rig.set_sure(false);
+  for (int step = 0; step < 30; ++step) {
+    rig.pass(50ms);
+  }
+  EXPECT_FALSE(rig.owner(0).is_ready(rig.now()));
+  const auto has_grant = [&](const owner::Copy& copy) {
+    return copy.in_use && rig.owner(0).copies().has_current_grant(copy);
+  };
+  EXPECT_TRUE(std::ranges::any_of(rig.owner(0).copies().by_slot(), has_grant));
+  rig.set_sure(true);
+  rig.pass(50ms);
+  EXPECT_TRUE(rig.owner(0).is_ready(rig.now()));
+}
+
+TEST(ServingLeases, OutliveSlowConfirmations) {
+  Rig rig;
+  rig.set_latency(1, 700ms);
+  for (int step = 0; step < 100; ++step) {
+    rig.start_put({1, static_cast<uint64_t>(step % 20)});
+    rig.pass(50ms);
+    ASSERT_TRUE(rig.owner(1).is_ready(rig.now())) << step;
+  }
+}
+
+TEST(ServingLeases, AnOwnerThatRenewsButHearsNothingHoldsAKeyUpForOneLease) {
+  Rig rig;
+  const Time deafened = rig.now();
+  rig.set_latency(1, 1h);
+  const protocol::OwnerReport before = rig.owner(0).report(rig.now());
+  rig.start_put({});
+  rig.pass(1ms);
+  rig.owner(0).on_request(
+      WorkerId{100}, protocol::Read{.deadline = rig.now() + 9s, .budget_bytes = kMiB, .keys = {{}}},
+      rig.now());
+  while (rig.owner(0).report(rig.now()).local_hits == before.local_hits) {
+    ASSERT_LT(rig.now() - deafened, 1200ms);
+    rig.pass(10ms);
+  }
+  EXPECT_FALSE(rig.owner(1).is_ready(rig.now()));
+}
+
+TEST(Lag, IsWhatMostOwnersSee) {
+  Rig rig;
+  const auto lag_with = [&](Duration first, Duration second) {
+    rig.set_latency(0, first);
+    rig.set_latency(1, second);
+    rig.pass(2s);
+    return rig.lag();
+  };
+  EXPECT_EQ(lag_with(0s, 300ms), 0s);
+  EXPECT_EQ(lag_with(200ms, 300ms), 200ms);
+  EXPECT_EQ(lag_with(0s, 0s), 0s);
+}
+
+TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
+  Rig rig;
+  Bytes flood;  // For no shard, so it changes nothing.
+  for (int count = 0; count < 100'000; ++count) {
+    encode(protocol::ToMaster{protocol::ShardRequest{.body = protocol::Evict{}}}, flood);
+  }
+  ASSERT_TRUE(rig.master().on_batch(LinkId{9}, flood, rig.now()));
+  rig.pass(400ms);
+  for (const uint64_t refused : {0, 1}) {
+    rig.start_put({1, refused});
+    rig.pass(1ms);
+    EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, refused);
+  }
+  while (rig.master().has_backlog()) {
+    rig.pass(1ms);
+  }
+  rig.pass(50ms);
+  EXPECT_TRUE(rig.put_and_get({1, 2}));
+}
+
+TEST(Orders, AreTakenFromOperatorsAlone) {
+  Rig rig;
+  const auto state_after_order_on = [&](LinkId link) {
+    const protocol::Order order{protocol::Action::kRemoveOwner, "1"};
+    EXPECT_TRUE(rig.master().on_batch(link, encode(protocol::ToMaster{order}), rig.now()));
+    rig.pass(100ms);
+    return rig.master().status(rig.now()).owners.at(1).member.state;
+  };
+  rig.master().admit_operator(LinkId{9});
+  EXPECT_EQ(state_after_order_on(LinkId{1}), protocol::OwnerState::kLive);
+  EXPECT_EQ(state_after_order_on(LinkId{9}), protocol::OwnerState::kRemoved);
+}
+
+}  // namespace
+}  // namespace poolkv

@@ -1,0 +1,41 @@
+#include "master/core/shard_leader/grants.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <map>
+#include <set>
+
+namespace poolkv::master {
+namespace {
+
+// Whichever of its two sources each reader uses, and whichever holder wrote the value.
+TEST(GrantsTest, NoOwnerSendsMoreThanFourCopiesAndNoWayIsLongerThanTheLogarithm) {
+  for (uint32_t replicas = 1; replicas <= 3; ++replicas) {
+    protocol::Record record{.value = {.key = {replicas, 7}}};
+    std::map<Incarnation, size_t> copies_sent;
+    std::map<Incarnation, size_t> owners_on_way;
+    for (uint32_t holder = 1; holder <= replicas; ++holder) {
+      record.holders[holder - 1] = Incarnation{holder};
+      copies_sent[Incarnation{holder}] = replicas - 1;
+      owners_on_way[Incarnation{holder}] = std::min(replicas, 2U);
+    }
+    Grants grants;
+    for (uint32_t hosts = replicas + 1; hosts <= 600; ++hosts) {
+      const Incarnation reader{hosts};
+      const protocol::Sources sources = grants.grant(record, reader);
+      EXPECT_EQ(grants.grant(record, reader), sources);
+      EXPECT_TRUE(sources[0] != sources[1] || hosts == 2);
+      size_t longest_way = 0;
+      for (const Incarnation source : std::set(sources.begin(), sources.end())) {
+        EXPECT_LE(++copies_sent[source], 4);
+        longest_way = std::max(longest_way, owners_on_way.at(source) + 1);
+      }
+      owners_on_way[reader] = longest_way;
+      EXPECT_LE(longest_way, std::bit_width(hosts - 1) + 1) << hosts << " hosts";
+    }
+  }
+}
+
+}  // namespace
+}  // namespace poolkv::master

@@ -1,0 +1,69 @@
+#include "master/core/membership/shard_map.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace poolkv::master {
+namespace {
+
+constexpr protocol::Settings kSettings{.shard_replicas = 3, .shards = 48};
+
+std::vector<protocol::MasterInfo> masters(uint32_t count) {
+  std::vector<protocol::MasterInfo> list;
+  for (uint32_t id = 1; id <= count; ++id) {
+    list.push_back({MasterId{id}});
+  }
+  return list;
+}
+
+struct Share {
+  int replicas = 0;
+  int leads = 0;
+};
+
+std::map<MasterId, Share> shares_of(const ShardMap& map) {
+  std::map<MasterId, Share> shares;
+  for (const consensus::GroupPlacement& shard : std::span(map).subspan(1)) {
+    EXPECT_EQ(std::set(shard.voters.begin(), shard.voters.end()).size(), 3);
+    ++shares[shard.voters.front()].leads;
+    for (const MasterId voter : shard.voters) {
+      ++shares[voter].replicas;
+    }
+  }
+  return shares;
+}
+
+TEST(ShardMap, StaysEvenAsMastersJoinAndMovesOnlyTheNewcomersShare) {
+  ShardMap map = balance({}, kSettings, masters(3));
+  for (uint32_t count = 4; count <= 12; ++count) {
+    const ShardMap before = std::exchange(map, balance(map, kSettings, masters(count)));
+    const auto shares = shares_of(map);
+    ASSERT_EQ(shares.size(), count);
+    for (const auto& [master, share] : shares) {
+      EXPECT_NEAR(share.replicas, 144.0 / count, 1) << count;
+      EXPECT_NEAR(share.leads, 48.0 / count, 2) << count;
+    }
+    double moved = 0;
+    for (size_t shard = 1; shard < map.size(); ++shard) {
+      for (const MasterId voter : map[shard].voters) {
+        moved += std::ranges::count(before[shard].voters, voter) == 0 ? 1 : 0;
+      }
+    }
+    EXPECT_LE(moved, 1.5 * 144 / count) << count;
+  }
+}
+
+TEST(ShardMap, ALeavingMasterKeepsNoShardButStillHearsTheRoot) {
+  std::vector<protocol::MasterInfo> list = masters(4);
+  const ShardMap before = balance({}, kSettings, list);
+  list[0].leaving = true;
+  const ShardMap map = balance(before, kSettings, list);
+  EXPECT_FALSE(shares_of(map).contains(list[0].id));
+  EXPECT_EQ(map[raw(kRootGroup)].observers, std::vector{list[0].id});
+}
+
+}  // namespace
+}  // namespace poolkv::master

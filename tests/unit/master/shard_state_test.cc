@@ -1,0 +1,97 @@
+#include "master/core/shard_state/shard_state.h"
+
+#include <gtest/gtest.h>
+
+#include "master/core/shard_state/shard_snapshot.h"
+
+namespace poolkv::master {
+namespace {
+
+using protocol::OwnerState;
+using protocol::WriteOutcome;
+
+constexpr Digest kKey{1, 2};
+constexpr Incarnation kA{1};
+constexpr Incarnation kB{2};
+constexpr Incarnation kBesideA{3};
+
+class ShardStateTest : public testing::Test {
+ protected:
+  ShardStateTest() { set_roster({{kA, {}, 1}, {kB, {}, 2}, {kBesideA, {}, 1}}); }
+
+  Effect apply(const ShardCommand& command) {
+    return state_.apply(index_ = successor(index_), command);
+  }
+  WriteOutcome outcome(const ShardCommand& command) { return apply(command).decided.outcome; }
+  void set_roster(std::vector<Roster::Entry> entries) {
+    apply(Roster{successor(index_), kBesideA, std::move(entries)});
+  }
+  static protocol::Put put(uint64_t sequence) { return {{kKey, {kA, sequence}}, {kA, kB}}; }
+  const protocol::Record& record() const { return *state_.records().find(kKey); }
+
+  ShardState state_;
+  LogIndex index_{};
+};
+
+TEST_F(ShardStateTest, APutThatIsSentAgainDoesNotUndoALaterOne) {
+  apply(put(1));
+  apply(put(2));
+  EXPECT_EQ(outcome(put(1)), WriteOutcome::kApplied);
+  EXPECT_EQ(record().value.id.sequence, 2);
+}
+
+TEST_F(ShardStateTest, AnAbortedPutNeverApplies) {
+  apply(protocol::Abort{{kA, 1}, kKey, kB});
+  EXPECT_EQ(outcome(put(1)), WriteOutcome::kTimedOut);
+  EXPECT_EQ(state_.records().size(), 0);
+}
+
+TEST_F(ShardStateTest, IfAbsentReplacesOnlyADegradedValueAndKeepsItsPin) {
+  protocol::Put first = put(1);
+  first.pin = true;
+  apply(first);
+  protocol::Put again = put(2);
+  again.if_absent = true;
+  EXPECT_EQ(outcome(again), WriteOutcome::kAlreadyThere);
+
+  set_roster({{kA, {}, 1}, {kB, OwnerState::kSilent, 2}});
+  again.value.id.sequence = 3;
+  EXPECT_EQ(outcome(again), WriteOutcome::kApplied);
+  EXPECT_TRUE(record().pinned);
+}
+
+TEST_F(ShardStateTest, ARepairNeverPutsTwoCopiesOnOneMachine) {
+  apply(put(1));
+  EXPECT_NE(outcome(protocol::Adopt{{kBesideA, 1}, kKey, {kA, 1}, kB}), WriteOutcome::kApplied);
+  EXPECT_EQ(outcome(protocol::Adopt{{kBesideA, 2}, kKey, {kA, 1}, kA}), WriteOutcome::kApplied);
+}
+
+TEST_F(ShardStateTest, OnlyAValueWhoseHoldersAreAllFencedIsLost) {
+  apply(put(1));
+  set_roster({{kB, OwnerState::kSilent, 2}});
+  EXPECT_FALSE(apply(Lose{kKey}).ended);
+  set_roster({});
+  EXPECT_EQ(apply(Lose{kKey}).event, protocol::EventKind::kLoss);
+}
+
+TEST_F(ShardStateTest, ASnapshotKeepsRecordsTombstonesFencesAndDecisions) {
+  apply(put(1));
+  apply(put(2));
+  set_roster({{kA, {}, 1}, {kB, {}, 2}});
+  ShardSnapshot snapshot(state_);
+  state_ = {};
+  ShardRestoration restoration(state_);
+  for (Bytes chunk; snapshot.next(chunk);) {
+    ASSERT_TRUE(restoration.add(chunk));
+  }
+  ASSERT_TRUE(restoration.finish());
+
+  EXPECT_EQ(state_.tombstones().size(), 1);
+  EXPECT_EQ(state_.unsettled_fence(), index_);
+  EXPECT_EQ(state_.copies().at(kB), 1);
+  apply(put(1));
+  EXPECT_EQ(record().value.id.sequence, 2);
+}
+
+}  // namespace
+}  // namespace poolkv::master

@@ -1,0 +1,250 @@
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "unit/space/test_pool.h"
+
+namespace poolkv::owner {
+namespace {
+
+void fill(TestPool& pool, uint64_t count, uint32_t size, Tenure tenure) {
+  for (uint64_t index = 0; index < count; ++index) {
+    ASSERT_TRUE(pool.add(size, tenure));
+  }
+}
+
+TEST(Space, TakesAnySizeAcrossSegments) {
+  TestPool pool(2 * kGiB + 100 * kMiB);
+  Random random(1);
+  for (int index = 0; index < 10000; ++index) {
+    const auto size = static_cast<uint32_t>(random.below(uint64_t{1} << random.below(27)));
+    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? Tenure::kSaved : Tenure::kCached));
+  }
+  EXPECT_GT(pool.share(Tenure::kSaved), 0.8);
+}
+
+TEST(Space, ATinyPoolGoesOnTakingValues) {
+  TestPool pool(200 * kKiB);
+  Random random(2);
+  for (int index = 0; index < 10000; ++index) {
+    const auto size = static_cast<uint32_t>(random.below(20 * kKiB));
+    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? Tenure::kSaved : Tenure::kCached));
+  }
+  EXPECT_TRUE(pool.add(200 * kKiB, Tenure::kSaved));
+  EXPECT_FALSE(pool.add(200 * kKiB + 1, Tenure::kSaved));
+}
+
+TEST(Space, EmptyValuesNeverOutnumberTheSlots) {
+  TestPool pool(kMiB);
+  fill(pool, 2 * pool::slot_limit(kMiB), 0, Tenure::kSaved);
+  EXPECT_LT(pool.entries().size(), pool::slot_limit(kMiB));
+}
+
+TEST(Space, TheLargestValueFitsAmongTheSmallest) {
+  TestPool pool(160 * kMiB);
+  fill(pool, 50000, 4 * kKiB, Tenure::kSaved);
+  fill(pool, 3, 64 * kMiB, Tenure::kSaved);
+}
+
+TEST(Space, StaysFullOnOddSizes) {
+  TestPool pool(2 * kGiB);
+  Random random(3);
+  double fills = 0;
+  for (int index = 0; index < 6000; ++index) {
+    const auto size = static_cast<uint32_t>(256 * kKiB + random.below(8 * kMiB - 256 * kKiB));
+    ASSERT_TRUE(pool.add(size, Tenure::kSaved));
+    pool.poll();
+    fills += index < 1000 ? 0 : pool.share(Tenure::kSaved);
+  }
+  EXPECT_GT(fills / 5000, 0.95);
+}
+
+// In the test's own time, in which an eviction takes a millisecond.
+TEST(Space, NeverStallsWhenSizesSwingAmongLeases) {
+  TestPool pool(512 * kMiB);
+  Random random(4);
+  for (int swing = 0; swing < 3; ++swing) {
+    for (int index = 0; index < 4000; ++index) {
+      const auto slot = pool.add(256 * kKiB, Tenure::kSaved);
+      ASSERT_TRUE(slot);
+      pool.set_busy(*slot, random.below(500) == 0);
+      const auto older = static_cast<SlotId>(raw(*slot) - random.below(1500));
+      if (pool.has(older)) {
+        pool.touch(older);
+      }
+    }
+    fill(pool, 100, 8 * kMiB, Tenure::kSaved);
+  }
+  EXPECT_LT(pool.longest_wait(), 20ms);
+}
+
+// Rooms a little smaller than the new size once passed for a reserve, so that every put waited.
+TEST(Space, KeepsItsReserveWhenMixedSizesGiveWayToOne) {
+  for (const uint32_t size : {256 * kKiB, 300 * kKiB}) {
+    TestPool pool(kGiB);
+    Random random(5);
+    for (int index = 0; index < 5000; ++index) {
+      fill(pool, 1, 256 * kKiB + random.below(kMiB), Tenure::kSaved);
+    }
+    int waits = 0;
+    for (int index = 0; index < 4000; ++index) {
+      for (int put = 0; put < 4; ++put) {
+        waits += pool.try_add(size, Tenure::kSaved) ? 0 : 1;
+      }
+      pool.poll();
+    }
+    EXPECT_LT(waits, 16);
+  }
+}
+
+// The share of the values that went while they were in the younger half.
+double share_evicted_young(TestPool& pool, const std::function<void()>& add_some) {
+  double young = 0;
+  double all = 0;
+  for (int round = 0; round < 600; ++round) {
+    const auto before = pool.entries();
+    add_some();
+    size_t older = 0;
+    for (const auto& [slot, entry] : before) {
+      older += 1;
+      all += pool.has(slot) ? 0 : 1;
+      young += !pool.has(slot) && older > before.size() / 2 ? 1 : 0;
+    }
+  }
+  return young / all;
+}
+
+TEST(Space, ABurstBeyondTheReserveEvictsInTurn) {
+  TestPool pool(256 * kMiB);
+  const auto burst = [&] {
+    while (pool.try_add(kMiB, Tenure::kSaved)) {
+    }
+    fill(pool, 1, kMiB, Tenure::kSaved);
+  };
+  EXPECT_EQ(share_evicted_young(pool, burst), 0);
+}
+
+TEST(Space, AfterAQuietSpellBlocksAreMovedRatherThanEvicted) {
+  TestPool pool(256 * kMiB);
+  Random random(7);
+  const auto small_then_large = [&] {
+    for (int count = 0; count < 8; ++count) {
+      fill(pool, 1, 256 * kKiB + random.below(kMiB), Tenure::kSaved);
+    }
+    pool.idle(25ms);
+    const uint32_t large = 4 * kMiB + random.below(4 * kMiB);
+    while (pool.try_add(large, Tenure::kSaved)) {
+    }
+    fill(pool, 1, large, Tenure::kSaved);
+  };
+  EXPECT_LT(share_evicted_young(pool, small_then_large), 0.01);
+}
+
+// The largest rooms soon lie between large blocks, where they cannot grow.
+TEST(Space, ClearsAheadWhenSmallBlocksGiveWayToLarge) {
+  TestPool pool(kGiB);
+  Random random(8);
+  fill(pool, 4000, 256 * kKiB, Tenure::kSaved);
+  // So that neighbours do not go together.
+  for (int index = 0; index < 12000; ++index) {
+    pool.idle(1ms);
+    if (const auto slot = static_cast<SlotId>(random.below(4000)); pool.has(slot)) {
+      pool.touch(slot);
+    }
+  }
+  int waits = 0;
+  for (int index = 0; index < 100; ++index) {
+    for (int polls = 0; polls < 12; ++polls) {  // Time for 48 moves, where 32 make a room.
+      pool.poll();
+    }
+    if (!pool.try_add(8 * kMiB, Tenure::kSaved)) {
+      waits += 1;
+      fill(pool, 1, 8 * kMiB, Tenure::kSaved);
+    }
+  }
+  EXPECT_LT(waits, 15);
+}
+
+TEST(Space, FetchesDoNotPushOutSavedValues) {
+  TestPool pool(256 * kMiB);
+  fill(pool, 1000, kMiB, Tenure::kSaved);
+  const double before = pool.share(Tenure::kSaved);
+  for (int index = 0; index < 2000; ++index) {
+    pool.touch(*pool.add(kMiB, Tenure::kCached));
+  }
+  EXPECT_GT(pool.share(Tenure::kSaved), before - 0.03);
+}
+
+TEST(Space, AHotCopyOutlastsAStreamOfFetches) {
+  TestPool pool(256 * kMiB);
+  fill(pool, 1000, kMiB, Tenure::kSaved);
+  const SlotId hot = *pool.add(kMiB, Tenure::kCached);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(pool.has(hot));
+    pool.touch(hot);
+    fill(pool, 100, kMiB, Tenure::kCached);
+  }
+}
+
+TEST(Space, MovesPinsOutOfTheWay) {
+  TestPool pool(256 * kMiB);
+  for (int index = 0; index < 300; ++index) {
+    fill(pool, 1, 256 * kKiB, Tenure::kPinned);
+    fill(pool, 2, 256 * kKiB, Tenure::kSaved);
+  }
+  fill(pool, 100, 8 * kMiB, Tenure::kSaved);
+  EXPECT_EQ(pool.space().bytes(Tenure::kPinned), 256 * kKiB * 300);
+}
+
+TEST(Space, PinsThatFillThePoolRefuseAtOnceUntilOneGoes) {
+  TestPool pool(64 * kMiB);
+  fill(pool, 64, kMiB, Tenure::kPinned);
+  EXPECT_FALSE(pool.space().can_make_room(kMiB));
+  pool.remove(SlotId{7});
+  EXPECT_TRUE(pool.try_add(kMiB, Tenure::kSaved));
+}
+
+TEST(Space, LeasesThatFillThePoolRefuseUntilOneEnds) {
+  for (const Tenure tenure : {Tenure::kSaved, Tenure::kCached}) {
+    TestPool pool(64 * kMiB);
+    while (const auto slot = pool.try_add(kMiB, tenure)) {
+      pool.set_busy(*slot, true);
+    }
+    EXPECT_FALSE(pool.add(kMiB, Tenure::kSaved));
+    EXPECT_FALSE(pool.space().can_make_room(kMiB));
+    pool.set_busy(SlotId{7}, false);
+    EXPECT_TRUE(pool.add(kMiB, Tenure::kSaved));
+  }
+}
+
+TEST(Space, APutThatWouldNotMakeRoomIsNotWaitedFor) {
+  TestPool pool(64 * kMiB);
+  ASSERT_TRUE(pool.try_add(4 * kKiB, Tenure::kPending));
+  while (const auto slot = pool.try_add(kMiB, Tenure::kSaved)) {
+    pool.set_busy(*slot, true);
+  }
+  EXPECT_FALSE(pool.add(2 * kMiB, Tenure::kSaved));
+  EXPECT_LT(pool.longest_wait(), 200ms);
+}
+
+TEST(Space, PutsThatAreUndecidedThroughAFailoverAreWaitedFor) {
+  TestPool pool(64 * kMiB);
+  while (pool.try_add(kMiB, Tenure::kPending)) {
+  }
+  EXPECT_FALSE(pool.add(kMiB, Tenure::kSaved));
+  EXPECT_GT(pool.longest_wait(), 2s);
+}
+
+TEST(Space, AnOutageOfTheMastersDoesNotEmptyThePool) {
+  TestPool pool(256 * kMiB);
+  fill(pool, 500, kMiB, Tenure::kSaved);
+  pool.masters_answer = false;
+  while (pool.try_add(kMiB, Tenure::kPinned)) {
+  }
+  for (int polls = 0; polls < 5000; ++polls) {
+    pool.poll();
+  }
+  EXPECT_GT(pool.share(Tenure::kSaved), 0.8);
+}
+
+}  // namespace
+}  // namespace poolkv::owner

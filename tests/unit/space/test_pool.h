@@ -1,0 +1,151 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "owner/space/space.h"
+#include "pool/shared_index_writer.h"
+
+namespace poolkv::owner {
+
+// Drives a Space as an owner does, and checks each of its decisions against a map of its own.
+class TestPool : public Tenants {
+ public:
+  struct Entry {
+    Extent extent;
+    Tenure tenure{};
+    bool busy = false;
+  };
+
+  explicit TestPool(uint64_t pool_bytes) : pool_bytes_(pool_bytes), space_(pool_bytes, *this) {}
+
+  bool is_busy(SlotId slot) const override { return entries_.at(slot).busy; }
+  bool is_leased(SlotId slot) const override { return is_busy(slot); }
+
+  bool try_drop(SlotId slot) override {
+    EXPECT_EQ(entries_.at(slot).tenure, Tenure::kCached);
+    if (is_busy(slot)) {
+      return false;
+    }
+    forget(slot);
+    return true;
+  }
+
+  std::optional<SlotId> try_add(uint32_t size, Tenure tenure) {
+    const Tenure first = tenure == Tenure::kCached ? tenure : Tenure::kPending;
+    const auto extent = space_.allocate(next_slot_, size, first, now_);
+    if (!extent) {
+      return std::nullopt;
+    }
+    const SlotId slot = std::exchange(next_slot_, successor(next_slot_));
+    EXPECT_EQ(extent->size, size);
+    claim(*extent);
+    entries_[slot] = {*extent, tenure};
+    space_.set_tenure(slot, tenure, now_);
+    return slot;
+  }
+
+  // Waits for room. Empty if Space says that there will be none.
+  std::optional<SlotId> add(uint32_t size, Tenure tenure) {
+    const Time start = now_;
+    auto slot = try_add(size, tenure);
+    while (!slot && space_.can_make_room(size)) {
+      if (now_ - start > 10s) {
+        ADD_FAILURE() << "neither room nor a refusal for " << size << " bytes";
+        break;
+      }
+      space_.set_demand(std::max(size, 1U), size);
+      poll();
+      slot = try_add(size, tenure);
+    }
+    longest_wait_ = std::max(longest_wait_, now_ - start);
+    space_.set_demand(0, 0);
+    poll();
+    return slot;
+  }
+
+  void remove(SlotId slot) {
+    space_.release(slot);
+    forget(slot);
+  }
+
+  // A millisecond passes: the evictions asked for last time come, and a few blocks move.
+  void poll() {
+    now_ += 1ms;
+    if (masters_answer) {
+      std::erase_if(asked_, [&](SlotId slot) {
+        if (!is_busy(slot)) {
+          remove(slot);
+        }
+        return !has(slot);
+      });
+    }
+    while (const auto victim = space_.next_victim(now_)) {
+      Entry& entry = entries_.at(*victim);
+      EXPECT_EQ(entry.tenure, Tenure::kSaved);
+      EXPECT_FALSE(entry.busy);
+      entry.tenure = Tenure::kLeaving;
+      asked_.insert(*victim);
+    }
+    for (int moves = 0; moves < 4 && move_one();) {
+      ++moves;
+    }
+  }
+
+  void idle(Duration span) { now_ += span; }
+  void touch(SlotId slot) { space_.touch(slot, now_); }
+  void set_busy(SlotId slot, bool busy) { entries_.at(slot).busy = busy; }
+  bool has(SlotId slot) const { return entries_.contains(slot); }
+  double share(Tenure tenure) const { return 1.0 * space_.bytes(tenure) / pool_bytes_; }
+  Duration longest_wait() const { return longest_wait_; }
+  const std::map<SlotId, Entry>& entries() const { return entries_; }
+  Space& space() { return space_; }
+
+  bool masters_answer = true;
+
+ private:
+  bool move_one() {
+    const auto move = space_.plan_move(now_);
+    if (!move) {
+      return false;
+    }
+    Entry& entry = entries_.at(move->slot);
+    EXPECT_FALSE(entry.busy);
+    EXPECT_EQ(entry.extent.offset, move->from.offset);
+    claim(move->to);
+    const bool moved = ++moves_ % 16 != 0;  // Now and then a reader gets in the way.
+    end_by_offset_.erase(moved ? move->from.offset : move->to.offset);
+    entry.extent = moved ? move->to : move->from;
+    space_.finish_move(*move, moved);
+    return true;
+  }
+
+  void claim(Extent extent) {
+    const uint64_t end = extent.offset + std::max(extent.size, 1U);
+    EXPECT_LE(end, pool_bytes_);
+    EXPECT_EQ(extent.offset / pool::kSegmentBytes, (end - 1) / pool::kSegmentBytes);
+    const auto above = end_by_offset_.lower_bound(extent.offset);
+    EXPECT_TRUE(above == end_by_offset_.end() || end <= above->first);
+    EXPECT_TRUE(above == end_by_offset_.begin() || std::prev(above)->second <= extent.offset);
+    end_by_offset_[extent.offset] = end;
+  }
+
+  void forget(SlotId slot) {
+    end_by_offset_.erase(entries_.at(slot).extent.offset);
+    entries_.erase(slot);
+  }
+
+  uint64_t pool_bytes_;
+  Space space_;
+  Time now_{1h};
+  SlotId next_slot_{};
+  std::map<SlotId, Entry> entries_;
+  std::map<uint64_t, uint64_t> end_by_offset_;
+  std::set<SlotId> asked_;
+  uint64_t moves_ = 0;
+  Duration longest_wait_{};
+};
+
+}  // namespace poolkv::owner

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/check.h"
+#include "base/system.h"
+#include "net/tls/credentials.h"
+
+namespace poolkv::transfer {
+
+// Those of a new fleet.
+struct FleetCredentials {
+  FleetCredentials() {
+    const auto folder =
+        std::filesystem::temp_directory_path() / ("poolkv-fleet-" + std::to_string(entropy()));
+    POOLKV_CHECK(net::issue_credentials(folder).ok());
+    owner = *net::Credentials::load(folder / "owner");
+    master = *net::Credentials::load(folder / "master");
+    std::filesystem::remove_all(folder);
+  }
+
+  net::Credentials owner;
+  net::Credentials master;
+};
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,172 @@
+#include "unit/transfer/test_owner.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstring>
+
+#include "base/check.h"
+#include "base/checksum.h"
+#include "base/random.h"
+#include "net/io/socket.h"
+
+namespace poolkv::transfer {
+namespace {
+
+constexpr uint64_t kSegmentBytes = 64 * kMiB;
+constexpr size_t kSegments = 8;
+
+}  // namespace
+
+std::pair<Fd, Peer> listen_as_new_peer() {
+  static std::atomic<uint32_t> last_incarnation = 0;
+  Fd listener = *net::listen_on(*net::parse_address("127.0.0.1:0"));
+  Peer peer{Incarnation{++last_incarnation}, net::local_address(listener.get()).text()};
+  return {std::move(listener), std::move(peer)};
+}
+
+TestOwner::TestOwner(const TcpOptions& options) {
+  while (segments_.size() < kSegments) {
+    const int file = files_.emplace_back(memfd_create("pool", MFD_CLOEXEC)).get();
+    POOLKV_CHECK(ftruncate(file, kSegmentBytes) == 0);
+    void* memory = mmap(nullptr, kSegmentBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    POOLKV_CHECK(memory != MAP_FAILED);
+    segments_.push_back({file, {static_cast<std::byte*>(memory), kSegmentBytes}});
+  }
+  auto [listener, peer] = listen_as_new_peer();
+  peer_ = peer;
+  transport_ = TcpTransport::create(segments_, *this, options);
+  transport_->accept_from(std::move(listener));
+}
+
+TestOwner::~TestOwner() {
+  transport_->stop();
+  for (const Segment& segment : segments_) {
+    munmap(segment.mapping.data(), segment.mapping.size());
+  }
+}
+
+MutableByteSpan TestOwner::bytes(Extent extent) const {
+  return segments_.at(extent.offset / kSegmentBytes)
+      .mapping.subspan(extent.offset % kSegmentBytes, extent.size);
+}
+
+protocol::Value TestOwner::store(uint32_t size) {
+  const std::lock_guard lock(mutex_);
+  const Extent extent = allocate(size);
+  const MutableByteSpan content = bytes(extent);
+  Random random(entropy());
+  for (size_t at = 0; at < size; at += sizeof(uint64_t)) {
+    const uint64_t word = random.next();
+    std::memcpy(&content[at], &word, std::min(sizeof word, size - at));
+  }
+  const WriteId id{peer_.incarnation, ++last_id_};
+  state_.values[id] = extent;
+  return {{random.next(), random.next()}, id, size, crc32c(content)};
+}
+
+void TestOwner::delay(const protocol::Value& value) {
+  locked([&] { state_.late.push_back(value.id); });
+}
+
+void TestOwner::answer_late_asks(const protocol::Value& value) {
+  locked([&] {
+    std::erase(state_.late, value.id);
+    std::erase_if(state_.held, [&](const auto& ask) {
+      if (ask.second.value == value.id) {
+        answer(ask.first, ask.second);
+      }
+      return ask.second.value == value.id;
+    });
+  });
+}
+
+Pull TestOwner::pull(const Peer& source, const protocol::Value& value, Urgency urgency,
+                     Duration patience) {
+  Pull pull;
+  locked([&] {
+    pull = {PullId{++last_id_}, source, value, allocate(value.size), urgency, patience};
+    transport_->pull(pull);
+  });
+  return pull;
+}
+
+void TestOwner::post(const Peer& to, ByteSpan note) {
+  locked([&] { transport_->post(to, note); });
+}
+
+PullResult TestOwner::result_of(const Pull& pull) {
+  POOLKV_CHECK(eventually([&](const State& state) { return state.results.contains(pull.id); }));
+  const std::lock_guard lock(mutex_);
+  return state_.results.at(pull.id);
+}
+
+bool TestOwner::eventually(const std::function<bool(const State&)>& condition) {
+  const Time deadline = Clock::now() + 60s;
+  std::unique_lock lock(mutex_);
+  while (!condition(state_) && Clock::now() < deadline) {
+    changed_.wait_for(lock, 5ms);  // The condition may look at the counters too.
+  }
+  return condition(state_);
+}
+
+TestOwner::State TestOwner::state() {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+void TestOwner::on_pulled(PullId id, PullResult result) {
+  locked([&] { POOLKV_CHECK(state_.results.emplace(id, result).second); });
+}
+
+void TestOwner::on_asked(ServeId id, const Route& route) {
+  locked([&] {
+    ++state_.asked;
+    if (std::ranges::count(state_.late, route.value) > 0) {
+      state_.held.emplace(id, route);
+    } else {
+      answer(id, route);
+    }
+  });
+}
+
+void TestOwner::on_served(ServeId /*id*/) {
+  locked([&] { POOLKV_CHECK(state_.leases-- > 0); });
+}
+
+void TestOwner::on_note(ByteSpan note) {
+  locked([&] { state_.notes.emplace_back(note.begin(), note.end()); });
+}
+
+void TestOwner::on_unreachable(Incarnation peer) {
+  locked([&] { state_.unreachable.push_back(peer); });
+}
+
+void TestOwner::locked(const std::function<void()>& action) {
+  std::unique_lock lock(mutex_);
+  action();
+  lock.unlock();
+  changed_.notify_all();
+  transport_->flush();
+}
+
+void TestOwner::answer(ServeId id, const Route& route) {
+  const auto found = state_.values.find(route.value);
+  if (found == state_.values.end() || route.source != peer_.incarnation) {
+    transport_->decline(id);
+    return;
+  }
+  ++state_.leases;
+  transport_->serve(id, found->second);
+}
+
+Extent TestOwner::allocate(uint32_t size) {
+  if (next_offset_ % kSegmentBytes + size > kSegmentBytes) {
+    next_offset_ += kSegmentBytes - next_offset_ % kSegmentBytes;
+  }
+  return {std::exchange(next_offset_, next_offset_ + size), size};
+}
+
+}  // namespace poolkv::transfer

@@ -1,0 +1,76 @@
+// A transport with a pool and the least of a core around it.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "transfer/tcp/tcp_transport.h"
+
+namespace poolkv::transfer {
+
+class TestOwner : private TransportEvents {
+ public:
+  // What has happened, under the lock that a core would have.
+  struct State {
+    std::map<WriteId, Extent> values;
+    std::map<PullId, PullResult> results;
+    std::map<ServeId, Route> held;  // Asks for the values in `late`.
+    std::vector<WriteId> late;
+    std::vector<Bytes> notes;
+    std::vector<Incarnation> unreachable;
+    size_t asked = 0;
+    size_t leases = 0;
+  };
+
+  explicit TestOwner(const TcpOptions& options = {});
+  ~TestOwner() override;
+
+  const Peer& peer() const { return peer_; }
+  TcpCounters counters() const { return transport_->counters(); }
+  MutableByteSpan bytes(Extent extent) const;
+
+  // A new value of random bytes.
+  protocol::Value store(uint32_t size);
+  // Holds the asks for a value back, as a relay does, until `answer_late_asks`.
+  void delay(const protocol::Value& value);
+  void answer_late_asks(const protocol::Value& value);
+
+  Pull pull(const Peer& source, const protocol::Value& value, Urgency urgency = Urgency::kSmallRead,
+            Duration patience = 60s);
+  void post(const Peer& to, ByteSpan note);
+
+  PullResult result_of(const Pull& pull);
+  // False if it did not come true in a generous time.
+  [[nodiscard]] bool eventually(const std::function<bool(const State&)>& condition);
+  State state();
+
+ private:
+  void on_pulled(PullId id, PullResult result) override;
+  void on_asked(ServeId id, const Route& route) override;
+  void on_served(ServeId id) override;
+  void on_note(ByteSpan note) override;
+  void on_unreachable(Incarnation peer) override;
+  void on_lull() override {}
+
+  void locked(const std::function<void()>& action);
+  void answer(ServeId id, const Route& route);
+  Extent allocate(uint32_t size);
+
+  std::vector<Fd> files_;
+  std::vector<Segment> segments_;
+  Peer peer_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  State state_;
+  uint64_t next_offset_ = 0;
+  uint64_t last_id_ = 0;
+  std::unique_ptr<TcpTransport> transport_;
+};
+
+// A listening socket on a free loopback port, and a peer that names it.
+std::pair<Fd, Peer> listen_as_new_peer();
+
+}  // namespace poolkv::transfer
