@@ -1,5 +1,5 @@
 set(sources attachment.cc channel.cc client.cc commits.cc connection.cc copier.cc deadline.cc
-            errors.cc fork.cc handshake.cc lease.cc local_hit.cc lookup.cc queue.cc reads.cc
+            errors.cc fork_guard.cc handshake.cc lease.cc local_hit.cc lookup.cc queue.cc reads.cc
             threads.cc writes.cc)
 
 add_library(poolkv_client_objects OBJECT ${sources})

@@ -8,7 +8,7 @@
 
 namespace poolkv::client {
 
-Attachment::Attachment(Handover handover, std::shared_ptr<const Bell> chores)
+Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
     : segments_(handover.segments.size()),
       limits_{handover.settings.max_value_bytes, handover.pool_bytes,
               protocol::worker_budget(handover.pool_bytes)},
@@ -23,7 +23,7 @@ Attachment::Attachment(Handover handover, std::shared_ptr<const Bell> chores)
 }
 
 std::shared_ptr<Attachment> Attachment::make(Handover handover,
-                                             std::shared_ptr<const Bell> chores) {
+                                             std::shared_ptr<const EventFd> chores) {
   std::shared_ptr<Attachment> attachment(new Attachment(std::move(handover), std::move(chores)));
   attachment->self_ = attachment;
   return attachment;
@@ -83,18 +83,18 @@ std::optional<Slot> Attachment::open_slot(const protocol::Reservation& reservati
   return slot;
 }
 
-Result<Visit> Attachment::visit_owner_of(const Slot& slot) {
+Result<AttachmentGuard> Attachment::acquire_owner_of(const Slot& slot) {
   if (!slot.attachment_) {
     return Error{ErrorCode::kInvalidArgument, "the slot was committed already; reserve another"};
   }
-  if (!slot.attachment_->birthplace_.is_this_process()) {
+  if (!slot.attachment_->fork_guard_.is_this_process()) {
     return inherited_error();
   }
-  Visit visit = slot.attachment_->visit();
-  if (!visit) {
+  AttachmentGuard guard = slot.attachment_->acquire();
+  if (!guard) {
     return lost_slot_error();
   }
-  return visit;
+  return guard;
 }
 
 protocol::FilledSlot Attachment::describe(const Slot& slot) {
@@ -106,7 +106,7 @@ void Attachment::surrender(Slot& slot) {
 }
 
 void Attachment::abandon(Slot& slot) {
-  if (slot.attachment_ && slot.attachment_->birthplace_.is_this_process()) {
+  if (slot.attachment_ && slot.attachment_->fork_guard_.is_this_process()) {
     slot.attachment_->channel_->abandon(SlotId{slot.slot_});
     surrender(slot);
   }

@@ -6,31 +6,31 @@
 #include <optional>
 
 #include "client/channel.h"
-#include "client/fork.h"
+#include "client/closable_ref_count.h"
+#include "client/fork_guard.h"
 #include "client/handshake.h"
-#include "client/turnstile.h"
 
 namespace poolkv::client {
 
 class Attachment;
 
 // Keeps an attachment's tables and channel in place for the length of a call.
-struct EndVisit {
+struct LeaveAttachment {
   void operator()(Attachment* attachment) const;
 };
-using Visit = std::unique_ptr<Attachment, EndVisit>;
+using AttachmentGuard = std::unique_ptr<Attachment, LeaveAttachment>;
 
 // A worker's hold on one incarnation of its owner. Once it is retired, each piece of shared memory
 // goes as soon as no view, slot or call is using it.
 class alignas(64) Attachment {
  public:
   // It keeps itself alive until it is retired and unused.
-  static std::shared_ptr<Attachment> make(Handover handover, std::shared_ptr<const Bell> chores);
+  static std::shared_ptr<Attachment> make(Handover handover, std::shared_ptr<const EventFd> chores);
 
   // Empty once retired.
-  Visit visit() {
+  AttachmentGuard acquire() {
     prefetch_lines(this, kLinesForHit);
-    return Visit(users_.enter() ? this : nullptr);
+    return AttachmentGuard(users_.enter() ? this : nullptr);
   }
   void retire();
 
@@ -38,7 +38,7 @@ class alignas(64) Attachment {
   Digest digest(Key key) const { return digest_of(key, settings_.secret); }
   uint64_t budget_left() const;
 
-  // These need a Visit.
+  // These need an AttachmentGuard.
 
   Channel& channel() { return *channel_; }
   void prefetch() const;  // What a hit needs whatever its key.
@@ -60,19 +60,19 @@ class alignas(64) Attachment {
   static void release(View& view);
   static void abandon(Slot& slot);
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
-  static Result<Visit> visit_owner_of(const Slot& slot);
+  static Result<AttachmentGuard> acquire_owner_of(const Slot& slot);
   static protocol::FilledSlot describe(const Slot& slot);
   static void surrender(Slot& slot);  // It is the owner's from now on.
 
  private:
-  friend struct EndVisit;
+  friend struct LeaveAttachment;
 
   struct alignas(64) Segment {
-    Turnstile users;  // Its views and slots.
+    ClosableRefCount users;  // Its views and slots.
     SegmentMappings mappings;
   };
 
-  Attachment(Handover handover, std::shared_ptr<const Bell> chores);
+  Attachment(Handover handover, std::shared_ptr<const EventFd> chores);
 
   // An empty value lies nowhere, whatever its offset says.
   static size_t segment_of(Extent extent) {
@@ -92,9 +92,9 @@ class alignas(64) Attachment {
   static constexpr size_t kLinesForHit = 4;
 
   // A local hit needs everything down to `leases_`, so that is kept together.
-  Turnstile users_;                        // Visits, and segments that are mapped.
+  ClosableRefCount users_;                 // Guards, and segments that are mapped.
   std::atomic<int64_t> viewed_bytes_ = 0;  // Each slot counts once, however many views it has.
-  const Birthplace birthplace_;
+  const ForkGuard fork_guard_;
   std::vector<Segment> segments_;
   const Limits limits_;
   const protocol::Settings settings_;
@@ -105,7 +105,7 @@ class alignas(64) Attachment {
   std::shared_ptr<Attachment> self_;
 };
 
-inline void EndVisit::operator()(Attachment* attachment) const {
+inline void LeaveAttachment::operator()(Attachment* attachment) const {
   if (attachment->users_.leave()) {
     attachment->dispose();
   }

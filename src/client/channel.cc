@@ -50,7 +50,7 @@ std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
   return reply;
 }
 
-Channel::Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const Bell> chores)
+Channel::Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const EventFd> chores)
     : socket_(std::move(socket)), mailboxes_(std::move(mailboxes)), chores_(std::move(chores)) {}
 
 std::optional<RequestId> Channel::take_mailbox(Deadline& deadline) {
@@ -87,7 +87,7 @@ void Channel::give_back(uint32_t mailbox) {
 void Channel::leave_unread(uint32_t mailbox) {
   const std::lock_guard lock(mutex_);
   unread_mailboxes_.push_back(mailbox);
-  chores_->ring();
+  chores_->signal();
 }
 
 std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, Deadline& deadline) {
@@ -138,7 +138,7 @@ void Channel::abandon(SlotId slot) {
   if (!try_send(encode(WorkerRequest(protocol::Abandon{{slot}})))) {
     const std::lock_guard lock(mutex_);
     abandoned_.push_back(slot);
-    chores_->ring();
+    chores_->signal();
   }
 }
 

@@ -45,8 +45,8 @@ class Call {
 
 class Channel {
  public:
-  // Rings `chores` whenever it has been left something that no caller will wait for.
-  Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const Bell> chores);
+  // Signals `chores` whenever it has been left something that no caller will wait for.
+  Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const EventFd> chores);
 
   // Fills in the request's id and deadline. If empty, the owner never saw it.
   template <class Request>
@@ -95,7 +95,7 @@ class Channel {
 
   const Fd socket_;
   pool::Mailboxes mailboxes_;
-  const std::shared_ptr<const Bell> chores_;
+  const std::shared_ptr<const EventFd> chores_;
   std::atomic<bool> closed_ = false;
   std::atomic<uint32_t> mailboxes_in_use_ = 0;
 

@@ -14,10 +14,10 @@ using namespace client;
 void erase(Connection& connection, Keys keys, std::span<const size_t> indexes, Deadline& deadline,
            std::span<Result<>> results) {
   for (bool again = true; again;) {
-    const Result<Visit> visit = connection.visit(deadline);
+    const Result<AttachmentGuard> guard = connection.acquire(deadline);
     again = false;
-    if (visit) {
-      Attachment& owner = **visit;
+    if (guard) {
+      Attachment& owner = **guard;
       protocol::Erase request;
       for (const size_t index : indexes) {
         request.keys.push_back(owner.digest(keys[index]));
@@ -30,7 +30,7 @@ void erase(Connection& connection, Keys keys, std::span<const size_t> indexes, D
     }
     for (const size_t index : indexes) {
       results[index] =
-          visit ? no_answer_error(ErrorCode::kRefused, again) : as_refusal(visit.error());
+          guard ? no_answer_error(ErrorCode::kRefused, again) : as_refusal(guard.error());
     }
   }
 }
@@ -89,11 +89,11 @@ Result<std::optional<Placement>> Client::where(Key key, Timeout timeout) {
   }
   Deadline deadline(timeout);
   while (true) {
-    const Result<Visit> visit = connection_->visit(deadline);
-    if (!visit) {
-      return visit.error();
+    const Result<AttachmentGuard> guard = connection_->acquire(deadline);
+    if (!guard) {
+      return guard.error();
     }
-    Attachment& owner = **visit;
+    Attachment& owner = **guard;
     const protocol::Locate request{.key = owner.digest(key)};
     if (auto located = owner.channel().ask<protocol::Located>(request, deadline)) {
       return to_placement(*std::move(located), request.key, owner.limits());
@@ -109,7 +109,7 @@ Result<std::string> Client::digest(Key key, Timeout timeout) {
     return valid.error();
   }
   Deadline deadline(timeout);
-  const Result<Visit> owner = connection_->visit(deadline);
+  const Result<AttachmentGuard> owner = connection_->acquire(deadline);
   if (!owner) {
     return owner.error();
   }
@@ -118,7 +118,7 @@ Result<std::string> Client::digest(Key key, Timeout timeout) {
 
 Result<Limits> Client::limits(Timeout timeout) {
   Deadline deadline(timeout);
-  const Result<Visit> owner = connection_->visit(deadline);
+  const Result<AttachmentGuard> owner = connection_->acquire(deadline);
   if (!owner) {
     return owner.error();
   }

@@ -33,9 +33,9 @@ bool Commits::start(Attachment& owner, std::span<Filled> window) {
   }
   while (owner.channel().is_crowded() && finish_oldest()) {
   }
-  Visit visit = owner.visit();
+  AttachmentGuard guard = owner.acquire();
   std::optional<Call> call =
-      visit ? owner.channel().start(std::move(request), deadline_) : std::nullopt;
+      guard ? owner.channel().start(std::move(request), deadline_) : std::nullopt;
   if (!call) {
     for (const size_t index : indexes) {
       results_[index] = no_answer_error(ErrorCode::kRefused, owner.channel().is_closed());
@@ -46,7 +46,7 @@ bool Commits::start(Attachment& owner, std::span<Filled> window) {
     Attachment::surrender(filled.slot);
   }
   bytes_in_flight_ += bytes;
-  in_flight_.push_back({std::move(visit), *std::move(call), std::move(indexes), bytes});
+  in_flight_.push_back({std::move(guard), *std::move(call), std::move(indexes), bytes});
   return true;
 }
 
@@ -65,7 +65,7 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
   std::vector<Result<>> results(slots.size());
   std::optional<Commits> commits(std::in_place, options, /*is_chain=*/true, deadline, results);
   for (size_t next = 0; next < slots.size();) {
-    const Result<Visit> owner = Attachment::visit_owner_of(slots[next]);
+    const Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slots[next]);
     if (!owner) {
       Attachment::abandon(slots[next]);
       results[next++] = owner.error();

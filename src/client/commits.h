@@ -37,7 +37,7 @@ class Commits {
 
  private:
   struct InFlight {
-    Visit owner;
+    AttachmentGuard owner;
     Call call;
     std::vector<size_t> indexes;
     uint64_t bytes;

@@ -15,19 +15,19 @@ constexpr Duration kForever = 24h;
 
 }  // namespace
 
-Connection::Connection(std::string socket_path, Bell bell)
-    : socket_path_(std::move(socket_path)), bell_(std::make_shared<Bell>(std::move(bell))) {}
+Connection::Connection(std::string socket_path, EventFd event)
+    : socket_path_(std::move(socket_path)), event_(std::make_shared<EventFd>(std::move(event))) {}
 
 Result<std::shared_ptr<Connection>> Connection::open(const std::string& socket_path,
                                                      Timeout timeout) {
-  Result<Bell> bell = Bell::make();
-  if (!bell) {
-    return bell.error();
+  Result<EventFd> event = EventFd::make();
+  if (!event) {
+    return event.error();
   }
   // The program may be in another folder by the time that the owner restarts.
   std::error_code ignored;
   const std::string path = std::filesystem::absolute(socket_path, ignored);
-  const std::shared_ptr<Connection> connection(new Connection(path, *std::move(bell)),
+  const std::shared_ptr<Connection> connection(new Connection(path, *std::move(event)),
                                                UnlessInherited());
   Deadline deadline(timeout);
   if (Result<> attached = connection->attach(deadline); !attached) {
@@ -44,32 +44,32 @@ Result<std::shared_ptr<Connection>> Connection::open(const std::string& socket_p
 
 Connection::~Connection() {
   closing_ = true;
-  bell_->ring();
+  event_->signal();
   if (thread_.joinable()) {
     thread_.join();
   }
 }
 
-Visit Connection::visit_if_connected() {
-  Visit visit = try_visit();
-  if (visit && visit->channel().is_closed()) {
-    visit.reset();
+AttachmentGuard Connection::acquire_if_connected() {
+  AttachmentGuard guard = try_acquire();
+  if (guard && guard->channel().is_closed()) {
+    guard.reset();
   }
-  return visit;
+  return guard;
 }
 
-Result<Visit> Connection::visit(Deadline& deadline) {
-  if (!birthplace_.is_this_process()) {
+Result<AttachmentGuard> Connection::acquire(Deadline& deadline) {
+  if (!fork_guard_.is_this_process()) {
     return inherited_error();
   }
-  Visit visit = visit_if_connected();
+  AttachmentGuard guard = acquire_if_connected();
   const auto await_owner = [&](Duration longest) {
     std::unique_lock lock(mutex_);
     return attached_.wait_for(lock, longest,
-                              [&] { return (visit = visit_if_connected()) != nullptr; });
+                              [&] { return (guard = acquire_if_connected()) != nullptr; });
   };
-  if (visit || deadline.wait(await_owner)) {
-    return visit;
+  if (guard || deadline.wait(await_owner)) {
+    return guard;
   }
   const std::lock_guard lock(mutex_);
   return Error{ErrorCode::kRetry, "the owner has gone, and is not back yet: " + why_detached_};
@@ -82,7 +82,7 @@ Result<> Connection::attach(Deadline& deadline) {
     why_detached_ = handover.error().message;
     return handover.error();
   }
-  attachments_.push_back(Attachment::make(*std::move(handover), bell_));
+  attachments_.push_back(Attachment::make(*std::move(handover), event_));
   current_ = attachments_.back().get();
   why_detached_ = "it is starting, or waiting for its masters";
   attached_.notify_all();
@@ -96,9 +96,9 @@ void Connection::keep_attached() {
       watch(*current_);
       current_.load()->retire();
     } else {
-      bell_->silence();
-      pollfd bell{bell_->fd(), POLLIN, 0};
-      await_ready({&bell, 1}, kRedialInterval);
+      event_->clear();
+      pollfd event{event_->fd(), POLLIN, 0};
+      await_ready({&event, 1}, kRedialInterval);
     }
     Deadline forever(kForever);
     attached = !closing_ && attach(forever);
@@ -108,9 +108,9 @@ void Connection::keep_attached() {
 // Until the owner hangs up, or this side does.
 void Connection::watch(Attachment& attachment) {
   std::array<pollfd, 2> files{
-      {{attachment.channel().socket(), POLLIN, 0}, {bell_->fd(), POLLIN, 0}}};
+      {{attachment.channel().socket(), POLLIN, 0}, {event_->fd(), POLLIN, 0}}};
   do {
-    bell_->silence();
+    event_->clear();
     if (closing_) {
       return;
     }

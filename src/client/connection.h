@@ -16,22 +16,24 @@ class Connection {
   ~Connection();
 
   // Empty while there is no owner. No lock, and no system call.
-  Visit try_visit() { return birthplace_.is_this_process() ? current_.load()->visit() : nullptr; }
+  AttachmentGuard try_acquire() {
+    return fork_guard_.is_this_process() ? current_.load()->acquire() : nullptr;
+  }
   // Waits for an owner.
-  Result<Visit> visit(Deadline& deadline);
+  Result<AttachmentGuard> acquire(Deadline& deadline);
 
  private:
-  Connection(std::string socket_path, Bell bell);
+  Connection(std::string socket_path, EventFd event);
 
-  Visit visit_if_connected();
+  AttachmentGuard acquire_if_connected();
   Result<> attach(Deadline& deadline);
   void keep_attached();
   void watch(Attachment& attachment);
 
-  const Birthplace birthplace_;
+  const ForkGuard fork_guard_;
   std::atomic<Attachment*> current_ = nullptr;
   const std::string socket_path_;
-  const std::shared_ptr<const Bell> bell_;
+  const std::shared_ptr<const EventFd> event_;
   std::atomic<bool> closing_ = false;
 
   std::mutex mutex_;

@@ -60,7 +60,7 @@ void Attachment::release(View& view) {
   if (self != nullptr) {
     prefetch_lines(self, kLinesForHit);
   }
-  if (self == nullptr || !self->birthplace_.is_this_process()) {
+  if (self == nullptr || !self->fork_guard_.is_this_process()) {
     return;
   }
   __builtin_prefetch(&self->segments_[view.segment_], /*for writing*/ 1);
@@ -76,7 +76,7 @@ void Attachment::release(View& view) {
   __builtin_prefetch(key.data());
   __builtin_prefetch(connection_.get());
   prefetch_digest_code();
-  const client::Visit owner = connection_->try_visit();
+  const client::AttachmentGuard owner = connection_->try_acquire();
   if (!owner || !client::is_valid_key(key)) {
     return std::nullopt;
   }

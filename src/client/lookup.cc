@@ -125,10 +125,10 @@ std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadl
       findings[i].error = valid.error();
     }
   }
-  Result<Visit> owner = connection.visit(deadline);
+  Result<AttachmentGuard> owner = connection.acquire(deadline);
   while (owner && !ask_owner(**owner, keys, want, deadline, meanwhile, findings)) {
     owner->reset();
-    owner = connection.visit(deadline);
+    owner = connection.acquire(deadline);
   }
   for (Finding& finding : findings) {
     if (is_open(finding)) {

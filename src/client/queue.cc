@@ -7,7 +7,7 @@
 #include <set>
 
 #include "client/deadline.h"
-#include "client/fork.h"
+#include "client/fork_guard.h"
 #include "client/threads.h"
 
 namespace poolkv {
@@ -15,14 +15,14 @@ namespace client {
 
 class Runner {
  public:
-  Runner(size_t max_threads, Bell bell) : max_threads_(max_threads), bell_(std::move(bell)) {}
+  Runner(size_t max_threads, EventFd event) : max_threads_(max_threads), event_(std::move(event)) {}
   ~Runner();
 
   Result<> start();
   Ticket post(Timeout timeout, std::function<void(Timeout)> call);
   void interrupt(Ticket ticket);
   std::vector<Ticket> drain();
-  int fd() const { return bell_.fd(); }
+  int fd() const { return event_.fd(); }
 
  private:
   struct Job {
@@ -37,8 +37,8 @@ class Runner {
   void interrupt_locked(Ticket ticket, Job& job);
 
   const size_t max_threads_;
-  const Bell bell_;
-  const Birthplace birthplace_;
+  const EventFd event_;
+  const ForkGuard fork_guard_;
 
   std::mutex mutex_;
   std::condition_variable job_posted_;
@@ -79,7 +79,7 @@ Runner::~Runner() {
 }
 
 Ticket Runner::post(Timeout timeout, std::function<void(Timeout)> call) {
-  if (!birthplace_.is_this_process()) {
+  if (!fork_guard_.is_this_process()) {
     call(Timeout());  // There are no threads here, and the client has the error to give.
     return 0;
   }
@@ -104,7 +104,7 @@ Ticket Runner::post(Timeout timeout, std::function<void(Timeout)> call) {
 }
 
 void Runner::interrupt(Ticket ticket) {
-  if (!birthplace_.is_this_process()) {
+  if (!fork_guard_.is_this_process()) {
     return;
   }
   const std::lock_guard lock(mutex_);
@@ -123,11 +123,11 @@ void Runner::interrupt_locked(Ticket ticket, Job& job) {
 }
 
 std::vector<Ticket> Runner::drain() {
-  if (!birthplace_.is_this_process()) {
+  if (!fork_guard_.is_this_process()) {
     return {};
   }
   const std::lock_guard lock(mutex_);
-  bell_.silence();
+  event_.clear();
   return std::exchange(completed_, {});
 }
 
@@ -168,7 +168,7 @@ void Runner::run(Ticket ticket, std::unique_lock<std::mutex>& lock) {
   lock.lock();
   jobs_.erase(ticket);
   completed_.push_back(ticket);
-  bell_.ring();
+  event_.signal();
 }
 
 }  // namespace client
@@ -179,11 +179,11 @@ Queue& Queue::operator=(Queue&&) noexcept = default;
 Queue::~Queue() = default;
 
 Result<Queue> Queue::open(size_t max_threads) {
-  Result<client::Bell> bell = client::Bell::make();
-  if (!bell) {
-    return bell.error();
+  Result<client::EventFd> event = client::EventFd::make();
+  if (!event) {
+    return event.error();
   }
-  std::shared_ptr<client::Runner> runner(new client::Runner(max_threads, *std::move(bell)),
+  std::shared_ptr<client::Runner> runner(new client::Runner(max_threads, *std::move(event)),
                                          client::UnlessInherited());
   if (const Result<> started = runner->start(); !started) {
     return started.error();

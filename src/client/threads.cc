@@ -24,21 +24,21 @@ Result<std::thread> start_thread(const char* name, std::function<void()> body) {
   return thread;
 }
 
-Result<Bell> Bell::make() {
+Result<EventFd> EventFd::make() {
   Fd fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!fd) {
     return errno_error("cannot create an eventfd");
   }
-  return Bell(std::move(fd));
+  return EventFd(std::move(fd));
 }
 
-void Bell::ring() const {
+void EventFd::signal() const {
   eventfd_write(fd(), 1);
 }
 
-void Bell::silence() const {
-  eventfd_t rings = 0;
-  eventfd_read(fd(), &rings);
+void EventFd::clear() const {
+  eventfd_t count = 0;
+  eventfd_read(fd(), &count);
 }
 
 bool await_ready(std::span<pollfd> files, Duration longest) {

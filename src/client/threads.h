@@ -14,17 +14,16 @@ namespace poolkv::client {
 // The thread takes no signals: they belong to the program that loaded this library.
 Result<std::thread> start_thread(const char* name, std::function<void()> body);
 
-// An eventfd.
-class Bell {
+class EventFd {
  public:
-  static Result<Bell> make();
+  static Result<EventFd> make();
 
   int fd() const { return fd_.get(); }
-  void ring() const;
-  void silence() const;
+  void signal() const;
+  void clear() const;
 
  private:
-  explicit Bell(Fd fd) : fd_(std::move(fd)) {}
+  explicit EventFd(Fd fd) : fd_(std::move(fd)) {}
 
   Fd fd_;
 };

@@ -70,7 +70,7 @@ template <class T>
 std::vector<size_t> validate(Connection& connection, Keys keys, std::span<const size_t> sizes,
                              Deadline& deadline, std::vector<Result<T>>& results) {
   const Result<> paired = check_one_for_each_key(keys, sizes.size(), "values");
-  const Result<Visit> owner = connection.visit(deadline);
+  const Result<AttachmentGuard> owner = connection.acquire(deadline);
   std::vector<size_t> valid;
   for (size_t i = 0; i < keys.size(); ++i) {
     Result<> verdict = paired ? check_key(keys[i]) : paired;
@@ -125,7 +125,7 @@ std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
   }
   std::optional<Commits> commits(std::in_place, options, is_chain, deadline_, results_);
   while (!waiting_.empty() && !deadline_.has_passed()) {
-    const Result<Visit> owner = connection_.visit(deadline_);
+    const Result<AttachmentGuard> owner = connection_.acquire(deadline_);
     if (owner) {
       put_window(**owner, *commits);
     } else {
@@ -253,7 +253,7 @@ std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t
   const std::vector<size_t> valid = validate(*connection_, keys, sizes, deadline, results);
   for (size_t first = 0; first < valid.size();) {
     const std::span<const size_t> window = batch_at(std::span(valid), first);
-    const Result<Visit> owner = connection_->visit(deadline);
+    const Result<AttachmentGuard> owner = connection_->acquire(deadline);
     if (!owner) {
       results[valid[first++]] = as_refusal(owner.error());
     } else if (auto rooms =

@@ -7,9 +7,9 @@
 namespace poolkv::client {
 
 // Remembers the process that made it. Asking costs no system call.
-class Birthplace {
+class ForkGuard {
  public:
-  Birthplace();
+  ForkGuard();
 
   bool is_this_process() const { return forks_then_ == forks_; }
 
@@ -20,11 +20,11 @@ class Birthplace {
 
 // A deleter that leaves an inherited object alone.
 struct UnlessInherited {
-  Birthplace birthplace;
+  ForkGuard fork_guard;
 
   template <class T>
   void operator()(T* object) const {
-    if (birthplace.is_this_process()) {
+    if (fork_guard.is_this_process()) {
       delete object;
     }
   }

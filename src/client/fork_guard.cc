@@ -1,10 +1,10 @@
-#include "client/fork.h"
+#include "client/fork_guard.h"
 
 #include <pthread.h>
 
 namespace poolkv::client {
 
-Birthplace::Birthplace() : forks_then_(forks_) {
+ForkGuard::ForkGuard() : forks_then_(forks_) {
   [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { ++forks_; });
 }
 

@@ -7,7 +7,7 @@ namespace poolkv::client {
 
 // Counts the users of something that must go as soon as it is closed and the last of them has left.
 // Nobody ever waits: one call of `leave` or `close` returns true, and its caller disposes of it.
-class Turnstile {
+class ClosableRefCount {
  public:
   // False once closed.
   [[nodiscard]] bool enter() {
