@@ -7,7 +7,7 @@
 namespace poolkv::bench {
 namespace {
 
-using owner::Tenure;
+using owner::BlockState;
 
 constexpr Duration kCommitTime = 1ms;
 constexpr Duration kReadPerMib = 150us;  // A worker holds what it restored while it reads it.
@@ -98,13 +98,13 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
     }
     reading->missing += 1;
     const uint64_t version = records_[block.key].version;
-    reader.allocate(block, Tenure::kCached, [=, this, &reader](std::optional<SlotId> slot) {
+    reader.allocate(block, BlockState::kCached, [=, this, &reader](std::optional<SlotId> slot) {
       agenda_.after(reader.receive(block.size), [=, this, &reader] {
         if (slot) {
           reading->slots.push_back(*slot);
         }
         if (slot && records_[block.key].version == version && !reader.find(block.key)) {
-          reader.publish(*slot, Tenure::kCached);
+          reader.publish(*slot, BlockState::kCached);
           records_[block.key].granted.push_back(host);
         }
         finish_one();
@@ -139,7 +139,7 @@ void ModelFleet::save(const Request& request, size_t first, uint32_t writer) {
     }
     figures_.puts += 1;
     figures_.put_bytes += block.size;
-    owners_[writer].allocate(block, Tenure::kPending, [=, this](std::optional<SlotId> slot) {
+    owners_[writer].allocate(block, BlockState::kPending, [=, this](std::optional<SlotId> slot) {
       if (!slot) {
         figures_.refused_puts += 1;
         return;
@@ -174,13 +174,14 @@ void ModelFleet::replicate(const std::shared_ptr<Put>& put) {
     put->holders.push_back(holder);
     put->missing += 1;
     figures_.sent_bytes += put->block.size;
-    owners_[holder].allocate(put->block, Tenure::kPending, [=, this](std::optional<SlotId> slot) {
-      put->refused |= !slot;
-      if (slot) {
-        put->copies.emplace_back(holder, *slot);
-      }
-      agenda_.after(owners_[holder].receive(put->block.size), finish_one);
-    });
+    owners_[holder].allocate(put->block, BlockState::kPending,
+                             [=, this](std::optional<SlotId> slot) {
+                               put->refused |= !slot;
+                               if (slot) {
+                                 put->copies.emplace_back(holder, *slot);
+                               }
+                               agenda_.after(owners_[holder].receive(put->block.size), finish_one);
+                             });
   }
   finish_one();
 }
@@ -199,10 +200,10 @@ void ModelFleet::commit(const Put& put) {
   }
   for (const auto& [index, slot] : put.copies) {
     if (applies) {
-      const Tenure kept = put.pin ? Tenure::kPinned : Tenure::kSaved;
+      const BlockState kept = put.pin ? BlockState::kPinned : BlockState::kSaved;
       const bool holds = std::ranges::count(put.holders, index) > 0;
       owners_[index].space().describe(slot, put.position, record.past_uses);
-      owners_[index].publish(slot, holds ? kept : Tenure::kCached);
+      owners_[index].publish(slot, holds ? kept : BlockState::kCached);
       record.granted.push_back(index);
     }
     owners_[index].release(slot);
@@ -234,17 +235,18 @@ void ModelFleet::end(KeyNumber key) {
 
 void ModelFleet::exchange_reports() {
   known_ = reported_;
-  const protocol::Worths worths = owner::agreed_worths(known_);
+  const protocol::ReuseWeights weights = owner::agreed_weights(known_);
   double pools = 0;
   double saved = 0;
   double cached = 0;
   for (size_t index = 0; index < owners_.size(); ++index) {
     owner::Space& space = owners_[index].space();
-    space.go_by(worths);
+    space.go_by(weights);
     reported_[index].load = space.load(agenda_.now());
     pools += static_cast<double>(reported_[index].pool_bytes);
-    saved += static_cast<double>(space.bytes(Tenure::kSaved) + space.bytes(Tenure::kPinned));
-    cached += static_cast<double>(space.bytes(Tenure::kCached));
+    saved +=
+        static_cast<double>(space.bytes(BlockState::kSaved) + space.bytes(BlockState::kPinned));
+    cached += static_cast<double>(space.bytes(BlockState::kCached));
   }
   figures_.samples += 1;
   figures_.saved_shares += saved / pools;

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "bench/space/model_owner.h"
-#include "owner/space/placer.h"
+#include "owner/space/placement/placer.h"
 
 namespace poolkv::bench {
 

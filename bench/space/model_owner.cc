@@ -15,17 +15,17 @@ constexpr Duration kHandOver = 50us;  // To the thread that moves, and back.
 ModelOwner::ModelOwner(uint64_t pool_bytes, Agenda& agenda, SpaceFigures& figures, Evict evict)
     : agenda_(agenda), figures_(figures), evict_(std::move(evict)), space_(pool_bytes, *this) {}
 
-void ModelOwner::allocate(Block block, owner::Tenure tenure, Placed placed) {
-  waiters_.push_back({block, tenure, agenda_.now(), std::move(placed)});
+void ModelOwner::allocate(Block block, owner::BlockState state, Placed placed) {
+  waiters_.push_back({block, state, agenda_.now(), std::move(placed)});
   waiting_bytes_ += block.size;
   poll_soon();
 }
 
-void ModelOwner::publish(SlotId slot, owner::Tenure tenure) {
+void ModelOwner::publish(SlotId slot, owner::BlockState state) {
   revoke(copies_[slot].key);
   copies_[slot].published = true;
   published_[copies_[slot].key] = slot;
-  space_.set_tenure(slot, tenure, agenda_.now());
+  space_.set_state(slot, state, agenda_.now());
 }
 
 std::optional<SlotId> ModelOwner::find(KeyNumber key) const {
@@ -42,7 +42,7 @@ void ModelOwner::revoke(KeyNumber key) {
   if (const auto slot = find(key)) {
     published_.erase(key);
     copies_[*slot].published = false;
-    space_.set_tenure(*slot, owner::Tenure::kLeaving, agenda_.now());
+    space_.set_state(*slot, owner::BlockState::kLeaving, agenda_.now());
     free_if_unused(*slot);
   }
 }
@@ -90,7 +90,7 @@ void ModelOwner::admit_waiters() {
       free_slots_.insert(std::exchange(next_slot_, successor(next_slot_)));
     }
     std::optional<SlotId> slot = *free_slots_.begin();
-    if (space_.allocate(*slot, first.block.size, first.tenure, agenda_.now())) {
+    if (space_.allocate(*slot, first.block.size, first.state, agenda_.now())) {
       free_slots_.erase(*slot);
       copies_[*slot] = {.key = first.block.key, .leases = 1};
     } else if (space_.can_make_room(first.block.size)) {
@@ -98,7 +98,7 @@ void ModelOwner::admit_waiters() {
     } else {
       slot.reset();
     }
-    (first.tenure == owner::Tenure::kCached ? figures_.fetch_waits : figures_.put_waits)
+    (first.state == owner::BlockState::kCached ? figures_.fetch_waits : figures_.put_waits)
         .record(agenda_.now() - first.since);
     waiting_bytes_ -= first.block.size;
     first.placed(slot);

@@ -19,7 +19,7 @@ struct SpaceFigures {
 };
 
 // The real Space, driven as an owner drives it, with no bytes and no network.
-class ModelOwner : public owner::Tenants {
+class ModelOwner : public owner::BlockUsage {
  public:
   using Placed = std::function<void(std::optional<SlotId>)>;
   using Evict = std::function<void(KeyNumber, uint8_t uses)>;
@@ -27,8 +27,8 @@ class ModelOwner : public owner::Tenants {
   ModelOwner(uint64_t pool_bytes, Agenda& agenda, SpaceFigures& figures, Evict evict);
 
   // Waits for room, in turn. The new copy is leased, and `find` does not see it yet.
-  void allocate(Block block, owner::Tenure tenure, Placed placed);
-  void publish(SlotId slot, owner::Tenure tenure);
+  void allocate(Block block, owner::BlockState state, Placed placed);
+  void publish(SlotId slot, owner::BlockState state);
   std::optional<SlotId> find(KeyNumber key) const;
   void lease(SlotId slot) { ++copies_[slot].leases; }
   void release(SlotId slot);
@@ -52,7 +52,7 @@ class ModelOwner : public owner::Tenants {
   };
   struct Waiter {
     Block block;
-    owner::Tenure tenure;
+    owner::BlockState state;
     Time since;
     Placed placed;
   };

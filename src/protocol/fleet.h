@@ -60,15 +60,15 @@ struct MasterInfo {
 };
 
 // For each kind of value, how much more often it is read than the average one.
-inline constexpr size_t kValueKinds = 16;
-using Worths = std::array<float, kValueKinds>;
+inline constexpr size_t kReuseClasses = 16;
+using ReuseWeights = std::array<float, kReuseClasses>;
 
 // How much an owner would like to be sent new values.
 struct OwnerLoad {
   Incarnation incarnation{};
-  float spare = 0;     // The share of its pool that it can fill without evicting.
-  float turnover = 0;  // Pools a second that it takes in as saved copies.
-  Worths worths{};     // As it has learned them from those copies.
+  float spare = 0;         // The share of its pool that it can fill without evicting.
+  float turnover = 0;      // Pools a second that it takes in as saved copies.
+  ReuseWeights weights{};  // As it has learned them from those copies.
 };
 
 struct OwnerReport {

@@ -217,7 +217,7 @@ void Owner::do_chores() {
   links_.renew(is_renewal_due);
   if (is_renewal_due) {
     lookups_.drop_expired();
-    copies_.space().go_by(agreed_worths(fleet_.candidates()));
+    copies_.space().go_by(agreed_weights(fleet_.candidates()));
   }
   copies_.collect_hits();
   copies_.sweep_leased();
@@ -229,8 +229,8 @@ bool Owner::has_left() const {
     return false;
   }
   const Space& space = copies_.space();
-  const size_t kept =
-      space.count(Tenure::kSaved) + space.count(Tenure::kPinned) + space.count(Tenure::kPending);
+  const size_t kept = space.count(BlockState::kSaved) + space.count(BlockState::kPinned) +
+                      space.count(BlockState::kPending);
   if (kept == 0 || fleet_.live_machines() == 0) {
     return true;
   }
@@ -261,10 +261,10 @@ protocol::OwnerReport Owner::report(Time now) const {
   report.load = space.load(now);
   report.load.incarnation = context_.self;
   report.leaving = fleet_.is_leaving();
-  report.pinned_bytes = space.bytes(Tenure::kPinned);
-  report.saved_bytes = space.bytes(Tenure::kSaved) + report.pinned_bytes;
-  report.cached_bytes = space.bytes(Tenure::kCached);
-  report.passing_bytes = space.bytes(Tenure::kPending) + space.bytes(Tenure::kLeaving);
+  report.pinned_bytes = space.bytes(BlockState::kPinned);
+  report.saved_bytes = space.bytes(BlockState::kSaved) + report.pinned_bytes;
+  report.cached_bytes = space.bytes(BlockState::kCached);
+  report.passing_bytes = space.bytes(BlockState::kPending) + space.bytes(BlockState::kLeaving);
   return report;
 }
 

@@ -1,3 +1,7 @@
-add_library(poolkv_owner_space STATIC blocks.cc clearing.cc fitting.cc layout.cc placer.cc range_set.cc
-                                      ranking.cc reserve.cc space.cc tidying.cc worths.cc)
+add_library(poolkv_owner_space STATIC
+  allocator/blocks.cc allocator/fitting.cc allocator/layout.cc allocator/range_set.cc
+  compaction/compactor.cc compaction/defragmenter.cc
+  eviction/eviction_policy.cc eviction/headroom.cc eviction/reuse_weights.cc
+  placement/placer.cc
+  space.cc)
 target_link_libraries(poolkv_owner_space PUBLIC poolkv_protocol absl::btree)

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "owner/space/fitting.h"
+#include "owner/space/allocator/fitting.h"
 
 namespace poolkv::owner {
 namespace {
@@ -31,34 +31,34 @@ constexpr uint64_t kOverdueShare = 16;
 
 }  // namespace
 
-Space::Space(uint64_t pool_bytes, Tenants& tenants) : blocks_(pool_bytes, tenants) {}
+Space::Space(uint64_t pool_bytes, BlockUsage& usage) : blocks_(pool_bytes, usage) {}
 
-std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, Tenure tenure, Time now) {
-  POOLKV_CHECK(tenure == Tenure::kCached || tenure == Tenure::kPending);
-  const auto offset = make_hole(footprint(size), tenure, now);
+std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now) {
+  POOLKV_CHECK(state == BlockState::kCached || state == BlockState::kPending);
+  const auto offset = make_hole(footprint(size), state, now);
   if (!offset) {
     return std::nullopt;
   }
   const Extent extent{*offset, size};
-  blocks_.add(slot, extent, first_standing(tenure), now);
-  ranking_.reset(slot);
-  reserve_.note_allocated(footprint(size));
-  clearing_.note_allocated(footprint(size));
+  blocks_.add(slot, extent, first_standing(state), now);
+  policy_.reset(slot);
+  headroom_.note_allocated(footprint(size));
+  compactor_.note_allocated(footprint(size));
   return extent;
 }
 
-std::optional<uint64_t> Space::make_hole(uint64_t size, Tenure tenure, Time now) {
+std::optional<uint64_t> Space::make_hole(uint64_t size, BlockState state, Time now) {
   bool reviewed = false;
   for (int tries = 0; tries < kPlacesToTry; ++tries) {
-    if (const auto offset = choose_place(size, tenure, blocks_, reserve_, clearing_)) {
+    if (const auto offset = choose_place(size, state, blocks_, headroom_, compactor_)) {
       if (blocks_.empty_out({*offset, *offset + size}, now)) {
         return offset;
       }
     } else if (!reviewed) {
       review_busy(Standing::kHeld, Standing::kSpare, kBusyWhenShort, now);
       reviewed = true;
-    } else if (!clearing_.is_urgent() && blocks_.layout().rooms().largest() >= size) {
-      clearing_.abandon();
+    } else if (!compactor_.is_urgent() && blocks_.layout().free_ranges().largest() >= size) {
+      compactor_.abandon();
     } else {
       break;
     }
@@ -68,39 +68,40 @@ std::optional<uint64_t> Space::make_hole(uint64_t size, Tenure tenure, Time now)
 
 void Space::release(SlotId slot) {
   if (blocks_[slot].standing == Standing::kSaved) {
-    ranking_.leave(slot);
+    policy_.leave(slot);
   }
   blocks_.remove(slot);
 }
 
-void Space::set_tenure(SlotId slot, Tenure tenure, Time now) {
+void Space::set_state(SlotId slot, BlockState state, Time now) {
   const Block& block = blocks_[slot];
-  const Tenure before = tenure_of(block.standing);
-  if (tenure == before && tenure != Tenure::kLeaving) {
+  const BlockState before = state_of(block.standing);
+  if (state == before && state != BlockState::kLeaving) {
     return;
   }
-  if (before == Tenure::kPending && (tenure == Tenure::kSaved || tenure == Tenure::kPinned)) {
+  if (before == BlockState::kPending &&
+      (state == BlockState::kSaved || state == BlockState::kPinned)) {
     intake_.add(footprint(block.size), now);
   }
-  set_standing(slot, first_standing(tenure), now);
+  set_standing(slot, first_standing(state), now);
 }
 
 void Space::set_standing(SlotId slot, Standing standing, Time now) {
   if (blocks_[slot].standing == Standing::kSaved) {
-    ranking_.leave(slot);
+    policy_.leave(slot);
   }
   blocks_.set_standing(slot, standing, now);
   if (standing == Standing::kSaved) {
-    ranking_.enter(slot, now);
+    policy_.enter(slot, now);
   }
 }
 
 void Space::describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses) {
-  ranking_.describe(slot, position, past_uses);
+  policy_.describe(slot, position, past_uses);
 }
 
 void Space::touch(SlotId slot, Time now) {
-  ranking_.touch(slot, now);
+  policy_.touch(slot, now);
   const Standing standing = blocks_[slot].standing;
   if (standing == Standing::kSpare || standing == Standing::kFavoured) {
     blocks_.set_standing(slot, Standing::kFavoured, now);
@@ -108,11 +109,11 @@ void Space::touch(SlotId slot, Time now) {
 }
 
 uint8_t Space::uses(SlotId slot) const {
-  return ranking_.uses(slot);
+  return policy_.uses(slot);
 }
 
 Duration Space::touch_interval() const {
-  return std::min(kLongestTouchInterval, ranking_.lifetime() / kTouchesPerLifetime);
+  return std::min(kLongestTouchInterval, policy_.lifetime() / kTouchesPerLifetime);
 }
 
 void Space::set_demand(uint64_t total_bytes, uint32_t first_bytes) {
@@ -130,9 +131,9 @@ std::optional<SlotId> Space::next_victim(Time now) {
     return std::nullopt;
   }
   // Values whose turn it is go first. Theirs may be all the room that is needed.
-  auto victim = reserve_.is_short(waiting_bytes_) ? victim_by_rank(now) : std::nullopt;
+  auto victim = headroom_.is_short(waiting_bytes_) ? victim_by_rank(now) : std::nullopt;
   if (!victim) {
-    clearing_.pursue(clearing_goal(), now);
+    compactor_.pursue(compaction_goal(), now);
     victim = victim_in_window(now);
   }
   if (victim) {
@@ -142,7 +143,7 @@ std::optional<SlotId> Space::next_victim(Time now) {
 }
 
 bool Space::is_pressed() const {
-  return first_waiting_ > 0 || blocks_.taken(Standing::kAsked) > reserve_.bytes() / 4;
+  return first_waiting_ > 0 || blocks_.taken(Standing::kAsked) > headroom_.bytes() / 4;
 }
 
 // Catches up with what happens unannounced: leases end, and evictions fail to come.
@@ -157,7 +158,7 @@ void Space::review(Time now) {
     }
     set_standing(*slot, blocks_.is_busy(*slot) ? Standing::kEnded : Standing::kOverdue, now);
   }
-  for (int tries = 0; tries < kPlacesToTry && reserve_.is_short(waiting_bytes_); ++tries) {
+  for (int tries = 0; tries < kPlacesToTry && headroom_.is_short(waiting_bytes_); ++tries) {
     const auto coldest = blocks_.oldest(Standing::kFavoured);
     if (!coldest || (!favours_too_many() && blocks_.oldest(Standing::kSaved))) {
       break;
@@ -178,12 +179,12 @@ bool Space::favours_too_many() const {
   return blocks_.taken(Standing::kFavoured) > blocks_.layout().bytes() / kFavouredShare;
 }
 
-std::optional<Clearing::Goal> Space::clearing_goal() const {
-  if (first_waiting_ > blocks_.layout().rooms().largest()) {
-    return Clearing::Goal{.size = first_waiting_, .urgent = true};
+std::optional<Compactor::Goal> Space::compaction_goal() const {
+  if (first_waiting_ > blocks_.layout().free_ranges().largest()) {
+    return Compactor::Goal{.size = first_waiting_, .urgent = true};
   }
-  if (reserve_.lacks_large_rooms()) {
-    return Clearing::Goal{.size = reserve_.large_size(), .urgent = false};
+  if (headroom_.lacks_large_rooms()) {
+    return Compactor::Goal{.size = headroom_.large_size(), .urgent = false};
   }
   return std::nullopt;
 }
@@ -193,7 +194,7 @@ std::optional<SlotId> Space::victim_by_rank(Time now) {
     return std::nullopt;  // Cached copies go first.
   }
   for (int tries = 0; tries < kVictimsToTry; ++tries) {
-    const auto slot = ranking_.least_worth(now);
+    const auto slot = policy_.least_worth(now);
     if (!slot || !blocks_.is_busy(*slot)) {
       return slot;
     }
@@ -203,21 +204,21 @@ std::optional<SlotId> Space::victim_by_rank(Time now) {
 }
 
 std::optional<SlotId> Space::victim_in_window(Time now) {
-  while (clearing_.is_urgent()) {
-    const auto slot = clearing_.next_block();
+  while (compactor_.is_urgent()) {
+    const auto slot = compactor_.next_block();
     if (!slot || blocks_[*slot].standing == Standing::kPinned) {
       break;
     }
     const Block& block = blocks_[*slot];
-    if (tenure_of(block.standing) == Tenure::kCached) {
+    if (state_of(block.standing) == BlockState::kCached) {
       set_standing(*slot, Standing::kSpare, now);
       continue;
     }
     // A few milliseconds cost less than a value that is still wanted, and the rest of its chain.
-    const bool can_move = clearing_.destination(footprint(block.size)).has_value();
+    const bool can_move = compactor_.destination(footprint(block.size)).has_value();
     const auto patience = std::max<Duration>(
         can_move ? kPatienceWithMoves : 0ms,
-        duration_cast<Duration>(kPatienceForTheYoungest * ranking_.life_left(*slot, now)));
+        duration_cast<Duration>(kPatienceForTheYoungest * policy_.life_left(*slot, now)));
     if (now - patience >= waiting_since_) {
       return slot;
     }
@@ -228,7 +229,7 @@ std::optional<SlotId> Space::victim_in_window(Time now) {
 }
 
 std::optional<Move> Space::plan_move(Time now) {
-  clearing_.pursue(clearing_goal(), now);
+  compactor_.pursue(compaction_goal(), now);
   for (int tries = 0; tries < kPlacesToTry; ++tries) {
     const auto relocation = next_relocation(now);
     if (!relocation) {
@@ -245,17 +246,17 @@ std::optional<Move> Space::plan_move(Time now) {
 }
 
 std::optional<Relocation> Space::next_relocation(Time now) {
-  if (const auto slot = clearing_.next_block()) {
-    const auto room = clearing_.destination(footprint(blocks_[*slot].size));
+  if (const auto slot = compactor_.next_block()) {
+    const auto room = compactor_.destination(footprint(blocks_[*slot].size));
     return room ? std::optional(Relocation{*slot, *room}) : std::nullopt;
   }
-  return first_waiting_ == 0 ? tidying_.next(now) : std::nullopt;
+  return first_waiting_ == 0 ? defragmenter_.next(now) : std::nullopt;
 }
 
 void Space::finish_move(const Move& move, bool moved) {
   blocks_.end_move(move.slot, move.to.offset, moved);
   if (!moved) {
-    clearing_.abandon();
+    compactor_.abandon();
   }
 }
 
@@ -264,20 +265,20 @@ bool Space::can_make_room(uint32_t size) const {
   const uint64_t needed = footprint(size);
   return needed <= layout.segment_at(0).size() &&
          blocks_.taken(Standing::kPinned) + needed <= layout.bytes() &&
-         !clearing_.is_hopeless(needed, reviewed_at_);
+         !compactor_.is_hopeless(needed, reviewed_at_);
 }
 
-uint64_t Space::bytes(Tenure tenure) const {
-  return blocks_.value_bytes(tenure);
+uint64_t Space::bytes(BlockState state) const {
+  return blocks_.value_bytes(state);
 }
 
 protocol::OwnerLoad Space::load(Time now) const {
   const auto pool = static_cast<double>(blocks_.layout().bytes());
-  const uint64_t usable = reserve_.usable_bytes();
-  const auto spare = static_cast<double>(usable - std::min(usable, reserve_.bytes()));
+  const uint64_t usable = headroom_.usable_bytes();
+  const auto spare = static_cast<double>(usable - std::min(usable, headroom_.bytes()));
   return {.spare = static_cast<float>(spare / pool),
           .turnover = static_cast<float>(intake_.at(now) / pool),
-          .worths = ranking_.learned()};
+          .weights = policy_.learned()};
 }
 
 }  // namespace poolkv::owner

@@ -1,4 +1,4 @@
-#include "owner/space/placer.h"
+#include "owner/space/placement/placer.h"
 
 #include <gtest/gtest.h>
 
@@ -9,7 +9,7 @@ constexpr int kDraws = 20000;
 
 std::vector<Candidate> full_fleet(size_t owners) {
   Candidate candidate{.load = {.turnover = 0.02F}, .pool_bytes = kGiB};
-  candidate.load.worths.fill(1);
+  candidate.load.weights.fill(1);
   return {owners, candidate};
 }
 
@@ -62,9 +62,9 @@ TEST(Placer, AWriterHoldsItsPutsUntilItGetsAheadOfTheFleet) {
 TEST(Placer, AnOwnerThatHasTakenNothingInHasNoSayInWorths) {
   auto fleet = full_fleet(3);
   fleet[0].load = {};
-  fleet[1].load.worths[2] = 4;
-  EXPECT_NEAR(agreed_worths(fleet)[2], 2, 0.01);
-  EXPECT_EQ(agreed_worths({})[2], 1);
+  fleet[1].load.weights[2] = 4;
+  EXPECT_NEAR(agreed_weights(fleet)[2], 2, 0.01);
+  EXPECT_EQ(agreed_weights({})[2], 1);
 }
 
 }  // namespace

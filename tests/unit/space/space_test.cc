@@ -6,9 +6,9 @@
 namespace poolkv::owner {
 namespace {
 
-void fill(TestPool& pool, uint64_t count, uint32_t size, Tenure tenure) {
+void fill(TestPool& pool, uint64_t count, uint32_t size, BlockState state) {
   for (uint64_t index = 0; index < count; ++index) {
-    ASSERT_TRUE(pool.add(size, tenure));
+    ASSERT_TRUE(pool.add(size, state));
   }
 }
 
@@ -17,9 +17,9 @@ TEST(Space, TakesAnySizeAcrossSegments) {
   Random random(1);
   for (int index = 0; index < 10000; ++index) {
     const auto size = static_cast<uint32_t>(random.below(uint64_t{1} << random.below(27)));
-    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? Tenure::kSaved : Tenure::kCached));
+    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? BlockState::kSaved : BlockState::kCached));
   }
-  EXPECT_GT(pool.share(Tenure::kSaved), 0.8);
+  EXPECT_GT(pool.share(BlockState::kSaved), 0.8);
 }
 
 TEST(Space, ATinyPoolGoesOnTakingValues) {
@@ -27,22 +27,22 @@ TEST(Space, ATinyPoolGoesOnTakingValues) {
   Random random(2);
   for (int index = 0; index < 10000; ++index) {
     const auto size = static_cast<uint32_t>(random.below(20 * kKiB));
-    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? Tenure::kSaved : Tenure::kCached));
+    ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? BlockState::kSaved : BlockState::kCached));
   }
-  EXPECT_TRUE(pool.add(200 * kKiB, Tenure::kSaved));
-  EXPECT_FALSE(pool.add(200 * kKiB + 1, Tenure::kSaved));
+  EXPECT_TRUE(pool.add(200 * kKiB, BlockState::kSaved));
+  EXPECT_FALSE(pool.add(200 * kKiB + 1, BlockState::kSaved));
 }
 
 TEST(Space, EmptyValuesNeverOutnumberTheSlots) {
   TestPool pool(kMiB);
-  fill(pool, 2 * pool::slot_limit(kMiB), 0, Tenure::kSaved);
+  fill(pool, 2 * pool::slot_limit(kMiB), 0, BlockState::kSaved);
   EXPECT_LT(pool.entries().size(), pool::slot_limit(kMiB));
 }
 
 TEST(Space, TheLargestValueFitsAmongTheSmallest) {
   TestPool pool(160 * kMiB);
-  fill(pool, 50000, 4 * kKiB, Tenure::kSaved);
-  fill(pool, 3, 64 * kMiB, Tenure::kSaved);
+  fill(pool, 50000, 4 * kKiB, BlockState::kSaved);
+  fill(pool, 3, 64 * kMiB, BlockState::kSaved);
 }
 
 TEST(Space, StaysFullOnOddSizes) {
@@ -51,9 +51,9 @@ TEST(Space, StaysFullOnOddSizes) {
   double fills = 0;
   for (int index = 0; index < 6000; ++index) {
     const auto size = static_cast<uint32_t>(256 * kKiB + random.below(8 * kMiB - 256 * kKiB));
-    ASSERT_TRUE(pool.add(size, Tenure::kSaved));
+    ASSERT_TRUE(pool.add(size, BlockState::kSaved));
     pool.poll();
-    fills += index < 1000 ? 0 : pool.share(Tenure::kSaved);
+    fills += index < 1000 ? 0 : pool.share(BlockState::kSaved);
   }
   EXPECT_GT(fills / 5000, 0.95);
 }
@@ -64,7 +64,7 @@ TEST(Space, NeverStallsWhenSizesSwingAmongLeases) {
   Random random(4);
   for (int swing = 0; swing < 3; ++swing) {
     for (int index = 0; index < 4000; ++index) {
-      const auto slot = pool.add(256 * kKiB, Tenure::kSaved);
+      const auto slot = pool.add(256 * kKiB, BlockState::kSaved);
       ASSERT_TRUE(slot);
       pool.set_busy(*slot, random.below(500) == 0);
       const auto older = static_cast<SlotId>(raw(*slot) - random.below(1500));
@@ -72,23 +72,23 @@ TEST(Space, NeverStallsWhenSizesSwingAmongLeases) {
         pool.touch(older);
       }
     }
-    fill(pool, 100, 8 * kMiB, Tenure::kSaved);
+    fill(pool, 100, 8 * kMiB, BlockState::kSaved);
   }
   EXPECT_LT(pool.longest_wait(), 20ms);
 }
 
-// Rooms a little smaller than the new size once passed for a reserve, so that every put waited.
+// Rooms a little smaller than the new size once passed for a headroom, so that every put waited.
 TEST(Space, KeepsItsReserveWhenMixedSizesGiveWayToOne) {
   for (const uint32_t size : {256 * kKiB, 300 * kKiB}) {
     TestPool pool(kGiB);
     Random random(5);
     for (int index = 0; index < 5000; ++index) {
-      fill(pool, 1, 256 * kKiB + random.below(kMiB), Tenure::kSaved);
+      fill(pool, 1, 256 * kKiB + random.below(kMiB), BlockState::kSaved);
     }
     int waits = 0;
     for (int index = 0; index < 4000; ++index) {
       for (int put = 0; put < 4; ++put) {
-        waits += pool.try_add(size, Tenure::kSaved) ? 0 : 1;
+        waits += pool.try_add(size, BlockState::kSaved) ? 0 : 1;
       }
       pool.poll();
     }
@@ -116,9 +116,9 @@ double share_evicted_young(TestPool& pool, const std::function<void()>& add_some
 TEST(Space, ABurstBeyondTheReserveEvictsInTurn) {
   TestPool pool(256 * kMiB);
   const auto burst = [&] {
-    while (pool.try_add(kMiB, Tenure::kSaved)) {
+    while (pool.try_add(kMiB, BlockState::kSaved)) {
     }
-    fill(pool, 1, kMiB, Tenure::kSaved);
+    fill(pool, 1, kMiB, BlockState::kSaved);
   };
   EXPECT_EQ(share_evicted_young(pool, burst), 0);
 }
@@ -128,13 +128,13 @@ TEST(Space, AfterAQuietSpellBlocksAreMovedRatherThanEvicted) {
   Random random(7);
   const auto small_then_large = [&] {
     for (int count = 0; count < 8; ++count) {
-      fill(pool, 1, 256 * kKiB + random.below(kMiB), Tenure::kSaved);
+      fill(pool, 1, 256 * kKiB + random.below(kMiB), BlockState::kSaved);
     }
     pool.idle(25ms);
     const uint32_t large = 4 * kMiB + random.below(4 * kMiB);
-    while (pool.try_add(large, Tenure::kSaved)) {
+    while (pool.try_add(large, BlockState::kSaved)) {
     }
-    fill(pool, 1, large, Tenure::kSaved);
+    fill(pool, 1, large, BlockState::kSaved);
   };
   EXPECT_LT(share_evicted_young(pool, small_then_large), 0.01);
 }
@@ -143,7 +143,7 @@ TEST(Space, AfterAQuietSpellBlocksAreMovedRatherThanEvicted) {
 TEST(Space, ClearsAheadWhenSmallBlocksGiveWayToLarge) {
   TestPool pool(kGiB);
   Random random(8);
-  fill(pool, 4000, 256 * kKiB, Tenure::kSaved);
+  fill(pool, 4000, 256 * kKiB, BlockState::kSaved);
   // So that neighbours do not go together.
   for (int index = 0; index < 12000; ++index) {
     pool.idle(1ms);
@@ -156,9 +156,9 @@ TEST(Space, ClearsAheadWhenSmallBlocksGiveWayToLarge) {
     for (int polls = 0; polls < 12; ++polls) {  // Time for 48 moves, where 32 make a room.
       pool.poll();
     }
-    if (!pool.try_add(8 * kMiB, Tenure::kSaved)) {
+    if (!pool.try_add(8 * kMiB, BlockState::kSaved)) {
       waits += 1;
-      fill(pool, 1, 8 * kMiB, Tenure::kSaved);
+      fill(pool, 1, 8 * kMiB, BlockState::kSaved);
     }
   }
   EXPECT_LT(waits, 15);
@@ -166,84 +166,84 @@ TEST(Space, ClearsAheadWhenSmallBlocksGiveWayToLarge) {
 
 TEST(Space, FetchesDoNotPushOutSavedValues) {
   TestPool pool(256 * kMiB);
-  fill(pool, 1000, kMiB, Tenure::kSaved);
-  const double before = pool.share(Tenure::kSaved);
+  fill(pool, 1000, kMiB, BlockState::kSaved);
+  const double before = pool.share(BlockState::kSaved);
   for (int index = 0; index < 2000; ++index) {
-    pool.touch(*pool.add(kMiB, Tenure::kCached));
+    pool.touch(*pool.add(kMiB, BlockState::kCached));
   }
-  EXPECT_GT(pool.share(Tenure::kSaved), before - 0.03);
+  EXPECT_GT(pool.share(BlockState::kSaved), before - 0.03);
 }
 
 TEST(Space, AHotCopyOutlastsAStreamOfFetches) {
   TestPool pool(256 * kMiB);
-  fill(pool, 1000, kMiB, Tenure::kSaved);
-  const SlotId hot = *pool.add(kMiB, Tenure::kCached);
+  fill(pool, 1000, kMiB, BlockState::kSaved);
+  const SlotId hot = *pool.add(kMiB, BlockState::kCached);
   for (int index = 0; index < 20; ++index) {
     ASSERT_TRUE(pool.has(hot));
     pool.touch(hot);
-    fill(pool, 100, kMiB, Tenure::kCached);
+    fill(pool, 100, kMiB, BlockState::kCached);
   }
 }
 
 TEST(Space, MovesPinsOutOfTheWay) {
   TestPool pool(256 * kMiB);
   for (int index = 0; index < 300; ++index) {
-    fill(pool, 1, 256 * kKiB, Tenure::kPinned);
-    fill(pool, 2, 256 * kKiB, Tenure::kSaved);
+    fill(pool, 1, 256 * kKiB, BlockState::kPinned);
+    fill(pool, 2, 256 * kKiB, BlockState::kSaved);
   }
-  fill(pool, 100, 8 * kMiB, Tenure::kSaved);
-  EXPECT_EQ(pool.space().bytes(Tenure::kPinned), 256 * kKiB * 300);
+  fill(pool, 100, 8 * kMiB, BlockState::kSaved);
+  EXPECT_EQ(pool.space().bytes(BlockState::kPinned), 256 * kKiB * 300);
 }
 
 TEST(Space, PinsThatFillThePoolRefuseAtOnceUntilOneGoes) {
   TestPool pool(64 * kMiB);
-  fill(pool, 64, kMiB, Tenure::kPinned);
+  fill(pool, 64, kMiB, BlockState::kPinned);
   EXPECT_FALSE(pool.space().can_make_room(kMiB));
   pool.remove(SlotId{7});
-  EXPECT_TRUE(pool.try_add(kMiB, Tenure::kSaved));
+  EXPECT_TRUE(pool.try_add(kMiB, BlockState::kSaved));
 }
 
 TEST(Space, LeasesThatFillThePoolRefuseUntilOneEnds) {
-  for (const Tenure tenure : {Tenure::kSaved, Tenure::kCached}) {
+  for (const BlockState state : {BlockState::kSaved, BlockState::kCached}) {
     TestPool pool(64 * kMiB);
-    while (const auto slot = pool.try_add(kMiB, tenure)) {
+    while (const auto slot = pool.try_add(kMiB, state)) {
       pool.set_busy(*slot, true);
     }
-    EXPECT_FALSE(pool.add(kMiB, Tenure::kSaved));
+    EXPECT_FALSE(pool.add(kMiB, BlockState::kSaved));
     EXPECT_FALSE(pool.space().can_make_room(kMiB));
     pool.set_busy(SlotId{7}, false);
-    EXPECT_TRUE(pool.add(kMiB, Tenure::kSaved));
+    EXPECT_TRUE(pool.add(kMiB, BlockState::kSaved));
   }
 }
 
 TEST(Space, APutThatWouldNotMakeRoomIsNotWaitedFor) {
   TestPool pool(64 * kMiB);
-  ASSERT_TRUE(pool.try_add(4 * kKiB, Tenure::kPending));
-  while (const auto slot = pool.try_add(kMiB, Tenure::kSaved)) {
+  ASSERT_TRUE(pool.try_add(4 * kKiB, BlockState::kPending));
+  while (const auto slot = pool.try_add(kMiB, BlockState::kSaved)) {
     pool.set_busy(*slot, true);
   }
-  EXPECT_FALSE(pool.add(2 * kMiB, Tenure::kSaved));
+  EXPECT_FALSE(pool.add(2 * kMiB, BlockState::kSaved));
   EXPECT_LT(pool.longest_wait(), 200ms);
 }
 
 TEST(Space, PutsThatAreUndecidedThroughAFailoverAreWaitedFor) {
   TestPool pool(64 * kMiB);
-  while (pool.try_add(kMiB, Tenure::kPending)) {
+  while (pool.try_add(kMiB, BlockState::kPending)) {
   }
-  EXPECT_FALSE(pool.add(kMiB, Tenure::kSaved));
+  EXPECT_FALSE(pool.add(kMiB, BlockState::kSaved));
   EXPECT_GT(pool.longest_wait(), 2s);
 }
 
 TEST(Space, AnOutageOfTheMastersDoesNotEmptyThePool) {
   TestPool pool(256 * kMiB);
-  fill(pool, 500, kMiB, Tenure::kSaved);
+  fill(pool, 500, kMiB, BlockState::kSaved);
   pool.masters_answer = false;
-  while (pool.try_add(kMiB, Tenure::kPinned)) {
+  while (pool.try_add(kMiB, BlockState::kPinned)) {
   }
   for (int polls = 0; polls < 5000; ++polls) {
     pool.poll();
   }
-  EXPECT_GT(pool.share(Tenure::kSaved), 0.8);
+  EXPECT_GT(pool.share(BlockState::kSaved), 0.8);
 }
 
 }  // namespace

@@ -11,11 +11,11 @@
 namespace poolkv::owner {
 
 // Drives a Space as an owner does, and checks each of its decisions against a map of its own.
-class TestPool : public Tenants {
+class TestPool : public BlockUsage {
  public:
   struct Entry {
     Extent extent;
-    Tenure tenure{};
+    BlockState state{};
     bool busy = false;
   };
 
@@ -25,7 +25,7 @@ class TestPool : public Tenants {
   bool is_leased(SlotId slot) const override { return is_busy(slot); }
 
   bool try_drop(SlotId slot) override {
-    EXPECT_EQ(entries_.at(slot).tenure, Tenure::kCached);
+    EXPECT_EQ(entries_.at(slot).state, BlockState::kCached);
     if (is_busy(slot)) {
       return false;
     }
@@ -33,8 +33,8 @@ class TestPool : public Tenants {
     return true;
   }
 
-  std::optional<SlotId> try_add(uint32_t size, Tenure tenure) {
-    const Tenure first = tenure == Tenure::kCached ? tenure : Tenure::kPending;
+  std::optional<SlotId> try_add(uint32_t size, BlockState state) {
+    const BlockState first = state == BlockState::kCached ? state : BlockState::kPending;
     const auto extent = space_.allocate(next_slot_, size, first, now_);
     if (!extent) {
       return std::nullopt;
@@ -42,15 +42,15 @@ class TestPool : public Tenants {
     const SlotId slot = std::exchange(next_slot_, successor(next_slot_));
     EXPECT_EQ(extent->size, size);
     claim(*extent);
-    entries_[slot] = {*extent, tenure};
-    space_.set_tenure(slot, tenure, now_);
+    entries_[slot] = {*extent, state};
+    space_.set_state(slot, state, now_);
     return slot;
   }
 
   // Waits for room. Empty if Space says that there will be none.
-  std::optional<SlotId> add(uint32_t size, Tenure tenure) {
+  std::optional<SlotId> add(uint32_t size, BlockState state) {
     const Time start = now_;
-    auto slot = try_add(size, tenure);
+    auto slot = try_add(size, state);
     while (!slot && space_.can_make_room(size)) {
       if (now_ - start > 10s) {
         ADD_FAILURE() << "neither room nor a refusal for " << size << " bytes";
@@ -58,7 +58,7 @@ class TestPool : public Tenants {
       }
       space_.set_demand(std::max(size, 1U), size);
       poll();
-      slot = try_add(size, tenure);
+      slot = try_add(size, state);
     }
     longest_wait_ = std::max(longest_wait_, now_ - start);
     space_.set_demand(0, 0);
@@ -84,9 +84,9 @@ class TestPool : public Tenants {
     }
     while (const auto victim = space_.next_victim(now_)) {
       Entry& entry = entries_.at(*victim);
-      EXPECT_EQ(entry.tenure, Tenure::kSaved);
+      EXPECT_EQ(entry.state, BlockState::kSaved);
       EXPECT_FALSE(entry.busy);
-      entry.tenure = Tenure::kLeaving;
+      entry.state = BlockState::kLeaving;
       asked_.insert(*victim);
     }
     for (int moves = 0; moves < 4 && move_one();) {
@@ -98,7 +98,7 @@ class TestPool : public Tenants {
   void touch(SlotId slot) { space_.touch(slot, now_); }
   void set_busy(SlotId slot, bool busy) { entries_.at(slot).busy = busy; }
   bool has(SlotId slot) const { return entries_.contains(slot); }
-  double share(Tenure tenure) const { return 1.0 * space_.bytes(tenure) / pool_bytes_; }
+  double share(BlockState state) const { return 1.0 * space_.bytes(state) / pool_bytes_; }
   Duration longest_wait() const { return longest_wait_; }
   const std::map<SlotId, Entry>& entries() const { return entries_; }
   Space& space() { return space_; }

@@ -5,7 +5,7 @@
 
 #include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
-#include "owner/space/placer.h"
+#include "owner/space/placement/placer.h"
 #include "protocol/peer.h"
 
 namespace poolkv::owner {

@@ -7,14 +7,14 @@ namespace poolkv::owner {
 
 namespace {
 
-Tenure tenure_of(const Copy& copy) {
+BlockState state_of(const Copy& copy) {
   if (copy.ended || copy.evicting) {
-    return Tenure::kLeaving;
+    return BlockState::kLeaving;
   }
   if (copy.role == Role::kSaved) {
-    return copy.pinned ? Tenure::kPinned : Tenure::kSaved;
+    return copy.pinned ? BlockState::kPinned : BlockState::kSaved;
   }
-  return copy.role == Role::kPending ? Tenure::kPending : Tenure::kCached;
+  return copy.role == Role::kPending ? BlockState::kPending : BlockState::kCached;
 }
 
 template <class Key>
@@ -83,8 +83,8 @@ bool Copies::allocate(Copy& copy) {
   if (std::exchange(allocated_at_, context_.now) != context_.now) {
     collect_hits();
   }
-  copy.tenure = copy.role == Role::kCached ? Tenure::kCached : Tenure::kPending;
-  copy.extent = space_.allocate(copy.slot, copy.value.size, copy.tenure, context_.now);
+  copy.block_state = copy.role == Role::kCached ? BlockState::kCached : BlockState::kPending;
+  copy.extent = space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now);
   refresh(copy);
   return copy.extent.has_value();
 }
@@ -99,9 +99,9 @@ void Copies::refresh(Copy& copy) {
   if (!copy.extent) {
     return;
   }
-  if (const Tenure tenure = tenure_of(copy); tenure != copy.tenure) {
-    copy.tenure = tenure;
-    space_.set_tenure(copy.slot, tenure, context_.now);
+  if (const BlockState state = state_of(copy); state != copy.block_state) {
+    copy.block_state = state;
+    space_.set_state(copy.slot, state, context_.now);
   }
   if (copy.whole && !copy.published && has_current_grant(copy)) {
     copy.published = true;
@@ -210,7 +210,7 @@ bool Copies::is_busy(SlotId slot) const {
   const Copy& copy = copies_[raw(slot)];
   // While one shard fails over, eviction goes on in the others.
   const bool cannot_evict =
-      copy.tenure == Tenure::kSaved && !links_.can_ask(context_.shard_of(copy.value.key));
+      copy.block_state == BlockState::kSaved && !links_.can_ask(context_.shard_of(copy.value.key));
   return copy.holds > 0 || cannot_evict || is_leased(slot);
 }
 

@@ -12,7 +12,7 @@ namespace poolkv::owner {
 
 // Every copy on this owner. It keeps the shared index and the allocator in step with them, and is
 // the only code that frees bytes.
-class Copies : private Tenants {
+class Copies : private BlockUsage {
  public:
   Copies(Context& context, MasterLinks& links);
 

@@ -37,7 +37,7 @@ struct Copy {
 
   // Kept by Copies.
   uint32_t holds = 0;
-  Tenure tenure = Tenure::kCached;
+  BlockState block_state = BlockState::kCached;
   bool published = false;
   bool in_use = false;  // False while the slot is free.
   bool in_review = false;

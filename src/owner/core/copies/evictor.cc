@@ -9,7 +9,7 @@ void Evictor::poll() {
   while (const std::optional<SlotId> victim = space.next_victim(context_.now)) {
     const Hold copy = copies_.at(*victim);
     copy->evicting = true;
-    copy->tenure = Tenure::kLeaving;
+    copy->block_state = BlockState::kLeaving;
     asked_.insert(copy->value.id);
     ++context_.counters.evictions;
     const GroupId shard = context_.shard_of(copy->value.key);

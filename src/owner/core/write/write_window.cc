@@ -1,6 +1,6 @@
 #include "owner/core/write/write_window.h"
 
-#include "owner/space/layout.h"
+#include "owner/space/allocator/layout.h"
 
 namespace poolkv::owner {
 

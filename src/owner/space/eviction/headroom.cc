@@ -1,4 +1,4 @@
-#include "owner/space/reserve.h"
+#include "owner/space/eviction/headroom.h"
 
 #include <algorithm>
 #include <utility>
@@ -17,8 +17,8 @@ constexpr uint64_t kLeastReserve = 64;
 constexpr uint64_t kMostForBursts = 28;
 constexpr uint64_t kMostLargeRoom = 16;
 constexpr uint64_t kMostForWaiters = 8;
-constexpr uint64_t kMostSlivers = 8;
-constexpr uint64_t kMostSliversAfterGrowth = 32;
+constexpr uint64_t kMostFragments = 8;
+constexpr uint64_t kMostFragmentsAfterGrowth = 32;
 
 constexpr double kEmptyEnough = 0.04;
 
@@ -27,7 +27,7 @@ constexpr uint64_t kMostLargeRooms = 3;
 
 }  // namespace
 
-void Reserve::note_allocated(uint64_t size) {
+void Headroom::note_allocated(uint64_t size) {
   if (++allocations_ % kExtremesMemory == 0) {
     last_round_ = std::exchange(this_round_, {});
   }
@@ -37,56 +37,56 @@ void Reserve::note_allocated(uint64_t size) {
   const Layout& layout = blocks_.layout();
   const double empty = 1.0 * layout.holes().bytes() / layout.bytes();
   empty_share_ += (empty - empty_share_) / kEmptyMemory;
-  // Fetches count for more than puts: their waits matter most, and their copies fill the reserve.
+  // Fetches count for more than puts: their waits matter most, and their copies fill the headroom.
   const uint64_t in_flight =
       2 * blocks_.taken(Standing::kHeld) + blocks_.taken(Standing::kPending) / 2;
   burst_ = std::max(static_cast<double>(in_flight), burst_ * (1 - 1 / kBurstMemory));
 }
 
-uint64_t Reserve::bytes() const {
+uint64_t Headroom::bytes() const {
   const uint64_t pool = blocks_.layout().bytes();
   const uint64_t wanted = std::max(2 * large_size(), static_cast<uint64_t>(burst_));
-  // It gives way when slivers or other owners' evictions have left the pool empty enough.
+  // It gives way when fragments or other owners' evictions have left the pool empty enough.
   const double share = 1.0 / kMostForBursts - std::max(0.0, empty_share_ - kEmptyEnough);
   const auto most = static_cast<uint64_t>(std::max(0.0, share) * static_cast<double>(pool));
   return std::max({large_size(), pool / kLeastReserve, std::min(wanted, most)});
 }
 
-bool Reserve::is_short(uint64_t waiting_bytes) const {
+bool Headroom::is_short(uint64_t waiting_bytes) const {
   const uint64_t pool = blocks_.layout().bytes();
-  // When blocks have just grown, every eviction leaves a sliver. That calls for moves rather than
+  // When blocks have just grown, every eviction leaves a fragment. That calls for moves rather than
   // more evictions, unless the moves fall behind.
   const bool have_grown =
-      blocks_.taken(Standing::kSaved) < blocks_.count(Standing::kSaved) * sliver_size() / 2;
-  const uint64_t most_ignored = pool / (have_grown ? kMostSliversAfterGrowth : kMostSlivers);
-  const uint64_t ignored = std::min(sliver_bytes(), most_ignored + waiting_bytes);
-  // Held blocks are the reserve at work, and most come back in a moment; but some never do.
+      blocks_.taken(Standing::kSaved) < blocks_.count(Standing::kSaved) * fragment_size() / 2;
+  const uint64_t most_ignored = pool / (have_grown ? kMostFragmentsAfterGrowth : kMostFragments);
+  const uint64_t ignored = std::min(fragment_bytes(), most_ignored + waiting_bytes);
+  // Held blocks are the headroom at work, and most come back in a moment; but some never do.
   const uint64_t lent = std::min(blocks_.taken(Standing::kHeld), bytes() / 2);
   const uint64_t coming =
-      blocks_.layout().rooms().bytes() - ignored + lent + blocks_.taken(Standing::kAsked);
+      blocks_.layout().free_ranges().bytes() - ignored + lent + blocks_.taken(Standing::kAsked);
   return coming < bytes() + std::min(waiting_bytes, pool / kMostForWaiters);
 }
 
-uint64_t Reserve::sliver_size() const {
+uint64_t Headroom::fragment_size() const {
   const uint64_t smallest = std::min(this_round_.smallest, last_round_.smallest);
   return allocations_ == 0 ? 0 : std::max(smallest, static_cast<uint64_t>(mean_size_ * 2 / 3));
 }
 
-uint64_t Reserve::sliver_bytes() const {
-  return blocks_.layout().rooms().bytes() - usable_bytes();
+uint64_t Headroom::fragment_bytes() const {
+  return blocks_.layout().free_ranges().bytes() - usable_bytes();
 }
 
-uint64_t Reserve::large_size() const {
+uint64_t Headroom::large_size() const {
   return std::min(std::max(this_round_.largest, last_round_.largest),
                   blocks_.layout().bytes() / kMostLargeRoom);
 }
 
-bool Reserve::lacks_large_rooms() const {
+bool Headroom::lacks_large_rooms() const {
   const uint64_t size = large_size();
   // Large rooms are mostly in use rather than lost, and come back when the readers let go.
   const bool is_in_use = blocks_.taken(Standing::kHeld) >= bytes() / 16;
   return size > 0 && !is_in_use &&
-         !blocks_.layout().rooms().fits(size, std::min(kMostLargeRooms, bytes() / 2 / size));
+         !blocks_.layout().free_ranges().fits(size, std::min(kMostLargeRooms, bytes() / 2 / size));
 }
 
 }  // namespace poolkv::owner

@@ -1,37 +1,38 @@
-#include "owner/space/tidying.h"
+#include "owner/space/compaction/defragmenter.h"
 
 namespace poolkv::owner {
 namespace {
 
-constexpr int kSliversToTry = 24;
+constexpr int kFragmentsToTry = 24;
 constexpr double kLeastYield = 0.1;  // Bytes won for each byte moved.
 constexpr Duration kPauseAfterFailing = 2ms;
 
 // Shares of the pool.
 constexpr double kAcceptablyEmpty = 0.0475;
 constexpr double kFarFromFull = 0.25;
-constexpr double kAcceptableSlivers = 0.01;
+constexpr double kAcceptableFragments = 0.01;
 
 bool is_here_to_stay(Standing standing) {
   return standing == Standing::kSaved || standing == Standing::kPinned ||
          standing == Standing::kFavoured;
 }
 
-// Whether so much of the pool lies empty, and so much of that in slivers, that moves would pay.
-bool is_untidy(const Blocks& blocks, const Reserve& reserve) {
+// Whether so much of the pool lies empty, and so much of that in fragments, that moves would pay.
+bool is_untidy(const Blocks& blocks, const Headroom& headroom) {
   const Layout& layout = blocks.layout();
   const auto share = [&](uint64_t bytes) {
     return static_cast<double>(bytes) / static_cast<double>(layout.bytes());
   };
-  return reserve.empty_share() > kAcceptablyEmpty && share(layout.rooms().bytes()) < kFarFromFull &&
-         share(reserve.sliver_bytes()) > kAcceptableSlivers;
+  return headroom.empty_share() > kAcceptablyEmpty &&
+         share(layout.free_ranges().bytes()) < kFarFromFull &&
+         share(headroom.fragment_bytes()) > kAcceptableFragments;
 }
 
-std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& reserve) {
+std::optional<Relocation> best_tidying(const Blocks& blocks, const Headroom& headroom) {
   const Layout& layout = blocks.layout();
-  const auto waste = [&](uint64_t room) { return room < reserve.sliver_size() ? room : 0; };
+  const auto waste = [&](uint64_t room) { return room < headroom.fragment_size() ? room : 0; };
   const auto waste_at = [&](uint64_t offset) {
-    const auto room = layout.rooms().containing(offset);
+    const auto room = layout.free_ranges().containing(offset);
     return room ? waste(room->size()) : 0;
   };
 
@@ -43,9 +44,9 @@ std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& rese
       return;
     }
     const Range from = occupant->range;
-    const auto to = layout.rooms().best_fit(
+    const auto to = layout.free_ranges().best_fit(
         from.size(), [&](Range room) { return room.end != from.begin && room.begin != from.end; });
-    if (!to || to->size() % reserve.large_size() < from.size()) {
+    if (!to || to->size() % headroom.large_size() < from.size()) {
       return;  // It would spoil a large room.
     }
     const uint64_t beside = waste_at(from.begin - 1) + waste_at(from.end);
@@ -58,21 +59,22 @@ std::optional<Relocation> best_tidying(const Blocks& blocks, const Reserve& rese
       best_yield = yield;
     }
   };
-  layout.rooms().largest_below(reserve.sliver_size(), kSliversToTry, [&](Range sliver) {
-    consider(sliver.begin - 1);
-    consider(sliver.end);
-  });
+  layout.free_ranges().largest_below(headroom.fragment_size(), kFragmentsToTry,
+                                     [&](Range fragment) {
+                                       consider(fragment.begin - 1);
+                                       consider(fragment.end);
+                                     });
   return best;
 }
 
 }  // namespace
 
-std::optional<Relocation> Tidying::next(Time now) {
-  if (now < paused_until_ || !is_untidy(blocks_, reserve_)) {
+std::optional<Relocation> Defragmenter::next(Time now) {
+  if (now < paused_until_ || !is_untidy(blocks_, headroom_)) {
     return std::nullopt;
   }
-  const auto best = best_tidying(blocks_, reserve_);
-  if (!best || clearing_.claims(best->room, 0)) {
+  const auto best = best_tidying(blocks_, headroom_);
+  if (!best || compactor_.claims(best->room, 0)) {
     paused_until_ = now + kPauseAfterFailing;
     return std::nullopt;
   }

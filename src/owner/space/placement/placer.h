@@ -29,8 +29,8 @@ bool should_hold_locally(const Candidate& self, double writing,
 std::optional<size_t> choose_holder(std::span<const Candidate> candidates,
                                     const std::function<bool(size_t)>& allowed, Random& random);
 
-// The mean of what the owners have learned. All must go by the same worths, since a chain lasts
+// The mean of what the owners have learned. All must go by the same weights, since a chain lasts
 // only as long as the owner that thinks least of it allows.
-protocol::Worths agreed_worths(std::span<const Candidate> candidates);
+protocol::ReuseWeights agreed_weights(std::span<const Candidate> candidates);
 
 }  // namespace poolkv::owner

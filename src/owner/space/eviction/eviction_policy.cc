@@ -1,4 +1,4 @@
-#include "owner/space/ranking.h"
+#include "owner/space/eviction/eviction_policy.h"
 
 #include <algorithm>
 
@@ -25,17 +25,17 @@ constexpr int kVictimsInLifetime = 64;
 
 }  // namespace
 
-void Ranking::reset(SlotId slot) {
+void EvictionPolicy::reset(SlotId slot) {
   entries_[slot] = {};
   slots_ = std::max(slots_, raw(slot) + 1);
 }
 
-void Ranking::describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses) {
+void EvictionPolicy::describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses) {
   entries_[slot].uses = static_cast<uint8_t>(std::min<int>(protocol::kMostUses, past_uses + 1));
   entries_[slot].position = position;
 }
 
-void Ranking::touch(SlotId slot, Time now) {
+void EvictionPolicy::touch(SlotId slot, Time now) {
   Entry& entry = entries_[slot];
   if (!entry.used) {
     return;
@@ -58,7 +58,7 @@ void Ranking::touch(SlotId slot, Time now) {
   }
 }
 
-void Ranking::enter(SlotId slot, Time now) {
+void EvictionPolicy::enter(SlotId slot, Time now) {
   Entry& entry = entries_[slot];
   if (!entry.used) {
     use(entry, now);
@@ -68,14 +68,14 @@ void Ranking::enter(SlotId slot, Time now) {
   ranked_ += 1;
 }
 
-void Ranking::leave(SlotId slot) {
+void EvictionPolicy::leave(SlotId slot) {
   Entry& entry = entries_[slot];
   entry.ranked = false;
   oldest_first_[entry.kind].erase({entry.ages_from, slot});
   ranked_ -= 1;
 }
 
-std::optional<SlotId> Ranking::least_worth(Time now) {
+std::optional<SlotId> EvictionPolicy::least_worth(Time now) {
   std::optional<SlotId> worst;
   Duration worst_age{};
   for (const auto& kind : oldest_first_) {
@@ -96,36 +96,37 @@ std::optional<SlotId> Ranking::least_worth(Time now) {
   return worst;
 }
 
-double Ranking::life_left(SlotId slot, Time now) const {
+double EvictionPolicy::life_left(SlotId slot, Time now) const {
   return std::max(0.0, 1 - in_seconds(age_of(entries_[slot], now)) / in_seconds(lifetime_ + 1ms));
 }
 
-void Ranking::go_by(const protocol::Worths& worths) {
-  for (size_t kind = 0; kind < worths.size(); ++kind) {
-    worths_[kind] = worths[kind] > kLeastWorth ? std::min(worths[kind], kMostWorth) : kLeastWorth;
+void EvictionPolicy::go_by(const protocol::ReuseWeights& weights) {
+  for (size_t kind = 0; kind < weights.size(); ++kind) {
+    weights_[kind] =
+        weights[kind] > kLeastWorth ? std::min(weights[kind], kMostWorth) : kLeastWorth;
   }
 }
 
-void Ranking::use(Entry& entry, Time now) {
+void EvictionPolicy::use(Entry& entry, Time now) {
   entry.used = now;
-  entry.kind = kind_of(entry.uses, entry.position);
+  entry.kind = class_of(entry.uses, entry.position);
   restart_age(entry, now);
   learn(now);
 }
 
-void Ranking::restart_age(Entry& entry, Time now) const {
+void EvictionPolicy::restart_age(Entry& entry, Time now) const {
   const auto [index, length] = entry.position;
   const double depth = 1.0 * std::min(index, length) / std::max(length, kLongChain);
   entry.ages_from =
-      now - duration_cast<Duration>(kTailHandicap * depth * worths_[entry.kind] * lifetime_);
+      now - duration_cast<Duration>(kTailHandicap * depth * weights_[entry.kind] * lifetime_);
 }
 
 // At the pace of its kind.
-Duration Ranking::age_of(const Entry& entry, Time now) const {
-  return duration_cast<Duration>((now - entry.ages_from) / double{worths_[entry.kind]});
+Duration EvictionPolicy::age_of(const Entry& entry, Time now) const {
+  return duration_cast<Duration>((now - entry.ages_from) / double{weights_[entry.kind]});
 }
 
-void Ranking::learn(Time now) {
+void EvictionPolicy::learn(Time now) {
   for (int count = 0; count < kSamplesPerUse; ++count) {
     next_sample_ = (next_sample_ + 1) % slots_;
     const Entry& sample = entries_[SlotId{next_sample_}];

@@ -1,4 +1,4 @@
-#include "owner/space/fitting.h"
+#include "owner/space/allocator/fitting.h"
 
 #include <algorithm>
 
@@ -9,22 +9,22 @@ constexpr int kSparesToTry = 8;
 
 }  // namespace
 
-std::optional<uint64_t> choose_place(uint64_t size, Tenure tenure, const Blocks& blocks,
-                                     const Reserve& reserve, const Clearing& clearing) {
+std::optional<uint64_t> choose_place(uint64_t size, BlockState state, const Blocks& blocks,
+                                     const Headroom& headroom, const Compactor& compactor) {
   const Layout& layout = blocks.layout();
-  const auto is_open = [&](Range room) { return !clearing.claims(room, size); };
+  const auto is_open = [&](Range room) { return !compactor.claims(room, size); };
   // A cached block leaves a room as large as it was, so it may as well spare the other cached ones.
   // A block that stays takes the tightest room, unless there is plenty of empty space.
-  if (tenure == Tenure::kCached || layout.holes().bytes() > 2 * reserve.bytes()) {
+  if (state == BlockState::kCached || layout.holes().bytes() > 2 * headroom.bytes()) {
     if (const auto hole = layout.holes().best_fit(size, is_open)) {
       return hole->begin;
     }
   }
-  if (tenure == Tenure::kCached) {
+  if (state == BlockState::kCached) {
     auto spare = blocks.oldest(Standing::kSpare);
     for (int tries = 0; spare && tries < kSparesToTry; ++tries) {
       const uint64_t offset = blocks[*spare].offset;
-      const Range room = *layout.rooms().containing(offset);
+      const Range room = *layout.free_ranges().containing(offset);
       if (room.size() >= size && is_open(room)) {
         const auto hole_below = layout.holes().containing(offset - 1);
         const uint64_t begin = hole_below ? hole_below->begin : offset;
@@ -33,7 +33,7 @@ std::optional<uint64_t> choose_place(uint64_t size, Tenure tenure, const Blocks&
       spare = blocks.next_oldest(*spare);
     }
   }
-  const auto room = layout.rooms().best_fit(size, is_open);
+  const auto room = layout.free_ranges().best_fit(size, is_open);
   return room ? std::optional(room->begin) : std::nullopt;
 }
 

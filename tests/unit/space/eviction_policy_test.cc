@@ -1,4 +1,4 @@
-#include "owner/space/ranking.h"
+#include "owner/space/eviction/eviction_policy.h"
 
 #include <gtest/gtest.h>
 
@@ -18,17 +18,17 @@ class Cache {
   // Puts the key if it is missing.
   bool hits(uint64_t key, protocol::ChainPosition position = {}) {
     now_ += 10ms;
-    ranking_.go_by(ranking_.learned());
+    policy_.go_by(policy_.learned());
     if (has(key)) {
-      ranking_.touch(slots_[key], now_);
+      policy_.touch(slots_[key], now_);
       return true;
     }
     const SlotId slot = slots_.size() < keys_.size() ? SlotId(slots_.size()) : evict();
     keys_[raw(slot)] = key;
     slots_[key] = slot;
-    ranking_.reset(slot);
-    ranking_.describe(slot, position, past_uses_[key]);
-    ranking_.enter(slot, now_);
+    policy_.reset(slot);
+    policy_.describe(slot, position, past_uses_[key]);
+    policy_.enter(slot, now_);
     return false;
   }
 
@@ -36,14 +36,14 @@ class Cache {
 
  private:
   SlotId evict() {
-    const SlotId slot = *ranking_.least_worth(now_);
-    past_uses_[keys_[raw(slot)]] = ranking_.uses(slot);
+    const SlotId slot = *policy_.least_worth(now_);
+    past_uses_[keys_[raw(slot)]] = policy_.uses(slot);
     slots_.erase(keys_[raw(slot)]);
-    ranking_.leave(slot);
+    policy_.leave(slot);
     return slot;
   }
 
-  Ranking ranking_;
+  EvictionPolicy policy_;
   Time now_{1h};
   std::vector<uint64_t> keys_;
   std::map<uint64_t, SlotId> slots_;
@@ -65,19 +65,19 @@ double hits_in_a_flood(Cache& cache, uint64_t first) {
   return hits / 10000.0;
 }
 
-TEST(Ranking, AFloodDoesNotPushOutWhatIsRead) {
+TEST(EvictionPolicy, AFloodDoesNotPushOutWhatIsRead) {
   Cache cache(1000);
   EXPECT_GT(hits_in_a_flood(cache, 1000), 0.9);  // LRU gets about a third.
 }
 
-TEST(Ranking, OldFavouritesMakeWayForNewOnes) {
+TEST(EvictionPolicy, OldFavouritesMakeWayForNewOnes) {
   Cache cache(1000);
   hits_in_a_flood(cache, 1000);
   EXPECT_GT(hits_in_a_flood(cache, 2000), 0.9);
   EXPECT_FALSE(cache.has(1000));
 }
 
-TEST(Ranking, AChainGoesFromItsTail) {
+TEST(EvictionPolicy, AChainGoesFromItsTail) {
   constexpr uint16_t kLength = 40;
   Cache cache(1000);
   for (uint64_t key = 0; key < 5000; ++key) {
@@ -94,14 +94,14 @@ TEST(Ranking, AChainGoesFromItsTail) {
   }
 }
 
-TEST(Ranking, AReadThatIsReportedTwiceCountsOnce) {
-  Ranking ranking;
+TEST(EvictionPolicy, AReadThatIsReportedTwiceCountsOnce) {
+  EvictionPolicy policy;
   const Time start{1h};
-  ranking.reset(SlotId{0});
-  ranking.enter(SlotId{0}, start);
-  ranking.touch(SlotId{0}, start + 1s);
-  ranking.touch(SlotId{0}, start + 1s + 50ms);
-  EXPECT_EQ(ranking.uses(SlotId{0}), 2);
+  policy.reset(SlotId{0});
+  policy.enter(SlotId{0}, start);
+  policy.touch(SlotId{0}, start + 1s);
+  policy.touch(SlotId{0}, start + 1s + 50ms);
+  EXPECT_EQ(policy.uses(SlotId{0}), 2);
 }
 
 // One forgotten block would be kept for less long than the rest of its chain, and so break it.

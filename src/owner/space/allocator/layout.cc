@@ -1,4 +1,4 @@
-#include "owner/space/layout.h"
+#include "owner/space/allocator/layout.h"
 
 #include <algorithm>
 
@@ -20,20 +20,20 @@ uint64_t footprint(uint32_t size) {
 Layout::Layout(uint64_t pool_bytes) : bytes_(pool_bytes / kAlignment * kAlignment) {
   for (uint64_t offset = 0; offset < bytes_; offset += pool::kSegmentBytes) {
     holes_.add(segment_at(offset));
-    rooms_.add(segment_at(offset));
+    free_ranges_.add(segment_at(offset));
   }
 }
 
 void Layout::occupy(Range range, SlotId slot) {
   holes_.remove(range);
-  rooms_.remove(range);
+  free_ranges_.remove(range);
   by_end_.emplace(range.end, Entry{static_cast<uint32_t>(range.size()), slot});
 }
 
 void Layout::vacate(Range range) {
   POOLKV_CHECK(by_end_.erase(range.end) == 1);
   holes_.add(range);
-  rooms_.add(range);
+  free_ranges_.add(range);
 }
 
 std::optional<Layout::Occupant> Layout::first_in(Range range) const {

@@ -1,4 +1,4 @@
-#include "owner/space/range_set.h"
+#include "owner/space/allocator/range_set.h"
 
 #include <algorithm>
 #include <bit>

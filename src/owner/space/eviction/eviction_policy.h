@@ -4,17 +4,17 @@
 
 #include <optional>
 
+#include "owner/space/eviction/reuse_weights.h"
 #include "owner/space/slot_queues.h"
-#include "owner/space/worths.h"
 
 namespace poolkv::owner {
 
 // Says which saved value is worth least. It is LRU in which each kind of value ages at its own
 // pace: one that is read twice as often may go unread for twice as long. Where kinds tell nothing,
-// their worths come out equal and it is plain LRU.
-class Ranking {
+// their weights come out equal and it is plain LRU.
+class EvictionPolicy {
  public:
-  Ranking() { worths_.fill(1); }
+  EvictionPolicy() { weights_.fill(1); }
 
   void reset(SlotId slot);
   void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
@@ -31,8 +31,8 @@ class Ranking {
   double life_left(SlotId slot, Time now) const;
 
   // What this owner has learned, and what it is to go by.
-  const protocol::Worths& learned() const { return learner_.worths(); }
-  void go_by(const protocol::Worths& worths);
+  const protocol::ReuseWeights& learned() const { return learner_.weights(); }
+  void go_by(const protocol::ReuseWeights& weights);
 
  private:
   struct Entry {
@@ -40,7 +40,7 @@ class Ranking {
     Time ages_from;
     protocol::ChainPosition position;
     uint8_t uses = 1;
-    Kind kind = 0;
+    ReuseClass kind = 0;
     bool ranked = false;
   };
 
@@ -50,12 +50,12 @@ class Ranking {
   void learn(Time now);
 
   SlotTable<Entry> entries_;
-  std::array<absl::btree_set<std::pair<Time, SlotId>>, protocol::kValueKinds> oldest_first_;
+  std::array<absl::btree_set<std::pair<Time, SlotId>>, protocol::kReuseClasses> oldest_first_;
   size_t ranked_ = 0;
-  protocol::Worths worths_;
+  protocol::ReuseWeights weights_;
   Duration lifetime_ = 2s;  // How long a value of worth one has lately been kept unread.
 
-  WorthLearner learner_;
+  ReuseLearner learner_;
   uint32_t slots_ = 0;
   uint32_t next_sample_ = 0;
   size_t uses_since_fit_ = 0;

@@ -1,4 +1,4 @@
-#include "owner/space/clearing.h"
+#include "owner/space/compaction/compactor.h"
 
 #include <algorithm>
 
@@ -25,13 +25,13 @@ bool is_on_its_way_out(const Block& block) {
 
 }  // namespace
 
-void Clearing::pursue(std::optional<Goal> goal, Time now) {
+void Compactor::pursue(std::optional<Goal> goal, Time now) {
   if (!goal) {
     abandon();
     return;
   }
   if (window_) {
-    const auto room = blocks_.layout().rooms().containing(window_->begin);
+    const auto room = blocks_.layout().free_ranges().containing(window_->begin);
     if (*goal == goal_ && !(room && room->end >= window_->end)) {
       if (now - looked_at_ >= kLookAgainAfter) {
         looked_at_ = now;
@@ -54,7 +54,7 @@ void Clearing::pursue(std::optional<Goal> goal, Time now) {
   }
 }
 
-std::optional<SlotId> Clearing::next_block() {
+std::optional<SlotId> Compactor::next_block() {
   while (window_) {
     const auto occupant = blocks_.layout().first_in({cleared_to_, window_->end});
     if (!occupant) {
@@ -71,17 +71,17 @@ std::optional<SlotId> Clearing::next_block() {
   return std::nullopt;
 }
 
-std::optional<Range> Clearing::destination(uint64_t size) const {
+std::optional<Range> Compactor::destination(uint64_t size) const {
   return destination(size, *window_, goal_);
 }
 
-void Clearing::note_allocated(uint64_t size) {
+void Compactor::note_allocated(uint64_t size) {
   if (stuck_ && size >= stuck_->size) {
     stuck_.reset();
   }
 }
 
-bool Clearing::is_hopeless(uint64_t size, Time now) const {
+bool Compactor::is_hopeless(uint64_t size, Time now) const {
   if (!stuck_ || size < stuck_->size || stuck_->swept < blocks_.layout().bytes() ||
       now - stuck_->since < kHopelessAfter) {
     return false;
@@ -90,7 +90,7 @@ bool Clearing::is_hopeless(uint64_t size, Time now) const {
   return !sweep(sweep_from_, {size, true, counts_on_masters}).window;
 }
 
-std::optional<Range> Clearing::cheapest_window() {
+std::optional<Range> Compactor::cheapest_window() {
   Search search;
   for (const Range room : seeds()) {
     grow(room, search);
@@ -110,7 +110,7 @@ std::optional<Range> Clearing::cheapest_window() {
 }
 
 // Considers the windows that reach from the seed upwards and downwards.
-void Clearing::grow(Range seed, Search& search) const {
+void Compactor::grow(Range seed, Search& search) const {
   const auto consider = [&](Range window) {
     if (search.blocks_seen >= kBlocksPerSearch) {
       return;
@@ -132,8 +132,8 @@ void Clearing::grow(Range seed, Search& search) const {
 }
 
 // The largest of the rooms that evictions under way will leave, and of those that are too small.
-std::vector<Range> Clearing::seeds() const {
-  const RangeSet& rooms = blocks_.layout().rooms();
+std::vector<Range> Compactor::seeds() const {
+  const RangeSet& rooms = blocks_.layout().free_ranges();
   std::vector<Range> seeds;
   for (auto victim = blocks_.oldest(Standing::kAsked);
        victim && std::ssize(seeds) < kVictimsToLookAt; victim = blocks_.next_oldest(*victim)) {
@@ -150,7 +150,7 @@ std::vector<Range> Clearing::seeds() const {
 }
 
 // Goes on round the pool, and keeps track of how long it has been in vain.
-std::optional<Range> Clearing::sweep_on(Time now) {
+std::optional<Range> Compactor::sweep_on(Time now) {
   const Sweep found = sweep(sweep_from_, goal_);
   sweep_from_ = (sweep_from_ + found.distance) % blocks_.layout().bytes();
   if (!stuck_ || stuck_->size != goal_.size) {
@@ -161,7 +161,7 @@ std::optional<Range> Clearing::sweep_on(Time now) {
 }
 
 // The first window from `from` on that has no obstacle, within a bounded effort.
-Clearing::Sweep Clearing::sweep(uint64_t from, Goal goal) const {
+Compactor::Sweep Compactor::sweep(uint64_t from, Goal goal) const {
   const Layout& layout = blocks_.layout();
   Sweep result;
   for (uint64_t seen = 0;
@@ -184,7 +184,7 @@ Clearing::Sweep Clearing::sweep(uint64_t from, Goal goal) const {
   return result;
 }
 
-Clearing::Survey Clearing::survey(Range window, Goal goal) const {
+Compactor::Survey Compactor::survey(Range window, Goal goal) const {
   Survey result;
   Range rest = window;
   while (const auto occupant = blocks_.layout().first_in(rest)) {
@@ -201,20 +201,20 @@ Clearing::Survey Clearing::survey(Range window, Goal goal) const {
   return result;
 }
 
-double Clearing::cost_to_clear(SlotId slot, Range window, Goal goal) const {
+double Compactor::cost_to_clear(SlotId slot, Range window, Goal goal) const {
   const Block& block = blocks_[slot];
   const uint64_t size = footprint(block.size);
-  if (!goal.urgent || tenure_of(block.standing) != Tenure::kSaved ||
+  if (!goal.urgent || state_of(block.standing) != BlockState::kSaved ||
       destination(size, window, goal)) {
     return static_cast<double>(size);
   }
   // Even a small one cuts its chain. Most reads come early in a value's life.
-  const double left = ranking_.life_left(slot, looked_at_);
+  const double left = policy_.life_left(slot, looked_at_);
   const uint64_t harm = size + goal.size / 8;
   return kCostOfYoungVictim * left * left * static_cast<double>(harm);
 }
 
-bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
+bool Compactor::is_obstacle(SlotId slot, Range window, Goal goal) const {
   const Block& block = blocks_[slot];
   if (goal.counts_on_masters && block.standing != Standing::kPinned && !blocks_.is_leased(slot)) {
     return false;
@@ -237,8 +237,8 @@ bool Clearing::is_obstacle(SlotId slot, Range window, Goal goal) const {
   }
 }
 
-std::optional<Range> Clearing::destination(uint64_t size, Range window, Goal goal) const {
-  const RangeSet& rooms = blocks_.layout().rooms();
+std::optional<Range> Compactor::destination(uint64_t size, Range window, Goal goal) const {
+  const RangeSet& rooms = blocks_.layout().free_ranges();
   return rooms.best_fit(size, [&](Range room) {
     // To spoil one large room for the sake of another would never end.
     return !room.overlaps(window) && room.size() % goal.size >= size;

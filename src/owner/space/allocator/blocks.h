@@ -4,13 +4,13 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
-#include "owner/space/layout.h"
+#include "owner/space/allocator/layout.h"
+#include "owner/space/block_usage.h"
 #include "owner/space/slot_queues.h"
-#include "owner/space/tenants.h"
 
 namespace poolkv::owner {
 
-// A block's tenure, with the finer distinctions that Space draws.
+// A block's state, with the finer distinctions that Space draws.
 enum class Standing : uint8_t {
   kHeld,      // Cached, and busy when last seen.
   kSpare,     // Cached, and idle when last seen. Its place counts as room.
@@ -26,8 +26,8 @@ enum class Standing : uint8_t {
 
 inline constexpr size_t kStandings = raw(Standing::kEnded) + 1;
 
-Tenure tenure_of(Standing standing);
-Standing first_standing(Tenure tenure);
+BlockState state_of(Standing standing);
+Standing first_standing(BlockState state);
 
 struct Block {
   uint64_t offset = 0;
@@ -43,7 +43,7 @@ struct Block {
 // Every block of the pool: where it lies, and a queue for each standing, oldest first.
 class Blocks {
  public:
-  Blocks(uint64_t pool_bytes, Tenants& tenants) : layout_(pool_bytes), tenants_(tenants) {}
+  Blocks(uint64_t pool_bytes, BlockUsage& usage) : layout_(pool_bytes), usage_(usage) {}
 
   void add(SlotId slot, Extent extent, Standing standing, Time now);  // Within a hole.
   void remove(SlotId slot);
@@ -58,15 +58,15 @@ class Blocks {
   void end_move(SlotId slot, uint64_t to, bool moved);
 
   const Block& operator[](SlotId slot) const { return blocks_[slot]; }
-  bool is_busy(SlotId slot) const { return blocks_[slot].moving || tenants_.is_busy(slot); }
-  bool is_leased(SlotId slot) const { return tenants_.is_leased(slot); }
+  bool is_busy(SlotId slot) const { return blocks_[slot].moving || usage_.is_busy(slot); }
+  bool is_leased(SlotId slot) const { return usage_.is_leased(slot); }
   std::optional<SlotId> oldest(Standing standing) const { return queues_.front(raw(standing)); }
   std::optional<SlotId> next_oldest(SlotId slot) const { return queues_.behind(slot); }
 
   size_t count(Standing standing) const { return totals_[raw(standing)].count; }
   uint64_t taken(Standing standing) const { return totals_[raw(standing)].taken; }  // Padded.
-  size_t count(Tenure tenure) const { return totals_of(tenure).count; }
-  uint64_t value_bytes(Tenure tenure) const { return totals_of(tenure).value_bytes; }
+  size_t count(BlockState state) const { return totals_of(state).count; }
+  uint64_t value_bytes(BlockState state) const { return totals_of(state).value_bytes; }
   const Layout& layout() const { return layout_; }
 
  private:
@@ -76,12 +76,12 @@ class Blocks {
     uint64_t taken = 0;
   };
 
-  Totals totals_of(Tenure tenure) const;
+  Totals totals_of(BlockState state) const;
   void enter_standing(SlotId slot);
   void leave_standing(SlotId slot);
 
   Layout layout_;
-  Tenants& tenants_;
+  BlockUsage& usage_;
   SlotTable<Block> blocks_;
   SlotQueues queues_{kStandings};
   std::array<Totals, kStandings> totals_{};

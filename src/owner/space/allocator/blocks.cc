@@ -1,36 +1,36 @@
-#include "owner/space/blocks.h"
+#include "owner/space/allocator/blocks.h"
 
 #include "base/check.h"
 
 namespace poolkv::owner {
 
-Tenure tenure_of(Standing standing) {
+BlockState state_of(Standing standing) {
   switch (standing) {
     case Standing::kHeld:
     case Standing::kSpare:
     case Standing::kFavoured:
-      return Tenure::kCached;
+      return BlockState::kCached;
     case Standing::kPending:
-      return Tenure::kPending;
+      return BlockState::kPending;
     case Standing::kSaved:
     case Standing::kPassedOver:
-      return Tenure::kSaved;
+      return BlockState::kSaved;
     case Standing::kPinned:
-      return Tenure::kPinned;
+      return BlockState::kPinned;
     default:
-      return Tenure::kLeaving;
+      return BlockState::kLeaving;
   }
 }
 
-Standing first_standing(Tenure tenure) {
-  switch (tenure) {
-    case Tenure::kCached:
+Standing first_standing(BlockState state) {
+  switch (state) {
+    case BlockState::kCached:
       return Standing::kHeld;
-    case Tenure::kPending:
+    case BlockState::kPending:
       return Standing::kPending;
-    case Tenure::kSaved:
+    case BlockState::kSaved:
       return Standing::kSaved;
-    case Tenure::kPinned:
+    case BlockState::kPinned:
       return Standing::kPinned;
     default:
       return Standing::kEnded;
@@ -61,7 +61,7 @@ bool Blocks::empty_out(Range range, Time now) {
   while (const auto occupant = layout_.first_in(range)) {
     const Block& block = blocks_[occupant->slot];
     POOLKV_CHECK(block.standing == Standing::kSpare);
-    if (block.moving || !tenants_.try_drop(occupant->slot)) {
+    if (block.moving || !usage_.try_drop(occupant->slot)) {
       set_standing(occupant->slot, Standing::kHeld, now);
       return false;
     }
@@ -91,10 +91,10 @@ void Blocks::end_move(SlotId slot, uint64_t to, bool moved) {
   enter_standing(slot);
 }
 
-Blocks::Totals Blocks::totals_of(Tenure tenure) const {
+Blocks::Totals Blocks::totals_of(BlockState state) const {
   Totals sum;
   for (size_t standing = 0; standing < kStandings; ++standing) {
-    if (tenure_of(static_cast<Standing>(standing)) == tenure) {
+    if (state_of(static_cast<Standing>(standing)) == state) {
       sum.count += totals_[standing].count;
       sum.value_bytes += totals_[standing].value_bytes;
       sum.taken += totals_[standing].taken;

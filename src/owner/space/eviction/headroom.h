@@ -2,14 +2,14 @@
 
 #include <cstdint>
 
-#include "owner/space/blocks.h"
+#include "owner/space/allocator/blocks.h"
 
 namespace poolkv::owner {
 
 // How much room to keep ready, and in what shape, judging by what was asked for lately.
-class Reserve {
+class Headroom {
  public:
-  explicit Reserve(const Blocks& blocks) : blocks_(blocks) {}
+  explicit Headroom(const Blocks& blocks) : blocks_(blocks) {}
 
   void note_allocated(uint64_t size);
   uint64_t bytes() const;
@@ -17,10 +17,12 @@ class Reserve {
   // Whether more must go, beyond the evictions already asked for.
   bool is_short(uint64_t waiting_bytes) const;
 
-  // A *sliver* is a room that is too small for most blocks.
-  uint64_t sliver_size() const;
-  uint64_t sliver_bytes() const;
-  uint64_t usable_bytes() const { return blocks_.layout().rooms().bytes_from(sliver_size()); }
+  // A *fragment* is a room that is too small for most blocks.
+  uint64_t fragment_size() const;
+  uint64_t fragment_bytes() const;
+  uint64_t usable_bytes() const {
+    return blocks_.layout().free_ranges().bytes_from(fragment_size());
+  }
 
   // How much of the pool has lately held nothing at all.
   double empty_share() const { return empty_share_; }

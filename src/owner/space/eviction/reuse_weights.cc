@@ -1,4 +1,4 @@
-#include "owner/space/worths.h"
+#include "owner/space/eviction/reuse_weights.h"
 
 #include <algorithm>
 #include <bit>
@@ -8,9 +8,9 @@
 namespace poolkv::owner {
 namespace {
 
-constexpr Kind kAlone = 0;
-constexpr Kind kEndOfChain = 1;  // Often a partial block, which the next turn replaces.
-constexpr Kind kFirstInChain = protocol::kMostUses + 1;
+constexpr ReuseClass kAlone = 0;
+constexpr ReuseClass kEndOfChain = 1;  // Often a partial block, which the next turn replaces.
+constexpr ReuseClass kFirstInChain = protocol::kMostUses + 1;
 
 constexpr double kFading = 1 - 1.0 / 64;
 // Each kind starts with this many reads at the average rate, so that it is average until proven
@@ -21,7 +21,7 @@ constexpr double kYoungShare = 0.1;
 
 }  // namespace
 
-Kind kind_of(uint8_t uses, protocol::ChainPosition position) {
+ReuseClass class_of(uint8_t uses, protocol::ChainPosition position) {
   if (uses > 1) {
     return uses;
   }
@@ -29,11 +29,11 @@ Kind kind_of(uint8_t uses, protocol::ChainPosition position) {
     return position.length <= 1 ? kAlone : kEndOfChain;
   }
   const size_t depth = std::bit_width((unsigned{position.index} + position.length) / 4);
-  return static_cast<Kind>(std::min(kFirstInChain + depth, protocol::kValueKinds - 1));
+  return static_cast<ReuseClass>(std::min(kFirstInChain + depth, protocol::kReuseClasses - 1));
 }
 
-void WorthLearner::fit() {
-  std::array<Cell, protocol::kValueKinds> totals{};  // With `seen` as the reads to be expected.
+void ReuseLearner::fit() {
+  std::array<Cell, protocol::kReuseClasses> totals{};  // With `seen` as the reads to be expected.
   for (size_t age = first_age_that_counts(); age < kAges; ++age) {
     const double rate = average_read_rate(age);
     for (size_t kind = 0; kind < totals.size(); ++kind) {
@@ -42,7 +42,7 @@ void WorthLearner::fit() {
     }
   }
   for (size_t kind = 0; kind < totals.size(); ++kind) {
-    worths_[kind] =
+    weights_[kind] =
         static_cast<float>((totals[kind].reads + kPriorReads) / (totals[kind].seen + kPriorReads));
     for (Cell& cell : cells_[kind]) {
       cell.reads *= kFading;
@@ -52,12 +52,12 @@ void WorthLearner::fit() {
 }
 
 // Two buckets for each doubling, from a millisecond up.
-size_t WorthLearner::bucket_of(Duration age) {
+size_t ReuseLearner::bucket_of(Duration age) {
   const double milliseconds = std::max(0.0, in_seconds(age) * 1000);
   return std::min(kAges - 1, static_cast<size_t>(2 * std::log2(1 + milliseconds)));
 }
 
-size_t WorthLearner::first_age_that_counts() const {
+size_t ReuseLearner::first_age_that_counts() const {
   std::array<double, kAges> seen{};
   for (const auto& row : cells_) {
     for (size_t age = 0; age < kAges; ++age) {
@@ -69,11 +69,11 @@ size_t WorthLearner::first_age_that_counts() const {
 }
 
 // Of a value whose worth is one.
-double WorthLearner::average_read_rate(size_t age) const {
+double ReuseLearner::average_read_rate(size_t age) const {
   Cell all;
   for (size_t kind = 0; kind < cells_.size(); ++kind) {
     all.reads += cells_[kind][age].reads;
-    all.seen += cells_[kind][age].seen * worths_[kind];
+    all.seen += cells_[kind][age].seen * weights_[kind];
   }
   return all.reads / std::max(1.0, all.seen);
 }

@@ -1,4 +1,4 @@
-#include "owner/space/placer.h"
+#include "owner/space/placement/placer.h"
 
 #include <algorithm>
 #include <cmath>
@@ -73,21 +73,21 @@ std::optional<size_t> choose_holder(std::span<const Candidate> candidates,
   return chosen;
 }
 
-protocol::Worths agreed_worths(std::span<const Candidate> candidates) {
-  std::array<double, protocol::kValueKinds> logs{};
+protocol::ReuseWeights agreed_weights(std::span<const Candidate> candidates) {
+  std::array<double, protocol::kReuseClasses> logs{};
   double votes = 1;  // Of bytes a second, as an owner learns from what it takes in.
   for (const Candidate& candidate : candidates) {
     const double vote = candidate.load.turnover * size_of(candidate);
     for (size_t kind = 0; vote > 0 && kind < logs.size(); ++kind) {
-      logs[kind] += vote * std::log(candidate.load.worths[kind]);
+      logs[kind] += vote * std::log(candidate.load.weights[kind]);
     }
     votes += vote;
   }
-  protocol::Worths worths;
+  protocol::ReuseWeights weights;
   for (size_t kind = 0; kind < logs.size(); ++kind) {
-    worths[kind] = static_cast<float>(std::exp(logs[kind] / votes));
+    weights[kind] = static_cast<float>(std::exp(logs[kind] / votes));
   }
-  return worths;
+  return weights;
 }
 
 }  // namespace poolkv::owner

@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/ids.h"
-#include "owner/space/range_set.h"
+#include "owner/space/allocator/range_set.h"
 
 namespace poolkv::owner {
 
@@ -24,14 +24,14 @@ class Layout {
 
   void occupy(Range range, SlotId slot);  // Within a hole.
   void vacate(Range range);               // Of a block that is not spare.
-  void make_spare(Range range) { rooms_.add(range); }
-  void keep(Range range) { rooms_.remove(range); }
+  void make_spare(Range range) { free_ranges_.add(range); }
+  void keep(Range range) { free_ranges_.remove(range); }
 
   // The lowest block that overlaps `range`.
   std::optional<Occupant> first_in(Range range) const;
 
   const RangeSet& holes() const { return holes_; }
-  const RangeSet& rooms() const { return rooms_; }
+  const RangeSet& free_ranges() const { return free_ranges_; }
   uint64_t bytes() const { return bytes_; }
   Range segment_at(uint64_t offset) const;
 
@@ -44,7 +44,7 @@ class Layout {
   uint64_t bytes_;
   absl::btree_map<uint64_t, Entry> by_end_;
   RangeSet holes_;
-  RangeSet rooms_;
+  RangeSet free_ranges_;
 };
 
 }  // namespace poolkv::owner

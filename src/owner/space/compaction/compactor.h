@@ -4,14 +4,14 @@
 #include <vector>
 
 #include "base/random.h"
-#include "owner/space/blocks.h"
-#include "owner/space/ranking.h"
+#include "owner/space/allocator/blocks.h"
+#include "owner/space/eviction/eviction_policy.h"
 
 namespace poolkv::owner {
 
 // Makes one large room out of small ones. It picks the *window* of the pool that is cheapest to
 // empty, and names the blocks in it one by one, for Space to move or to evict.
-class Clearing {
+class Compactor {
  public:
   struct Goal {
     uint64_t size = 0;
@@ -21,7 +21,8 @@ class Clearing {
     friend bool operator==(const Goal&, const Goal&) = default;
   };
 
-  Clearing(const Blocks& blocks, const Ranking& ranking) : blocks_(blocks), ranking_(ranking) {}
+  Compactor(const Blocks& blocks, const EvictionPolicy& policy)
+      : blocks_(blocks), policy_(policy) {}
 
   // Keeps the window while it serves the goal and has no obstacle; otherwise looks for another.
   void pursue(std::optional<Goal> goal, Time now);
@@ -74,7 +75,7 @@ class Clearing {
   std::optional<Range> destination(uint64_t size, Range window, Goal goal) const;
 
   const Blocks& blocks_;
-  const Ranking& ranking_;
+  const EvictionPolicy& policy_;
   Goal goal_;
   std::optional<Range> window_;
   uint64_t cleared_to_ = 0;  // Blocks in the window below this are on their way out.

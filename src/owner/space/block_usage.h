@@ -5,7 +5,7 @@
 namespace poolkv::owner {
 
 // What a block of the pool is for, which says how it can be got rid of.
-enum class Tenure : uint8_t {
+enum class BlockState : uint8_t {
   kCached,   // Can be dropped at once, without asking anyone.
   kPending,  // Part of a put or a repair that is not decided yet.
   kSaved,    // Goes only by a committed eviction.
@@ -14,9 +14,9 @@ enum class Tenure : uint8_t {
 };
 
 // The blocks' owner, as Space needs it. No call may use Space.
-class Tenants {
+class BlockUsage {
  public:
-  virtual ~Tenants() = default;
+  virtual ~BlockUsage() = default;
 
   // Whether a worker or a transfer is using the block now, so that it can neither go nor move.
   virtual bool is_busy(SlotId slot) const = 0;
