@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "protocol/gate.h"
 
 namespace poolkv::admin {
 
@@ -43,7 +44,7 @@ void Session::on_link_up(LinkId link, const net::Peer& peer) {
 }
 
 bool Session::on_frame(LinkId link, ByteSpan payload) {
-  return decode_each<protocol::FromMaster>(payload, [&](const protocol::FromMaster& message) {
+  return receive_as(protocol::Party::kOperator, payload, [&](const protocol::FromMaster& message) {
     if (const auto* status = std::get_if<protocol::MasterStatus>(&message)) {
       discover(status->masters);
     }

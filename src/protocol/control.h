@@ -11,7 +11,9 @@ namespace poolkv::protocol {
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master
 // leads, now and from then on.
-struct Hello {};
+struct Hello {
+  RunSecret secret{};
+};
 
 // How far the link's round trip has lately stood above its best. Repeated until it is zero. Both
 // sides keep their frames apart by it, and a master that is far slower than others leads less.

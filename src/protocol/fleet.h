@@ -34,13 +34,21 @@ enum class OwnerState : uint8_t {
   kRemoved,   // Fenced by an operator.
 };
 
+// Drawn by each run of an owner, and shown only to the masters. Every owner sees the nonce that is
+// made from it, but none can find the secret, and so none can pass for another.
+using RunSecret = DigestSecret;
+
+inline uint64_t nonce_of(std::string_view name, const RunSecret& secret) {
+  return digest_of(name, secret).low;
+}
+
 // What an owner says of itself when it registers.
 struct OwnerIdentity {
   std::string name;
   std::string machine;  // Owners on one machine never count as two copies.
   std::string address;  // Where other owners reach it.
   uint64_t pool_bytes = 0;
-  uint64_t nonce = 0;  // Tells this run of the process from any other of the same name.
+  uint64_t nonce = 0;  // Tells this run of the process from any other: see `nonce_of`.
 };
 
 // The latest incarnation of one owner. All its earlier ones are fenced.

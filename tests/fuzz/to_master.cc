@@ -6,10 +6,11 @@ namespace poolkv::fuzz {
 
 void run(Input& input) {
   Rig rig;
-  rig.master().admit_operator(LinkId{Rig::kOwners + 1});
+  rig.master().on_link_up(LinkId{Rig::kOwners + 1}, protocol::Party::kOperator, "operator");
+  rig.master().on_link_up(LinkId{Rig::kOwners + 2}, protocol::Party::kOwner, "newcomer");
   while (!input.done()) {
     // On a link of its own, or in the midst of a real owner's messages.
-    const auto link = static_cast<LinkId>(1 + input.byte() % (Rig::kOwners + 1));
+    const auto link = static_cast<LinkId>(1 + input.byte() % (Rig::kOwners + 2));
     (void)rig.master().on_batch(link, input.message<protocol::ToMaster>(), rig.now());
     rig.pass(input.byte() * 1ms);
   }

@@ -6,25 +6,27 @@ namespace poolkv::sim {
 
 namespace {
 
-bool has_lookup(ByteSpan batch) {
-  bool found = false;
+// The sender of the batch, if it has a lookup.
+std::optional<Incarnation> reader_of(ByteSpan batch) {
+  std::optional<Incarnation> reader;
   std::ignore = decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
     const auto* request = std::get_if<protocol::ShardRequest>(&message);
-    found |= request != nullptr && std::holds_alternative<protocol::Lookup>(request->body);
+    if (request != nullptr && std::holds_alternative<protocol::Lookup>(request->body)) {
+      reader = request->owner;
+    }
   });
-  return found;
+  return reader;
 }
 
 // Enough requests to fill a master's queue. They are for no shard, so they change nothing.
-ByteSpan flood() {
-  static const Bytes bytes = [] {
-    Bytes batch;
-    for (size_t count = 0; count < master::Master::kMostQueued; ++count) {
-      encode(protocol::ToMaster{protocol::ShardRequest{.body = protocol::Touch{}}}, batch);
-    }
-    return batch;
-  }();
-  return bytes;
+ByteSpan flood_from(Incarnation owner) {
+  thread_local std::map<Incarnation, Bytes> floods;
+  const auto [flood, is_new] = floods.try_emplace(owner);
+  const protocol::ToMaster touch{protocol::ShardRequest{.owner = owner, .body = protocol::Touch{}}};
+  for (size_t count = 0; is_new && count < master::Master::kMostQueued; ++count) {
+    encode(touch, flood->second);
+  }
+  return flood->second;
 }
 
 }  // namespace
@@ -69,7 +71,7 @@ void MasterProcess::stall_disk(bool stalled) {
 void MasterProcess::give(const protocol::Order& order) {
   after(0ms, [this, order] {
     const LinkId link{++cluster_.last_id};
-    master_->admit_operator(link);
+    master_->on_link_up(link, protocol::Party::kOperator, "operator");
     on_batch(link, encode(protocol::ToMaster{order}));
     master_->on_link_down(link);
   });
@@ -80,6 +82,7 @@ std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive
     clients_.erase(id);
     master_->on_link_down(id);
   };
+  master_->on_link_up(id, protocol::Party::kOwner, client.process->name());
   auto link =
       std::make_shared<Link>(world_, cluster_.network, std::move(client), Link::End{this, on_down});
   clients_[id] = {link, std::move(receive)};
@@ -87,9 +90,10 @@ std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive
 }
 
 void MasterProcess::on_batch(LinkId link, ByteSpan batch) {
-  if (batches_to_swamp_ > 0 && has_lookup(batch)) {
+  if (const auto reader = batches_to_swamp_ > 0 ? reader_of(batch) : std::nullopt) {
     --batches_to_swamp_;
-    world_.require(master_->on_batch(link, flood(), clock()), "a master could not read a flood");
+    world_.require(master_->on_batch(link, flood_from(*reader), clock()),
+                   "a master could not read a flood");
   }
   world_.require(master_->on_batch(link, batch, clock()), "a master could not read a batch");
 }

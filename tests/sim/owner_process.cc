@@ -42,9 +42,9 @@ void OwnerProcess::on_worker_died(WorkerId worker) {
 }
 
 void OwnerProcess::on_start() {
-  identity_.nonce = world_.random.next();
   pool_ = std::make_shared<MemoryPool>(identity_.pool_bytes, cluster_.settings.shards);
-  core_.emplace(identity_, owner::Environment{*this, *pool_, *this}, world_.random.next());
+  core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
+                owner::Environment{*this, *pool_, *this}, world_.random.next());
   for (MasterProcess* master : cluster_.masters) {
     dial(*master);
   }

@@ -4,6 +4,7 @@ add_library(poolkv_master_core STATIC
   membership/bootstrap.cc
   shard_leader/grants.cc
   admission/admission_queue.cc
+  admission/link_gate.cc
   master.cc
   admission/owner_delays.cc
   shard_state/record_table.cc

@@ -20,8 +20,12 @@ Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& g
       context_{groups, Random(seed)},
       root_(std::in_place, context_, fresh_secret) {}
 
-bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
+void Master::on_link_up(LinkId link, protocol::Party party, std::string name) {
+  gates_.try_emplace(link, party, std::move(name));
   context_.outbox.open(link);
+}
+
+bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
   const Overloaded handle{
       [&](const protocol::ShardRequest& request) {
         admit({link, request, now}, now);
@@ -32,17 +36,26 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::Register& request) { root_->on_register(request); },
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
       [&](const protocol::Subscribe& request) { subscribe(link, request); },
-      [&](const protocol::Order& order) { take_order(link, order); },
+      [&](const protocol::Order& order) { root_->on_order(link, order); },
   };
-  return decode_each<protocol::ToMaster>(
-      batch, [&](const protocol::ToMaster& message) { std::visit(handle, message); });
+  LinkGate& gate = gates_.at(link);
+  auto verdict = LinkGate::Verdict::kAdmit;
+  const bool is_sound = decode_each<protocol::ToMaster>(batch, [&](const auto& message) {
+    if (verdict != LinkGate::Verdict::kClose) {
+      verdict = gate.check(message, context_.fleet);
+    }
+    if (verdict == LinkGate::Verdict::kAdmit) {
+      std::visit(handle, message);
+    }
+  });
+  return is_sound && verdict != LinkGate::Verdict::kClose;
 }
 
 void Master::on_link_down(LinkId link) {
   // Its leases run on: a dead owner's workers can hit its index until the deadline.
   context_.outbox.close(link);
   context_.owners.erase(link);
-  operators_.erase(link);
+  gates_.erase(link);
   context_.events.unsubscribe(link);
 }
 
@@ -212,15 +225,6 @@ void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
   context_.outbox.send(link, protocol::EventCount{kRootGroup, context_.fleet.facts().events});
   for (const auto& [id, shard] : shards_) {
     context_.outbox.send(link, protocol::EventCount{id, shard.state().events()});
-  }
-}
-
-void Master::take_order(LinkId link, const protocol::Order& order) {
-  if (operators_.contains(link)) {
-    root_->on_order(link, order);
-  } else {
-    context_.outbox.send(
-        link, protocol::OrderResult{order.nonce, "orders need the fleet's operator credentials"});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "master/core/admission/admission_queue.h"
+#include "master/core/admission/link_gate.h"
 #include "master/core/admission/owner_delays.h"
 #include "master/core/membership/root.h"
 #include "master/core/shard.h"
@@ -28,10 +29,11 @@ class Master : public consensus::Application {
   Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
          uint64_t seed);
 
-  // `now` is read after the bytes arrived. False if they are garbage: close the link.
+  // `name` is the peer's own word.
+  void on_link_up(LinkId link, protocol::Party party, std::string name);
+  // `now` is read after the bytes arrived. False if they are garbage, or not this peer's to send:
+  // close the link.
   [[nodiscard]] bool on_batch(LinkId link, ByteSpan batch, Time now);
-  // Only such a link may give orders.
-  void admit_operator(LinkId link) { operators_.insert(link); }
   void on_link_down(LinkId link);
   // Runs timers, proposes, and sends. Call it after each round of events, and every 20 ms or less.
   void poll(Time now);
@@ -54,7 +56,6 @@ class Master : public consensus::Application {
   void greet(LinkId link);
   void follow_pace(LinkId link, const protocol::Pace& pace, Time now);
   void subscribe(LinkId link, const protocol::Subscribe& request);
-  void take_order(LinkId link, const protocol::Order& order);
   void follow_shard_map();
 
   std::string name_;
@@ -63,7 +64,7 @@ class Master : public consensus::Application {
   Context context_;
   std::optional<Root> root_;
   std::map<GroupId, Shard> shards_;
-  std::set<LinkId> operators_;
+  absl::flat_hash_map<LinkId, LinkGate> gates_;
   // A write costs several reads, and a master's followers as much again.
   AdmissionQueue reads_{4096};
   AdmissionQueue writes_{1024};  // Bounded by the owners, which keep only so many in flight.

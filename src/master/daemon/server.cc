@@ -57,8 +57,10 @@ void Server::on_link_up(LinkId link, const net::Peer& peer) {
     const MasterId master = master_id(peer.name);
     raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
     links_.send(link, encode(cluster_id_));
-  } else if (peer.role == net::Role::kOperator) {
-    master_.admit_operator(link);
+  } else {
+    const bool is_owner = peer.role == net::Role::kOwner;
+    master_.on_link_up(link, is_owner ? protocol::Party::kOwner : protocol::Party::kOperator,
+                       peer.name);
   }
 }
 

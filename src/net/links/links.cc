@@ -148,7 +148,7 @@ Result<> Links::deliver(LinkId id, Entry& entry) {
         return greeted;
       }
     } else if (!payload.empty() && !events_.on_frame(id, payload)) {
-      return trouble("it sent a message that makes no sense");
+      return trouble("it sent a message that makes no sense, or that it has no right to send");
     }
   }
 }

@@ -7,7 +7,13 @@ namespace poolkv::owner {
 
 // Who this owner is, and when.
 struct LocalState {
+  static LocalState of_new_run(protocol::OwnerIdentity identity, protocol::RunSecret secret) {
+    identity.nonce = protocol::nonce_of(identity.name, secret);
+    return {std::move(identity), secret};
+  }
+
   protocol::OwnerIdentity identity;
+  protocol::RunSecret secret{};
   Time now;            // Of the event being handled.
   Incarnation self{};  // Zero until registered.
   protocol::Settings settings;

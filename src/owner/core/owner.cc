@@ -1,6 +1,7 @@
 #include "owner/core/owner.h"
 
 #include "base/overloaded.h"
+#include "protocol/gate.h"
 
 namespace poolkv::owner {
 
@@ -11,8 +12,9 @@ constexpr Duration kPollWhileShortOfRoom = 1ms;
 
 }  // namespace
 
-Owner::Owner(protocol::OwnerIdentity identity, Environment environment, uint64_t seed)
-    : context_{{std::move(identity)}, environment, Random(seed)},
+Owner::Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, Environment environment,
+             uint64_t seed)
+    : context_{LocalState::of_new_run(std::move(identity), secret), environment, Random(seed)},
       links_(context_, {.transmit = std::bind_front(&Host::send_to_master, &context_.host),
                         .show_lease = std::bind_front(&pool::SharedIndexWriter::set_serving_lease,
                                                       &context_.shared_index),
@@ -42,10 +44,10 @@ bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
         links_.on_leading(link, leading);
       },
       [&](const protocol::FleetUpdate& update) { fleet_.on_update(update); },
-      [&](const auto& /*meant for the tool*/) {},
+      [&](const auto& /*stopped at the gate*/) {},
   };
-  return decode_each<protocol::FromMaster>(
-      batch, [&](const protocol::FromMaster& message) { std::visit(handle, message); });
+  return receive_as(protocol::Party::kOwner, batch,
+                    [&](const protocol::FromMaster& message) { std::visit(handle, message); });
 }
 
 void Owner::on_shard_reply(const protocol::ShardReply& reply) {

@@ -17,7 +17,8 @@ namespace poolkv::owner {
 // which saves a wake-up for each event.
 class Owner {
  public:
-  Owner(protocol::OwnerIdentity identity, Environment environment, uint64_t seed);
+  Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, Environment environment,
+        uint64_t seed);
 
   void on_link_up(LinkId link, Time now);
   void on_link_down(LinkId link, Time now);

@@ -33,7 +33,7 @@ Daemon::Daemon(const Options& options, Parts parts)
            .encrypt = options.encrypt_data,
            .congestion_control = options.congestion_control,
            .spin = options.daemon.spin})),
-      core_(parts_.identity, {*this, *parts_.pool, *transport_}, entropy()),
+      core_(parts_.identity, {entropy(), entropy()}, {*this, *parts_.pool, *transport_}, entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
         mover_.run();

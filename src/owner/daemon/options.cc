@@ -55,8 +55,7 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   return protocol::OwnerIdentity{.name = options.daemon.name,
                                  .machine = options.machine,
                                  .address = resolved->text(),
-                                 .pool_bytes = options.pool_bytes,
-                                 .nonce = entropy()};
+                                 .pool_bytes = options.pool_bytes};
 }
 
 Result<GatewayOptions> gateway_options(const Options& options) {

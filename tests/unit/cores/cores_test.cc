@@ -165,10 +165,12 @@ TEST(Lag, IsWhatMostOwnersSee) {
 TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
   Rig rig;
   Bytes flood;  // For no shard, so it changes nothing.
+  const Incarnation sender = rig.owner(1).report(rig.now()).load.incarnation;
+  const protocol::ShardRequest eviction{.owner = sender, .body = protocol::Evict{.asker = sender}};
   for (int count = 0; count < 100'000; ++count) {
-    encode(protocol::ToMaster{protocol::ShardRequest{.body = protocol::Evict{}}}, flood);
+    encode(protocol::ToMaster{eviction}, flood);
   }
-  ASSERT_TRUE(rig.master().on_batch(LinkId{9}, flood, rig.now()));
+  ASSERT_TRUE(rig.master().on_batch(LinkId{2}, flood, rig.now()));
   rig.pass(400ms);
   for (const uint64_t refused : {0, 1}) {
     rig.start_put({1, refused});
@@ -180,19 +182,6 @@ TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
   }
   rig.pass(50ms);
   EXPECT_TRUE(rig.put_and_get({1, 2}));
-}
-
-TEST(Orders, AreTakenFromOperatorsAlone) {
-  Rig rig;
-  const auto state_after_order_on = [&](LinkId link) {
-    const protocol::Order order{protocol::Action::kRemoveOwner, "1"};
-    EXPECT_TRUE(rig.master().on_batch(link, encode(protocol::ToMaster{order}), rig.now()));
-    rig.pass(100ms);
-    return rig.master().status(rig.now()).owners.at(1).member.state;
-  };
-  rig.master().admit_operator(LinkId{9});
-  EXPECT_EQ(state_after_order_on(LinkId{1}), protocol::OwnerState::kLive);
-  EXPECT_EQ(state_after_order_on(LinkId{9}), protocol::OwnerState::kRemoved);
 }
 
 }  // namespace

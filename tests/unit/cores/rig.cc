@@ -25,7 +25,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   Node(Rig& rig, size_t host)
       : rig(rig),
         link{host + 1},
-        core({std::to_string(host), std::to_string(host), "address", kPoolBytes, host + 1},
+        core({std::to_string(host), std::to_string(host), "address", kPoolBytes}, secret_of(host),
              {*this, *this, *this}, host) {}
 
   void later(std::function<void()> event) { rig.under_way_.push_back(std::move(event)); }
@@ -143,6 +143,7 @@ Rig::Rig() : master_("m0", {1, 2}, *this, *this, 0) {
   }
   for (size_t host = 0; host < kOwners; ++host) {
     nodes_.push_back(std::make_unique<Node>(*this, host));
+    master_.on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
     owner(host).on_link_up(LinkId{1}, now_);
   }
   pass(500ms);

@@ -16,6 +16,8 @@ class Rig : private master::Host, private consensus::Groups {
   static constexpr size_t kOwners = 2;
   static constexpr uint64_t kPoolBytes = 4 * kMiB;
 
+  static protocol::RunSecret secret_of(size_t host) { return {host + 1, 7}; }
+
   Rig();
   ~Rig() override;
 

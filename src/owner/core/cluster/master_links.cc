@@ -9,7 +9,7 @@ using protocol::ShardRequest;
 void MasterLinks::on_link_up(LinkId link) {
   outbox_.open(link);
   links_.try_emplace(link);
-  outbox_.send(link, protocol::Hello{});
+  outbox_.send(link, protocol::Hello{state_.secret});
 }
 
 void MasterLinks::on_link_down(LinkId link) {
@@ -114,7 +114,7 @@ void MasterLinks::send_to_root(const protocol::ToMaster& message) {
 void MasterLinks::renew(bool all) {
   if (all && (!has_root() || !has_every_lease(state_.now))) {
     for (const auto& [link, pace] : links_) {
-      outbox_.send(link, protocol::Hello{});
+      outbox_.send(link, protocol::Hello{state_.secret});
     }
   }
   for (size_t id = 1; id < groups_.size(); ++id) {

@@ -1,0 +1,74 @@
+// Who may send each message, and in whose name. Every receiver asks here before it acts. No
+// function has a default case, so a new message does not compile until it has been given a line.
+#pragma once
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "protocol/control.h"
+
+namespace poolkv::protocol {
+
+// Who is at the other end of a link to a master, as its certificate has proved.
+enum class Party : uint8_t { kOwner, kOperator };
+
+inline Party sender_of(const ToMaster& message) {
+  const Overloaded sender{
+      [](const ShardRequest&) { return Party::kOwner; },
+      [](const Hello&) { return Party::kOwner; },
+      [](const Heartbeat&) { return Party::kOwner; },
+      [](const Register&) { return Party::kOwner; },
+      [](const Pace&) { return Party::kOwner; },
+      [](const AskStatus&) { return Party::kOperator; },
+      [](const Subscribe&) { return Party::kOperator; },
+      [](const Order&) { return Party::kOperator; },
+  };
+  return std::visit(sender, message);
+}
+
+inline Party recipient_of(const FromMaster& message) {
+  const Overloaded recipient{
+      [](const ShardReply&) { return Party::kOwner; },
+      [](const Leading&) { return Party::kOwner; },
+      [](const FleetUpdate&) { return Party::kOwner; },
+      [](const MasterStatus&) { return Party::kOperator; },
+      [](const Event&) { return Party::kOperator; },
+      [](const EventCount&) { return Party::kOperator; },
+      [](const OrderResult&) { return Party::kOperator; },
+  };
+  return std::visit(recipient, message);
+}
+
+// Whether a request's body acts for the owner in its envelope, and for no other.
+inline bool acts_for_its_owner(const ShardRequest& request) {
+  const Incarnation owner = request.owner;
+  const Overloaded actor{
+      [&](const Renew&) { return owner; },
+      [&](const Lookup&) { return owner; },
+      [&](const Put& put) { return put.value.id.writer; },
+      [&](const Delete& erase) { return erase.id.writer; },
+      [&](const Adopt& adopt) { return adopt.id.writer; },
+      [&](const Decline&) { return owner; },
+      [&](const Abort& abort) { return abort.asker; },
+      [&](const Evict& evict) { return evict.asker; },
+      [&](const Confirm&) { return owner; },
+      [&](const Forget&) { return owner; },
+      [&](const Touch&) { return owner; },
+      [&](const Hurry&) { return owner; },
+  };
+  return std::visit(actor, request.body) == owner;
+}
+
+// Like `decode_each`, for a batch from a master. False at a message that is not for this party.
+template <class Handle>
+[[nodiscard]] bool receive_as(Party self, ByteSpan batch, Handle&& handle) {
+  bool is_ours = true;
+  const bool is_sound = decode_each<FromMaster>(batch, [&](const FromMaster& message) {
+    is_ours = is_ours && recipient_of(message) == self;
+    if (is_ours) {
+      handle(message);
+    }
+  });
+  return is_sound && is_ours;
+}
+
+}  // namespace poolkv::protocol

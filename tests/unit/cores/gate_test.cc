@@ -1,0 +1,103 @@
+// Peers that have a good certificate, and say what is not theirs to say.
+#include <gtest/gtest.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv::protocol {
+namespace {
+
+class GateTest : public testing::Test {
+ protected:
+  LinkId connect(Party party, const std::string& name) {
+    last_link_ = successor(last_link_);
+    rig_.master().on_link_up(last_link_, party, name);
+    return last_link_;
+  }
+
+  LinkId connect_owner(const std::string& name, RunSecret secret) {
+    const LinkId link = connect(Party::kOwner, name);
+    EXPECT_TRUE(send(link, Hello{secret}));
+    return link;
+  }
+
+  // False if the master would close the link.
+  bool send(LinkId link, const ToMaster& message) {
+    const bool stays_open = rig_.master().on_batch(link, encode(message), rig_.now());
+    rig_.pass(200ms);
+    return stays_open;
+  }
+
+  Member member(size_t host) { return rig_.master().status(rig_.now()).owners.at(host).member; }
+
+  // Whatever was tried, both owners are as they were, and serve.
+  void expect_no_harm() {
+    EXPECT_EQ(rig_.master().status(rig_.now()).owners.size(), Rig::kOwners);
+    EXPECT_EQ(member(1).incarnation, victim_);
+    EXPECT_EQ(member(1).state, OwnerState::kLive);
+    EXPECT_TRUE(rig_.put_and_get());
+  }
+
+  Rig rig_;
+  LinkId last_link_{100};
+  const Incarnation attacker_ = member(0).incarnation;
+  const Incarnation victim_ = member(1).incarnation;
+  const Heartbeat drain_victim_{.report = {.load = {victim_}, .leaving = true}};
+};
+
+TEST_F(GateTest, AnOperatorCanSayNothingThatAnOwnerSays) {
+  const RunSecret secret{9, 9};
+  for (const ToMaster& message :
+       std::vector<ToMaster>{Hello{secret}, Heartbeat{}, drain_victim_, Pace{1s},
+                             Register{{.name = "operator", .nonce = nonce_of("operator", secret)}},
+                             ShardRequest{GroupId{1}, victim_, Epoch{99}, Renew{Term{2}}}}) {
+    EXPECT_FALSE(send(connect(Party::kOperator, "operator"), message)) << message.index();
+  }
+  expect_no_harm();
+}
+
+TEST_F(GateTest, AnOwnerCanSayNothingThatAnOperatorSays) {
+  const Order removal{Action::kRemoveOwner, "1"};
+  for (const ToMaster& message : std::vector<ToMaster>{AskStatus{}, Subscribe{}, removal}) {
+    EXPECT_FALSE(send(connect_owner("0", Rig::secret_of(0)), message)) << message.index();
+  }
+  expect_no_harm();
+  EXPECT_TRUE(send(connect(Party::kOperator, "operator"), removal));
+  EXPECT_EQ(member(1).state, OwnerState::kRemoved);
+}
+
+TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
+  const auto request = [](Incarnation owner, auto body) {
+    return ShardRequest{GroupId{1}, owner, Epoch{99}, body};
+  };
+  const WriteId theirs{victim_, 1000};
+  const std::vector<ToMaster> forgeries{
+      drain_victim_,
+      Register{member(1).identity, victim_},
+      request(victim_, Renew{Term{2}}),
+      request(victim_, Confirm{1}),
+      request(attacker_, Put{.value = {.id = theirs}}),
+      request(attacker_, Delete{theirs}),
+      request(attacker_, Adopt{theirs}),
+      request(attacker_, Abort{.asker = victim_}),
+      request(attacker_, Evict{.asker = victim_}),
+      Hello{Rig::secret_of(1)},
+  };
+  for (size_t at = 0; at < forgeries.size(); ++at) {
+    EXPECT_FALSE(send(connect_owner("0", Rig::secret_of(0)), forgeries[at])) << at;
+    EXPECT_FALSE(send(connect_owner("1", Rig::secret_of(0)), forgeries[at])) << at;
+  }
+  EXPECT_FALSE(send(connect(Party::kOwner, "1"), drain_victim_));
+  expect_no_harm();
+}
+
+TEST_F(GateTest, AFencedOwnerIsStillAnswered) {
+  ASSERT_TRUE(send(connect(Party::kOperator, "operator"), Order{Action::kRemoveOwner, "1"}));
+  EXPECT_TRUE(send(connect_owner("1", Rig::secret_of(1)), drain_victim_));
+}
+
+TEST_F(GateTest, AnOwnerTakesNothingThatIsMeantForAnOperator) {
+  EXPECT_FALSE(rig_.owner(0).on_master_batch(LinkId{1}, encode(FromMaster{Event{}}), rig_.now()));
+}
+
+}  // namespace
+}  // namespace poolkv::protocol
