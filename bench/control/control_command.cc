@@ -4,8 +4,8 @@
 #include "bench/common/command.h"
 #include "bench/common/cpu.h"
 #include "bench/common/process.h"
-#include "bench/common/scratch_cluster.h"
 #include "bench/control/control_report.h"
+#include "bench/control/masters.h"
 #include "bench/control/pod.h"
 #include "bench/replay/stores/node_faults.h"
 
@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kLongestPhase = 900s;
 constexpr Duration kWarming = 3s;
+constexpr int kMemorySamples = 10;
 constexpr uint32_t kFewestOwnersInPod = 8;
 constexpr double kCachedShareOfPool = 0.08;
 
@@ -23,17 +24,19 @@ class ControlCommand final : public Command {
     flags.add("--owners", &owners_, "Synthetic owners");
     flags.add("--load", &loads_,
               "Times 2,000 lookups and 500 puts a second on each; several are run in turn");
-    flags.add("--slice", &slice_,
-              "The masters are this share of a larger fleet's, and get that of each request");
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
-    flags.add("--masters", &masters_, "Masters to start, each shard on three of them");
+    flags.add("--masters", &master_count_, "Masters to start");
+    flags.add("--shard-replicas", &shard_replicas_, "Masters in each shard, if there are so many");
+    flags.add("--master-flag", &master_flags_, "A word for their command lines");
     flags.add("--shards", &shards_, "Shards of those masters");
     flags.add("--no-tls", &no_tls_, "Start those masters without credentials");
     flags.add("--programs", &programs_, "The folder with the daemons, if not this program's");
     flags.add_choice("--fault", &fault_, {"none", "kill", "pause", "isolate"},
                      "What then happens to the master that leads most");
+    flags.add("--lose-masters", &lost_masters_,
+              "Or the busiest so many go for good, and are replaced after --fault-duration");
     flags.add("--fault-duration", &fault_seconds_, "Seconds to go on for after the calm");
     flags.add("--restart-owners", &restarting_, "Owners that restart at that moment");
     flags.add("--lose-owners", &lost_, "Owners that go for good at that moment");
@@ -71,6 +74,11 @@ class ControlCommand final : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--owners must be at least 8, and twice those that restart or are lost"};
     }
+    if (!addresses_.empty() && (fault_ != "none" || lost_masters_ > 0)) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "--fault needs masters of its own; with --connect, give --fault-duration and "
+                   "strike from outside"};
+    }
     allow_many_descriptors();
     if (addresses_.empty()) {
       if (Result<> started = start_masters(); !started) {
@@ -91,7 +99,6 @@ class ControlCommand final : public Command {
           .owners = share(owners_),
           .keys = share(keys_),
           .loads = loads_,
-          .slice = slice_,
           .restarting = share(restarting_),
           .lost = share(lost_),
           .burst = share(burst_)});
@@ -101,23 +108,24 @@ class ControlCommand final : public Command {
 
   Result<> start_masters() {
     // Two real owners come with a cluster. Their pools are too small to be chosen for anything.
-    auto launched = ScratchCluster::launch(
-        {.masters = masters_,
-         .owners = 2,
-         .pools = {16 * kMiB},
-         .settings = {.shard_replicas = 3, .shards = static_cast<uint16_t>(shards_)},
-         .tls = !no_tls_,
-         .programs = programs_});
-    if (!launched) {
-      return launched.error();
+    auto started =
+        Masters::start({.masters = master_count_,
+                        .owners = 2,
+                        .pools = {16 * kMiB},
+                        .settings = {.shard_replicas = static_cast<uint8_t>(shard_replicas_),
+                                     .shards = static_cast<uint16_t>(shards_)},
+                        .tls = !no_tls_,
+                        .master_flags = master_flags_,
+                        .programs = programs_});
+    if (!started) {
+      return started.error();
     }
-    scratch_ = std::move(*launched);
-    cluster_ = scratch_->nodes();
-    for (const local::Node& master : cluster_.masters) {
+    const local::Cluster& cluster = masters_.emplace(std::move(*started)).cluster();
+    for (const local::Node& master : cluster.masters) {
       addresses_.push_back(master.address);
     }
-    credentials_ = no_tls_ ? "" : cluster_.dir + "/credentials/owner";
-    auto echo = EchoServer::start("127.0.0.1:0", cluster_.dir);
+    credentials_ = no_tls_ ? "" : cluster.dir + "/credentials/owner";
+    auto echo = EchoServer::start("127.0.0.1:0", cluster.dir);
     if (!echo) {
       return echo.error();
     }
@@ -143,7 +151,7 @@ class ControlCommand final : public Command {
       done = measure_calm(costs_.emplace_back());
     }
     if (done && has_fault()) {
-      done = measure_fault();
+      done = measure_fault(report);
     }
     if (done) {
       done = complete(Phase::kSettling, "settle_seconds", report);
@@ -167,34 +175,55 @@ class ControlCommand final : public Command {
   Result<> measure_calm(Report& report) {
     cue_ = {Phase::kWarming, static_cast<uint8_t>(costs_.size() - 1)};
     std::this_thread::sleep_for(kWarming);
-    std::vector<pid_t> pids;
-    for (const local::Node& master : cluster_.masters) {
-      pids.push_back(master.pid);
-    }
-    CpuMeter masters(pids);
+    const auto before = masters_ ? masters_->seconds_by_thread() : std::map<std::string, double>();
     CpuMeter driver({getpid()});
-    const Time end = Clock::now() + std::chrono::seconds(calm_seconds_);
+    const Time start = Clock::now();
+    const Duration span = std::chrono::seconds(calm_seconds_);
     enter(Phase::kCalm);
     Yardsticks& yardsticks = yardsticks_.emplace_back();
-    Result<> measured = echoes_.empty() ? Result<>() : measure_yardsticks(echoes_, end, yardsticks);
-    sleep_until(end);
+    for (int sample = 1; sample <= kMemorySamples; ++sample) {
+      const Time end = start + span * sample / kMemorySamples;
+      if (Result<> measured = measure_yardsticks(echoes_, end, yardsticks); !measured) {
+        return measured;
+      }
+      if (masters_) {
+        memory_.push_back(masters_->footprint().memory_bytes);
+      }
+    }
     enter(Phase::kWarming);
     report.set("cores.owners", driver.read().process_seconds / calm_seconds_);
-    if (scratch_) {
-      const Footprint footprint = footprint_of(cluster_);
-      report.set("cores.masters", masters.read().process_seconds / calm_seconds_);
-      report.set("masters.memory_bytes", footprint.memory_bytes);
-      report.set("masters.memory_bytes_per_replica",
-                 ratio(footprint.memory_bytes, keys_ * std::min(masters_, 3U)));
-      report.set("masters.disk_bytes", footprint.disk_bytes);
+    if (masters_) {
+      report_masters(before, report);
     }
-    return measured;
+    return {};
   }
 
-  Result<> measure_fault() {
-    NodeFaults faults(cluster_, local::Lifetime::kWithCaller);
-    fault_began_ = Clock::now();
-    enter(Phase::kFault);
+  void report_masters(std::map<std::string, double> seconds_before, Report& report) {
+    double cores = 0;
+    for (const auto& [thread, seconds] : masters_->seconds_by_thread()) {
+      const double used = (seconds - seconds_before[thread]) / calm_seconds_;
+      report.set("cores.masters_by_thread." + thread, used);
+      cores += used;
+    }
+    report.set("cores.masters", cores);
+    const std::vector<uint64_t> memory = std::exchange(memory_, {});
+    report.set("masters.memory_bytes", memory.back());
+    report.set("masters.memory_bytes_at_first", memory.front());
+    report.set("masters.memory_bytes_halfway", memory[kMemorySamples / 2 - 1]);
+    report.set("masters.memory_bytes_at_most", std::ranges::max(memory));
+    report.set("masters.memory_bytes_per_replica",
+               ratio(memory.back(), keys_ * std::min(master_count_, shard_replicas_)));
+    report.set("masters.disk_bytes", masters_->footprint().disk_bytes);
+  }
+
+  Result<> measure_fault(Report& report) {
+    const Duration span = std::chrono::seconds(fault_seconds_ > 0 ? fault_seconds_ : 10);
+    if (lost_masters_ > 0) {
+      return lose_masters(span, report);
+    }
+    local::Cluster none;
+    NodeFaults faults(masters_ ? masters_->cluster() : none, local::Lifetime::kWithCaller);
+    begin_fault();
     if (fault_ != "none") {
       const auto what = std::ranges::find(kMishapNames, fault_) - std::begin(kMishapNames);
       const auto hit = faults.inflict({.what = Mishap(what), .role = Role::kMasterLeader});
@@ -202,13 +231,31 @@ class ControlCommand final : public Command {
         return hit.error();
       }
     }
-    sleep_until(fault_began_ + std::chrono::seconds(fault_seconds_ > 0 ? fault_seconds_ : 10));
+    sleep_until(fault_began_ + span);
     faults.end();
     return {};
   }
 
+  Result<> lose_masters(Duration span, Report& report) {
+    const auto lost = masters_->kill_busiest(lost_masters_);
+    if (!lost) {
+      return lost.error();
+    }
+    begin_fault();
+    sleep_until(fault_began_ + span);
+    Result<> replaced = masters_->replace(*lost);
+    report.set("replaced_in_seconds", in_seconds(Clock::now() - (fault_began_ + span)));
+    std::this_thread::sleep_for(span);  // The new masters come to lead.
+    return replaced;
+  }
+
+  void begin_fault() {
+    fault_began_ = Clock::now();
+    enter(Phase::kFault);
+  }
+
   bool has_fault() const {
-    return fault_ != "none" || fault_seconds_ + restarting_ + lost_ + burst_ > 0;
+    return fault_ != "none" || fault_seconds_ + restarting_ + lost_ + lost_masters_ + burst_ > 0;
   }
 
   void conclude(Report& report) {
@@ -226,8 +273,7 @@ class ControlCommand final : public Command {
     }
     report.set("keys.saved", tally->saved_keys);
     report.set("keys.doubtful", tally->doubtful_keys);
-    const Result<admin::Access> access = cluster_.access();
-    if (scratch_ && access) {
+    if (const auto access = masters_ ? masters_->cluster().access() : Error{}) {
       if (const auto status = admin::fetch_status(*access, 10s); status && status->is_complete()) {
         const uint64_t known = tally->saved_keys + tally->doubtful_keys;
         report.set("keys.on_masters", status->values);
@@ -240,15 +286,17 @@ class ControlCommand final : public Command {
 
   uint32_t owners_ = 60;
   std::vector<double> loads_{1};
-  double slice_ = 1;
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() / 3);
-  uint32_t masters_ = 3;
+  uint32_t master_count_ = 3;
+  uint32_t shard_replicas_ = protocol::Settings{}.shard_replicas;
+  std::vector<std::string> master_flags_;
   uint32_t shards_ = protocol::Settings{}.shards;
   bool no_tls_ = false;
   std::string programs_;
   std::string fault_ = "none";
+  uint32_t lost_masters_ = 0;
   uint32_t fault_seconds_ = 0;
   uint32_t restarting_ = 0;
   uint32_t lost_ = 0;
@@ -259,13 +307,13 @@ class ControlCommand final : public Command {
   std::string name_ = "s";
   uint64_t start_at_ = 0;
 
-  std::unique_ptr<ScratchCluster> scratch_;
-  local::Cluster cluster_;
+  std::optional<Masters> masters_;  // Unless they run elsewhere.
   std::unique_ptr<EchoServer> echo_server_;
   std::atomic<Cue> cue_;
   std::deque<Pod> pods_;
   std::deque<Yardsticks> yardsticks_;  // For each load, as is the next.
   std::deque<Report> costs_;
+  std::vector<uint64_t> memory_;  // Of the masters, through one load.
   Time fault_began_;
 };
 

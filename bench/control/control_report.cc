@@ -1,10 +1,5 @@
 #include "bench/control/control_report.h"
 
-#include <unistd.h>
-
-#include <filesystem>
-#include <fstream>
-
 namespace poolkv::bench::control {
 namespace {
 
@@ -22,8 +17,9 @@ void Step::merge(const Step& other) {
   }
   renewals.merge(other.renewals);
   lateness.merge(other.lateness);
-  for (const auto count : {&Step::refused_lookups, &Step::refused_writes, &Step::leases_lost,
-                           &Step::epochs_lost, &Step::elections, &Step::frames_sent}) {
+  for (const auto count :
+       {&Step::keys_looked_up, &Step::refused_lookups, &Step::refused_writes, &Step::leases_lost,
+        &Step::epochs_lost, &Step::elections, &Step::frames_sent}) {
     this->*count += other.*count;
   }
 }
@@ -46,26 +42,10 @@ void Tally::merge(const Tally& other) {
   burst_ended = std::max(burst_ended, other.burst_ended);
 }
 
-Footprint footprint_of(const local::Cluster& cluster) {
-  Footprint footprint;
-  for (const local::Node& master : cluster.masters) {
-    uint64_t mapped_pages = 0;
-    uint64_t resident_pages = 0;
-    std::ifstream("/proc/" + std::to_string(master.pid) + "/statm") >> mapped_pages >>
-        resident_pages;
-    footprint.memory_bytes += resident_pages * getpagesize();
-    std::error_code gone;
-    for (const auto& file : std::filesystem::directory_iterator(master.data_dir, gone)) {
-      const uint64_t size = file.file_size(gone);
-      footprint.disk_bytes += gone ? 0 : size;
-    }
-  }
-  return footprint;
-}
-
 void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds, Report& report) {
   const Waits& waits = step.waits;
-  report.set("per_second.lookups", ratio(waits[kLookup].count(), seconds));
+  report.set("per_second.lookups", ratio(step.keys_looked_up, seconds));
+  report.set("per_second.chains", ratio(waits[kLookup].count(), seconds));
   report.set("per_second.puts", ratio(waits[kPut].count(), seconds));
   report.set("per_second.evictions", ratio(waits[kEviction].count(), seconds));
   report.set("per_second.refused_lookups", ratio(step.refused_lookups, seconds));

@@ -101,6 +101,10 @@ void EchoServer::serve(const std::stop_token& stop) const {
 }
 
 Result<> measure_yardsticks(const std::vector<std::string>& echoes, Time end, Yardsticks& into) {
+  if (echoes.empty()) {
+    std::this_thread::sleep_for(end - Clock::now());
+    return {};
+  }
   std::vector<net::Address> addresses;
   for (const std::string& echo : echoes) {
     const Result<net::Address> address = net::resolve_address(echo);

@@ -34,6 +34,12 @@ KeyLedger::Entry KeyLedger::entry(uint64_t key) const {
   return entry;
 }
 
+void KeyLedger::prefetch(uint64_t key) const {
+  if (key >= first_ && key < end()) {
+    __builtin_prefetch(&entries_[key - first_]);
+  }
+}
+
 uint64_t KeyLedger::add() {
   entries_.push_back({.state = State::kChanging});
   ++counts_[static_cast<size_t>(State::kChanging)];

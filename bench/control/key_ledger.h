@@ -35,6 +35,7 @@ class KeyLedger {
   uint64_t end() const { return first_ + entries_.size(); }
   uint64_t count(State state) const { return counts_[static_cast<size_t>(state)]; }
   Entry entry(uint64_t key) const;
+  void prefetch(uint64_t key) const;
 
   uint64_t add();  // As kChanging.
   void set(uint64_t key, const Entry& entry);

@@ -139,7 +139,7 @@ bool Pod::sweep() {
   for (const auto& [incarnation, owner] : registered_) {
     for (size_t count = owner->unanswered() == 0 ? kBatchPerOwner : 0;
          count > 0 && next_to_sweep_ < ledger.end(); --count) {
-      owner->look_up(next_to_sweep_++, Clock::now());
+      owner->look_up(std::array{next_to_sweep_++}, Clock::now());
     }
   }
   return next_to_sweep_ == ledger.end() && unanswered() == 0;
@@ -160,27 +160,19 @@ void Pod::make_due_requests(Time now) {
 void Pod::make_request(Time due) {
   KeyLedger& ledger = commons_.ledger;
   SyntheticOwner& owner = *draw_owner();
-  for (uint64_t count = in_slice(1 + random_.below(2 * kMeanLookups - 1)); count > 0; --count) {
-    owner.look_up(ledger.draw(random_), due);
-  }
-  for (uint64_t count = in_slice(random_.below(2 * kMeanPuts + 1)); count > 0; --count) {
+  commons_.step->lateness.record(Clock::now() - due);
+  chain_.resize(1 + random_.below(2 * kMeanLookups - 1));
+  std::ranges::generate(chain_, [&] { return ledger.draw(random_); });
+  owner.look_up(chain_, due);
+  for (uint64_t count = random_.below(2 * kMeanPuts + 1); count > 0; --count) {
     put(owner, ledger.add(), due);
   }
   if (const uint64_t key = ledger.draw(random_);
-      random_.fraction() < kChangesPerRequest * options_.slice &&
-      ledger.entry(key).state == State::kSaved) {
+      random_.fraction() < kChangesPerRequest && ledger.entry(key).state == State::kSaved) {
     random_.below(2) == 0 ? put(owner, key, due) : owner.erase(key, due);
   }
   // So that a pod that is behind does not batch more than a real host could.
   owner.flush();
-}
-
-uint64_t Pod::in_slice(uint64_t keys) {
-  uint64_t kept = 0;
-  for (; keys > 0; --keys) {
-    kept += random_.fraction() < options_.slice ? 1 : 0;
-  }
-  return kept;
 }
 
 void Pod::put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst) {
@@ -207,9 +199,6 @@ void Pod::evict_surplus(Time now) {
 
 // One owner at a time, so that their renewals are spread out as in a real fleet.
 void Pod::tick_owners(Time now) {
-  if (next_tick_ <= now) {
-    commons_.step->lateness.record(now - next_tick_);
-  }
   next_tick_ = std::max(next_tick_, now - kTickInterval);
   for (; next_tick_ <= now; next_tick_ += kTickInterval / static_cast<int>(owners_.size())) {
     SyntheticOwner* owner = owners_[next_to_tick_++ % owners_.size()].get();

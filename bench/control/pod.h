@@ -16,7 +16,6 @@ class Pod {
     size_t owners = 0;
     uint64_t keys = 0;
     std::vector<double> loads;  // Times the user's rate for each host.
-    double slice = 1;           // The share of each request's keys that falls to these masters.
     // When the fault phase begins:
     size_t restarting = 0;
     size_t lost = 0;
@@ -42,7 +41,6 @@ class Pod {
   bool sweep();
   void make_due_requests(Time now);
   void make_request(Time due);
-  uint64_t in_slice(uint64_t keys);
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
   void tick_owners(Time now);
@@ -55,6 +53,7 @@ class Pod {
   std::vector<std::unique_ptr<SyntheticOwner>> owners_;
   absl::flat_hash_map<Incarnation, SyntheticOwner*> registered_;
 
+  std::vector<uint64_t> chain_;
   Cue cue_;
   std::atomic<int> finished_ = 0;
   Time next_request_;

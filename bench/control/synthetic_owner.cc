@@ -46,14 +46,21 @@ bool SyntheticOwner::is_ready() const {
   return masters_.has_every_lease(Clock::now());
 }
 
-void SyntheticOwner::look_up(uint64_t key, Time due) {
+void SyntheticOwner::look_up(std::span<const uint64_t> keys, Time due) {
   wake();
-  const Digest digest = ledger_.digest(key);
-  if (lookups_.size() >= kMostLookups) {
-    count_refusal(&Step::refused_lookups);
-  } else if (const auto [entry, is_new] = lookups_.try_emplace(digest, Asked{key, due}); is_new) {
-    entry->second.then = ledger_.entry(key);
-    send_lookup(digest, entry->second);
+  const auto chain = std::make_shared<Chain>();
+  for (const uint64_t key : keys) {
+    ledger_.prefetch(key);
+  }
+  for (const uint64_t key : keys) {
+    const Digest digest = ledger_.digest(key);
+    if (lookups_.size() >= kMostLookups) {
+      count_refusal(&Step::refused_lookups);
+    } else if (const auto [entry, is_new] = lookups_.try_emplace(digest); is_new) {
+      entry->second = {key, due, ledger_.entry(key), false, chain};
+      ++chain->unanswered;
+      send_lookup(digest, entry->second);
+    }
   }
 }
 
@@ -80,7 +87,7 @@ void SyntheticOwner::put(uint64_t key, Incarnation other_holder, Time due, bool 
           ++(outcome == WriteOutcome::kApplied ? tally.burst_committed : tally.burst_aborted);
           tally.burst_ended = state_.now;
         } else {
-          record(is_new ? kPut : kChange, digest, due);
+          record(is_new ? kPut : kChange, is_affected(digest), due);
         }
       });
 }
@@ -94,7 +101,7 @@ void SyntheticOwner::erase(uint64_t key, Time due) {
   writes_.submit(digest, id, protocol::Delete{id, digest}, [=, this](WriteOutcome outcome) {
     writing_.erase(key);
     ledger_.set(key, outcome == WriteOutcome::kApplied ? State::kAbsent : State::kSaved);
-    record(kChange, digest, due);
+    record(kChange, is_affected(digest), due);
   });
 }
 
@@ -225,13 +232,16 @@ void SyntheticOwner::count_refusal(uint64_t Step::*kind) {
   commons_.tally.fault_refusals += commons_.phase == Phase::kFault ? 1 : 0;
 }
 
-void SyntheticOwner::record(Kind kind, const Digest& digest, Time due) {
+bool SyntheticOwner::is_affected(const Digest& digest) const {
+  return commons_.phase == Phase::kFault && affected_.contains(state_.shard_of(digest));
+}
+
+void SyntheticOwner::record(Kind kind, bool is_affected, Time due) {
   Tally& tally = commons_.tally;
   const Duration wait = Clock::now() - due;
   commons_.step->waits[kind].record(wait);
   if (commons_.phase == Phase::kFault) {
-    (affected_.contains(state_.shard_of(digest)) ? tally.affected : tally.others)[kind].record(
-        wait);
+    (is_affected ? tally.affected : tally.others)[kind].record(wait);
   }
 }
 

@@ -41,7 +41,7 @@ class SyntheticOwner : private net::LinkEvents {
   size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
   size_t writes_in_flight() const { return writes_.in_flight(); }
 
-  void look_up(uint64_t key, Time due);
+  void look_up(std::span<const uint64_t> keys, Time due);
   // `key` is new, or saved and to be overwritten.
   void put(uint64_t key, Incarnation other_holder, Time due, bool is_burst);
   void erase(uint64_t key, Time due);
@@ -53,11 +53,17 @@ class SyntheticOwner : private net::LinkEvents {
   Time next_flush() const { return masters_.next_flush(); }
 
  private:
+  struct Chain {
+    size_t unanswered = 0;
+    bool is_affected = false;
+  };
+
   struct Asked {
     uint64_t key = 0;
     Time due;
     KeyLedger::Entry then;
     bool is_sent = false;
+    std::shared_ptr<Chain> chain;  // Of a lookup.
   };
 
   void on_link_up(LinkId link, const net::Peer& peer) override;
@@ -78,7 +84,8 @@ class SyntheticOwner : private net::LinkEvents {
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
   void count_refusal(uint64_t Step::*kind);
-  void record(Kind kind, const Digest& digest, Time due);
+  bool is_affected(const Digest& digest) const;
+  void record(Kind kind, bool is_affected, Time due);
 
   Commons& commons_;
   KeyLedger& ledger_;

@@ -8,7 +8,14 @@ using protocol::WriteOutcome;
 using State = KeyLedger::State;
 
 void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
-  fleet_version_ = std::max(fleet_version_, update.version);
+  if (update.version > fleet_version_) {
+    fleet_version_ = update.version;
+    std::vector<std::string> addresses;
+    for (const protocol::MasterInfo& master : update.masters) {
+      addresses.push_back(master.address);
+    }
+    links_.dial(addresses);
+  }
   if (state_.self != Incarnation{}) {
     return;
   }
@@ -67,8 +74,12 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
     ++tally.wrong_answers;
     return;
   }
-  const auto& [key, due, then, is_sent] = entry.mapped();
-  record(kLookup, digest, due);
+  const auto& [key, due, then, is_sent, chain] = entry.mapped();
+  ++commons_.step->keys_looked_up;
+  chain->is_affected |= is_affected(digest);
+  if (--chain->unanswered == 0) {
+    record(kLookup, chain->is_affected, due);
+  }
   const WriteId value = found != nullptr ? found->record.value.id : WriteId{};
   bool is_right = !found || found->record.value.checksum == KeyLedger::checksum(digest, value);
   const KeyLedger::Entry now = ledger_.entry(key);
@@ -91,14 +102,14 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
 void SyntheticOwner::on_busy(const Digest& digest) {
   count_refusal(&Step::refused_lookups);
   if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
-    look_up(entry.mapped().key, entry.mapped().due);
+    look_up(std::array{entry.mapped().key}, entry.mapped().due);
   }
 }
 
 void SyntheticOwner::on_evicted(WriteId value) {
   if (const auto entry = evictions_.extract(value)) {
     ledger_.set(entry.mapped().key, State::kAbsent);
-    record(kEviction, ledger_.digest(entry.mapped().key), entry.mapped().due);
+    record(kEviction, is_affected(ledger_.digest(entry.mapped().key)), entry.mapped().due);
   }
 }
 

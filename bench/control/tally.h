@@ -30,16 +30,18 @@ enum Kind : uint8_t { kLookup, kPut, kEviction, kChange, kKinds };
 inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "eviction",
                                                             "overwrite_or_delete"};
 
-// Waits, each counted from when its request was due.
+// Waits, each counted from when its request was due. A lookup's is that of a whole chain of keys,
+// up to its last answer.
 using Waits = std::array<Histogram, kKinds>;
 
 // While calm, at one load.
 struct Step {
   Waits waits;
+  uint64_t keys_looked_up = 0;
   uint64_t refused_lookups = 0;  // By an owner or a master that was overloaded.
   uint64_t refused_writes = 0;
   Histogram renewals;
-  Histogram lateness;        // Of the pod's own clockwork, which a stalled machine holds up too.
+  Histogram lateness;        // Of the pod itself in making a request, which counts in its wait.
   uint64_t leases_lost = 0;  // If only for a moment.
   uint64_t epochs_lost = 0;  // Those of them that the leader had given up as well.
   uint64_t elections = 0;    // Once for each owner that heard of one.
@@ -50,7 +52,7 @@ struct Step {
 
 struct Tally {
   std::vector<Step> steps;
-  Waits affected;  // After the fault, on shards whose leader changed.
+  Waits affected;  // After the fault, of what went to a shard whose leader changed.
   Waits others;    // After the fault, on the rest.
 
   uint64_t wrong_answers = 0;

@@ -1,0 +1,137 @@
+#include "bench/control/masters.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "admin/order.h"
+#include "admin/status.h"
+
+namespace poolkv::bench::control {
+namespace {
+
+namespace fs = std::filesystem;
+using protocol::Action;
+
+constexpr Duration kOrderPatience = 20s;
+constexpr Duration kMovePatience = 600s;
+
+bool has_moved(const admin::Access& access) {
+  const auto status = admin::fetch_status(access);
+  return status && status->is_complete() &&
+         std::ranges::all_of(status->masters, [](const admin::MasterSummary& master) {
+           return master.info.leaving ? master.votes == 0 : master.votes > 0;
+         });
+}
+
+Result<> order_each(const admin::Access& access, Action action,
+                    const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    if (auto given = admin::give_order(access, {action, name}, kOrderPatience); !given) {
+      return given;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Masters> Masters::start(local::LaunchOptions options) {
+  auto launched = ScratchCluster::launch(options);
+  if (!launched) {
+    return launched.error();
+  }
+  Masters masters;
+  masters.scratch_ = std::move(*launched);
+  masters.cluster_ = masters.scratch_->nodes();
+  masters.options_ = std::move(options);
+  masters.options_.dir = masters.cluster_.dir;
+  return masters;
+}
+
+Masters::Footprint Masters::footprint() const {
+  Footprint footprint;
+  for (const local::Node& master : cluster_.masters) {
+    uint64_t mapped_pages = 0;
+    uint64_t resident_pages = 0;
+    std::ifstream("/proc/" + std::to_string(master.pid) + "/statm") >> mapped_pages >>
+        resident_pages;
+    footprint.memory_bytes += resident_pages * getpagesize();
+    std::error_code gone;
+    for (const auto& file : fs::recursive_directory_iterator(master.data_dir, gone)) {
+      const uint64_t size = file.file_size(gone);
+      footprint.disk_bytes += gone ? 0 : size;
+    }
+  }
+  return footprint;
+}
+
+std::map<std::string, double> Masters::seconds_by_thread() const {
+  std::map<std::string, double> seconds;
+  for (const local::Node& master : cluster_.masters) {
+    std::error_code gone;
+    for (const auto& thread :
+         fs::directory_iterator("/proc/" + std::to_string(master.pid) + "/task", gone)) {
+      std::string name;
+      int64_t nanoseconds = 0;
+      std::ifstream(thread.path() / "comm") >> name;
+      std::ifstream(thread.path() / "schedstat") >> nanoseconds;
+      seconds[name] += in_seconds(Duration(nanoseconds));
+    }
+  }
+  return seconds;
+}
+
+Result<std::vector<std::string>> Masters::kill_busiest(size_t count) {
+  const Result<admin::Access> access = cluster_.access();
+  auto status = access ? admin::fetch_status(*access) : access.error();
+  if (!status) {
+    return status.error();
+  }
+  if (2 * count >= status->masters.size()) {
+    return Error{ErrorCode::kInvalidArgument, "only a minority of the masters may be lost"};
+  }
+  std::ranges::sort(status->masters, std::greater(), &admin::MasterSummary::leads);
+  std::vector<std::string> names;
+  for (const admin::MasterSummary& master : std::span(status->masters).first(count)) {
+    names.push_back(master.info.name);
+    kill(std::ranges::find(cluster_.masters, names.back(), &local::Node::name)->pid, SIGKILL);
+  }
+  return names;
+}
+
+Result<> Masters::replace(const std::vector<std::string>& lost) {
+  local::PortPicker ports;
+  Result<> done;
+  for (size_t count = 0; done && count < lost.size(); ++count) {
+    done = add_one(ports);
+  }
+  const Result<admin::Access> access = done ? cluster_.access() : done.error();
+  done = access ? order_each(*access, Action::kRemoveMaster, lost) : access.error();
+  for (const Time deadline = Clock::now() + kMovePatience; done && !has_moved(*access);) {
+    if (Clock::now() > deadline) {
+      return Error{ErrorCode::kSystem, "the lost masters' shards did not move to the new ones"};
+    }
+    std::this_thread::sleep_for(250ms);
+  }
+  return done ? order_each(*access, Action::kForgetMaster, lost) : done;
+}
+
+Result<> Masters::add_one(local::PortPicker& ports) {
+  ++options_.masters;
+  local::Node& added =
+      cluster_.masters.emplace_back(local::plan_cluster(options_, ports).masters.back());
+  // The plan has moved the other masters too. It needs none of them, since they call it.
+  *(std::ranges::find(added.argv, "--masters") + 1) = added.name + "=" + added.address;
+  const Result<admin::Access> access = cluster_.access();
+  const Result<> started =
+      access ? local::start_node(added, local::Lifetime::kWithCaller) : access.error();
+  return started ? admin::give_order(*access, {Action::kAddMaster, added.name, added.address},
+                                     kOrderPatience)
+                 : started;
+}
+
+}  // namespace poolkv::bench::control

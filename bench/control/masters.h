@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "bench/common/scratch_cluster.h"
+
+namespace poolkv::bench::control {
+
+// The masters that the benchmark starts on its own machine.
+class Masters {
+ public:
+  struct Footprint {
+    uint64_t memory_bytes = 0;
+    uint64_t disk_bytes = 0;
+  };
+
+  static Result<Masters> start(local::LaunchOptions options);
+
+  local::Cluster& cluster() { return cluster_; }
+  Footprint footprint() const;
+  // The CPU time that they have used so far, by the name of the thread.
+  std::map<std::string, double> seconds_by_thread() const;
+
+  // Kills those that lead most, at the same moment, and returns their names.
+  Result<std::vector<std::string>> kill_busiest(size_t count);
+  // As an operator would: starts a master on an empty disk for each that is lost, adds it, and
+  // removes the lost one. Returns once every shard has moved.
+  Result<> replace(const std::vector<std::string>& lost);
+
+ private:
+  Result<> add_one(local::PortPicker& ports);
+
+  local::LaunchOptions options_;
+  std::unique_ptr<ScratchCluster> scratch_;
+  local::Cluster cluster_;
+};
+
+}  // namespace poolkv::bench::control
