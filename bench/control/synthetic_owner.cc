@@ -115,6 +115,9 @@ void SyntheticOwner::evict(uint64_t key, Time due) {
 void SyntheticOwner::tick() {
   wake();
   const bool is_renewal_due = renewals_.due(state_.now);
+  if (masters_.allegiance().choose(state_.now) || is_renewal_due) {
+    masters_.check_in();
+  }
   if (is_renewal_due) {
     masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.load = {state_.self}}});
   }
@@ -143,6 +146,9 @@ bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
         const Epoch before = masters_.epoch(leading.group);
         masters_.on_leading(link, leading);
         commons_.step->elections += masters_.epoch(leading.group) != before ? 1 : 0;
+      },
+      [&](const protocol::Affiliation& affiliation) {
+        masters_.allegiance().on_affiliation(link, affiliation, state_.now);
       },
       [&](const protocol::FleetUpdate& update) { on_update(update); },
       [&](const auto& /*meant for the tool*/) {},

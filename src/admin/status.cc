@@ -54,6 +54,44 @@ void sum_copies(const std::vector<MasterStatus>& answers,
   }
 }
 
+// Keeps the fleet that an owner would join: the one with most masters, or else with a root.
+std::set<std::string> drop_foreign(std::vector<MasterStatus>& answers) {
+  const auto weight = [&](const MasterStatus& answer) {
+    return std::tuple(answer.fleet != protocol::FleetId{},
+                      std::ranges::count(answers, answer.fleet, &MasterStatus::fleet),
+                      answer.leads_root);
+  };
+  const protocol::FleetId fleet = std::ranges::max_element(answers, {}, weight)->fleet;
+  std::set<std::string> foreign;
+  std::erase_if(answers, [&](const MasterStatus& answer) {
+    const bool is_foreign = answer.fleet != fleet && answer.fleet != protocol::FleetId{};
+    if (is_foreign) {
+      foreign.insert(answer.name);
+    }
+    return is_foreign;
+  });
+  return foreign;
+}
+
+void gather_strays(const std::vector<MasterStatus>& answers, FleetStatus& status) {
+  for (const MasterStatus& answer : answers) {
+    for (const protocol::StrayOwner& owner : answer.strays) {
+      (owner.is_foreign ? status.foreign_owners : status.joining_owners).insert(owner.name);
+    }
+  }
+}
+
+void name_some(std::string_view what, const auto& all, std::vector<std::string>& found) {
+  std::vector<std::string> names(all.begin(), all.end());
+  if (constexpr size_t kMostNamed = 12; names.size() > kMostNamed + 1) {
+    names[kMostNamed] = fmt::format("and {} more", names.size() - kMostNamed);
+    names.resize(kMostNamed + 1);
+  }
+  if (!names.empty()) {
+    found.push_back(fmt::format("{}: {}", what, fmt::join(names, ", ")));
+  }
+}
+
 }  // namespace
 
 std::string_view name_of(MasterState state) {
@@ -62,6 +100,8 @@ std::string_view name_of(MasterState state) {
       return "live";
     case MasterState::kCatchingUp:
       return "catching_up";
+    case MasterState::kForeign:
+      return "foreign";
     default:
       return "unreachable";
   }
@@ -94,7 +134,7 @@ std::vector<std::string> FleetStatus::problems() const {
         fmt::format("{} shards have yet to hear of a change of members", lagging_shards));
   }
   for (const MasterSummary& master : masters) {
-    if (master.state != MasterState::kLive) {
+    if (master.state != MasterState::kLive && master.state != MasterState::kForeign) {
       const bool reached = master.state == MasterState::kCatchingUp;
       found.push_back(fmt::format("master {} is {}", master.info.name,
                                   reached ? "catching up" : "unreachable"));
@@ -109,13 +149,10 @@ std::vector<std::string> FleetStatus::problems() const {
       machines.insert(owner.member.identity.machine);
     }
   }
-  if (constexpr size_t kMostNamed = 12; silent.size() > kMostNamed + 1) {
-    silent[kMostNamed] = fmt::format("and {} more", silent.size() - kMostNamed);
-    silent.resize(kMostNamed + 1);
-  }
-  if (!silent.empty()) {
-    found.push_back(fmt::format("silent owners: {}", fmt::join(silent, ", ")));
-  }
+  name_some("silent owners", silent, found);
+  name_some("masters of another fleet", foreign_masters, found);
+  name_some("owners of another fleet", foreign_owners, found);
+  name_some("owners that have not managed to join", joining_owners, found);
   if (machines.size() < settings.replicas) {
     found.push_back(fmt::format("puts need live owners on {} machines, and there are {}",
                                 settings.replicas, machines.size()));
@@ -126,12 +163,16 @@ std::vector<std::string> FleetStatus::problems() const {
   return found;
 }
 
-FleetStatus combine(const std::vector<MasterStatus>& answers) {
+FleetStatus combine(std::vector<MasterStatus> answers) {
+  std::set<std::string> foreign_masters = drop_foreign(answers);
   const MasterStatus& newest = *std::ranges::max_element(
       answers, {}, [](const auto& answer) { return std::pair(answer.leads_root, answer.version); });
-  FleetStatus status{
-      .settings = newest.settings, .owners = newest.owners, .root_has_leader = newest.leads_root};
+  FleetStatus status{.settings = newest.settings,
+                     .owners = newest.owners,
+                     .foreign_masters = std::move(foreign_masters),
+                     .root_has_leader = newest.leads_root};
   sum_copies(answers, status.owners);
+  gather_strays(answers, status);
   std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {
     const std::string& name = owner.member.identity.name;
     return std::pair<size_t, std::string_view>(name.size(), name);  // So o9 comes before o10.
@@ -151,6 +192,10 @@ FleetStatus combine(const std::vector<MasterStatus>& answers) {
       status.settings.shards - std::min<uint32_t>(status.settings.shards, shards.size());
   for (const protocol::MasterInfo& info : newest.masters) {
     status.masters.push_back(summarize(info, answers));
+    if (status.masters.back().state == MasterState::kUnreachable &&
+        status.foreign_masters.contains(info.name)) {
+      status.masters.back().state = MasterState::kForeign;
+    }
     status.masters.back().leads = leads[info.name];
     status.masters.back().votes = static_cast<uint32_t>(votes.count(info.id));
   }
@@ -165,7 +210,10 @@ Result<FleetStatus> fetch_status(const Access& access, Duration patience) {
   session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
     if (const auto* answer = std::get_if<MasterStatus>(&message)) {
-      std::erase_if(answers, [&](const MasterStatus& old) { return old.name == answer->name; });
+      std::erase_if(answers, [&](const MasterStatus& old) {
+        const bool may_be_kin = old.fleet == answer->fleet || old.fleet == protocol::FleetId{};
+        return old.name == answer->name && may_be_kin;
+      });
       answers.push_back(*answer);
       answered.insert(link);
     }

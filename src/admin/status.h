@@ -5,7 +5,7 @@
 
 namespace poolkv::admin {
 
-enum class MasterState : uint8_t { kLive, kCatchingUp, kUnreachable };
+enum class MasterState : uint8_t { kLive, kCatchingUp, kUnreachable, kForeign };
 
 struct MasterSummary {
   protocol::MasterInfo info;
@@ -20,8 +20,11 @@ struct FleetStatus {
   protocol::Settings settings;
   std::vector<MasterSummary> masters;
   std::vector<protocol::OwnerStatus> owners;
-  bool root_has_leader = false;  // Without one, the owners' reports are empty.
-  uint32_t lagging_shards = 0;   // Have yet to hear of the latest change of members.
+  std::set<std::string> foreign_masters;  // Of another fleet. They count for nothing else here.
+  std::set<std::string> foreign_owners;
+  std::set<std::string> joining_owners;  // Linked to a master, but of no fleet yet.
+  bool root_has_leader = false;          // Without one, the owners' reports are empty.
+  uint32_t lagging_shards = 0;           // Have yet to hear of the latest change of members.
   uint32_t leaderless_shards = 0;
   uint64_t values = 0;  // These two leave the leaderless shards out.
   uint64_t under_replicated = 0;
@@ -37,7 +40,7 @@ struct FleetStatus {
 std::string_view name_of(MasterState state);
 std::string_view name_of(protocol::OwnerState state);
 
-FleetStatus combine(const std::vector<protocol::MasterStatus>& answers);
+FleetStatus combine(std::vector<protocol::MasterStatus> answers);
 
 // Waits for `patience` at most for a complete status, and then gives what it has. It fails only if
 // no master has answered.

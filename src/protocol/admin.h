@@ -58,6 +58,14 @@ struct OwnerStatus {
   uint64_t copies = 0;  // Named by the records of the shards that this master leads.
 };
 
+// An owner that has a link to a master, and is not served by it.
+struct StrayOwner {
+  std::string name;
+  bool is_foreign = false;  // Of another fleet. Otherwise it has yet to join one.
+
+  friend bool operator==(const StrayOwner&, const StrayOwner&) = default;
+};
+
 struct MasterStatus {
   std::string name;
   bool caught_up = false;
@@ -69,6 +77,8 @@ struct MasterStatus {
   std::vector<MasterInfo> masters;
   std::vector<OwnerStatus> owners;
   std::vector<ShardStatus> shards;  // Those that it leads, sure of its place.
+  FleetId fleet{};
+  std::vector<StrayOwner> strays;
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair };

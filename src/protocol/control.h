@@ -9,6 +9,19 @@
 
 namespace poolkv::protocol {
 
+// From an owner to every master, at every renewal. Answered with an Affiliation. A master serves a
+// link only while the last of these named its own fleet.
+struct CheckIn {
+  FleetId fleet{};  // Zero until the owner has chosen one.
+};
+
+// Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
+// else from a link unless the last of these named its own fleet.
+struct Affiliation {
+  FleetId fleet{};  // Zero while the master does not know.
+  bool leads_root = false;
+};
+
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master
 // leads, now and from then on.
 struct Hello {
@@ -24,12 +37,11 @@ struct Pace {
 struct Leading {
   GroupId group{};
   Term term{};
-  FleetId fleet{};
 };
 
-using ToMaster =
-    std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order, Pace>;
-using FromMaster =
-    std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult>;
+using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
+                              Pace, CheckIn>;
+using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
+                                OrderResult, Affiliation>;
 
 }  // namespace poolkv::protocol

@@ -15,6 +15,7 @@ inline Party sender_of(const ToMaster& message) {
   const Overloaded sender{
       [](const ShardRequest&) { return Party::kOwner; },
       [](const Hello&) { return Party::kOwner; },
+      [](const CheckIn&) { return Party::kOwner; },
       [](const Heartbeat&) { return Party::kOwner; },
       [](const Register&) { return Party::kOwner; },
       [](const Pace&) { return Party::kOwner; },
@@ -29,6 +30,7 @@ inline Party recipient_of(const FromMaster& message) {
   const Overloaded recipient{
       [](const ShardReply&) { return Party::kOwner; },
       [](const Leading&) { return Party::kOwner; },
+      [](const Affiliation&) { return Party::kOwner; },
       [](const FleetUpdate&) { return Party::kOwner; },
       [](const MasterStatus&) { return Party::kOperator; },
       [](const Event&) { return Party::kOperator; },

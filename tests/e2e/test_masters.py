@@ -9,7 +9,17 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import poolkv
-from harness import KIB, PATIENCE, Node, complaint, output_of, payload, read, wait_until
+from harness import (
+    KIB,
+    PATIENCE,
+    Node,
+    complaint,
+    output_of,
+    payload,
+    put_eventually,
+    read,
+    wait_until,
+)
 
 SHARDS = 48
 
@@ -142,3 +152,51 @@ def test_a_master_of_the_last_founding_is_kept_out_of_the_next(start_cluster):
     wait_until(m0.is_ready, "the new fleet is founded")
     await_balance(cluster, ["m0", "m1", "m2"])
     assert (cluster.status()["values"], cluster.status()["owners"]) == (0, [])
+
+
+def test_owners_and_their_workers_go_over_to_a_fleet_that_is_founded_anew(start_cluster):
+    cluster = start_cluster()
+    writer, reader = cluster.connect(0), cluster.connect(1)
+    writer.put("key", b"old", timeout=PATIENCE)
+    assert read(reader, "key") == b"old"
+    for node in cluster.masters:
+        format_anew(node)
+    for node in cluster.masters:
+        node.restart()
+
+    wait_until(lambda: len(cluster.status()["owners"]) == 4, "the owners have joined the new fleet")
+    cluster.tool("wait")
+    assert read(reader, "key") is None
+    put_eventually(writer, "key", b"new")
+    assert read(reader, "key") == read(cluster.connect(2), "key") == b"new"
+    assert (cluster.dir / "o0.log").read_text().count("starting afresh") == 1
+
+
+def test_owners_take_nothing_from_the_leaders_of_another_fleet(start_cluster):
+    ours = start_cluster(masters=3, owners=2, flags=("--no-tls",))
+    theirs = start_cluster(masters=1, owners=2, flags=("--no-tls",))
+    stranger = theirs.masters[0]
+    for _ in range(3):  # Each start raises its terms.
+        stranger.restart()
+        wait_until(stranger.is_ready, "it leads again")
+    for node in theirs.owners:
+        node.kill()
+    replaced = ours.masters[2]
+    replaced.kill()
+    stranger.restart(stranger.argv_with("--listen", replaced.address))
+    wait_until(stranger.is_ready, "it leads at the address of one of our masters")
+
+    for node in ours.owners:
+        node.restart()
+    for node in ours.owners:
+        wait_until(node.is_ready, f"{node.name} has its leases")
+    store = ours.connect(0)
+    for index in range(100):
+        put_eventually(store, f"key/{index}", b"value")
+
+    assert "poolkv_master_values 0\n" in stranger.fetch("/metrics")
+    log = ours.dir / "o0.restarted.log"
+    wait_until(lambda: "is of another fleet" in log.read_text(), "the owner says so")
+    status = ours.status()
+    assert status["values"] == 100
+    assert "masters of another fleet: m0" in status["problems"]

@@ -112,6 +112,10 @@ void OwnerProcess::on_fenced() {
   world_.require(false, name() + " was fenced, with no successor and no operator");
 }
 
+void OwnerProcess::on_fleet_replaced() {
+  world_.require(false, name() + " took its fleet for replaced");
+}
+
 void OwnerProcess::pull(const transfer::Pull& pull) {
   pulls_[pull.id] = pull;
   std::ranges::fill(pool_->bytes(pull.into), std::byte{0xdd});

@@ -45,6 +45,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void start_move(const owner::Move& move) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;
+  void on_fleet_replaced() override;
 
   void pull(const transfer::Pull& pull) override;
   void serve(transfer::ServeId id, Extent from) override;

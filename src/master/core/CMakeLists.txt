@@ -9,6 +9,7 @@ add_library(poolkv_master_core STATIC
   admission/owner_delays.cc
   shard_state/record_table.cc
   shard_leader/repairer.cc
+  membership/owner_links.cc
   membership/root.cc
   membership/roster.cc
   shard_leader/serving_leases.cc

@@ -10,6 +10,12 @@ namespace {
 
 constexpr Duration kLongestBetweenRounds = 10ms;
 
+bool is_for_own_owners(const protocol::ToMaster& message) {
+  return std::holds_alternative<protocol::ShardRequest>(message) ||
+         std::holds_alternative<protocol::Heartbeat>(message) ||
+         std::holds_alternative<protocol::Register>(message);
+}
+
 }  // namespace
 
 Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
@@ -26,11 +32,17 @@ void Master::on_link_up(LinkId link, protocol::Party party, std::string name) {
 }
 
 bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
+  follow_fleet_id();
+  bool is_served = context_.owners.serves(link);
   const Overloaded handle{
       [&](const protocol::ShardRequest& request) {
         admit({link, request, now}, now);
       },
       [&](const protocol::Hello&) { greet(link); },
+      [&](const protocol::CheckIn& check_in) {
+        take_check_in(link, check_in);
+        is_served = context_.owners.serves(link);
+      },
       [&](const protocol::Pace& pace) { follow_pace(link, pace, now); },
       [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
       [&](const protocol::Register& request) { root_->on_register(request); },
@@ -44,7 +56,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
     if (verdict != LinkGate::Verdict::kClose) {
       verdict = gate.check(message, context_.fleet);
     }
-    if (verdict == LinkGate::Verdict::kAdmit) {
+    if (verdict == LinkGate::Verdict::kAdmit && (is_served || !is_for_own_owners(message))) {
       std::visit(handle, message);
     }
   });
@@ -54,12 +66,13 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
 void Master::on_link_down(LinkId link) {
   // Its leases run on: a dead owner's workers can hit its index until the deadline.
   context_.outbox.close(link);
-  context_.owners.erase(link);
+  context_.owners.on_link_down(link);
   gates_.erase(link);
   context_.events.unsubscribe(link);
 }
 
 void Master::poll(Time now) {
+  follow_fleet_id();
   if (root_->take_masters_changed()) {
     follow_shard_map();
   }
@@ -96,6 +109,8 @@ protocol::MasterStatus Master::status(Time now) const {
       .version = facts.version,
       .settings = facts.settings,
       .masters = facts.masters,
+      .fleet = context_.owners.fleet(),
+      .strays = context_.owners.strays(),
   };
   status.settings.secret = {};
   absl::flat_hash_map<Incarnation, uint64_t> copies;
@@ -201,14 +216,28 @@ void Master::serve(const Request& request, Time now) {
   }
 }
 
+void Master::follow_fleet_id() {
+  context_.owners.set_fleet(fleet_id(context_.fleet.facts().settings));
+}
+
+void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in) {
+  context_.outbox.send(
+      link, protocol::Affiliation{context_.owners.fleet(), root_->leading_term().has_value()});
+  if (context_.owners.on_check_in(link, gates_.at(link).name(), check_in)) {
+    greet(link);
+  }
+}
+
 void Master::greet(LinkId link) {
-  context_.owners.insert(link);
+  if (!context_.owners.serves(link)) {
+    return;
+  }
   if (const std::optional<Term> term = root_->leading_term()) {
-    context_.outbox.send(link, context_.leading(kRootGroup, *term));
+    context_.outbox.send(link, protocol::Leading{kRootGroup, *term});
   }
   for (const auto& [id, shard] : shards_) {
     if (const ShardLeader* leader = shard.leader()) {
-      context_.outbox.send(link, context_.leading(id, leader->term()));
+      context_.outbox.send(link, protocol::Leading{id, leader->term()});
     }
   }
 }

@@ -53,6 +53,8 @@ class Master : public consensus::Application {
   void serve_turn(AdmissionQueue& line, Time now);
   void serve(const Request& request, Time now);
   void make_round(Time now);
+  void follow_fleet_id();
+  void take_check_in(LinkId link, const protocol::CheckIn& check_in);
   void greet(LinkId link);
   void follow_pace(LinkId link, const protocol::Pace& pace, Time now);
   void subscribe(LinkId link, const protocol::Subscribe& request);

@@ -29,6 +29,15 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
   }
 }
 
+void log_foreign_owners(const std::vector<protocol::StrayOwner>& before,
+                        const std::vector<protocol::StrayOwner>& after) {
+  for (const protocol::StrayOwner& owner : after) {
+    if (owner.is_foreign && std::ranges::find(before, owner) == before.end()) {
+      spdlog::warn("the owner {} is of another fleet, and is not served", owner.name);
+    }
+  }
+}
+
 // Only the root's leader tells, so that a sum over the masters counts each owner once.
 void count_owners(const protocol::MasterStatus& status, service::Metrics& metrics) {
   using enum protocol::OwnerState;
@@ -51,6 +60,7 @@ void HealthReporter::update(Server& server, Time now) {
   protocol::MasterStatus status = server.master().status(now);
   consensus::NodeStatus node = server.node().status();
   log_changes(server, node, status.caught_up, now);
+  log_foreign_owners(status_.strays, status.strays);
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
   node_ = std::move(node);

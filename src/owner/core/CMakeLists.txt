@@ -6,6 +6,7 @@ add_library(poolkv_owner_core STATIC
   write/deletes.cc
   copies/evictor.cc
   read/fetcher.cc
+  cluster/allegiance.cc
   cluster/fleet.cc
   read/lookups.cc
   cluster/master_links.cc

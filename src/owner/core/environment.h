@@ -27,9 +27,11 @@ class Host {
 
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;
-  // A successor has registered, an operator has removed this owner, or the masters have been
-  // formatted anew. The process should end.
+  // A successor has registered, or an operator has removed this owner. The process should end.
   virtual void on_fenced() = 0;
+  // Another fleet has taken the place of this one. The core serves nothing any more, and the
+  // process should start afresh.
+  virtual void on_fleet_replaced() = 0;
 };
 
 // Everything outside the core. The daemon gives it the real ones, and the simulator its own.

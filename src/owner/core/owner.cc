@@ -39,15 +39,16 @@ bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
           on_shard_reply(reply);
         }
       },
-      [&](const protocol::Leading& leading) {
-        fleet_.on_leading(leading);
-        links_.on_leading(link, leading);
-      },
+      [&](const protocol::Leading& leading) { links_.on_leading(link, leading); },
+      [&](const protocol::Affiliation& affiliation) { fleet_.on_affiliation(link, affiliation); },
       [&](const protocol::FleetUpdate& update) { fleet_.on_update(update); },
       [&](const auto& /*stopped at the gate*/) {},
   };
-  return receive_as(protocol::Party::kOwner, batch,
-                    [&](const protocol::FromMaster& message) { std::visit(handle, message); });
+  return receive_as(protocol::Party::kOwner, batch, [&](const protocol::FromMaster& message) {
+    if (fleet_.heeds(link) || std::holds_alternative<protocol::Affiliation>(message)) {
+      std::visit(handle, message);
+    }
+  });
 }
 
 void Owner::on_shard_reply(const protocol::ShardReply& reply) {
@@ -210,6 +211,9 @@ Time Owner::poll(Time now) {
 void Owner::do_chores() {
   const bool is_registered = context_.self != Incarnation{};
   const bool is_renewal_due = renewals_.due(context_.now);
+  if (links_.allegiance().choose(context_.now) || is_renewal_due) {
+    links_.check_in();
+  }
   if (is_renewal_due || !is_registered) {
     fleet_.send_heartbeat(report(context_.now));
   }

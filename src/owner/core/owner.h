@@ -49,6 +49,7 @@ class Owner {
   // Whether it has a serving lease on every shard.
   bool is_ready(Time now) const;
   protocol::OwnerReport report(Time now) const;
+  std::vector<LinkId> foreign_links() const { return links_.allegiance().foreign_links(); }
   const Copies& copies() const { return copies_; }
 
  private:

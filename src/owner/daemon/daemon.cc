@@ -108,7 +108,19 @@ void Daemon::on_stop_signal() {
   tell([&](Time) { core_.leave(); });
 }
 
+void Daemon::report_foreign_masters() {
+  std::vector<LinkId> foreign;
+  tell([&](Time) { foreign = core_.foreign_links(); });
+  for (const LinkId link : foreign) {
+    if (const auto master = unreported_masters_.extract(link)) {
+      spdlog::error("{} is of another fleet, and is ignored; stop it, or start it on an empty disk",
+                    master.mapped());
+    }
+  }
+}
+
 void Daemon::do_chores() {
+  report_foreign_masters();
   const WorkerFacts facts = parts_.gateway->facts();
   bool has_left = false;
   tell([&](Time) {
@@ -159,11 +171,17 @@ void Daemon::on_fenced() {
   loop_.stop();
 }
 
+void Daemon::on_fleet_replaced() {
+  ending_ = leave_by_ ? Ending::kStopped : Ending::kFleetReplaced;
+  loop_.stop();
+}
+
 // Events, each on the thread of the part that it comes from.
 
 void Daemon::on_link_up(LinkId link, const net::Peer& peer) {
   spdlog::info("linked to {} at {}", peer.name, peer.address);
   ++master_links_;
+  unreported_masters_[link] = peer.name + " at " + peer.address;
   tell([&](Time now) { core_.on_link_up(link, now); });
 }
 
@@ -175,6 +193,7 @@ bool Daemon::on_frame(LinkId link, ByteSpan payload) {
 
 void Daemon::on_link_down(LinkId link) {
   --master_links_;
+  unreported_masters_.erase(link);
   tell([&](Time now) { core_.on_link_down(link, now); });
 }
 

@@ -28,7 +28,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
     std::unique_ptr<Gateway> gateway;
   };
 
-  enum class Ending : uint8_t { kStopped, kFenced };
+  enum class Ending : uint8_t { kStopped, kFenced, kFleetReplaced };
 
   Daemon(const Options& options, Parts parts);
   ~Daemon() override;
@@ -47,6 +47,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   void on_stop_signal();
   void do_chores();
+  void report_foreign_masters();
 
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<std::string>& addresses) override;
@@ -54,6 +55,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void start_move(const Move& move) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;
+  void on_fleet_replaced() override;
 
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
@@ -77,6 +79,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   Outbox outbox_;
   net::Timer core_timer_;
   std::optional<Time> leave_by_;
+  std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.
   std::atomic<uint32_t> master_links_ = 0;
   std::atomic<Ending> ending_ = Ending::kStopped;
 

@@ -1,4 +1,7 @@
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <filesystem>
 
 #include "net/io/socket.h"
 #include "owner/daemon/daemon.h"
@@ -43,11 +46,12 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
                        std::move(*gateway)};
 }
 
-int run(const Options& options) {
+// Everything is given back by the time that it returns: the pool, the ports and the socket.
+Result<Daemon::Ending> serve(const Options& options) {
   Result<service::Endpoints> endpoints = service::start_daemon(options.daemon);
   auto parts = endpoints ? gather_parts(options, *endpoints) : endpoints.error();
   if (!parts) {
-    return service::complain(parts.error());
+    return parts.error();
   }
   spdlog::info("started with a pool of {}; owners reach it at {}, and workers at {}",
                service::format_size(options.pool_bytes), parts->identity.address, options.socket);
@@ -55,11 +59,27 @@ int run(const Options& options) {
   const service::Monitor monitor(
       *endpoints, {.is_ready = [&] { return daemon.is_ready(); },
                    .collect = [&](service::Metrics& metrics) { daemon.collect(metrics); }});
-  if (daemon.run() == Daemon::Ending::kFenced) {
+  return daemon.run();
+}
+
+int run(const Options& options, char** argv) {
+  // Read now, since an upgrade may replace the file.
+  std::error_code shows_in_the_call;
+  const auto program = std::filesystem::read_symlink("/proc/self/exe", shows_in_the_call);
+  const Result<Daemon::Ending> ending = serve(options);
+  if (!ending) {
+    return service::complain(ending.error());
+  }
+  if (*ending == Daemon::Ending::kFenced) {
     spdlog::error(
-        "fenced: another owner has registered under this name, an operator has removed it, or "
-        "the masters were formatted anew; starting again joins with an empty pool");
+        "fenced: another owner has registered under this name, or an operator has removed it; "
+        "starting again joins with an empty pool");
     return kExitFenced;
+  }
+  if (*ending == Daemon::Ending::kFleetReplaced) {
+    spdlog::warn("the masters have founded another fleet; starting afresh, with an empty pool");
+    execv(program.c_str(), argv);
+    return service::complain(errno_error("cannot start " + program.string() + " again"));
   }
   return 0;
 }
@@ -75,5 +95,5 @@ int main(int argc, char** argv) {
   if (const auto status = flags.parse(argc, argv)) {
     return *status;
   }
-  return poolkv::owner::run(options);
+  return poolkv::owner::run(options, argv);
 }

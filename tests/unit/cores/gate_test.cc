@@ -17,6 +17,7 @@ class GateTest : public testing::Test {
   LinkId connect_owner(const std::string& name, RunSecret secret) {
     const LinkId link = connect(Party::kOwner, name);
     EXPECT_TRUE(send(link, Hello{secret}));
+    EXPECT_TRUE(send(link, CheckIn{rig_.master().status(rig_.now()).fleet}));
     return link;
   }
 

@@ -49,6 +49,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void on_registered(Incarnation /*self*/, const protocol::Settings& /*settings*/) override {}
   void on_fenced() override {}
+  void on_fleet_replaced() override { is_replaced = true; }
 
   void publish(const pool::IndexEntry& entry) override {
     check_slot(entry.slot);
@@ -125,6 +126,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
 
   Rig& rig;
   const LinkId link;
+  bool is_replaced = false;
   Duration latency{};
   std::deque<std::pair<Time, Bytes>> incoming;  // With when each was sent.
   std::vector<SlotId> hits;
@@ -158,6 +160,10 @@ owner::Owner& Rig::owner(size_t host) {
 
 std::vector<SlotId>& Rig::hits(size_t host) {
   return nodes_.at(host)->hits;
+}
+
+bool Rig::is_replaced(size_t host) const {
+  return nodes_.at(host)->is_replaced;
 }
 
 void Rig::set_latency(size_t host, Duration latency) {

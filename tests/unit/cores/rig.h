@@ -30,6 +30,7 @@ class Rig : private master::Host, private consensus::Groups {
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
   void set_latency(size_t host, Duration latency);     // Of what the master sends it.
+  bool is_replaced(size_t host) const;                 // Whether that owner wants to start afresh.
   Duration lag() const { return lag_; }
   void ask(size_t host, const transfer::Route& route);
   // On the first owner. Returns what would commit the slot.

@@ -42,5 +42,19 @@ TEST(FleetStatus, SaysWhatItCouldNotSee) {
                           HasSubstr("m0 is unreachable"), HasSubstr("3 values")));
 }
 
+TEST(FleetStatus, NamesTheNodesOfAnotherFleetAndCountsNothingOfTheirs) {
+  protocol::MasterStatus ours = answer_of("m0", {{GroupId{1}, Term{3}, 10}, {GroupId{2}, Term{3}}});
+  ours.fleet = protocol::FleetId{1};
+  ours.strays = {{"old", true}, {"new", false}};
+  protocol::MasterStatus theirs = answer_of("m1", {{GroupId{1}, Term{9}, 500}});
+  theirs.fleet = protocol::FleetId{2};
+  const FleetStatus status = combine({theirs, ours});
+  EXPECT_EQ(status.values, 10);
+  EXPECT_EQ(status.masters[1].state, MasterState::kForeign);
+  EXPECT_THAT(status.problems(),
+              testing::IsSupersetOf({"masters of another fleet: m1", "owners of another fleet: old",
+                                     "owners that have not managed to join: new"}));
+}
+
 }  // namespace
 }  // namespace poolkv::admin

@@ -44,13 +44,17 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   check_own_place();
 }
 
-void Fleet::on_leading(const protocol::Leading& leading) {
-  const bool is_foreign = context_.self != Incarnation{} && leading.fleet != protocol::FleetId{} &&
-                          leading.fleet != fleet_id(context_.settings);
-  if (is_foreign && leading.group == kRootGroup && !links_.has_root() &&
-      !std::exchange(fenced_, true)) {
-    context_.host.on_fenced();
+void Fleet::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
+  links_.allegiance().on_affiliation(link, affiliation, context_.now);
+  if (!fenced_ && links_.allegiance().is_replaced(context_.now)) {
+    fenced_ = true;
+    links_.give_up_leases();
+    context_.host.on_fleet_replaced();
   }
+}
+
+bool Fleet::heeds(LinkId link) const {
+  return !fenced_ && links_.allegiance().is_own(link);
 }
 
 bool Fleet::is_leaving() const {
@@ -121,6 +125,7 @@ void Fleet::follow_masters(const std::vector<protocol::MasterInfo>& masters) {
   if (std::ranges::equal(masters, master_addresses_, {}, &protocol::MasterInfo::address)) {
     return;
   }
+  links_.allegiance().set_master_count(masters.size());
   master_addresses_.clear();
   for (const protocol::MasterInfo& master : masters) {
     master_addresses_.push_back(master.address);

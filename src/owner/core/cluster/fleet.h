@@ -20,7 +20,9 @@ class Fleet {
   void on_update(const protocol::FleetUpdate& update);
 
   // Notices if the masters have founded another fleet in place of this one.
-  void on_leading(const protocol::Leading& leading);
+  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
+  // Whether anything else may be taken from the link.
+  bool heeds(LinkId link) const;
 
   void leave() { leaving_ = true; }
   bool is_leaving() const;

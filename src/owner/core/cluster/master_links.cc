@@ -10,11 +10,13 @@ void MasterLinks::on_link_up(LinkId link) {
   outbox_.open(link);
   links_.try_emplace(link);
   outbox_.send(link, protocol::Hello{state_.secret});
+  check_in(link);
 }
 
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
   links_.erase(link);
+  allegiance_.on_link_down(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
     if (groups_[id].link == link) {
@@ -25,9 +27,6 @@ void MasterLinks::on_link_down(LinkId link) {
 }
 
 void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
-  if (state_.self != Incarnation{} && leading.fleet != fleet_id(state_.settings)) {
-    return;
-  }
   groups_.resize(std::max<size_t>(groups_.size(), raw(leading.group) + 1));
   Group& group = groups_[raw(leading.group)];
   if (leading.term < group.term || (leading.term == group.term && link == group.link)) {
@@ -109,6 +108,25 @@ void MasterLinks::send_lazily(GroupId shard, const Request& request) {
 
 void MasterLinks::send_to_root(const protocol::ToMaster& message) {
   outbox_.send(group(kRootGroup).link, message);
+}
+
+void MasterLinks::check_in() {
+  for (const auto& [link, pace] : links_) {
+    check_in(link);
+  }
+}
+
+void MasterLinks::check_in(LinkId link) {
+  outbox_.send(link, protocol::CheckIn{allegiance_.fleet()});
+}
+
+void MasterLinks::give_up_leases() {
+  for (size_t id = 0; id < groups_.size(); ++id) {
+    groups_[id].link = LinkId{};
+    if (const auto group = static_cast<GroupId>(id); group != kRootGroup) {
+      start_epoch(group);
+    }
+  }
 }
 
 void MasterLinks::renew(bool all) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "owner/core/cluster/allegiance.h"
 #include "owner/core/cluster/link_pace.h"
 #include "owner/core/local_state.h"
 #include "protocol/control.h"
@@ -29,6 +30,8 @@ class MasterLinks {
 
   void on_link_up(LinkId link);
   void on_link_down(LinkId link);
+  Allegiance& allegiance() { return allegiance_; }
+  const Allegiance& allegiance() const { return allegiance_; }
   void on_leading(LinkId link, const protocol::Leading& leading);
   // False if the reply is from an older epoch, and so void.
   bool is_current(LinkId link, const protocol::ShardReply& reply) const;
@@ -48,6 +51,10 @@ class MasterLinks {
   void send_lazily(GroupId shard, const Request& request);
   void send_to_root(const protocol::ToMaster& message);
 
+  // Tells every master which fleet this owner is of, and asks the same of it.
+  void check_in();
+  // Ends every lease, and forgets every leader.
+  void give_up_leases();
   // Renews every lease if `all`, and otherwise those that have lapsed.
   void renew(bool all);
   void flush();
@@ -65,6 +72,7 @@ class MasterLinks {
   };
 
   const Group& group(GroupId id) const;
+  void check_in(LinkId link);
   void start_epoch(GroupId shard);
   void renew_lease(GroupId shard);
   void send_now(GroupId shard, const Request& request);
@@ -73,6 +81,7 @@ class MasterLinks {
   Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
   std::map<LinkId, LinkPace> links_;
+  Allegiance allegiance_;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;
 };

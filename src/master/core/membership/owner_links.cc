@@ -1,0 +1,47 @@
+#include "master/core/membership/owner_links.h"
+
+namespace poolkv::master {
+
+using protocol::FleetId;
+
+void OwnerLinks::set_fleet(FleetId fleet) {
+  if (fleet == FleetId{} || std::exchange(fleet_, fleet) == fleet) {
+    return;
+  }
+  for (auto& [id, link] : links_) {
+    link.is_served = false;
+    outbox_.send(id, protocol::Affiliation{fleet_});
+  }
+}
+
+bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
+                             const protocol::CheckIn& check_in) {
+  const bool is_served = fleet_ != FleetId{} && check_in.fleet == fleet_;
+  const Link before = std::exchange(links_[link], {name, check_in.fleet, is_served});
+  return is_served && !before.is_served;
+}
+
+bool OwnerLinks::serves(LinkId link) const {
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second.is_served;
+}
+
+void OwnerLinks::announce(const protocol::Leading& leading) {
+  for (const auto& [id, link] : links_) {
+    if (link.is_served) {
+      outbox_.send(id, leading);
+    }
+  }
+}
+
+std::vector<protocol::StrayOwner> OwnerLinks::strays() const {
+  std::vector<protocol::StrayOwner> strays;
+  for (const auto& [id, link] : links_) {
+    if (fleet_ != FleetId{} && link.fleet != fleet_) {
+      strays.push_back({link.name, link.fleet != FleetId{}});
+    }
+  }
+  return strays;
+}
+
+}  // namespace poolkv::master

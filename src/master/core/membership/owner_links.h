@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/control.h"
+#include "protocol/outbox.h"
+
+namespace poolkv::master {
+
+// The owners that are linked to this master, and which of them are of its fleet. Two fleets give
+// out the same incarnations and terms, so nothing else that an owner sends would tell them apart.
+class OwnerLinks {
+ public:
+  explicit OwnerLinks(protocol::Outbox<protocol::FromMaster>& outbox) : outbox_(outbox) {}
+
+  protocol::FleetId fleet() const { return fleet_; }
+  // Zero changes nothing: a master that loses its replica of the root is still of the same fleet.
+  void set_fleet(protocol::FleetId fleet);
+
+  // True if the link is served from now on, and was not before.
+  bool on_check_in(LinkId link, const std::string& name, const protocol::CheckIn& check_in);
+  void on_link_down(LinkId link) { links_.erase(link); }
+
+  bool serves(LinkId link) const;
+  size_t size() const { return links_.size(); }
+  void announce(const protocol::Leading& leading);
+  std::vector<protocol::StrayOwner> strays() const;
+
+ private:
+  struct Link {
+    std::string name;
+    protocol::FleetId fleet{};
+    bool is_served = false;
+  };
+
+  protocol::Outbox<protocol::FromMaster>& outbox_;
+  protocol::FleetId fleet_{};
+  std::map<LinkId, Link> links_;
+};
+
+}  // namespace poolkv::master
