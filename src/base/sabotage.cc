@@ -23,6 +23,10 @@ Safeguard named(std::string_view name) {
       {"check-route", Safeguard::kCheckRoute},
       {"honour-read-leases", Safeguard::kHonourReadLeases},
       {"withhold-vote", Safeguard::kWithholdVote},
+      {"abstain-unapplied", Safeguard::kAbstainUnapplied},
+      {"abstain-unsettled", Safeguard::kAbstainUnsettled},
+      {"abstain-below-floor", Safeguard::kAbstainBelowFloor},
+      {"abstain-in-change", Safeguard::kAbstainInChange},
   };
   POOLKV_CHECK(safeguards.contains(name));
   return safeguards.at(name);

@@ -18,6 +18,11 @@ enum class Safeguard {
   kCheckRoute,        // A source sends only the very value that was asked for.
   kHonourReadLeases,  // Leased bytes are not freed.
   kWithholdVote,      // A restarted master does not vote until it has caught up.
+  // Quorum reads.
+  kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
+  kAbstainUnsettled,   // while the key has a tombstone,
+  kAbstainBelowFloor,  // until it has applied its floor,
+  kAbstainInChange,    // and while a change of members is unapplied.
 };
 
 #ifdef POOLKV_SABOTAGE

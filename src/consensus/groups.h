@@ -31,12 +31,29 @@ class Restoration {
   [[nodiscard]] virtual bool finish() = 0;  // The state machine takes the new state.
 };
 
+// A replica's place among those that can together vouch for a group's state without its leader:
+// whatever has been committed is in the log of one of any majority of `voters`.
+struct Seat {
+  Term applied_term{};
+  // Empty unless this replica is one of them, has applied its floor, and has no change of members
+  // unapplied.
+  std::vector<MasterId> voters;
+};
+
 // One group's replica. These are never called from inside a call to Groups.
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // Each committed proposal, once and in order.
+  // A proposal has joined the log. No other replica has been told so yet.
+  virtual void appended(LogIndex /*index*/, ByteSpan /*entry*/) {}
+  // The proposals from `index` on have left the log unapplied.
+  virtual void truncated(LogIndex /*index*/) {}
+  // When it has changed, before any other replica is told of the cause. It starts empty.
+  virtual void seated(const Seat& /*seat*/) {}
+
+  // Each committed proposal, once and in order. A leader applies it before it tells any follower
+  // that it is committed.
   virtual void apply(LogIndex index, ByteSpan entry, Time now) = 0;
 
   // This replica leads, and has applied everything from earlier terms. No earlier leader can still

@@ -1,5 +1,7 @@
 #include "consensus/replica.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::consensus {
 
 Replica::Replica(Context& context, GroupId group, StateMachine& machine, LogSummary farewell,
@@ -206,6 +208,9 @@ void Replica::handle(RaftOutput output, Time now) {
   if (leads && !leader_) {
     leader_.emplace(context_, group_, machine_, state_, *raft_, now);
   }
+  // First, or followers could answer a quorum read with a value that their leader still denies.
+  apply(output.committed, now);
+  update_seat();
   // Raft tells each follower of each commit at once, which doubles the messages. The next entry or
   // heartbeat tells it too. Only the root's followers act on what they apply.
   const bool drops_notices = !std::exchange(may_be_probing_, false) && group_ != kRootGroup;
@@ -223,7 +228,18 @@ void Replica::handle(RaftOutput output, Time now) {
   for (RaftMessage& message : output.once_durable) {
     held_.push_back({state_.written(), std::move(message)});
   }
-  apply(output.committed, now);
+}
+
+void Replica::update_seat() {
+  const std::vector<MasterId>& voters = state_.membership().voters;
+  const bool is_seated = contains(voters, context_.options.self) &&
+                         (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor)) &&
+                         (!state_.is_changing_members() || !enforced(Safeguard::kAbstainInChange));
+  const Term term = state_.applied().term;
+  if (term != seat_.applied_term || (is_seated ? voters != seat_.voters : !seat_.voters.empty())) {
+    seat_ = {term, is_seated ? voters : std::vector<MasterId>()};
+    machine_.seated(seat_);
+  }
 }
 
 void Replica::apply(LogIndex committed, Time now) {

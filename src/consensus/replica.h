@@ -63,6 +63,7 @@ class Replica {
   void release_durable();
   void handle(RaftOutput output, Time now);
   void apply(LogIndex committed, Time now);
+  void update_seat();
   void answer_beat(Time now);
   void take_snapshot();
 
@@ -78,6 +79,7 @@ class Replica {
   std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
   std::optional<Leader> leader_;
   MasterId known_leader_{};
+  Seat seat_;
   std::deque<Held> held_;
   std::optional<Unanswered> unanswered_;
   std::optional<SnapshotReceiver> receiver_;

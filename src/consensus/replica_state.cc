@@ -126,6 +126,9 @@ void ReplicaState::append(Term term_before_entries, std::vector<Entry>& entries)
   EntryId previous{term_before_entries, LogIndex{raw(entries.front().id.index) - 1}};
   for (Entry& entry : entries) {
     if (std::exchange(previous, entry.id) == last()) {
+      if (!entry.changes_members && !entry.data.empty()) {
+        machine_.appended(entry.id.index, entry.data);
+      }
       unapplied_bytes_ += entry.data.size();
       unapplied_.push_back(std::move(entry));
     }
@@ -133,6 +136,9 @@ void ReplicaState::append(Term term_before_entries, std::vector<Entry>& entries)
 }
 
 void ReplicaState::truncate_from(LogIndex index) {
+  if (!unapplied_.empty() && unapplied_.back().id.index >= index) {
+    machine_.truncated(index);
+  }
   while (!unapplied_.empty() && unapplied_.back().id.index >= index) {
     unapplied_bytes_ -= unapplied_.back().data.size();
     unapplied_.pop_back();

@@ -5,6 +5,7 @@
 
 #include "protocol/admin.h"
 #include "protocol/fleet.h"
+#include "protocol/quorum.h"
 #include "protocol/shard.h"
 
 namespace poolkv::protocol {
@@ -40,8 +41,8 @@ struct Leading {
 };
 
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
-                              Pace, CheckIn>;
+                              Pace, CheckIn, QuorumLookup>;
 using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
-                                OrderResult, Affiliation>;
+                                OrderResult, Affiliation, QuorumAnswer>;
 
 }  // namespace poolkv::protocol

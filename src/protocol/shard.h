@@ -117,6 +117,12 @@ struct Missing {
   Digest key;
 };
 
+// Not yet the answer to the lookup, which follows once the key's last value is served nowhere.
+struct Unsettled {
+  Digest key;
+  bool has_value = false;  // A later one.
+};
+
 // The master is overloaded, and has dropped the lookup.
 struct Busy {
   Digest key;
@@ -164,7 +170,7 @@ struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Delayed, Spared>
+               Repair, Touch, Delayed, Spared, Unsettled>
       body;
 };
 

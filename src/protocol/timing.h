@@ -10,6 +10,8 @@ inline constexpr Duration kServingLease = 1s;
 
 // How often an owner renews its serving leases and reports to the root.
 inline constexpr Duration kRenewalInterval = 200ms;
+// An owner that has not renewed for this long is named last as a source.
+inline constexpr Duration kRenewalOverdue = kRenewalInterval * 3 / 2;
 
 // However congested a link to a master is, its frames are kept no further apart than this.
 inline constexpr Duration kLongestGap = 150ms;

@@ -37,6 +37,9 @@ class MasterProcess::Witness : public consensus::StateMachine {
   Witness(MasterProcess& process, GroupId group, StateMachine& real)
       : process_(process), group_(group), real_(real) {}
 
+  void appended(LogIndex index, ByteSpan entry) override { real_.appended(index, entry); }
+  void truncated(LogIndex index) override { real_.truncated(index); }
+  void seated(const consensus::Seat& seat) override { real_.seated(seat); }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
     process_.cluster_.oracle.on_applied(group_, index, entry);
     real_.apply(index, entry, now);

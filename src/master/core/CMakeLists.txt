@@ -20,6 +20,7 @@ add_library(poolkv_master_core STATIC
   shard_state/shard_snapshot.cc
   shard_state/shard_state.cc
   shard_state/dedup_table.cc
+  shard_state/unapplied.cc
 )
 target_link_libraries(poolkv_master_core PUBLIC poolkv_protocol absl::btree absl::flat_hash_map
                                                 absl::inlined_vector)

@@ -1,6 +1,7 @@
 #include "master/core/master.h"
 
 #include "base/overloaded.h"
+#include "master/core/membership/bootstrap.h"
 #include "master/core/prefetch.h"
 #include "protocol/timing.h"
 
@@ -21,6 +22,7 @@ bool is_for_own_owners(const protocol::ToMaster& message) {
 Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
                uint64_t seed)
     : name_(std::move(name)),
+      id_(master_id(name_)),
       fresh_secret_(fresh_secret),
       host_(host),
       context_{groups, Random(seed)},
@@ -38,6 +40,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::ShardRequest& request) {
         admit({link, request, now}, now);
       },
+      [&](const protocol::QuorumLookup& lookup) { answer(link, lookup); },
       [&](const protocol::Hello&) { greet(link); },
       [&](const protocol::CheckIn& check_in) {
         take_check_in(link, check_in);
@@ -226,6 +229,18 @@ void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in) {
   if (context_.owners.on_check_in(link, gates_.at(link).name(), check_in)) {
     greet(link);
   }
+}
+
+// At once: it costs no more than to queue it, and its owner has already waited for a leader.
+void Master::answer(LinkId link, const protocol::QuorumLookup& lookup) {
+  const Shard* replica = shard(lookup.shard);
+  protocol::QuorumAnswer answer{.id = lookup.id};
+  // Another fleet's keys would all be absent here.
+  if (replica != nullptr && lookup.fleet == fleet_id(context_.fleet.facts().settings)) {
+    answer = replica->answer(lookup);
+  }
+  answer.master = id_;
+  context_.outbox.send(link, std::move(answer));
 }
 
 void Master::greet(LinkId link) {

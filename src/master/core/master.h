@@ -55,12 +55,14 @@ class Master : public consensus::Application {
   void make_round(Time now);
   void follow_fleet_id();
   void take_check_in(LinkId link, const protocol::CheckIn& check_in);
+  void answer(LinkId link, const protocol::QuorumLookup& lookup);
   void greet(LinkId link);
   void follow_pace(LinkId link, const protocol::Pace& pace, Time now);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   void follow_shard_map();
 
   std::string name_;
+  MasterId id_;
   DigestSecret fresh_secret_;
   Host& host_;
   Context context_;

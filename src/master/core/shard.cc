@@ -1,6 +1,7 @@
 #include "master/core/shard.h"
 
 #include "base/check.h"
+#include "base/sabotage.h"
 #include "master/core/prefetch.h"
 #include "master/core/shard_state/shard_snapshot.h"
 
@@ -26,9 +27,35 @@ void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
           leader_->on_applied(index, effect, now);
         }
       });
+  unapplied_.drop_through(index);
   if (leader_) {
     leader_->on_entry_applied(entry.size());
   }
+}
+
+protocol::QuorumAnswer Shard::answer(const protocol::QuorumLookup& lookup) const {
+  return {
+      .id = lookup.id, .term = seat_.applied_term, .voters = seat_.voters, .vote = vote(lookup)};
+}
+
+protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {
+  const Roster& roster = unapplied_.newest_roster(state_.roster());
+  // As with a lease, only for an owner in the roster.
+  if (seat_.voters.empty() || roster.find(lookup.owner) == nullptr ||
+      (unapplied_.names(lookup.key) && enforced(Safeguard::kAbstainUnapplied))) {
+    return protocol::Abstains{};
+  }
+  const bool is_settled =
+      !state_.has_tombstone(lookup.key) || !enforced(Safeguard::kAbstainUnsettled);
+  const protocol::Record* record = state_.records().find(lookup.key);
+  if (record == nullptr) {
+    return is_settled ? protocol::Vote(protocol::Absent{}) : protocol::Ending{};
+  }
+  // A value that nobody holds is not there to be had, and only a leader can commit its loss.
+  if (!is_settled || roster.is_lost(record->holders)) {
+    return protocol::Abstains{};
+  }
+  return protocol::Present{record->value, record->holders, roster.is_degraded(record->holders)};
 }
 
 void Shard::prefetch(const Digest* key, int step) const {

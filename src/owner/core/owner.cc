@@ -63,6 +63,7 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
         }
       },
       [&](const protocol::Missing& missing) { lookups_.on_missing(missing.key); },
+      [&](const protocol::Unsettled&) {},
       [&](const protocol::Busy& busy) { lookups_.on_busy(busy.key); },
       [&](const protocol::Saved& saved) { on_saved(saved.record); },
       [&](const protocol::Released& released) {

@@ -11,6 +11,9 @@ LinkGate::Verdict LinkGate::check(const protocol::ToMaster& message, const Fleet
   if (const auto* request = std::get_if<protocol::ShardRequest>(&message)) {
     return acts_for_its_owner(*request) ? check_claim(request->owner, fleet) : kClose;
   }
+  if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
+    return check_claim(lookup->owner, fleet);
+  }
   if (const auto* heartbeat = std::get_if<protocol::Heartbeat>(&message)) {
     // One that names no member changes nothing. Its answer lets an owner register, or tells it that
     // it is fenced.

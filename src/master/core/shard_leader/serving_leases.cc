@@ -47,6 +47,12 @@ bool ServingLeases::is_open(Incarnation owner, Epoch epoch) const {
   return found != leases_.end() && found->second.open && found->second.epoch == epoch;
 }
 
+bool ServingLeases::is_overdue(Incarnation owner, Time now) const {
+  const auto found = leases_.find(owner);
+  return found != leases_.end() &&
+         now > found->second.expires - with_drift(kServingLease) + protocol::kRenewalOverdue;
+}
+
 void ServingLeases::send(Incarnation owner, const Body& body) {
   if (const Lease* lease = find_open(owner)) {
     context_.outbox.send(lease->link, ShardReply{shard_, lease->epoch, body});

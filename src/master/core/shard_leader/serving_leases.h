@@ -24,6 +24,8 @@ class ServingLeases {
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
   bool is_open(Incarnation owner) const;
   bool is_open(Incarnation owner, Epoch epoch) const;
+  // It has missed a renewal: a sign of failure long before the root calls it silent.
+  bool is_overdue(Incarnation owner, Time now) const;
 
   // These do nothing unless the owner's lease is open. The owner audits its copies in the next.
   void send(Incarnation owner, const Body& body);

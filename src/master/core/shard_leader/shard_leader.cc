@@ -216,6 +216,11 @@ void ShardLeader::ask(const Question& question, Time now) {
     for (const Incarnation debtor : *debtors) {
       leases_.send(debtor, protocol::Hurry{});
     }
+    if (std::holds_alternative<protocol::Lookup>(question.about) &&
+        leases_.is_open(question.asker, question.epoch)) {
+      const bool has_value = state_.records().find(question.key) != nullptr;
+      leases_.send(question.asker, protocol::Unsettled{question.key, has_value});
+    }
   } else if (!is_sure(now)) {
     until_sure_.push_back(question);
     context_.needs_round = true;
@@ -252,6 +257,10 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   protocol::Found found{*record, lookup.wants_grant, roster.is_degraded(record->holders)};
   if (lookup.wants_grant) {
     found.sources = grants_.grant(*record, question.asker);
+    auto& [first, second] = found.sources;
+    if (leases_.is_overdue(first, now) && !leases_.is_overdue(second, now)) {
+      std::swap(first, second);
+    }
   }
   leases_.send(question.asker, found);
   if (lookup.is_use) {

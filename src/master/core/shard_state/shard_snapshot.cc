@@ -76,7 +76,7 @@ bool ShardRestoration::add(ByteSpan chunk) {
         expected_pages_ = summary.pages;
       },
       [&](SavedAccount& saved) { state_.dedup_.restore(saved.writer, std::move(saved.account)); },
-      [&](Tombstone& tombstone) { state_.tombstones_.push_back(tombstone); },
+      [&](Tombstone& tombstone) { state_.add_tombstone(tombstone); },
       [&](SavedPage& page) {
         for (const protocol::Record& record : page.records) {
           state_.count_copies(record.holders, +1);

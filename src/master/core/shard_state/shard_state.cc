@@ -14,7 +14,7 @@ Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
   Effect effect;
   std::visit([&](const auto& body) { carry_out(body, effect); }, command);
   if (effect.ended) {
-    tombstones_.push_back({index, *effect.key});
+    add_tombstone({index, *effect.key});
   }
   if (effect.event) {
     ++events_;
@@ -31,6 +31,8 @@ void ShardState::prefetch(const ShardCommand& command, int step) const {
   }
   if (const auto* put = std::get_if<protocol::Put>(&command)) {
     dedup_.prefetch(put->value.id.writer, step);
+  } else if (const auto* evict = std::get_if<protocol::Evict>(&command); evict && step == 0) {
+    last_tombstone_.prefetch(evict->key);
   }
 }
 
@@ -158,6 +160,10 @@ void ShardState::carry_out(const Roster& roster, Effect& effect) {
 
 void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
   while (!tombstones_.empty() && tombstones_.front().index <= settle.tombstones) {
+    const auto last = last_tombstone_.find(tombstones_.front().key);
+    if (last != last_tombstone_.end() && last->second <= settle.tombstones) {
+      last_tombstone_.erase(last);
+    }
     tombstones_.pop_front();
   }
   if (unsettled_fence_ <= settle.fences) {
@@ -170,6 +176,11 @@ void ShardState::end_value(const Record& record, Effect& effect) {
   effect.ended = record;
   count_copies(record.holders, -1);
   records_.erase(*effect.key);
+}
+
+void ShardState::add_tombstone(const Tombstone& tombstone) {
+  tombstones_.push_back(tombstone);
+  last_tombstone_[tombstone.key] = tombstone.index;
 }
 
 void ShardState::count_copies(const protocol::Holders& holders, int change) {

@@ -1,6 +1,8 @@
 // A shard's replicated state. Every replica applies the same commands and comes to the same state.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <optional>
 
@@ -55,6 +57,7 @@ class ShardState {
   const Roster& roster() const { return roster_; }
   // Keys whose old value may still be served somewhere, oldest first.
   const std::deque<Tombstone>& tombstones() const { return tombstones_; }
+  bool has_tombstone(const Digest& key) const { return last_tombstone_.contains(key); }
   // The latest fence, until it is settled; then zero.
   LogIndex unsettled_fence() const { return unsettled_fence_; }
 
@@ -81,12 +84,14 @@ class ShardState {
   void decide_once(WriteId id, const Digest& key, uint64_t floor, Effect& effect, Write write);
   protocol::WriteOutcome save(const protocol::Put& put, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
+  void add_tombstone(const Tombstone& tombstone);
   void count_copies(const protocol::Holders& holders, int change);
 
   RecordTable records_;
   Roster roster_;
   DedupTable dedup_;
   std::deque<Tombstone> tombstones_;
+  absl::flat_hash_map<Digest, LogIndex> last_tombstone_;
   LogIndex unsettled_fence_{};
   uint64_t events_ = 0;
   ByOwner<uint64_t> copies_;

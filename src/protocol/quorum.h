@@ -1,0 +1,52 @@
+// Quorum reads: when a shard's leader is late, an owner asks the shard's other voters. They need no
+// lease, belong to no epoch, and change nothing at a master.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/fleet.h"
+#include "protocol/value.h"
+
+namespace poolkv::protocol {
+
+// One asking of one key. Never reused by its owner.
+enum class QuorumReadId : uint64_t {};
+
+struct QuorumLookup {
+  QuorumReadId id{};
+  FleetId fleet{};
+  Incarnation owner{};
+  GroupId shard{};
+  Digest key;
+};
+
+// The replica cannot vouch for what it has applied.
+struct Abstains {};
+
+// The key has no value, and nobody can still be serving an earlier one.
+struct Absent {};
+
+// The key has no value, but its last one may still be served somewhere. Never a not-found.
+struct Ending {};
+
+// The key has this value, and nobody can still be serving an earlier one.
+struct Present {
+  Value value;
+  Holders holders{};
+  bool degraded = false;  // Some holder is silent or fenced.
+};
+
+using Vote = std::variant<Abstains, Absent, Ending, Present>;
+
+struct QuorumAnswer {
+  QuorumReadId id{};
+  MasterId master{};
+  // Of the last entry that the replica has applied. Its current term would say nothing of its data.
+  Term term{};
+  // The shard's, as far as the replica has applied. Empty if it may not vote at all.
+  std::vector<MasterId> voters;
+  Vote vote;
+};
+
+}  // namespace poolkv::protocol
