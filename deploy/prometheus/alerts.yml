@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "Some shards have no leader, so their keys can be neither read nor written."
 
+      - alert: PoolkvMasterUnreached
+        expr: poolkv_master_owners_reached < 0.9 * scalar(max(poolkv_master_owners_reached))
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} owners reach {{ $labels.instance }}, far fewer than other masters."
+
       - alert: PoolkvNodeDown
         expr: up{job="poolkv"} == 0
         for: 1m

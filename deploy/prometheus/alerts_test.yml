@@ -26,3 +26,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 1% of puts are refused.}
+  - interval: 1m
+    input_series:
+      - {series: 'poolkv_master_owners_reached{instance="a"}', values: 0x2 600x10}
+      - {series: 'poolkv_master_owners_reached{instance="b"}', values: 0x2 599x2 0x7}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: PoolkvMasterUnreached}
+      - {eval_time: 5m, alertname: PoolkvMasterUnreached}
+      - eval_time: 8m
+        alertname: PoolkvMasterUnreached
+        exp_alerts:
+          - exp_labels: {severity: page, instance: b}
+            exp_annotations: {summary: "Only 0 owners reach b, far fewer than other masters."}

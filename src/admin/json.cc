@@ -16,7 +16,7 @@ Json describe(const MasterSummary& master) {
   return {{"name", master.info.name},        {"state", name_of(master.state)},
           {"address", master.info.address},  {"leads", master.leads},
           {"leads_root", master.leads_root}, {"replicas", master.replicas},
-          {"leaving", master.info.leaving}};
+          {"leaving", master.info.leaving},  {"owners_reached", master.reach}};
 }
 
 Json describe(const protocol::OwnerStatus& owner) {

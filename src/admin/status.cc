@@ -38,7 +38,8 @@ MasterSummary summarize(const protocol::MasterInfo& info,
   return {.info = info,
           .state = answer->caught_up ? MasterState::kLive : MasterState::kCatchingUp,
           .replicas = answer->replicas,
-          .leads_root = answer->leads_root};
+          .leads_root = answer->leads_root,
+          .reach = answer->reach};
 }
 
 void sum_copies(const std::vector<MasterStatus>& answers,

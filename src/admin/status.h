@@ -14,6 +14,7 @@ struct MasterSummary {
   uint32_t replicas = 0;
   uint32_t votes = 0;  // Groups whose leaders count on it, whether or not it can be reached.
   bool leads_root = false;
+  uint32_t reach = 0;  // Owners whose links to it work both ways.
 };
 
 struct FleetStatus {

@@ -19,7 +19,8 @@ struct Counters {
   Duration last_silence{};
   uint64_t terms_led = 0;
   uint64_t handovers = 0;
-  uint64_t reliefs = 0;  // Those of them that were for its lag.
+  uint64_t reliefs = 0;              // Those of them that were for its lag.
+  uint64_t unreached_handovers = 0;  // Those that were for want of callers.
   uint64_t snapshots_saved = 0;
   uint64_t snapshots_received = 0;
 };
@@ -40,6 +41,7 @@ struct Context {
   Counters counters;
 
   bool would_lead = true;
+  uint32_t reach = 0;                   // See election/reach.h.
   bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
   Time awake_since;                     // See kOwnStall.
   Duration patience{};                  // See kMostPatience.

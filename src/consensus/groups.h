@@ -100,6 +100,9 @@ class Groups {
   // How long this master's callers are kept waiting. If far longer than others', it leads less.
   virtual void set_lag(Duration lag, Time now) = 0;
 
+  // How many callers can reach this master. If far fewer than can reach others, it leads nothing.
+  virtual void set_reach(uint32_t callers) = 0;
+
   // Whether every replica here has been brought up to date since the process started.
   virtual bool caught_up() const = 0;
 };

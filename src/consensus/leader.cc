@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/sabotage.h"
+#include "consensus/election/reach.h"
 #include "consensus/placement.h"
 #include "consensus/timing.h"
 
@@ -83,6 +84,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;
   follower.lag = promise.lag;
+  follower.reach = promise.reach;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
 }
@@ -184,7 +186,9 @@ void Leader::tick(Time now) {
   if (phase_ != Phase::kServing) {
     return;
   }
+  compare_reach(now);
   if (const auto successor = choose_successor(now)) {
+    context_.counters.unreached_handovers += is_unreached(now) ? 1 : 0;
     hand_over(*successor, now);
   } else if (const auto reliever = choose_reliever(now)) {
     context_.lag.on_relief(now);
@@ -242,8 +246,29 @@ void Leader::move_toward_placement(Time now) {
   }
 }
 
+void Leader::compare_reach(Time now) {
+  uint32_t best = context_.would_lead ? context_.reach : 0;
+  for (const auto& [master, follower] : followers_) {
+    best = std::max(best, would_lead(master, {}, now) ? follower.reach : 0);
+  }
+  for (auto& [master, follower] : followers_) {
+    if (!is_good_reach(follower.reach, best)) {
+      follower.lacked_reach_at = now;
+    }
+  }
+  if (!is_poor_reach(context_.reach, best)) {
+    poor_reach_since_.reset();
+  } else if (!poor_reach_since_) {
+    poor_reach_since_ = now;
+  }
+}
+
+bool Leader::is_unreached(Time now) const {
+  return poor_reach_since_ && now >= *poor_reach_since_ + kPoorReachFor;
+}
+
 std::optional<MasterId> Leader::choose_successor(Time now) const {
-  const bool must_go = !context_.would_lead;
+  const bool must_go = !context_.would_lead || is_unreached(now);
   std::vector<MasterId> candidates;
   if (const auto placement = context_.placements.find(group_);
       placement != context_.placements.end() && context_.placements_are_current) {
@@ -284,6 +309,14 @@ std::optional<MasterId> Leader::choose_reliever(Time now) const {
 }
 
 bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {
+  if (!would_lead(master, proven_for, now)) {
+    return false;
+  }
+  const std::optional<Time>& lacked_reach_at = followers_.at(master).lacked_reach_at;
+  return !lacked_reach_at || now > *lacked_reach_at + proven_for;
+}
+
+bool Leader::would_lead(MasterId master, Duration proven_for, Time now) const {
   const auto found = followers_.find(master);
   if (found == followers_.end() || state_.membership().role_of(master) != Role::kVoter) {
     return false;

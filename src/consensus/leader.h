@@ -47,6 +47,8 @@ class Leader {
     bool keeps_up = false;
     std::optional<Time> would_lead_since;
     Duration lag{};
+    uint32_t reach = 0;
+    std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
 
     std::optional<LifeId> rejoining;
@@ -63,8 +65,12 @@ class Leader {
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
   void move_toward_placement(Time now);
+  void compare_reach(Time now);
+  bool is_unreached(Time now) const;
   std::optional<MasterId> choose_successor(Time now) const;
   std::optional<MasterId> choose_reliever(Time now) const;
+  bool would_lead(MasterId master, Duration proven_for, Time now) const;
+  // And callers have reached it for as long.
   bool could_lead(MasterId master, Duration proven_for, Time now) const;
   void hand_over(MasterId successor, Time now);
 
@@ -79,6 +85,7 @@ class Leader {
   const Time elected_;
   Time lease_end_;
   Time give_up_at_;
+  std::optional<Time> poor_reach_since_;
   LogIndex applied_at_last_beat_;
 };
 

@@ -35,6 +35,7 @@ struct Promise {
   LogIndex applied{};
   bool keeps_up = false;
   bool would_lead = false;  // Its disk works, and it is not leaving.
+  uint32_t reach = 0;       // See election/reach.h.
   Duration lag{};
 };
 

@@ -63,6 +63,7 @@ class Node final : public Groups {
   std::vector<MasterId> voters(GroupId group) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
   void set_lag(Duration lag, Time now) override { context_.lag.set(lag, now); }
+  void set_reach(uint32_t callers) override { context_.reach = callers; }
   bool caught_up() const override;
 
  private:

@@ -271,6 +271,7 @@ void Replica::answer_beat(Time now) {
                                              .applied = applied,
                                              .keeps_up = caught_up_ && applied >= beat.expected,
                                              .would_lead = context_.would_lead,
+                                             .reach = context_.reach,
                                              .lag = context_.lag.reputed(now)}});
 }
 

@@ -78,6 +78,7 @@ struct MasterStatus {
   std::vector<OwnerStatus> owners;
   std::vector<ShardStatus> shards;  // Those that it leads, sure of its place.
   FleetId fleet{};
+  uint32_t reach = 0;  // Owners whose links to it work both ways.
   std::vector<StrayOwner> strays;
 };
 

@@ -13,7 +13,8 @@ namespace poolkv::protocol {
 // From an owner to every master, at every renewal. Answered with an Affiliation. A master serves a
 // link only while the last of these named its own fleet.
 struct CheckIn {
-  FleetId fleet{};  // Zero until the owner has chosen one.
+  FleetId fleet{};           // Zero until the owner has chosen one.
+  bool is_answered = false;  // The master has lately answered one, so the link works both ways.
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing

@@ -13,6 +13,10 @@ inline constexpr Duration kRenewalInterval = 200ms;
 // An owner that has not renewed for this long is named last as a source.
 inline constexpr Duration kRenewalOverdue = kRenewalInterval * 3 / 2;
 
+// A link between an owner and a master works while check-ins and their answers are no further apart
+// than this. Any longer, and the owner could not keep a lease over it.
+inline constexpr Duration kCheckInTimeout = kServingLease;
+
 // However congested a link to a master is, its frames are kept no further apart than this.
 inline constexpr Duration kLongestGap = 150ms;
 

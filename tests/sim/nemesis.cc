@@ -35,7 +35,7 @@ void Nemesis::strike() {
       &Nemesis::restart_master, &Nemesis::restart_master,
       &Nemesis::hinder_disk,    &Nemesis::restart_all_masters,
       &Nemesis::replace_master, &Nemesis::replace_master,
-      &Nemesis::swamp_master,
+      &Nemesis::swamp_master,   &Nemesis::hide_master,
   };
   if (!mean_gap_) {
     return;
@@ -106,6 +106,25 @@ void Nemesis::partition() {
   }
   undo_later((one_way ? "cut off one way" : "cut off") + names,
              [this] { cluster_.network.heal(); });
+}
+
+void Nemesis::cut_off_from_owners(const MasterProcess& master) {
+  const bool one_way = world_.chance(0.6);
+  const bool outwards = world_.chance(0.5);
+  for (const OwnerProcess* owner : cluster_.owners) {
+    if (!one_way || outwards) {
+      cluster_.network.cut(master, *owner);
+    }
+    if (!one_way || !outwards) {
+      cluster_.network.cut(*owner, master);
+    }
+  }
+}
+
+void Nemesis::hide_master() {
+  const MasterProcess& master = any_master();
+  cut_off_from_owners(master);
+  undo_later("hide " + master.name() + " from the owners", [this] { cluster_.network.heal(); });
 }
 
 void Nemesis::roughen_network() {

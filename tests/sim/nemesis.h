@@ -16,6 +16,9 @@ class Nemesis {
   // Undoes all that is still wrong, and causes no more.
   void stop();
 
+  // One way or both. The masters still hear each other.
+  void cut_off_from_owners(const MasterProcess& master);
+
  private:
   void strike();
   void undo_later(const std::string& fault, Action undo);
@@ -26,6 +29,7 @@ class Nemesis {
 
   void pause();
   void partition();
+  void hide_master();
   void roughen_network();
   void kill_worker();
   void rush();

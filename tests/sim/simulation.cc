@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kTimeToHeal = 40s;
 constexpr Duration kCalmTimeout = 5s;
+constexpr Duration kTimeToGiveWay = 5s;
 
 protocol::Settings draw_settings(World& world) {
   return {.replicas = static_cast<uint8_t>(world.chance(0.7) ? 2 : 1 + world.random.below(3)),
@@ -62,6 +63,9 @@ const World& Simulation::run() {
   await([this] { return what_is_unhealed(); });
   if (world_.chance(0.25)) {
     drain_all_but_one();
+  }
+  if (world_.chance(0.15)) {
+    serve_without_a_master();
   }
   use_and_empty_the_store();
   await([this] { return what_has_leaked(); });
@@ -183,6 +187,18 @@ void Simulation::await_success(Worker& worker, const std::string& call) {
     world_.run_for(2ms);
   }
   world_.require(worker.succeeded(), "after healing, " + call + " failed");
+}
+
+// A master that the owners cannot reach must give up its groups, and not get them back.
+void Simulation::serve_without_a_master() {
+  const MasterProcess& master = masters_[world_.random.below(masters_.size())];
+  world_.log("hiding " + master.name() + " from the owners");
+  nemesis_.cut_off_from_owners(master);
+  world_.run_for(kTimeToGiveWay);
+  const auto leads = [&] { return master.status().leads_root || !master.status().shards.empty(); };
+  world_.require(!world_.run_until(leads, kTimeToGiveWay), master.name() + " leads, out of reach");
+  await([this] { return what_is_unhealed(); });
+  network_.heal();
 }
 
 // The last owner may evict what it has no room for, but no value may leave with the others.

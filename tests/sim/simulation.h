@@ -23,6 +23,7 @@ class Simulation {
   std::string what_has_leaked();
   void await(const std::function<std::string()>& what_is_wrong);
   void await_success(Worker& worker, const std::string& call);
+  void serve_without_a_master();
   void drain_all_but_one();
   void use_and_empty_the_store();
 

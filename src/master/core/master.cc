@@ -43,7 +43,7 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::QuorumLookup& lookup) { answer(link, lookup); },
       [&](const protocol::Hello&) { greet(link); },
       [&](const protocol::CheckIn& check_in) {
-        take_check_in(link, check_in);
+        take_check_in(link, check_in, now);
         is_served = context_.owners.serves(link);
       },
       [&](const protocol::Pace& pace) { follow_pace(link, pace, now); },
@@ -76,6 +76,9 @@ void Master::on_link_down(LinkId link) {
 
 void Master::poll(Time now) {
   follow_fleet_id();
+  if (reach_reports_.due(now)) {
+    context_.groups.set_reach(context_.owners.reach(now));
+  }
   if (root_->take_masters_changed()) {
     follow_shard_map();
   }
@@ -113,6 +116,7 @@ protocol::MasterStatus Master::status(Time now) const {
       .settings = facts.settings,
       .masters = facts.masters,
       .fleet = context_.owners.fleet(),
+      .reach = context_.owners.reach(now),
       .strays = context_.owners.strays(),
   };
   status.settings.secret = {};
@@ -223,10 +227,10 @@ void Master::follow_fleet_id() {
   context_.owners.set_fleet(fleet_id(context_.fleet.facts().settings));
 }
 
-void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in) {
+void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now) {
   context_.outbox.send(
       link, protocol::Affiliation{context_.owners.fleet(), root_->leading_term().has_value()});
-  if (context_.owners.on_check_in(link, gates_.at(link).name(), check_in)) {
+  if (context_.owners.on_check_in(link, gates_.at(link).name(), check_in, now)) {
     greet(link);
   }
 }

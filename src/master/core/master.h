@@ -54,7 +54,7 @@ class Master : public consensus::Application {
   void serve(const Request& request, Time now);
   void make_round(Time now);
   void follow_fleet_id();
-  void take_check_in(LinkId link, const protocol::CheckIn& check_in);
+  void take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now);
   void answer(LinkId link, const protocol::QuorumLookup& lookup);
   void greet(LinkId link);
   void follow_pace(LinkId link, const protocol::Pace& pace, Time now);
@@ -73,6 +73,7 @@ class Master : public consensus::Application {
   AdmissionQueue reads_{4096};
   AdmissionQueue writes_{1024};  // Bounded by the owners, which keep only so many in flight.
   Time next_round_;
+  Ticker reach_reports_{100ms};
   OwnerDelays delays_;
   Ticker lag_reports_{100ms};
 };

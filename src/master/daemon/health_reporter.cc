@@ -87,6 +87,11 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
         "is its machine short of cores?",
         node.lag / 1ms);
   }
+  if (node.counters.unreached_handovers != node_.counters.unreached_handovers) {
+    spdlog::warn(
+        "far fewer owners reach this master than others, so it hands its groups over; check its "
+        "firewall, and the address that they know it by");
+  }
   if (node.leads != node_.leads) {
     spdlog::info("leads {} groups", node.leads);
   }
@@ -136,6 +141,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
   gauge("groups_led", "Groups that it leads", node_.leads);
   gauge("groups_rejoining", "Groups in which it has yet to catch up", node_.rejoining);
   gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
+  gauge("owners_reached", "Owners whose links to it work both ways", status_.reach);
   gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
   metrics.gauge("master_lag_seconds", "How long it keeps owners waiting", in_seconds(node_.lag));
   count_owners(status_, metrics);

@@ -230,6 +230,7 @@ void Fleet::step(Machine& machine) {
     const GroupId group{static_cast<uint16_t>(random_.below(placements_.size()))};
     std::ignore = machine.node->propose(group, encode(random_.next()));
   }
+  machine.node->set_reach(machine.reach);
   if (machine.lag_reports.due(now)) {
     machine.node->set_lag(machine.lag, now);
   }

@@ -22,6 +22,7 @@ class Fleet {
     double clock_rate = 1;
     Duration lag{};
     Ticker lag_reports{100ms};
+    uint32_t reach = 0;
     bool is_paused = false;
     bool is_disk_stalled = false;
     std::vector<std::pair<MasterId, Bytes>> inbox;

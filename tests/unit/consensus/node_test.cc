@@ -200,6 +200,40 @@ TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
+TEST_F(NodeTest, ALeaderThatCallersCannotReachGivesWayUntilTheyCan) {
+  machine(0).reach = 1;
+  EXPECT_LT(time_to_new_leader(), 2s);
+  fleet_->set_writing(false);
+  fleet_->run(1s);
+  EXPECT_EQ(fleet_->sure_leader(kRootGroup), 0);
+  EXPECT_EQ(fleet_->sure_leader(kShard), 0);
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  fleet_->run(30s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+  machine(1).reach = machine(2).reach = 1;
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, NoGroupMovesForAnEvenSplitOrForCallersThatComeAndGo) {
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  fleet_->set_writing(false);
+  const auto reach_for = [&](Duration span, std::array<uint32_t, 3> reach) {
+    for (int master = 0; master < 3; ++master) {
+      machine(master).reach = reach[master];
+    }
+    fleet_->run(span);
+  };
+  reach_for(10s, {300, 299, 301});
+  reach_for(10s, {600, 480, 540});
+  for (int round = 0; round < 5; ++round) {
+    reach_for(1s, {1, 0, 0});
+    reach_for(1s, {1, 1, 1});
+    reach_for(1s, {0, 0, 1});
+    reach_for(1s, {0, 0, 0});
+  }
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
 TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
   machine(1).disk.set_full(true);
   EXPECT_TRUE(commits(10, 900ms));

@@ -162,6 +162,14 @@ TEST(Lag, IsWhatMostOwnersSee) {
   EXPECT_EQ(lag_with(0s, 0s), 0s);
 }
 
+TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
+  Rig rig;
+  EXPECT_EQ(rig.master().status(rig.now()).reach, 2);
+  rig.set_latency(1, 1h);
+  rig.pass(1500ms);
+  EXPECT_EQ(rig.master().status(rig.now()).reach, 1);
+}
+
 TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
   Rig rig;
   Bytes flood;  // For no shard, so it changes nothing.

@@ -52,6 +52,7 @@ class Rig : private master::Host, private consensus::Groups {
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_lag(Duration lag, Time /*now*/) override { lag_ = lag; }
+  void set_reach(uint32_t /*callers*/) override {}
   bool caught_up() const override { return true; }
 
   Time now_{1s};

@@ -1,5 +1,9 @@
 #include "master/core/membership/owner_links.h"
 
+#include <algorithm>
+
+#include "protocol/timing.h"
+
 namespace poolkv::master {
 
 using protocol::FleetId;
@@ -15,15 +19,23 @@ void OwnerLinks::set_fleet(FleetId fleet) {
 }
 
 bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
-                             const protocol::CheckIn& check_in) {
+                             const protocol::CheckIn& check_in, Time now) {
   const bool is_served = fleet_ != FleetId{} && check_in.fleet == fleet_;
-  const Link before = std::exchange(links_[link], {name, check_in.fleet, is_served});
+  const Time works_until = check_in.is_answered ? now + protocol::kCheckInTimeout : now;
+  const Link before = std::exchange(links_[link], {name, check_in.fleet, is_served, works_until});
   return is_served && !before.is_served;
 }
 
 bool OwnerLinks::serves(LinkId link) const {
   const auto found = links_.find(link);
   return found != links_.end() && found->second.is_served;
+}
+
+uint32_t OwnerLinks::reach(Time now) const {
+  return std::ranges::count_if(links_, [&](const auto& entry) {
+    const Link& link = entry.second;
+    return now < link.works_until && (link.is_served || link.fleet == FleetId{});
+  });
 }
 
 void OwnerLinks::announce(const protocol::Leading& leading) {

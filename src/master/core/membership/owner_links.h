@@ -18,11 +18,15 @@ class OwnerLinks {
   void set_fleet(protocol::FleetId fleet);
 
   // True if the link is served from now on, and was not before.
-  bool on_check_in(LinkId link, const std::string& name, const protocol::CheckIn& check_in);
+  bool on_check_in(LinkId link, const std::string& name, const protocol::CheckIn& check_in,
+                   Time now);
   void on_link_down(LinkId link) { links_.erase(link); }
 
   bool serves(LinkId link) const;
   size_t size() const { return links_.size(); }
+  // How many owners hear this master and are heard by it. Those that have chosen no fleet count
+  // too, since it may be the root's leader that they lack.
+  uint32_t reach(Time now) const;
   void announce(const protocol::Leading& leading);
   std::vector<protocol::StrayOwner> strays() const;
 
@@ -31,6 +35,7 @@ class OwnerLinks {
     std::string name;
     protocol::FleetId fleet{};
     bool is_served = false;
+    Time works_until;
   };
 
   protocol::Outbox<protocol::FromMaster>& outbox_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/timing.h"
+
 namespace poolkv::owner {
 
 using protocol::Affiliation;
@@ -12,7 +14,7 @@ void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Tim
     return;
   }
   was_founded_anew_ = was_founded_anew_ || (is_own(link) && affiliation.fleet != fleet_);
-  links_[link] = affiliation;
+  links_[link] = {affiliation, now};
   if (affiliation.fleet == fleet_ && affiliation.leads_root) {
     root_heard_ = now;
   }
@@ -37,6 +39,11 @@ bool Allegiance::choose(Time now) {
 bool Allegiance::is_own(LinkId link) const {
   const auto found = links_.find(link);
   return found != links_.end() && found->second.fleet == fleet_;
+}
+
+protocol::CheckIn Allegiance::check_in(LinkId link, Time now) const {
+  const auto found = links_.find(link);
+  return {fleet_, found != links_.end() && now - found->second.heard < protocol::kCheckInTimeout};
 }
 
 std::vector<LinkId> Allegiance::foreign_links() const {

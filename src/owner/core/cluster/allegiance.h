@@ -20,8 +20,8 @@ class Allegiance {
 
   // Chooses, once, a fleet that has a root and that no other outnumbers. True if it just did.
   bool choose(Time now);
-  protocol::FleetId fleet() const { return fleet_; }
   bool is_own(LinkId link) const;
+  protocol::CheckIn check_in(LinkId link, Time now) const;
   std::vector<LinkId> foreign_links() const;
 
   // Whether another fleet has taken the place of this one: a master went over to it while it ran,
@@ -30,9 +30,13 @@ class Allegiance {
   bool is_replaced(Time now) const;
 
  private:
+  struct Master : protocol::Affiliation {
+    Time heard;
+  };
+
   size_t masters_of(protocol::FleetId fleet) const;
 
-  std::map<LinkId, protocol::Affiliation> links_;  // Of the masters that know their fleet.
+  std::map<LinkId, Master> links_;  // Of the masters that know their fleet.
   protocol::FleetId fleet_{};
   size_t master_count_ = 0;
   Time root_heard_;

@@ -117,7 +117,7 @@ void MasterLinks::check_in() {
 }
 
 void MasterLinks::check_in(LinkId link) {
-  outbox_.send(link, protocol::CheckIn{allegiance_.fleet()});
+  outbox_.send(link, allegiance_.check_in(link, state_.now));
 }
 
 void MasterLinks::give_up_leases() {

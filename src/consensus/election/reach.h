@@ -1,0 +1,26 @@
+// A master's reach is the number of callers that can talk to it. Raft sees only the links between
+// masters, and would keep for ever a leader that no caller can reach. So each voter's reach is
+// compared with the best of its group. With no callers, or an even split, all are equal.
+#pragma once
+
+#include <cstdint>
+
+#include "base/clock.h"
+
+namespace poolkv::consensus {
+
+// Callers come and go at slightly different times on each master, and that must move no group.
+inline constexpr Duration kPoorReachFor = 1500ms;
+
+// A leader goes when a quarter of the callers would gain. A new leader costs all of them their
+// grants, so one bad host in a large fleet moves nothing.
+constexpr bool is_poor_reach(uint64_t reach, uint64_t best) {
+  return best > 0 && 4 * reach <= 3 * best;
+}
+
+// An heir needs clearly more than that, or a group could go back and forth.
+constexpr bool is_good_reach(uint64_t reach, uint64_t best) {
+  return 10 * reach >= 9 * best;
+}
+
+}  // namespace poolkv::consensus
