@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "protocol/control.h"
+#include "protocol/peer.h"
 
 namespace poolkv::protocol {
 
@@ -60,6 +61,16 @@ inline bool acts_for_its_owner(const ShardRequest& request) {
       [&](const Hurry&) { return owner; },
   };
   return std::visit(actor, request.body) == owner;
+}
+
+// The only owner that may send this note.
+inline Incarnation sender_of(const PeerNote& note) {
+  const Overloaded sender{
+      [](const Store& store) { return store.value.id.writer; },
+      [](const Stored& stored) { return stored.sender.incarnation; },
+      [](const Discard& discard) { return discard.value.writer; },
+  };
+  return std::visit(sender, note);
 }
 
 // Like `decode_each`, for a batch from a master. False at a message that is not for this party.

@@ -1,5 +1,6 @@
 // Notes between owners, about a put's other copies. Any of them may be lost, late or out of order.
-// The bytes themselves are always pulled by the owner that wants them.
+// The bytes themselves are always pulled by the owner that wants them. No note has an address:
+// those come from the masters alone.
 #pragma once
 
 #include <variant>
@@ -13,8 +14,6 @@ namespace poolkv::protocol {
 struct Store {
   Value value;
   ChainPosition position;
-  Incarnation target{};
-  std::string writer_address;
 };
 
 struct Stored {
@@ -26,7 +25,6 @@ struct Stored {
 // From the writer: no commit names your copy, and none ever will.
 struct Discard {
   WriteId value;
-  Incarnation target{};
 };
 
 using PeerNote = std::variant<Store, Stored, Discard>;

@@ -14,7 +14,7 @@ enum class ServeId : uint64_t {};  // Chosen by the source's transport.
 
 struct Peer {
   Incarnation incarnation{};
-  std::string address;
+  std::string address;  // As the masters have it, and from nobody else.
 };
 
 // Earlier ones go first.
@@ -58,7 +58,7 @@ class Transport {
   virtual void serve(ServeId id, Extent from) = 0;
   virtual void decline(ServeId id) = 0;
 
-  // A short note, which may be lost.
+  // A short note, which may be lost, but reaches no other incarnation.
   virtual void post(const Peer& to, ByteSpan note) = 0;
 };
 
@@ -73,7 +73,7 @@ class TransportEvents {
   // These come in runs, and `on_lull` ends each. What they call for can wait until then.
   virtual void on_asked(ServeId id, const Route& route) = 0;
   virtual void on_served(ServeId id) = 0;
-  virtual void on_note(ByteSpan note) = 0;
+  virtual void on_note(Incarnation sender, ByteSpan note) = 0;
   virtual void on_lull() = 0;
 };
 

@@ -1,24 +1,33 @@
 // The bytes of a data link, in both directions.
-#include "base/checksum.h"
 #include "input.h"
+#include "transfer/tcp/introduction.h"
 #include "transfer/tcp/wire.h"
 
 namespace poolkv::fuzz {
 
 void run(Input& input) {
+  if (const auto theirs = decode<transfer::Introduction>(input.message<transfer::Introduction>())) {
+    (void)transfer::check_peer({}, *theirs);
+  }
+
+  transfer::FrameMac signer;
+  transfer::FrameMac verifier;
   transfer::ReplyBytes reply{};
   Bytes wire;
   transfer::append_reply(input.make<transfer::Reply>(), wire);
+  signer.sign(wire);
   std::ranges::copy(wire, reply.begin());
   input.damage(reply);
-  transfer::parse_reply(reply);
+  transfer::parse_reply(reply, verifier);
 
   transfer::RequestReader reader;
   while (!input.done() && !reader.saw_garbage()) {
-    // Framed here, so that a damaged body still has its checksum.
+    // Framed here, so that a damaged body still has a good tag.
     const Bytes body = input.message<transfer::Request>();
-    wire = encode(std::array{static_cast<uint32_t>(body.size()), crc32c(body)});
+    wire = encode(uint64_t{0});
+    encode(static_cast<uint32_t>(body.size()), wire);
     wire.insert(wire.end(), body.begin(), body.end());
+    signer.sign(wire);
     if (input.byte() == 255) {
       input.damage(wire);
     }
@@ -29,7 +38,7 @@ void run(Input& input) {
       std::ranges::copy(rest.first(size), room.begin());
       reader.received(size);
       rest = rest.subspan(size);
-      while (reader.next()) {
+      while (reader.next(verifier)) {
       }
     }
   }

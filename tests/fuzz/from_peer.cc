@@ -1,6 +1,6 @@
 // Anything that another owner could send: notes, and asks for bytes.
 #include "input.h"
-#include "protocol/peer.h"
+#include "protocol/gate.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
@@ -15,9 +15,12 @@ void run(Input& input) {
       case 1:
         rig.start_put(input.make<Digest>());
         break;
-      default:
-        rig.owner(input.byte() % Rig::kOwners)
-            .on_note(input.message<protocol::PeerNote>(), rig.now());
+      default: {
+        const Bytes note = input.message<protocol::PeerNote>();
+        const auto decoded = decode<protocol::PeerNote>(note);
+        const Incarnation sender = decoded ? sender_of(*decoded) : Incarnation{};
+        rig.owner(input.byte() % Rig::kOwners).on_note(sender, note, rig.now());
+      }
     }
     if (const uint8_t time = input.byte(); time > 0) {
       rig.pass(time * 1ms);

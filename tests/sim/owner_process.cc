@@ -164,11 +164,13 @@ void OwnerProcess::post(const transfer::Peer& to, ByteSpan note) {
   if (!peer.is_running()) {
     after(1ms, [this, gone = to.incarnation] { core_->on_unreachable(gone, clock()); });
   }
-  cluster_.network.send(*this, peer, [&peer, bytes = Bytes(note.begin(), note.end())] {
-    if (peer.incarnation_ != Incarnation{}) {
-      peer.core_->on_note(bytes, peer.clock());
-    }
-  });
+  cluster_.network.send(*this, peer,
+                        [&peer, from = incarnation_, wanted = to.incarnation,
+                         bytes = Bytes(note.begin(), note.end())] {
+                          if (peer.incarnation_ == wanted) {
+                            peer.core_->on_note(from, bytes, peer.clock());
+                          }
+                        });
 }
 
 OwnerProcess& OwnerProcess::at(const std::string& address) const {

@@ -76,6 +76,17 @@ std::string Address::text() const {
   return (is_v4(*this) ? host : "[" + host + "]") + ":" + std::to_string(port());
 }
 
+Endpoint Address::endpoint() const {
+  Endpoint endpoint{.port = port()};
+  if (is_v4(*this)) {
+    endpoint.host[10] = endpoint.host[11] = 0xff;
+    std::memcpy(&endpoint.host[12], &v4(*this).sin_addr, sizeof(in_addr));
+  } else {
+    std::memcpy(endpoint.host.data(), &v6(*this).sin6_addr, sizeof(in6_addr));
+  }
+  return endpoint;
+}
+
 Result<HostAndPort> split_address(std::string_view text) {
   const size_t colon = text.rfind(':');
   std::string_view host = text.substr(0, colon);

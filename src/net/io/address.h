@@ -3,11 +3,20 @@
 #include <poolkv/result.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
 
 namespace poolkv::net {
+
+// An address in the form that is the same on every machine and for every kind of socket.
+struct Endpoint {
+  std::array<uint8_t, 16> host{};  // IPv4 is mapped into IPv6.
+  uint16_t port = 0;
+
+  friend bool operator==(const Endpoint&, const Endpoint&) = default;
+};
 
 // An IPv4 or IPv6 address with a port.
 struct Address {
@@ -22,6 +31,7 @@ struct Address {
   bool is_loopback() const;
   bool is_wildcard() const;
   std::string text() const;
+  Endpoint endpoint() const;
 };
 
 struct HostAndPort {

@@ -120,4 +120,10 @@ Address local_address(int socket) {
   return address;
 }
 
+Address remote_address(int socket) {
+  Address address;
+  getpeername(socket, address.get(), &address.size);
+  return address;
+}
+
 }  // namespace poolkv::net

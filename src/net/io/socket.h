@@ -37,5 +37,6 @@ struct SendProgress {
 SendProgress send_progress(int socket);
 
 Address local_address(int socket);
+Address remote_address(int socket);
 
 }  // namespace poolkv::net

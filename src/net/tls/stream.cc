@@ -84,6 +84,14 @@ bool Stream::peer_may_act_as(Role role) const {
          (peer_role_ == Role::kMaster && role == Role::kOperator);
 }
 
+void Stream::export_key(std::string_view label, MutableByteSpan key) const {
+  if (authenticated_) {
+    POOLKV_CHECK(tls_ && SSL_export_keying_material(
+                             tls_.get(), reinterpret_cast<unsigned char*>(key.data()), key.size(),
+                             label.data(), label.size(), nullptr, 0, 0) == 1);
+  }
+}
+
 Result<size_t> Stream::read(MutableByteSpan into) {
   if (!tls_) {
     const ssize_t moved = recv(fd(), into.data(), into.size(), 0);

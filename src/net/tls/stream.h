@@ -27,6 +27,11 @@ class Stream {
 
   // Once the handshake is over. Without credentials a peer may act in any role.
   bool peer_may_act_as(Role role) const;
+  bool is_authenticated() const { return authenticated_; }
+
+  // A secret that only this connection's two ends know, and another for each label (RFC 8446, 7.5).
+  // Between the handshake and `drop_encryption`. Without credentials it leaves `key` as it is.
+  void export_key(std::string_view label, MutableByteSpan key) const;
 
   // Both return how many bytes moved: zero if the socket is not ready. The end of the stream is an
   // error. The next `write` after a short one must begin with all the bytes that were left.

@@ -41,7 +41,10 @@ bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
       },
       [&](const protocol::Leading& leading) { links_.on_leading(link, leading); },
       [&](const protocol::Affiliation& affiliation) { fleet_.on_affiliation(link, affiliation); },
-      [&](const protocol::FleetUpdate& update) { fleet_.on_update(update); },
+      [&](const protocol::FleetUpdate& update) {
+        fleet_.on_update(update);
+        replicas_.on_fleet_update();
+      },
       [&](const auto& /*stopped at the gate*/) {},
   };
   return receive_as(protocol::Party::kOwner, batch, [&](const protocol::FromMaster& message) {
@@ -153,18 +156,15 @@ void Owner::on_served(transfer::ServeId id, Time now) {
   sender_.on_served(id);
 }
 
-void Owner::on_note(ByteSpan note, Time now) {
+void Owner::on_note(Incarnation sender, ByteSpan note, Time now) {
   context_.now = now;
   const Overloaded handle{
       [&](const protocol::Store& store) { replicas_.on_store(store); },
       [&](const protocol::Stored& stored) { puts_.on_stored(stored); },
-      [&](const protocol::Discard& discard) {
-        if (discard.target == context_.self) {
-          replicas_.discard(discard.value);
-        }
-      },
+      [&](const protocol::Discard& discard) { replicas_.discard(discard.value); },
   };
-  if (const auto message = decode<protocol::PeerNote>(note)) {
+  if (const auto message = decode<protocol::PeerNote>(note);
+      message && sender_of(*message) == sender) {
     std::visit(handle, *message);
   }
 }
@@ -184,6 +184,9 @@ Time Owner::poll(Time now) {
   context_.alarms.ring(now);
   if (chores_.due(now)) {
     do_chores();
+  }
+  if (fleet_.take_wants_news()) {
+    fleet_.send_heartbeat(report(now));
   }
   repairs_.poll();
   window_.poll();

@@ -32,7 +32,7 @@ class Owner {
   void on_pulled(transfer::PullId id, transfer::PullResult result, Time now);
   void on_asked(transfer::ServeId id, const transfer::Route& route, Time now);
   void on_served(transfer::ServeId id, Time now);
-  void on_note(ByteSpan note, Time now);
+  void on_note(Incarnation sender, ByteSpan note, Time now);
   void on_unreachable(Incarnation peer, Time now);
   void on_moved(const Move& move, Time now);
 

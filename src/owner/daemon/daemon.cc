@@ -159,6 +159,7 @@ void Daemon::start_move(const Move& move) {
 }
 
 void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
+  transport_->set_identity({fleet_id(settings), incarnation});
   loop_.post([this, incarnation, settings] {
     transport_->accept_from(std::move(parts_.listening));
     parts_.gateway->admit(loop_, *parts_.pool, settings, *this);
@@ -221,8 +222,8 @@ void Daemon::on_served(transfer::ServeId id) {
   tell([&](Time now) { core_.on_served(id, now); });
 }
 
-void Daemon::on_note(ByteSpan note) {
-  tell([&](Time now) { core_.on_note(note, now); });
+void Daemon::on_note(Incarnation sender, ByteSpan note) {
+  tell([&](Time now) { core_.on_note(sender, note, now); });
 }
 
 void Daemon::on_unreachable(Incarnation peer) {

@@ -67,7 +67,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_pulled(transfer::PullId id, transfer::PullResult result) override;
   void on_asked(transfer::ServeId id, const transfer::Route& route) override;
   void on_served(transfer::ServeId id) override;
-  void on_note(ByteSpan note) override;
+  void on_note(Incarnation sender, ByteSpan note) override;
   void on_unreachable(Incarnation peer) override;
   void on_lull() override { act(); }
 

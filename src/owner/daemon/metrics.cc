@@ -55,6 +55,9 @@ void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {
               counters.rationed_pieces);
   out.counter("transfer_protocol_errors_total", "Connections closed for what they sent.",
               counters.protocol_errors);
+  out.counter("transfer_indirect_links_total",
+              "Connections encrypted because a proxy or NAT stood between their ends.",
+              counters.indirect_links);
 }
 
 }  // namespace poolkv::owner

@@ -7,6 +7,7 @@
 #include <sys/epoll.h>
 #include <sys/sendfile.h>
 
+#include "base/codec.h"
 #include "net/io/socket.h"
 
 namespace poolkv::transfer {
@@ -28,51 +29,79 @@ std::optional<size_t> moved_by(const Result<size_t>& result) {
   return result ? std::optional(*result) : std::nullopt;
 }
 
-// A peer that is set up wrongly dials again and again.
-Channel::Handshake refuse(std::string_view why) {
-  static std::atomic<Time> next_warning{};
-  if (const Time now = Clock::now(); now >= next_warning.load()) {
+// For warnings that each of a peer's many links would repeat.
+bool is_time_to_warn(std::atomic<Time>& next_warning) {
+  const Time now = Clock::now();
+  const bool is_time = now >= next_warning.load();
+  if (is_time) {
     next_warning = now + 10s;
+  }
+  return is_time;
+}
+
+Channel::Handshake refuse(std::string_view why) {
+  if (static std::atomic<Time> next_warning{}; is_time_to_warn(next_warning)) {
     spdlog::warn("no link for transfers: {}", why);
   }
   return Channel::Handshake::kFailed;
 }
 
-}  // namespace
-
-Channel::Channel(Fd socket, net::Side side, const TcpOptions& options)
-    : stream_(std::move(socket), side,
-              options.credentials != nullptr ? *options.credentials : net::Credentials()),
-      side_(side),
-      authenticates_(options.credentials != nullptr && *options.credentials),
-      encrypts_(authenticates_ && options.encrypt) {
-  net::choose_congestion_control(stream_.fd(), options.congestion_control);
+void warn_of_indirect_link(Incarnation peer) {
+  if (static std::atomic<Time> next_warning{}; is_time_to_warn(next_warning)) {
+    spdlog::warn(
+        "encrypting the link with incarnation {}, since a proxy or NAT stands in between; give "
+        "owners addresses of their own, or set --encrypt-data if this is intended",
+        raw(peer));
+  }
 }
 
-std::optional<Channel> Channel::dial(const std::string& address, const TcpOptions& options) {
-  const auto resolved = net::resolve_address(address);
+FrameMac mac_for(std::string_view label, const net::Stream& stream) {
+  FrameMac::Key key{};
+  stream.export_key(label, key);
+  return FrameMac(key);
+}
+
+}  // namespace
+
+Channel::Channel(Fd socket, net::Side side, const net::Address& remote, Incarnation wanted,
+                 Context& context)
+    : context_(context),
+      side_(side),
+      stream_(std::move(socket), side_,
+              context.options.credentials != nullptr ? *context.options.credentials
+                                                     : net::Credentials()),
+      ours_{.speaker = context.self,
+            .wanted = wanted,
+            .local = net::local_address(stream_.fd()).endpoint(),
+            .remote = remote.endpoint(),
+            .always_encrypts = stream_.is_authenticated() && context.options.encrypt},
+      unsent_(encode(ours_)),
+      theirs_(unsent_.size()) {
+  net::choose_congestion_control(stream_.fd(), context.options.congestion_control);
+}
+
+std::optional<Channel> Channel::dial(const Peer& peer, Context& context) {
+  const auto resolved = net::resolve_address(peer.address);
   auto socket = resolved ? net::start_connect(*resolved) : resolved.error();
   if (!socket) {
     refuse(socket.error().message);
     return std::nullopt;
   }
   set_option(socket->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedMilliseconds);
-  return Channel(std::move(*socket), net::Side::kDialer, options);
+  return Channel(std::move(*socket), net::Side::kDialer, *resolved, peer.incarnation, context);
 }
 
-Channel Channel::accept(Fd socket, const TcpOptions& options) {
+Channel Channel::accept(Fd socket, Context& context) {
   // Only the dialer closes an idle link, so one whose machine has gone must be found out.
   set_option(socket.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveSeconds);
   // Closing drops what is unsent, and with it the kernel's hold on the pool's pages.
   set_option(socket.get(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
-  return {std::move(socket), net::Side::kListener, options};
+  const net::Address remote = net::remote_address(socket.get());
+  return {std::move(socket), net::Side::kListener, remote, Incarnation{}, context};
 }
 
 Channel::Handshake Channel::handshake() {
-  if (!authenticates_) {
-    return Handshake::kDone;
-  }
   const auto awaited = stream_.handshake();
   if (!awaited) {
     return refuse(awaited.error().message);
@@ -83,22 +112,43 @@ Channel::Handshake Channel::handshake() {
   if (!stream_.peer_may_act_as(net::Role::kOwner)) {
     return refuse("the peer's certificate is not an owner's");
   }
-  return agree_on_encryption();
+  return exchange_introductions();
 }
 
-// The source says it in one byte, which also tells the dialer that it has been admitted.
-Channel::Handshake Channel::agree_on_encryption() {
+// Neither waits for the other's, so they cost no round trip. The listener's also tells the dialer
+// that its certificate was accepted.
+Channel::Handshake Channel::exchange_introductions() {
+  while (!unsent_.empty()) {
+    const auto moved = stream_.write(unsent_);
+    if (!moved || *moved == 0) {
+      return moved ? Handshake::kWantsRoom : refuse(moved.error().message);
+    }
+    unsent_.erase(unsent_.begin(), unsent_.begin() + static_cast<ptrdiff_t>(*moved));
+  }
+  while (theirs_read_ < theirs_.size()) {
+    const auto moved = stream_.read(std::span(theirs_).subspan(theirs_read_));
+    if (!moved || *moved == 0) {
+      return moved ? Handshake::kWantsInput : refuse(moved.error().message);
+    }
+    theirs_read_ += *moved;
+  }
+  const auto theirs = decode<Introduction>(theirs_);
+  return theirs ? bind_to(*theirs) : refuse("the peer does not speak poolkv's data protocol");
+}
+
+Channel::Handshake Channel::bind_to(const Introduction& theirs) {
+  if (const Result<> checked = check_peer(ours_, theirs); !checked) {
+    return refuse(checked.error().message);
+  }
+  peer_ = theirs.speaker.incarnation;
   const bool is_dialer = side_ == net::Side::kDialer;
-  std::array choice{std::byte{encrypts_}};
-  const auto moved = is_dialer ? stream_.read(choice) : stream_.write(choice);
-  if (!moved) {
-    return refuse(moved.error().message);
-  }
-  if (*moved == 0) {
-    return is_dialer ? Handshake::kWantsInput : Handshake::kWantsRoom;
-  }
-  if (choice[0] != std::byte{encrypts_}) {
-    return refuse("only one side encrypts values; give every owner the same setting");
+  outgoing_mac_ = mac_for(is_dialer ? kRequestKeyLabel : kReplyKeyLabel, stream_);
+  incoming_mac_ = mac_for(is_dialer ? kReplyKeyLabel : kRequestKeyLabel, stream_);
+  // An intruder's relay looks just like an honest NAT, so neither is refused, or shown anything.
+  encrypts_ = ours_.always_encrypts || (stream_.is_authenticated() && !is_direct(ours_, theirs));
+  if (encrypts_ && !ours_.always_encrypts) {
+    ++context_.indirect_links;
+    warn_of_indirect_link(peer_);
   }
   if (encrypts_) {
     stream_.keep_encryption();

@@ -1,10 +1,13 @@
-// A link's socket: authenticated if there are credentials, and then either plain or encrypted.
+// A link's socket: authenticated if there are credentials, bound to one peer, and then either plain
+// or encrypted.
 #pragma once
 
 #include <optional>
 
 #include "net/tls/stream.h"
 #include "transfer/tcp/context.h"
+#include "transfer/tcp/introduction.h"
+#include "transfer/tcp/wire.h"
 
 namespace poolkv::transfer {
 
@@ -13,11 +16,16 @@ class Channel {
   enum class Handshake { kWantsInput, kWantsRoom, kDone, kFailed };
 
   // May wait for a name server, but not for the peer.
-  static std::optional<Channel> dial(const std::string& address, const TcpOptions& options);
-  static Channel accept(Fd socket, const TcpOptions& options);
+  static std::optional<Channel> dial(const Peer& peer, Context& context);
+  static Channel accept(Fd socket, Context& context);
 
   int socket() const { return stream_.fd(); }
   Handshake handshake();
+
+  // Once the handshake is done.
+  Incarnation peer() const { return peer_; }
+  FrameMac& outgoing_mac() { return outgoing_mac_; }
+  FrameMac& incoming_mac() { return incoming_mac_; }
 
   // How many bytes moved: zero if the socket is not ready, and nothing once it has ended.
   std::optional<size_t> read(MutableByteSpan first, MutableByteSpan then);
@@ -35,15 +43,25 @@ class Channel {
   void set_priority(Urgency lane);
 
  private:
-  Channel(Fd socket, net::Side side, const TcpOptions& options);
+  // The listener wants nobody in particular.
+  Channel(Fd socket, net::Side side, const net::Address& remote, Incarnation wanted,
+          Context& context);
 
-  Handshake agree_on_encryption();
+  Handshake exchange_introductions();
+  Handshake bind_to(const Introduction& theirs);
   std::optional<size_t> outcome(ssize_t moved);
 
-  net::Stream stream_;
+  Context& context_;
   const net::Side side_;
-  const bool authenticates_;
-  const bool encrypts_;
+  net::Stream stream_;
+  const Introduction ours_;
+  Bytes unsent_;  // Of our introduction.
+  Bytes theirs_;
+  size_t theirs_read_ = 0;
+  Incarnation peer_{};
+  FrameMac outgoing_mac_;
+  FrameMac incoming_mac_;
+  bool encrypts_ = false;
   bool was_hung_up_ = false;
 };
 

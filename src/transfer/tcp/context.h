@@ -33,6 +33,7 @@ class Context {
 
   TransportEvents& events;
   const TcpOptions options;
+  Identity self;  // Set before there is any link.
 
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> connections_opened = 0;
@@ -41,6 +42,7 @@ class Context {
   std::atomic<uint64_t> silent_sources = 0;
   std::atomic<uint64_t> rationed_pieces = 0;
   std::atomic<uint64_t> protocol_errors = 0;
+  std::atomic<uint64_t> indirect_links = 0;
 
  private:
   const std::vector<Segment> pool_;

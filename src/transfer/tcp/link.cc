@@ -110,6 +110,8 @@ Link::Next Link::reject() {
 }
 
 Link::Next Link::write_outbox(bool more_follows) {
+  channel_->outgoing_mac().sign(std::span(outbox_).subspan(signed_bytes_));
+  signed_bytes_ = outbox_.size();
   while (!outbox_.empty()) {
     const auto written = channel_->write(outbox_, more_follows);
     if (!written) {
@@ -119,6 +121,7 @@ Link::Next Link::write_outbox(bool more_follows) {
       return Next::kAwaitRoom;
     }
     outbox_.erase(outbox_.begin(), outbox_.begin() + static_cast<ptrdiff_t>(*written));
+    signed_bytes_ -= *written;
   }
   return Next::kAwaitInput;
 }
@@ -165,6 +168,7 @@ void Link::close() {
   }
   is_secure_ = false;
   outbox_ = Bytes();
+  signed_bytes_ = 0;
   wind_up();
   set_busy(false);
 }

@@ -58,7 +58,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
 
   Context& context_;
   std::optional<Channel> channel_;
-  Bytes outbox_;
+  Bytes outbox_;                         // Frames, which `write_outbox` signs.
   std::atomic<Time> due_ = Time::max();  // When it needs a turn even if nothing happens.
 
  private:
@@ -68,6 +68,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   void move_to(IoThread& thread);
   void close();
 
+  size_t signed_bytes_ = 0;  // At the front of the outbox.
   bool is_secure_ = false;
   bool is_busy_ = false;
   Urgency lane_;

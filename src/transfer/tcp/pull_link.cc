@@ -67,7 +67,7 @@ void PullLink::flush() {
 
 bool PullLink::prepare() {
   if (!std::exchange(has_dialled_, true)) {
-    if (auto channel = Channel::dial(peer_.address, context_.options)) {
+    if (auto channel = Channel::dial(peer_, context_)) {
       open(std::move(*channel));
     }
   }
@@ -169,7 +169,7 @@ Link::Next PullLink::read_replies() {
     }
     if (reply_bytes_read_ == reply_bytes_.size()) {
       reply_bytes_read_ = 0;
-      const auto reply = parse_reply(reply_bytes_);
+      const auto reply = parse_reply(reply_bytes_, channel_->incoming_mac());
       if (!reply || !start_reply(*reply)) {
         return reject();
       }

@@ -89,7 +89,7 @@ Link::Next ServeLink::read_requests() {
       return Next::kClose;
     }
     reader_.received(*count);
-    while (const auto request = reader_.next()) {
+    while (const auto request = reader_.next(channel_->incoming_mac())) {
       const bool in_order = has_hello_ != std::holds_alternative<Hello>(*request);
       if (!in_order || !std::visit([this](const auto& what) { return handle(what); }, *request)) {
         return reject();
@@ -106,8 +106,7 @@ Link::Next ServeLink::read_requests() {
 }
 
 bool ServeLink::handle(const Hello& hello) {
-  if (hello.version != kWireVersion || raw(hello.lane) >= kLanes ||
-      hello.lease > context_.options.lease) {
+  if (raw(hello.lane) >= kLanes || hello.lease > context_.options.lease) {
     return false;
   }
   has_hello_ = true;
@@ -144,7 +143,7 @@ bool ServeLink::handle(const Ping& /*ping*/) {
 }
 
 bool ServeLink::handle(const Note& note) {
-  context_.events.on_note(note.text);
+  context_.events.on_note(channel_->peer(), note.text);
   owes_lull_ = true;
   return true;
 }

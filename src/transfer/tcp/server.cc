@@ -63,8 +63,8 @@ void Server::run() {
     return;
   }
   ServeLink::Listener& listener = *this;
-  const auto link = std::make_shared<ServeLink>(
-      context_, listener, Channel::accept(std::move(socket), context_.options));
+  const auto link =
+      std::make_shared<ServeLink>(context_, listener, Channel::accept(std::move(socket), context_));
   std::unique_lock lock(mutex_);
   links_.emplace(link.get(), link);
   newest_.push_back(link);

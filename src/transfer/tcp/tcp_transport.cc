@@ -32,6 +32,7 @@ class Tcp : public TcpTransport {
     puller_.order(Post{to, Note{{note.begin(), note.end()}}});
   }
 
+  void set_identity(Identity self) override { context_.self = self; }
   void accept_from(Fd listener) override { server_->accept_from(std::move(listener)); }
 
   void flush() override {
@@ -55,9 +56,9 @@ class Tcp : public TcpTransport {
   }
 
   TcpCounters counters() const override {
-    return {context_.connections,    context_.connections_opened, context_.bytes_sent,
-            context_.bytes_received, context_.silent_sources,     context_.rationed_pieces,
-            context_.protocol_errors};
+    return {context_.connections,     context_.connections_opened, context_.bytes_sent,
+            context_.bytes_received,  context_.silent_sources,     context_.rationed_pieces,
+            context_.protocol_errors, context_.indirect_links};
   }
 
  private:

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/system.h"
+#include "protocol/fleet.h"
 #include "transfer/transport.h"
 
 namespace poolkv::net {
@@ -19,11 +20,17 @@ struct Segment {
   MutableByteSpan mapping;
 };
 
+// Who is at one end of a link.
+struct Identity {
+  protocol::FleetId fleet{};
+  Incarnation incarnation{};
+};
+
 struct TcpOptions {
   unsigned threads = 0;  // The most for each kind of transfer. Zero goes by the cores.
   // With credentials, which must outlive the transport, both ends of a link prove who they are.
   const net::Credentials* credentials = nullptr;
-  bool encrypt = false;  // Needs credentials.
+  bool encrypt = false;  // Needs credentials. A link that is not direct is encrypted even without.
   // How long a transfer may take, and a second more for each 4 MB. The same in the whole fleet.
   Duration lease = 10s;
   // The kernel's name for it; reno if that is not allowed. BBR, a common default, paces every
@@ -41,6 +48,7 @@ struct TcpCounters {
   uint64_t silent_sources = 0;   // Times that a pull's patience ran out.
   uint64_t rationed_pieces = 0;  // Asked for while small reads had imposed a limit.
   uint64_t protocol_errors = 0;  // Links closed for what they sent.
+  uint64_t indirect_links = 0;   // Encrypted only because something stood between their ends.
 };
 
 class TcpTransport : public Transport {
@@ -48,6 +56,9 @@ class TcpTransport : public Transport {
   // Every segment but the last has the same size.
   static std::unique_ptr<TcpTransport> create(std::vector<Segment> pool, TransportEvents& events,
                                               const TcpOptions& options);
+
+  // Call it once, before any pull or note, and before `accept_from`.
+  virtual void set_identity(Identity self) = 0;
 
   // Lets peers in, through a non-blocking socket that is already listening. Call it once.
   virtual void accept_from(Fd listener) = 0;

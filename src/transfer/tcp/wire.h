@@ -8,7 +8,6 @@
 
 namespace poolkv::transfer {
 
-inline constexpr uint16_t kWireVersion = 1;
 inline constexpr size_t kMaxNoteBytes = 4 * kKiB;
 inline constexpr size_t kMaxChunkBytes = kMiB;
 
@@ -23,7 +22,6 @@ constexpr Duration transfer_lease(Duration base, uint32_t bytes) {
 
 // The first request on a link, and only the first.
 struct Hello {
-  uint16_t version = kWireVersion;
   Urgency lane{};
   Duration lease{};  // The base of `transfer_lease`. A source refuses one longer than its own.
 };
@@ -51,6 +49,33 @@ struct Note {
 
 using Request = std::variant<Hello, Ask, Done, Ping, Note>;
 
+// Each request and reply is a frame: a tag, the size of the body, and the body.
+inline constexpr size_t kFrameHeaderBytes = sizeof(uint64_t) + sizeof(uint32_t);
+
+// For TLS's exporter, which gives each direction its key. The prefix marks private use (RFC 5705).
+inline constexpr std::string_view kRequestKeyLabel = "EXPERIMENTAL poolkv requests";
+inline constexpr std::string_view kReplyKeyLabel = "EXPERIMENTAL poolkv replies";
+
+// Authenticates the frames that go one way on one link, with SipHash over each and its number. So
+// none can be forged, changed, repeated or left out. A forger has one try, since a wrong tag closes
+// the link. Without credentials the key is zero, and the tag is only a checksum.
+class FrameMac {
+ public:
+  using Key = std::array<std::byte, 16>;
+
+  explicit FrameMac(const Key& key = {}) : key_(key) {}
+
+  void sign(MutableByteSpan frames);  // Whole ones, in the order in which they are sent.
+  [[nodiscard]] bool verify(MutableByteSpan frame);  // Overwrites its tag.
+
+ private:
+  uint64_t next_tag(MutableByteSpan frame);
+
+  Key key_;
+  uint64_t frames_ = 0;
+};
+
+// Like `append_reply`, it leaves the frame to be signed: a link may have no keys yet.
 void append_request(const Request& request, Bytes& out);
 
 // Cuts a stream of bytes into requests, in bounded memory.
@@ -61,7 +86,7 @@ class RequestReader {
   void received(size_t count) { end_ += count; }
 
   // Empty when more bytes are needed, or after garbage.
-  std::optional<Request> next();
+  std::optional<Request> next(FrameMac& mac);
   bool saw_garbage() const { return saw_garbage_; }
 
  private:
@@ -80,9 +105,9 @@ struct Reply {
   uint32_t size = 0;  // A chunk is followed by this many bytes: the next of its ask's.
 };
 
-using ReplyBytes = std::array<std::byte, sizeof(Reply) + sizeof(uint32_t)>;
+using ReplyBytes = std::array<std::byte, kFrameHeaderBytes + sizeof(Reply)>;
 
 void append_reply(const Reply& reply, Bytes& out);
-std::optional<Reply> parse_reply(const ReplyBytes& bytes);
+std::optional<Reply> parse_reply(ReplyBytes bytes, FrameMac& mac);
 
 }  // namespace poolkv::transfer

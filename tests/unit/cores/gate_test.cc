@@ -100,5 +100,42 @@ TEST_F(GateTest, AnOwnerTakesNothingThatIsMeantForAnOperator) {
   EXPECT_FALSE(rig_.owner(0).on_master_batch(LinkId{1}, encode(FromMaster{Event{}}), rig_.now()));
 }
 
+class NoteTest : public GateTest {
+ protected:
+  // Whether the second owner has begun a copy of the value.
+  bool has_copy_after(Incarnation sender, const PeerNote& note, WriteId value) {
+    rig_.owner(1).on_note(sender, encode(note), rig_.now());
+    return has_copy(value);
+  }
+
+  bool has_copy(WriteId value) {
+    const owner::Copy* copy = rig_.owner(1).copies().peek(value);
+    return copy != nullptr && !copy->ended;
+  }
+};
+
+TEST_F(NoteTest, CountsOnlyFromTheOwnerThatItNames) {
+  const WriteId id{attacker_, 1000};
+  const Store store{{.key = {5, 5}, .id = id, .size = 4}};
+  const Incarnation other{77};
+  EXPECT_FALSE(has_copy_after(other, store, id));
+  EXPECT_TRUE(has_copy_after(id.writer, store, id));
+  EXPECT_TRUE(has_copy_after(other, Discard{id}, id));
+  EXPECT_FALSE(has_copy_after(id.writer, Discard{id}, id));
+}
+
+TEST_F(NoteTest, FromAnOwnerThatHasJustJoinedWaitsOnlyForTheMastersWord) {
+  const RunSecret secret{9, 9};
+  const Register request{{"new", "new", "address", Rig::kPoolBytes, nonce_of("new", secret)}};
+  ASSERT_TRUE(
+      rig_.master().on_batch(connect_owner("new", secret), encode(ToMaster{request}), rig_.now()));
+  rig_.pass(0s);
+  const WriteId id{member(2).incarnation, 1};
+  const uint64_t pulls_before = rig_.pulls();
+  EXPECT_FALSE(has_copy_after(id.writer, Store{{.key = {5, 5}, .id = id, .size = 4}}, id));
+  rig_.pass(0s);  // No heartbeat falls due.
+  EXPECT_EQ(rig_.pulls(), pulls_before + 1);
+}
+
 }  // namespace
 }  // namespace poolkv::protocol

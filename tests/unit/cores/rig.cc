@@ -47,7 +47,9 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     check_in_pool(move.to);
     later([this, move] { core.on_moved(move, rig.now_); });
   }
-  void on_registered(Incarnation /*self*/, const protocol::Settings& /*settings*/) override {}
+  void on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) override {
+    self = incarnation;
+  }
   void on_fenced() override {}
   void on_fleet_replaced() override { is_replaced = true; }
 
@@ -71,6 +73,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
 
   // A pull is served under its own id.
   void pull(const transfer::Pull& pull) override {
+    ++rig.pulls_;
     check_in_pool(pull.into);
     POOLKV_CHECK(pull.into.size == pull.value.size);
     later([this, pull] {
@@ -86,8 +89,9 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void decline(transfer::ServeId id) override { end_pull(id, transfer::PullResult::kDeclined); }
   void post(const transfer::Peer& /*to*/, ByteSpan note) override {
-    later(
-        [this, bytes = Bytes(note.begin(), note.end())] { other().core.on_note(bytes, rig.now_); });
+    later([this, bytes = Bytes(note.begin(), note.end())] {
+      other().core.on_note(self, bytes, rig.now_);
+    });
   }
   void end_pull(transfer::ServeId id, transfer::PullResult result) {
     if (raw(id) < kFirstStrayAsk) {
@@ -127,6 +131,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   Rig& rig;
   const LinkId link;
   bool is_replaced = false;
+  Incarnation self{};
   Duration latency{};
   std::deque<std::pair<Time, Bytes>> incoming;  // With when each was sent.
   std::vector<SlotId> hits;

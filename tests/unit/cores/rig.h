@@ -32,6 +32,7 @@ class Rig : private master::Host, private consensus::Groups {
   void set_latency(size_t host, Duration latency);     // Of what the master sends it.
   bool is_replaced(size_t host) const;                 // Whether that owner wants to start afresh.
   Duration lag() const { return lag_; }
+  uint64_t pulls() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
   // On the first owner. Returns what would commit the slot.
   std::optional<protocol::Commit> reserve(const Digest& key);
@@ -58,6 +59,7 @@ class Rig : private master::Host, private consensus::Groups {
   Time now_{1s};
   bool is_sure_ = true;
   Duration lag_{};
+  uint64_t pulls_ = 0;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;

@@ -78,7 +78,6 @@ TEST_F(BadReceiverTest, BreaksEachRuleOfTheWire) {
   const std::vector<std::vector<Request>> conversations{
       {Ping{}},
       {hello, hello},
-      {Hello{.version = kWireVersion + 1}},
       {Hello{.lane = Urgency{4}}},
       {Hello{.lease = kLease * 2}},
       {hello, beyond_the_end},
@@ -96,23 +95,36 @@ TEST_F(BadReceiverTest, BreaksEachRuleOfTheWire) {
 }
 
 TEST_F(BadReceiverTest, FlipsOneBitOfANote) {
-  Bytes frame;
-  append_request(Note{Bytes(50)}, frame);
-  frame.back() ^= std::byte{1};
   RawPeer receiver = greet();
+  Bytes frame = receiver.frame(Note{Bytes(50)});
+  frame.back() ^= std::byte{1};
   receiver.write(frame);
   EXPECT_TRUE(receiver.is_closed_soon());
   EXPECT_TRUE(source_.state().notes.empty());
 }
 
-TEST_F(BadReceiverTest, PingsForEverAndReadsNothing) {
-  Bytes pings;
-  for (int i = 0; i < 10'000; ++i) {
-    append_request(Ping{}, pings);
-  }
+TEST_F(BadReceiverTest, RepeatsANote) {
   RawPeer receiver = greet();
+  const Bytes frame = receiver.frame(Note{Bytes(50)});
+  receiver.write(frame);
+  receiver.write(frame);
+  ASSERT_TRUE(source_.eventually([&](const State& state) {
+    return state.notes.size() > 1 || source_.counters().protocol_errors > 0;
+  }));
+  EXPECT_EQ(source_.state().notes.size(), 1);
+}
+
+TEST_F(BadReceiverTest, PingsForEverAndReadsNothing) {
+  RawPeer receiver = greet();
+  const auto pings = [&] {
+    Bytes frames;
+    for (int i = 0; i < 10'000; ++i) {
+      std::ranges::copy(receiver.frame(Ping{}), std::back_inserter(frames));
+    }
+    return frames;
+  };
   int rounds = 0;
-  while (rounds < 10'000 && receiver.write(pings)) {
+  while (rounds < 10'000 && receiver.write(pings())) {
     ++rounds;
   }
   EXPECT_EQ(source_.counters().protocol_errors, 1);

@@ -67,11 +67,12 @@ TEST_P(PullTest, StripesALargeValueOverBoundedLinks) {
   EXPECT_EQ(receiver_.counters().bytes_received, 10 * value.size);
 }
 
-TEST_P(PullTest, DeclinesAStaleRoute) {
+TEST_P(PullTest, BringsNothingByAStaleRoute) {
   protocol::Value value = source_.store(2 * kMiB);
   Peer predecessor = source_.peer();
   predecessor.incarnation = Incarnation{999999};
-  EXPECT_EQ(receiver_.result_of(receiver_.pull(predecessor, value)), PullResult::kDeclined);
+  EXPECT_EQ(receiver_.result_of(receiver_.pull(predecessor, value)), PullResult::kUnreachable);
+  EXPECT_EQ(source_.state().asked, 0);
   value.size -= 1;
   EXPECT_EQ(receiver_.result_of(receiver_.pull(source_.peer(), value)), PullResult::kDeclined);
 }

@@ -5,7 +5,9 @@
 #include <poll.h>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "net/io/socket.h"
+#include "transfer/tcp/introduction.h"
 #include "transfer/tcp/wire.h"
 
 namespace poolkv::transfer {
@@ -13,12 +15,25 @@ namespace poolkv::transfer {
 class RawPeer {
  public:
   static RawPeer dial(const Peer& peer) {
-    return RawPeer(*net::start_connect(*net::parse_address(peer.address)));
+    RawPeer dialer(*net::start_connect(*net::parse_address(peer.address)));
+    dialer.write(encode(Introduction{.wanted = peer.incarnation}));
+    dialer.read_introduction();
+    return dialer;
   }
 
   static RawPeer accept(const Fd& listener) {
     fcntl(listener.get(), F_SETFL, 0);
-    return RawPeer(Fd(::accept(listener.get(), nullptr, nullptr)));
+    RawPeer source(Fd(::accept(listener.get(), nullptr, nullptr)));
+    source.write(
+        encode(Introduction{.speaker = {.incarnation = source.read_introduction().wanted}}));
+    return source;
+  }
+
+  Bytes frame(const Request& request) {
+    Bytes bytes;
+    append_request(request, bytes);
+    outgoing_mac_.sign(bytes);
+    return bytes;
   }
 
   // False once the other end has closed.
@@ -26,21 +41,18 @@ class RawPeer {
     return ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes);
   }
 
-  bool send(const Request& request) {
-    Bytes bytes;
-    append_request(request, bytes);
-    return write(bytes);
-  }
+  bool send(const Request& request) { return write(frame(request)); }
 
   bool reply(const Reply& reply) {
     Bytes bytes;
     append_reply(reply, bytes);
+    outgoing_mac_.sign(bytes);
     return write(bytes);
   }
 
   Ask next_ask() {
     while (true) {
-      while (const auto request = reader_.next()) {
+      while (const auto request = reader_.next(incoming_mac_)) {
         if (const auto* ask = std::get_if<Ask>(&*request)) {
           return *ask;
         }
@@ -61,7 +73,15 @@ class RawPeer {
  private:
   explicit RawPeer(Fd socket) : socket_(std::move(socket)) { fcntl(socket_.get(), F_SETFL, 0); }
 
+  Introduction read_introduction() {
+    Bytes bytes = encode(Introduction{});
+    POOLKV_CHECK(recv(socket_.get(), bytes.data(), bytes.size(), MSG_WAITALL) == std::ssize(bytes));
+    return *decode<Introduction>(bytes);
+  }
+
   Fd socket_;
+  FrameMac outgoing_mac_;
+  FrameMac incoming_mac_;
   RequestReader reader_;
 };
 

@@ -20,14 +20,15 @@ constexpr size_t kSegments = 8;
 
 }  // namespace
 
-std::pair<Fd, Peer> listen_as_new_peer() {
+std::pair<Fd, Peer> listen_as_new_peer(const std::string& address) {
   static std::atomic<uint32_t> last_incarnation = 0;
-  Fd listener = *net::listen_on(*net::parse_address("127.0.0.1:0"));
+  Fd listener = *net::listen_on(*net::parse_address(address));
   Peer peer{Incarnation{++last_incarnation}, net::local_address(listener.get()).text()};
   return {std::move(listener), std::move(peer)};
 }
 
-TestOwner::TestOwner(const TcpOptions& options) {
+TestOwner::TestOwner(const TcpOptions& options, protocol::FleetId fleet,
+                     const std::string& listen) {
   while (segments_.size() < kSegments) {
     const int file = files_.emplace_back(memfd_create("pool", MFD_CLOEXEC)).get();
     POOLKV_CHECK(ftruncate(file, kSegmentBytes) == 0);
@@ -35,9 +36,10 @@ TestOwner::TestOwner(const TcpOptions& options) {
     POOLKV_CHECK(memory != MAP_FAILED);
     segments_.push_back({file, {static_cast<std::byte*>(memory), kSegmentBytes}});
   }
-  auto [listener, peer] = listen_as_new_peer();
+  auto [listener, peer] = listen_as_new_peer(listen);
   peer_ = peer;
   transport_ = TcpTransport::create(segments_, *this, options);
+  transport_->set_identity({fleet, peer_.incarnation});
   transport_->accept_from(std::move(listener));
 }
 
@@ -136,8 +138,11 @@ void TestOwner::on_served(ServeId /*id*/) {
   locked([&] { POOLKV_CHECK(state_.leases-- > 0); });
 }
 
-void TestOwner::on_note(ByteSpan note) {
-  locked([&] { state_.notes.emplace_back(note.begin(), note.end()); });
+void TestOwner::on_note(Incarnation sender, ByteSpan note) {
+  locked([&] {
+    state_.notes.emplace_back(note.begin(), note.end());
+    state_.last_note_from = sender;
+  });
 }
 
 void TestOwner::on_unreachable(Incarnation peer) {

@@ -19,12 +19,14 @@ class TestOwner : private TransportEvents {
     std::map<ServeId, Route> held;  // Asks for the values in `late`.
     std::vector<WriteId> late;
     std::vector<Bytes> notes;
+    Incarnation last_note_from{};
     std::vector<Incarnation> unreachable;
     size_t asked = 0;
     size_t leases = 0;
   };
 
-  explicit TestOwner(const TcpOptions& options = {});
+  explicit TestOwner(const TcpOptions& options = {}, protocol::FleetId fleet = {},
+                     const std::string& listen = "127.0.0.1:0");
   ~TestOwner() override;
 
   const Peer& peer() const { return peer_; }
@@ -50,7 +52,7 @@ class TestOwner : private TransportEvents {
   void on_pulled(PullId id, PullResult result) override;
   void on_asked(ServeId id, const Route& route) override;
   void on_served(ServeId id) override;
-  void on_note(ByteSpan note) override;
+  void on_note(Incarnation sender, ByteSpan note) override;
   void on_unreachable(Incarnation peer) override;
   void on_lull() override {}
 
@@ -71,6 +73,6 @@ class TestOwner : private TransportEvents {
 };
 
 // A listening socket on a free loopback port, and a peer that names it.
-std::pair<Fd, Peer> listen_as_new_peer();
+std::pair<Fd, Peer> listen_as_new_peer(const std::string& address = "127.0.0.1:0");
 
 }  // namespace poolkv::transfer

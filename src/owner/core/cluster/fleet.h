@@ -16,6 +16,9 @@ class Fleet {
   Fleet(Context& context, MasterLinks& links) : context_(context), links_(links) {}
 
   void send_heartbeat(const protocol::OwnerReport& report);
+  // Asks for a heartbeat ahead of its time, since its answer names the owners that have joined.
+  void want_news() { wants_news_ = true; }
+  bool take_wants_news() { return std::exchange(wants_news_, false); }
   // Registers this owner if it has not yet, and notices if it has been fenced.
   void on_update(const protocol::FleetUpdate& update);
 
@@ -51,6 +54,7 @@ class Fleet {
   Context& context_;
   MasterLinks& links_;
   LogIndex version_{};
+  bool wants_news_ = false;
   bool leaving_ = false;
   bool fenced_ = false;
   std::vector<std::string> master_addresses_;

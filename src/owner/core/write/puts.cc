@@ -204,8 +204,7 @@ void Puts::ask(Put& put, Incarnation owner) {
 }
 
 void Puts::send_store(const Put& put, Incarnation target) {
-  fleet_.post(target, protocol::Store{put.commit.value, put.copy->position, target,
-                                      context_.identity.address});
+  fleet_.post(target, protocol::Store{put.commit.value, put.copy->position});
 }
 
 void Puts::remind_later(Put& put) {
@@ -267,7 +266,7 @@ void Puts::finish(WriteId id, WriteOutcome outcome) {
   for (const Target& target : put.targets) {
     if (target.owner != context_.self &&
         !(applied && protocol::names(put.commit.holders, target.owner))) {
-      fleet_.post(target.owner, protocol::Discard{id, target.owner});
+      fleet_.post(target.owner, protocol::Discard{id});
     }
   }
   if (applied) {

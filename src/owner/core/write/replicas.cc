@@ -5,9 +5,22 @@
 
 namespace poolkv::owner {
 
+namespace {
+
+// A writer sends a store again while it wants it, so one that is dropped costs only time.
+constexpr size_t kMostEarlyStores = 4096;
+constexpr Duration kEarlyStoreLifetime = protocol::kSilentAfter;
+
+}  // namespace
+
 void Replicas::on_store(const protocol::Store& store) {
   const WriteId id = store.value.id;
-  if (store.target != context_.self || id.writer == context_.self) {
+  if (id.writer == context_.self) {
+    return;
+  }
+  const protocol::Member* writer = fleet_.find(id.writer);
+  if (writer == nullptr) {
+    await_writer(store);
     return;
   }
   if (const Hold known = copies_.find(id)) {
@@ -27,7 +40,7 @@ void Replicas::on_store(const protocol::Store& store) {
   copy->position = store.position;
   waiting_[id] = {copy, context_.alarms.set(context_.now + protocol::kPlacementLease,
                                             [this, id] { on_lease_expired(id); })};
-  fetcher_.fetch_from(copy, {id.writer, store.writer_address}, [=, this](FetchResult result) {
+  fetcher_.fetch_from(copy, {id.writer, writer->identity.address}, [=, this](FetchResult result) {
     const bool ok = result == FetchResult::kWhole && !copy->ended;
     if (!ok && !copy->ended) {
       discard(id);  // The writer has not been told of it, so no commit can name it.
@@ -36,7 +49,35 @@ void Replicas::on_store(const protocol::Store& store) {
   });
 }
 
+// An owner may write as soon as it has registered, which others hear of only at their heartbeats.
+void Replicas::await_writer(const protocol::Store& store) {
+  const WriteId id = store.value.id;
+  if (early_stores_.size() >= kMostEarlyStores) {
+    return;
+  }
+  const auto earlier = early_stores_.lower_bound({id.writer, 0});
+  if (earlier == early_stores_.end() || earlier->first.writer != id.writer) {
+    fleet_.want_news();
+  }
+  early_stores_[id] = {store, context_.alarms.set(context_.now + kEarlyStoreLifetime,
+                                                  [this, id] { early_stores_.erase(id); })};
+}
+
+void Replicas::on_fleet_update() {
+  std::vector<protocol::Store> ready;
+  for (const auto& [id, early] : early_stores_) {
+    if (fleet_.find(id.writer) != nullptr) {
+      ready.push_back(early.store);
+    }
+  }
+  for (const protocol::Store& store : ready) {
+    early_stores_.erase(store.value.id);
+    on_store(store);
+  }
+}
+
 void Replicas::discard(WriteId value) {
+  early_stores_.erase(value);
   const auto entry = waiting_.extract(value);
   if (entry && entry.mapped().copy->role == Role::kPending) {
     copies_.end(*entry.mapped().copy);
@@ -46,8 +87,7 @@ void Replicas::discard(WriteId value) {
 void Replicas::answer(const protocol::Store& store, bool ok) {
   protocol::Stored stored{store.value.id, ok, copies_.space().load(context_.now)};
   stored.sender.incarnation = context_.self;
-  context_.transport.post({store.value.id.writer, store.writer_address},
-                          encode(protocol::PeerNote{stored}));
+  fleet_.post(store.value.id.writer, stored);
 }
 
 void Replicas::on_lease_expired(WriteId value) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "owner/core/read/fetcher.h"
 #include "owner/core/write/shard_writes.h"
 
@@ -12,6 +14,8 @@ class Replicas {
       : context_(context), fleet_(fleet), copies_(copies), fetcher_(fetcher), writes_(writes) {}
 
   void on_store(const protocol::Store& store);
+  // Takes up the stores that were waiting for the masters to name their writers.
+  void on_fleet_update();
   // No record names the copy, and its put can no longer make one do so.
   void discard(WriteId value);
   // The shard has spoken of the value, so the copy's fate no longer hangs on its put.
@@ -23,6 +27,12 @@ class Replicas {
     Alarms::Handle placement_lease;
   };
 
+  struct EarlyStore {
+    protocol::Store store;
+    Alarms::Handle expiry;
+  };
+
+  void await_writer(const protocol::Store& store);
   void answer(const protocol::Store& store, bool ok);
   void on_lease_expired(WriteId value);
 
@@ -32,6 +42,7 @@ class Replicas {
   Fetcher& fetcher_;
   ShardWrites& writes_;
   absl::flat_hash_map<WriteId, Waiting> waiting_;
+  std::map<WriteId, EarlyStore> early_stores_;
 };
 
 }  // namespace poolkv::owner
