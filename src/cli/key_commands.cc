@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 #include <poolkv/client.h>
 
+#include <algorithm>
 #include <fstream>
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/local/cluster.h"
 
 namespace poolkv::cli {
 namespace {
@@ -13,9 +15,8 @@ namespace {
 struct KeyCommand {
   explicit KeyCommand(Flags& flags) : flags_(flags) {
     flags.add("KEY", key, "1 to 1024 bytes").required();
-    flags.add("--socket", socket_, "the socket of this host's owner")
-        .or_from("POOLKV_SOCKET")
-        .required();
+    flags.add("--socket", socket_, "the socket of this host's owner").or_from("POOLKV_SOCKET");
+    flags.add("--dir", dir_, "or else the folder of a cluster that `poolkv up` started");
     flags.add("--timeout", timeout, "how long to wait");
   }
 
@@ -23,7 +24,7 @@ struct KeyCommand {
     if (const auto status = flags_.parse(arguments)) {
       return *status;
     }
-    Result<Client> client = Client::connect(socket_, timeout);
+    Result<Client> client = connect();
     return client ? body(*client) : complain(client.error());
   }
 
@@ -40,8 +41,34 @@ struct KeyCommand {
   Duration timeout = kDefaultTimeout;
 
  private:
+  Result<Client> connect() const {
+    if (dir_.empty() && socket_.empty()) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "say which owner, with --socket, $POOLKV_SOCKET or --dir"};
+    }
+    return dir_.empty() ? Client::connect(socket_, timeout) : connect_in_dir();
+  }
+
+  // Any owner that is up will do. A socket that names none of them is another cluster's, left in
+  // the environment.
+  Result<Client> connect_in_dir() const {
+    const Result<local::Cluster> cluster = local::read_cluster(dir_);
+    if (!cluster) {
+      return cluster.error();
+    }
+    if (std::ranges::count(cluster->owners, socket_, &local::Node::socket) > 0) {
+      return Client::connect(socket_, timeout);
+    }
+    Result<Client> client = Error{ErrorCode::kSystem, "the cluster in " + dir_ + " has no owners"};
+    for (auto owner = cluster->owners.begin(); !client && owner != cluster->owners.end(); ++owner) {
+      client = Client::connect(owner->socket, timeout);
+    }
+    return client;
+  }
+
   Flags& flags_;
   std::string socket_;
+  std::string dir_;
 };
 
 Result<std::string> read_file(const std::string& path, size_t limit) {

@@ -89,6 +89,17 @@ def test_a_wrong_value_or_name(cluster, tmp_path):
     assert "no owner named" in complaint("poolkv", "drain", "o9", "--dir", cluster.dir)
 
 
+def test_key_commands_find_an_owner_that_is_up_in_a_clusters_folder(start_cluster):
+    cluster = start_cluster()
+    at = ["--dir", cluster.dir]
+    output_of("poolkv", "put", "key", "-", *at, input=b"value", env={"POOLKV_SOCKET": "/other"})
+    assert b"size:   5" in output_of("poolkv", "where", "key", *at)
+    cluster.owners[0].terminate()
+    assert output_of("poolkv", "get", "key", *at, "--timeout", PATIENCE) == b"value"
+    output_of("poolkv", "delete", "key", *at, "--timeout", PATIENCE)
+    assert run("poolkv", "get", "key", *at).returncode == 3
+
+
 def test_a_drained_owner_leaves_nothing_short(start_cluster):
     cluster = start_cluster(owners=3)
     store = cluster.connect(0)
