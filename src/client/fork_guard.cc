@@ -4,8 +4,9 @@
 
 namespace poolkv::client {
 
-ForkGuard::ForkGuard() : forks_then_(forks_) {
-  [[maybe_unused]] static const int registered = pthread_atfork(nullptr, nullptr, [] { ++forks_; });
-}
+// At load time: a fork during a first use on another thread would leave the child waiting for it.
+const int ForkGuard::kRegistered = pthread_atfork(nullptr, nullptr, [] { ++forks_; });
+
+ForkGuard::ForkGuard() : forks_then_(forks_) {}
 
 }  // namespace poolkv::client

@@ -14,6 +14,7 @@ class ForkGuard {
   bool is_this_process() const { return forks_then_ == forks_; }
 
  private:
+  static const int kRegistered;
   static inline uint32_t forks_ = 0;  // Changes only in a new child, which has one thread.
   uint32_t forks_then_;
 };

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "pool/fork_fence.h"
+
 namespace poolkv::pool {
 namespace {
 
@@ -42,8 +44,7 @@ Result<Mapping> Mapping::of(const Fd& file, uint64_t bytes, Access access) {
   if (mmap(start, bytes, protection, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED) {
     return errno_error("cannot map shared memory");
   }
-  // A child holds no leases, so what it saw here could be recycled under it.
-  madvise(start, bytes, MADV_DONTFORK);
+  add_fork_fence(mapping.bytes());
   // A core file should be neither as large as the pool nor full of users' prompts.
   madvise(start, bytes, MADV_DONTDUMP);
   return mapping;
@@ -63,6 +64,7 @@ void Mapping::populate(const void* start, const void* end) const {
 
 Mapping::~Mapping() {
   if (!bytes_.empty()) {
+    remove_fork_fence(bytes_);
     munmap(bytes_.data(), bytes_.size());
   }
 }

@@ -1,5 +1,6 @@
 // Views and slots through restarts, closes and forks.
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -104,6 +105,27 @@ TEST_F(Lifetime, AForkedChildLeavesItsParentsLeasesAlone) {
   EXPECT_EQ(child.wait(), 0);
   EXPECT_EQ(owner_->leased(), 1);
   EXPECT_THAT(slot->commit(), IsOk());
+}
+
+TEST_F(Lifetime, InAForkedChildNothingElseGetsTheAddressesOfThePool) {
+  ASSERT_THAT(client_.put("key", value_), IsOk());
+  const View view = **client_.get("key");
+  const Slot slot = *client_.reserve("slot", 10);
+  const auto is_fenced = [](const std::byte* address) {
+    auto* page =
+        const_cast<std::byte*>(address) - reinterpret_cast<uintptr_t>(address) % getpagesize();
+    const bool is_taken =
+        mmap(page, 1, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) ==
+        MAP_FAILED;
+    const Fd file(memfd_create("sink", 0));
+    return is_taken && write(file.get(), address, 1) == -1;
+  };
+  const auto check = [&] {
+    return is_fenced(view.bytes().data()) && is_fenced(slot.buffer().data());
+  };
+  Process child(
+      [&] { return check() && Process([&] { return check() ? 0 : 1; }).wait() == 0 ? 0 : 1; });
+  EXPECT_EQ(child.wait(), 0);
 }
 
 TEST(Worker, KeepsWhatItHoldsWhileStoppedAndLosesItByDying) {
