@@ -3,18 +3,21 @@
 import threading
 from array import array
 from contextlib import ExitStack
+from dataclasses import replace
 
 import pytest
 import torch
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.mem_cache.allocator import TokenToKVPoolAllocator
 from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolName, PoolTransfer
+from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.runtime_context import get_context, get_parallel
 
 from engines import HASTY, PATIENT, documented_config, frozen
 from harness import PATIENCE
+from poolkv.integrations.sglang import PoolKVStorage
 
 PAGE = 16
 LAYERS = 3
@@ -23,8 +26,8 @@ CAPACITY = 2 * PAGES * PAGE
 PROMPT = array("q", range(PAGES * PAGE))
 
 
-def host_pool(layout):
-    device = MHATokenToKVPool(CAPACITY, PAGE, torch.bfloat16, 2, 64, LAYERS, "cpu", False)
+def host_pool(layout, dtype=torch.bfloat16, heads=2):
+    device = MHATokenToKVPool(CAPACITY, PAGE, dtype, heads, 128 // heads, LAYERS, "cpu", False)
     host = MHATokenToKVPoolHost(
         device.get_device_pool_infos()[0].buffer_info,
         host_to_device_ratio=2,
@@ -122,6 +125,45 @@ def test_models_ranks_and_layouts_are_kept_apart(cluster, rank):
     assert len(rank(owner).back_up()) == PAGES
     for difference in ({"model": "other"}, {"tp_rank": 1}, {"layout": "layer_first"}):
         assert rank(owner, **difference).prefetch() == []
+
+
+def finds_what_another_saved(config, pool_name, pool=None, arguments=None, **differences):
+    page = [PoolTransfer(pool_name, torch.arange(PAGE), keys=["page"])]
+    writer = PoolKVStorage(config)
+    writer.register_mem_host_pool_v2(host_pool("page_first")[1], pool_name)
+    assert writer.batch_set_v2(page) == {pool_name: [True]}
+    pool = host_pool("page_first", **(pool or {}))[1]
+    with get_context().override_server_args(**(arguments or {})):
+        reader = PoolKVStorage(replace(config, **differences))
+        reader.register_mem_host_pool_v2(pool, pool_name)
+    return reader.batch_get_v2(page) == {pool_name: [True]}
+
+
+def test_ranks_share_the_targets_pages_but_not_a_draft_models_heads(cluster, rank):
+    config = replace(rank(cluster.owners[0]).controller.storage_config, rank_replicated=True)
+    assert finds_what_another_saved(config, PoolName.KV, tp_rank=1)
+    for split in (PoolName.DRAFT, PoolName.DRAFT_SWA, PoolName.MAMBA):
+        assert finds_what_another_saved(config, split)
+        assert not finds_what_another_saved(config, split, tp_rank=1)
+    assert PoolKVStorage.rank_keyed_mha_drafts, "or no rank but the first would back its own up"
+
+
+def test_all_that_decides_a_pages_bytes_is_in_its_key(cluster, rank):
+    config = rank(cluster.owners[0]).controller.storage_config
+    assert finds_what_another_saved(config, PoolName.DRAFT, dp_rank=1)
+    for difference in (
+        {"pool": {"dtype": torch.float16}},
+        {"pool": {"heads": 1}},
+        {"arguments": {"speculative_draft_model_path": "other"}},
+        {"arguments": {"revision": "other"}},
+        {"arguments": {"quantization": "fp8"}},
+        {"pp_rank": 1, "pp_size": 2},
+    ):
+        assert not finds_what_another_saved(config, PoolName.DRAFT, **difference), difference
+
+
+def test_clearing_is_not_reported_as_done(cluster, rank):
+    assert not HybridCacheController.clear_storage_backend(rank(cluster.owners[0]).controller)
 
 
 def test_a_sliding_window_limits_the_prefix(cluster, rank, chain):

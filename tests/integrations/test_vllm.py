@@ -3,6 +3,7 @@
 import os
 import uuid
 from contextlib import ExitStack
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -50,9 +51,9 @@ def offloading_config(extra_config, model, tp_size):
 class Engine:
     """Does to the manager what vLLM's scheduler does, and to the CPU tier what its workers do."""
 
-    def __init__(self, config, model, tp_size=1):
-        extra_config = config["kv_connector_extra_config"]
-        spec = OffloadingSpecFactory.create_spec(offloading_config(extra_config, model, tp_size))
+    def __init__(self, config, model, tp_size=1, change=lambda offloading: offloading):
+        plain = offloading_config(config["kv_connector_extra_config"], model, tp_size)
+        spec = OffloadingSpecFactory.create_spec(change(plain))
         self.manager = spec.get_manager()
         self.manager.on_workers_ready()
 
@@ -127,6 +128,34 @@ def test_models_ranks_and_namespaces_are_kept_apart(cluster, engine, keys):
     assert len(engine(owner, model="other").load(keys)) == 0
     assert len(engine(owner, tp_size=2).load(keys)) == 0
     assert len(engine(owner, {**PATIENT, "namespace": "other"}).load(keys)) == 0
+
+
+def with_field(path, value):
+    def change(config):
+        first, _, rest = path.partition(".")
+        inner = with_field(rest, value)(getattr(config, first)) if rest else value
+        return replace(config, **{first: inner})
+
+    return change
+
+
+def test_all_that_decides_a_chunks_bytes_is_in_its_key(cluster, engine, keys):
+    owner = cluster.owners[0]
+    engine(owner, change=with_field("kv_cache_layout", "LBHNC")).store(keys)
+    assert len(engine(owner, change=with_field("kv_cache_layout", "LBNHC")).load(keys)) == 0
+
+    engine(owner).store(keys)
+    window = offloading.OffloadingGroupConfig(16, ("layer",), 0, sliding_window_size_in_chunks=64)
+    for path, value in {
+        "model.dtype": "float16",
+        "model.max_model_len": 131072,
+        "groups": (window,),
+        "parallel.dcp_size": 2,
+        "parallel.pp_size": 2,
+    }.items():
+        assert len(engine(owner, change=with_field(path, value)).load(keys)) == 0, path
+    replica = engine(owner, change=with_field("parallel.data_parallel_index", 1))
+    assert len(replica.load(keys)) == len(keys)
 
 
 def test_a_store_that_goes_down_is_a_miss(start_cluster, engine, keys):

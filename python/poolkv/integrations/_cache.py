@@ -2,20 +2,30 @@
 
 from __future__ import annotations
 
+import hashlib
+import json
 import logging
 import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 import poolkv
+from poolkv.integrations._fork import renew_after_fork
 
 T = TypeVar("T")
 Name = str | bytes
 Block = Sequence[memoryview]  # Its pieces, in the engine's own memory.
 
 _REST_SECONDS = 1.0
+_MAX_KEY_BYTES = 1024
 
 _log = logging.getLogger("poolkv")
+
+
+def fingerprint(facts: object) -> str:
+    """A short name for all that decides what a block's bytes mean."""
+    text = json.dumps(facts, sort_keys=True, default=str)
+    return hashlib.sha256(text.encode()).hexdigest()[:32]
 
 
 class Deadline:
@@ -46,6 +56,7 @@ class BlockCache:
         self._client: poolkv.Client | None = None
         self._resting_until = 0.0
         self._warned_at = -_REST_SECONDS
+        renew_after_fork(self)
         try:
             self._client = poolkv.connect(socket, timeout)
         except poolkv.InvalidArgument:
@@ -74,11 +85,19 @@ class BlockCache:
 
         def read(store: poolkv.Client) -> list[bool]:
             keys = self._keys(names)
-            sizes: list[object] = list(store.restore_into(keys, blocks, deadline.left()))
+            sizes: list[object] = []
+            failure = None
+            try:
+                sizes += store.restore_into(keys, blocks, deadline.left())
+            except poolkv.Error as error:
+                failure = error  # It may be only one value, which does not fit.
+                self._warn(error)
             # Engines can use blocks beyond a gap: those of another layer group, say.
             rest = slice(len(sizes), None)
             if keys[rest]:
                 sizes += store.get_many_into(keys[rest], blocks[rest], deadline.left())
+            if failure and all(isinstance(size, poolkv.Retry) for size in sizes):
+                raise failure
             wanted = [sum(piece.nbytes for piece in block) for block in blocks]
             return [size == full for size, full in zip(sizes, wanted, strict=True)]
 
@@ -102,8 +121,12 @@ class BlockCache:
         self._resting_until = float("inf")
         self._client = None
 
+    def renew(self) -> None:
+        self._client = None
+
     def _keys(self, names: Sequence[Name]) -> list[bytes]:
-        return [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
+        keys = [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
+        return [key if len(key) <= _MAX_KEY_BYTES else hashlib.sha256(key).digest() for key in keys]
 
     def _ask(self, call: Callable[[poolkv.Client], T], deadline: Deadline, miss: T) -> T:
         if deadline.left() == 0 or time.monotonic() < self._resting_until:

@@ -11,7 +11,7 @@ from poolkv.integrations._jobs import Jobs
 
 
 class PoolKVConnector:
-    """LMCache's keys already name the model, the rank and the layer group."""
+    """LMCache's keys name the model, the rank and the layer group, and it tells us no more."""
 
     def __init__(self, threads: int = 8, **settings: Any) -> None:
         self._cache = BlockCache(**settings)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import ctypes
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NoReturn
 
 import torch
 from sglang.srt.mem_cache.hicache_storage import (
@@ -15,10 +15,44 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolTransfer,
     PoolTransferResult,
 )
+from sglang.srt.mem_cache.pool_host.mha import MHATokenToKOnlyPoolHost, MHATokenToKVPoolHost
+from sglang.srt.runtime_context import get_context
 
-from poolkv.integrations._cache import Block, BlockCache, Deadline
+from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
 
 _SETTINGS = ("socket", "namespace", "lookup_timeout", "timeout")
+
+# What decides a page's bytes, besides the ranks and the `model_name` that a backend is given. That
+# is only the name under which the model is served, with the dtype of its KV cache.
+_MODEL_ARGUMENTS = (
+    "model_path",
+    "revision",
+    "dtype",
+    "quantization",
+    "quantization_param_path",
+    "json_model_override_args",
+)
+# A draft model's layers may lie in the target's own pool, so these count for every pool.
+_DRAFT_ARGUMENTS = (
+    "speculative_algorithm",
+    "speculative_draft_model_path",
+    "speculative_draft_model_revision",
+    "speculative_draft_model_quantization",
+    "speculative_draft_kv_cache_dtype",
+)
+# Each kind of host pool has some of these.
+_POOL_ATTRIBUTES = (
+    "layout",
+    "storage_format_tag",
+    "dtype",
+    "page_size",
+    "size_per_token",
+    "start_layer",
+    "end_layer",
+    "layer_num",
+    "head_num",
+    "head_dim",
+)
 
 _Move = Callable[[list[str], list[Block], Deadline], list[bool]]
 
@@ -26,15 +60,29 @@ _Move = Callable[[list[str], list[Block], Deadline], list[bool]]
 class PoolKVStorage(HiCacheStorage):
     """A page is one value, copied straight between SGLang's host pool and poolkv's."""
 
+    # Has every rank back up its own heads of a draft model, even where one rank does the target's.
+    rank_keyed_mha_drafts = True
+
     def __init__(self, config: HiCacheStorageConfig, _unused: Any = None) -> None:
         extra = config.extra_config or {}
         self._config = config
         self._cache = BlockCache(**{name: extra[name] for name in _SETTINGS if name in extra})
         self.registered_pools: dict[str, Any] = {}
+        self._prefixes: dict[str, str] = {}
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self.register_mem_host_pool_v2(mem_pool_host, PoolName.KV)
+
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        super().register_mem_host_pool_v2(host_pool, host_pool_name)
+        facts = _page_format(self._config, host_pool, host_pool_name)
+        self._prefixes[host_pool_name] = f"sglang/{fingerprint(facts)}/"
+
+    @property
+    def clear(self) -> NoReturn:
+        """Absent, which is how SGLang knows that it failed. The inherited one does nothing."""
+        raise AttributeError("poolkv cannot clear an engine's pages; give it a new `namespace`")
 
     def close(self) -> None:
         self._cache.close()
@@ -115,22 +163,7 @@ class PoolKVStorage(HiCacheStorage):
         return all(self._move_flat(keys, [page.contiguous() for page in values], self._cache.save))
 
     def _names(self, keys: list[str], pool_name: str = PoolName.KV) -> list[str]:
-        """Names everything that decides a page's bytes. SGLang puts the dtype in `model_name`."""
-        config = self._config
-        pool = self.registered_pools[pool_name]
-        # Where all ranks hold the same pages, one of them saves and all of them load.
-        is_shared = config.is_rank_replicated and pool_name != PoolName.MAMBA
-        scope = [
-            config.model_name,
-            "tp" if is_shared else f"tp{config.tp_rank}of{config.tp_size}",
-            f"pp{config.pp_rank}of{config.pp_size}",
-            f"cp{config.attn_cp_rank}of{config.attn_cp_size}",
-            pool_name,
-            getattr(pool, "layout", ""),
-            "pieces" if (config.extra_config or {}).get("interface_v1") else "flat",
-        ]
-        prefix = "/".join(map(str, ["sglang", *scope]))
-        return [f"{prefix}/{key}" for key in keys]
+        return [self._prefixes[pool_name] + key for key in keys]
 
     def _move(self, transfers: list[PoolTransfer], move: _Move) -> dict[str, list[bool]]:
         deadline = Deadline(self._cache.timeout)
@@ -142,8 +175,42 @@ class PoolKVStorage(HiCacheStorage):
         return results
 
     def _move_flat(self, keys: list[str], pages: list[torch.Tensor], move: _Move) -> list[bool]:
-        blocks: list[Block] = [[_memory_at(page.data_ptr(), page.nbytes)] for page in pages]
+        blocks: list[Block] = [[page] for page in pages]
         return move(self._names(keys), blocks, Deadline(self._cache.timeout))
+
+
+def _page_format(config: HiCacheStorageConfig, pool: Any, pool_name: str) -> dict[str, Any]:
+    return {
+        "name": config.model_name,
+        "model": _server_arguments("model", _MODEL_ARGUMENTS),
+        "draft": _server_arguments("spec", _DRAFT_ARGUMENTS),
+        "tp": None if _is_shared(config, pool, pool_name) else [config.tp_rank, config.tp_size],
+        "pp": [config.pp_rank, config.pp_size],
+        "cp": [config.attn_cp_rank, config.attn_cp_size],
+        "dcp": [config.dcp_rank, config.dcp_size],
+        "pool": [str(pool_name), type(pool).__name__],
+        "page": [getattr(pool, name, None) for name in _POOL_ATTRIBUTES],
+        "in_pieces": bool((config.extra_config or {}).get("interface_v1")),
+    }
+
+
+def _server_arguments(group: str, names: tuple[str, ...]) -> list[Any]:
+    """Empty where the backend is used without a server."""
+    context = get_context()
+    if not context.is_config_namespace_published(group):
+        return []
+    return [getattr(context.config_bag(group), name) for name in names]
+
+
+def _is_shared(config: HiCacheStorageConfig, pool: Any, pool_name: str) -> bool:
+    """Whether all tensor ranks hold the same pages, so that one saves and all of them load.
+
+    SGLang says so of the target model's attention. Mamba state is split all the same, and so are
+    the heads of a draft model that has any.
+    """
+    has_heads = isinstance(pool, MHATokenToKVPoolHost | MHATokenToKOnlyPoolHost)
+    is_split = pool_name == PoolName.MAMBA or (pool_name.startswith(PoolName.DRAFT) and has_heads)
+    return bool(config.is_rank_replicated) and not is_split
 
 
 def _usable_lengths(transfer: PoolTransfer, present: list[bool]) -> set[int]:

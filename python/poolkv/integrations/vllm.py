@@ -2,17 +2,38 @@
 
 from __future__ import annotations
 
+import dataclasses
 import time
 from collections.abc import Callable, Iterable
 from typing import Any
 
 from vllm.v1.kv_offload.async_lookup import AsyncLookupManager
 from vllm.v1.kv_offload.base import LookupResult, Medium, OffloadKey, ReqContext
-from vllm.v1.kv_offload.file_mapper import FileMapper
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, TransferJob
 
-from poolkv.integrations._cache import Block, BlockCache, Deadline
+from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
+from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
+
+# A key covers all of vLLM's offloading config but for what is listed here, so that a field which a
+# later vLLM adds costs hits until it is listed, and never gives a wrong chunk.
+_NOT_IN_KEYS = ("enable_kv_cache_events", "extra_config", "engine_id", "default_num_blocks")
+_REPLICA_FIELDS = ("data_parallel_index", "data_parallel_size", "data_parallel_rank_local")
+
+
+def _chunk_format(config: Any) -> dict[str, Any]:
+    """All that vLLM tells a tier about a chunk's bytes: model, dtype, layers, layout and ranks."""
+    facts = dataclasses.asdict(dataclasses.replace(config, extra_config={}))
+    for name in _NOT_IN_KEYS:
+        del facts[name]
+    for name in _REPLICA_FIELDS:
+        del facts["parallel"][name]
+    # vLLM has found these chunks to be the same however the model is split.
+    if config.parallel.is_parallelism_agnostic or config.replicated_layout:
+        del facts["parallel"]
+    if config.parallel.is_parallelism_agnostic:
+        del facts["worker_kv_bytes_per_block"]
+    return facts
 
 
 class _Lookups(AsyncLookupManager):
@@ -40,14 +61,15 @@ class PoolKVTier(SecondaryTierManager):
         **settings: Any,
     ) -> None:
         super().__init__(offloading_spec, parent_ctx, tier_type, backpressure_detector, access_mode)
-        # vLLM's own name for all that decides a chunk's bytes: model, dtype, layout and ranks.
-        layout = FileMapper.from_offloading_spec(
-            "vllm", offloading_spec, offloading_spec.blocks_per_chunk, parallel_agnostic=True
-        )
-        self._prefix = f"{layout.base_path}/{layout.rank}/{self.block_size_bytes}/".encode()
+        facts = [_chunk_format(offloading_spec.config), self.block_size_bytes]
+        self._prefix = f"vllm/{fingerprint(facts)}/".encode()
         self._cache = BlockCache(**settings)
         self._lookups = _Lookups(tier_type, self._contains)
         self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads)
+        renew_after_fork(self)
+
+    def renew(self) -> None:
+        self._lookups = _Lookups(self.tier_type, self._contains)
 
     def lookup(self, key: OffloadKey, req_context: ReqContext) -> LookupResult:
         found = self._lookups.lookup(key, req_context)

@@ -1,0 +1,52 @@
+"""What the engines' backends share, through the one backend that imports no engine."""
+
+import select
+
+from harness import MIB, PATIENCE, worker
+from poolkv.integrations.lmcache import PoolKVConnector
+
+
+def flags_of(connector, job):
+    assert select.select([connector.event_fd()], [], [], PATIENCE)[0]
+    ((finished, _, _, flags),) = connector.drain_completions()
+    assert finished == job
+    return flags
+
+
+def test_one_odd_block_does_not_make_its_batch_miss(cluster, chain):
+    connector = PoolKVConnector(socket=cluster.owners[0].socket, timeout=PATIENCE)
+    keys = [*chain[:3], "a name that is too long for a key" * 40]
+    chunks = [b"first", b"far too large", b"third", b"later"]
+    assert all(flags_of(connector, connector.submit_batch_set(keys, map(memoryview, chunks))))
+
+    targets = [memoryview(bytearray(5)) for _ in keys]
+    assert flags_of(connector, connector.submit_batch_get(keys, targets)) == [1, 0, 1, 1]
+    assert [targets[0], *targets[2:]] == [chunks[0], *chunks[2:]]
+
+    unsaveable = [memoryview(bytes(65 * MIB)), memoryview(b"small")]
+    assert flags_of(connector, connector.submit_batch_set(chain[4:6], unsaveable)) == [0, 1]
+    connector.close()
+
+
+FORKING = """
+    import os, select, sys
+    from poolkv.integrations.lmcache import PoolKVConnector
+    connector = PoolKVConnector(socket=sys.argv[1], timeout=60)
+
+    def save(key):
+        connector.submit_batch_set([key], [memoryview(b"chunk")])
+        select.select([connector.event_fd()], [], [], 20)
+        print([flags for *_, flags in connector.drain_completions()], flush=True)
+
+    save("before")
+    if os.fork() == 0:
+        save("child")
+        os._exit(0)
+    os.wait()
+    save("after")
+"""
+
+
+def test_a_backend_goes_on_in_both_sides_of_a_fork(cluster):
+    with worker(FORKING, cluster.owners[0].socket) as process:
+        assert process.stdout.read().split() == ["[[True]]"] * 3
