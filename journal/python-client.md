@@ -22,7 +22,8 @@ mapping and its page faults. The binding copies instead, to a new slot, and leav
 bytes that are never published. Only that last one was built.
 
 `tests/arrays.py` makes an array in eight ways and then recycles the whole pool. It fails when the
-copy is taken out, and when the two NumPy measures are.
+copy is taken out, and when the two NumPy measures are. That was not all: a released memoryview and a
+forked child are in [callers-memory.md](callers-memory.md).
 
 ## Waiting
 

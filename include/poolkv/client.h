@@ -55,7 +55,9 @@ class POOLKV_API Client {
                                     Timeout timeout = kDefaultTimeout);
 
   // The same from and to the caller's own buffers, with one copy. The reads give each value's size,
-  // and may cover more than the budget. A value that is larger than its buffers is an error.
+  // and may cover more than the budget. A value that is larger than its buffers is an error, and so
+  // is one that would overwrite another of the same call. Buffers for which no size is given may
+  // have been written to.
   std::vector<Result<>> put_many_from(Keys keys, std::span<const Gather> values,
                                       PutOptions options = {}, Timeout timeout = kDefaultTimeout);
   std::vector<Result<>> save_from(Keys keys, std::span<const Gather> blocks,
@@ -77,8 +79,8 @@ class POOLKV_API Client {
   std::shared_ptr<client::Connection> connection_;
 };
 
-// While this exists, a call that waits on this thread asks `should_stop` after a signal and every
-// 50 ms. Once that says yes, the call ends as if its time had run out.
+// While this exists, a call on this thread asks `should_stop` every 50 ms, and after a signal that
+// ends a wait. Once that says yes, the call ends as if its time had run out.
 class POOLKV_API Interruptible {
  public:
   explicit Interruptible(std::function<bool()> should_stop);

@@ -1,5 +1,5 @@
 // What a worker holds of its owner's pool. Both kinds may outlive their Client, and may be moved
-// between threads. A forked child has none of their memory, and can only destroy them.
+// between threads. A forked child can only destroy them, and faults if it touches their bytes.
 #pragma once
 
 #include <poolkv/types.h>
@@ -52,6 +52,9 @@ class POOLKV_API Slot {
 
   // Returns once the value is saved. Whatever the result, the buffer is no longer the caller's.
   Result<> commit(PutOptions options = {}, Timeout timeout = kDefaultTimeout);
+  // For a buffer that something may go on writing to. From now on a commit saves a copy, which
+  // needs room in the pool but none in the budget, and the slot and its buffer stay the caller's.
+  void keep_after_commit() { is_kept_ = true; }
 
  private:
   friend class client::Attachment;
@@ -61,6 +64,7 @@ class POOLKV_API Slot {
   MutableByteSpan buffer_;
   uint32_t slot_ = 0;
   uint16_t segment_ = 0;
+  bool is_kept_ = false;
   uint64_t key_high_ = 0;
   uint64_t key_low_ = 0;
 };

@@ -1,7 +1,5 @@
 #include "binding/arguments.h"
 
-#include <nanobind/ndarray.h>
-
 #include "binding/errors.h"
 
 namespace poolkv::python {
@@ -11,19 +9,6 @@ using FractionalSeconds = std::chrono::duration<double>;
 
 // Far enough off, and safe to add to a clock.
 constexpr FractionalSeconds kForever = std::chrono::years(1);
-
-// Empty if the object cannot lend its memory so.
-std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags) {
-  auto buffer = std::make_unique<Py_buffer>();
-  if (PyObject_GetBuffer(object.ptr(), buffer.get(), flags) != 0) {
-    PyErr_Clear();
-    return nullptr;
-  }
-  return {buffer.release(), [](Py_buffer* borrowed) {
-            PyBuffer_Release(borrowed);
-            delete borrowed;
-          }};
-}
 
 }  // namespace
 
@@ -69,47 +54,25 @@ void KeyList::check_count(size_t count, const char* argument) const {
 }
 
 template <class Span>
-BufferList<Span>::BufferList(nb::handle values, const KeyList& keys, const char* argument) {
+BufferList<Span> borrow_values(nb::handle values, const KeyList& keys, const char* argument,
+                               Loans& loans) {
+  constexpr bool kForWriting = std::is_same_v<Span, MutableByteSpan>;
+  BufferList<Span> list;
   for (const nb::handle value : values) {
-    std::vector<Span>& pieces = values_.emplace_back();
+    std::vector<Span>& pieces = list.emplace_back();
     if (PyList_Check(value.ptr()) || PyTuple_Check(value.ptr())) {
       for (const nb::handle piece : value) {
-        pieces.push_back(borrow(piece, argument));
+        pieces.push_back(borrow_bytes(piece, kForWriting, argument, loans));
       }
     } else {
-      pieces.push_back(borrow(value, argument));
+      pieces.push_back(borrow_bytes(value, kForWriting, argument, loans));
     }
   }
-  keys.check_count(values_.size(), argument);
+  keys.check_count(list.size(), argument);
+  return list;
 }
 
-template <class Span>
-Span BufferList<Span>::borrow(nb::handle piece, const char* argument) {
-  using Byte = typename Span::element_type;
-  constexpr bool kReadOnly = std::is_const_v<Byte>;
-  using Tensor = std::conditional_t<kReadOnly, nb::ndarray<nb::ro, nb::c_contig, nb::device::cpu>,
-                                    nb::ndarray<nb::c_contig, nb::device::cpu>>;
-
-  if (PyObject_CheckBuffer(piece.ptr())) {
-    if (const auto buffer = borrow_buffer(piece, kReadOnly ? PyBUF_SIMPLE : PyBUF_WRITABLE)) {
-      loans_.push_back(buffer);
-      return {static_cast<Byte*>(buffer->buf), static_cast<size_t>(buffer->len)};
-    }
-  } else if (nb::hasattr(piece, "__dlpack__")) {
-    const auto tensor = std::make_shared<Tensor>();
-    if (nb::try_cast(piece, *tensor, /*convert=*/false)) {
-      loans_.push_back(tensor);
-      return {static_cast<Byte*>(tensor->data()), tensor->nbytes()};
-    }
-  } else {
-    nb::raise_type_error("%s must be bytes, arrays or tensors, not %s", argument,
-                         nb::inst_name(piece).c_str());
-  }
-  raise_invalid(std::string(argument) + " must be contiguous" + (kReadOnly ? "" : ", writable") +
-                " and in the host's memory, and this " + nb::inst_name(piece).c_str() + " is not");
-}
-
-template class BufferList<ByteSpan>;
-template class BufferList<MutableByteSpan>;
+template BufferList<ByteSpan> borrow_values(nb::handle, const KeyList&, const char*, Loans&);
+template BufferList<MutableByteSpan> borrow_values(nb::handle, const KeyList&, const char*, Loans&);
 
 }  // namespace poolkv::python

@@ -5,7 +5,7 @@
 #include <nanobind/stl/optional.h>
 #include <poolkv/types.h>
 
-#include <memory>
+#include "binding/borrowing.h"
 
 namespace poolkv::python {
 
@@ -36,23 +36,13 @@ class KeyList {
   std::vector<Key> views_;
 };
 
-// The caller's memory for a batch of values, which stays put while this exists. Each value is a
-// buffer, a DLPack tensor, or a list of those. Destroy it with the GIL.
 template <class Span>
-class BufferList {
- public:
-  BufferList(nb::handle values, const KeyList& keys, const char* argument);
+using BufferList = std::vector<std::vector<Span>>;
 
-  std::span<const std::vector<Span>> values() const { return values_; }
-
- private:
-  Span borrow(nb::handle piece, const char* argument);
-
-  std::vector<std::vector<Span>> values_;
-  std::vector<std::shared_ptr<void>> loans_;
-};
-
-using Sources = BufferList<ByteSpan>;
-using Targets = BufferList<MutableByteSpan>;
+// The caller's memory for a batch of values, for reading or for writing as `Span` says. Each value
+// is a buffer, a DLPack tensor, or a list of those.
+template <class Span>
+BufferList<Span> borrow_values(nb::handle values, const KeyList& keys, const char* argument,
+                               Loans& loans);
 
 }  // namespace poolkv::python

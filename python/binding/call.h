@@ -5,6 +5,7 @@
 #include <nanobind/stl/vector.h>
 #include <poolkv/client.h>
 
+#include "binding/borrowing.h"
 #include "binding/errors.h"
 #include "binding/memory.h"
 
@@ -12,11 +13,15 @@ namespace poolkv::python {
 
 class Call {
  public:
+  explicit Call(Loans loans) : loans_(std::move(loans)) {}
   virtual ~Call() = default;
 
   virtual void run(Timeout timeout) = 0;
   // Gives the caller's buffers back, and makes the result a Python object.
   virtual void settle() = 0;
+
+  // Only once the call can no longer touch them.
+  void return_buffers() { const Loans returned = std::exchange(loans_, {}); }
 
   bool is_settled() const { return result_.is_valid(); }
 
@@ -30,6 +35,9 @@ class Call {
 
  protected:
   nb::object result_;
+
+ private:
+  Loans loans_;
 };
 
 // The client's results as Python objects. An error becomes an exception, which is not yet raised.
@@ -65,12 +73,14 @@ struct ToPython {
 template <class Work>
 class CallOf final : public Call {
  public:
-  CallOf(Client client, Work work) : client_(std::move(client)), work_(std::move(work)) {}
+  CallOf(Client client, Work work, Loans loans)
+      : Call(std::move(loans)), client_(std::move(client)), work_(std::move(work)) {}
 
   void run(Timeout timeout) override { outcome_.emplace((*work_)(*client_, timeout)); }
 
   void settle() override {
     result_ = ToPython()(*std::move(outcome_));
+    return_buffers();
     work_.reset();
     client_.reset();
   }

@@ -27,22 +27,24 @@ nb::object with_keys(Calls& self, nb::handle keys, Seconds seconds) {
   return self.call(to_timeout(seconds), std::move(work));
 }
 
-template <auto method, class Buffers>
+template <auto method, class Span>
 nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds) {
   KeyList list(keys);
-  Buffers lent(buffers, list, std::is_same_v<Buffers, Sources> ? "blocks" : "buffers");
+  Loans loans;
+  auto lent = borrow_values<Span>(buffers, list,
+                                  std::is_same_v<Span, ByteSpan> ? "blocks" : "buffers", loans);
   auto work = [list = std::move(list), lent = std::move(lent)](Client& client, Timeout timeout) {
-    return (client.*method)(list.keys(), lent.values(), timeout);
+    return (client.*method)(list.keys(), lent, timeout);
   };
-  return self.call(to_timeout(seconds), std::move(work));
+  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
-auto putting(nb::handle keys, nb::handle values, PutOptions options) {
+auto putting(nb::handle keys, nb::handle values, PutOptions options, Loans& loans) {
   KeyList list(keys);
-  Sources lent(values, list, "values");
+  auto lent = borrow_values<ByteSpan>(values, list, "values", loans);
   return
       [list = std::move(list), lent = std::move(lent), options](Client& client, Timeout timeout) {
-        return client.put_many_from(list.keys(), lent.values(), options, timeout);
+        return client.put_many_from(list.keys(), lent, options, timeout);
       };
 }
 
@@ -56,9 +58,8 @@ auto reserving(nb::handle keys, const std::vector<int64_t>& sizes) {
   return [list = std::move(list), bytes = std::move(bytes)](Client& client, Timeout timeout) {
     std::vector<Result<PySlot>> slots;
     for (Result<Slot>& slot : client.reserve_many(list.keys(), bytes, timeout)) {
-      const Key key = list.keys()[slots.size()];
       if (slot) {
-        slots.emplace_back(PySlot({client, std::string(key), *std::move(slot)}));
+        slots.emplace_back(PySlot({client, *std::move(slot)}));
       } else {
         slots.emplace_back(slot.error());
       }
@@ -77,13 +78,16 @@ auto single(Work batch) {
 
 nb::object put(Calls& self, nb::handle key, nb::handle data, bool pin, bool if_absent,
                Seconds seconds) {
-  return self.call(to_timeout(seconds),
-                   single(putting(nb::make_tuple(key), nb::make_tuple(data), {pin, if_absent})));
+  Loans loans;
+  auto work = single(putting(nb::make_tuple(key), nb::make_tuple(data), {pin, if_absent}, loans));
+  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
 nb::object put_many(Calls& self, nb::handle keys, nb::handle values, bool pin, bool if_absent,
                     Seconds seconds) {
-  return self.call(to_timeout(seconds), putting(keys, values, {pin, if_absent}));
+  Loans loans;
+  auto work = putting(keys, values, {pin, if_absent}, loans);
+  return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
 nb::object reserve(Calls& self, nb::handle key, int64_t size, Seconds seconds) {
@@ -133,11 +137,11 @@ void bind_chains(nb::class_<Calls>& calls) {
             "The length of the longest saved prefix of `keys`. Moves no bytes.");
   calls.def("restore", &with_keys<&Client::restore>, "keys"_a, timeout_argument(),
             "Views of the longest saved prefix, or as much as came in time and fits the budget.");
-  calls.def("restore_into", &with_buffers<&Client::restore_into, Targets>, "keys"_a, "buffers"_a,
-            timeout_argument(),
+  calls.def("restore_into", &with_buffers<&Client::restore_into, MutableByteSpan>, "keys"_a,
+            "buffers"_a, timeout_argument(),
             "Copies the longest saved prefix to `buffers`, and gives its blocks' sizes.");
   for (const char* name : {"save", "save_from"}) {
-    calls.def(name, &with_buffers<&Client::save_from, Sources>, "keys"_a, "blocks"_a,
+    calls.def(name, &with_buffers<&Client::save_from, ByteSpan>, "keys"_a, "blocks"_a,
               timeout_argument(), "Puts a chain, each block if absent. None or an Error for each.");
   }
 }
@@ -145,8 +149,8 @@ void bind_chains(nb::class_<Calls>& calls) {
 void bind_batches(nb::class_<Calls>& calls) {
   calls.def("get_many", &with_keys<&Client::get_many>, "keys"_a, timeout_argument(),
             "A View, None or an Error for each key.");
-  calls.def("get_many_into", &with_buffers<&Client::get_many_into, Targets>, "keys"_a, "buffers"_a,
-            timeout_argument(),
+  calls.def("get_many_into", &with_buffers<&Client::get_many_into, MutableByteSpan>, "keys"_a,
+            "buffers"_a, timeout_argument(),
             "Copies values to `buffers`. The value's size, None or an Error for each key.");
   calls.def("contains_many", &with_keys<&Client::contains_many>, "keys"_a, timeout_argument(),
             "True, False or an Error for each key. Moves no bytes.");

@@ -11,10 +11,11 @@ class Calls {
   explicit Calls(Client client) : client_(std::move(client)) {}
   virtual ~Calls() = default;
 
-  // `work` takes the client and a timeout. It runs without the GIL.
+  // `work` takes the client and a timeout. It runs without the GIL, on the memory of `loans`.
   template <class Work>
-  nb::object call(Timeout timeout, Work work) {
-    return start(std::make_shared<CallOf<Work>>(client(), std::move(work)), timeout);
+  nb::object call(Timeout timeout, Work work, Loans loans = {}) {
+    return start(std::make_shared<CallOf<Work>>(client(), std::move(work), std::move(loans)),
+                 timeout);
   }
 
   virtual nb::object get(nb::handle key, Seconds seconds);

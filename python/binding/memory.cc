@@ -3,6 +3,7 @@
 #include <nanobind/ndarray.h>
 
 #include "binding/errors.h"
+#include "binding/memoryviews.h"
 
 namespace poolkv::python {
 namespace {
@@ -43,7 +44,7 @@ const std::shared_ptr<void>& Memory::lease() const {
     raise_invalid(writable_ ? "this slot was committed or aborted; reserve another"
                             : "this view was released; get the key again");
   }
-  if (process_ != getpid()) {
+  if (!fork_guard_.is_this_process()) {
     raise_invalid("a forked child cannot use its parent's views and slots; connect again in it");
   }
   return lease_;
@@ -62,6 +63,9 @@ void Memory::lend(Py_buffer* buffer, int flags) {
   // numpy.ndarray(buffer=...), known by these flags, keeps only the object that it was given.
   if ((flags & ~PyBUF_WRITABLE) == PyBUF_ANY_CONTIGUOUS) {
     kept_for_numpy_ = lease_;
+  }
+  if (flags == PyBUF_FULL_RO) {
+    keep_while_memoryviews_exist(buffer);
   }
 }
 

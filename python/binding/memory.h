@@ -2,7 +2,8 @@
 
 #include <nanobind/nanobind.h>
 #include <poolkv/lease.h>
-#include <unistd.h>
+
+#include "client/fork_guard.h"
 
 namespace poolkv::python {
 
@@ -37,7 +38,7 @@ class Memory {
   std::shared_ptr<void> kept_for_numpy_;
   ByteSpan bytes_;
   bool writable_;
-  pid_t process_ = getpid();
+  client::ForkGuard fork_guard_;
 };
 
 class PyView : public Memory {

@@ -6,9 +6,14 @@
 
 #include "binding/calls.h"
 #include "binding/waiting.h"
+#include "client/fork_guard.h"
 
 namespace poolkv::python {
 namespace {
+
+nb::module_ asyncio_support() {
+  return nb::module_::import_("poolkv._asyncio");
+}
 
 struct PyPending {
   nb::object queue;
@@ -21,6 +26,12 @@ class PyQueue final : public Calls {
  public:
   PyQueue(Client client, Queue queue) : Calls(std::move(client)), queue_(std::move(queue)) {}
 
+  ~PyQueue() override {
+    if (!fork_guard_.is_this_process()) {
+      abandon_inherited_calls();
+    }
+  }
+
   int fileno() { return queue().fd(); }
 
   std::vector<Ticket> drain() {
@@ -31,33 +42,45 @@ class PyQueue final : public Calls {
     return tickets;
   }
 
-  void interrupt(Ticket ticket) {
+  void interrupt(Ticket ticket, Call& call) {
     if (queue_) {
       queue_->interrupt(ticket);
     }
+    call.return_buffers();
   }
 
   void close() override {
     if (!queue_) {
       return;
     }
-    // Taken first, since other threads run while this one waits.
     Calls::close();
+    if (!fork_guard_.is_this_process()) {
+      abandon_inherited_calls();
+      queue_.reset();
+      return;
+    }
+    // Other threads run while this one waits, and `interrupt` must find its work done.
+    for (const auto& [ticket, call] : running_) {
+      queue_->interrupt(ticket);
+    }
     auto closing = std::exchange(queue_, std::nullopt);
     const auto running = std::exchange(running_, {});
     wait_without_gil([&] { closing.reset(); });
-    if (process_ == getpid()) {
-      for (const auto& [ticket, call] : running) {
-        call->settle();
-      }
-      nb::module_::import_("poolkv._asyncio").attr("on_closed")(nb::find(this));
+    for (const auto& [ticket, call] : running) {
+      call->settle();
     }
+    asyncio_support().attr("on_closed")(nb::find(this));
   }
 
  private:
+  using Running = std::map<Ticket, std::shared_ptr<Call>>;
+
+  // The fork may have caught them half way through writing their results.
+  void abandon_inherited_calls() { new Running(std::move(running_)); }
+
   Queue& queue() {
     client();  // Raises once this is closed.
-    if (process_ != getpid()) {
+    if (!fork_guard_.is_this_process()) {
       raise_invalid("a forked child cannot use its parent's queue; connect again in it");
     }
     return *queue_;
@@ -71,8 +94,8 @@ class PyQueue final : public Calls {
     return nb::cast(PyPending{nb::find(this), ticket, std::move(call)});
   }
 
-  pid_t process_ = getpid();
-  std::map<Ticket, std::shared_ptr<Call>> running_;
+  client::ForkGuard fork_guard_;
+  Running running_;
   std::optional<Queue> queue_;  // Destroyed first, which waits for the calls.
 };
 
@@ -81,6 +104,10 @@ nb::object result_of(const PyPending& pending) {
     raise_invalid("this call is not done; await it, or wait for drain() to give its ticket");
   }
   return pending.call->result();
+}
+
+void interrupt(const PyPending& pending) {
+  nb::cast<PyQueue&>(pending.queue).interrupt(pending.ticket, *pending.call);
 }
 
 }  // namespace
@@ -108,13 +135,19 @@ it is done.)")
           "done", [](const PyPending& self) { return self.call->is_settled(); },
           "Whether the queue has been drained of it.")
       .def("result", &result_of, "Returns or raises what the blocking call would have.")
+      .def("interrupt", &interrupt,
+           "Makes the call end soon, as if its time had run out. Its buffers are yours at once.")
+      .def("__await__",
+           [](nb::handle self) { return asyncio_support().attr("wait")(self).attr("__await__")(); })
+      // With these it is a coroutine, so a task that is cancelled before it starts tells it so.
       .def(
-          "interrupt",
-          [](const PyPending& self) { nb::cast<PyQueue&>(self.queue).interrupt(self.ticket); },
-          "Makes the call end soon, as if its time had run out.")
-      .def("__await__", [](nb::handle self) {
-        return nb::module_::import_("poolkv._asyncio").attr("wait")(self).attr("__await__")();
-      });
+          "send", [](nb::handle self, nb::handle) { return asyncio_support().attr("send")(self); },
+          nb::arg().none())
+      .def("throw",
+           [](nb::handle self, const nb::args& exception) {
+             return asyncio_support().attr("throw")(self, *exception);
+           })
+      .def("close", [](nb::handle self) { asyncio_support().attr("abandon")(self); });
 }
 
 }  // namespace poolkv::python

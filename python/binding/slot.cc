@@ -1,6 +1,6 @@
 #include "binding/slot.h"
 
-#include <algorithm>
+#include <set>
 
 #include "binding/arguments.h"
 #include "binding/errors.h"
@@ -10,15 +10,6 @@ namespace poolkv::python {
 namespace {
 
 using namespace nb::literals;
-
-Result<Slot> copy_of(Reservation& original, Timeout timeout) {
-  const ByteSpan bytes = original.slot.buffer();
-  Result<Slot> copy = original.client.reserve(original.key, bytes.size(), timeout);
-  if (copy) {
-    std::copy_n(bytes.data(), bytes.size(), copy->buffer().data());
-  }
-  return copy;
-}
 
 void commit_one(nb::pointer_and_handle<PySlot> self, bool pin, bool if_absent, Seconds seconds) {
   const Timeout timeout = to_timeout(seconds);
@@ -34,42 +25,35 @@ void commit_one(nb::pointer_and_handle<PySlot> self, bool pin, bool if_absent, S
 Commit::Commit(nb::handle slots) {
   // All are checked before any is taken, so that a mistake loses nothing.
   const nb::list listed(slots);
+  std::set<PySlot*> distinct;
   for (const nb::handle slot : listed) {
     if (!nb::isinstance<PySlot>(slot)) {
       nb::raise_type_error("slots must be Slots, not %s", nb::inst_name(slot).c_str());
     }
-    taken_.push_back({nb::cast<PySlot&>(slot).reservation()});
+    if (!distinct.insert(&nb::cast<PySlot&>(slot)).second) {
+      raise_invalid("slots has the same Slot twice; give each once");
+    }
+    reservations_.push_back(nb::cast<PySlot&>(slot).reservation());
   }
-  for (size_t i = 0; i < taken_.size(); ++i) {
-    nb::cast<PySlot&>(listed[i]).release();
-    taken_[i].is_referred_to = taken_[i].reservation.use_count() > 1;
+  for (PySlot* slot : distinct) {
+    slot->release();
+  }
+  for (const std::shared_ptr<Reservation>& reservation : reservations_) {
+    if (reservation.use_count() > 1) {
+      reservation->slot.keep_after_commit();
+    }
   }
 }
 
 std::vector<Result<>> Commit::run(Client& client, PutOptions options, Timeout timeout) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  const auto left = [deadline] {
-    return std::max<Timeout>(deadline - std::chrono::steady_clock::now(), Timeout::zero());
-  };
-
-  std::vector<Result<>> results(taken_.size());
   std::vector<Slot> slots;
-  std::vector<size_t> positions;
-  for (size_t i = 0; i < taken_.size(); ++i) {
-    Reservation& reservation = *taken_[i].reservation;
-    Result<Slot> slot =
-        taken_[i].is_referred_to ? copy_of(reservation, left()) : std::move(reservation.slot);
-    if (slot) {
-      slots.push_back(*std::move(slot));
-      positions.push_back(i);
-    } else {
-      results[i] = slot.error();
-    }
+  for (const std::shared_ptr<Reservation>& reservation : reservations_) {
+    slots.push_back(std::move(reservation->slot));
   }
-
-  std::vector<Result<>> committed = client.commit_many(slots, options, left());
-  for (size_t i = 0; i < positions.size(); ++i) {
-    results[positions[i]] = std::move(committed[i]);
+  std::vector<Result<>> results = client.commit_many(slots, options, timeout);
+  // Those that were kept go back to the arrays that refer to them.
+  for (size_t i = 0; i < slots.size(); ++i) {
+    reservations_[i]->slot = std::move(slots[i]);
   }
   return results;
 }
@@ -84,7 +68,8 @@ void bind_slot(nb::module_& module) {
            R"(Returns once the value is saved. Whatever the result, the slot is used up.
 
 If a memoryview, array or tensor still refers to the slot, this costs a copy, and that object is
-left with bytes of its own. Drop such objects first to avoid the copy.)");
+left with bytes of its own. To avoid the copy, drop such objects first: releasing a memoryview is
+not enough.)");
   slot.def("abort", &PySlot::release, "Gives the room back, once nothing refers to it.");
   bind_context_manager(slot, &PySlot::release);
 }

@@ -8,7 +8,6 @@ namespace poolkv::python {
 
 struct Reservation {
   Client client;
-  std::string key;
   Slot slot;
 };
 
@@ -37,12 +36,7 @@ class Commit {
   std::vector<Result<>> run(Client& client, PutOptions options, Timeout timeout);
 
  private:
-  struct Taken {
-    std::shared_ptr<Reservation> reservation;
-    bool is_referred_to = false;
-  };
-
-  std::vector<Taken> taken_;
+  std::vector<std::shared_ptr<Reservation>> reservations_;
 };
 
 void bind_slot(nb::module_& module);

@@ -1,10 +1,15 @@
-"""Makes a Pending awaitable, by watching its queue's file descriptor while anything waits."""
+"""Makes a Pending awaitable, by watching its queue's file descriptor while anything waits.
+
+However a wait is left early, the call gives its buffers back there and then. Nothing is awaited for
+that, since a task that is being cancelled may never get to await again.
+"""
 
 from __future__ import annotations
 
 import asyncio
 from collections.abc import Iterable
-from typing import TypeVar
+from contextlib import suppress
+from typing import Any, NoReturn, TypeVar
 
 from poolkv._core import Pending, Queue
 from poolkv.errors import InvalidArgument
@@ -13,24 +18,36 @@ T = TypeVar("T")
 
 
 class _Watcher:
+    """Drains a queue until each ticket that it was given has come."""
+
     def __init__(self, queue: Queue) -> None:
         self.loop = asyncio.get_running_loop()
         self._queue = queue
         self._fd = queue.fileno()
-        self._done: dict[int, asyncio.Event] = {}
+        self._waiters: dict[int, list[asyncio.Future[None]]] = {}
         self.loop.add_reader(self._fd, lambda: self._wake(queue.drain()))
 
-    def event_of(self, ticket: int) -> asyncio.Event:
-        return self._done.setdefault(ticket, asyncio.Event())
+    def watch(self, ticket: int) -> list[asyncio.Future[None]]:
+        return self._waiters.setdefault(ticket, [])
 
-    def wake_all(self) -> None:
-        self._wake(list(self._done))
+    def is_in_use(self) -> bool:
+        waiters = (waiter for each in self._waiters.values() for waiter in each)
+        return self.loop.is_running() or not (
+            self.loop.is_closed() or all(waiter.done() for waiter in waiters)
+        )
+
+    def stop(self) -> None:
+        if self.loop.is_closed():
+            del _watchers[self._queue]
+        else:
+            self._wake(list(self._waiters))
 
     def _wake(self, tickets: Iterable[int]) -> None:
         for ticket in tickets:
-            if ticket in self._done:
-                self._done.pop(ticket).set()
-        if not self._done:
+            for waiter in self._waiters.pop(ticket, []):
+                if not waiter.done():
+                    waiter.set_result(None)
+        if not self._waiters:
             self.loop.remove_reader(self._fd)
             del _watchers[self._queue]
 
@@ -38,28 +55,59 @@ class _Watcher:
 _watchers: dict[Queue, _Watcher] = {}
 
 
-async def _until_done(pending: Pending[T]) -> None:
-    if pending.done():
-        return
-    if pending.queue not in _watchers:
-        _watchers[pending.queue] = _Watcher(pending.queue)
-    watcher = _watchers[pending.queue]
-    if watcher.loop is not asyncio.get_running_loop():
-        raise InvalidArgument("another event loop is waiting on this queue; open one for each")
-    await watcher.event_of(pending.ticket).wait()
+def _watcher_of(queue: Queue) -> _Watcher:
+    watcher = _watchers.get(queue)
+    if watcher is not None and watcher.loop is not asyncio.get_running_loop():
+        if watcher.is_in_use():
+            raise InvalidArgument("another event loop is waiting on this queue; open one for each")
+        watcher.stop()
+    if queue not in _watchers:
+        _watchers[queue] = _Watcher(queue)
+    return _watchers[queue]
+
+
+def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
+    watcher = _watcher_of(pending.queue)
+    waiter: asyncio.Future[None] = watcher.loop.create_future()
+    watcher.watch(pending.ticket).append(waiter)
+    return waiter
+
+
+def abandon(pending: Pending[Any]) -> None:
+    pending.interrupt()
+    if not pending.done():
+        # So that the views or slots that it still brings are released. Where there is no loop to
+        # do that, the next drain does.
+        with suppress(RuntimeError, InvalidArgument):
+            _watcher_of(pending.queue).watch(pending.ticket)
 
 
 async def wait(pending: Pending[T]) -> T:
     try:
-        await _until_done(pending)
-    except asyncio.CancelledError:
-        # The caller may reuse its buffers once the cancellation is through.
-        pending.interrupt()
-        await _until_done(pending)
+        if not pending.done():
+            await _completion(pending)
+    except BaseException:
+        abandon(pending)
         raise
     return pending.result()
 
 
+def send(pending: Pending[Any]) -> Any:
+    """One step of a Pending as a task's coroutine."""
+    if pending.done():
+        raise StopIteration(pending.result())
+    try:
+        return next(_completion(pending).__await__())
+    except BaseException:
+        abandon(pending)
+        raise
+
+
+def throw(pending: Pending[Any], kind: Any, value: Any = None, traceback: Any = None) -> NoReturn:
+    abandon(pending)
+    raise value if isinstance(value, BaseException) else kind
+
+
 def on_closed(queue: Queue) -> None:
     if queue in _watchers:
-        _watchers[queue].wake_all()
+        _watchers[queue].stop()

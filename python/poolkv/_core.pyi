@@ -1,6 +1,6 @@
 import os
-from collections.abc import Generator, Iterable, Sequence
-from typing import Any, Generic, Protocol, Self, TypeAlias, TypeVar
+from collections.abc import Coroutine, Generator, Iterable, Sequence
+from typing import Any, Protocol, Self, TypeAlias, TypeVar
 
 from _typeshed import ReadableBuffer
 
@@ -180,7 +180,7 @@ class Queue(Calls):
     save_from = save
     put_many_from = put_many
 
-class Pending(Generic[_T]):
+class Pending(Coroutine[Any, Any, _T]):
     @property
     def queue(self) -> Queue: ...
     @property
@@ -189,3 +189,6 @@ class Pending(Generic[_T]):
     def result(self) -> _T: ...
     def interrupt(self) -> None: ...
     def __await__(self) -> Generator[Any, None, _T]: ...
+    def send(self, value: Any, /) -> Any: ...
+    def throw(self, kind: Any, value: Any = None, traceback: Any = None, /) -> Any: ...
+    def close(self) -> None: ...

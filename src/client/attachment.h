@@ -59,6 +59,7 @@ class alignas(64) Attachment {
 
   static void release(View& view);
   static void abandon(Slot& slot);
+  static bool is_kept(const Slot& slot) { return slot.is_kept_; }
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
   static Result<AttachmentGuard> acquire_owner_of(const Slot& slot);
   static protocol::FilledSlot describe(const Slot& slot);

@@ -4,8 +4,41 @@
 
 #include "base/checksum.h"
 #include "client/errors.h"
+#include "client/filling.h"
 
 namespace poolkv::client {
+namespace {
+
+Result<Filled> copy_of(Attachment& owner, const Slot& slot, size_t index, Deadline& deadline) {
+  const ByteSpan value = slot.buffer();
+  const Digest key = Attachment::describe(slot).key;
+  protocol::Reserve request{.sizes = {static_cast<uint32_t>(value.size())}, .copies_slots = true};
+  auto rooms = ask_for_room(owner, std::move(request), {&key, 1}, deadline);
+  Result<Slot> copy = rooms ? std::move(rooms->front().slot) : lost_slot_error();
+  const Result<uint32_t> checksum =
+      copy ? fill(copy->buffer(), {&value, 1}, deadline) : copy.error();
+  if (!checksum) {
+    return checksum.error();
+  }
+  return Filled{index, *std::move(copy), *checksum};
+}
+
+Result<Filled> prepare(Attachment& owner, Slot& slot, size_t index, Deadline& deadline) {
+  if (Attachment::is_kept(slot)) {
+    return copy_of(owner, slot, index, deadline);
+  }
+  Filled filled{index, std::move(slot), 0};
+  const ByteSpan value = filled.slot.buffer();
+  const auto step = [&](size_t offset, size_t length) {
+    filled.checksum = crc32c(value.subspan(offset, length), filled.checksum);
+  };
+  if (!deadline.copy_in_steps(value.size(), step)) {
+    return late_copy_error(ErrorCode::kRefused);
+  }
+  return filled;
+}
+
+}  // namespace
 
 Commits::~Commits() {
   while (finish_oldest()) {
@@ -67,7 +100,9 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
   for (size_t next = 0; next < slots.size();) {
     const Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slots[next]);
     if (!owner) {
-      Attachment::abandon(slots[next]);
+      if (!Attachment::is_kept(slots[next])) {
+        Attachment::abandon(slots[next]);
+      }
       results[next++] = owner.error();
       continue;
     }
@@ -75,11 +110,16 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
     for (uint64_t bytes = 0; next < slots.size() && Attachment::of(slots[next]) == owner->get() &&
                              has_room(window.size(), bytes);
          ++next) {
-      const ByteSpan value = slots[next].buffer();
-      window.push_back({next, std::move(slots[next]), crc32c(value)});
-      bytes += value.size();
+      bytes += slots[next].buffer().size();
+      if (Result<Filled> filled = prepare(**owner, slots[next], next, deadline)) {
+        window.push_back(*std::move(filled));
+      } else {
+        results[next] = filled.error();
+      }
     }
-    commits->start(**owner, window);
+    if (!window.empty()) {
+      commits->start(**owner, window);
+    }
   }
   commits.reset();
   return results;

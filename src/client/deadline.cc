@@ -28,11 +28,15 @@ Interruptible::~Interruptible() {
 
 namespace client {
 
-Deadline::Deadline(Timeout timeout)
-    : at_(Clock::now() + std::clamp(timeout, Duration(), kLongestTimeout)) {}
+Deadline::Deadline(Timeout timeout) {
+  const Time now = Clock::now();
+  at_ = now + std::clamp(timeout, Duration(), kLongestTimeout);
+  next_interrupt_check_ = now + kInterruptInterval;
+}
 
-Deadline::Deadline(Deadline& whole, int parts)
-    : at_(Clock::now() + whole.left() / parts), whole_(&whole) {}
+Deadline::Deadline(Deadline& whole, int parts) : Deadline(whole.left() / parts) {
+  whole_ = &whole;
+}
 
 Duration Deadline::left() const {
   return std::max(at_ - Clock::now(), Duration());
@@ -46,11 +50,26 @@ Duration Deadline::slice() const {
   return should_stop_thread != nullptr ? std::min(left(), kInterruptInterval) : left();
 }
 
+bool Deadline::may_copy(size_t bytes) {
+  const Time now = Clock::now();
+  // Not at every step: in Python the question costs a wait for the GIL.
+  if (now >= next_interrupt_check_) {
+    next_interrupt_check_ = now + kInterruptInterval;
+    should_give_up();
+  }
+  bytes_copied_late_ += now >= at_ ? bytes : 0;
+  return bytes_copied_late_ <= kCopyStepBytes;
+}
+
+void Deadline::expire() {
+  for (Deadline* deadline = this; deadline != nullptr; deadline = deadline->whole_) {
+    deadline->at_ = Time();
+  }
+}
+
 bool Deadline::should_give_up() {
   if (!has_passed() && should_stop_thread != nullptr && (*should_stop_thread)()) {
-    for (Deadline* deadline = this; deadline != nullptr; deadline = deadline->whole_) {
-      deadline->at_ = Time();
-    }
+    expire();
   }
   return has_passed();
 }

@@ -2,12 +2,20 @@
 
 #include <poolkv/types.h>
 
+#include <algorithm>
+
+#include "base/bytes.h"
 #include "base/clock.h"
+#include "client/buffer_loan.h"
 
 namespace poolkv::client {
 
-// When a call must end. Every wait goes through here, so that an Interruptible can bring it
-// forward.
+// About a millisecond of copying. A call may copy this much after its time has run out, so that
+// small values that are at hand are never lost to the clock.
+inline constexpr size_t kCopyStepBytes = 4 * kMiB;
+
+// When a call must end. Every wait and every copy goes through here, so that an Interruptible can
+// bring it forward.
 class Deadline {
  public:
   explicit Deadline(Timeout timeout);
@@ -35,13 +43,34 @@ class Deadline {
   // Sleeps for a moment between two tries. False if the time has run out.
   bool pause();
 
+  // The only way to touch the caller's buffers: calls `step(offset, length)` for one part of
+  // `bytes` after another. False if the time ran out first. No lock may be held.
+  template <class Step>
+  bool copy_in_steps(size_t bytes, Step step) {
+    for (size_t offset = 0; offset < bytes; offset += kCopyStepBytes) {
+      const size_t length = std::min(bytes - offset, kCopyStepBytes);
+      if (!may_copy(length)) {
+        return false;
+      }
+      if (!BufferLoan::use([&] { step(offset, length); })) {
+        expire();
+        return false;
+      }
+    }
+    return true;
+  }
+
  private:
   Duration slice() const;
+  bool may_copy(size_t bytes);
+  void expire();
   bool should_give_up();
 
   Time at_;
   Deadline* whole_ = nullptr;
   Duration next_pause_ = 200us;
+  Time next_interrupt_check_;
+  size_t bytes_copied_late_ = 0;
 };
 
 }  // namespace poolkv::client

@@ -115,6 +115,10 @@ Error no_answer_error(ErrorCode code, bool connection_lost) {
                             : "; try again")};
 }
 
+Error late_copy_error(ErrorCode code) {
+  return {code, "the timeout ran out before the value's bytes were in place; try again"};
+}
+
 Error as_refusal(Error error) {
   if (error.code == ErrorCode::kRetry) {
     error.code = ErrorCode::kRefused;

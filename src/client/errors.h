@@ -21,6 +21,7 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits);
 
 // `code` says what a silent owner means for this call: retry, refused or unknown.
 Error no_answer_error(ErrorCode code, bool connection_lost);
+Error late_copy_error(ErrorCode code);
 // The same error for a write that has not begun.
 Error as_refusal(Error error);
 Error lost_slot_error();

@@ -95,14 +95,18 @@ bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
   if (asked.empty()) {
     return true;
   }
-  protocol::Read request{
-      .mode = mode_for(want), .budget_bytes = owner.budget_left(), .keys = digests};
+  const uint64_t budget = owner.budget_left();
+  protocol::Read request{.mode = mode_for(want), .budget_bytes = budget, .keys = digests};
   std::optional<Call> call = owner.channel().start(std::move(request), deadline);
   if (call && meanwhile) {
     call->work_until_answered([&] { return meanwhile(owner); }, deadline);
   }
   const auto reply = call ? call->wait<protocol::ReadDone>(deadline) : std::nullopt;
   if (reply) {
+    for (size_t i = 0; i < asked.size(); ++i) {
+      asked[i]->is_beyond_budget = budget == owner.limits().budget_bytes &&
+                                   reply->results.at(i).status == ReadStatus::kOverBudget;
+    }
     return take_results(owner, *reply, digests, want, asked);
   }
   if (owner.channel().is_closed()) {

@@ -15,8 +15,9 @@ enum class Want {
 struct Finding {
   protocol::ReadStatus status = protocol::ReadStatus::kSkipped;
   std::optional<View> view;
-  std::optional<Error> error;  // There is no answer for this key.
-  bool merely_late = false;    // The error is only that the time was too short.
+  std::optional<Error> error;     // There is no answer for this key.
+  bool merely_late = false;       // The error is only that the time was too short.
+  bool is_beyond_budget = false;  // It did not fit, though the request had the whole budget.
 
   bool is_present() const { return !error && status != protocol::ReadStatus::kMissing; }
 };

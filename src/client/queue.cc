@@ -1,11 +1,11 @@
 #include <poolkv/queue.h>
 
-#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
 
+#include "client/buffer_loan.h"
 #include "client/deadline.h"
 #include "client/fork_guard.h"
 #include "client/threads.h"
@@ -28,7 +28,7 @@ class Runner {
   struct Job {
     Time due;
     std::function<void(Timeout)> call;
-    std::atomic<bool> interrupted = false;
+    BufferLoan loan;  // Revoking it interrupts the call.
   };
 
   void work();
@@ -114,7 +114,7 @@ void Runner::interrupt(Ticket ticket) {
 }
 
 void Runner::interrupt_locked(Ticket ticket, Job& job) {
-  job.interrupted = true;
+  job.loan.revoke();
   if (due_.erase({job.due, ticket}) > 0) {
     job.due = Time();
     due_.emplace(job.due, ticket);
@@ -163,7 +163,8 @@ void Runner::run(Ticket ticket, std::unique_lock<std::mutex>& lock) {
   waiting_.erase(ticket);
   due_.erase({job.due, ticket});
   lock.unlock();
-  const Interruptible interruptible([&] { return job.interrupted.load(); });
+  const Interruptible interruptible([&] { return job.loan.is_revoked(); });
+  const BufferLoan::Scope under_loan(job.loan);
   std::exchange(job.call, nullptr)(std::max(job.due - Clock::now(), Duration()));
   lock.lock();
   jobs_.erase(ticket);

@@ -30,16 +30,10 @@ Result<> check_end_of_prefix(const Finding& end, size_t length) {
   return {};
 }
 
-// Takes the finding, so that its view ends here.
-Result<std::optional<size_t>> copy_out(Finding finding, Copier& copier, size_t index) {
-  if (!finding.view && !copier.has_copied(index)) {
-    return finding.error ? Result<std::optional<size_t>>(*finding.error) : std::optional<size_t>();
-  }
-  const Result<size_t> size = copier.copy(index, finding.view);
-  if (!size) {
-    return size.error();
-  }
-  return std::optional(*size);
+// Whether to ask again for a value that did not fit the budget. Waiting helps only while other
+// views hold some of it.
+bool should_ask_again(bool made_progress, bool is_beyond_budget, Deadline& deadline) {
+  return made_progress || (!is_beyond_budget && deadline.pause());
 }
 
 }  // namespace
@@ -115,24 +109,22 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
   verdict = verdict ? check_keys(keys) : verdict;
   Deadline deadline(timeout);
   std::vector<size_t> sizes;
-  Copier copier(keys, buffers);
-  for (bool over_budget = true; verdict && over_budget;) {
+  Copier copier(keys, buffers, Want::kPrefix, deadline);
+  for (bool again = true; verdict && again;) {
     const size_t first = sizes.size();
-    over_budget = false;
+    again = false;
     const auto take = [&](Finding& found) {
-      if (!found.view && !copier.has_copied(sizes.size())) {
-        over_budget =
-            found.status == ReadStatus::kOverBudget && (sizes.size() > first || deadline.pause());
-        verdict = over_budget ? verdict : check_end_of_prefix(found, sizes.size());
-        return false;
-      }
-      const auto size = copy_out(std::move(found), copier, sizes.size());
-      if (size) {
+      const auto& size = copier.offer(sizes.size(), std::move(found.view));
+      if (!size) {
+        again = found.status == ReadStatus::kOverBudget &&
+                should_ask_again(sizes.size() > first, found.is_beyond_budget, deadline);
+        verdict = again ? verdict : check_end_of_prefix(found, sizes.size());
+      } else if (*size) {
         sizes.push_back(**size);
-      } else {
-        verdict = size.error();
+      } else if (size->error().code != ErrorCode::kRetry) {  // A late block only ends the prefix.
+        verdict = size->error();
       }
-      return size.ok();
+      return size && *size;
     };
     for_each_finding(*connection_, keys.subspan(first), Want::kPrefix, deadline, take,
                      copier.meanwhile());
@@ -146,30 +138,40 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
 std::vector<Result<std::optional<size_t>>> Client::get_many_into(Keys keys,
                                                                  std::span<const Scatter> buffers,
                                                                  Timeout timeout) {
-  std::vector<Result<std::optional<size_t>>> results(keys.size());
+  using Size = Result<std::optional<size_t>>;
+  std::vector<Size> results(keys.size());
   if (const Result<> valid = check_one_for_each_key(keys, buffers.size(), "lists of buffers");
       !valid) {
     std::ranges::fill(results, valid.error());
     return results;
   }
   Deadline deadline(timeout);
-  Copier copier(keys, buffers);
+  Copier copier(keys, buffers, Want::kEach, deadline);
   std::vector<size_t> waiting(keys.size());
   std::iota(waiting.begin(), waiting.end(), 0);
   for (bool again = true; again;) {
     const std::vector<size_t> round = std::exchange(waiting, {});
     auto index = round.begin();
+    bool is_beyond_budget = true;
     const auto take = [&](Finding& found) {
-      if (found.status == ReadStatus::kOverBudget && !copier.has_copied(*index)) {
-        waiting.push_back(*index);
+      if (const auto& size = copier.offer(*index, std::move(found.view))) {
+        results[*index] = *size ? Size(std::optional(**size)) : size->error();
+      } else {
+        results[*index] = found.error ? Size(*found.error) : Size();
+        if (found.status == ReadStatus::kOverBudget) {
+          waiting.push_back(*index);
+          is_beyond_budget = is_beyond_budget && found.is_beyond_budget;
+        } else {
+          copier.skip(*index);
+        }
       }
-      results[*index] = copy_out(std::move(found), copier, *index);
       ++index;
       return true;
     };
     for_each_finding(*connection_, pick(keys, round), Want::kEach, deadline, take,
                      copier.meanwhile());
-    again = !waiting.empty() && (waiting.size() < round.size() || deadline.pause());
+    again = !waiting.empty() &&
+            should_ask_again(waiting.size() < round.size(), is_beyond_budget, deadline);
   }
   return results;
 }

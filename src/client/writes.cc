@@ -2,67 +2,32 @@
 #include <poolkv/client.h>
 
 #include <algorithm>
-#include <cstring>
 
-#include "base/checksum.h"
 #include "client/commits.h"
 #include "client/errors.h"
+#include "client/filling.h"
 #include "client/lookup.h"
 
 namespace poolkv {
 namespace {
 
 using namespace client;
-using protocol::WriteOutcome;
-using Pieces = std::span<const ByteSpan>;
-
-// Small enough that the checksum finds in the cache what the copy has just brought there.
-constexpr size_t kChunkBytes = 32 * kKiB;
 
 // Asking which values are there already may take this share of the time. A shard that is silent
 // then leaves time to write to the others.
 constexpr int kProbeShare = 4;
 
-uint32_t fill(MutableByteSpan buffer, Pieces pieces) {
-  uint32_t checksum = 0;
-  for (ByteSpan piece : pieces) {
-    while (!piece.empty()) {
-      const size_t step = std::min(piece.size(), kChunkBytes);
-      std::memcpy(buffer.data(), piece.data(), step);
-      checksum = crc32c(buffer.first(step), checksum);
-      piece = piece.subspan(step);
-      buffer = buffer.subspan(step);
-    }
+std::optional<std::vector<Room>> reserve_window(Attachment& owner, Keys keys,
+                                                std::span<const size_t> sizes,
+                                                std::span<const size_t> window,
+                                                Deadline& deadline) {
+  protocol::Reserve request;
+  std::vector<Digest> digests;
+  for (const size_t index : window) {
+    request.sizes.push_back(sizes[index]);
+    digests.push_back(owner.digest(keys[index]));
   }
-  return checksum;
-}
-
-struct Room {
-  Result<Slot> slot;
-  bool over_budget = false;
-};
-
-// Empty if the owner has ended. For keys and sizes that are valid, and fit one request.
-std::optional<std::vector<Room>> ask_for_room(Attachment& owner, Keys keys,
-                                              std::span<const size_t> sizes, Deadline& deadline) {
-  protocol::Reserve request{.sizes = {sizes.begin(), sizes.end()}};
-  const auto reply = owner.channel().ask<protocol::Reserved>(std::move(request), deadline);
-  std::vector<Room> rooms;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (!reply) {
-      rooms.push_back({no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
-    } else if (const auto& given = reply->reservations.at(i);
-               given.outcome != WriteOutcome::kApplied) {
-      rooms.push_back({write_result(given.outcome, owner.limits()).error(),
-                       given.outcome == WriteOutcome::kOverBudget});
-    } else if (std::optional<Slot> slot = owner.open_slot(given, owner.digest(keys[i]))) {
-      rooms.push_back({*std::move(slot)});
-    }
-  }
-  if (owner.channel().is_closed()) {
-    return std::nullopt;
-  }
-  return rooms;
+  return ask_for_room(owner, std::move(request), digests, deadline);
 }
 
 // Gives the indexes of the writes that are valid, and an error in `results` to each of the others.
@@ -173,7 +138,7 @@ std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
 
 void PutBatch::put_window(Attachment& owner, Commits& commits) {
   const std::vector<size_t> window = take_window(owner, commits);
-  auto rooms = ask_for_room(owner, pick(keys_, window), pick<size_t>(sizes_, window), deadline_);
+  auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_);
   if (!rooms) {
     waiting_.insert(waiting_.begin(), window.begin(), window.end());
     return;
@@ -182,11 +147,12 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
   std::vector<size_t> unwritten;
   for (size_t i = 0; i < window.size(); ++i) {
     Room& room = (*rooms)[i];
-    if (room.slot) {
-      const uint32_t checksum = fill(room.slot->buffer(), values_[window[i]]);
-      filled.push_back({window[i], *std::move(room.slot), checksum});
+    const Result<uint32_t> checksum =
+        room.slot ? fill(room.slot->buffer(), values_[window[i]], deadline_) : room.slot.error();
+    if (checksum) {
+      filled.push_back({window[i], *std::move(room.slot), *checksum});
     } else {
-      results_[window[i]] = room.slot.error();
+      results_[window[i]] = checksum.error();
       if (room.over_budget) {
         unwritten.push_back(window[i]);
       }
@@ -256,8 +222,7 @@ std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t
     const Result<AttachmentGuard> owner = connection_->acquire(deadline);
     if (!owner) {
       results[valid[first++]] = as_refusal(owner.error());
-    } else if (auto rooms =
-                   ask_for_room(**owner, pick(keys, window), pick(sizes, window), deadline)) {
+    } else if (auto rooms = reserve_window(**owner, keys, sizes, window, deadline)) {
       for (Room& room : *rooms) {
         results[valid[first++]] = std::move(room.slot);
       }

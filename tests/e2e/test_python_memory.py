@@ -1,5 +1,7 @@
 """No array is copied, and none is ever left on recycled or published bytes."""
 
+import ctypes
+
 import numpy as np
 import pytest
 
@@ -29,6 +31,35 @@ def test_arrays_outlive_their_views_and_slots(start_cluster):
     assert_arrays_are_safe(start_cluster(owners=2, pool_mib=64), AS_ARRAY)
 
 
+def keeping_only_a_released_memoryview(memory):
+    """As torch.frombuffer does."""
+    with memoryview(memory) as whole, whole[:] as lent:
+        address = np.frombuffer(lent, np.uint8).ctypes.data
+    at_address = (ctypes.c_uint8 * len(memory)).from_address(address)
+    at_address.keeps = lent
+    return np.frombuffer(at_address, np.uint8)
+
+
+def test_a_released_memoryview_keeps_its_bytes_until_it_is_gone(start_cluster):
+    cluster = start_cluster(owners=2, pool_mib=64)
+    assert_arrays_are_safe(cluster, {"released": keeping_only_a_released_memoryview})
+
+
+def test_a_whole_budget_of_slots_is_committed_under_live_arrays(start_cluster):
+    store = start_cluster(owners=2, pool_mib=64).connect(0)
+    keys = [str(index) for index in range(store.limits().budget_bytes // MIB)]
+    slots = store.reserve_many(keys, [MIB] * len(keys), timeout=PATIENCE)
+    arrays = [np.frombuffer(slot, np.uint8) for slot in slots]
+    for index, array in enumerate(arrays):
+        array.fill(index)
+    with pytest.raises(poolkv.InvalidArgument, match="twice"):
+        store.commit_many([slots[0], *slots])
+    assert store.commit_many(slots, timeout=PATIENCE) == [None] * len(keys)
+    for index, array in enumerate(arrays):
+        array.fill(255)
+        assert read(store, keys[index]) == bytes([index]) * MIB
+
+
 def test_a_released_view_lends_nothing(store, key):
     store.put(key, b"value")
     view = store.get(key)
@@ -43,7 +74,7 @@ def test_a_released_view_gives_its_bytes_back(start_cluster):
     for index in range(100):
         value = payload(index, MIB)
         store.put("key", value, timeout=PATIENCE)
-        with store.get("key") as view:
-            assert np.frombuffer(view, np.uint8)[-1] == value[-1]
+        with store.get("key") as view, memoryview(view) as lent:
+            assert np.frombuffer(view, np.uint8)[-1] == lent[-1] == value[-1]
         released.append(view)
     assert read(store, "key") == value

@@ -39,10 +39,11 @@ void Reservations::find_room(WorkerId worker, const protocol::Reserve& message) 
   const size_t count = message.sizes.size();
   const auto request = std::make_shared<Request>(Request{worker, {message.id}, count + 1});
   request->reply.reservations.resize(count);
+  const uint64_t limit = protocol::reservation_limit(message, context_.identity.pool_bytes);
   for (size_t index = 0; index < count; ++index) {
     Hold copy;
     protocol::Reservation& reservation = request->reply.reservations[index];
-    reservation.outcome = admit(account, message.sizes[index], copy);
+    reservation.outcome = admit(account, message.sizes[index], limit, copy);
     if (!copy) {
       close_one(*request);
       continue;
@@ -69,12 +70,12 @@ Hold Reservations::take(WorkerId id, SlotId slot) {
   return entry.mapped().copy;
 }
 
-WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
+WriteOutcome Reservations::admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy) {
   const uint64_t budget = protocol::worker_budget(context_.identity.pool_bytes);
   if (size > context_.settings.max_value_bytes || size > budget) {
     return WriteOutcome::kTooLarge;
   }
-  if (worker.bytes + charge_for(size) > budget) {
+  if (worker.bytes + charge_for(size) > limit) {
     return WriteOutcome::kOverBudget;
   }
   copy = copies_.add_reservation(size);

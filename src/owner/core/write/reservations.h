@@ -37,7 +37,7 @@ class Reservations {
   };
 
   void find_room(WorkerId worker, const protocol::Reserve& message);
-  protocol::WriteOutcome admit(Worker& worker, uint32_t size, Hold& copy);
+  protocol::WriteOutcome admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy);
   void on_room(Request& request, size_t index, const Copy* copy);
   void start_filling(WorkerId id, SlotId slot_id);
   void close_one(Request& request);

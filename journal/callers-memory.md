@@ -1,0 +1,81 @@
+# The caller's memory
+
+A review got wrong bytes from correct programs without touching the protocol. Each case was at the
+border between the client and memory that the caller can reach, where the simulator does not go.
+Only the chosen designs were built, so the options that lost have reasons here and no numbers.
+
+## A value copied twice
+
+`get_many_into` copies values as they arrive, and remembered only how many *leading* keys it had
+copied. A key behind a missing one could be copied again later, from a newer and shorter put, under
+its old size: 512 KiB of each put in one 1 MiB result. Now each key's first copy is its result. The
+same record refuses a value that would overwrite another in overlapping buffers. Refusing every call
+with overlapping buffers would be simpler, but rejects one large buffer that is offered to keys of
+which one is expected.
+
+## Cancelling
+
+A cancelled `await` used to interrupt the call and then await its end. A second cancellation, which
+anyio's scopes send on every turn of the loop, ended that wait too. In 9 or 10 tries of 10 the call
+then wrote to a reused buffer, or saved a mixture of two requests' bytes under a valid checksum.
+
+| Option | |
+|---|---|
+| Await the end in a loop that swallows cancellations | It spins under anyio, and a coroutine that is being closed cannot await at all. |
+| Block the loop until the call ends | A waiting call looks up only every 50 ms, and each cancellation would stall a server that long. |
+| Copy through buffers of the client's own | Every call pays a second copy for the sake of a rare one. |
+| **Take the buffers back, and let the call end later** | Chosen. |
+
+Every access to the caller's bytes now goes through `Deadline::copy_in_steps`, 4 MiB at a time, and
+on a queue's thread each step holds that call's `BufferLoan`. Revoking the loan waits for one step at
+most. The same place looks at the timeout and at Ctrl-C, which copies had ignored. A call may copy one
+step after its time, or a `timeout=0` on a small local value would fail.
+
+A task that is cancelled before it starts never runs its coroutine, so no `except` of ours could see
+it. asyncio does call `throw` on that coroutine, and so a `Pending` is now a coroutine itself.
+Starting calls only when they are awaited would also cover a caller's own wrapper, but would end both
+the overlap with computation and polling from inside a loop.
+
+## A released memoryview
+
+`torch.frombuffer(m)` keeps the memoryview `m`, and not an export of it. So `with` can release `m`,
+and the tensor is left on recycled bytes, or on a slot that is then committed without a copy.
+
+| Option | |
+|---|---|
+| Map each view apart, and unmap it at release | Also catches bare addresses, but puts two system calls and the page faults on every local hit. |
+| A weak reference to the memoryview | Reaches only those that we make, and not their slices or `memoryview(view)`. |
+| Keep the lease as long as the `View` object | The tensor does not keep that object either. |
+| **Keep it as long as CPython's managed buffer** | Chosen. |
+
+All memoryviews of one export refer to one managed buffer until they are destroyed. It gives the
+export back when its count reaches zero, or else in its destructor. The binding starts that count at
+one. This relies on a struct that Python's headers declare but do not promise, so it is confined to
+`python/binding/memoryviews.cc`, checks four fields before it writes one, and has a test that fails if
+a later Python changes. The price is that a released memoryview which a variable still names holds
+its lease, and makes a commit copy. Bare addresses remain unprotected, and the guide says so.
+
+That copy used to be reserved within the budget, for all slots at once, so half a budget of slots
+with live arrays was the most that could be committed. The owner now admits such copies beyond it.
+There is at most one for each slot, so twice the budget always suffices, and each ends at its commit.
+
+## A forked child
+
+The pool was kept from children with `MADV_DONTFORK`, and we had believed that an inherited array
+would therefore fault. But the hole is just the size of the pool, and the child's own connection
+mapped the pool into it: the array worked again, without a lease. A fork handler now fills each hole
+with an inaccessible mapping. Copying what the parent holds would let the child read it, at a cost of
+up to a third of the pool for each fork.
+
+## Tensors
+
+nanobind's import of DLPack ignores lanes, so packed FP4 was saved at half its size. When PyTorch
+refused to export a conjugated tensor, nanobind exported it by another way, without the conjugation.
+The binding now reads the capsule itself, and refuses whatever is not one run of the tensor's values.
+
+## Engines' keys
+
+We had trusted vLLM's own fingerprint for its file tier, which leaves out the KV layout. The key now
+covers every field of vLLM's offloading config but a listed few, so a new field costs hits and not
+answers. SGLang has no such object, so there the list is of what is covered. Its "all ranks hold the
+same pages" speaks of the target model only, and we had applied it to a draft model's heads.

@@ -1,0 +1,73 @@
+#include "binding/borrowing.h"
+
+#include "binding/dlpack.h"
+#include "binding/errors.h"
+
+namespace poolkv::python {
+namespace {
+
+// In the notation of the `struct` module, where a field's name stands between colons.
+bool has_python_objects(std::string_view format) {
+  bool in_name = false;
+  for (const char code : format) {
+    in_name = in_name != (code == ':');
+    if (code == 'O' && !in_name) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<MutableByteSpan> borrow_by_protocol(nb::handle object, bool for_writing, Loans& loans) {
+  const int flags = for_writing ? PyBUF_WRITABLE : PyBUF_SIMPLE;
+  auto buffer = borrow_buffer(object, flags | PyBUF_ND | PyBUF_FORMAT);
+  if (!buffer) {
+    buffer = borrow_buffer(object, flags);  // NumPy has no format for dates, or for bfloat16.
+  }
+  if (!buffer) {
+    // Writing is not tried again: an older DLPack cannot say that an array is read-only.
+    if (!for_writing && nb::hasattr(object, "__dlpack__")) {
+      return borrow_by_dlpack(object, for_writing, loans);
+    }
+    return Error{ErrorCode::kInvalidArgument, "is not"};
+  }
+  if (buffer->format != nullptr && has_python_objects(buffer->format)) {
+    return Error{ErrorCode::kInvalidArgument, "holds pointers to Python objects"};
+  }
+  loans.push_back(buffer);
+  return MutableByteSpan(static_cast<std::byte*>(buffer->buf), buffer->len);
+}
+
+}  // namespace
+
+std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags) {
+  auto buffer = std::make_unique<Py_buffer>();
+  if (PyObject_GetBuffer(object.ptr(), buffer.get(), flags) != 0) {
+    PyErr_Clear();
+    return nullptr;
+  }
+  return {buffer.release(), [](Py_buffer* borrowed) {
+            PyBuffer_Release(borrowed);
+            delete borrowed;
+          }};
+}
+
+MutableByteSpan borrow_bytes(nb::handle object, bool for_writing, const char* argument,
+                             Loans& loans) {
+  const bool has_protocol = PyObject_CheckBuffer(object.ptr()) != 0;
+  if (!has_protocol && !nb::hasattr(object, "__dlpack__")) {
+    nb::raise_type_error("%s must be bytes, arrays or tensors, not %s", argument,
+                         nb::inst_name(object).c_str());
+  }
+  const Result<MutableByteSpan> bytes = has_protocol
+                                            ? borrow_by_protocol(object, for_writing, loans)
+                                            : borrow_by_dlpack(object, for_writing, loans);
+  if (!bytes) {
+    raise_invalid(std::string(argument) + " must be contiguous" +
+                  (for_writing ? ", writable" : "") + " and in the host's memory, and this " +
+                  nb::inst_name(object).c_str() + " " + bytes.error().message);
+  }
+  return *bytes;
+}
+
+}  // namespace poolkv::python

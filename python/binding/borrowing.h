@@ -1,0 +1,24 @@
+// The bytes of the caller's arrays and tensors, by the buffer protocol or DLPack.
+#pragma once
+
+#include <nanobind/nanobind.h>
+#include <poolkv/types.h>
+
+#include <memory>
+
+namespace poolkv::python {
+
+namespace nb = nanobind;
+
+// Keeps borrowed memory in place until it is cleared or destroyed, which needs the GIL.
+using Loans = std::vector<std::shared_ptr<void>>;
+
+// Empty if the object cannot lend its memory so.
+std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags);
+
+// Raises, naming `argument`, unless the object's values are exactly one run of bytes in the host's
+// memory.
+MutableByteSpan borrow_bytes(nb::handle object, bool for_writing, const char* argument,
+                             Loans& loans);
+
+}  // namespace poolkv::python

@@ -1,0 +1,61 @@
+#include "client/filling.h"
+
+#include "base/checksum.h"
+#include "client/errors.h"
+
+namespace poolkv::client {
+namespace {
+
+using protocol::WriteOutcome;
+
+// Small enough that the checksum finds in the cache what the copy has just brought there.
+constexpr size_t kChunkBytes = 32 * kKiB;
+
+uint32_t copy_with_checksum(ByteSpan from, std::byte* to, uint32_t checksum) {
+  for (size_t offset = 0; offset < from.size(); offset += kChunkBytes) {
+    const size_t length = std::min(from.size() - offset, kChunkBytes);
+    copy_bytes(from.subspan(offset, length), to + offset);
+    checksum = crc32c({to + offset, length}, checksum);
+  }
+  return checksum;
+}
+
+}  // namespace
+
+std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reserve request,
+                                              std::span<const Digest> keys, Deadline& deadline) {
+  const auto reply = owner.channel().ask<protocol::Reserved>(std::move(request), deadline);
+  std::vector<Room> rooms;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!reply) {
+      rooms.push_back({no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
+    } else if (const auto& given = reply->reservations.at(i);
+               given.outcome != WriteOutcome::kApplied) {
+      rooms.push_back({write_result(given.outcome, owner.limits()).error(),
+                       given.outcome == WriteOutcome::kOverBudget});
+    } else if (std::optional<Slot> slot = owner.open_slot(given, keys[i])) {
+      rooms.push_back({*std::move(slot)});
+    }
+  }
+  if (owner.channel().is_closed()) {
+    return std::nullopt;
+  }
+  return rooms;
+}
+
+Result<uint32_t> fill(MutableByteSpan buffer, Pieces pieces, Deadline& deadline) {
+  uint32_t checksum = 0;
+  for (const ByteSpan piece : pieces) {
+    const auto step = [&](size_t offset, size_t length) {
+      checksum =
+          copy_with_checksum(piece.subspan(offset, length), buffer.data() + offset, checksum);
+    };
+    if (!deadline.copy_in_steps(piece.size(), step)) {
+      return late_copy_error(ErrorCode::kRefused);
+    }
+    buffer = buffer.subspan(piece.size());
+  }
+  return checksum;
+}
+
+}  // namespace poolkv::client
