@@ -9,6 +9,41 @@ groups:
         annotations:
           summary: "Some shards have no leader, so their keys can be neither read nor written."
 
+      - alert: PoolkvRootWithoutLeader
+        expr: sum(poolkv_master_leads_root) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The root has no leader, so no owner can join and no dead one is noticed."
+
+      - alert: PoolkvOwnersWithoutLeases
+        expr: count(poolkv_owner_unleased_shards > 0)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} owners lack a serving lease on some shards, and cannot serve their keys."
+
+      - alert: PoolkvNoMasterToSpare
+        expr: min(poolkv_master_spare_masters) == 0 and max(poolkv_master_laid_out_for_failure) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "One more failure of a master may stop some shards."
+
+      - alert: PoolkvOwnersCannotExchangeValues
+        expr: count(poolkv_owner_unreachable_peers > 0)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} owners get no answer from a live owner's data port."
+
+      - alert: PoolkvNodesOfAnotherFleet
+        expr: max(poolkv_master_stray_owners) > 0 or max(poolkv_owner_foreign_masters) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some nodes are of another fleet, or cannot join this one."
+
       - alert: PoolkvMasterUnreached
         expr: poolkv_master_owners_reached < 0.9 * scalar(max(poolkv_master_owners_reached))
         for: 1m

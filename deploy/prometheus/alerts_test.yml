@@ -38,3 +38,75 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: b}
             exp_annotations: {summary: "Only 0 owners reach b, far fewer than other masters."}
+  - interval: 15s
+    input_series:
+      - {series: 'poolkv_master_leads_root{instance="a"}', values: 1 0 1x7 0x20}
+      - {series: 'poolkv_master_leads_root{instance="b"}', values: 0x29}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: PoolkvRootWithoutLeader}
+      - {eval_time: 2m, alertname: PoolkvRootWithoutLeader}
+      - eval_time: 6m
+        alertname: PoolkvRootWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The root has no leader, so no owner can join and no dead one is noticed.
+  - interval: 15s
+    input_series:
+      - {series: 'poolkv_owner_unleased_shards{instance="a"}', values: 0 16 0x7 16x20}
+      - {series: 'poolkv_owner_unleased_shards{instance="b"}', values: 0x29}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: PoolkvOwnersWithoutLeases}
+      - {eval_time: 2m, alertname: PoolkvOwnersWithoutLeases}
+      - eval_time: 6m
+        alertname: PoolkvOwnersWithoutLeases
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: 1 owners lack a serving lease on some shards, and cannot serve their keys.
+  - interval: 15s
+    input_series:
+      - {series: 'poolkv_master_spare_masters{instance="a"}', values: 1 0x3 1x4 0x19}
+      - {series: 'poolkv_master_spare_masters{instance="b"}', values: 1x29}
+      - {series: 'poolkv_master_laid_out_for_failure', values: 1x29}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: PoolkvNoMasterToSpare}
+      - {eval_time: 2m, alertname: PoolkvNoMasterToSpare}
+      - eval_time: 6m
+        alertname: PoolkvNoMasterToSpare
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: One more failure of a master may stop some shards.
+  - interval: 15s
+    input_series:
+      - {series: 'poolkv_owner_unreachable_peers{instance="a"}', values: 0 1 0x7 2x20}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: PoolkvOwnersCannotExchangeValues}
+      - {eval_time: 2m, alertname: PoolkvOwnersCannotExchangeValues}
+      - eval_time: 6m
+        alertname: PoolkvOwnersCannotExchangeValues
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: 1 owners get no answer from a live owner's data port.
+  - interval: 15s
+    input_series:
+      - {series: 'poolkv_master_stray_owners', values: 0 9 0x28}
+      - {series: 'poolkv_owner_foreign_masters', values: 0x8 1x20}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: PoolkvNodesOfAnotherFleet}
+      - {eval_time: 2m, alertname: PoolkvNodesOfAnotherFleet}
+      - eval_time: 6m
+        alertname: PoolkvNodesOfAnotherFleet
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: Some nodes are of another fleet, or cannot join this one.
+  - name: A fleet of one master is meant to have none to spare
+    interval: 15s
+    input_series:
+      - {series: poolkv_master_spare_masters, values: 0x29}
+      - {series: poolkv_master_laid_out_for_failure, values: 0x29}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: PoolkvNoMasterToSpare}

@@ -13,10 +13,11 @@ std::string text_of(const Json& json, int indent) {
 }
 
 Json describe(const MasterSummary& master) {
-  return {{"name", master.info.name},        {"state", name_of(master.state)},
-          {"address", master.info.address},  {"leads", master.leads},
-          {"leads_root", master.leads_root}, {"replicas", master.replicas},
-          {"leaving", master.info.leaving},  {"owners_reached", master.reach}};
+  return {{"name", master.info.name},           {"state", name_of(master.state)},
+          {"address", master.info.address},     {"leads", master.leads},
+          {"leads_root", master.leads_root},    {"replicas", master.replicas},
+          {"leaving", master.info.leaving},     {"owners_reached", master.reach},
+          {"disk_stalled", master.disk_stalled}};
 }
 
 Json describe(const protocol::OwnerStatus& owner) {
@@ -39,6 +40,8 @@ Json describe(const protocol::OwnerStatus& owner) {
           {"remote_hits", report.remote_hits},
           {"misses", report.misses},
           {"evictions", report.evictions},
+          {"unleased_shards", report.unleased_shards},
+          {"unreachable_peers", report.unreachable_peers},
           {"workers", report.workers},
           {"oldest_lease_pid", report.oldest_lease_pid},
           {"oldest_lease_seconds", report.oldest_lease_seconds}};
@@ -78,6 +81,7 @@ std::string to_json(const FleetStatus& status) {
                      {"replicas", status.settings.replicas},
                      {"shards", status.settings.shards},
                      {"leaderless_shards", status.leaderless_shards},
+                     {"spare_masters", status.spare_masters},
                      {"masters", describe(status.masters)},
                      {"owners", describe(status.owners)}};
   return text_of(json, 2);

@@ -39,6 +39,7 @@ MasterSummary summarize(const protocol::MasterInfo& info,
           .state = answer->caught_up ? MasterState::kLive : MasterState::kCatchingUp,
           .replicas = answer->replicas,
           .leads_root = answer->leads_root,
+          .disk_stalled = answer->disk_stalled,
           .reach = answer->reach};
 }
 
@@ -82,15 +83,16 @@ void gather_strays(const std::vector<MasterStatus>& answers, FleetStatus& status
   }
 }
 
-void name_some(std::string_view what, const auto& all, std::vector<std::string>& found) {
-  std::vector<std::string> names(all.begin(), all.end());
-  if (constexpr size_t kMostNamed = 12; names.size() > kMostNamed + 1) {
-    names[kMostNamed] = fmt::format("and {} more", names.size() - kMostNamed);
-    names.resize(kMostNamed + 1);
+void count_spare_masters(const std::vector<MasterId>& voters, const std::vector<MasterId>& sound,
+                         FleetStatus& status) {
+  size_t usable = 0;
+  for (MasterSummary& master : status.masters) {
+    const bool is_sound = std::ranges::count(sound, master.info.id) > 0;
+    master.unsound_votes += !is_sound && std::ranges::count(voters, master.info.id) > 0 ? 1 : 0;
+    // A leader takes a second to miss a master that has just died.
+    usable += is_sound && master.state == MasterState::kLive && !master.disk_stalled ? 1 : 0;
   }
-  if (!names.empty()) {
-    found.push_back(fmt::format("{}: {}", what, fmt::join(names, ", ")));
-  }
+  status.spare_masters = std::min(status.spare_masters, spare_voters(voters.size(), usable));
 }
 
 }  // namespace
@@ -121,47 +123,13 @@ std::string_view name_of(OwnerState state) {
   }
 }
 
-std::vector<std::string> FleetStatus::problems() const {
-  std::vector<std::string> found;
-  if (!root_has_leader) {
-    found.emplace_back("the root group has no leader, so no owner can join");
-  }
-  if (leaderless_shards > 0) {
-    found.push_back(fmt::format("{} of {} shards have no leader, and their values are not counted",
-                                leaderless_shards, settings.shards));
-  }
-  if (lagging_shards > 0) {
-    found.push_back(
-        fmt::format("{} shards have yet to hear of a change of members", lagging_shards));
-  }
-  for (const MasterSummary& master : masters) {
-    if (master.state != MasterState::kLive && master.state != MasterState::kForeign) {
-      const bool reached = master.state == MasterState::kCatchingUp;
-      found.push_back(fmt::format("master {} is {}", master.info.name,
-                                  reached ? "catching up" : "unreachable"));
-    }
-  }
-  std::vector<std::string> silent;
-  std::set<std::string> machines;
-  for (const protocol::OwnerStatus& owner : owners) {
-    if (owner.member.state == OwnerState::kSilent) {
-      silent.push_back(owner.member.identity.name);
-    } else if (owner.member.state == OwnerState::kLive) {
-      machines.insert(owner.member.identity.machine);
-    }
-  }
-  name_some("silent owners", silent, found);
-  name_some("masters of another fleet", foreign_masters, found);
-  name_some("owners of another fleet", foreign_owners, found);
-  name_some("owners that have not managed to join", joining_owners, found);
-  if (machines.size() < settings.replicas) {
-    found.push_back(fmt::format("puts need live owners on {} machines, and there are {}",
-                                settings.replicas, machines.size()));
-  }
-  if (under_replicated > 0) {
-    found.push_back(fmt::format("{} values are short of copies", under_replicated));
-  }
-  return found;
+uint32_t spare_voters(size_t voters, size_t sound_voters) {
+  return sound_voters - std::min(sound_voters, voters / 2 + 1);
+}
+
+bool is_laid_out_for_failure(const protocol::Settings& settings, size_t masters) {
+  const size_t voters = std::min<size_t>(settings.shard_replicas, masters);
+  return spare_voters(voters, voters) > 0;
 }
 
 FleetStatus combine(std::vector<MasterStatus> answers) {
@@ -201,6 +169,16 @@ FleetStatus combine(std::vector<MasterStatus> answers) {
     status.masters.back().votes = static_cast<uint32_t>(votes.count(info.id));
   }
   std::ranges::sort(status.masters, {}, [](const auto& master) { return master.info.name; });
+
+  if (status.root_has_leader && status.leaderless_shards == 0) {
+    status.spare_masters = status.masters.size();
+  }
+  if (status.root_has_leader) {
+    count_spare_masters(newest.root_voters, newest.sound_root_voters, status);
+  }
+  for (const auto& [id, led] : shards) {
+    count_spare_masters(led.first.voters, led.first.sound_voters, status);
+  }
   return status;
 }
 

@@ -14,7 +14,9 @@ struct MasterSummary {
   uint32_t replicas = 0;
   uint32_t votes = 0;  // Groups whose leaders count on it, whether or not it can be reached.
   bool leads_root = false;
-  uint32_t reach = 0;  // Owners whose links to it work both ways.
+  bool disk_stalled = false;
+  uint32_t unsound_votes = 0;  // Groups whose leaders cannot count on it now.
+  uint32_t reach = 0;          // Owners whose links to it work both ways.
 };
 
 struct FleetStatus {
@@ -29,6 +31,8 @@ struct FleetStatus {
   uint32_t leaderless_shards = 0;
   uint64_t values = 0;  // These two leave the leaderless shards out.
   uint64_t under_replicated = 0;
+  // How many more masters may fail, whichever they are, before some group stops.
+  uint32_t spare_masters = 0;
 
   bool is_complete() const {
     return root_has_leader && leaderless_shards == 0 && lagging_shards == 0;
@@ -40,6 +44,11 @@ struct FleetStatus {
 
 std::string_view name_of(MasterState state);
 std::string_view name_of(protocol::OwnerState state);
+
+// How many of a group's sound voters it could lose and still have a majority.
+uint32_t spare_voters(size_t voters, size_t sound_voters);
+// Whether every group would have a master to spare, if all were well.
+bool is_laid_out_for_failure(const protocol::Settings& settings, size_t masters);
 
 FleetStatus combine(std::vector<protocol::MasterStatus> answers);
 

@@ -45,6 +45,17 @@ std::string verdict(const admin::FleetStatus& status) {
                           : fmt::format("Needs attention:\n  {}\n", fmt::join(problems, "\n  "));
 }
 
+std::string tolerance(const admin::FleetStatus& status) {
+  const size_t masters = status.masters.size();
+  if (status.spare_masters > 0) {
+    return fmt::format("{}; any {} more may fail", masters, status.spare_masters);
+  }
+  return fmt::format("{}; none to spare{}", masters,
+                     admin::is_laid_out_for_failure(status.settings, masters)
+                         ? ""
+                         : ", since that takes three in each shard");
+}
+
 std::string totals(const admin::FleetStatus& status) {
   uint64_t pool_bytes = 0;
   OwnerReport sum;
@@ -72,14 +83,16 @@ std::string totals(const admin::FleetStatus& status) {
       {"gets", fmt::format("{}; hit ratio {}; local share of hits {}", hits + sum.misses,
                            hit_ratio(sum), share(sum.local_hits, hits))},
       {"puts", fmt::format("{} saved, {} refused", sum.puts, sum.refused_puts)},
+      {"masters", tolerance(status)},
   });
 }
 
 std::string masters(const admin::FleetStatus& status) {
-  Table table = {{"MASTER", "STATE", "ADDRESS", "LEADS"}};
+  Table table = {{"MASTER", "STATE", "ADDRESS", "OWNERS", "LEADS"}};
   for (const admin::MasterSummary& master : status.masters) {
     table.push_back(
         {master.info.name, std::string(admin::name_of(master.state)), master.info.address,
+         std::to_string(master.reach),
          fmt::format("{} shards{}", master.leads, master.leads_root ? " and the root" : "")});
   }
   return lay_out(table);

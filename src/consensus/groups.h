@@ -94,6 +94,10 @@ class Groups {
   // As far as the replica here has applied. Empty if there is none.
   virtual std::vector<MasterId> voters(GroupId group) const = 0;
 
+  // Those that a commit could count on: they have lately kept up, on disks that work. Empty unless
+  // this master leads the group.
+  virtual std::vector<MasterId> sound_voters(GroupId group, Time now) const = 0;
+
   // Every master repeats this for every group whenever it learns of a change.
   virtual void place(GroupId group, const GroupPlacement& placement) = 0;
 
@@ -105,6 +109,9 @@ class Groups {
 
   // Whether every replica here has been brought up to date since the process started.
   virtual bool caught_up() const = 0;
+
+  // Whether the log here has stopped making headway.
+  virtual bool is_disk_stalled() const = 0;
 };
 
 }  // namespace poolkv::consensus

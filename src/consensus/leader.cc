@@ -19,6 +19,8 @@ constexpr Duration kProbation = 1s;
 constexpr Duration kStandInsProbation = 5s;
 // Saving a large snapshot keeps a follower from answering, but it still needs the log.
 constexpr Duration kLogKeptFor = 10s;
+// A busy follower is often a beat behind, which is no reason to alarm an operator.
+constexpr Duration kSoundFor = 1s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
@@ -45,6 +47,18 @@ bool Leader::is_sure(Time now) const {
 bool Leader::has_heir(Time now) const {
   return std::ranges::any_of(state_.membership().voters,
                              [&](MasterId voter) { return could_lead(voter, {}, now); });
+}
+
+std::vector<MasterId> Leader::sound_voters(Time now) const {
+  std::vector<MasterId> voters = state_.membership().voters;
+  std::erase_if(voters, [&](MasterId voter) {
+    if (voter == context_.options.self) {
+      return !context_.would_lead;
+    }
+    const auto follower = followers_.find(voter);
+    return follower == followers_.end() || now >= follower->second.sound_until;
+  });
+  return voters;
 }
 
 bool Leader::propose(ByteSpan entry) {
@@ -80,6 +94,9 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
     follower.would_lead_since.reset();
   } else if (!follower.would_lead_since || !is_unbroken) {
     follower.would_lead_since = now;
+  }
+  if (promise.keeps_up && promise.would_lead) {
+    follower.sound_until = now + kSoundFor;
   }
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;

@@ -20,6 +20,7 @@ class Leader {
   bool is_sure(Time now) const;
   bool is_handing_over() const { return phase_ == Phase::kHandingOver; }
   bool has_heir(Time now) const;
+  std::vector<MasterId> sound_voters(Time now) const;
   [[nodiscard]] bool propose(ByteSpan entry);
 
   // The first log index that some follower within reach has yet to apply.
@@ -45,6 +46,7 @@ class Leader {
     Time promised;  // When the latest beat that it answered was sent.
     Time heard;     // When that or any later answer came.
     bool keeps_up = false;
+    Time sound_until;
     std::optional<Time> would_lead_since;
     Duration lag{};
     uint32_t reach = 0;

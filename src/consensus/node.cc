@@ -188,6 +188,12 @@ std::vector<MasterId> Node::voters(GroupId group) const {
   return replica ? replica->state().membership().voters : std::vector<MasterId>();
 }
 
+std::vector<MasterId> Node::sound_voters(GroupId group, Time now) const {
+  Replica* replica = find(group);
+  return replica && replica->leader() ? replica->leader()->sound_voters(now)
+                                      : std::vector<MasterId>();
+}
+
 void Node::place(GroupId group, const GroupPlacement& placement) {
   POOLKV_CHECK(!placement.voters.empty());
   context_.placements[group] = placement;

@@ -61,10 +61,12 @@ class Node final : public Groups {
   bool propose(GroupId group, ByteSpan entry) override;
   bool is_sure_leader(GroupId group, Time now) const override;
   std::vector<MasterId> voters(GroupId group) const override;
+  std::vector<MasterId> sound_voters(GroupId group, Time now) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
   void set_lag(Duration lag, Time now) override { context_.lag.set(lag, now); }
   void set_reach(uint32_t callers) override { context_.reach = callers; }
   bool caught_up() const override;
+  bool is_disk_stalled() const override { return context_.log.is_stalled(); }
 
  private:
   Replica* find(GroupId group) const;

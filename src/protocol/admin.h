@@ -50,6 +50,7 @@ struct ShardStatus {
   uint64_t under_replicated = 0;  // Counts a value twice if two of its holders are away.
   LogIndex roster_version{};      // How much it has heard of the root's state.
   std::vector<MasterId> voters;
+  std::vector<MasterId> sound_voters;  // Those of them that keep up, on disks that work.
 };
 
 struct OwnerStatus {
@@ -76,7 +77,9 @@ struct MasterStatus {
   Settings settings;      // Without the secret.
   std::vector<MasterInfo> masters;
   std::vector<OwnerStatus> owners;
-  std::vector<ShardStatus> shards;  // Those that it leads, sure of its place.
+  std::vector<ShardStatus> shards;          // Those that it leads, sure of its place.
+  std::vector<MasterId> sound_root_voters;  // If it leads the root.
+  bool disk_stalled = false;
   FleetId fleet{};
   uint32_t reach = 0;  // Owners whose links to it work both ways.
   std::vector<StrayOwner> strays;

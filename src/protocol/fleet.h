@@ -97,6 +97,8 @@ struct OwnerReport {
   uint32_t oldest_lease_pid = 0;
   uint32_t oldest_lease_seconds = 0;
   bool leaving = false;  // It takes no new copies, by its own wish or because it has been told.
+  std::vector<GroupId> unleased_shards;        // Its workers can neither get nor put their keys.
+  std::vector<Incarnation> unreachable_peers;  // Of the few that it probes.
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large

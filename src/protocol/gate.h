@@ -68,6 +68,7 @@ inline Incarnation sender_of(const PeerNote& note) {
   const Overloaded sender{
       [](const Store& store) { return store.value.id.writer; },
       [](const Stored& stored) { return stored.sender.incarnation; },
+      [](const Probe& probe) { return probe.sender; },
       [](const Discard& discard) { return discard.value.writer; },
   };
   return std::visit(sender, note);

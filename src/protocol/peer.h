@@ -27,6 +27,12 @@ struct Discard {
   WriteId value;
 };
 
-using PeerNote = std::variant<Store, Stored, Discard>;
+// Shows that each of two owners can reach the other's data port, even while no value moves.
+struct Probe {
+  Incarnation sender{};
+  bool is_answer = false;
+};
+
+using PeerNote = std::variant<Store, Stored, Discard, Probe>;
 
 }  // namespace poolkv::protocol

@@ -154,6 +154,9 @@ std::string Simulation::what_is_unhealed() {
     if (!owner.core().is_ready(owner.clock())) {
       return owner.name() + " lacks a serving lease";
     }
+    if (!report.unreachable_peers.empty()) {
+      return owner.name() + " reports a peer as unreachable";
+    }
     if (report.passing_bytes > 0 || report.saved_bytes != named_bytes[owner.incarnation()]) {
       return owner.name() + " keeps bytes that no record names";
     }

@@ -27,6 +27,7 @@ const count = (n) =>
   });
 const percent = (share) => (Number.isFinite(share) ? `${(100 * share).toFixed(1)}%` : "–");
 const isPresent = (owner) => owner.state === "live" || owner.state === "draining";
+const isUnleased = (owner) => isPresent(owner) && owner.unleased_shards.length > 0;
 const fillOf = (owners) =>
   (sum(owners, "saved_bytes") + sum(owners, "cached_bytes")) / sum(owners, "pool_bytes");
 
@@ -101,7 +102,8 @@ function showDetail(status) {
     byId("detail").textContent =
       `${owner.name} at ${owner.address}: ${owner.state}, incarnation ${owner.incarnation}, ` +
       `${size(owner.saved_bytes)} saved and ${size(owner.cached_bytes)} cached of ` +
-      `${size(owner.pool_bytes)}, ${count(owner.copies)} copies, ${owner.workers} workers`;
+      `${size(owner.pool_bytes)}, ${count(owner.copies)} copies, ${owner.workers} workers` +
+      (isUnleased(owner) ? `, no serving lease on ${owner.unleased_shards.length} shards` : "");
   }
 }
 
@@ -111,11 +113,12 @@ function ownerCell(owner, status) {
     node.style.flexBasis = `${100 * share}%`;
     return node;
   };
+  const state = isUnleased(owner) ? "unleased" : owner.state;
   const parts =
-    owner.state === "live"
+    state === "live"
       ? ["saved", "cached"].map((kind) => part(kind, owner[`${kind}_bytes`] / owner.pool_bytes))
-      : [part(owner.state, 1)];
-  const label = `${owner.name} · ${owner.state === "live" ? percent(fillOf([owner])) : owner.state}`;
+      : [part(state, 1)];
+  const label = `${owner.name} · ${state === "live" ? percent(fillOf([owner])) : state}`;
   const cell = element(
     "div",
     "owner",
@@ -144,9 +147,10 @@ function showNodes(status) {
     master.name,
     master.state.replace("_", " "),
     master.address,
+    master.owners_reached,
     `${master.leads} shards${master.leads_root ? " and the root" : ""}`,
   ]);
-  showTable("masters", ["Name", "State", "Address", "Leads"], masters);
+  showTable("masters", ["Name", "State", "Address", "Owners", "Leads"], masters);
 
   const leases = status.owners
     .filter((owner) => owner.oldest_lease_pid !== 0)
@@ -177,7 +181,8 @@ function show(status) {
   }
   showVerdict(status.healthy ? "Healthy" : "Needs attention", status.problems);
   byId("shape").textContent =
-    `${status.owners.length} owners · ${status.masters.length} masters · ` +
+    `${status.owners.length} owners · ${status.masters.length} masters, ` +
+    `${status.spare_masters || "none"} to spare · ` +
     `${status.shards} shards · ${status.replicas} copies of each value`;
   showTiles(status, ratesBetween(recent[0] ?? status, status));
   showNodes(status);

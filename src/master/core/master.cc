@@ -115,6 +115,8 @@ protocol::MasterStatus Master::status(Time now) const {
       .version = facts.version,
       .settings = facts.settings,
       .masters = facts.masters,
+      .sound_root_voters = context_.groups.sound_voters(kRootGroup, now),
+      .disk_stalled = context_.groups.is_disk_stalled(),
       .fleet = context_.owners.fleet(),
       .reach = context_.owners.reach(now),
       .strays = context_.owners.strays(),
@@ -128,7 +130,7 @@ protocol::MasterStatus Master::status(Time now) const {
     const ShardState& state = shard.state();
     status.shards.push_back({id, shard.leader()->term(), state.records().size(),
                              state.under_replicated(), state.roster().version,
-                             context_.groups.voters(id)});
+                             context_.groups.voters(id), context_.groups.sound_voters(id, now)});
     for (const auto& [owner, count] : state.copies()) {
       copies[owner] += count;
     }

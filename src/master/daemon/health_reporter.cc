@@ -50,6 +50,25 @@ void count_owners(const protocol::MasterStatus& status, service::Metrics& metric
   }
 }
 
+// Each leader tells of its own groups, so the fleet's figure is the least of the masters'.
+void count_spare_masters(const protocol::MasterStatus& status, service::Metrics& metrics) {
+  std::set<uint32_t> spare;
+  if (status.leads_root) {
+    spare.insert(admin::spare_voters(status.root_voters.size(), status.sound_root_voters.size()));
+  }
+  for (const protocol::ShardStatus& shard : status.shards) {
+    spare.insert(admin::spare_voters(shard.voters.size(), shard.sound_voters.size()));
+  }
+  if (!spare.empty()) {
+    metrics.gauge("master_spare_masters", "More masters that may fail, in any group that it leads",
+                  *spare.begin());
+  }
+  const size_t staying = std::ranges::count(status.masters, false, &protocol::MasterInfo::leaving);
+  metrics.gauge("master_laid_out_for_failure",
+                "1 if every group is meant to have a master to spare",
+                admin::is_laid_out_for_failure(status.settings, staying) ? 1 : 0);
+}
+
 }  // namespace
 
 void HealthReporter::update(Server& server, Time now) {
@@ -144,7 +163,11 @@ void HealthReporter::collect(service::Metrics& metrics) {
   gauge("owners_reached", "Owners whose links to it work both ways", status_.reach);
   gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
   metrics.gauge("master_lag_seconds", "How long it keeps owners waiting", in_seconds(node_.lag));
+  gauge("leads_root", "1 while it leads the root, sure of its place", status_.leads_root ? 1 : 0);
+  gauge("stray_owners", "Linked owners that are of another fleet, or of none yet",
+        status_.strays.size());
   count_owners(status_, metrics);
+  count_spare_masters(status_, metrics);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
   counter("stalls", "Times that it was not run for 150 ms", counters.stalls);

@@ -10,6 +10,7 @@ add_library(poolkv_owner_core STATIC
   cluster/fleet.cc
   read/lookups.cc
   cluster/master_links.cc
+  cluster/prober.cc
   owner.cc
   write/puts.cc
   read/reads.cc

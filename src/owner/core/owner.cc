@@ -162,6 +162,7 @@ void Owner::on_note(Incarnation sender, ByteSpan note, Time now) {
       [&](const protocol::Store& store) { replicas_.on_store(store); },
       [&](const protocol::Stored& stored) { puts_.on_stored(stored); },
       [&](const protocol::Discard& discard) { replicas_.discard(discard.value); },
+      [&](const protocol::Probe& probe) { prober_.on_probe(probe); },
   };
   if (const auto message = decode<protocol::PeerNote>(note);
       message && sender_of(*message) == sender) {
@@ -172,6 +173,7 @@ void Owner::on_note(Incarnation sender, ByteSpan note, Time now) {
 void Owner::on_unreachable(Incarnation peer, Time now) {
   context_.now = now;
   puts_.on_unreachable(peer);
+  prober_.on_unreachable(peer);
 }
 
 void Owner::on_moved(const Move& move, Time now) {
@@ -217,6 +219,9 @@ void Owner::do_chores() {
   const bool is_renewal_due = renewals_.due(context_.now);
   if (links_.allegiance().choose(context_.now) || is_renewal_due) {
     links_.check_in();
+  }
+  if (is_renewal_due && is_registered) {
+    prober_.step();
   }
   if (is_renewal_due || !is_registered) {
     fleet_.send_heartbeat(report(context_.now));
@@ -270,6 +275,8 @@ protocol::OwnerReport Owner::report(Time now) const {
   protocol::OwnerReport report = context_.counters;
   report.load = space.load(now);
   report.load.incarnation = context_.self;
+  report.unleased_shards = links_.unleased_shards(now);
+  report.unreachable_peers = prober_.unreachable_peers(now);
   report.leaving = fleet_.is_leaving();
   report.pinned_bytes = space.bytes(BlockState::kPinned);
   report.saved_bytes = space.bytes(BlockState::kSaved) + report.pinned_bytes;

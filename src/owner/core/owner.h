@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ticker.h"
+#include "owner/core/cluster/prober.h"
 #include "owner/core/copies/evictor.h"
 #include "owner/core/read/reads.h"
 #include "owner/core/read/sender.h"
@@ -64,6 +65,7 @@ class Owner {
   Context context_;
   MasterLinks links_;
   Fleet fleet_{context_, links_};
+  Prober prober_{context_, fleet_};
   Copies copies_{context_, links_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};

@@ -88,8 +88,11 @@ void Daemon::collect(service::Metrics& metrics) {
   std::unique_lock lock(mutex_);
   const protocol::OwnerReport report = core_.report(Clock::now());
   const PullCounts pulls = pulls_;
+  const size_t foreign_masters = core_.foreign_links().size();
   lock.unlock();
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
+  metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",
+                foreign_masters);
   add_metrics(*parts_.pool, metrics);
   add_metrics(pulls, metrics);
   add_metrics(report, metrics);

@@ -36,6 +36,10 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.counter("owner_waits_for_room_total", "Blocks that had to wait for an eviction or a move.",
               report.waits_for_room);
 
+  out.gauge("owner_unleased_shards", "Shards on which it lacks a serving lease.",
+            report.unleased_shards.size());
+  out.gauge("owner_unreachable_peers", "Owners that do not answer its probes of their data ports.",
+            report.unreachable_peers.size());
   out.gauge("owner_workers", "Workers that are attached.", report.workers);
   out.gauge("owner_oldest_lease_seconds", "The age of the oldest read lease.",
             report.oldest_lease_seconds);

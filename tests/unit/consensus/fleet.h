@@ -53,6 +53,9 @@ class Fleet {
   bool run_until(const std::function<bool()>& done, Duration limit = 30s);
 
   std::optional<int> sure_leader(GroupId group) const;
+  std::vector<MasterId> sound_voters(int leader, GroupId group) const {
+    return machines_[leader].node->sound_voters(group, clock_of(machines_[leader]));
+  }
   size_t committed(GroupId group) { return history_.groups[group].size(); }
   uint64_t total(uint64_t Counters::*counter) const;
   // Every group is where it is placed, led by its first voter, and current on all its members.

@@ -234,6 +234,19 @@ TEST_F(NodeTest, NoGroupMovesForAnEvenSplitOrForCallersThatComeAndGo) {
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
+TEST_F(NodeTest, ALeaderDoesNotCountOnAVoterThatIsCutOffOrHasAFullDisk) {
+  fleet_->run(100ms);
+  EXPECT_EQ(fleet_->sound_voters(1, kShard).size(), 3);
+  fleet_->isolate(0);
+  fleet_->run(1500ms);
+  EXPECT_EQ(fleet_->sound_voters(1, kShard).size(), 2);
+  fleet_->heal();
+  machine(2).disk.set_full(true);
+  fleet_->run(3s);
+  EXPECT_THAT(fleet_->sound_voters(1, kShard),
+              testing::UnorderedElementsAre(Fleet::id_of(0), Fleet::id_of(1)));
+}
+
 TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
   machine(1).disk.set_full(true);
   EXPECT_TRUE(commits(10, 900ms));

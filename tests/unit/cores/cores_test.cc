@@ -162,6 +162,14 @@ TEST(Lag, IsWhatMostOwnersSee) {
   EXPECT_EQ(lag_with(0s, 0s), 0s);
 }
 
+TEST(ServingLeases, AnOwnerReportsThoseThatItLacks) {
+  Rig rig;
+  rig.machine(GroupId{2}).follow();
+  rig.pass(1500ms);
+  EXPECT_EQ(rig.master().status(rig.now()).owners.at(0).report.unleased_shards,
+            std::vector{GroupId{2}});
+}
+
 TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
   Rig rig;
   EXPECT_EQ(rig.master().status(rig.now()).reach, 2);

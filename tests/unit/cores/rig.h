@@ -51,6 +51,8 @@ class Rig : private master::Host, private consensus::Groups {
   bool propose(GroupId group, ByteSpan entry) override;
   bool is_sure_leader(GroupId /*group*/, Time /*now*/) const override { return is_sure_; }
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
+  std::vector<MasterId> sound_voters(GroupId /*group*/, Time /*now*/) const override { return {}; }
+  bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_lag(Duration lag, Time /*now*/) override { lag_ = lag; }
   void set_reach(uint32_t /*callers*/) override {}

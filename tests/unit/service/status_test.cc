@@ -11,6 +11,7 @@ using testing::HasSubstr;
 protocol::MasterStatus answer_of(std::string name, std::vector<protocol::ShardStatus> shards) {
   const auto owner = [](const std::string& owner_name, uint32_t incarnation) {
     return protocol::OwnerStatus{.member = {{owner_name, owner_name}, Incarnation{incarnation}},
+                                 .report = {.load = {Incarnation{incarnation}}},
                                  .copies = incarnation};
   };
   return {.name = name,
@@ -19,7 +20,8 @@ protocol::MasterStatus answer_of(std::string name, std::vector<protocol::ShardSt
           .settings = {.shards = 2},
           .masters = {{.name = "m0"}, {.name = "m1"}},
           .owners = {owner("o10", 10), owner("o9", 9)},
-          .shards = std::move(shards)};
+          .shards = std::move(shards),
+          .reach = 2};
 }
 
 TEST(FleetStatus, CountsEachShardOnceByItsNewestLeader) {
@@ -54,6 +56,59 @@ TEST(FleetStatus, NamesTheNodesOfAnotherFleetAndCountsNothingOfTheirs) {
   EXPECT_THAT(status.problems(),
               testing::IsSupersetOf({"masters of another fleet: m1", "owners of another fleet: old",
                                      "owners that have not managed to join: new"}));
+}
+
+// Of one shard, with every master a sound voter.
+std::vector<protocol::MasterStatus> sound_fleet(uint32_t masters) {
+  protocol::MasterStatus first = answer_of("m0", {{GroupId{1}, Term{2}}});
+  first.settings.shards = 1;
+  first.masters.clear();
+  for (uint32_t index = 0; index < masters; ++index) {
+    first.masters.push_back({MasterId{index + 1}, "m" + std::to_string(index)});
+    first.root_voters.push_back(MasterId{index + 1});
+  }
+  first.sound_root_voters = first.shards[0].voters = first.shards[0].sound_voters =
+      first.root_voters;
+  std::vector<protocol::MasterStatus> answers{first};
+  for (uint32_t index = 1; index < masters; ++index) {
+    answers.push_back(answer_of(first.masters[index].name, {}));
+  }
+  return answers;
+}
+
+TEST(FleetStatus, ASoundFleetOfAnySizeIsHealthyAndSaysWhatItCanSpare) {
+  for (const auto& [masters, spare] : {std::pair(1, 0), {2, 0}, {3, 1}, {4, 1}, {5, 2}}) {
+    const FleetStatus status = combine(sound_fleet(masters));
+    EXPECT_EQ(status.spare_masters, spare);
+    EXPECT_THAT(status.problems(), ElementsAre());
+  }
+}
+
+TEST(FleetStatus, TheWeakestGroupDecidesWhatCanBeSpared) {
+  auto answers = sound_fleet(5);
+  answers[0].shards[0].sound_voters.pop_back();
+  EXPECT_EQ(combine(answers).spare_masters, 1);
+  answers[1].disk_stalled = true;
+  EXPECT_THAT(combine(answers).problems(),
+              ElementsAre(HasSubstr("no master to spare"), HasSubstr("m1 has a disk"),
+                          HasSubstr("m4 does not keep up")));
+}
+
+TEST(FleetStatus, IsNotHealthyWhileAnOwnerCannotServe) {
+  const auto problems_if = [](auto change) {
+    auto answers = sound_fleet(3);
+    answers[0].owners[0].member.identity.pool_bytes = kMiB;
+    change(answers[0].owners[0].report);
+    return combine(answers).problems();
+  };
+  EXPECT_THAT(problems_if([](auto& report) { report = {}; }),
+              ElementsAre(HasSubstr("yet to report")));
+  EXPECT_THAT(problems_if([](auto& report) { report.unleased_shards = {GroupId{1}}; }),
+              ElementsAre(HasSubstr("lack serving leases: o10")));
+  EXPECT_THAT(problems_if([](auto& report) { report.unreachable_peers = {Incarnation{9}}; }),
+              ElementsAre(HasSubstr("o10 with o9")));
+  EXPECT_THAT(problems_if([](auto& report) { report.pinned_bytes = kMiB; }),
+              ElementsAre(HasSubstr("pinned values: o10")));
 }
 
 }  // namespace

@@ -81,13 +81,14 @@ void MasterLinks::confirm_now(GroupId shard) {
   send_now(shard, protocol::Confirm{group(shard).revocations});
 }
 
-bool MasterLinks::has_every_lease(Time now) const {
-  for (size_t shard = 1; shard <= state_.settings.shards; ++shard) {
-    if (!has_lease(static_cast<GroupId>(shard), now)) {
-      return false;
+std::vector<GroupId> MasterLinks::unleased_shards(Time now) const {
+  std::vector<GroupId> shards;
+  for (size_t id = 1; id <= state_.settings.shards; ++id) {
+    if (const auto shard = static_cast<GroupId>(id); !has_lease(shard, now)) {
+      shards.push_back(shard);
     }
   }
-  return true;
+  return shards;
 }
 
 bool MasterLinks::can_ask(GroupId shard) const {

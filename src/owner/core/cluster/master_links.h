@@ -44,7 +44,8 @@ class MasterLinks {
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
   bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
   bool has_root() const { return group(kRootGroup).link != LinkId{}; }
-  bool has_every_lease(Time now) const;
+  std::vector<GroupId> unleased_shards(Time now) const;
+  bool has_every_lease(Time now) const { return unleased_shards(now).empty(); }
   bool can_ask(GroupId shard) const;
 
   void send(GroupId shard, const Request& request);

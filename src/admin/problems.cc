@@ -1,0 +1,165 @@
+// Every reason that is known for which a put or a get could fail, or soon would.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/status.h"
+
+namespace poolkv::admin {
+namespace {
+
+using protocol::OwnerState;
+using protocol::OwnerStatus;
+using Problems = std::vector<std::string>;
+
+// Beyond this, a few slots and leases take the rest, and the host's puts and remote gets fail.
+constexpr double kMostPinnedShare = 0.95;
+
+void name_some(std::string_view what, const auto& all, Problems& found) {
+  std::vector<std::string> names(all.begin(), all.end());
+  if (constexpr size_t kMostNamed = 12; names.size() > kMostNamed + 1) {
+    names[kMostNamed] = fmt::format("and {} more", names.size() - kMostNamed);
+    names.resize(kMostNamed + 1);
+  }
+  if (!names.empty()) {
+    found.push_back(fmt::format("{}: {}", what, fmt::join(names, ", ")));
+  }
+}
+
+bool is_present(const OwnerStatus& owner) {
+  return owner.member.state == OwnerState::kLive || owner.member.state == OwnerState::kDraining;
+}
+
+void check_groups(const FleetStatus& status, Problems& found) {
+  if (!status.root_has_leader) {
+    found.emplace_back("the root group has no leader, so no owner can join");
+  }
+  if (status.leaderless_shards > 0) {
+    found.push_back(fmt::format("{} of {} shards have no leader, and their values are not counted",
+                                status.leaderless_shards, status.settings.shards));
+  }
+  if (status.lagging_shards > 0) {
+    found.push_back(
+        fmt::format("{} shards have yet to hear of a change of members", status.lagging_shards));
+  }
+  const size_t staying = std::ranges::count_if(
+      status.masters, [](const auto& master) { return !master.info.leaving; });
+  if (status.root_has_leader && status.leaderless_shards == 0 && status.spare_masters == 0 &&
+      is_laid_out_for_failure(status.settings, staying)) {
+    found.emplace_back("there is no master to spare: one more failure may stop some shards");
+  }
+}
+
+// The first thing that is wrong with it, since the rest follow from that.
+std::string ailment_of(const MasterSummary& master, size_t owners) {
+  if (master.state == MasterState::kUnreachable) {
+    return "is unreachable";
+  }
+  if (master.disk_stalled) {
+    return "has a disk that is stalled or full";
+  }
+  if (master.state == MasterState::kCatchingUp) {
+    return "is catching up";
+  }
+  if (master.unsound_votes > 0) {
+    return fmt::format("does not keep up with the leaders of {} groups", master.unsound_votes);
+  }
+  if (master.reach < owners) {
+    return fmt::format("is reached by only {} of {} owners", master.reach, owners);
+  }
+  return "";
+}
+
+void check_masters(const FleetStatus& status, Problems& found) {
+  const size_t owners = std::ranges::count_if(status.owners, is_present);
+  for (const MasterSummary& master : status.masters) {
+    if (const std::string ailment = ailment_of(master, owners);
+        !ailment.empty() && master.state != MasterState::kForeign) {
+      found.push_back(fmt::format("master {} {}", master.info.name, ailment));
+    }
+  }
+  name_some("masters of another fleet", status.foreign_masters, found);
+}
+
+void check_members(const FleetStatus& status, Problems& found) {
+  std::vector<std::string> silent;
+  std::set<std::string> machines;
+  for (const OwnerStatus& owner : status.owners) {
+    if (owner.member.state == OwnerState::kSilent) {
+      silent.push_back(owner.member.identity.name);
+    } else if (owner.member.state == OwnerState::kLive) {
+      machines.insert(owner.member.identity.machine);
+    }
+  }
+  name_some("silent owners", silent, found);
+  name_some("owners of another fleet", status.foreign_owners, found);
+  name_some("owners that have not managed to join", status.joining_owners, found);
+  if (machines.size() < status.settings.replicas) {
+    found.push_back(fmt::format("puts need live owners on {} machines, and there are {}",
+                                status.settings.replicas, machines.size()));
+  }
+}
+
+void check_reports(const FleetStatus& status, Problems& found) {
+  std::vector<std::string> unheard;
+  std::vector<std::string> unleased;
+  std::vector<std::string> pinned;
+  for (const OwnerStatus& owner : status.owners) {
+    if (!is_present(owner)) {
+      continue;
+    }
+    const protocol::OwnerIdentity& identity = owner.member.identity;
+    if (owner.report.load.incarnation != owner.member.incarnation) {
+      unheard.push_back(identity.name);
+    }
+    if (const size_t shards = owner.report.unleased_shards.size(); shards > 0) {
+      unleased.push_back(fmt::format("{} ({} shards)", identity.name, shards));
+    }
+    if (static_cast<double>(owner.report.pinned_bytes) >
+        kMostPinnedShare * static_cast<double>(identity.pool_bytes)) {
+      pinned.push_back(identity.name);
+    }
+  }
+  name_some("owners that have yet to report to the root's leader", unheard, found);
+  name_some("owners that lack serving leases", unleased, found);
+  name_some("owners whose pools are full of pinned values", pinned, found);
+}
+
+void check_data_ports(const FleetStatus& status, Problems& found) {
+  std::map<Incarnation, std::string> names;
+  for (const OwnerStatus& owner : status.owners) {
+    if (is_present(owner)) {
+      names[owner.member.incarnation] = owner.member.identity.name;
+    }
+  }
+  std::set<std::string> pairs;
+  for (const OwnerStatus& owner : status.owners) {
+    for (const Incarnation peer : owner.report.unreachable_peers) {
+      if (is_present(owner) && names.contains(peer)) {
+        const auto [first, second] = std::minmax(owner.member.identity.name, names.at(peer));
+        pairs.insert(fmt::format("{} with {}", first, second));
+      }
+    }
+  }
+  name_some("owners that cannot exchange values (check --advertise, --encrypt-data and firewalls)",
+            pairs, found);
+}
+
+}  // namespace
+
+std::vector<std::string> FleetStatus::problems() const {
+  Problems found;
+  check_groups(*this, found);
+  check_masters(*this, found);
+  check_members(*this, found);
+  if (root_has_leader) {
+    check_reports(*this, found);
+    check_data_ports(*this, found);
+  }
+  if (under_replicated > 0) {
+    found.push_back(fmt::format("{} values are short of copies", under_replicated));
+  }
+  return found;
+}
+
+}  // namespace poolkv::admin
