@@ -29,12 +29,14 @@ then wrote to a reused buffer, or saved a mixture of two requests' bytes under a
 Every access to the caller's bytes now goes through `Deadline::copy_in_steps`, 4 MiB at a time, and
 on a queue's thread each step holds that call's `BufferLoan`. Revoking the loan waits for one step at
 most. The same place looks at the timeout and at Ctrl-C, which copies had ignored. A call may copy one
-step after its time, or a `timeout=0` on a small local value would fail.
+step after its time, or a `timeout=0` on a small local value would fail. Over 300 interruptions of a
+16 MiB restore on a busy machine, `interrupt` took about 10 µs at the median, and 5.6 ms at worst.
 
 A task that is cancelled before it starts never runs its coroutine, so no `except` of ours could see
 it. asyncio does call `throw` on that coroutine, and so a `Pending` is now a coroutine itself.
 Starting calls only when they are awaited would also cover a caller's own wrapper, but would end both
-the overlap with computation and polling from inside a loop.
+the overlap with computation and polling from inside a loop. Our first `throw` left the exception in
+a cycle with its own frame, and so cancelled gets kept their views, and the budget, until a collection.
 
 ## A released memoryview
 

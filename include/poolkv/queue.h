@@ -55,7 +55,7 @@ class POOLKV_API Queue {
   // The same, for a call that keeps its own result and does not throw.
   Ticket post(Timeout timeout, std::function<void(Timeout)> call);
   // Makes the call end soon, as if its time had run out. It still completes. Once this returns,
-  // which takes a millisecond or so at most, the client no longer reads or writes the bytes in the
+  // after at most 4 MiB of copying, the client no longer reads or writes the bytes in the
   // call's buffers. The keys and the lists of buffers must still last until it completes.
   void interrupt(Ticket ticket);
 

@@ -105,7 +105,11 @@ def send(pending: Pending[Any]) -> Any:
 
 def throw(pending: Pending[Any], kind: Any, value: Any = None, traceback: Any = None) -> NoReturn:
     abandon(pending)
-    raise value if isinstance(value, BaseException) else kind
+    try:
+        raise value if isinstance(value, BaseException) else kind
+    finally:
+        # The traceback keeps this frame, and a cycle would keep the call's views from the budget.
+        del pending, kind, value
 
 
 def on_closed(queue: Queue) -> None:

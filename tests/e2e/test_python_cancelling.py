@@ -36,6 +36,11 @@ async def before_its_task_starts(pending):
     await task
 
 
+async def once_it_waits(pending):
+    asyncio.get_running_loop().call_soon(asyncio.current_task().cancel)
+    await pending
+
+
 async def again_and_again(pending):
     """As anyio's scopes do, and so Starlette and FastAPI."""
     task = await started(awaiting(pending))
@@ -125,6 +130,26 @@ def test_a_put_that_is_cancelled_while_it_copies_saves_all_or_nothing(store, key
 
     with store.queue() as queue:
         asyncio.run(cancel_puts(queue))
+
+
+@pytest.mark.parametrize("cancel", [by_a_timeout_that_has_run_out, once_it_waits])
+def test_the_views_of_cancelled_calls_are_released_without_the_collector(start_cluster, cancel):
+    store = start_cluster(masters=1, owners=2, pool_mib=64).connect(0)
+
+    async def cancel_gets(queue):
+        for key in map(str, range(store.limits().budget_bytes // MIB + 1)):
+            store.put(key, bytes(MIB), timeout=PATIENCE)
+            assert store.get(key, timeout=PATIENCE) is not None
+            with suppress(asyncio.CancelledError, TimeoutError):
+                await cancel(queue.get(key))
+            await queue.get("absent", timeout=PATIENCE)
+
+    gc.disable()
+    try:
+        with store.queue(max_threads=1) as queue:
+            asyncio.run(cancel_gets(queue))
+    finally:
+        gc.enable()
 
 
 def test_a_queue_outlives_a_loop_that_ends_with_calls_under_way(cluster, store, key):
