@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "net/tls/openssl.h"
-#include "net/tls/role_secret.h"
 
 namespace poolkv::net {
 namespace {
@@ -62,7 +61,6 @@ Result<Credentials> Credentials::load(const std::string& folder) {
   if (SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1) {
     return unusable(key);
   }
-  use_role_secret(context);
   return credentials;
 }
 

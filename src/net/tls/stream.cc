@@ -65,10 +65,7 @@ Result<uint32_t> Stream::handshake() {
   }
   const int result = SSL_do_handshake(tls_.get());
   if (result == 1) {
-    // No session is ever resumed but the one that the role's secret stands for.
-    const bool shares_our_key = SSL_session_reused(tls_.get()) == 1;
-    peer_role_ = role_in(shares_our_key ? SSL_get_certificate(tls_.get())
-                                        : SSL_get0_peer_certificate(tls_.get()));
+    peer_role_ = role_in(SSL_get0_peer_certificate(tls_.get()));
     return 0U;
   }
   const int kind = SSL_get_error(tls_.get(), result);

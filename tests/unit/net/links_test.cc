@@ -180,7 +180,7 @@ TEST_F(LinksTest, NobodyGetsInWithoutTheFleetsCredentials) {
               HasSubstr("expired"));
 }
 
-TEST_F(LinksTest, TheSecretOfARoleAdmitsNobodyWhomCertificatesWouldNot) {
+TEST_F(LinksTest, HavingTheSameKeyAdmitsNobodyByItself) {
   End twin(loop_, Role::kMaster, fleet_.of(Role::kMaster));
   connect(twin, master_);
   EXPECT_EQ(master_.peer.role, Role::kMaster);
