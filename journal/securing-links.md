@@ -41,7 +41,8 @@ as it does its cipher.
 | X25519 | 1.2 ms | 0.36 ms |
 
 With both changes, those 200 owners served 100% of their restores in place of 10%. Session tickets
-would not have helped: the cost is in the first link between two owners.
+would not have helped: the cost is in the first link between two owners. The secret was later dropped
+again, for the reasons in [binding-links.md](binding-links.md).
 
 ## What the tests found
 

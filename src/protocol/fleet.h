@@ -65,6 +65,8 @@ struct MasterInfo {
   std::string name;
   std::string address;
   bool leaving = false;  // Its replicas are moving to the others.
+
+  friend bool operator==(const MasterInfo&, const MasterInfo&) = default;
 };
 
 // For each kind of value, how much more often it is read than the average one.

@@ -84,3 +84,19 @@ def test_at_an_advertised_address_it_is_as_good_as_a_nat_and_sees_no_value(start
     assert sum(map(len, streams)) > len(value)
     assert all(is_all_tls(bytes(stream)) for stream in streams)
     assert "transfer_indirect_links_total 0" not in hidden.fetch("/metrics")
+
+
+def test_at_a_dead_masters_port_it_cannot_keep_owners_from_its_return(start_cluster):
+    cluster = start_cluster(masters=3, owners=2)
+    dead, live = cluster.masters[:2]
+    dead.kill()
+    with squatting(dead.address, to=live.address) as streams:
+        wait_until(lambda: len(streams) >= 2 * 4, "each of the four others has called")
+    dead.restart()
+    for owner in cluster.owners:
+        log = next(cluster.dir.rglob(f"{owner.name}.log"))
+        wait_until(
+            lambda log=log: log.read_text().count(f"linked to {dead.name} ") >= 2,
+            f"{owner.name} has a link to it again",
+        )
+    assert all(is_all_tls(bytes(stream)) for stream in streams)

@@ -40,7 +40,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void dial(MasterProcess& master);
 
   void send_to_master(LinkId link, ByteSpan batch) override;
-  void set_masters(const std::vector<std::string>& /*addresses*/) override {}
+  void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   void start_move(const owner::Move& move) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;

@@ -130,14 +130,17 @@ void Server::send(MasterId to, ByteSpan frame) {
 // The command line's address wins, so that a master can be moved to another machine.
 void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
   std::vector<std::string> addresses;
+  net::Links::Directory directory;
   for (const protocol::MasterInfo& master : masters) {
     names_[master.id] = master.name;
     const auto listed = std::ranges::find(listed_, master.id, &protocol::MasterInfo::id);
+    directory[master.name] = listed != listed_.end() ? listed->address : master.address;
     if (master.id != self_) {
-      addresses.push_back(listed != listed_.end() ? listed->address : master.address);
+      addresses.push_back(directory[master.name]);
     }
   }
   links_.dial(addresses);
+  links_.set_directory(std::move(directory));
 }
 
 }  // namespace poolkv::master

@@ -68,6 +68,27 @@ void Links::dial(const std::vector<std::string>& addresses) {
   }
 }
 
+void Links::set_directory(Directory directory) {
+  directory_ = std::move(directory);
+  for (const auto& [id, entry] : entries_) {
+    if (const Result<> checked = check_address(entry.peer); !checked) {
+      entry.link->fail(checked.error());
+    }
+  }
+}
+
+// A name that is not listed may be a successor's, which only a link to it would tell us of.
+Result<> Links::check_address(const Peer& peer) const {
+  const auto listed = directory_.find(peer.name);
+  if (peer.side == Side::kListener || listed == directory_.end() ||
+      listed->second == peer.address) {
+    return {};
+  }
+  return trouble("our master of that name is at " + listed->second +
+                 "; this one is of another fleet, has moved without `poolkv add-master`, or is "
+                 "reached through a program that has taken the port");
+}
+
 void Links::send(LinkId link, ByteSpan payload) {
   if (const auto found = find(link)) {
     found->send(payload);
@@ -164,6 +185,9 @@ Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
   }
   entry.peer.role = greeting->role;
   entry.peer.name = std::move(greeting->name);
+  if (auto checked = check_address(entry.peer); !checked) {
+    return checked;
+  }
   entry.up = true;
   if (is_master_ && entry.peer.role == Role::kMaster) {
     loop_.favour(entry.link->fd());  // A heartbeat must not wait for 600 owners to have a turn.

@@ -3,6 +3,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
 #include <set>
 #include <shared_mutex>
 
@@ -47,6 +48,11 @@ class Links {
   // Keeps a link to the master at each of these addresses, and to no other.
   void dial(const std::vector<std::string>& addresses);
 
+  // Where each master is, by name. One that answers at another address is refused: whoever held a
+  // dead master's port for a moment could otherwise keep its callers linked to a different one.
+  using Directory = std::map<std::string, std::string>;
+  void set_directory(Directory directory);
+
   // Any thread may call these. They never block, and do nothing if the link is down.
   void send(LinkId link, ByteSpan payload);  // Writes to the socket at once, if it has room.
   size_t backlog(LinkId link);               // Bytes that the socket has had no room for.
@@ -67,6 +73,7 @@ class Links {
   void on_events(LinkId id, uint32_t epoll_events);
   Result<> deliver(LinkId id, Entry& entry);
   Result<> greet(LinkId id, Entry& entry, ByteSpan payload);
+  Result<> check_address(const Peer& peer) const;
   void tick();
   void remove(LinkId id, const Error& reason);
   void report(const Peer& peer, const Error& reason);
@@ -85,6 +92,7 @@ class Links {
   Time next_report_;
 
   std::optional<Listener> listener_;
+  Directory directory_;
   Dialer dialer_;
   Timer ticker_;
   std::vector<LinkId> unfinished_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "owner/space/space.h"
@@ -18,7 +17,7 @@ class Host {
   // A batch of protocol::ToMaster. It arrives in order, or the link goes down.
   virtual void send_to_master(LinkId link, ByteSpan batch) = 0;
   // Keep a link to each of these, in place of the addresses that the owner was started with.
-  virtual void set_masters(const std::vector<std::string>& addresses) = 0;
+  virtual void set_masters(const std::vector<protocol::MasterInfo>& masters) = 0;
 
   virtual void reply(WorkerId worker, const protocol::WorkerReply& reply) = 0;
 

@@ -145,8 +145,16 @@ void Daemon::send_to_master(LinkId link, ByteSpan batch) {
   outbox_.add(link, batch);
 }
 
-void Daemon::set_masters(const std::vector<std::string>& addresses) {
-  loop_.post([this, addresses] { links_.dial(addresses); });
+void Daemon::set_masters(const std::vector<protocol::MasterInfo>& masters) {
+  loop_.post([this, masters] {
+    std::vector<std::string> addresses;
+    net::Links::Directory directory;
+    for (const protocol::MasterInfo& master : masters) {
+      addresses.push_back(directory[master.name] = master.address);
+    }
+    links_.dial(addresses);
+    links_.set_directory(std::move(directory));
+  });
 }
 
 void Daemon::reply(WorkerId worker, const protocol::WorkerReply& reply) {

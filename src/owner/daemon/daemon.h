@@ -50,7 +50,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void report_foreign_masters();
 
   void send_to_master(LinkId link, ByteSpan batch) override;
-  void set_masters(const std::vector<std::string>& addresses) override;
+  void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   void start_move(const Move& move) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;

@@ -36,7 +36,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
       POOLKV_CHECK(rig.master_.on_batch(link, bytes, rig.now_));
     });
   }
-  void set_masters(const std::vector<std::string>& /*addresses*/) override {}
+  void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override {
     if (worker == kHonest) {
       last_reply = reply;

@@ -122,15 +122,12 @@ void Fleet::list_candidates() {
 }
 
 void Fleet::follow_masters(const std::vector<protocol::MasterInfo>& masters) {
-  if (std::ranges::equal(masters, master_addresses_, {}, &protocol::MasterInfo::address)) {
+  if (masters == masters_) {
     return;
   }
   links_.allegiance().set_master_count(masters.size());
-  master_addresses_.clear();
-  for (const protocol::MasterInfo& master : masters) {
-    master_addresses_.push_back(master.address);
-  }
-  context_.host.set_masters(master_addresses_);
+  masters_ = masters;
+  context_.host.set_masters(masters_);
 }
 
 void Fleet::check_own_place() {

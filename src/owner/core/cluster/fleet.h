@@ -57,7 +57,7 @@ class Fleet {
   bool wants_news_ = false;
   bool leaving_ = false;
   bool fenced_ = false;
-  std::vector<std::string> master_addresses_;
+  std::vector<protocol::MasterInfo> masters_;
 
   absl::btree_map<Incarnation, protocol::Member> members_;
   absl::flat_hash_map<std::string, Incarnation> latest_;  // By name, removed ones too.
