@@ -116,6 +116,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} was sent bytes that failed their checksum."
 
+      - alert: PoolkvBadCopies
+        expr: >-
+          increase(poolkv_owner_damaged_copies_total[15m]) > 0
+          or increase(poolkv_owner_disowned_copies_total[15m]) > 0
+        for: 0m
+        labels: {severity: page}
+        annotations:
+          summary: "Copies on {{ $labels.instance }} have been damaged, or are missing."
+
       - alert: PoolkvCredentialsExpiring
         expr: min(poolkv_credentials_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

@@ -110,3 +110,13 @@ tests:
       - {series: poolkv_master_laid_out_for_failure, values: 0x29}
     alert_rule_test:
       - {eval_time: 6m, alertname: PoolkvNoMasterToSpare}
+  - interval: 1m
+    input_series:
+      - {series: 'poolkv_owner_damaged_copies_total{instance="a"}', values: 0x10 1x30}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: PoolkvBadCopies}
+      - eval_time: 12m
+        alertname: PoolkvBadCopies
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "Copies on a have been damaged, or are missing."}

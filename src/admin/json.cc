@@ -64,6 +64,8 @@ std::string_view name_of(protocol::EventKind kind) {
       return "loss";
     case protocol::EventKind::kFence:
       return "fence";
+    case protocol::EventKind::kBadCopy:
+      return "bad_copy";
     default:
       return "repair";
   }

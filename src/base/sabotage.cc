@@ -23,6 +23,8 @@ Safeguard named(std::string_view name) {
       {"check-route", Safeguard::kCheckRoute},
       {"honour-read-leases", Safeguard::kHonourReadLeases},
       {"withhold-vote", Safeguard::kWithholdVote},
+      {"scrub", Safeguard::kScrub},
+      {"disown", Safeguard::kDisown},
       {"abstain-unapplied", Safeguard::kAbstainUnapplied},
       {"abstain-unsettled", Safeguard::kAbstainUnsettled},
       {"abstain-below-floor", Safeguard::kAbstainBelowFloor},

@@ -18,6 +18,8 @@ enum class Safeguard {
   kCheckRoute,        // A source sends only the very value that was asked for.
   kHonourReadLeases,  // Leased bytes are not freed.
   kWithholdVote,      // A restarted master does not vote until it has caught up.
+  kScrub,             // Every copy is checked against its checksum now and then.
+  kDisown,            // A holder without a good copy comes off the record.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

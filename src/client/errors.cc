@@ -92,6 +92,10 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
       return refused(
           "too few machines: each copy needs a live owner on a machine of its own; start more "
           "owners, and see `poolkv status`");
+    case kBytesChanged:
+      return refused(
+          "the value's bytes did not match their checksum when other owners copied them; nothing "
+          "may write to a slot once it is committed, so wait for any copy into it to finish first");
     case kNoRoomElsewhere:
       return refused(
           "the other owners' pools are full or out of reach, so the value cannot have all its "

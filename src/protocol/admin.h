@@ -85,7 +85,7 @@ struct MasterStatus {
   std::vector<StrayOwner> strays;
 };
 
-enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair };
+enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy };
 
 // Every replica reports the same events in the same order.
 struct Event {
@@ -94,7 +94,7 @@ struct Event {
   uint64_t sequence = 0;  // Counts the group's events, from 1.
   EventKind kind{};
   Value value;                // Not for a fence.
-  Incarnation incarnation{};  // The one that was fenced, or that took the new copy.
+  Incarnation incarnation{};  // The one that was fenced, took the new copy, or had the bad one.
   std::string owner;          // Its name, if known.
 };
 

@@ -95,6 +95,9 @@ struct OwnerReport {
   uint64_t evictions = 0;
   uint64_t moved_bytes = 0;
   uint64_t waits_for_room = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t damaged_copies = 0;
+  uint64_t disowned_copies = 0;
   uint32_t workers = 0;
   uint32_t oldest_lease_pid = 0;
   uint32_t oldest_lease_seconds = 0;

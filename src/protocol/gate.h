@@ -52,6 +52,7 @@ inline bool acts_for_its_owner(const ShardRequest& request) {
       [&](const Put& put) { return put.value.id.writer; },
       [&](const Delete& erase) { return erase.id.writer; },
       [&](const Adopt& adopt) { return adopt.id.writer; },
+      [&](const Disown& disown) { return disown.id.writer; },
       [&](const Decline&) { return owner; },
       [&](const Abort& abort) { return abort.asker; },
       [&](const Evict& evict) { return evict.asker; },
@@ -70,6 +71,7 @@ inline Incarnation sender_of(const PeerNote& note) {
       [](const Stored& stored) { return stored.sender.incarnation; },
       [](const Probe& probe) { return probe.sender; },
       [](const Discard& discard) { return discard.value.writer; },
+      [](const Suspect& suspect) { return suspect.sender; },
   };
   return std::visit(sender, note);
 }

@@ -1,4 +1,4 @@
-// Notes between owners, about a put's other copies. Any of them may be lost, late or out of order.
+// Notes between owners, about each other's copies. Any of them may be lost, late or out of order.
 // The bytes themselves are always pulled by the owner that wants them. No note has an address:
 // those come from the masters alone.
 #pragma once
@@ -33,6 +33,14 @@ struct Probe {
   bool is_answer = false;
 };
 
-using PeerNote = std::variant<Store, Stored, Discard, Probe>;
+// From an owner whose pull failed: your bytes did not match their checksum, or you declined a value
+// whose record names you. The wire or the sender may be at fault, so see for yourself.
+struct Suspect {
+  Digest key;
+  WriteId value;
+  Incarnation sender{};
+};
+
+using PeerNote = std::variant<Store, Stored, Discard, Probe, Suspect>;
 
 }  // namespace poolkv::protocol

@@ -48,6 +48,14 @@ struct Adopt {
   uint64_t floor = 0;
 };
 
+// The writer has no good copy of this value, and leaves a vacancy in its record.
+struct Disown {
+  WriteId id;
+  Digest key;
+  WriteId value;
+  uint64_t floor = 0;
+};
+
 // A Repair has failed here, so the leader need not wait for it.
 struct Decline {
   Digest key;
@@ -93,7 +101,7 @@ struct ShardRequest {
   Incarnation owner{};
   Epoch epoch{};
   std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch,
-               Hurry>
+               Hurry, Disown>
       body;
 };
 

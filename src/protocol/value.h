@@ -15,6 +15,10 @@ inline constexpr uint8_t kMostUses = 7;  // Uses of a key are counted no further
 // The owners of a value's saved copies: R incarnations, then zeros.
 using Holders = std::array<Incarnation, kMaxReplicas>;
 
+// Stands in a record for a holder that has disowned its copy. It counts as a fenced incarnation, so
+// the value is short of a copy until a repair takes that place.
+inline constexpr Incarnation kVacancy{UINT32_MAX};
+
 inline std::span<const Incarnation> named(const Holders& holders) {
   return {holders.begin(), std::ranges::find(holders, Incarnation{})};
 }
@@ -63,6 +67,7 @@ enum class WriteOutcome : uint8_t {
   kHolderFenced,
   kTimedOut,
   kOverloaded,
+  kBytesChanged,  // The slot no longer matched its checksum when it was to be copied.
 };
 
 }  // namespace poolkv::protocol

@@ -12,6 +12,7 @@ set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_B
 if(POOLKV_SABOTAGE)
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
                     await-all-copies apply-once keep-undecided check-incarnation check-route
+                    scrub disown
                     honour-read-leases withhold-vote)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage

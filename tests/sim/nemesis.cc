@@ -36,6 +36,7 @@ void Nemesis::strike() {
       &Nemesis::hinder_disk,    &Nemesis::restart_all_masters,
       &Nemesis::replace_master, &Nemesis::replace_master,
       &Nemesis::swamp_master,   &Nemesis::hide_master,
+      &Nemesis::harm_copies,    &Nemesis::harm_copies,
   };
   if (!mean_gap_) {
     return;
@@ -159,6 +160,20 @@ void Nemesis::drain_owner() {
     owner.kill();
     owner.start();
   });
+}
+
+// A burst, so that some strike the same value twice, or in the middle of its repair.
+void Nemesis::harm_copies() {
+  const Duration span = world_.between(1ms, 1s);
+  for (uint64_t count = 1 + world_.random.below(24); count > 0; --count) {
+    OwnerProcess& owner = any_owner();
+    owner.after(world_.between(0ms, span), [this, &owner] {
+      if (mean_gap_) {
+        world_.chance(0.7) ? owner.rot_a_copy() : owner.lose_a_copy();
+      }
+    });
+  }
+  undo_later("harm copies", [] {});
 }
 
 void Nemesis::restart_master() {

@@ -35,6 +35,7 @@ class Nemesis {
   void rush();
   void restart_owner();
   void drain_owner();
+  void harm_copies();
   void restart_master();
   void restart_all_masters();
   void replace_master() { operator_.replace(any_master()); }

@@ -51,6 +51,9 @@ void Oracle::for_each_record(const std::function<void(const protocol::Record&)>&
 
 void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& command) {
   const master::Effect effect = group.state.apply(index, command);
+  if (const auto* disown = std::get_if<protocol::Disown>(&command); disown && effect.event) {
+    on_disowned(*disown);
+  }
   const protocol::Record* record = effect.key ? group.state.records().find(*effect.key) : nullptr;
   const auto* put = std::get_if<protocol::Put>(&command);
   if (put != nullptr && effect.record_changed &&
@@ -94,13 +97,44 @@ void Oracle::on_ended(const master::Effect& effect) {
     world_.require(!puts_[key.versions.back()].pin && !effect.ended->pinned,
                    "a pinned value was evicted");
   } else if (effect.event == EventKind::kLoss) {
-    world_.require(std::ranges::all_of(named(effect.ended->holders), facts_.is_gone),
+    const auto has_none = [&](Incarnation holder) {
+      return holder == effect.asker || facts_.is_gone(holder);  // The asker has disowned it.
+    };
+    world_.require(std::ranges::all_of(named(effect.ended->holders), has_none),
                    "a value was given up while one of its holders ran");
   } else {
     world_.require(deletes_.insert(effect.decided.id).second, "a delete applied twice");
   }
   world_.log(name_of(*effect.key) + " version " + std::to_string(key.versions.size()) + " is none");
   key.versions.push_back(kAbsent);
+}
+
+void Oracle::on_disowned(const protocol::Disown& disown) {
+  ++world_.tally.disowns;
+  world_.log(name_of(disown.key) + " is disowned by " + std::to_string(raw(disown.id.writer)));
+  const auto damage = damages_.find({disown.id.writer, disown.value});
+  world_.require(damage != damages_.end(), "a holder came off a record, with no harm to its copy");
+  if (damage != damages_.end()) {
+    damages_.erase(damage);
+  }
+}
+
+void Oracle::on_damaged(Incarnation owner, const protocol::Value& value) {
+  damages_.emplace(owner, value.id);
+  damaged_checksums_.insert(value.checksum);
+}
+
+bool Oracle::may_lack(Incarnation owner, WriteId value) const {
+  return damages_.contains({owner, value});
+}
+
+bool Oracle::is_rotten(ByteSpan bytes) const {
+  if (damaged_checksums_.empty()) {
+    return false;
+  }
+  Bytes mended(bytes.begin(), bytes.end());
+  flip(mended);
+  return damaged_checksums_.contains(crc32c(mended));
 }
 
 void Oracle::check_holders(const protocol::Holders& holders, const master::Roster& roster) {

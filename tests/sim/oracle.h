@@ -26,10 +26,18 @@ class Oracle {
       : world_(world), replicas_(replicas), facts_(std::move(facts)) {}
 
   static void fill(Tag tag, MutableByteSpan bytes);
+  // What rot does to a value's bytes. Done twice, it is undone.
+  static void flip(MutableByteSpan bytes) { bytes.back() ^= std::byte{0x40}; }
 
   // Every replica reports every entry that it applies.
   void on_applied(GroupId group, LogIndex index, ByteSpan entry);
   void for_each_record(const std::function<void(const protocol::Record&)>& visit) const;
+
+  // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.
+  void on_damaged(Incarnation owner, const protocol::Value& value);
+  bool may_lack(Incarnation owner, WriteId value) const;
+  // Whether these are the bytes of a copy that the nemesis has rotted.
+  bool is_rotten(ByteSpan bytes) const;
 
   Tag begin_put(const Digest& key, uint32_t size, bool pin);
   // What an operation that starts now must not go behind.
@@ -66,6 +74,7 @@ class Oracle {
   void apply(Group& group, LogIndex index, const master::ShardCommand& command);
   void on_put(const protocol::Put& put, const master::Roster& roster);
   void on_ended(const master::Effect& effect);
+  void on_disowned(const protocol::Disown& disown);
   void check_holders(const protocol::Holders& holders, const master::Roster& roster);
   void saw(const Digest& key, Version floor, Version version);
 
@@ -76,6 +85,8 @@ class Oracle {
   std::map<Digest, Key> keys_;
   std::vector<Put> puts_{Put{}};  // By tag.
   std::set<WriteId> deletes_;
+  std::multiset<std::pair<Incarnation, WriteId>> damages_;  // That no Disown has answered yet.
+  std::set<uint32_t> damaged_checksums_;
 };
 
 }  // namespace poolkv::sim

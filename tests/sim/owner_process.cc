@@ -27,6 +27,51 @@ bool OwnerProcess::has(const protocol::Value& value) const {
   return copy != nullptr && copy->whole && crc32c(pool_->bytes(*copy->extent)) == value.checksum;
 }
 
+bool OwnerProcess::is_intact(const owner::Copy& copy) const {
+  return crc32c(pool_->bytes(*copy.extent)) == copy.value.checksum;
+}
+
+// Half the time one that is in a write, a transfer or a move, where the races are. Never one that a
+// worker is reading, so that any change under a read lease is still the owner's fault.
+const owner::Copy* OwnerProcess::choose_victim() {
+  std::vector<const owner::Copy*> idle;
+  std::vector<const owner::Copy*> busy;
+  for (const owner::Copy& copy : core_->copies().by_slot()) {
+    if (copy.whole && !copy.ended && !pool_->is_leased(copy.slot) && is_intact(copy)) {
+      (copy.holds > 0 ? busy : idle).push_back(&copy);
+    }
+  }
+  const auto& some = !busy.empty() && world_.chance(0.5) ? busy : idle;
+  if (some.empty()) {
+    return nullptr;
+  }
+  const owner::Copy* victim = some[world_.random.below(some.size())];
+  cluster_.oracle.on_damaged(incarnation_, victim->value);
+  world_.log(name() + "'s copy of key " + to_hex(victim->value.key).substr(0, 8) + " is harmed");
+  return victim;
+}
+
+void OwnerProcess::rot_a_copy() {
+  if (const owner::Copy* copy = choose_victim()) {
+    Oracle::flip(pool_->bytes(*copy->extent));
+  }
+}
+
+// As if the record had come back after the owner let go of the copy. No event does that to a core.
+void OwnerProcess::lose_a_copy() {
+  if (const owner::Copy* copy = choose_victim()) {
+    lost_keys_.insert(copy->value.key);
+    auto& copies = const_cast<owner::Copies&>(core_->copies());
+    copies.end(*copies.at(copy->slot));
+  }
+}
+
+bool OwnerProcess::has_rotten_copy() const {
+  return std::ranges::any_of(core_->copies().by_slot(), [&](const owner::Copy& copy) {
+    return copy.whole && (copy.published || !copy.ended) && !is_intact(copy);
+  });
+}
+
 void OwnerProcess::request(WorkerId worker, protocol::WorkerRequest request) {
   after(kSocketLatency, [this, worker, request = std::move(request)] {
     core_->on_request(worker, request, clock());
@@ -45,6 +90,7 @@ void OwnerProcess::on_start() {
   pool_ = std::make_shared<MemoryPool>(identity_.pool_bytes, cluster_.settings.shards);
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
                 owner::Environment{*this, *pool_, *this}, world_.random.next());
+  core_->set_scrub_rate(world_.chance(0.5) ? kMiB : owner::kDefaultScrubRate);
   for (MasterProcess* master : cluster_.masters) {
     dial(*master);
   }
@@ -59,6 +105,7 @@ void OwnerProcess::on_kill() {
   workers_.clear();
   pulls_.clear();
   asks_.clear();
+  lost_keys_.clear();
 }
 
 void OwnerProcess::dial(MasterProcess& master) {
@@ -100,6 +147,26 @@ void OwnerProcess::start_move(const owner::Move& move) {
     std::ranges::copy(pool_->bytes(move.from), pool_->bytes(move.to).begin());
     core_->on_moved(move, clock());
   });
+}
+
+// The bytes are read some time after this call, and the core hears of it later still.
+void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
+  after(world_.between(10us, 5ms), [this, checks] {
+    std::vector<size_t> mismatches;
+    for (size_t index = 0; index < checks.size(); ++index) {
+      if (crc32c(pool_->bytes(checks[index].extent)) != checks[index].checksum) {
+        mismatches.push_back(index);
+      }
+    }
+    after(world_.between(10us, 5ms),
+          [this, mismatches] { core_->on_checked(mismatches, clock()); });
+  });
+}
+
+void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what) {
+  world_.require(
+      what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(incarnation_, value.id),
+      name() + " took a good copy for a damaged one");
 }
 
 void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) {
@@ -188,7 +255,7 @@ void OwnerProcess::receive(PullId id, ByteSpan bytes) {
   if (found == pulls_.end()) {
     return;
   }
-  if (cluster_.network.loses()) {
+  if (cluster_.network.loses() || cluster_.oracle.is_rotten(bytes)) {
     end_pull(id, PullResult::kCorrupt);
     return;
   }

@@ -22,6 +22,13 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   // Whether the value's exact bytes are here.
   bool has(const protocol::Value& value) const;
 
+  // Each harms one of its whole copies, if it has any.
+  void rot_a_copy();
+  void lose_a_copy();
+  bool has_rotten_copy() const;
+  // The keys of the copies that it has lost in this run.
+  const std::set<Digest>& lost_keys() const { return lost_keys_; }
+
   // A worker's socket. It must have been attached in this run.
   void attach(WorkerId worker, Receive receive) { workers_[worker] = std::move(receive); }
   void request(WorkerId worker, protocol::WorkerRequest request);
@@ -38,11 +45,15 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_kill() override;
   Time poll() override { return core_->poll(clock()); }
   void dial(MasterProcess& master);
+  bool is_intact(const owner::Copy& copy) const;
+  const owner::Copy* choose_victim();
 
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   void start_move(const owner::Move& move) override;
+  void start_checks(const std::vector<owner::Check>& checks) override;
+  void on_bad_copy(const protocol::Value& value, owner::BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;
   void on_fleet_replaced() override;
@@ -66,6 +77,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   std::map<WorkerId, Receive> workers_;
   std::map<transfer::PullId, transfer::Pull> pulls_;
   std::map<transfer::ServeId, Asked> asks_;
+  std::set<Digest> lost_keys_;
 };
 
 }  // namespace poolkv::sim

@@ -60,6 +60,7 @@ const World& Simulation::run() {
   for (Worker& worker : workers_) {
     worker.stop_traffic();
   }
+  await([this] { return ask_for_lost_copies(); });
   await([this] { return what_is_unhealed(); });
   if (world_.chance(0.25)) {
     drain_all_but_one();
@@ -114,18 +115,40 @@ OwnerProcess* Simulation::running_as(Incarnation incarnation) {
   return found != owners_.end() ? &*found : nullptr;
 }
 
-// At every moment, every running owner that a committed record names has its exact bytes.
+// At every moment, every running owner that a committed record names has its exact bytes, unless
+// the nemesis has harmed them.
 void Simulation::watch_saved_copies() {
   oracle_.for_each_record([&](const protocol::Record& record) {
     for (const Incarnation holder : protocol::named(record.holders)) {
       const OwnerProcess* owner = running_as(holder);
-      if (owner != nullptr && !owner->has(record.value)) {
+      if (owner != nullptr && !owner->has(record.value) &&
+          !oracle_.may_lack(holder, record.value.id)) {
         world_.require(false,
                        owner->name() + " lacks its saved copy of " + to_hex(record.value.key));
       }
     }
   });
   world_.after(world_.between(0ms, 300ms), [this] { watch_saved_copies(); });
+}
+
+// A copy that has vanished is missed only when somebody wants it, on any host.
+std::string Simulation::ask_for_lost_copies() {
+  std::string missing;
+  oracle_.for_each_record([&](const protocol::Record& record) {
+    for (const Incarnation holder : protocol::named(record.holders)) {
+      const OwnerProcess* owner = running_as(holder);
+      if (owner == nullptr || !owner->lost_keys().contains(record.value.key) ||
+          owner->has(record.value)) {
+        continue;
+      }
+      missing = owner->name() + " is still named for a copy that it has lost";
+      if (Worker& worker = workers_[world_.random.below(workers_.size())];
+          worker.is_idle() && worker.is_attached()) {
+        worker.read({record.value.key}, protocol::ReadMode::kEach, kCalmTimeout);
+      }
+    }
+  });
+  return missing;
 }
 
 std::string Simulation::what_is_unhealed() {
@@ -156,6 +179,9 @@ std::string Simulation::what_is_unhealed() {
     }
     if (!report.unreachable_peers.empty()) {
       return owner.name() + " reports a peer as unreachable";
+    }
+    if (owner.has_rotten_copy()) {
+      return owner.name() + " keeps a copy that has rotted";
     }
     if (report.passing_bytes > 0 || report.saved_bytes != named_bytes[owner.incarnation()]) {
       return owner.name() + " keeps bytes that no record names";

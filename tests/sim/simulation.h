@@ -19,6 +19,7 @@ class Simulation {
 
   void watch_saved_copies();
   // Each is empty when all is well, and otherwise says what is not yet.
+  std::string ask_for_lost_copies();
   std::string what_is_unhealed();
   std::string what_has_leaked();
   void await(const std::function<std::string()>& what_is_wrong);

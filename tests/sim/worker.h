@@ -23,6 +23,7 @@ class Worker {
   void die();
 
   bool is_idle() const { return !on_reply_ && views_ == 0; }
+  bool is_attached() const { return pool_ != nullptr; }
   // Whether the last call had a definite answer.
   bool succeeded() const { return succeeded_; }
 

@@ -18,6 +18,7 @@ struct Tally {
   uint64_t puts = 0;
   uint64_t evictions = 0;
   uint64_t repairs = 0;
+  uint64_t disowns = 0;
   uint64_t faults = 0;
   uint64_t events = 0;
 
@@ -27,6 +28,7 @@ struct Tally {
     puts += other.puts;
     evictions += other.evictions;
     repairs += other.repairs;
+    disowns += other.disowns;
     faults += other.faults;
     events += other.events;
   }

@@ -188,8 +188,10 @@ void Master::admit(const Request& request, Time now) {
           reads_.add(request);
         }
       },
-      // It keeps its place behind a Forget, which must not cancel the grant that it leads to.
+      // These keep their order, and their place behind a Forget, which must not cancel the grant
+      // that they lead to.
       [&](const protocol::Adopt&) { reads_.add(request); },
+      [&](const protocol::Disown&) { reads_.add(request); },
       [&](const protocol::Put& put) { add_write(put.value.id); },
       [&](const protocol::Delete& erase) { add_write(erase.id); },
       [&](const protocol::Abort&) { writes_.add(request); },

@@ -15,6 +15,8 @@ add_library(poolkv_owner_core STATIC
   write/puts.cc
   read/reads.cc
   repair/repairs.cc
+  repair/disowns.cc
+  repair/scrubber.cc
   write/replicas.cc
   write/reservations.cc
   read/sender.cc

@@ -9,6 +9,17 @@
 
 namespace poolkv::owner {
 
+// Bytes of the pool, and the checksum that they should have.
+struct Check {
+  Extent extent;
+  uint32_t checksum = 0;
+};
+
+enum class BadCopy : uint8_t {
+  kDamaged,   // Its bytes have changed.
+  kDisowned,  // It counted towards R, and was damaged or missing.
+};
+
 // The rest of what the owner's core asks of its process. No call blocks or calls the core back.
 class Host {
  public:
@@ -23,6 +34,10 @@ class Host {
 
   // Copies the bytes, then calls Owner::on_moved.
   virtual void start_move(const Move& move) = 0;
+  // Reads the bytes, then calls Owner::on_checked.
+  virtual void start_checks(const std::vector<Check>& checks) = 0;
+  // For the operator's log.
+  virtual void on_bad_copy(const protocol::Value& value, BadCopy what) = 0;
 
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;

@@ -61,6 +61,7 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Lapsed&) { links_.on_lapsed(shard); },
       [&](const protocol::Found& found) {
         lookups_.on_found(found);
+        disowns_.on_record(found.record);
         if (protocol::names(found.record.holders, context_.self)) {
           replicas_.on_committed(found.record.value.id);
         }
@@ -78,7 +79,12 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Spared& spared) { evictor_.on_spared(spared.value); },
       [&](const protocol::Revoke& revoke) { on_revoked(shard, revoke.value); },
       [&](const protocol::Hurry&) { links_.confirm_now(shard); },
-      [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
+      [&](const protocol::Decided& decided) {
+        writes_.on_decided(shard, decided);
+        if (decided.outcome == protocol::WriteOutcome::kApplied) {
+          scrubber_.check_soon(decided.id);  // If it was a put, this names its value.
+        }
+      },
       [&](const protocol::Delayed& delayed) { writes_.on_delayed(shard, delayed.id); },
       [&](const protocol::Repair& repair) { repairs_.on_repair(repair); },
       [&](const protocol::Touch& touch) {
@@ -94,6 +100,7 @@ void Owner::on_saved(const protocol::Record& record) {
   if (const Hold copy = copies_.find(record.value.id)) {
     copies_.apply_record(*copy, record, true);
   }
+  disowns_.on_record(record);
   replicas_.on_committed(record.value.id);
 }
 
@@ -163,6 +170,11 @@ void Owner::on_note(Incarnation sender, ByteSpan note, Time now) {
       [&](const protocol::Stored& stored) { puts_.on_stored(stored); },
       [&](const protocol::Discard& discard) { replicas_.discard(discard.value); },
       [&](const protocol::Probe& probe) { prober_.on_probe(probe); },
+      [&](const protocol::Suspect& suspect) {
+        if (!scrubber_.suspect(suspect.value)) {
+          disowns_.ask_shard(suspect.key);
+        }
+      },
   };
   if (const auto message = decode<protocol::PeerNote>(note);
       message && sender_of(*message) == sender) {
@@ -181,6 +193,11 @@ void Owner::on_moved(const Move& move, Time now) {
   evictor_.on_moved(move);
 }
 
+void Owner::on_checked(const std::vector<size_t>& mismatches, Time now) {
+  context_.now = now;
+  scrubber_.on_checked(mismatches);
+}
+
 Time Owner::poll(Time now) {
   context_.now = now;
   context_.alarms.ring(now);
@@ -191,6 +208,7 @@ Time Owner::poll(Time now) {
     fleet_.send_heartbeat(report(now));
   }
   repairs_.poll();
+  scrubber_.poll();
   window_.poll();
   do {
     reads_.poll();

@@ -36,6 +36,8 @@ class Owner {
   void on_note(Incarnation sender, ByteSpan note, Time now);
   void on_unreachable(Incarnation peer, Time now);
   void on_moved(const Move& move, Time now);
+  // With the indexes of the checks that failed.
+  void on_checked(const std::vector<size_t>& mismatches, Time now);
 
   // Does what events have made possible, runs timers, and sends. Call it after each event or batch
   // of events, and again at the time that it returns.
@@ -46,6 +48,7 @@ class Owner {
   // Whether nothing is saved here any more, or nothing that would be lost and can still be moved.
   bool has_left() const;
 
+  void set_scrub_rate(uint64_t bytes_per_second) { scrubber_.set_rate(bytes_per_second); }
   void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);
   // Whether it has a serving lease on every shard.
   bool is_ready(Time now) const;
@@ -71,16 +74,19 @@ class Owner {
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, copies_};
   Auditor auditor_{context_, links_, copies_, lookups_};
+  ShardWrites writes_{context_, links_};
+  Disowns disowns_{context_, copies_, lookups_, writes_};
+  Scrubber scrubber_{context_, copies_, disowns_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
   Sender sender_{context_, copies_, lookups_};
-  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_};
-  ShardWrites writes_{context_, links_};
+  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, scrubber_};
   WriteWindow window_{context_};
   Reservations reservations_{context_, copies_, allocations_, window_};
   Puts puts_{context_, fleet_, copies_, lookups_, reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
-  Repairs repairs_{context_, links_, copies_, fetcher_, writes_, replicas_, auditor_};
+  Repairs repairs_{context_,  links_,   copies_,  fetcher_, writes_,
+                   replicas_, auditor_, disowns_, scrubber_};
 
   Ticker chores_{25ms};
   Ticker renewals_{protocol::kRenewalInterval};

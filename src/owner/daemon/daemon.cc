@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
 #include "base/scheduling.h"
 #include "service/units.h"
 
@@ -37,7 +38,12 @@ Daemon::Daemon(const Options& options, Parts parts)
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
         mover_.run();
+      }),
+      scrubber_thread_([this] {
+        pthread_setname_np(pthread_self(), "scrubber");
+        scrubber_.run();
       }) {
+  core_.set_scrub_rate(options.scrub_rate);
   loop_.set_spin(options.daemon.spin);
 }
 
@@ -46,6 +52,8 @@ Daemon::~Daemon() {
   transport_->stop();
   mover_.stop();
   mover_thread_.join();
+  scrubber_.stop();
+  scrubber_thread_.join();
   parts_.gateway.reset();
 }
 
@@ -166,6 +174,32 @@ void Daemon::start_move(const Move& move) {
     copy_bytes(parts_.pool->bytes(move.from), parts_.pool->bytes(move.to).data());
     tell([&](Time now) { core_.on_moved(move, now); });
     act();
+  });
+}
+
+void Daemon::start_checks(const std::vector<Check>& checks) {
+  scrubber_.post([this, checks] {
+    std::vector<size_t> mismatches;
+    for (size_t index = 0; index < checks.size(); ++index) {
+      if (crc32c(parts_.pool->bytes(checks[index].extent)) != checks[index].checksum) {
+        mismatches.push_back(index);
+      }
+    }
+    tell([&](Time now) { core_.on_checked(mismatches, now); });
+    act();
+  });
+}
+
+void Daemon::on_bad_copy(const protocol::Value& value, BadCopy what) {
+  scrubber_.post([value, what] {  // A log that blocks must not hold the core's lock.
+    if (what == BadCopy::kDamaged) {
+      spdlog::error(
+          "dropped a damaged copy of {} ({} bytes): it no longer matches its checksum, so a worker "
+          "has written to it after a commit, or this host's memory is failing",
+          to_hex(value.key), value.size);
+    } else {
+      spdlog::warn("telling the masters that there is no good copy of {} here", to_hex(value.key));
+    }
   });
 }
 

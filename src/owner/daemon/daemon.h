@@ -15,8 +15,9 @@ namespace poolkv::owner {
 // tells them to it under one mutex, and then makes the system calls that it asks for. Handing
 // events to a thread of its own would add a wake-up to each, which costs more than any of them.
 //
-// The threads are the transport's, the mover, and the caller of `run`. That one has the workers,
-// the masters' links and the timers, but no bytes, so no transfer can delay a lookup or a renewal.
+// The threads are the transport's, the mover, the scrubber, and the caller of `run`. That one has
+// the workers, the masters' links and the timers, but no bytes, so no transfer can delay a lookup
+// or a renewal.
 class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEvents {
  public:
   struct Parts {
@@ -53,6 +54,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   void start_move(const Move& move) override;
+  void start_checks(const std::vector<Check>& checks) override;
+  void on_bad_copy(const protocol::Value& value, BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;
   void on_fleet_replaced() override;
@@ -92,6 +95,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   net::EventLoop mover_;
   std::jthread mover_thread_;
+  net::EventLoop scrubber_;  // Apart from the mover, which allocations wait for.
+  std::jthread scrubber_thread_;
 };
 
 }  // namespace poolkv::owner

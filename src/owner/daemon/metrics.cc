@@ -35,6 +35,13 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
               report.moved_bytes);
   out.counter("owner_waits_for_room_total", "Blocks that had to wait for an eviction or a move.",
               report.waits_for_room);
+  out.counter("owner_scrubbed_bytes_total", "Bytes of the pool checked against their checksums.",
+              report.scrubbed_bytes);
+  out.counter("owner_damaged_copies_total", "Copies dropped because their bytes had changed.",
+              report.damaged_copies);
+  out.counter("owner_disowned_copies_total",
+              "Saved copies reported to the masters as damaged or missing.",
+              report.disowned_copies);
 
   out.gauge("owner_unleased_shards", "Shards on which it lacks a serving lease.",
             report.unleased_shards.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/io/address.h"
+#include "owner/core/repair/scrubber.h"
 #include "owner/ipc/gateway.h"
 #include "service/daemon.h"
 
@@ -18,6 +19,7 @@ struct Options {
   std::string congestion_control = "cubic";
   unsigned transfer_threads = 0;
   Duration drain_timeout = 60s;
+  uint64_t scrub_rate = kDefaultScrubRate;
 };
 
 void add_flags(service::Flags& flags, Options& options);

@@ -56,6 +56,30 @@ TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
   }
 }
 
+TEST(Scrub, OnlyAMismatchUnderAHoldEndsACopy) {
+  for (const size_t mismatches : {1, 2}) {
+    Rig rig;
+    rig.fail_checks(1, mismatches);
+    rig.pass(3s);
+    EXPECT_EQ(rig.owner(1).report(rig.now()).damaged_copies, mismatches - 1);
+    EXPECT_EQ(rig.owner(1).report(rig.now()).saved_bytes, 4);
+  }
+}
+
+TEST(Scrub, KeepsToItsRate) {
+  constexpr uint64_t kRate = 64 * kKiB;
+  Rig rig;
+  rig.owner(1).set_scrub_rate(kRate);
+  for (uint64_t key = 1; key <= 16; ++key) {
+    const auto reserved = rig.reserve({key, key}, kBlock);
+    rig.commit(*reserved);
+  }
+  rig.pass(100s);
+  const uint64_t scrubbed = rig.owner(1).report(rig.now()).scrubbed_bytes;
+  EXPECT_GT(scrubbed, 80 * kRate);
+  EXPECT_LT(scrubbed, 120 * kRate);
+}
+
 TEST(Hits, AreCollectedBeforeAnyRoomIsTaken) {
   Rig rig;
   rig.hits(0).push_back(SlotId{0});

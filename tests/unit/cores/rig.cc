@@ -47,6 +47,18 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     check_in_pool(move.to);
     later([this, move] { core.on_moved(move, rig.now_); });
   }
+  void start_checks(const std::vector<owner::Check>& checks) override {
+    std::vector<size_t> mismatches;
+    for (size_t index = 0; index < checks.size(); ++index) {
+      check_in_pool(checks[index].extent);
+      if (misreads > 0) {
+        --misreads;
+        mismatches.push_back(index);
+      }
+    }
+    later([this, mismatches] { core.on_checked(mismatches, rig.now_); });
+  }
+  void on_bad_copy(const protocol::Value& /*value*/, owner::BadCopy /*what*/) override {}
   void on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) override {
     self = incarnation;
   }
@@ -117,8 +129,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     return last_reply ? std::get_if<Reply>(&*last_reply) : nullptr;
   }
 
-  std::optional<protocol::Commit> reserve(const Digest& key) {
-    const auto* reply = await<protocol::Reserved>(protocol::Reserve{{}, rig.now_ + 5s, {4}});
+  std::optional<protocol::Commit> reserve(const Digest& key, uint32_t size = 4) {
+    const auto* reply = await<protocol::Reserved>(protocol::Reserve{{}, rig.now_ + 5s, {size}});
     if (reply == nullptr || reply->reservations[0].outcome != protocol::WriteOutcome::kApplied) {
       return std::nullopt;
     }
@@ -135,6 +147,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   Duration latency{};
   std::deque<std::pair<Time, Bytes>> incoming;  // With when each was sent.
   std::vector<SlotId> hits;
+  size_t misreads = 0;
   uint64_t next_stray_ask = kFirstStrayAsk;
   std::optional<protocol::WorkerReply> last_reply;
   owner::Owner core;
@@ -175,6 +188,10 @@ void Rig::set_latency(size_t host, Duration latency) {
   nodes_.at(host)->latency = latency;
 }
 
+void Rig::fail_checks(size_t host, size_t count) {
+  nodes_.at(host)->misreads = count;
+}
+
 void Rig::pass(Duration span) {
   const Time end = now_ + span;
   do {
@@ -201,8 +218,8 @@ void Rig::ask(size_t host, const transfer::Route& route) {
   owner(host).on_asked(transfer::ServeId{nodes_.at(host)->next_stray_ask++}, route, now_);
 }
 
-std::optional<protocol::Commit> Rig::reserve(const Digest& key) {
-  return nodes_[0]->reserve(key);
+std::optional<protocol::Commit> Rig::reserve(const Digest& key, uint32_t size) {
+  return nodes_[0]->reserve(key, size);
 }
 
 void Rig::commit(const protocol::Commit& request) {

@@ -31,11 +31,12 @@ class Rig : private master::Host, private consensus::Groups {
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
   void set_latency(size_t host, Duration latency);     // Of what the master sends it.
   bool is_replaced(size_t host) const;                 // Whether that owner wants to start afresh.
+  void fail_checks(size_t host, size_t count);         // Its next checksums do not match.
   Duration lag() const { return lag_; }
   uint64_t pulls() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
   // On the first owner. Returns what would commit the slot.
-  std::optional<protocol::Commit> reserve(const Digest& key);
+  std::optional<protocol::Commit> reserve(const Digest& key, uint32_t size = 4);
   void commit(const protocol::Commit& request);
   void start_put(const Digest& key);
   bool put_and_get(const Digest& key = {1000, 1000});

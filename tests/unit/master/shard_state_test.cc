@@ -46,6 +46,42 @@ TEST_F(ShardStateTest, AnAbortedPutNeverApplies) {
   EXPECT_EQ(state_.records().size(), 0);
 }
 
+TEST_F(ShardStateTest, ADisownedCopyNoLongerCounts) {
+  apply(put(1));
+  EXPECT_EQ(apply(protocol::Disown{{kB, 1}, kKey, {kA, 1}}).event, protocol::EventKind::kBadCopy);
+  EXPECT_EQ(state_.under_replicated(), 1);
+  protocol::Put again = put(2);
+  again.if_absent = true;
+  EXPECT_EQ(outcome(again), WriteOutcome::kApplied);
+  EXPECT_EQ(state_.under_replicated(), 0);
+}
+
+TEST_F(ShardStateTest, ADisownThatIsSentAgainLeavesTheSameOwnersRepairAlone) {
+  apply(put(1));
+  const protocol::Disown disown{{kB, 1}, kKey, {kA, 1}};
+  apply(disown);
+  apply(protocol::Adopt{{kB, 2}, kKey, {kA, 1}, protocol::kVacancy});
+  apply(disown);
+  EXPECT_EQ(record().holders, (protocol::Holders{kA, kB}));
+}
+
+TEST_F(ShardStateTest, ADisownOfAnEarlierValueChangesNothing) {
+  apply(put(1));
+  apply(put(2));
+  apply(protocol::Disown{{kB, 1}, kKey, {kA, 1}});
+  EXPECT_EQ(record().holders, (protocol::Holders{kA, kB}));
+}
+
+TEST_F(ShardStateTest, TheLastHolderToDisownEndsTheValueAndIsToldOfThat) {
+  apply(put(1));
+  apply(protocol::Disown{{kB, 1}, kKey, {kA, 1}});
+  const Effect effect = apply(protocol::Disown{{kA, 2}, kKey, {kA, 1}});
+  EXPECT_EQ(effect.event, protocol::EventKind::kLoss);
+  EXPECT_TRUE(effect.ended && protocol::names(effect.ended->holders, kA));
+  EXPECT_EQ(state_.tombstones().size(), 1);
+  EXPECT_TRUE(state_.copies().empty());
+}
+
 TEST_F(ShardStateTest, IfAbsentReplacesOnlyADegradedValueAndKeepsItsPin) {
   protocol::Put first = put(1);
   first.pin = true;

@@ -21,12 +21,12 @@ const Roster::Entry* Roster::find(Incarnation owner) const {
 }
 
 bool Roster::is_fenced(Incarnation owner) const {
-  return owner <= newest && find(owner) == nullptr;
+  return owner == protocol::kVacancy || (owner <= newest && find(owner) == nullptr);
 }
 
 bool Roster::is_away(Incarnation owner) const {
   const Entry* entry = find(owner);
-  return entry != nullptr ? entry->state == protocol::OwnerState::kSilent : owner <= newest;
+  return entry != nullptr ? entry->state == protocol::OwnerState::kSilent : is_fenced(owner);
 }
 
 bool Roster::is_degraded(const Holders& holders) const {

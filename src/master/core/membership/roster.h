@@ -21,8 +21,8 @@ struct Roster {
   std::vector<Entry> entries;  // Those that are not fenced, in order.
 
   const Entry* find(Incarnation owner) const;
-  bool is_fenced(Incarnation owner) const;
-  bool is_away(Incarnation owner) const;  // Fenced or silent.
+  bool is_fenced(Incarnation owner) const;  // So is a vacancy.
+  bool is_away(Incarnation owner) const;    // Fenced or silent.
 
   bool is_degraded(const protocol::Holders& holders) const;  // Some holder is away.
   bool is_lost(const protocol::Holders& holders) const;      // Every holder is fenced.

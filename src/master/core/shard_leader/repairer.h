@@ -9,7 +9,7 @@
 namespace poolkv::master {
 
 // Walks a shard's records a few pages at a time, pinned values first, and has the copies of owners
-// that are fenced, draining or long silent made again elsewhere.
+// that are fenced, draining or long silent made again elsewhere. It fills vacancies likewise.
 class Repairer {
  public:
   Repairer(const ShardState& state, Context& context, ServingLeases& leases,

@@ -110,14 +110,28 @@ void ShardState::carry_out(const protocol::Adopt& adopt, Effect& effect) {
         !roster_.can_replace(old->holders, adopt.replaces, adopt.id.writer)) {
       return WriteOutcome::kTimedOut;
     }
-    Record record = *old;
-    count_copies(record.holders, -1);
-    *std::ranges::find(record.holders, adopt.replaces) = adopt.id.writer;
-    count_copies(record.holders, +1);
-    records_.put(record);
-    effect.record_changed = true;  // A holder that is draining waits to hear of the new one.
-    effect.dismissed = adopt.replaces;
+    replace_holder(*old, adopt.replaces, adopt.id.writer, effect);
     effect.event = EventKind::kRepair;
+    return WriteOutcome::kApplied;
+  });
+}
+
+void ShardState::carry_out(const protocol::Disown& disown, Effect& effect) {
+  decide_once(disown.id, disown.key, disown.floor, effect, [&] {
+    const Incarnation holder = disown.id.writer;
+    const Record* record = records_.find(disown.key);
+    if (record == nullptr || record->value.id != disown.value ||
+        !protocol::names(record->holders, holder)) {
+      return WriteOutcome::kTimedOut;
+    }
+    const auto has_none = [&](Incarnation one) { return one == holder || roster_.is_fenced(one); };
+    if (std::ranges::all_of(named(record->holders), has_none)) {
+      end_value(*record, effect);
+      effect.event = EventKind::kLoss;
+    } else {
+      replace_holder(*record, holder, protocol::kVacancy, effect);
+      effect.event = EventKind::kBadCopy;
+    }
     return WriteOutcome::kApplied;
   });
 }
@@ -169,6 +183,15 @@ void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
   if (unsettled_fence_ <= settle.fences) {
     unsettled_fence_ = LogIndex{};
   }
+}
+
+void ShardState::replace_holder(Record record, Incarnation from, Incarnation to, Effect& effect) {
+  count_copies(record.holders, -1);
+  *std::ranges::find(record.holders, from) = to;
+  count_copies(record.holders, +1);
+  records_.put(record);
+  effect.record_changed = true;  // A holder that is draining waits to hear who else has a copy.
+  effect.dismissed = from != protocol::kVacancy ? from : Incarnation{};
 }
 
 void ShardState::end_value(const Record& record, Effect& effect) {

@@ -28,7 +28,7 @@ struct Settle {
 
 // A log entry is a batch of these.
 using ShardCommand = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort,
-                                  protocol::Evict, Lose, Roster, Settle>;
+                                  protocol::Evict, Lose, Roster, Settle, protocol::Disown>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -73,6 +73,7 @@ class ShardState {
   void carry_out(const protocol::Put& put, Effect& effect);
   void carry_out(const protocol::Delete& erase, Effect& effect);
   void carry_out(const protocol::Adopt& adopt, Effect& effect);
+  void carry_out(const protocol::Disown& disown, Effect& effect);
   void carry_out(const protocol::Abort& abort, Effect& effect);
   void carry_out(const protocol::Evict& evict, Effect& effect);
   void carry_out(const Lose& lose, Effect& effect);
@@ -83,6 +84,7 @@ class ShardState {
   template <class Write>
   void decide_once(WriteId id, const Digest& key, uint64_t floor, Effect& effect, Write write);
   protocol::WriteOutcome save(const protocol::Put& put, Effect& effect);
+  void replace_holder(protocol::Record record, Incarnation from, Incarnation to, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
   void add_tombstone(const Tombstone& tombstone);
   void count_copies(const protocol::Holders& holders, int change);

@@ -41,6 +41,8 @@ class Copies : private BlockUsage {
   // Takes in what the shard's leader has just said of the copy's value.
   void apply_record(Copy& copy, const protocol::Record& record, bool granted);
   void end(Copy& copy);
+  // Before `end`, if the leader does not know of that end.
+  void give_up_grant(const Copy& copy);
   // Switches to the bytes at `to`, unless someone besides the caller is using the old ones.
   [[nodiscard]] bool relocate(Copy& copy, Extent to);
 
@@ -64,7 +66,6 @@ class Copies : private BlockUsage {
   Hold add();
   void unpublish(Copy& copy);
   void unlist(Copy& copy);
-  void give_up_grant(const Copy& copy);
   void recycle(Copy& copy);
 
   Context& context_;

@@ -14,6 +14,12 @@ enum class Role : uint8_t {
   kSaved,    // The record names it.
 };
 
+enum class Integrity : uint8_t {
+  kTrusted,
+  kSuspected,  // It is being rechecked.
+  kDamaged,    // Its bytes do not match their checksum. It has been ended.
+};
+
 // One value's bytes on this owner, from the moment they are wanted until they are freed.
 struct Copy {
   SlotId slot{};
@@ -21,7 +27,8 @@ struct Copy {
   Role role = Role::kCached;
 
   std::optional<Extent> extent;  // Empty until there is room.
-  bool whole = false;            // The bytes are in place, and will never change.
+  bool whole = false;            // The bytes are in place, and must never change.
+  Integrity integrity = Integrity::kTrusted;
 
   Epoch grant{};       // May be served while this is its shard's epoch.
   bool ended = false;  // Nothing can find it any more. It goes with its last hold and lease.

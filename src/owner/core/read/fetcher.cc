@@ -43,6 +43,11 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result) {
     finish(slot, FetchResult::kWhole);
     return;
   }
+  if (result == PullResult::kCorrupt ||
+      (result == PullResult::kDeclined && protocol::names(fetch.copy->holders, source))) {
+    const protocol::Value& value = fetch.copy->value;
+    fleet_.post(source, protocol::Suspect{value.key, value.id, context_.self});
+  }
   if (result == PullResult::kUnreachable) {
     fleet_.suspect(source);
     fetch.attempts.on_silence();

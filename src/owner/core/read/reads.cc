@@ -109,6 +109,9 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);
     }
+    if (answer.copy && answer.copy->published) {
+      recheck(ticket, item, answer.copy);
+    }
   } else if (!answer.copy) {
     item.status = ReadStatus::kPoolFull;
   } else {
@@ -116,6 +119,21 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     item.status = ReadStatus::kNoSource;
     item.copy = answer.copy;
   }
+}
+
+// Only a save probes for a key that is served here, to learn whether it can skip it. Its worker may
+// be saving it again because what it read was wrong.
+void Reads::recheck(Ticket ticket, Item& item, const Hold& copy) {
+  item.stage = Stage::kRechecking;
+  scrubber_.recheck(copy, [this, ticket, copy] {
+    if (Read* read = touch_read(ticket.read)) {
+      Item& checked = read->items[ticket.item];
+      checked.stage = Stage::kDone;
+      if (copy->integrity == Integrity::kDamaged) {
+        checked.status = ReadStatus::kDegraded;
+      }
+    }
+  });
 }
 
 void Reads::on_fetched(Ticket ticket, FetchResult result) {
@@ -207,7 +225,7 @@ void Reads::finish(uint64_t id) {
   done.results.reserve(read.items.size());
   for (const Item& item : read.items) {
     done.results.push_back(hand_over(read.worker, item));
-    if (read.request.mode == ReadMode::kPrefix && !is_leased(item.status)) {
+    if (read.request.mode == ReadMode::kPrefix && !is_leased(done.results.back().status)) {
       break;
     }
   }
@@ -220,6 +238,9 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   if (!is_leased(item.status)) {
     counters.misses += item.status == ReadStatus::kMissing ? 1 : 0;
     return {item.status};
+  }
+  if (item.copy->integrity == Integrity::kDamaged) {
+    return {ReadStatus::kNoSource};  // Found out while the read waited for its other keys.
   }
   ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
   copies_.note_read(*item.copy, !item.asked);

@@ -2,14 +2,21 @@
 
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
+#include "owner/core/repair/scrubber.h"
 
 namespace poolkv::owner {
 
 // Workers' reads: one round of lookups for all the keys, then all the fetches at once.
 class Reads {
  public:
-  Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher)
-      : context_(context), fleet_(fleet), copies_(copies), lookups_(lookups), fetcher_(fetcher) {}
+  Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
+        Scrubber& scrubber)
+      : context_(context),
+        fleet_(fleet),
+        copies_(copies),
+        lookups_(lookups),
+        fetcher_(fetcher),
+        scrubber_(scrubber) {}
 
   void start(WorkerId worker, const protocol::Read& request);
   void locate(WorkerId worker, const protocol::Locate& request);
@@ -19,7 +26,7 @@ class Reads {
   bool has_work() const { return !changed_.empty(); }
 
  private:
-  enum class Stage : uint8_t { kAsking, kFound, kFetching, kDone };
+  enum class Stage : uint8_t { kAsking, kFound, kFetching, kRechecking, kDone };
 
   struct Item {
     Stage stage = Stage::kAsking;
@@ -50,6 +57,7 @@ class Reads {
 
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
+  void recheck(Ticket ticket, Item& item, const Hold& copy);
   void on_fetched(Ticket ticket, FetchResult result);
   void retry_or_fail(Ticket ticket, Read& read, Item& item);
   // Null if the read is over.
@@ -66,6 +74,7 @@ class Reads {
   Copies& copies_;
   Lookups& lookups_;
   Fetcher& fetcher_;
+  Scrubber& scrubber_;
   std::map<uint64_t, Read> reads_;
   std::map<uint64_t, Alarms::Handle> locates_;
   std::vector<uint64_t> changed_;

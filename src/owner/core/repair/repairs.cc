@@ -34,6 +34,11 @@ void Repairs::poll() {
 
 void Repairs::start(const protocol::Repair& repair) {
   const protocol::Value& value = repair.record.value;
+  // That Disown is about the old copy. Until it is decided, it would hide the need for another.
+  if (disowns_.is_under_way(value.id)) {
+    decline(value.key);
+    return;
+  }
   const Hold copy = copies_.find_or_add(value);
   if (!copy || !under_way_.insert(value.id).second) {
     return;
@@ -45,17 +50,24 @@ void Repairs::start(const protocol::Repair& repair) {
   }
   copy->holders = repair.record.holders;
   fetching_bytes_ += value.size;
-  fetcher_.fetch(copy, transfer::Urgency::kRepair,
-                 [this, copy, replaces = repair.replaces](FetchResult result) {
-                   fetching_bytes_ -= copy->value.size;
-                   if (result == FetchResult::kWhole && !copy->ended) {
-                     adopt(copy, replaces);
-                   } else {
-                     const Digest& key = copy->value.key;
-                     links_.send(context_.shard_of(key), protocol::Decline{key});
-                     finish(*copy);
-                   }
-                 });
+  const auto go_on = [this, copy, replaces = repair.replaces] {
+    fetching_bytes_ -= copy->value.size;
+    if (copy->whole && !copy->ended) {
+      adopt(copy, replaces);
+    } else {
+      decline(copy->value.key);
+      finish(*copy);
+    }
+  };
+  if (copy->whole) {
+    scrubber_.recheck(copy, go_on);  // A cached copy that has gone bad must not replace a good one.
+  } else {
+    fetcher_.fetch(copy, transfer::Urgency::kRepair, [go_on](FetchResult /*result*/) { go_on(); });
+  }
+}
+
+void Repairs::decline(const Digest& key) {
+  links_.send(context_.shard_of(key), protocol::Decline{key});
 }
 
 void Repairs::adopt(const Hold& copy, Incarnation replaces) {

@@ -1,22 +1,26 @@
 #pragma once
 
 #include "owner/core/repair/auditor.h"
+#include "owner/core/repair/scrubber.h"
 #include "owner/core/write/replicas.h"
 
 namespace poolkv::owner {
 
-// Takes over the copies of owners that are gone or going, a few at a time.
+// Takes over the copies of owners that are gone or going, and fills vacancies, a few at a time.
 class Repairs {
  public:
   Repairs(Context& context, MasterLinks& links, Copies& copies, Fetcher& fetcher,
-          ShardWrites& writes, Replicas& replicas, Auditor& auditor)
+          ShardWrites& writes, Replicas& replicas, Auditor& auditor, const Disowns& disowns,
+          Scrubber& scrubber)
       : context_(context),
         links_(links),
         copies_(copies),
         fetcher_(fetcher),
         writes_(writes),
         replicas_(replicas),
-        auditor_(auditor) {}
+        auditor_(auditor),
+        disowns_(disowns),
+        scrubber_(scrubber) {}
 
   void on_repair(const protocol::Repair& repair);
   void poll();
@@ -29,6 +33,7 @@ class Repairs {
 
   void start(const protocol::Repair& repair);
   void adopt(const Hold& copy, Incarnation replaces);
+  void decline(const Digest& key);
   void finish(Copy& copy);
 
   Context& context_;
@@ -38,6 +43,8 @@ class Repairs {
   ShardWrites& writes_;
   Replicas& replicas_;
   Auditor& auditor_;
+  const Disowns& disowns_;
+  Scrubber& scrubber_;
   std::deque<Order> orders_;
   std::set<WriteId> under_way_;
   uint64_t fetching_bytes_ = 0;

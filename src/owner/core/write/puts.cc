@@ -141,6 +141,10 @@ void Puts::on_unreachable(Incarnation peer) {
 }
 
 void Puts::advance(Put& put) {
+  if (put.copy->integrity == Integrity::kDamaged) {
+    give_up(put, WriteOutcome::kBytesChanged);
+    return;
+  }
   const size_t needed = context_.settings.replicas;
   while (put.count(Standing::kStored) + put.count(Standing::kAsked) < needed) {
     if (!ask_another(put) && !hold_locally(put)) {
@@ -152,9 +156,16 @@ void Puts::advance(Put& put) {
   if (ready >= needed) {
     submit(put);
   } else if (put.targets.size() - put.count(Standing::kOut) < needed) {
-    give_up(put, fleet_.live_machines() < needed ? WriteOutcome::kTooFewMachines
-                                                 : WriteOutcome::kNoRoomElsewhere);
+    give_up(put, why_too_few_copies(put));
   }
+}
+
+WriteOutcome Puts::why_too_few_copies(const Put& put) const {
+  if (put.copy->integrity == Integrity::kSuspected) {
+    return WriteOutcome::kBytesChanged;  // The last refusal can come before the verdict.
+  }
+  return fleet_.live_machines() < context_.settings.replicas ? WriteOutcome::kTooFewMachines
+                                                             : WriteOutcome::kNoRoomElsewhere;
 }
 
 bool Puts::can_hold(const Put& put, Incarnation owner) const {

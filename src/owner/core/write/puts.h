@@ -66,6 +66,7 @@ class Puts {
   void join(Run& run, Put& put);
   // Asks more owners, commits, or gives up: whichever the put's targets now call for.
   void advance(Put& put);
+  protocol::WriteOutcome why_too_few_copies(const Put& put) const;
   bool can_hold(const Put& put, Incarnation owner) const;
   bool hold_locally(Put& put);
   bool ask_another(Put& put);

@@ -11,7 +11,8 @@ namespace poolkv::owner {
 // decided, and the shard applies it once.
 class ShardWrites {
  public:
-  using Write = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort>;
+  using Write = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Disown,
+                             protocol::Abort>;
   using Done = std::function<void(protocol::WriteOutcome)>;
 
   ShardWrites(const LocalState& state, MasterLinks& links) : state_(state), links_(links) {}

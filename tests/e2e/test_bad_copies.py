@@ -1,0 +1,196 @@
+"""Copies whose bytes change behind their owner's back are found, dropped and made again."""
+
+import ctypes
+import re
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import poolkv
+from harness import MIB, PATIENCE, payload, put_eventually, read, wait_until
+
+VALUE = payload("value", MIB)
+
+
+def address_of(buffer) -> int:
+    return np.frombuffer(buffer, np.uint8).ctypes.data
+
+
+def spoil(store, key):
+    """Writes into the host's copy, as a worker's stray pointer would."""
+    store.reserve("opens the pool for writing", MIB).abort()
+    with store.get(key, timeout=PATIENCE) as view:
+        address = address_of(view)
+    mappings = []
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        span, access, offset, _, inode = line.split()[:5]
+        begin, end = (int(bound, 16) for bound in span.split("-"))
+        mappings.append((range(begin, end), "w" in access, begin - int(offset, 16), inode))
+    origin, file = next((origin, inode) for span, _, origin, inode in mappings if address in span)
+    writable = next(start for _, writes, start, inode in mappings if writes and inode == file)
+    ctypes.memmove(writable + address - origin, b"spoiled!", 8)
+
+
+def metric(owner, name) -> float:
+    found = re.search(rf"^poolkv_owner_{name} (\S+)", owner.fetch("/metrics"), re.MULTILINE)
+    return float(found[1])
+
+
+def restart_owners(cluster, scrub_rate):
+    for owner in cluster.owners:
+        owner.restart([*owner.argv, "--scrub-rate", scrub_rate])
+    for owner in cluster.owners:
+        wait_until(owner.is_ready, f"{owner.name} is ready")
+
+
+def holders_of(cluster, store, key):
+    names = store.where(key).owners
+    return [index for index, owner in enumerate(cluster.owners) if owner.name in names]
+
+
+def kinds(events):
+    return [event["event"] for event in events() if event["event"] != "fence"]
+
+
+def try_read(store, key):
+    with suppress(poolkv.Retry):
+        return read(store, key)
+    return "retry"
+
+
+@pytest.mark.parametrize("owners", [2, 4])
+def test_the_scrub_finds_a_bad_copy_and_it_is_made_again(start_cluster, owners):
+    cluster = start_cluster(owners=owners)
+    stores = cluster.connect_to_all()
+    stores[0].put("key", VALUE, pin=True)
+    good, bad = holders_of(cluster, stores[0], "key")
+
+    with cluster.following_events() as events:
+        spoil(stores[bad], "key")
+        wait_until(lambda: kinds(events) == ["bad_copy", "repair"], "it is repaired")
+        assert events()[0]["owner"] == cluster.owners[bad].name
+
+    assert metric(cluster.owners[bad], "damaged_copies_total") == 1
+    assert any("damaged copy" in log.read_text() for log in cluster.dir.rglob("*.log"))
+    assert len(holders_of(cluster, stores[0], "key")) == 2
+    assert stores[0].where("key").pinned
+    cluster.owners[good].kill()
+    del stores[good]
+    assert [read(store, "key") == VALUE for store in stores] == [True] * (owners - 1)
+
+
+def test_a_write_after_a_commit_is_found_without_waiting_for_a_lap(start_cluster):
+    cluster = start_cluster(owners=2)
+    restart_owners(cluster, scrub_rate="1B")
+    store = cluster.connect(0)
+    put_eventually(store, "stalls the lap", VALUE)
+    wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") == 2 * MIB, "it stalls")
+
+    # The write has to land before the one check, so a stall of this process calls for another try.
+    def late_write_is_found() -> bool:
+        checked = metric(cluster.owners[0], "scrubbed_bytes_total")
+        slot = store.reserve("key", MIB)
+        address = address_of(slot)
+        ctypes.memmove(address, VALUE, MIB)
+        slot.commit()
+        ctypes.memmove(address, b"too late", 8)
+        wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") > checked, "a check")
+        return try_read(store, "key") == VALUE
+
+    wait_until(late_write_is_found, "the writer's copy is dropped")
+
+
+def test_a_failed_pull_has_the_source_recheck_its_copy(start_cluster):
+    cluster = start_cluster()
+    restart_owners(cluster, scrub_rate="0")
+    stores = cluster.connect_to_all()
+    put_eventually(stores[0], "key", VALUE)
+    holders = holders_of(cluster, stores[0], "key")
+    bad = holders[0]
+    spoil(stores[bad], "key")
+
+    # The first two readers are sent to one holder each.
+    for reader in set(range(4)) - set(holders):
+        assert read(stores[reader], "key") == VALUE
+
+    wait_until(lambda: metric(cluster.owners[bad], "disowned_copies_total") == 1, "it is disowned")
+    assert read(stores[bad], "key") == VALUE
+
+
+def test_a_save_of_the_right_bytes_mends_what_its_host_reads(start_cluster):
+    cluster = start_cluster(owners=2)
+    restart_owners(cluster, scrub_rate="0")
+    store = cluster.connect(0)
+    put_eventually(store, "key", VALUE)
+    spoil(store, "key")
+    assert read(store, "key") != VALUE
+
+    store.save(["key"], [VALUE], timeout=PATIENCE)
+
+    assert read(store, "key") == VALUE
+
+
+def test_a_bad_cached_copy_is_dropped_and_the_record_is_left_alone(start_cluster):
+    cluster = start_cluster()
+    stores = cluster.connect_to_all()
+    stores[0].put("key", VALUE)
+    holders = holders_of(cluster, stores[0], "key")
+    cache = min(set(range(4)) - set(holders))
+    spoil(stores[cache], "key")
+
+    wait_until(lambda: metric(cluster.owners[cache], "damaged_copies_total") == 1, "it is dropped")
+    assert read(stores[cache], "key") == VALUE
+    assert metric(cluster.owners[cache], "disowned_copies_total") == 0
+    assert holders_of(cluster, stores[0], "key") == holders
+
+
+def test_a_value_that_cannot_be_repaired_shows_in_status_and_save_replaces_it(start_cluster):
+    cluster = start_cluster(owners=3)
+    stores = cluster.connect_to_all()
+    stores[0].put("key", VALUE, pin=True)
+    bad, good = holders_of(cluster, stores[0], "key")
+
+    with cluster.owners[good].paused():
+        spoil(stores[bad], "key")
+        wait_until(lambda: holders_of(cluster, stores[bad], "key") == [good], "it is disowned")
+        assert cluster.status()["under_replicated"] == 1
+        stores[bad].save(["key"], [VALUE], timeout=PATIENCE)
+        assert good not in holders_of(cluster, stores[bad], "key")
+        assert read(stores[bad], "key") == VALUE
+
+
+def test_a_value_with_no_good_copy_is_reported_lost_and_no_older_one_comes_back(start_cluster):
+    cluster = start_cluster(owners=2, replicas=1)
+    stores = cluster.connect_to_all()
+    for value in (b"older", VALUE):
+        stores[0].put("key", value, pin=True)
+        assert read(stores[1], "key") == value
+
+    with cluster.following_events() as events:
+        spoil(stores[holders_of(cluster, stores[0], "key")[0]], "key")
+        wait_until(lambda: kinds(events) == ["loss"], "the loss is reported")
+
+    assert [store.where("key") for store in stores] == [None, None]
+    assert [read(store, "key") for store in stores] == [None, None]
+
+
+def test_a_put_whose_bytes_change_before_they_are_copied_is_refused(start_cluster):
+    cluster = start_cluster(owners=2)
+    store, writer = cluster.connect(0), cluster.owners[0]
+    store.put("key", b"before")
+    slot = store.reserve("key", MIB)
+    address = address_of(slot)
+    puts = metric(writer, r'puts_total\{result="saved"\}')
+
+    with ThreadPoolExecutor() as pool:
+        with cluster.owners[1].paused():
+            commit = pool.submit(slot.commit, timeout=PATIENCE)
+            wait_until(lambda: metric(writer, r'puts_total\{result="saved"\}') > puts, "it began")
+            ctypes.memmove(address, b"too late", 8)
+        with pytest.raises(poolkv.Refused, match="did not match their checksum"):
+            commit.result()
+
+    assert read(store, "key") == b"before"
