@@ -135,6 +135,10 @@ class Node:
         self._child: subprocess.Popen[bytes] | None = None
         self._killed = False
 
+    @property
+    def data_dir(self) -> Path:
+        return Path(self.argv[self.argv.index("--data-dir") + 1])
+
     def is_running(self) -> bool:
         return not self._killed and _state_of(self.pid) != "Z"
 
@@ -159,6 +163,11 @@ class Node:
         if self.is_running():
             os.kill(self.pid, signal.SIGKILL)
         self._await_end()
+
+    def exit_status(self) -> int | None:
+        """Waits until it ends by itself. Only a restarted node's status is known."""
+        self._await_end()
+        return self._child.returncode if self._child else None
 
     def _await_end(self) -> None:
         # The main thread is a zombie before the others have closed the process's sockets.

@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: "Only {{ $value }} owners reach {{ $labels.instance }}, far fewer than other masters."
 
+      - alert: PoolkvShardsLost
+        expr: max(poolkv_master_groups_lost) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Some shards have stopped, because most of their masters have empty disks."
+
       - alert: PoolkvNodeDown
         expr: up{job="poolkv"} == 0
         for: 1m

@@ -17,6 +17,11 @@ void EventMerger::on_count(const protocol::EventCount& count) {
 
 void EventMerger::on_event(const protocol::Event& event) {
   Group& group = learn(event.group, event.sequence - 1, event.sequence);
+  if (event.kind == protocol::EventKind::kReset && event.sequence > group.told) {
+    // It ends every value, so whatever is missing from before it no longer matters.
+    group.told = event.sequence - 1;
+    group.early.erase(group.early.begin(), group.early.lower_bound(event.sequence));
+  }
   if (event.sequence > group.told) {
     group.early.emplace(event.sequence, event);
     tell_those_due(group);

@@ -66,6 +66,8 @@ std::string_view name_of(protocol::EventKind kind) {
       return "fence";
     case protocol::EventKind::kBadCopy:
       return "bad_copy";
+    case protocol::EventKind::kReset:
+      return "reset";
     default:
       return "repair";
   }
@@ -84,6 +86,7 @@ std::string to_json(const FleetStatus& status) {
                      {"shards", status.settings.shards},
                      {"leaderless_shards", status.leaderless_shards},
                      {"spare_masters", status.spare_masters},
+                     {"lost_groups", status.lost_groups},
                      {"masters", describe(status.masters)},
                      {"owners", describe(status.owners)}};
   return text_of(json, 2);
@@ -98,7 +101,7 @@ std::string to_json(const EventOrGap& item) {
                {"group", raw(event.group)},
                {"sequence", event.sequence},
                {"index", raw(event.index)}};
-  if (event.kind != protocol::EventKind::kFence) {
+  if (event.value.id != WriteId{}) {
     json["digest"] = to_hex(event.value.key);
     json["size"] = event.value.size;
     json["checksum"] = event.value.checksum;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "admin/recovery.h"
+
 namespace poolkv::admin {
 namespace {
 
@@ -95,6 +97,39 @@ void count_spare_masters(const std::vector<MasterId>& voters, const std::vector<
   status.spare_masters = std::min(status.spare_masters, spare_voters(voters.size(), usable));
 }
 
+Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duration patience) {
+  Session session(access);
+  std::vector<MasterStatus> answers;
+  std::set<LinkId> answered;
+  session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
+  session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
+    if (const auto* answer = std::get_if<MasterStatus>(&message)) {
+      std::erase_if(answers, [&](const MasterStatus& old) {
+        const bool may_be_kin = old.fleet == answer->fleet || old.fleet == protocol::FleetId{};
+        return old.name == answer->name && may_be_kin;
+      });
+      answers.push_back(*answer);
+      answered.insert(link);
+    }
+  };
+  const Time start = Clock::now();
+  const auto is_done = [&] {
+    const bool heard_all = session.has_tried_all() && answered.size() >= session.connected();
+    return (heard_all || Clock::now() > start + kPatienceWithFollowers) && !answers.empty() &&
+           combine(answers).is_complete();
+  };
+  while (!session.run_until(is_done, Clock::now() + kAskInterval) &&
+         Clock::now() < start + patience) {
+    session.send_to_all(protocol::AskStatus{});
+  }
+  if (answers.empty()) {
+    return Error{ErrorCode::kRetry,
+                 "no master answers; check that they run, their addresses and the credentials" +
+                     session.trouble()};
+  }
+  return answers;
+}
+
 }  // namespace
 
 std::string_view name_of(MasterState state) {
@@ -141,6 +176,7 @@ FleetStatus combine(std::vector<MasterStatus> answers) {
                      .foreign_masters = std::move(foreign_masters),
                      .root_has_leader = newest.leads_root};
   sum_copies(answers, status.owners);
+  status.lost_groups = diagnose(answers).lost;
   gather_strays(answers, status);
   std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {
     const std::string& name = owner.member.identity.name;
@@ -183,36 +219,16 @@ FleetStatus combine(std::vector<MasterStatus> answers) {
 }
 
 Result<FleetStatus> fetch_status(const Access& access, Duration patience) {
-  Session session(access);
-  std::vector<MasterStatus> answers;
-  std::set<LinkId> answered;
-  session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
-  session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
-    if (const auto* answer = std::get_if<MasterStatus>(&message)) {
-      std::erase_if(answers, [&](const MasterStatus& old) {
-        const bool may_be_kin = old.fleet == answer->fleet || old.fleet == protocol::FleetId{};
-        return old.name == answer->name && may_be_kin;
-      });
-      answers.push_back(*answer);
-      answered.insert(link);
-    }
-  };
-  const Time start = Clock::now();
-  const auto is_done = [&] {
-    const bool heard_all = session.has_tried_all() && answered.size() >= session.connected();
-    return (heard_all || Clock::now() > start + kPatienceWithFollowers) && !answers.empty() &&
-           combine(answers).is_complete();
-  };
-  while (!session.run_until(is_done, Clock::now() + kAskInterval) &&
-         Clock::now() < start + patience) {
-    session.send_to_all(protocol::AskStatus{});
+  const auto answers = ask_every_master(access, patience);
+  return answers ? Result<FleetStatus>(combine(*answers)) : answers.error();
+}
+
+Result<std::vector<MasterStatus>> fetch_answers(const Access& access, Duration patience) {
+  auto answers = ask_every_master(access, patience);
+  if (answers) {
+    drop_foreign(*answers);
   }
-  if (answers.empty()) {
-    return Error{ErrorCode::kRetry,
-                 "no master answers; check that they run, their addresses and the credentials" +
-                     session.trouble()};
-  }
-  return combine(answers);
+  return answers;
 }
 
 }  // namespace poolkv::admin

@@ -29,7 +29,8 @@ struct FleetStatus {
   bool root_has_leader = false;          // Without one, the owners' reports are empty.
   uint32_t lagging_shards = 0;           // Have yet to hear of the latest change of members.
   uint32_t leaderless_shards = 0;
-  uint64_t values = 0;  // These two leave the leaderless shards out.
+  std::vector<GroupId> lost_groups;  // See Diagnosis.
+  uint64_t values = 0;               // These two leave the leaderless shards out.
   uint64_t under_replicated = 0;
   // How many more masters may fail, whichever they are, before some group stops.
   uint32_t spare_masters = 0;
@@ -55,5 +56,8 @@ FleetStatus combine(std::vector<protocol::MasterStatus> answers);
 // Waits for `patience` at most for a complete status, and then gives what it has. It fails only if
 // no master has answered.
 Result<FleetStatus> fetch_status(const Access& access, Duration patience = 2s);
+// What it is put together from, without the masters of other fleets.
+Result<std::vector<protocol::MasterStatus>> fetch_answers(const Access& access,
+                                                          Duration patience = 2s);
 
 }  // namespace poolkv::admin

@@ -29,6 +29,9 @@ Safeguard named(std::string_view name) {
       {"abstain-unsettled", Safeguard::kAbstainUnsettled},
       {"abstain-below-floor", Safeguard::kAbstainBelowFloor},
       {"abstain-in-change", Safeguard::kAbstainInChange},
+      {"fence-old-runs", Safeguard::kFenceOldRuns},
+      {"count-empty-disks", Safeguard::kCountEmptyDisks},
+      {"abort-after-reset", Safeguard::kAbortAfterReset},
   };
   POOLKV_CHECK(safeguards.contains(name));
   return safeguards.at(name);

@@ -20,6 +20,9 @@ enum class Safeguard {
   kWithholdVote,      // A restarted master does not vote until it has caught up.
   kScrub,             // Every copy is checked against its checksum now and then.
   kDisown,            // A holder without a good copy comes off the record.
+  kFenceOldRuns,      // Only the latest process under a master's name is heeded.
+  kCountEmptyDisks,   // A group stops if a whole quorum of its voters has forgotten.
+  kAbortAfterReset,   // A write is not sent again to a shard that was restarted empty.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

@@ -35,6 +35,10 @@ int remove_owner(Flags& flags, const Arguments& arguments);
 int add_master(Flags& flags, const Arguments& arguments);
 int remove_master(Flags& flags, const Arguments& arguments);
 
+// recovery_commands.cc
+int recover(Flags& flags, const Arguments& arguments);
+int reset(Flags& flags, const Arguments& arguments);
+
 inline int exit_status(const Result<>& result) {
   return result ? 0 : complain(result.error());
 }

@@ -77,6 +77,9 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
       return {};
     case kUnknown:
       break;
+    case kShardReset:
+      return Error{ErrorCode::kOutcomeUnknown,
+                   "the key's shard was restarted empty during the write; repeat it"};
     case kPoolFull:
       return refused(
           "the pool is full, and nothing could be evicted in time; release views, delete pinned "

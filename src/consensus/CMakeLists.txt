@@ -11,8 +11,12 @@ add_custom_command(
 add_custom_target(poolkv_raft_binding DEPENDS ${binding})
 
 add_library(poolkv_consensus STATIC
-  snapshot/checkpoints.cc election/election_timer.cc recovery/format.cc election/lag.cc leader.cc replica_state.cc storage/log.cc node.cc peers.cc
-  placement.cc raft/raft.cc recovery/rejoin.cc replica.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc)
+  leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
+  election/election_timer.cc election/lag.cc
+  raft/raft.cc
+  recovery/format.cc recovery/rejoin.cc recovery/run_table.cc
+  snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
+  storage/log.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)
 target_link_libraries(poolkv_consensus PUBLIC poolkv_base PRIVATE ${binding})
 

@@ -30,13 +30,15 @@ struct Context {
   Context(Options given, Network& network, Disk& disk)
       : options(std::move(given)),
         random(options.seed),
-        peers(options.self, RunId{random.next() | 1}, network),
-        log(disk) {}
+        log(disk),
+        runs(log),
+        peers(options.self, runs, network) {}
 
   const Options options;
   Random random;
-  Peers peers;
   Log log;
+  RunTable runs;
+  Peers peers;
   std::map<GroupId, GroupPlacement> placements;
   Counters counters;
 

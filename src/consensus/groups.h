@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/ids.h"
+#include "consensus/messages.h"
 
 namespace poolkv::consensus {
 
@@ -81,6 +82,20 @@ struct GroupPlacement {
   std::vector<MasterId> observers;
 };
 
+// The first entry of a group that starts again from nothing. Its term and its index are both above
+// all that the group ever had, so to any old replica it looks like a future that it has missed.
+struct Foundation {
+  EntryId id;
+  std::vector<MasterId> voters;
+  Bytes entry;
+};
+
+struct ReplicaReport {
+  GroupId group{};
+  bool has_leader = false;
+  LogSummary log;
+};
+
 class Groups {
  public:
   virtual ~Groups() = default;
@@ -106,6 +121,14 @@ class Groups {
 
   // How many callers can reach this master. If far fewer than can reach others, it leads nothing.
   virtual void set_reach(uint32_t callers) = 0;
+
+  // The operator's word that these masters are gone for good. It reaches the replicas that are
+  // rejoining now, and no later ones.
+  virtual void recover_without(const std::vector<MasterId>& masters) = 0;
+  // At the next poll, gives up all that this master knows of the group from before the foundation.
+  // Every master must be given the same.
+  virtual void reset(GroupId group, Foundation foundation) = 0;
+  virtual std::vector<ReplicaReport> replicas(Time now) const = 0;
 
   // Whether every replica here has been brought up to date since the process started.
   virtual bool caught_up() const = 0;

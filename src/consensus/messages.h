@@ -5,17 +5,23 @@
 
 #include "base/clock.h"
 #include "consensus/raft/raft.h"
+#include "consensus/recovery/run.h"
 
 namespace poolkv::consensus {
 
-enum class RunId : uint64_t {};   // One run of one master. Zero is none.
 enum class LifeId : uint64_t {};  // One replica, from when it is opened until it is closed.
 
 // Nothing that was meant for an earlier run, or that was overtaken, is acted on.
 struct FrameHeader {
-  RunId from{};
-  RunId to{};
+  RunId from;
+  RunId to;
   uint64_t sequence = 0;
+  bool has_taken_part = false;  // The sender has had a floor, so it may not change its number.
+  bool refuses_twin = false;    // To any other run than `to`: that one is still connected.
+  // The sender's RunTable comes with every frame, until the receiver has echoed its version.
+  uint64_t runs_version = 0;
+  uint64_t echoed_version = 0;
+  std::vector<Run> runs;
 };
 
 // ---- The leader's lease.
@@ -59,8 +65,11 @@ struct LogSummary {
   Term term{};
   EntryId last;
   EntryId applied;
-  std::vector<MasterId> voters;  // Counting those that unapplied entries add or remove.
-  bool can_campaign = false;     // It is a voter, as far as it has applied.
+  std::vector<MasterId> voters;       // As far as it has applied.
+  std::vector<MasterId> next_voters;  // Once it has applied the rest.
+  bool can_campaign = false;          // It is one of `voters`.
+  // False if it is known to have forgotten: it began empty, and has yet to catch up.
+  bool is_intact = false;
 };
 
 // From anyone but a leader.

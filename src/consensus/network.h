@@ -10,8 +10,12 @@ class Network {
   virtual ~Network() = default;
 
   // The frame arrives whole at the other master's Node::on_frame, or not at all. It may be late or
-  // come twice. One that is overtaken counts as lost. Must not call back into the Node.
+  // come twice. One that is overtaken counts as lost. Must not call back into the Node. If several
+  // processes go by that master's name, each is sent it.
   virtual void send(MasterId to, ByteSpan frame) = 0;
+
+  // Whether several are connected now. It decides which keeps the name, and nothing unsafe.
+  virtual bool has_twins(MasterId master) const = 0;
 };
 
 }  // namespace poolkv::consensus

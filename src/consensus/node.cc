@@ -28,11 +28,18 @@ void Node::start(Application& application, Time now) {
   for (const GroupId group : disk_.groups_with_snapshots()) {
     load_snapshot(group, now);
   }
-  context_.log.replay([&](Position position, LogRecord& record) {
-    if (Replica* replica = find(record.group)) {
-      replica->state().replay(position, record, now);
+  std::vector<Run> runs;
+  context_.log.replay([&](Position position, LogItem& item) {
+    if (auto* record = std::get_if<LogRecord>(&item); !record) {
+      runs = std::move(std::get<std::vector<Run>>(item));
+    } else if (Replica* replica = find(record->group)) {
+      replica->state().replay(position, *record, now);
     }
   });
+  context_.peers.adopt(runs);
+  const uint64_t last_number = context_.runs.latest(context_.options.self).number;
+  context_.peers.run_as(
+      {std::max(context_.options.run_number, last_number + 1), context_.random.next()});
   next_tick_ = now;
   context_.awake_since = now;
 }
@@ -56,6 +63,7 @@ void Node::load_snapshot(GroupId group, Time now) {
     farewells_[group] = {farewell->term, farewell->last, farewell->last,
                          farewell->membership.voters};
   } else if (intake && is_whole && find(group)->state().install(*intake)) {
+    find(group)->state().owe(intake->header()->owed);
     checkpoints_.on_loaded(group, bytes);
   } else if (intake) {
     intake.reset();
@@ -69,8 +77,14 @@ bool Node::on_frame(MasterId from, ByteSpan frame, Time now) {
   if (from == context_.options.self || from == MasterId{} || !decoder.read(header)) {
     return false;
   }
-  if (context_.peers.is_new_run(from, header)) {
-    on_new_run(from, now);
+  if (!name_loss_) {
+    if (const std::vector<Run> runs = context_.peers.new_runs(from, header); !runs.empty()) {
+      on_new_runs(runs, now);
+    }
+    keep_name(header, now);
+  }
+  if (name_loss_) {
+    return true;
   }
   const bool is_for_us = context_.peers.accept(from, header);
   while (is_for_us && !decoder.done()) {
@@ -87,14 +101,50 @@ bool Node::on_frame(MasterId from, ByteSpan frame, Time now) {
   return true;
 }
 
-// Whatever was meant for the last run is sent to it now, and so never reaches the new one.
-void Node::on_new_run(MasterId master, Time now) {
+// Whatever was meant for the last runs is sent to them now, and so never reaches the new ones.
+void Node::on_new_runs(const std::vector<Run>& runs, Time now) {
   for (const auto& [group, replica] : replicas_) {
     replica->run(now);
-    if (Leader* leader = replica->leader()) {
-      leader->forget(master);
+    for (const Run& run : runs) {
+      if (Leader* leader = replica->leader(); leader && run.master != context_.options.self) {
+        leader->forget(run.master);
+      }
     }
     stirred_.insert(group);
+  }
+  context_.peers.adopt(runs);
+}
+
+// Until it has taken part, a run that hears of a greater one takes that for a predecessor whose
+// clock was ahead, and outbids it.
+void Node::keep_name(const FrameHeader& header, Time now) {
+  Peers& peers = context_.peers;
+  const RunId known = context_.runs.latest(context_.options.self);
+  if (peers.has_taken_part()) {
+    if (known > peers.run()) {
+      lose_name(NameLoss::kSuperseded);
+    }
+    return;
+  }
+  if (known > peers.run()) {
+    peers.run_as({known.number + 1, peers.run().nonce});
+    for (const auto& [group, replica] : replicas_) {
+      replica->rejoin().start_over();
+    }
+  }
+  if (header.to == peers.run()) {
+    refused_since_.reset();
+  } else if (header.refuses_twin && !refused_since_) {
+    refused_since_ = now;
+  } else if (header.refuses_twin && now - *refused_since_ > kLongestRefusal) {
+    lose_name(NameLoss::kRefused);
+  }
+}
+
+void Node::lose_name(NameLoss loss) {
+  name_loss_ = loss;
+  while (!replicas_.empty()) {
+    close(replicas_.begin()->first);
   }
 }
 
@@ -102,7 +152,8 @@ void Node::deliver(MasterId from, Message& message, Time now) {
   const GroupId group = message.group;
   Replica* replica = find(group);
   if (!replica) {
-    if (const auto* query = std::get_if<Query>(&message.body)) {
+    const auto* query = std::get_if<Query>(&message.body);
+    if (query && !context_.runs.awaits_disk()) {
       context_.peers.send(from, {group, Answer{query->life, query->round, farewell_of(group)}});
     } else if (calls_for_replica(message)) {
       open(group, now);
@@ -122,6 +173,10 @@ void Node::deliver(MasterId from, Message& message, Time now) {
 }
 
 Time Node::poll(Time now) {
+  if (name_loss_) {
+    return now + kTick;
+  }
+  carry_out_resets(now);
   context_.log.observe(now);
   if (now >= next_tick_) {
     tick(now);
@@ -202,6 +257,42 @@ void Node::place(GroupId group, const GroupPlacement& placement) {
   }
 }
 
+void Node::recover_without(const std::vector<MasterId>& masters) {
+  for (const auto& [group, replica] : replicas_) {
+    if (!replica->caught_up()) {
+      replica->rejoin().do_without(masters);
+    }
+  }
+}
+
+void Node::reset(GroupId group, Foundation foundation) {
+  resets_[group] = std::move(foundation);
+}
+
+void Node::carry_out_resets(Time now) {
+  for (const auto& [group, foundation] : std::exchange(resets_, {})) {
+    const Replica* replica = find(group);
+    if ((replica ? replica->summary() : farewell_of(group)).last >= foundation.id) {
+      continue;
+    }
+    if (contains(foundation.voters, context_.options.self)) {
+      close(group);
+      open(group, now).start_from(foundation, now);
+    } else {
+      dismiss(group, {foundation.id.term, foundation.id, foundation.id, foundation.voters});
+    }
+  }
+}
+
+std::vector<ReplicaReport> Node::replicas(Time now) const {
+  std::vector<ReplicaReport> reports;
+  reports.reserve(replicas_.size());
+  for (const auto& [group, replica] : replicas_) {
+    reports.push_back({group, replica->has_leader(now), replica->summary()});
+  }
+  return reports;
+}
+
 bool Node::caught_up() const {
   for (const auto& [group, placement] : context_.placements) {
     if (contains(placement.voters, context_.options.self) && !find(group)) {
@@ -228,6 +319,7 @@ NodeStatus Node::status() const {
   for (const auto& [group, replica] : replicas_) {
     status.leads += replica->leader() ? 1 : 0;
     status.rejoining += replica->caught_up() ? 0 : 1;
+    status.lost += !replica->caught_up() && replica->rejoin().is_lost() ? 1 : 0;
     for (const MasterId master : replica->rejoin().awaited()) {
       if (!replica->rejoin().floor() && !contains(status.awaited, master)) {
         status.awaited.push_back(master);
@@ -250,8 +342,9 @@ Replica& Node::open(GroupId group, Time now) {
 }
 
 void Node::close(GroupId group) {
-  replicas_.erase(group);
-  application_->close(group);
+  if (replicas_.erase(group) > 0) {
+    application_->close(group);
+  }
 }
 
 void Node::dismiss(GroupId group, const LogSummary& farewell) {

@@ -34,6 +34,13 @@ struct NodeStatus {
   Counters counters;
   // Those that must answer before some group can recover from the restart of its majority.
   std::vector<MasterId> awaited;
+  uint32_t lost = 0;  // Groups that have stopped, because a whole quorum has forgotten them.
+};
+
+// A process that has lost its master's name does nothing more, and should end.
+enum class NameLoss : uint8_t {
+  kSuperseded,  // A later process has taken the name over.
+  kRefused,     // An earlier one still runs under it.
 };
 
 class Node final : public Groups {
@@ -57,6 +64,7 @@ class Node final : public Groups {
   bool can_hand_over(Time now) const;
 
   NodeStatus status() const;
+  std::optional<NameLoss> name_loss() const { return name_loss_; }
 
   bool propose(GroupId group, ByteSpan entry) override;
   bool is_sure_leader(GroupId group, Time now) const override;
@@ -65,6 +73,9 @@ class Node final : public Groups {
   void place(GroupId group, const GroupPlacement& placement) override;
   void set_lag(Duration lag, Time now) override { context_.lag.set(lag, now); }
   void set_reach(uint32_t callers) override { context_.reach = callers; }
+  void recover_without(const std::vector<MasterId>& masters) override;
+  void reset(GroupId group, Foundation foundation) override;
+  std::vector<ReplicaReport> replicas(Time now) const override;
   bool caught_up() const override;
   bool is_disk_stalled() const override { return context_.log.is_stalled(); }
 
@@ -76,7 +87,10 @@ class Node final : public Groups {
   void deliver(MasterId from, Message& message, Time now);
   void dismiss(GroupId group, const LogSummary& farewell);
   LogSummary farewell_of(GroupId group) const;
-  void on_new_run(MasterId master, Time now);
+  void on_new_runs(const std::vector<Run>& runs, Time now);
+  void keep_name(const FrameHeader& header, Time now);
+  void lose_name(NameLoss loss);
+  void carry_out_resets(Time now);
   void tick(Time now);
   void run_stirred(Time now);
 
@@ -89,6 +103,9 @@ class Node final : public Groups {
   // What was known of each group when its replica here was dismissed. A master with an old disk
   // may still count this one as a member, and must be told where the group went.
   std::map<GroupId, LogSummary> farewells_;
+  std::map<GroupId, Foundation> resets_;
+  std::optional<Time> refused_since_;
+  std::optional<NameLoss> name_loss_;
   Time next_tick_;
   uint64_t ticks_ = 0;
   bool leaving_ = false;

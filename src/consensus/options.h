@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "base/bytes.h"
 #include "base/ids.h"
 
@@ -10,9 +8,9 @@ namespace poolkv::consensus {
 struct Options {
   MasterId self{};
   uint64_t seed = 0;  // Must differ from that of every earlier run of this master.
-
-  // The operator's word that these masters are gone for good, so recovery need not hear from them.
-  std::vector<MasterId> abandoned;
+  // A first guess at a number above those of all its earlier runs, such as the time of day. One
+  // that is too low is raised as soon as another master says so.
+  uint64_t run_number = 0;
 
   // The log on disk is kept to about this size, or half that of all snapshots if that is more.
   uint64_t disk_log_bytes = 64 * kMiB;

@@ -1,6 +1,7 @@
 #include "consensus/peers.h"
 
 #include "base/codec.h"
+#include "base/sabotage.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -9,8 +10,15 @@ constexpr size_t kFullFrame = kMiB;
 
 }  // namespace
 
-Peers::Peers(MasterId self, RunId run, Network& network)
-    : self_(self), run_(run), network_(network) {}
+Peers::Peers(MasterId self, RunTable& runs, Network& network)
+    : self_(self), runs_(runs), network_(network) {}
+
+void Peers::run_as(RunId run) {
+  run_ = run;
+  for (auto& [master, peer] : peers_) {
+    peer = {};
+  }
+}
 
 void Peers::meet(MasterId master) {
   if (master != self_) {
@@ -19,7 +27,7 @@ void Peers::meet(MasterId master) {
 }
 
 void Peers::send(MasterId to, const Message& message) {
-  Bytes& frame = frame_for(peers_[to]);
+  Bytes& frame = frame_for(to);
   encode(message, frame);
   if (frame.size() >= kFullFrame) {
     network_.send(to, frame);
@@ -42,27 +50,70 @@ void Peers::flush() {
   }
 }
 
-bool Peers::is_new_run(MasterId from, const FrameHeader& header) const {
-  const auto peer = peers_.find(from);
-  return peer == peers_.end() || peer->second.run != header.from;
+std::vector<Run> Peers::new_runs(MasterId from, const FrameHeader& header) const {
+  std::vector<Run> runs;
+  if (!enforced(Safeguard::kFenceOldRuns)) {
+    return header.from == runs_.latest(from) ? runs : std::vector<Run>{{from, header.from}};
+  }
+  for (const Run& run : header.runs) {
+    if (run.id > runs_.latest(run.master)) {
+      runs.push_back(run);
+    }
+  }
+  // A master that is alive keeps its name, or a replaced host that reboots would take it back.
+  if (header.from > runs_.latest(from) && (header.has_taken_part || !network_.has_twins(from))) {
+    std::erase_if(runs, [&](const Run& run) { return run.master == from && run.id < header.from; });
+    runs.insert(runs.begin(), {from, header.from});
+  }
+  return runs;
+}
+
+void Peers::adopt(const std::vector<Run>& runs) {
+  flush();  // So that every later message follows a header with the new table.
+  for (const Run& run : runs) {
+    runs_.add(run);
+    if (run.master != self_) {
+      peers_[run.master] = {};
+    }
+  }
+  runs_.write();
 }
 
 bool Peers::accept(MasterId from, const FrameHeader& header) {
   Peer& peer = peers_[from];
-  if (header.from != peer.run) {
-    peer = Peer{.run = header.from};
+  if (header.from != runs_.latest(from)) {
+    // The table and the header tell it that it is superseded or refused.
+    flush();
+    peer.echoed_version = 0;
+    frame_for(from);
+    return false;
   }
-  if (header.to != run_) {
-    frame_for(peer);  // Even an empty frame tells it which run this is.
+  if (header.to != run_ && !header.refuses_twin) {
+    frame_for(from);  // Even an empty frame tells it which run this is.
   }
   const bool is_in_order = header.sequence > peer.last_received;
   peer.last_received = std::max(peer.last_received, header.sequence);
-  return is_in_order && header.to == run_;
+  if (!is_in_order || header.to != run_) {
+    return false;
+  }
+  peer.their_version = header.runs_version;
+  peer.echoed_version = header.echoed_version;
+  return true;
 }
 
-Bytes& Peers::frame_for(Peer& peer) {
+Bytes& Peers::frame_for(MasterId master) {
+  Peer& peer = peers_[master];
   if (peer.frame.empty()) {
-    encode(FrameHeader{.from = run_, .to = peer.run, .sequence = ++sequence_}, peer.frame);
+    const bool lacks_table = peer.echoed_version < runs_.version();
+    encode(FrameHeader{.from = run_,
+                       .to = runs_.latest(master),
+                       .sequence = ++sequence_,
+                       .has_taken_part = has_taken_part_,
+                       .refuses_twin = network_.has_twins(master),
+                       .runs_version = runs_.version(),
+                       .echoed_version = peer.their_version,
+                       .runs = lacks_table ? runs_.all() : std::vector<Run>()},
+           peer.frame);
   }
   return peer.frame;
 }

@@ -11,9 +11,14 @@ Replica::Replica(Context& context, GroupId group, StateMachine& machine, LogSumm
       machine_(machine),
       farewell_(std::move(farewell)),
       state_(group, machine, context.log),
-      rejoin_(context.options.self, LifeId{context.random.next()}, context.options.abandoned),
+      rejoin_(context.options.self, LifeId{context.random.next()}),
       timer_(context, group, now),
       memory_log_(context.options.memory_log_bytes) {}
+
+void Replica::start_from(const Foundation& foundation, Time now) {
+  state_.start_from(foundation, now);
+  awaits_save_ = true;
+}
 
 void Replica::on(MasterId /*from*/, const RaftMessage& message, Time now) {
   const bool asks_for_vote = message.type == RaftType::kVote || message.type == RaftType::kPreVote;
@@ -59,7 +64,7 @@ void Replica::on(MasterId from, const Query& query, Time now) {
   run(now);  // The answer must reflect every message that came before.
   if (leader_) {
     leader_->on_query(from, query);
-  } else {
+  } else if (!context_.runs.awaits_disk()) {
     context_.peers.send(from, {group_, Answer{query.life, query.round, summary()}});
   }
 }
@@ -113,8 +118,15 @@ LogSummary Replica::summary() const {
 }
 
 void Replica::start_raft_if_allowed(Time now) {
-  if (raft_ || awaits_save_ || !rejoin_.floor()) {
+  if (!rejoin_.floor()) {
     return;
+  }
+  context_.peers.take_part();
+  if (raft_ || awaits_save_) {
+    return;
+  }
+  if (!state_.is_intact()) {
+    state_.owe(rejoin_.floor()->last);
   }
   state_.raise_term(rejoin_.floor()->term);
   raft_.emplace(state_.raft_start(context_.options.self));

@@ -23,8 +23,13 @@ class Replica {
   StateMachine& machine() { return machine_; }
   ReplicaState& state() { return state_; }
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
-  const Rejoin& rejoin() const { return rejoin_; }
+  Rejoin& rejoin() { return rejoin_; }
   bool caught_up() const { return caught_up_; }
+  bool has_leader(Time now) const { return caught_up_ && (leader_ || !timer_.is_leaderless(now)); }
+  LogSummary summary() const;
+
+  // In the place of reading the disk.
+  void start_from(const Foundation& foundation, Time now);
 
   void on(MasterId from, const RaftMessage& message, Time now);
   void on(MasterId from, const Beat& beat, Time now);
@@ -41,7 +46,7 @@ class Replica {
   void run(Time now);
   bool awaits_disk() const { return !held_.empty(); }  // Then headway there is an event for it.
 
-  // It has taken a snapshot from its leader, and is deaf until that is on its own disk.
+  // Its state has been replaced, and it is deaf until that is on its own disk.
   bool awaits_save() const { return awaits_save_; }
   void on_saved(const ReplicaState::Checkpoint& checkpoint);
 
@@ -55,7 +60,6 @@ class Replica {
     Beat beat;
   };
 
-  LogSummary summary() const;
   void start_raft_if_allowed(Time now);
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;

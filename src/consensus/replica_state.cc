@@ -13,17 +13,19 @@ bool ReplicaState::is_changing_members() const {
 }
 
 LogSummary ReplicaState::summary(MasterId self) const {
-  LogSummary summary{term_, last(), applied_, membership_.voters,
-                     contains(membership_.voters, self)};
+  Membership next = membership_;
   for (const Entry& entry : unapplied_) {
     if (entry.changes_members) {
-      const MemberChange change = *decode<MemberChange>(entry.data);
-      if (change.role == Role::kVoter && !contains(summary.voters, change.master)) {
-        summary.voters.push_back(change.master);
-      }
+      next.apply(*decode<MemberChange>(entry.data));
     }
   }
-  return summary;
+  return {.term = term_,
+          .last = last(),
+          .applied = applied_,
+          .voters = membership_.voters,
+          .next_voters = next.voters,
+          .can_campaign = contains(membership_.voters, self),
+          .is_intact = is_intact()};
 }
 
 RaftStart ReplicaState::raft_start(MasterId self) const {
@@ -44,7 +46,7 @@ void ReplicaState::replay(Position position, LogRecord& record, Time now) {
 void ReplicaState::raise_term(Term term) {
   if (term > term_) {
     term_ = term;
-    write({group_, term_, applied_});
+    write(LogRecord{group_, term_, applied_});
   }
 }
 
@@ -58,9 +60,9 @@ void ReplicaState::record(Term term_before_entries, std::vector<Entry> entries,
   const uint64_t first = raw(entries.front().id.index);
   const EntryId committed_id =
       raw(committed) >= first ? entries[raw(committed) - first].id : id_at(committed);
-  LogRecord record{group_, term_, committed_id, term_before_entries, std::move(entries)};
-  write(record);
-  append(term_before_entries, record.entries);
+  LogItem item = LogRecord{group_, term_, committed_id, term_before_entries, std::move(entries)};
+  write(item);
+  append(term_before_entries, std::get<LogRecord>(item).entries);
 }
 
 size_t ReplicaState::apply_next(Time now) {
@@ -78,7 +80,7 @@ size_t ReplicaState::apply_next(Time now) {
 }
 
 std::unique_ptr<Snapshot> ReplicaState::snapshot() {
-  return with_header({.term = term_, .last = applied_, .membership = membership_},
+  return with_header({.term = term_, .last = applied_, .membership = membership_, .owed = owed_},
                      applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
@@ -93,10 +95,19 @@ bool ReplicaState::install(SnapshotIntake& intake) {
   return true;
 }
 
+void ReplicaState::start_from(const Foundation& foundation, Time now) {
+  POOLKV_CHECK(last() == EntryId{});
+  term_ = foundation.id.term;
+  applied_ = foundation.id;
+  membership_ = {.voters = foundation.voters};
+  machine_.apply(applied_.index, foundation.entry, now);
+}
+
 ReplicaState::Checkpoint ReplicaState::checkpoint() {
   const Position start = log_.end();
   if (!unapplied_.empty()) {
-    write({group_, term_, applied_, applied_.term, {unapplied_.begin(), unapplied_.end()}});
+    write(
+        LogRecord{group_, term_, applied_, applied_.term, {unapplied_.begin(), unapplied_.end()}});
   }
   return {.applied = applied_, .needs_from = start, .written = written_};
 }
@@ -145,9 +156,9 @@ void ReplicaState::truncate_from(LogIndex index) {
   }
 }
 
-void ReplicaState::write(const LogRecord& record) {
+void ReplicaState::write(const LogItem& item) {
   const Position start = log_.end();
-  log_.write(record);
+  log_.write(item);
   note_write(start, log_.end());
 }
 

@@ -28,6 +28,9 @@ class ReplicaState {
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool is_changing_members() const;
+  // False while it is empty, or has not got back all that it may have had before it was.
+  bool is_intact() const { return applied_ != EntryId{} && last() >= owed_; }
+  void owe(EntryId floor) { owed_ = floor; }
   LogSummary summary(MasterId self) const;
   RaftStart raft_start(MasterId self) const;
 
@@ -43,6 +46,8 @@ class ReplicaState {
   std::unique_ptr<Snapshot> snapshot();
   // Takes the snapshot's place in the log, and drops every entry.
   [[nodiscard]] bool install(SnapshotIntake& intake);
+  // Like installing a snapshot of the state that `foundation` leads to. It must be empty so far.
+  void start_from(const Foundation& foundation, Time now);
   // Writes the unapplied entries again, so that a group with no quorum does not pin the log.
   Checkpoint checkpoint();
   void on_saved(const Checkpoint& checkpoint);
@@ -52,7 +57,7 @@ class ReplicaState {
   EntryId id_at(LogIndex index) const;
   void append(Term term_before_entries, std::vector<Entry>& entries);
   void truncate_from(LogIndex index);
-  void write(const LogRecord& record);
+  void write(const LogItem& item);
   void note_write(Position start, Position end);
 
   GroupId group_;
@@ -60,6 +65,7 @@ class ReplicaState {
   Log& log_;
   Term term_{};
   EntryId applied_;
+  EntryId owed_;
   Membership membership_;
   std::deque<Entry> unapplied_;
   uint64_t unapplied_bytes_ = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/fleet.h"
+#include "protocol/recovery.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -83,9 +84,11 @@ struct MasterStatus {
   FleetId fleet{};
   uint32_t reach = 0;  // Owners whose links to it work both ways.
   std::vector<StrayOwner> strays;
+  std::vector<ReplicaStatus> groups;
+  std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.
 };
 
-enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy };
+enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };
 
 // Every replica reports the same events in the same order.
 struct Event {
@@ -93,7 +96,7 @@ struct Event {
   LogIndex index{};
   uint64_t sequence = 0;  // Counts the group's events, from 1.
   EventKind kind{};
-  Value value;                // Not for a fence.
+  Value value;                // Not for a fence or a reset.
   Incarnation incarnation{};  // The one that was fenced, took the new copy, or had the bad one.
   std::string owner;          // Its name, if known.
 };

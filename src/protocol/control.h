@@ -42,7 +42,7 @@ struct Leading {
 };
 
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
-                              Pace, CheckIn, QuorumLookup>;
+                              Recover, Reset, Pace, CheckIn, QuorumLookup>;
 using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
                                 OrderResult, Affiliation, QuorumAnswer>;
 

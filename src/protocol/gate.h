@@ -24,6 +24,8 @@ inline Party sender_of(const ToMaster& message) {
       [](const AskStatus&) { return Party::kOperator; },
       [](const Subscribe&) { return Party::kOperator; },
       [](const Order&) { return Party::kOperator; },
+      [](const Recover&) { return Party::kOperator; },
+      [](const Reset&) { return Party::kOperator; },
   };
   return std::visit(sender, message);
 }

@@ -57,6 +57,7 @@ enum class WriteOutcome : uint8_t {
   kApplied,
   kAlreadyThere,  // An `if_absent` put found a value with all its copies.
   kUnknown,       // Timed out, and may yet take effect.
+  kShardReset,    // Its shard was restarted empty. It may have taken effect before that.
   // The rest did not and will not take effect.
   kPoolFull,
   kOverBudget,

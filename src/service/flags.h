@@ -15,6 +15,7 @@ namespace poolkv::service {
 
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitUsage = 2;
+inline constexpr int kExitFenced = 3;  // Of a daemon that must not be restarted as it is.
 
 // Prints the error for a person, and returns the status to exit with.
 int complain(const Error& error);

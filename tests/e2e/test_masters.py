@@ -101,20 +101,6 @@ def test_masters_are_added_replaced_and_removed(start_cluster):
         await_balance(cluster, ["m2", "m5", "m6"])
 
 
-def test_an_operator_recovers_without_a_master_that_is_gone(start_cluster):
-    cluster = start_cluster()
-    store = cluster.connect(0)
-    store.put("key", b"value", pin=True, timeout=PATIENCE)
-    for node in cluster.masters:
-        node.kill()
-    m0, m1, m2 = cluster.masters
-
-    for node in (m0, m1):
-        node.restart([*node.argv, "--recover-without", m2.name])
-
-    assert read(cluster.connect(1), "key") == b"value"
-
-
 def test_a_dead_master_is_not_forgotten_before_its_successor_can_vote(start_cluster):
     cluster = start_cluster()
     add_master(cluster, "m3")
@@ -129,7 +115,7 @@ def test_a_dead_master_is_not_forgotten_before_its_successor_can_vote(start_clus
 
 def format_anew(node):
     node.kill()
-    shutil.rmtree(node.argv[node.argv.index("--data-dir") + 1])
+    shutil.rmtree(node.data_dir)
     subprocess.run([*node.argv, "--format"], check=True)
 
 

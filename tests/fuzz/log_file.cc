@@ -11,10 +11,11 @@ void run(Input& input) {
   Bytes file;
   uint64_t place = 0;
   while (!input.done()) {
-    Bytes payload = input.message<consensus::LogRecord>();
-    if (auto record = decode<consensus::LogRecord>(payload)) {
+    Bytes payload = input.message<consensus::LogItem>();
+    auto item = decode<consensus::LogItem>(payload);
+    if (auto* record = item ? std::get_if<consensus::LogRecord>(&*item) : nullptr) {
       record->entries.push_back({.data = input.message<master::ShardCommand>()});
-      payload = encode(*record);
+      payload = encode(*item);
     }
     consensus::append_record(place++, payload, file);
     if (input.byte() == 255) {
@@ -27,8 +28,10 @@ void run(Input& input) {
   master::ShardState state;
   place = 0;
   while (const auto payload = reader.next(place++)) {
-    (void)decode_each<consensus::LogRecord>(*payload, [&](const consensus::LogRecord& record) {
-      for (const consensus::Entry& entry : record.entries) {
+    (void)decode_each<consensus::LogItem>(*payload, [&](const consensus::LogItem& item) {
+      const auto* record = std::get_if<consensus::LogRecord>(&item);
+      for (const consensus::Entry& entry :
+           record ? record->entries : std::vector<consensus::Entry>()) {
         (void)decode_each<master::ShardCommand>(
             entry.data, [&](const auto& command) { state.apply(LogIndex{place}, command); });
       }

@@ -6,14 +6,14 @@ endif()
 add_executable(poolkv-sim main.cc master_process.cc nemesis.cc network.cc operator.cc oracle.cc
                           owner_process.cc simulation.cc worker.cc world.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
-                                         poolkv_owner_core CLI11::CLI11)
+                                         poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 
 if(POOLKV_SABOTAGE)
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
                     await-all-copies apply-once keep-undecided check-incarnation check-route
-                    scrub disown
-                    honour-read-leases withhold-vote)
+                    honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
+                    abort-after-reset)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

@@ -16,9 +16,19 @@ struct Cluster {
   Oracle& oracle;
   protocol::Settings settings;
   std::vector<MasterProcess*> masters;
+  // Another host with the name of one of those. It runs only while one is replacing the other.
+  MasterProcess* twin = nullptr;
   std::vector<OwnerProcess*> owners;
   size_t founders = 0;   // The masters may include a spare besides.
   uint64_t last_id = 0;  // Of links, workers and transfers.
+
+  std::vector<MasterProcess*> master_hosts() const {
+    std::vector<MasterProcess*> hosts = masters;
+    if (twin != nullptr) {
+      hosts.push_back(twin);
+    }
+    return hosts;
+  }
 };
 
 }  // namespace poolkv::sim

@@ -46,9 +46,10 @@ class Campaign {
     }
     std::printf("%" PRIu64 " seeds, %" PRIu64 " failed: %" PRIu64 " faults, %" PRIu64
                 " operations, %" PRIu64 " views, %" PRIu64 " puts, %" PRIu64 " evictions, %" PRIu64
-                " repairs, %" PRIu64 " disowns, %" PRIu64 " events\n",
+                " repairs, %" PRIu64 " disowns, %" PRIu64 " resets, %" PRIu64 " events\n",
                 finished_, failures_.load(), total_.faults, total_.operations, total_.hits,
-                total_.puts, total_.evictions, total_.repairs, total_.disowns, total_.events);
+                total_.puts, total_.evictions, total_.repairs, total_.disowns, total_.resets,
+                total_.events);
     return (failures_ > 0) == options_.expect_failure;
   }
 

@@ -71,13 +71,31 @@ void MasterProcess::stall_disk(bool stalled) {
 }
 
 // On a link of its own, which is gone before the answer comes.
-void MasterProcess::give(const protocol::Order& order) {
+void MasterProcess::give(const protocol::ToMaster& order) {
   after(0ms, [this, order] {
     const LinkId link{++cluster_.last_id};
     master_->on_link_up(link, protocol::Party::kOperator, "operator");
-    on_batch(link, encode(protocol::ToMaster{order}));
+    on_batch(link, encode(order));
     master_->on_link_down(link);
   });
+}
+
+void MasterProcess::stop() {
+  after(0ms, [this] {
+    node_->leave();
+    is_stopping_ = true;
+  });
+}
+
+// The operator sees to it that one of the two goes on.
+void MasterProcess::give_up_name() {
+  world_.log(name() + " has lost its name");
+  world_.require(has_twin(), name() + " lost its name, though no other host has it");
+  kill();
+  if (const auto place = std::ranges::find(cluster_.masters, this);
+      place != cluster_.masters.end()) {
+    cluster_.twin->is_running() ? std::swap(*place, cluster_.twin) : start();
+  }
 }
 
 std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive receive) {
@@ -103,10 +121,12 @@ void MasterProcess::on_batch(LinkId link, ByteSpan batch) {
 
 void MasterProcess::on_start() {
   // Small logs, so that snapshots are taken and sent in every run.
-  const consensus::Options options{.self = id_,
-                                   .seed = world_.random.next(),
-                                   .disk_log_bytes = 8 * kKiB << world_.random.below(6),
-                                   .memory_log_bytes = kKiB << world_.random.below(6)};
+  const consensus::Options options{
+      .self = id_,
+      .seed = world_.random.next(),
+      .run_number = static_cast<uint64_t>(clock().time_since_epoch() / 1us),
+      .disk_log_bytes = 8 * kKiB << world_.random.below(6),
+      .memory_log_bytes = kKiB << world_.random.below(6)};
   node_.emplace(options, static_cast<consensus::Network&>(*this), disk_);
   master_.emplace(name(), DigestSecret{world_.random.next(), 1}, *node_,
                   static_cast<master::Host&>(*this), world_.random.next());
@@ -121,6 +141,7 @@ void MasterProcess::on_kill() {
   witnesses_.clear();
   master_.reset();
   is_syncing_ = false;
+  is_stopping_ = false;
   disk_.crash(world_.random);
 }
 
@@ -128,6 +149,11 @@ Time MasterProcess::poll() {
   node_->poll(clock());
   master_->poll(clock());
   const Time next = node_->poll(clock());
+  if (node_->name_loss()) {
+    after(0ms, [this] { give_up_name(); });
+  } else if (is_stopping_ && !node_->can_hand_over(clock())) {
+    after(0ms, [this] { kill(); });
+  }
   if (disk_.has_work() && !is_disk_stalled_ && !std::exchange(is_syncing_, true)) {
     after(world_.between(100us, world_.chance(0.01) ? 50ms : 2ms), [this] {
       is_syncing_ = false;
@@ -147,12 +173,24 @@ void MasterProcess::send(LinkId link, ByteSpan batch) {
 }
 
 void MasterProcess::send(MasterId to, ByteSpan frame) {
-  MasterProcess* peer = *std::ranges::find(cluster_.masters, to, &MasterProcess::id_);
-  cluster_.network.send(*this, *peer,
-                        [peer, from = id_, bytes = Bytes(frame.begin(), frame.end())] {
-                          peer->world_.require(peer->node_->on_frame(from, bytes, peer->clock()),
-                                               "a master could not read a frame");
-                        });
+  for (MasterProcess* peer : cluster_.master_hosts()) {
+    if (peer->id_ == to) {
+      cluster_.network.send(
+          *this, *peer, [peer, from = id_, bytes = Bytes(frame.begin(), frame.end())] {
+            peer->world_.require(peer->node_->on_frame(from, bytes, peer->clock()),
+                                 "a master could not read a frame");
+          });
+    }
+  }
+}
+
+bool MasterProcess::has_twins(MasterId master) const {
+  const auto is_connected = [&](const MasterProcess* host) {
+    return host->id_ == master && host->is_running() && !host->is_paused() &&
+           !cluster_.network.is_cut(*host, *this);
+  };
+  return cluster_.twin != nullptr && is_connected(cluster_.twin) &&
+         std::ranges::any_of(cluster_.masters, is_connected);
 }
 
 consensus::StateMachine& MasterProcess::open(GroupId group) {

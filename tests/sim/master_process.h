@@ -25,7 +25,9 @@ class MasterProcess : public Process,
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
-  void give(const protocol::Order& order);
+  void give(const protocol::ToMaster& order);
+  // As at SIGTERM: it hands its groups over, and ends.
+  void stop();
 
   // `client` has dialled this master.
   std::shared_ptr<Link> accept(LinkId id, Link::End client, Receive receive);
@@ -39,6 +41,9 @@ class MasterProcess : public Process,
     Receive receive;
   };
 
+  bool has_twin() const { return cluster_.twin != nullptr && cluster_.twin->id_ == id_; }
+  void give_up_name();
+
   void on_start() override;
   void on_kill() override;
   Time poll() override;
@@ -46,6 +51,7 @@ class MasterProcess : public Process,
   void send(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void send(MasterId to, ByteSpan frame) override;
+  bool has_twins(MasterId master) const override;
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
 
@@ -54,6 +60,7 @@ class MasterProcess : public Process,
   consensus::MemoryDisk disk_;
   bool is_disk_stalled_ = false;
   bool is_syncing_ = false;
+  bool is_stopping_ = false;
   int batches_to_swamp_ = 0;
   std::optional<consensus::Node> node_;
   std::optional<master::Master> master_;

@@ -26,22 +26,48 @@ void Nemesis::stop() {
 
 void Nemesis::strike() {
   static constexpr std::array kFaults{
-      &Nemesis::pause,          &Nemesis::pause,
-      &Nemesis::partition,      &Nemesis::partition,
-      &Nemesis::partition,      &Nemesis::roughen_network,
-      &Nemesis::kill_worker,    &Nemesis::rush,
-      &Nemesis::restart_owner,  &Nemesis::restart_owner,
-      &Nemesis::drain_owner,    &Nemesis::restart_master,
-      &Nemesis::restart_master, &Nemesis::restart_master,
-      &Nemesis::hinder_disk,    &Nemesis::restart_all_masters,
-      &Nemesis::replace_master, &Nemesis::replace_master,
-      &Nemesis::swamp_master,   &Nemesis::hide_master,
-      &Nemesis::harm_copies,    &Nemesis::harm_copies,
+      &Nemesis::pause,
+      &Nemesis::pause,
+      &Nemesis::partition,
+      &Nemesis::partition,
+      &Nemesis::partition,
+      &Nemesis::roughen_network,
+      &Nemesis::kill_worker,
+      &Nemesis::rush,
+      &Nemesis::restart_owner,
+      &Nemesis::restart_owner,
+      &Nemesis::drain_owner,
+      &Nemesis::restart_master,
+      &Nemesis::restart_master,
+      &Nemesis::restart_master,
+      &Nemesis::hinder_disk,
+      &Nemesis::restart_all_masters,
+      &Nemesis::replace_master,
+      &Nemesis::replace_master,
+      &Nemesis::swamp_master,
+      &Nemesis::hide_master,
+      &Nemesis::harm_copies,
+      &Nemesis::harm_copies,
+      &Nemesis::upgrade_master,
+      &Nemesis::replace_hung_host,
+      &Nemesis::replace_hung_host,
+      &Nemesis::order_about_owner,
+      &Nemesis::recover_without_one,
+      &Nemesis::lose_most_disks,
   };
   if (!mean_gap_) {
     return;
   }
-  std::erase_if(spoiled_, [](const MasterProcess* master) { return master->is_caught_up(); });
+  if (are_masters_whole()) {
+    given_up_.clear();
+  }
+  for (const MasterProcess* master : cluster_.masters) {
+    const bool has_twin = cluster_.twin != nullptr && cluster_.twin->is_running() &&
+                          cluster_.twin->name() == master->name();
+    if (master->is_caught_up() && !has_twin && !given_up_.contains(master->name())) {
+      spoiled_.erase(master->name());
+    }
+  }
   if (MasterProcess& master = any_master(); world_.chance(0.5)) {
     backups_.insert_or_assign(master.name(), master.disk());
   }
@@ -81,7 +107,8 @@ void Nemesis::pause() {
 }
 
 void Nemesis::partition() {
-  std::vector<Process*> all(cluster_.masters.begin(), cluster_.masters.end());
+  const std::vector<MasterProcess*> hosts = cluster_.master_hosts();
+  std::vector<Process*> all(hosts.begin(), hosts.end());
   all.insert(all.end(), cluster_.owners.begin(), cluster_.owners.end());
   std::vector<Process*> inside{&any_process()};
   while (world_.chance(0.5)) {
@@ -182,7 +209,7 @@ void Nemesis::restart_master() {
   if (world_.chance(0.6)) {
     spoil_disk(master);
   }
-  undo_later("kill " + master.name(), [&master] { start_if_dead(master); });
+  undo_later("kill " + master.name(), [this, &master] { start_if_in_service(master); });
 }
 
 void Nemesis::restart_all_masters() {
@@ -191,17 +218,169 @@ void Nemesis::restart_all_masters() {
     if (world_.chance(0.2)) {
       spoil_disk(*master);
     }
-    undo_later("power loss on " + master->name(), [master] { start_if_dead(*master); });
+    undo_later("power loss on " + master->name(), [this, master] { start_if_in_service(*master); });
+  }
+}
+
+void Nemesis::upgrade_master() {
+  MasterProcess& master = any_master();
+  master.stop();
+  undo_later("upgrade " + master.name(), [this, &master] {
+    master.kill();
+    start_if_in_service(master);
+  });
+}
+
+void Nemesis::replace_master() {
+  if (!in_disaster_) {
+    operator_.replace(any_master());
+  }
+}
+
+// The old host is not switched off first. When it wakes, each of the two may reach only some of the
+// others.
+void Nemesis::replace_hung_host() {
+  if (cluster_.twin == nullptr || cluster_.twin->is_running()) {
+    return;
+  }
+  MasterProcess*& place =
+      *std::ranges::find(cluster_.masters, cluster_.twin->name(), &MasterProcess::name);
+  if (!place->is_running() || !may_spoil(*place)) {
+    return;
+  }
+  std::swap(place, cluster_.twin);
+  MasterProcess& old = *cluster_.twin;
+  MasterProcess& fresh = *place;
+  old.pause();
+  if (world_.chance(0.7)) {  // Otherwise it has what it had when it last ran.
+    fresh.disk() = world_.chance(0.5) ? old.disk() : consensus::MemoryDisk();
+    fresh.disk().crash(world_.random);
+    fresh.disk().set_full(false);
+  }
+  fresh.start();
+  undo_later("replace the hung host of " + old.name(), [this, &old, &fresh] {
+    old.resume();
+    if (mean_gap_ && world_.chance(0.7)) {
+      split({&old}, {&fresh});
+    }
+  });
+}
+
+// Every other process joins one of the sides.
+void Nemesis::split(std::vector<Process*> left, std::vector<Process*> right) {
+  std::vector<Process*> others(cluster_.masters.begin(), cluster_.masters.end());
+  others.insert(others.end(), cluster_.owners.begin(), cluster_.owners.end());
+  bool goes_left = world_.chance(0.5);
+  for (Process* other : others) {
+    if (other->name() != left.front()->name()) {
+      (std::exchange(goes_left, !goes_left) ? left : right).push_back(other);
+    }
+  }
+  for (const Process* one : left) {
+    for (const Process* other : right) {
+      cluster_.network.cut(*one, *other);
+      cluster_.network.cut(*other, *one);
+    }
+  }
+  undo_later("split in two", [this] { cluster_.network.heal(); });
+}
+
+// A removal may hit an owner that is well.
+void Nemesis::order_about_owner() {
+  OwnerProcess& owner = any_owner();
+  const bool removes = world_.chance(0.5);
+  operator_.order(removes ? protocol::Action::kRemoveOwner : protocol::Action::kDrainOwner,
+                  owner.name());
+  undo_later((removes ? "remove " : "order the drain of ") + owner.name(), [&owner, removes] {
+    if (!removes) {
+      owner.kill();
+      owner.start();
+    }
+  });
+}
+
+// The master that is given up is only slow to come back.
+void Nemesis::recover_without_one() {
+  MasterProcess& late = any_master();
+  if (!may_spoil(late)) {
+    return;
+  }
+  given_up_.insert(late.name());
+  for (MasterProcess* master : cluster_.masters) {
+    master->kill();
+    if (master != &late) {
+      master->start();
+    }
+  }
+  world_.after(world_.between(0ms, 500ms), [this, &late] {
+    if (given_up_.contains(late.name())) {
+      operator_.recover_without(late);
+    }
+  });
+  undo_later("recover without " + late.name(), [this, &late] { start_if_in_service(late); });
+}
+
+void Nemesis::lose_most_disks() {
+  if (in_disaster_ || !spoiled_.empty() || operator_.is_busy() || !are_masters_whole()) {
+    return;
+  }
+  in_disaster_ = true;
+  // One master stays to tell the settings. It may have missed the last writes.
+  MasterProcess* survivor = &any_master();
+  while (operator_.is_spare(*survivor)) {
+    survivor = &any_master();
+  }
+  if (world_.chance(0.5)) {
+    survivor->pause();
+  }
+  world_.after(world_.between(0ms, 1500ms), [this, survivor] {
+    const double share = world_.chance(0.5) ? 1 : 0.6;
+    for (MasterProcess* master : cluster_.masters) {
+      if (master != survivor && world_.chance(share)) {
+        master->kill();
+        master->disk() = {};
+        master->start();
+      }
+    }
+    survivor->resume();
+    backups_.clear();
+    ++world_.tally.faults;
+    world_.log("fault: most disks are emptied, but not that of " + survivor->name());
+    world_.after(world_.between(0s, 3s), [this] { see_disaster_through(); });
+  });
+}
+
+void Nemesis::see_disaster_through() {
+  in_disaster_ = operator_.reset() || !are_masters_whole();
+  if (in_disaster_) {
+    world_.after(world_.between(100ms, 2s), [this] { see_disaster_through(); });
+  }
+}
+
+// Counts the master among those that may have forgotten, if that leaves them a minority.
+bool Nemesis::may_spoil(const MasterProcess& master) {
+  const size_t voters = std::min<size_t>(cluster_.settings.shard_replicas, cluster_.founders);
+  if (!in_disaster_ && spoiled_.size() < (voters - 1) / 2) {
+    spoiled_.insert(master.name());
+  }
+  return spoiled_.contains(master.name());
+}
+
+bool Nemesis::are_masters_whole() const {
+  return std::ranges::all_of(cluster_.masters, [&](const MasterProcess* master) {
+    return operator_.is_spare(*master) || master->is_caught_up();
+  });
+}
+
+void Nemesis::start_if_in_service(MasterProcess& master) {
+  if (&master != cluster_.twin) {
+    start_if_dead(master);
   }
 }
 
 void Nemesis::spoil_disk(MasterProcess& master) {
-  if (std::ranges::count(spoiled_, &master) == 0) {
-    const size_t voters = std::min<size_t>(cluster_.settings.shard_replicas, cluster_.founders);
-    if (spoiled_.size() == (voters - 1) / 2) {
-      return;
-    }
-    spoiled_.push_back(&master);
+  if (!may_spoil(master)) {
+    return;
   }
   const auto backup = backups_.find(master.name());
   if (backup != backups_.end() && world_.chance(0.5)) {

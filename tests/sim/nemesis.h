@@ -6,7 +6,8 @@
 namespace poolkv::sim {
 
 // Causes faults at random, and undoes each some time later. Its one restraint is the promises' own:
-// only a minority of the masters may be missing what their disks once held.
+// only a minority of the masters may be missing what their disks once held, unless all of those
+// disks are empty. It also has the operator follow the guide, at good moments and at bad ones.
 class Nemesis {
  public:
   Nemesis(Cluster& cluster, std::deque<Worker>& workers, Operator& person)
@@ -15,6 +16,8 @@ class Nemesis {
   void start(Duration mean_gap);
   // Undoes all that is still wrong, and causes no more.
   void stop();
+  // That outlasts `stop`, until the operator has reset what was lost.
+  bool is_in_disaster() const { return in_disaster_; }
 
   // One way or both. The masters still hear each other.
   void cut_off_from_owners(const MasterProcess& master);
@@ -30,6 +33,7 @@ class Nemesis {
   void pause();
   void partition();
   void hide_master();
+  void split(std::vector<Process*> left, std::vector<Process*> right);
   void roughen_network();
   void kill_worker();
   void rush();
@@ -38,7 +42,16 @@ class Nemesis {
   void harm_copies();
   void restart_master();
   void restart_all_masters();
-  void replace_master() { operator_.replace(any_master()); }
+  void upgrade_master();
+  void replace_master();
+  void replace_hung_host();
+  void order_about_owner();
+  void recover_without_one();
+  void lose_most_disks();
+  void see_disaster_through();
+  bool may_spoil(const MasterProcess& master);
+  bool are_masters_whole() const;
+  void start_if_in_service(MasterProcess& master);
   void spoil_disk(MasterProcess& master);
   void hinder_disk();
   void swamp_master();
@@ -50,7 +63,9 @@ class Nemesis {
   std::optional<Duration> mean_gap_;
   std::map<uint64_t, Action> undos_;
   std::map<std::string, consensus::MemoryDisk> backups_;
-  std::vector<MasterProcess*> spoiled_;  // And not yet caught up.
+  std::set<std::string> spoiled_;   // And not yet caught up.
+  std::set<std::string> given_up_;  // By an order to recover, until every master has caught up.
+  bool in_disaster_ = false;        // Most disks were emptied.
 };
 
 }  // namespace poolkv::sim

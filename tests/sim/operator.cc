@@ -1,24 +1,92 @@
 #include "sim/operator.h"
 
+#include "admin/recovery.h"
+
 namespace poolkv::sim {
 
 using protocol::MasterInfo;
 
-void Operator::replace(MasterProcess& master) {
-  if (spare_ == nullptr || is_spare(master)) {
+namespace {
+
+bool answers_the_tool(const MasterProcess* master) {
+  return master->is_running() && !master->is_paused();
+}
+
+}  // namespace
+
+void Operator::replace(const MasterProcess& master) {
+  if (spare_.empty() || is_spare(master)) {
     return;
   }
   ++world_.tally.faults;
-  coming_ = std::exchange(spare_, nullptr);
-  going_ = &master;
-  world_.log("fault: replace " + going_->name() + " with " + coming_->name());
+  coming_ = std::exchange(spare_, {});
+  going_ = master.name();
+  world_.log("fault: replace " + going_ + " with " + coming_);
   step_ = protocol::Action::kAddMaster;
   go_on();
 }
 
+void Operator::order(protocol::Action action, const std::string& owner) {
+  for (MasterProcess* master : cluster_.masters) {
+    if (answers_the_tool(master) && master->status().leads_root) {
+      master->give(protocol::Order{action, owner, "", world_.random.next()});
+    }
+  }
+}
+
+bool Operator::recover_without(const MasterProcess& master) {
+  const std::vector<protocol::MasterStatus> all = answers();
+  if (all.empty()) {
+    return false;
+  }
+  const auto order = admin::plan_recovery(all, {master.name()});
+  if (order) {
+    tell_every_master(*order);
+  }
+  return static_cast<bool>(order);
+}
+
+bool Operator::reset() {
+  const std::vector<protocol::MasterStatus> all = answers();
+  if (all.empty()) {
+    return false;
+  }
+  const protocol::Generation by_the_clock{static_cast<uint64_t>(world_.now() / 1ms)};
+  const auto order = admin::plan_reset(all, {}, by_the_clock);
+  if (order) {
+    world_.log("reset: " + std::to_string(order->groups.size()) + " groups, from " +
+               std::to_string(raw(order->groups.front().id)));
+    cluster_.oracle.on_reset(*order);
+    tell_every_master(*order);
+  }
+  return static_cast<bool>(order);
+}
+
+std::vector<protocol::MasterStatus> Operator::answers() const {
+  std::vector<protocol::MasterStatus> all;
+  for (const MasterProcess* master : cluster_.masters) {
+    if (answers_the_tool(master)) {
+      all.push_back(master->status());
+    }
+  }
+  return all;
+}
+
+void Operator::tell_every_master(const protocol::ToMaster& order) {
+  for (MasterProcess* master : cluster_.masters) {
+    if (answers_the_tool(master)) {
+      master->give(order);
+    }
+  }
+}
+
+MasterProcess& Operator::master_named(const std::string& name) const {
+  return **std::ranges::find(cluster_.masters, name, &MasterProcess::name);
+}
+
 void Operator::go_on() {
   for (MasterProcess* master : cluster_.masters) {
-    if (step_ && master->is_running() && !master->is_paused()) {
+    if (step_ && answers_the_tool(master)) {
       if (const protocol::MasterStatus status = master->status(); status.leads_root) {
         take_step(*master, status);
       }
@@ -31,13 +99,13 @@ void Operator::go_on() {
 
 void Operator::take_step(MasterProcess& root_leader, const protocol::MasterStatus& status) {
   using enum protocol::Action;
-  const auto find = [&](const MasterProcess* master) {
-    const auto found = std::ranges::find(status.masters, master->name(), &MasterInfo::name);
+  const auto find = [&](const std::string& name) {
+    const auto found = std::ranges::find(status.masters, name, &MasterInfo::name);
     return found != status.masters.end() ? &*found : nullptr;
   };
   const MasterInfo* going = find(going_);
   if (going == nullptr) {
-    world_.log("over:  " + going_->name() + " is forgotten");
+    world_.log("over:  " + going_ + " is forgotten");
     spare_ = going_;
     step_.reset();
     return;
@@ -46,9 +114,10 @@ void Operator::take_step(MasterProcess& root_leader, const protocol::MasterStatu
     step_ = going->leaving ? kForgetMaster : kRemoveMaster;
   }
   // Hastier than the tool, it does not wait for a master that is down to be replaced.
-  if (step_ != kForgetMaster || !going_->is_running() || going_->status().replicas == 0) {
-    const std::string& name = (step_ == kAddMaster ? coming_ : going_)->name();
-    root_leader.give({*step_, name, name, world_.random.next()});
+  const MasterProcess& leaver = master_named(going_);
+  if (step_ != kForgetMaster || !leaver.is_running() || leaver.status().replicas == 0) {
+    const std::string& name = step_ == kAddMaster ? coming_ : going_;
+    root_leader.give(protocol::Order{*step_, name, name, world_.random.next()});
   }
 }
 

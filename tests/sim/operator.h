@@ -4,28 +4,36 @@
 
 namespace poolkv::sim {
 
-// Replaces masters as a person would with the tool, whatever else is going wrong: adds the spare,
-// removes a member, waits for its replicas to move, and forgets it. That one is then the spare.
+// Gives the tool's orders as a person would, whatever else is going wrong.
 class Operator {
  public:
   explicit Operator(Cluster& cluster) : cluster_(cluster), world_(cluster.world) {}
 
-  void keep_as_spare(MasterProcess& master) { spare_ = &master; }
-  bool is_spare(const MasterProcess& master) const { return &master == spare_; }
+  void keep_as_spare(const MasterProcess& master) { spare_ = master.name(); }
+  bool is_spare(const MasterProcess& master) const { return master.name() == spare_; }
   bool is_busy() const { return step_.has_value(); }
 
-  // Does nothing without a spare, or while another replacement is under way.
-  void replace(MasterProcess& master);
+  // Adds the spare, removes the master, waits for its replicas to move, and forgets it. That one is
+  // then the spare. Does nothing without a spare, or while another replacement is under way.
+  void replace(const MasterProcess& master);
+  // Once, to whichever master leads the root now, if one does.
+  void order(protocol::Action action, const std::string& owner);
+  // These do nothing if the tool would refuse.
+  bool recover_without(const MasterProcess& master);
+  bool reset();
 
  private:
+  std::vector<protocol::MasterStatus> answers() const;
+  void tell_every_master(const protocol::ToMaster& order);
+  MasterProcess& master_named(const std::string& name) const;
   void go_on();
   void take_step(MasterProcess& root_leader, const protocol::MasterStatus& status);
 
   Cluster& cluster_;
   World& world_;
-  MasterProcess* spare_ = nullptr;
-  MasterProcess* coming_ = nullptr;
-  MasterProcess* going_ = nullptr;
+  std::string spare_;
+  std::string coming_;
+  std::string going_;
   std::optional<protocol::Action> step_;
 };
 

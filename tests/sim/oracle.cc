@@ -25,6 +25,15 @@ void Oracle::fill(Tag tag, MutableByteSpan bytes) {
 
 void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
   Group& group = groups_[id];
+  // A reset takes effect only once its group has gone on to commit something.
+  if (const auto reset = group.resets.find(index); reset != group.resets.end()) {
+    reset->second.assign(entry.begin(), entry.end());
+    return;
+  }
+  if (const auto reset = group.resets.lower_bound(index);
+      reset != group.resets.begin() && std::prev(reset)->first > group.foundation) {
+    start_empty(id, std::prev(reset)->first);
+  }
   const uint32_t checksum = crc32c(entry);
   if (!group.checksums.empty() && index <= group.checksums.rbegin()->first) {
     const auto first = group.checksums.find(index);
@@ -37,7 +46,49 @@ void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
   if (id != kRootGroup) {
     const auto take = [&](const master::ShardCommand& command) { apply(group, index, command); };
     world_.require(decode_each<master::ShardCommand>(entry, take), "an entry is garbage");
+  } else {
+    apply_to_root(index, entry);
   }
+}
+
+void Oracle::on_reset(const protocol::Reset& order) {
+  ++world_.tally.resets;
+  for (const protocol::Reset::Group& group : order.groups) {
+    groups_[group.id].resets.try_emplace(LogIndex{first_number_of(order.generation)});
+  }
+  if (order.groups.front().id == kRootGroup) {
+    replaced_through_ = order.newest;
+  }
+}
+
+void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
+  const auto take = [&](const master::RootCommand& command) {
+    if (std::holds_alternative<master::FoundFleet>(command)) {
+      fleet_ = {};
+    }
+    const master::RootEffect effect = fleet_.apply(index, command);
+    if (effect.fenced && effect.result) {
+      removed_incarnations_.insert(effect.fenced->incarnation);
+    }
+  };
+  world_.require(decode_each<master::RootCommand>(entry, take), "an entry is garbage");
+}
+
+void Oracle::start_empty(GroupId id, LogIndex foundation) {
+  Group& group = groups_[id];
+  group.foundation = foundation;
+  if (id == kRootGroup) {
+    apply_to_root(foundation, group.resets.at(foundation));
+    return;
+  }
+  const master::RecordTable& records = group.state.records();
+  for (size_t page = 0; page < records.page_count(); ++page) {
+    for (const protocol::Record& record : records.page(page)) {
+      keys_[record.value.key].versions.push_back(kAbsent);
+    }
+  }
+  group.state = {};
+  group.state.apply(foundation, master::StartEmpty{});
 }
 
 void Oracle::for_each_record(const std::function<void(const protocol::Record&)>& visit) const {
@@ -98,7 +149,9 @@ void Oracle::on_ended(const master::Effect& effect) {
                    "a pinned value was evicted");
   } else if (effect.event == EventKind::kLoss) {
     const auto has_none = [&](Incarnation holder) {
-      return holder == effect.asker || facts_.is_gone(holder);  // The asker has disowned it.
+      // The asker has disowned it.
+      return holder == effect.asker || facts_.is_gone(holder) || was_removed(holder) ||
+             was_replaced(holder);
     };
     world_.require(std::ranges::all_of(named(effect.ended->holders), has_none),
                    "a value was given up while one of its holders ran");

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "master/core/membership/fleet_state.h"
 #include "master/core/shard_state/shard_state.h"
 #include "sim/world.h"
 
@@ -39,6 +40,14 @@ class Oracle {
   // Whether these are the bytes of a copy that the nemesis has rotted.
   bool is_rotten(ByteSpan bytes) const;
 
+  // An operator has ordered this.
+  void on_reset(const protocol::Reset& order);
+  // Whether an order accounts for the end of this incarnation, or of a run that has none yet.
+  bool was_removed(Incarnation owner) const { return removed_incarnations_.contains(owner); }
+  bool was_replaced(Incarnation owner) const {
+    return replaced_through_ && owner <= *replaced_through_;
+  }
+
   Tag begin_put(const Digest& key, uint32_t size, bool pin);
   // What an operation that starts now must not go behind.
   Version seen(const Digest& key) { return keys_[key].seen; }
@@ -69,8 +78,12 @@ class Oracle {
   struct Group {
     std::map<LogIndex, uint32_t> checksums;
     master::ShardState state;
+    std::map<LogIndex, Bytes> resets;  // The foundations that have been ordered.
+    LogIndex foundation{};             // The latest of them that has taken effect.
   };
 
+  void start_empty(GroupId id, LogIndex foundation);
+  void apply_to_root(LogIndex index, ByteSpan entry);
   void apply(Group& group, LogIndex index, const master::ShardCommand& command);
   void on_put(const protocol::Put& put, const master::Roster& roster);
   void on_ended(const master::Effect& effect);
@@ -87,6 +100,9 @@ class Oracle {
   std::set<WriteId> deletes_;
   std::multiset<std::pair<Incarnation, WriteId>> damages_;  // That no Disown has answered yet.
   std::set<uint32_t> damaged_checksums_;
+  master::FleetState fleet_;
+  std::set<Incarnation> removed_incarnations_;
+  std::optional<Incarnation> replaced_through_;  // By the latest reset of the root.
 };
 
 }  // namespace poolkv::sim

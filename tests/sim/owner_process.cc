@@ -91,7 +91,7 @@ void OwnerProcess::on_start() {
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
                 owner::Environment{*this, *pool_, *this}, world_.random.next());
   core_->set_scrub_rate(world_.chance(0.5) ? kMiB : owner::kDefaultScrubRate);
-  for (MasterProcess* master : cluster_.masters) {
+  for (MasterProcess* master : cluster_.master_hosts()) {
     dial(*master);
   }
 }
@@ -176,11 +176,22 @@ void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settin
 }
 
 void OwnerProcess::on_fenced() {
-  world_.require(false, name() + " was fenced, with no successor and no operator");
+  world_.require(cluster_.oracle.was_removed(incarnation_),
+                 name() + " was fenced, with no successor and no operator");
+  restart_soon();
+}
+
+void OwnerProcess::restart_soon() {
+  after(0ms, [this] {
+    kill();
+    start();
+  });
 }
 
 void OwnerProcess::on_fleet_replaced() {
-  world_.require(false, name() + " took its fleet for replaced");
+  world_.require(cluster_.oracle.was_replaced(incarnation_),
+                 name() + " took its fleet for replaced");
+  restart_soon();
 }
 
 void OwnerProcess::pull(const transfer::Pull& pull) {

@@ -47,6 +47,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void dial(MasterProcess& master);
   bool is_intact(const owner::Copy& copy) const;
   const owner::Copy* choose_victim();
+  void restart_soon();
 
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}

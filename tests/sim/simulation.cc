@@ -95,6 +95,10 @@ void Simulation::found_masters(size_t count) {
     masters_.back().start();
     operator_.keep_as_spare(masters_.back());
   }
+  if (world_.chance(0.5)) {
+    const std::string name = masters_[world_.random.below(count)].name();
+    cluster_.twin = &masters_.emplace_back(cluster_, name);
+  }
 }
 
 void Simulation::add_owners(size_t count) {
@@ -152,10 +156,21 @@ std::string Simulation::ask_for_lost_copies() {
 }
 
 std::string Simulation::what_is_unhealed() {
+  if (nemesis_.is_in_disaster()) {
+    return "the masters have not got over the loss of their disks";
+  }
   if (operator_.is_busy()) {
     return "a master is still being replaced";
   }
-  for (const MasterProcess& master : masters_) {
+  if (cluster_.twin != nullptr && cluster_.twin->is_running() &&
+      !operator_.is_spare(*cluster_.twin)) {
+    return "two hosts still go by the name " + cluster_.twin->name();
+  }
+  for (const MasterProcess* in_service : cluster_.masters) {
+    const MasterProcess& master = *in_service;
+    if (!master.is_running()) {
+      return master.name() + " is down";
+    }
     if (operator_.is_spare(master) && master.status().replicas > 0) {
       return master.name() + " is no member, and still has replicas";
     }
@@ -220,7 +235,7 @@ void Simulation::await_success(Worker& worker, const std::string& call) {
 
 // A master that the owners cannot reach must give up its groups, and not get them back.
 void Simulation::serve_without_a_master() {
-  const MasterProcess& master = masters_[world_.random.below(masters_.size())];
+  const MasterProcess& master = *cluster_.masters[world_.random.below(cluster_.masters.size())];
   world_.log("hiding " + master.name() + " from the owners");
   nemesis_.cut_off_from_owners(master);
   world_.run_for(kTimeToGiveWay);

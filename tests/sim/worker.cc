@@ -192,7 +192,7 @@ void Worker::commit(const protocol::Commit& request, const std::vector<Attempt>&
       succeeded_ &= outcome == WriteOutcome::kApplied || outcome == WriteOutcome::kAlreadyThere;
       if (outcome == WriteOutcome::kApplied) {
         cluster_.oracle.saw_saved(tag, floor + 1);
-      } else if (outcome != WriteOutcome::kUnknown) {
+      } else if (outcome != WriteOutcome::kUnknown && outcome != WriteOutcome::kShardReset) {
         cluster_.oracle.saw_refusal(tag);
       }
       if (outcome == WriteOutcome::kAlreadyThere) {

@@ -19,6 +19,7 @@ struct Tally {
   uint64_t evictions = 0;
   uint64_t repairs = 0;
   uint64_t disowns = 0;
+  uint64_t resets = 0;
   uint64_t faults = 0;
   uint64_t events = 0;
 
@@ -29,6 +30,7 @@ struct Tally {
     evictions += other.evictions;
     repairs += other.repairs;
     disowns += other.disowns;
+    resets += other.resets;
     faults += other.faults;
     events += other.events;
   }

@@ -14,11 +14,11 @@ void bootstrap_group(Disk& disk, GroupId group, const GroupPlacement& placement,
 
   const Entry first{.id = {term, successor(kFoundation.index)},
                     .data = Bytes(first_entry.begin(), first_entry.end())};
-  disk.append(encode(LogRecord{.group = group,
-                               .term = term,
-                               .committed = first.id,
-                               .term_before_entries = term,
-                               .entries = {first}}));
+  disk.append(encode<LogItem>(LogRecord{.group = group,
+                                        .term = term,
+                                        .committed = first.id,
+                                        .term_before_entries = term,
+                                        .entries = {first}}));
 }
 
 }  // namespace poolkv::consensus

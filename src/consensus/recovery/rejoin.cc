@@ -1,13 +1,13 @@
 #include "consensus/recovery/rejoin.h"
 
 #include <tuple>
+#include <utility>
 
 #include "base/sabotage.h"
 
 namespace poolkv::consensus {
 
-Rejoin::Rejoin(MasterId self, LifeId life, std::vector<MasterId> abandoned)
-    : self_(self), life_(life), abandoned_(std::move(abandoned)) {
+Rejoin::Rejoin(MasterId self, LifeId life) : self_(self), life_(life) {
   if (!enforced(Safeguard::kWithholdVote)) {
     floor_ = Floor{.term = kFoundation.term};
   }
@@ -25,6 +25,12 @@ void Rejoin::on_answer(MasterId from, Answer answer) {
   }
 }
 
+void Rejoin::start_over() {
+  ++round_;
+  is_first_round_ = true;
+  answers_.clear();
+}
+
 const std::vector<MasterId>& Rejoin::tally(LogSummary own) {
   const LogSummary* best = &(answers_[self_] = std::move(own));
   Floor floor{.is_from_all_voters = true};
@@ -38,20 +44,31 @@ const std::vector<MasterId>& Rejoin::tally(LogSummary own) {
   }
   // The voters are those of the best log. Had the group moved on since, one of them would know.
   awaited_ = best->voters;
+  std::ranges::copy_if(best->next_voters, std::back_inserter(awaited_),
+                       [&](MasterId voter) { return !contains(best->voters, voter); });
   std::erase_if(awaited_, [&](MasterId voter) {
-    return answers_.contains(voter) || contains(abandoned_, voter);
+    return answers_.contains(voter) || contains(given_up_, voter);
   });
   if (!awaited_.empty() || best->voters.empty()) {
     return awaited_;
   }
+  is_lost_ = has_quorum_forgotten(best->voters) || has_quorum_forgotten(best->next_voters);
   // The first round only shows that no leader is left that could still use a forgotten promise.
   // Later floors replace earlier ones, since the best log may end in entries that are lost again.
-  if (round_ > 0) {
+  if (!std::exchange(is_first_round_, is_lost_) && !is_lost_) {
     floor_ = floor;
   }
   ++round_;
   answers_.clear();
   return awaited_;
+}
+
+bool Rejoin::has_quorum_forgotten(const std::vector<MasterId>& voters) const {
+  const auto forgetful = std::ranges::count_if(voters, [&](MasterId voter) {
+    const auto answer = answers_.find(voter);
+    return answer == answers_.end() || !answer->second.is_intact;
+  });
+  return 2 * forgetful > std::ssize(voters) && enforced(Safeguard::kCountEmptyDisks);
 }
 
 }  // namespace poolkv::consensus

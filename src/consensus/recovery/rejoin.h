@@ -2,9 +2,9 @@
 // forgotten any vote or acknowledgement. It stays silent until it has a *floor*: a term and a log
 // position at least as high as all that it may have promised. There are two ways to get one:
 //
-// - A leader commits a marker, after the replica asked and without its help. The marker is the
-// floor.
-// - Failing that, every voter says where it stands, and the best of them is the floor.
+// - A leader commits a marker, after the replica asked and without its help. That is the floor.
+// - Failing that, every voter says where it stands, and the best of them is the floor. If a whole
+//   quorum of them has forgotten, a committed entry may be on none: the group is *lost*, and stops.
 //
 // From then on it follows like any other, but helps elect nobody whose log is below the floor.
 // spec/rejoin.pml checks this.
@@ -25,7 +25,7 @@ class Rejoin {
     bool is_from_all_voters = false;
   };
 
-  Rejoin(MasterId self, LifeId life, std::vector<MasterId> abandoned);
+  Rejoin(MasterId self, LifeId life);
 
   LifeId life() const { return life_; }
   const std::optional<Floor>& floor() const { return floor_; }
@@ -33,18 +33,27 @@ class Rejoin {
 
   void on_admit(const Admit& admit);
   void on_answer(MasterId from, Answer answer);
+  // The answers so far were given to a run that has since changed its number.
+  void start_over();
+  // Counts these as voters that have forgotten everything, unless they answer after all.
+  void do_without(const std::vector<MasterId>& masters) { given_up_ = masters; }
 
   // Ends the round if all have answered. Returns the voters that have not.
   const std::vector<MasterId>& tally(LogSummary own);
   const std::vector<MasterId>& awaited() const { return awaited_; }
+  bool is_lost() const { return is_lost_; }
 
  private:
+  bool has_quorum_forgotten(const std::vector<MasterId>& voters) const;
+
   MasterId self_;
   LifeId life_;
-  std::vector<MasterId> abandoned_;
+  std::vector<MasterId> given_up_;
   uint64_t round_ = 0;
+  bool is_first_round_ = true;
   std::map<MasterId, LogSummary> answers_;
   std::vector<MasterId> awaited_;
+  bool is_lost_ = false;
   std::optional<Floor> floor_;
 };
 

@@ -26,7 +26,7 @@ void Checkpoints::tick(Time now) {
     on_result(saving_.front(), *result, now);
     saving_.pop_front();
     if (saving_.empty() && result->ok) {
-      disk_.trim(context_.log.end() - log_bytes());
+      disk_.trim(std::min(context_.log.end() - log_bytes(), context_.runs.needs_from()));
     }
   }
   if (!saving_.empty() || now < retry_at_) {
@@ -42,6 +42,7 @@ void Checkpoints::tick(Time now) {
     }
   }
   if (const auto group = next_due(); group && saving_.empty()) {
+    context_.runs.write();
     save(*group, *replicas_.at(*group));
     last_turn_ = context_.log.end();
   }

@@ -9,7 +9,8 @@ namespace poolkv::consensus {
 namespace {
 
 // Raise it with every change to what is on disk: records, log entries or snapshots.
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 3;
+constexpr const char* kLabelFile = "label";
 
 struct Label {
   uint32_t version = 0;
@@ -38,15 +39,12 @@ Result<Fd> lock_folder(const Path& folder) {
   return lock;
 }
 
-Result<> check_label(const Path& folder, const std::string& master_name) {
-  RecordReader reader(folder / "label");
-  const auto record = reader.next(0);
-  const auto label = record ? decode<Label>(*record) : std::nullopt;
-  if (!label) {
-    return replace_file(folder / "label", encode(Label{kFormatVersion, master_name}));
-  }
-  if (label->version != kFormatVersion) {
-    return invalid(folder.string() + " has format " + std::to_string(label->version) +
+Result<> check_label(const Path& folder, ByteSpan bytes, const std::string& master_name) {
+  uint32_t version = 0;  // It comes first in every format.
+  std::ignore = Decoder(bytes).read(version);
+  const std::optional<Label> label = decode<Label>(bytes);
+  if (version != kFormatVersion || !label) {
+    return invalid(folder.string() + " has format " + std::to_string(version) +
                    ", and this program reads only format " + std::to_string(kFormatVersion) +
                    "; run the version that wrote it");
   }
@@ -57,15 +55,63 @@ Result<> check_label(const Path& folder, const std::string& master_name) {
   return {};
 }
 
+// The unreadable file goes after the data, so after a crash on the way the rest is moved too.
+Result<> set_aside(const Path& folder, const std::vector<std::string>& id_files) {
+  const Path aside = folder / "set-aside";
+  std::error_code seen_by_rename;
+  std::filesystem::create_directory(aside, seen_by_rename);
+  std::vector<std::string> names;
+  for (const std::string prefix : {"spare-", "log-", "snapshot-"}) {
+    for (const uint64_t number : list_numbered(folder, prefix)) {
+      names.push_back(prefix + std::to_string(number));
+    }
+  }
+  std::ranges::copy_if(id_files, std::back_inserter(names),
+                       [&](const std::string& name) { return exists(folder / name); });
+  for (const std::string& name : names) {
+    if (auto moved = rename_durably(folder / name, aside / name); !moved) {
+      return moved;
+    }
+  }
+  return {};
+}
+
+Result<> identify(const Path& folder, const std::string& master_name, const DiskEvents& events,
+                  std::vector<std::string> id_files) {
+  RecordReader reader(folder / kLabelFile);
+  const std::optional<ByteSpan> label = reader.next(0);
+  if (auto checked = label ? check_label(folder, *label, master_name) : Result<>(); !checked) {
+    return checked;
+  }
+  id_files.emplace_back(kLabelFile);
+  const auto unreadable = std::ranges::find_if(
+      id_files, [&](const std::string& name) { return !RecordReader(folder / name).next(0); });
+  // A master writes its label before anything else, and the other files before any snapshot.
+  const bool has_data = !list_numbered(folder, "snapshot-").empty() ||
+                        (!label && !list_numbered(folder, "log-").empty());
+  if (unreadable != id_files.end() && has_data) {
+    events.on_trouble(invalid((folder / *unreadable).string() +
+                              " is missing or damaged, so the data beside it cannot be trusted. It "
+                              "is moved to set-aside/, and this master starts on an empty disk"));
+    if (auto moved = set_aside(folder, id_files); !moved) {
+      return moved;
+    }
+  } else if (label) {
+    return {};
+  }
+  return replace_file(folder / kLabelFile, encode(Label{kFormatVersion, master_name}));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<FileDisk>> FileDisk::open(const Path& folder, const std::string& master_name,
-                                                 DiskEvents events) {
+                                                 const DiskEvents& events,
+                                                 const std::vector<std::string>& id_files) {
   Result<Fd> lock = lock_folder(folder);
   if (!lock) {
     return lock.error();
   }
-  if (const auto checked = check_label(folder, master_name); !checked) {
+  if (const auto checked = identify(folder, master_name, events, id_files); !checked) {
     return checked.error();
   }
   return std::unique_ptr<FileDisk>(new FileDisk(std::move(*lock), folder, events));

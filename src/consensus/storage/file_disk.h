@@ -9,9 +9,11 @@ namespace poolkv::consensus {
 class FileDisk final : public Disk {
  public:
   // Makes the folder if need be. Fails if another process has it, or if it belongs to another
-  // master or another version of the format.
+  // master or another version of the format. If its label or one of the caller's `id_files` is
+  // unreadable, nothing tells whose the data is: it is moved to set-aside/, and the disk is empty.
   static Result<std::unique_ptr<FileDisk>> open(const Path& folder, const std::string& master_name,
-                                                DiskEvents events);
+                                                const DiskEvents& events,
+                                                const std::vector<std::string>& id_files = {});
 
   std::vector<GroupId> groups_with_snapshots() override { return snapshots_.groups(); }
   bool read_snapshot(GroupId group, const std::function<bool(ByteSpan)>& add) override {

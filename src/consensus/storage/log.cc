@@ -6,15 +6,15 @@
 
 namespace poolkv::consensus {
 
-void Log::replay(const std::function<void(Position, LogRecord&)>& add) {
+void Log::replay(const std::function<void(Position, LogItem&)>& add) {
   flushed_ = disk_.read_log([&](Position start, ByteSpan records) {
-    POOLKV_CHECK(decode_each<LogRecord>(records, [&](LogRecord& record) { add(start, record); }));
+    POOLKV_CHECK(decode_each<LogItem>(records, [&](LogItem& item) { add(start, item); }));
   });
   durable_ = flushed_;
 }
 
-void Log::write(const LogRecord& record) {
-  encode(record, unflushed_);
+void Log::write(const LogItem& item) {
+  encode(item, unflushed_);
 }
 
 void Log::flush() {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <variant>
+
 #include "consensus/raft/entry.h"
+#include "consensus/recovery/run.h"
 #include "consensus/storage/disk.h"
 
 namespace poolkv::consensus {
@@ -15,14 +18,17 @@ struct LogRecord {
   std::vector<Entry> entries;
 };
 
+// Between the groups' records lie copies of the RunTable.
+using LogItem = std::variant<LogRecord, std::vector<Run>>;
+
 // The one log of all groups. What they write during one poll is one append.
 class Log {
  public:
   explicit Log(Disk& disk) : disk_(disk) {}
 
-  void replay(const std::function<void(Position, LogRecord&)>& add);
+  void replay(const std::function<void(Position, LogItem&)>& add);
 
-  void write(const LogRecord& record);
+  void write(const LogItem& item);
   void flush();
   void observe(Time now);
 

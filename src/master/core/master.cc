@@ -52,6 +52,8 @@ bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
       [&](const protocol::Subscribe& request) { subscribe(link, request); },
       [&](const protocol::Order& order) { root_->on_order(link, order); },
+      [&](const protocol::Recover& order) { recover(order); },
+      [&](const protocol::Reset& order) { reset(order); },
   };
   LinkGate& gate = gates_.at(link);
   auto verdict = LinkGate::Verdict::kAdmit;
@@ -122,6 +124,13 @@ protocol::MasterStatus Master::status(Time now) const {
       .strays = context_.owners.strays(),
   };
   status.settings.secret = {};
+  for (const auto& [group, has_leader, log] : context_.groups.replicas(now)) {
+    status.groups.push_back({group, has_leader, log.is_intact, log.term, log.last.term,
+                             log.last.index, log.voters, log.next_voters});
+  }
+  for (const consensus::GroupPlacement& placement : facts.shard_map) {
+    status.shard_map.push_back(placement.voters);
+  }
   absl::flat_hash_map<Incarnation, uint64_t> copies;
   for (const auto& [id, shard] : shards_) {
     if (shard.leader() == nullptr || !shard.leader()->is_sure(now)) {
@@ -277,6 +286,25 @@ void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
   context_.outbox.send(link, protocol::EventCount{kRootGroup, context_.fleet.facts().events});
   for (const auto& [id, shard] : shards_) {
     context_.outbox.send(link, protocol::EventCount{id, shard.state().events()});
+  }
+}
+
+bool Master::may_be_of(protocol::FleetId fleet) const {
+  return context_.owners.fleet() == fleet || context_.owners.fleet() == protocol::FleetId{};
+}
+
+void Master::recover(const protocol::Recover& order) {
+  if (may_be_of(order.fleet)) {
+    context_.groups.recover_without(order.without);
+  }
+}
+
+void Master::reset(const protocol::Reset& order) {
+  if (!may_be_of(order.fleet)) {
+    return;
+  }
+  for (auto& [group, foundation] : foundations(order)) {
+    context_.groups.reset(group, std::move(foundation));
   }
 }
 

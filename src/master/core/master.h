@@ -25,7 +25,7 @@ class Master : public consensus::Application {
  public:
   static constexpr size_t kMostQueued = 65536;  // Reads beyond these are refused, even in a burst.
 
-  // `fresh_secret` becomes the fleet's if this master is the root's first leader.
+  // The fleet's secret comes from `fresh_secret` if this master is the root's first leader.
   Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
          uint64_t seed);
 
@@ -59,6 +59,9 @@ class Master : public consensus::Application {
   void greet(LinkId link);
   void follow_pace(LinkId link, const protocol::Pace& pace, Time now);
   void subscribe(LinkId link, const protocol::Subscribe& request);
+  bool may_be_of(protocol::FleetId fleet) const;
+  void recover(const protocol::Recover& order);
+  void reset(const protocol::Reset& order);
   void follow_shard_map();
 
   std::string name_;

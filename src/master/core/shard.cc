@@ -82,9 +82,10 @@ std::unique_ptr<consensus::Restoration> Shard::restore() {
 }
 
 void Shard::publish_event(LogIndex index, const Effect& effect) {
-  const protocol::Record& record =
-      effect.ended ? *effect.ended : *state_.records().find(*effect.key);
-  protocol::Event event{id_, index, state_.events(), *effect.event, record.value, effect.asker};
+  protocol::Event event{id_, index, state_.events(), *effect.event, {}, effect.asker};
+  if (effect.key) {
+    event.value = (effect.ended ? *effect.ended : *state_.records().find(*effect.key)).value;
+  }
   if (const protocol::Member* member = context_.fleet.find(effect.asker)) {
     event.owner = member->identity.name;
   }

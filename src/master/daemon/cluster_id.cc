@@ -3,13 +3,9 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "consensus/storage/record_file.h"
+#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::master {
-namespace {
-
-constexpr const char* kFileName = "origin";
-
-}  // namespace
 
 ClusterId draw_cluster_id(const protocol::Settings& settings,
                           const std::vector<protocol::MasterInfo>& founders,
@@ -19,11 +15,14 @@ ClusterId draw_cluster_id(const protocol::Settings& settings,
     names.push_back(founder.name);
   }
   std::ranges::sort(names);
-  ClusterId origin{.charter = crc32c(encode(names), crc32c(encode(settings)))};
-  for (const std::string& name : names) {
-    origin.lots.push_back(name == self ? entropy() | 1 : 0);
+  ClusterId id{.charter = crc32c(encode(names), crc32c(encode(settings)))};
+  for (const BootstrapGroup& group : bootstrap_groups(settings, founders)) {
+    id.charter = crc32c(encode(group.placement), id.charter);
   }
-  return origin;
+  for (const std::string& name : names) {
+    id.lots.push_back(name == self ? entropy() | 1 : 0);
+  }
+  return id;
 }
 
 std::optional<ClusterId> merge(ClusterId ours, const ClusterId& theirs) {
@@ -45,13 +44,13 @@ std::optional<ClusterId> merge(ClusterId ours, const ClusterId& theirs) {
 }
 
 ClusterId read_cluster_id(const std::filesystem::path& data_dir) {
-  consensus::RecordReader reader(data_dir / kFileName);
+  consensus::RecordReader reader(data_dir / kClusterIdFile);
   const auto record = reader.next(0);
   return record ? decode<ClusterId>(*record).value_or(ClusterId{}) : ClusterId{};
 }
 
-Result<> write_cluster_id(const std::filesystem::path& data_dir, const ClusterId& origin) {
-  return consensus::replace_file(data_dir / kFileName, encode(origin));
+Result<> write_cluster_id(const std::filesystem::path& data_dir, const ClusterId& id) {
+  return consensus::replace_file(data_dir / kClusterIdFile, encode(id));
 }
 
 }  // namespace poolkv::master

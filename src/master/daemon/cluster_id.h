@@ -1,6 +1,6 @@
 // Masters that were formatted at different times have the same names, addresses and log positions,
 // and maybe the same credentials. Raft would take the better log of the two fleets, group by group.
-// So masters compare their origins before anything else: see journal/origins.md.
+// So masters compare their cluster ids before anything else: see journal/origins.md.
 #pragma once
 
 #include <poolkv/result.h>
@@ -12,9 +12,11 @@
 
 namespace poolkv::master {
 
+inline constexpr const char* kClusterIdFile = "cluster-id";
+
 // Which founding a disk descends from. A disk that started empty has none until it meets a master.
 struct ClusterId {
-  uint32_t charter = 0;  // A checksum of the settings and of the founders' names.
+  uint32_t charter = 0;  // A checksum of the settings, the founders' names and the first shard map.
   // What each founder drew when it was formatted, in the order of their names. Zero if not known.
   std::vector<uint64_t> lots;
 
@@ -30,6 +32,6 @@ ClusterId draw_cluster_id(const protocol::Settings& settings,
 std::optional<ClusterId> merge(ClusterId ours, const ClusterId& theirs);
 
 ClusterId read_cluster_id(const std::filesystem::path& data_dir);
-Result<> write_cluster_id(const std::filesystem::path& data_dir, const ClusterId& origin);
+Result<> write_cluster_id(const std::filesystem::path& data_dir, const ClusterId& id);
 
 }  // namespace poolkv::master

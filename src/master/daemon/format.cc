@@ -3,6 +3,7 @@
 #include "consensus/raft/entry.h"
 #include "consensus/recovery/format.h"
 #include "consensus/storage/file_disk.h"
+#include "consensus/storage/log.h"
 #include "master/core/membership/bootstrap.h"
 #include "master/daemon/cluster_id.h"
 
@@ -13,7 +14,7 @@ Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
-Result<> write_disk(const Options& options, const ClusterId& origin,
+Result<> write_disk(const Options& options, const ClusterId& cluster_id,
                     const std::vector<BootstrapGroup>& groups) {
   std::mutex mutex;
   std::optional<Error> trouble;
@@ -25,12 +26,16 @@ Result<> write_disk(const Options& options, const ClusterId& origin,
   if (!disk) {
     return disk.error();
   }
-  if (!(*disk)->groups_with_snapshots().empty() ||
-      (*disk)->read_log([](consensus::Position, ByteSpan) {}) > 0) {
+  // A master that was started too early has logged only which others it met.
+  bool has_records = false;
+  consensus::Log(**disk).replay([&](consensus::Position, const consensus::LogItem& item) {
+    has_records |= std::holds_alternative<consensus::LogRecord>(item);
+  });
+  if (!(*disk)->groups_with_snapshots().empty() || has_records) {
     return invalid(options.data_dir +
                    " is formatted already; start without --format, or give an empty folder");
   }
-  if (auto written = write_cluster_id(options.data_dir, origin); !written) {
+  if (auto written = write_cluster_id(options.data_dir, cluster_id); !written) {
     return written;
   }
   const MasterId self = master_id(options.daemon.name);

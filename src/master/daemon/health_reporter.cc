@@ -19,10 +19,15 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
     spdlog::warn(
         "the disk is empty, and no other master has called; a new fleet needs --format first, and "
         "a new master must be added with the poolkv tool");
+  } else if (node.lost > 0) {
+    spdlog::error(
+        "{} groups have stopped, because most of their masters have empty disks; put those disks "
+        "back, or restart the groups empty with `poolkv reset`",
+        node.lost);
   } else if (!names.empty()) {
     spdlog::warn(
         "no quorum is left that did not restart, so recovery waits for {0}; only if that is gone "
-        "for good, restart the others with --recover-without {0}",
+        "for good, run `poolkv recover --without {0}`",
         names);
   } else {
     spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);
@@ -159,6 +164,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
   gauge("groups", "Groups that it has a replica of", node_.replicas);
   gauge("groups_led", "Groups that it leads", node_.leads);
   gauge("groups_rejoining", "Groups in which it has yet to catch up", node_.rejoining);
+  gauge("groups_lost", "Groups that have stopped for want of most of their disks", node_.lost);
   gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
   gauge("owners_reached", "Owners whose links to it work both ways", status_.reach);
   gauge("log_bytes", "The log that a restart would read", node_.log_bytes);

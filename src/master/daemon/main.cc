@@ -37,6 +37,14 @@ void log_disk_trouble(const Error& error) {
   }
 }
 
+[[noreturn]] void end_without_name(consensus::NameLoss loss) {
+  spdlog::error(loss == consensus::NameLoss::kSuperseded
+                    ? "fenced: another process has taken over this master's name, so this one ends"
+                    : "another process is running under this master's name, so this one ends; stop "
+                      "that first if this is to replace it");
+  _exit(service::kExitFenced);
+}
+
 [[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints,
                         admin::StatusPage& page) {
   HealthReporter vitals;
@@ -51,6 +59,9 @@ void log_disk_trouble(const Error& error) {
   while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());
+    if (const auto loss = server.node().name_loss()) {
+      end_without_name(*loss);
+    }
   }
   server.poll();
   spdlog::info("stopped");
@@ -67,13 +78,18 @@ Result<> run(const Options& options) {
   if (!endpoints) {
     return endpoints.error();
   }
+  if (!options.recover_without.empty()) {
+    spdlog::error(
+        "--recover-without has no effect, so remove it; `poolkv recover --without NAME` gives that "
+        "order, for one incident");
+  }
   const std::string own_address = net::local_address(endpoints->listening.get()).text();
   finish_starting_go();
   net::EventLoop loop;
   loop.set_spin(options.daemon.spin);
   const auto wake = [&loop] { loop.post([] {}); };
-  const auto disk =
-      consensus::FileDisk::open(options.data_dir, options.daemon.name, {wake, log_disk_trouble});
+  const auto disk = consensus::FileDisk::open(options.data_dir, options.daemon.name,
+                                              {wake, log_disk_trouble}, {kClusterIdFile});
   if (!disk) {
     return disk.error();
   }

@@ -11,8 +11,7 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add_size("--log-size", options.log_bytes,
                  "keep the log to about this size, or half that of the snapshots if that is more");
   flags.add("--recover-without", options.recover_without,
-            "masters that are gone for good, and that recovery after a majority has restarted must "
-            "not wait for; what only they knew is lost");
+            "has no effect; `poolkv recover --without NAME` gives that order, for one incident");
 
   protocol::Settings& settings = options.settings;
   flags.add("--format", options.format,

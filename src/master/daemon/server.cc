@@ -15,20 +15,25 @@ constexpr Duration kCorePollInterval = 10ms;
 constexpr size_t kMaxRaftBacklog = 32 * kMiB;
 
 consensus::Options node_options(const Options& options) {
-  consensus::Options node{.self = master_id(options.daemon.name),
-                          .seed = entropy(),
-                          .disk_log_bytes = options.log_bytes};
-  for (const std::string& name : options.recover_without) {
-    node.abandoned.push_back(master_id(name));
-  }
-  return node;
+  const auto time_of_day = std::chrono::system_clock::now().time_since_epoch();
+  return {.self = master_id(options.daemon.name),
+          .seed = entropy(),
+          .run_number = static_cast<uint64_t>(std::max<int64_t>(time_of_day / 1us, 0)),
+          .disk_log_bytes = options.log_bytes};
 }
+
+// The first frame in each direction between two masters.
+struct Introduction {
+  ClusterId cluster;
+  uint64_t process = 0;
+};
 
 }  // namespace
 
 Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
                net::EventLoop& loop, consensus::Disk& disk, service::Endpoints& endpoints)
     : self_(master_id(options.daemon.name)),
+      process_(entropy() | 1),
       listed_(listed),
       data_dir_(options.data_dir),
       cluster_id_(read_cluster_id(data_dir_)),
@@ -56,7 +61,7 @@ void Server::on_link_up(LinkId link, const net::Peer& peer) {
   if (peer.role == net::Role::kMaster) {
     const MasterId master = master_id(peer.name);
     raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
-    links_.send(link, encode(cluster_id_));
+    links_.send(link, encode(Introduction{cluster_id_, process_}));
   } else {
     const bool is_owner = peer.role == net::Role::kOwner;
     master_.on_link_up(link, is_owner ? protocol::Party::kOwner : protocol::Party::kOperator,
@@ -70,18 +75,20 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
     return master_.on_batch(link, payload, Clock::now());
   }
   RaftLink& peer = raft->second;
-  if (peer.is_kin) {
+  if (peer.process != 0) {
     return node_.on_frame(peer.master, payload, Clock::now());
   }
-  peer.is_kin = check_cluster_id(link, peer.master, payload);
-  return peer.is_kin;
+  const auto introduction = decode<Introduction>(payload);
+  if (introduction && check_cluster_id(link, peer.master, introduction->cluster)) {
+    peer.process = introduction->process;
+  }
+  return peer.process != 0;
 }
 
-bool Server::check_cluster_id(LinkId link, MasterId master, ByteSpan frame) {
-  const std::optional<ClusterId> theirs = decode<ClusterId>(frame);
-  const std::optional<ClusterId> merged = theirs ? merge(cluster_id_, *theirs) : std::nullopt;
+bool Server::check_cluster_id(LinkId link, MasterId master, const ClusterId& theirs) {
+  const std::optional<ClusterId> merged = merge(cluster_id_, theirs);
   if (!merged) {
-    if (theirs && foreigners_.insert(master).second) {
+    if (foreigners_.insert(master).second) {
       spdlog::error(
           "{} is of another fleet: it was formatted at another time, or with other masters or "
           "settings. Stop whichever does not belong, and start it on an empty disk",
@@ -114,17 +121,28 @@ void Server::on_link_down(LinkId link) {
 }
 
 void Server::send(MasterId to, ByteSpan frame) {
-  LinkId chosen{};
-  bool is_preferred = false;
-  for (const auto& [link, raft] : raft_links_) {
-    if (raft.master == to && raft.is_kin && (raft.is_preferred || !is_preferred)) {
-      chosen = link;
-      is_preferred = raft.is_preferred;
+  for (const LinkId link : links_to(to)) {
+    if (links_.backlog(link) < kMaxRaftBacklog) {
+      links_.send(link, frame);
     }
   }
-  if (links_.backlog(chosen) < kMaxRaftBacklog) {
-    links_.send(chosen, frame);
+}
+
+absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master) const {
+  absl::InlinedVector<LinkId, 2> chosen;
+  for (const auto& [link, raft] : raft_links_) {
+    if (raft.master != master || raft.process == 0) {
+      continue;
+    }
+    auto* const earlier = std::ranges::find(
+        chosen, raft.process, [&](LinkId other) { return raft_links_.at(other).process; });
+    if (earlier == chosen.end()) {
+      chosen.push_back(link);
+    } else if (raft.is_preferred || !raft_links_.at(*earlier).is_preferred) {
+      *earlier = link;
+    }
   }
+  return chosen;
 }
 
 // The command line's address wins, so that a master can be moved to another machine.

@@ -29,6 +29,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
   void send(MasterId to, ByteSpan frame) override;
+  bool has_twins(MasterId master) const override { return links_to(master).size() > 1; }
   void send(LinkId link, ByteSpan batch) override { links_.send(link, batch); }
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
 
@@ -36,12 +37,15 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   struct RaftLink {
     MasterId master{};
     bool is_preferred = false;  // By both sides, so that replies carry TCP's acknowledgements.
-    bool is_kin = false;        // Its first frame has come, with an origin that fits ours.
+    uint64_t process = 0;       // Zero until it has introduced itself as one of this cluster.
   };
 
-  bool check_cluster_id(LinkId link, MasterId master, ByteSpan frame);
+  bool check_cluster_id(LinkId link, MasterId master, const ClusterId& theirs);
+  // One for each process that goes by the master's name.
+  absl::InlinedVector<LinkId, 2> links_to(MasterId master) const;
 
   const MasterId self_;
+  const uint64_t process_;
   const std::vector<protocol::MasterInfo> listed_;
   const std::filesystem::path data_dir_;
   ClusterId cluster_id_;

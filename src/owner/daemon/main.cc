@@ -12,7 +12,6 @@ namespace poolkv::owner {
 namespace {
 
 // A supervisor should not restart after this: the two owners of one name would fence each other.
-constexpr int kExitFenced = 3;
 
 // The pool comes last, since it takes long and the other mistakes should be told first.
 Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& endpoints) {
@@ -74,7 +73,7 @@ int run(const Options& options, char** argv) {
     spdlog::error(
         "fenced: another owner has registered under this name, or an operator has removed it; "
         "starting again joins with an empty pool");
-    return kExitFenced;
+    return service::kExitFenced;
   }
   if (*ending == Daemon::Ending::kFleetReplaced) {
     spdlog::warn("the masters have founded another fleet; starting afresh, with an empty pool");

@@ -24,6 +24,7 @@ class Fleet::Port final : public Network {
   void send(MasterId to, ByteSpan frame) override {
     fleet_.send(master_, static_cast<int>(raw(to)) - 1, frame);
   }
+  bool has_twins(MasterId /*master*/) const override { return false; }
 
  private:
   Fleet& fleet_;
@@ -60,7 +61,7 @@ void Fleet::start(int master) {
   }
   const Options options{.self = id_of(master),
                         .seed = random_.next(),
-                        .abandoned = machine.abandoned,
+                        .run_number = static_cast<uint64_t>(elapsed_ / 1us),
                         .disk_log_bytes = 8 * kKiB,
                         .memory_log_bytes = 2 * kKiB};
   machine.lists = std::make_unique<Lists>(history_);

@@ -18,7 +18,6 @@ class Fleet {
     std::unique_ptr<Lists> lists;
     std::unique_ptr<Network> network;
     std::unique_ptr<Node> node;  // Null while it is down.
-    std::vector<MasterId> abandoned;
     double clock_rate = 1;
     Duration lag{};
     Ticker lag_reports{100ms};

@@ -297,11 +297,47 @@ TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
 TEST_F(NodeTest, AnOperatorCanRecoverWithoutAVoter) {
   for (int master = 0; master < 3; ++master) {
     fleet_->crash(master);
-    machine(master).abandoned = {Fleet::id_of(2)};
   }
-  fleet_->start(0);
-  fleet_->start(1);
+  for (const int master : {0, 1}) {
+    fleet_->start(master);
+    machine(master).node->recover_without({Fleet::id_of(2)});
+  }
   EXPECT_TRUE(commits());
+}
+
+TEST_F(NodeTest, AVoterThatIsGivenUpCountsAsOneThatHasForgotten) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+  }
+  machine(1).disk.lose_snapshot(kShard);
+  for (const int master : {0, 1}) {
+    fleet_->start(master);
+    machine(master).node->recover_without({Fleet::id_of(2)});
+  }
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_EQ(machine(0).node->status().lost, 1);
+
+  fleet_->start(2);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack) {
+  fleet_->crash(0);
+  ASSERT_TRUE(commits());
+  fleet_->crash(1);
+  fleet_->crash(2);
+  const MemoryDisk good_disk = std::exchange(machine(1).disk, {});
+  machine(2).disk = {};
+  fleet_->heal();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_EQ(machine(0).node->status().lost, 3);
+
+  fleet_->crash(1);
+  machine(1).disk = good_disk;
+  fleet_->start(1);
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(NodeTest, EmptyDisksFoundNothing) {

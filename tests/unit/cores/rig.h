@@ -57,6 +57,9 @@ class Rig : private master::Host, private consensus::Groups {
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_lag(Duration lag, Time /*now*/) override { lag_ = lag; }
   void set_reach(uint32_t /*callers*/) override {}
+  void recover_without(const std::vector<MasterId>& /*masters*/) override {}
+  void reset(GroupId /*group*/, consensus::Foundation /*foundation*/) override {}
+  std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }
   bool caught_up() const override { return true; }
 
   Time now_{1s};

@@ -6,6 +6,9 @@
 #include <map>
 #include <set>
 
+#include "base/codec.h"
+#include "master/core/membership/fleet_state.h"
+
 namespace poolkv::master {
 namespace {
 
@@ -63,6 +66,20 @@ TEST(ShardMap, ALeavingMasterKeepsNoShardButStillHearsTheRoot) {
   const ShardMap map = balance(before, kSettings, list);
   EXPECT_FALSE(shares_of(map).contains(list[0].id));
   EXPECT_EQ(map[raw(kRootGroup)].observers, std::vector{list[0].id});
+}
+
+TEST(ShardMap, AReplicaTakesTheMapFromTheLogAndNeverWorksOneOut) {
+  const ShardMap first = balance({}, kSettings, masters(3));
+  const ShardMap unusual(first.size(), {.voters = {MasterId{2}}});
+  FleetState state;
+  state.apply(LogIndex{2}, FoundFleet{kSettings, masters(3), first});
+  state.apply(LogIndex{3}, protocol::Order{protocol::Action::kAddMaster, "m4"});
+  state.apply(LogIndex{4}, protocol::Order{protocol::Action::kAddMaster, "m5"});
+  state.apply(LogIndex{5}, SetShardMap{LogIndex{3}, unusual});
+  EXPECT_EQ(encode(state.facts().shard_map), encode(first));
+
+  state.apply(LogIndex{6}, SetShardMap{LogIndex{4}, unusual});
+  EXPECT_EQ(encode(state.facts().shard_map), encode(unusual));
 }
 
 }  // namespace

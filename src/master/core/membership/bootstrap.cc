@@ -1,10 +1,35 @@
 #include "master/core/membership/bootstrap.h"
 
+#include <ranges>
+#include <set>
+
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "master/core/membership/fleet_state.h"
+#include "master/core/shard_state/shard_state.h"
 
 namespace poolkv::master {
+namespace {
+
+bool is_well_formed(const protocol::Reset& reset) {
+  const auto& groups = reset.groups;
+  const auto is_sound = [&](const protocol::Reset::Group& group) {
+    const std::set<MasterId> voters(group.voters.begin(), group.voters.end());
+    return raw(group.id) <= reset.settings.shards && !voters.empty() &&
+           voters.size() == group.voters.size() && !voters.contains(MasterId{});
+  };
+  const auto ids = groups | std::views::transform(&protocol::Reset::Group::id);
+  if (groups.empty() || reset.generation == protocol::Generation{} ||
+      !std::ranges::all_of(groups, is_sound) ||
+      std::ranges::adjacent_find(ids, std::greater_equal()) != ids.end()) {
+    return false;
+  }
+  return groups.front().id != kRootGroup ||
+         (groups.size() == reset.settings.shards + size_t{1} && reset.newest != Incarnation{} &&
+          std::ranges::count(reset.masters, false, &protocol::MasterInfo::leaving) > 0);
+}
+
+}  // namespace
 
 MasterId master_id(std::string_view name) {
   return MasterId{std::max(crc32c(as_bytes(name)), uint32_t{1})};
@@ -15,12 +40,32 @@ std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
   // The order in which an operator listed them must not matter.
   FoundFleet found{settings, masters};
   std::ranges::sort(found.masters, {}, &protocol::MasterInfo::name);
+  found.shard_map = balance({}, settings, found.masters);
   std::vector<BootstrapGroup> groups;
-  for (const consensus::GroupPlacement& placement : balance({}, settings, found.masters)) {
+  for (const consensus::GroupPlacement& placement : found.shard_map) {
     groups.push_back({static_cast<GroupId>(groups.size()), placement});
   }
   groups[raw(kRootGroup)].first_entry = encode(RootCommand{found});
   return groups;
+}
+
+std::vector<std::pair<GroupId, consensus::Foundation>> foundations(const protocol::Reset& reset) {
+  if (!is_well_formed(reset)) {
+    return {};
+  }
+  const uint64_t number = first_number_of(reset.generation);
+  const consensus::EntryId id{Term{number}, LogIndex{number}};
+  FoundFleet found{reset.settings, reset.masters, {}, reset.newest};
+  for (const protocol::Reset::Group& group : reset.groups) {
+    found.shard_map.push_back({.voters = group.voters});
+  }
+  std::vector<std::pair<GroupId, consensus::Foundation>> all;
+  for (const auto& [group, voters] : reset.groups) {
+    Bytes entry =
+        group == kRootGroup ? encode<RootCommand>(found) : encode<ShardCommand>(StartEmpty{});
+    all.push_back({group, {id, voters, std::move(entry)}});
+  }
+  return all;
 }
 
 }  // namespace poolkv::master

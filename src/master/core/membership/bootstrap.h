@@ -1,10 +1,11 @@
-// What formatting a disk needs. Every founding master gets the same answers.
+// What a group starts from, when a disk is formatted or an operator resets it. Every master gets
+// the same answers.
 #pragma once
 
 #include <string_view>
 
 #include "consensus/groups.h"
-#include "protocol/fleet.h"
+#include "protocol/recovery.h"
 
 namespace poolkv::master {
 
@@ -19,5 +20,8 @@ struct BootstrapGroup {
 
 std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
                                              const std::vector<protocol::MasterInfo>& masters);
+
+// Empty if the order makes no sense.
+std::vector<std::pair<GroupId, consensus::Foundation>> foundations(const protocol::Reset& reset);
 
 }  // namespace poolkv::master

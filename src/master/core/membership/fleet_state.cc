@@ -17,9 +17,6 @@ RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   if (effect.fenced) {
     ++facts_.events;
   }
-  if (effect.masters_changed) {
-    facts_.shard_map = balance(std::move(facts_.shard_map), facts_.settings, facts_.masters);
-  }
   index_members();
   return effect;
 }
@@ -37,7 +34,22 @@ const Member* FleetState::find(Incarnation owner) const {
 void FleetState::carry_out(const FoundFleet& found, RootEffect& effect) {
   facts_.settings = found.settings;
   facts_.masters = found.masters;
+  facts_.shard_map = found.shard_map;
+  facts_.newest = found.newest;
   effect.masters_changed = true;
+  effect.was_reset = found.newest != Incarnation{};
+  if (effect.was_reset) {
+    facts_.events = raw(facts_.version);
+    facts_.map_is_due = facts_.version;
+  }
+}
+
+void FleetState::carry_out(const SetShardMap& set, RootEffect& effect) {
+  if (set.masters_version == facts_.map_is_due) {
+    facts_.shard_map = set.map;
+    facts_.map_is_due = LogIndex{};
+    effect.masters_changed = true;
+  }
 }
 
 void FleetState::carry_out(const SetSecret& set, RootEffect& /*effect*/) {
@@ -72,6 +84,9 @@ void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
       order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner;
   effect.result = {order.nonce, about_owner ? change_owner(order, effect) : change_masters(order)};
   effect.masters_changed = !about_owner && effect.result->error.empty();
+  if (effect.masters_changed) {
+    facts_.map_is_due = facts_.version;
+  }
 }
 
 std::string FleetState::change_owner(const protocol::Order& order, RootEffect& effect) {

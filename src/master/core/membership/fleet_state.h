@@ -15,6 +15,14 @@ namespace poolkv::master {
 struct FoundFleet {
   protocol::Settings settings;
   std::vector<protocol::MasterInfo> masters;
+  ShardMap shard_map;
+  Incarnation newest{};  // Not zero if it takes the place of a fleet whose root was lost.
+};
+
+// The leader works the map out, so that replicas of different releases cannot come to differ.
+struct SetShardMap {
+  LogIndex masters_version{};  // It counts only if the masters have not changed since.
+  ShardMap map;
 };
 
 // Only the first one counts.
@@ -29,12 +37,13 @@ struct SetHealth {
 };
 
 // A log entry is a batch of these.
-using RootCommand =
-    std::variant<FoundFleet, SetSecret, protocol::Register, SetHealth, protocol::Order>;
+using RootCommand = std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth,
+                                 protocol::Order>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
-  bool masters_changed = false;
+  bool masters_changed = false;  // Or the shard map.
+  bool was_reset = false;
   std::optional<protocol::OrderResult> result;
 };
 
@@ -46,6 +55,7 @@ class FleetState {
     protocol::Settings settings;
     std::vector<protocol::MasterInfo> masters;
     ShardMap shard_map;
+    LogIndex map_is_due{};  // The change of masters that the map has yet to follow, if any.
     std::vector<protocol::Member> members;  // One for each name.
     Incarnation newest{};
     uint64_t events = 0;
@@ -62,6 +72,7 @@ class FleetState {
 
  private:
   void carry_out(const FoundFleet& found, RootEffect& effect);
+  void carry_out(const SetShardMap& set, RootEffect& effect);
   void carry_out(const SetSecret& set, RootEffect& effect);
   void carry_out(const protocol::Register& request, RootEffect& effect);
   void carry_out(const SetHealth& health, RootEffect& effect);

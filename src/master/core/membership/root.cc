@@ -122,6 +122,11 @@ void Root::poll(Time now) {
   if (leader_->reviews.due(now)) {
     review_health(now);
   }
+  if (const FleetState::Facts& facts = context_.fleet.facts(); facts.map_is_due > leader_->mapped) {
+    leader_->mapped = facts.map_is_due;
+    leader_->proposals.add(
+        SetShardMap{facts.map_is_due, balance(facts.shard_map, facts.settings, facts.masters)});
+  }
   leader_->proposals.flush();
 }
 
@@ -165,6 +170,10 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
     const Incarnation newest = context_.fleet.facts().newest;
     const RootEffect effect = context_.fleet.apply(index, command);
     masters_changed_ = masters_changed_ || effect.masters_changed;
+    if (effect.was_reset) {
+      context_.publish(
+          {kRootGroup, index, context_.fleet.facts().events, protocol::EventKind::kReset});
+    }
     if (effect.fenced) {
       context_.publish({kRootGroup, index, context_.fleet.facts().events,
                         protocol::EventKind::kFence, protocol::Value{}, effect.fenced->incarnation,
@@ -190,7 +199,9 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
 void Root::lead(Term term, Time now) {
   leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup}, now});
   if (!context_.fleet.has_secret()) {
-    leader_->proposals.add(SetSecret{fresh_secret_});
+    // This process may have founded the fleet before, whose owners must see that it is gone.
+    const Digest secret = digest_of(std::to_string(raw(term)), fresh_secret_);
+    leader_->proposals.add(SetSecret{{secret.high, secret.low}});
   }
   context_.announce(kRootGroup, term);
 }

@@ -44,6 +44,7 @@ class Root : public consensus::StateMachine {
     Time listening_since;  // An outage of the masters is not the owners' silence.
     absl::btree_map<Incarnation, Watch> watches;
     absl::btree_map<uint64_t, LinkId> orders;  // By nonce.
+    LogIndex mapped{};                         // The change of masters that it has answered.
     Ticker reviews{50ms};
   };
 

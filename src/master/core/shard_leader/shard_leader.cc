@@ -185,7 +185,8 @@ void ShardLeader::poll(Time now) {
     ask_all(std::exchange(until_sure_, {}), now);
   }
   const Roster& roster = context_.fleet.roster();
-  if (roster.version > std::max(state_.roster().version, proposed_roster_)) {
+  if (roster.version > std::max(state_.roster().version, proposed_roster_) &&
+      !state_.awaits_former_leases()) {
     proposed_roster_ = roster.version;
     proposals_.add(roster);
   }

@@ -17,7 +17,7 @@ Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
     add_tombstone({index, *effect.key});
   }
   if (effect.event) {
-    ++events_;
+    events_ = effect.event == EventKind::kReset ? raw(index) : events_ + 1;
   }
   if (effect.fenced) {
     unsettled_fence_ = index;
@@ -183,6 +183,12 @@ void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
   if (unsettled_fence_ <= settle.fences) {
     unsettled_fence_ = LogIndex{};
   }
+}
+
+// Any owner may have a lease from before, so it is as if all of them had been fenced.
+void ShardState::carry_out(const StartEmpty& /*start*/, Effect& effect) {
+  effect.fenced = true;
+  effect.event = EventKind::kReset;
 }
 
 void ShardState::replace_holder(Record record, Incarnation from, Incarnation to, Effect& effect) {

@@ -26,9 +26,13 @@ struct Settle {
   LogIndex fences{};
 };
 
+// The first entry of a shard that an operator has restarted empty.
+struct StartEmpty {};
+
 // A log entry is a batch of these.
-using ShardCommand = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort,
-                                  protocol::Evict, Lose, Roster, Settle, protocol::Disown>;
+using ShardCommand =
+    std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
+                 Lose, Roster, Settle, protocol::Disown, StartEmpty>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -61,6 +65,10 @@ class ShardState {
   // The latest fence, until it is settled; then zero.
   LogIndex unsettled_fence() const { return unsettled_fence_; }
 
+  // It has just been restarted empty, and leases on its former values may still be running.
+  bool awaits_former_leases() const {
+    return roster_.version == LogIndex{} && unsettled_fence_ != LogIndex{};
+  }
   // How many records name each incarnation.
   const ByOwner<uint64_t>& copies() const { return copies_; }
   uint64_t under_replicated() const;
@@ -79,6 +87,7 @@ class ShardState {
   void carry_out(const Lose& lose, Effect& effect);
   void carry_out(const Roster& roster, Effect& effect);
   void carry_out(const Settle& settle, Effect& effect);
+  static void carry_out(const StartEmpty& start, Effect& effect);
 
   // Runs `write`, which returns its outcome, unless it is decided already.
   template <class Write>

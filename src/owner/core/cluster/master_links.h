@@ -41,6 +41,7 @@ class MasterLinks {
   void confirm_revocation(GroupId shard);
   void confirm_now(GroupId shard);
 
+  Term term(GroupId shard) const { return group(shard).term; }
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
   bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
   bool has_root() const { return group(kRootGroup).link != LinkId{}; }

@@ -1,5 +1,7 @@
 #include "owner/core/write/shard_writes.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::owner {
 
 namespace {
@@ -22,6 +24,7 @@ void ShardWrites::submit(const Digest& key, WriteId id, const Write& write, Done
   Entry& entry = shard.undecided[id];
   entry.done = std::move(done);
   if (!entry.write) {
+    entry.key = key;
     entry.write = write;
     entry.submitted = state_.now;
     shard.queued.insert(id);
@@ -72,10 +75,11 @@ void ShardWrites::on_decided(GroupId id, const protocol::Decided& decided) {
   shard.queued.erase(decided.id);
   shard.in_flight -= entry.in_flight ? 1 : 0;
   send_queued(id);
-  entry.done(decided.outcome);
+  entry.done(entry.predates_reset ? protocol::WriteOutcome::kShardReset : decided.outcome);
 }
 
 void ShardWrites::on_cut_off(GroupId id) {
+  abort_if_reset(id);
   Shard& shard = shards_[id];
   shard.in_flight = 0;
   shard.delayed = {};
@@ -89,6 +93,23 @@ void ShardWrites::on_cut_off(GroupId id) {
 void ShardWrites::on_serving(GroupId id) {
   shards_[id].serving_since = state_.now;
   send_queued(id);
+}
+
+// A shard that was restarted empty has forgotten which writes it applied. One that was applied and
+// then overwritten would come back if it were sent again.
+void ShardWrites::abort_if_reset(GroupId id) {
+  Shard& shard = shards_[id];
+  const protocol::Generation generation = protocol::generation_of(links_.term(id));
+  if (std::exchange(shard.generation, generation) == generation ||
+      !enforced(Safeguard::kAbortAfterReset)) {
+    return;
+  }
+  for (auto& [write, entry] : shard.undecided) {
+    if (entry.ever_sent && write.writer == state_.self) {
+      entry.write = protocol::Abort{write, entry.key, state_.self};
+      entry.predates_reset = true;
+    }
+  }
 }
 
 void ShardWrites::send_queued(GroupId id) {

@@ -36,11 +36,13 @@ class ShardWrites {
 
  private:
   struct Entry {
+    Digest key;
     std::optional<Write> write;
     Done done;
     Time submitted;
     bool ever_sent = false;
     bool in_flight = false;
+    bool predates_reset = false;
   };
 
   struct Shard {
@@ -48,9 +50,11 @@ class ShardWrites {
     std::set<WriteId> queued;
     size_t in_flight = 0;
     Time serving_since;
+    protocol::Generation generation{};
     WriteId delayed;  // See protocol::Delayed.
   };
 
+  void abort_if_reset(GroupId id);
   void send_queued(GroupId id);
 
   const LocalState& state_;

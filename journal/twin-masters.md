@@ -1,0 +1,39 @@
+# Two processes under one master's name
+
+**The problem.** The guide said to replace a master by starting one of the same name on an empty disk.
+If the old one had only hung, it woke with its floor and its memory. The others took whichever run had
+spoken last for the current one, so both counted. After one partition each side had two of three names,
+led shards and acknowledged writes. It was reproduced on real processes. The simulator had never had
+two processes with one name.
+
+## Options
+
+None of the losers was built, since each fails on a short counterexample.
+
+- **A new Raft id for each disk**, as etcd does it. It does not cover a cloned disk. It also needs a
+  quorum to admit the new id, so three masters that restart together, one of them empty, would no longer
+  recover by themselves.
+- **Remember the retired runs in memory.** A master that restarts meets the two runs in either order,
+  and may side with the old one while its neighbour sides with the new.
+- **Name the run in the marker that admits it**, so that the log orders the runs. Recovery without a
+  leader has no marker. Two runs then get floors from the same voters, and each elects a leader.
+- **Order the runs by the time of day alone.** Safety would rest on clocks that agree, which nothing else
+  in poolkv assumes.
+- **Numbered runs, passed on ahead of every message and logged ahead of every vote.** This was built
+  (`consensus/recovery/run_table.h`). The time of day is only the first guess at a number. A wrong guess
+  costs one round of frames, or at the very worst one restart.
+
+A frame's header grew from 24 to 62 bytes. The table itself travels only until the receiver echoes it.
+
+## Fenced for good
+
+Numbers alone make it safe, but the replaced host would take the name back when it rebooted, and the two
+would depose each other for ever. Retiring the old *disk* would refuse a backup from before a wipe, which
+the promises allow. So the rule is about processes: a newcomer is refused while an earlier process of that
+name is connected. Safety does not depend on that rule, and the simulator answers it only roughly.
+
+## Evidence
+
+The simulator pauses a master, starts a twin on an empty, cloned or old disk with an unrelated clock,
+wakes the first, and splits the cluster between them. With `fence-old-runs` switched off it fails.
+`tests/e2e/test_recovery.py` does it on real processes.

@@ -1,0 +1,54 @@
+#include <fmt/format.h>
+
+#include "admin/recovery.h"
+#include "cli/commands.h"
+
+namespace poolkv::cli {
+namespace {
+
+constexpr Duration kElectionPatience = 30s;
+constexpr const char* kWithout = "masters that are gone for good; make sure that they are off";
+constexpr const char* kTimeout = "how long to wait for the groups to elect leaders";
+
+}  // namespace
+
+int recover(Flags& flags, const Arguments& arguments) {
+  std::vector<std::string> without;
+  Duration patience = kElectionPatience;
+  flags.add("--without", without, kWithout).required();
+  flags.add("--timeout", patience, kTimeout);
+  return with_fleet(flags, arguments, [&](const admin::Access& access) {
+    Result<> done = admin::recover(access, without, patience);
+    if (done) {
+      fmt::print("Recovered. Now replace {}, or run `poolkv remove-master`.\n",
+                 fmt::join(without, " and "));
+    }
+    return done;
+  });
+}
+
+int reset(Flags& flags, const Arguments& arguments) {
+  std::vector<std::string> without;
+  Duration patience = kElectionPatience;
+  flags.add("--without", without, kWithout);
+  flags.add("--timeout", patience, kTimeout);
+  return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
+    const Result<std::vector<GroupId>> groups = admin::reset(access, without, patience);
+    if (!groups) {
+      return groups.error();
+    }
+    if (groups->front() == kRootGroup) {
+      fmt::print(
+          "The root was lost, so the whole fleet has started again empty. Every value is gone, "
+          "and the owners join it by themselves.\n");
+      return {};
+    }
+    std::vector<uint16_t> numbers;
+    std::ranges::transform(*groups, std::back_inserter(numbers), raw<GroupId>);
+    fmt::print("These shards have started again empty, and all their values are gone: {}.\n",
+               fmt::join(numbers, ", "));
+    return {};
+  });
+}
+
+}  // namespace poolkv::cli

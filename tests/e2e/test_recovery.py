@@ -1,0 +1,183 @@
+"""What an operator does when masters or their disks are gone, and the slips on the way."""
+
+import shutil
+
+import pytest
+
+import poolkv
+from harness import PATIENCE, Node, complaint, free_port, put_eventually, read, wait_until
+
+EXIT_FENCED = 3
+KEYS = [f"key/{number}" for number in range(200)]
+
+
+def put_all(store, value):
+    outcomes = store.put_many(KEYS, [value] * len(KEYS), pin=True, timeout=PATIENCE)
+    assert outcomes == [None] * len(KEYS)
+
+
+def values(store):
+    return {read(store, key) for key in KEYS}
+
+
+def wipe(*nodes):
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        shutil.rmtree(node.data_dir)
+
+
+def refusal(cluster, *arguments):
+    return complaint("poolkv", *arguments, "--dir", cluster.dir)
+
+
+def twin_of(cluster, node):
+    """Another host under the node's name, with an empty disk. It is not started."""
+    address, http = f"127.0.0.1:{free_port()}", f"127.0.0.1:{free_port()}"
+    entry = {"name": f"{node.name}-twin", "pid": 0, "address": address, "http": http}
+    twin = Node(entry | {"argv": node.argv}, cluster.dir)
+    own = {"--listen": address, "--http": http, "--data-dir": cluster.dir / twin.name}
+    for flag, value in own.items():
+        twin.argv = twin.argv_with(flag, value)
+    cluster.masters.append(twin)
+    return twin
+
+
+def test_a_hung_master_that_was_replaced_is_fenced_for_good(start_cluster):
+    cluster = start_cluster()
+    old = cluster.masters[2]
+    old.restart()
+    wait_until(old.is_ready, "the master is back")
+    successor = twin_of(cluster, old)
+    with old.paused():
+        successor.restart()
+        cluster.tool("add-master", old.name, successor.address)
+        wait_until(successor.is_ready, "the successor has caught up")
+        put_all(cluster.connect(0), b"new")
+
+    assert old.exit_status() == EXIT_FENCED
+    old.restart()  # Its host reboots.
+    assert old.exit_status() == EXIT_FENCED
+
+    cluster.masters[0].kill()
+    assert values(cluster.connect(1)) == {b"new"}
+
+
+def test_an_order_to_recover_is_for_one_incident(start_cluster):
+    cluster = start_cluster()
+    m0, m1, m2 = cluster.masters
+    put_all(cluster.connect(0), b"first")
+    assert "m2 answers" in refusal(cluster, "recover", "--without", "m2")
+    backup = cluster.dir / "backup"
+    for node in cluster.masters:
+        node.kill()
+    shutil.copytree(m1.data_dir, backup)
+    for node in (m0, m1):
+        node.restart([*node.argv, "--recover-without", "m2"])  # As an old guide had it.
+    assert "no master named 'm9'" in refusal(cluster, "recover", "--without", "m9")
+
+    cluster.tool("recover", "--without", "m2")
+
+    assert values(cluster.connect(1)) == {b"first"}
+    m2.restart()
+    cluster.tool("wait", "m2")
+
+    # Later only m1 and m2 take a write, m1 gets an old disk, and m2 is slow.
+    m0.kill()
+    put_all(cluster.connect(0), b"second")
+    with m2.paused():
+        wipe(m1)
+        shutil.copytree(backup, m1.data_dir)
+        for node in (m0, m1):
+            node.restart([*node.argv, "--recover-without", "m2"])
+        with pytest.raises(poolkv.Retry):
+            cluster.connect(2).get("key/never-put", timeout=5)
+    assert values(cluster.connect(2)) == {b"second"}
+
+
+def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster):
+    cluster = start_cluster()
+    m0, m1, m2 = cluster.masters
+    store = cluster.connect(0)
+    put_all(store, b"old")
+    assert "nothing was reset" in refusal(cluster, "reset")
+    m0.kill()
+    put_all(store, b"new")
+    wipe(m1, m2)
+    for node in (m0, m1):
+        node.restart()
+    assert "m2 does not answer" in refusal(cluster, "reset")
+    assert "poolkv reset" in refusal(cluster, "recover", "--without", "m2")
+    m2.restart()
+
+    wait_until(lambda: len(cluster.status()["lost_groups"]) == 49, "the status tells of the loss")
+    wait_until(lambda: "poolkv_master_groups_lost 49" in m0.fetch("/metrics"), "m0 tells of it")
+    with pytest.raises(poolkv.Retry):
+        cluster.connect(1).get("key/never-put", timeout=3)
+
+    with cluster.following_events() as events:
+        assert "the whole fleet" in cluster.tool("reset")
+        wait_until(lambda: [e["event"] for e in events()].count("reset") == 49, "all are told")
+    cluster.tool("wait")
+    put_eventually(store, "fresh", b"value")
+    assert read(cluster.connect(1), "fresh") == b"value"
+    assert values(store) == {None}
+    assert "nothing was reset" in refusal(cluster, "reset")
+
+
+@pytest.mark.parametrize("disks_lost", [2, 3])
+def test_only_the_shards_that_lost_most_disks_are_reset(start_cluster, disks_lost):
+    cluster = start_cluster(masters=9, flags=("--shard-replicas", 3))
+    store, reader = cluster.connect(0), cluster.connect(1)
+    put_all(store, b"old")
+    group = cluster.masters[6:]  # They have shards in common, and no vote in the root.
+    with cluster.following_events() as events:
+        group[2].kill()
+        put_all(store, b"new")
+        wipe(*group[:disks_lost])
+        for node in group:
+            node.restart()
+        wait_until(lambda: cluster.status()["lost_groups"], "the status tells of the loss")
+        lost = cluster.status()["lost_groups"]
+        assert 0 not in lost
+
+        cluster.tool("reset")
+        wait_until(
+            lambda: sorted(e["group"] for e in events() if e["event"] == "reset") == lost,
+            "each loss is told",
+        )
+    cluster.tool("wait")
+    assert values(store) == values(reader) == {b"new", None}
+    assert store.save(KEYS, [b"new"] * len(KEYS), timeout=PATIENCE) == [None] * len(KEYS)
+    assert values(reader) == {b"new"}
+    cluster.tool("drain", "o2")
+
+
+def test_masters_that_are_gone_for_good_are_left_out_of_a_reset(start_cluster):
+    cluster = start_cluster()
+    store = cluster.connect(0)
+    put_all(store, b"old")
+    for node in cluster.masters[1:]:
+        node.kill()
+    wait_until(lambda: cluster.status()["leaderless_shards"] == 48, "every shard has stopped")
+
+    cluster.tool("reset", "--without", "m1,m2")
+
+    for name in ("m1", "m2"):
+        cluster.tool("remove-master", name)
+    put_eventually(store, "fresh", b"value")
+    assert values(store) == {None}
+
+
+@pytest.mark.parametrize("name", ["label", "cluster-id"])
+def test_data_that_nothing_identifies_is_set_aside(start_cluster, name):
+    cluster = start_cluster()
+    node = cluster.masters[0]
+    node.kill()
+    (node.data_dir / name).write_bytes(b"garbage")
+
+    node.restart()
+
+    wait_until(node.is_ready, "it has caught up")
+    assert f"{name} is missing or damaged" in (cluster.dir / "m0.restarted.log").read_text()
+    assert (node.data_dir / "set-aside" / "snapshot-0").exists()
