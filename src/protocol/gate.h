@@ -12,13 +12,17 @@ namespace poolkv::protocol {
 // Who is at the other end of a link to a master, as its certificate has proved.
 enum class Party : uint8_t { kOwner, kOperator };
 
-inline Party sender_of(const ToMaster& message) {
+// Any peer of a party, or one owner alone. A message that names its sender must give that name
+// here.
+using Sender = std::variant<Party, Incarnation>;
+
+inline Sender sender_of(const ToMaster& message) {
   const Overloaded sender{
-      [](const ShardRequest&) { return Party::kOwner; },
+      [](const ShardRequest& request) { return request.owner; },
       [](const Hello&) { return Party::kOwner; },
       [](const CheckIn&) { return Party::kOwner; },
-      [](const QuorumLookup&) { return Party::kOwner; },
-      [](const Heartbeat&) { return Party::kOwner; },
+      [](const QuorumLookup& lookup) { return lookup.owner; },
+      [](const Heartbeat& heartbeat) { return heartbeat.report.load.incarnation; },
       [](const Register&) { return Party::kOwner; },
       [](const Pace&) { return Party::kOwner; },
       [](const AskStatus&) { return Party::kOperator; },
@@ -27,7 +31,7 @@ inline Party sender_of(const ToMaster& message) {
       [](const Recover&) { return Party::kOperator; },
       [](const Reset&) { return Party::kOperator; },
   };
-  return std::visit(sender, message);
+  return std::visit<Sender>(sender, message);
 }
 
 inline Party recipient_of(const FromMaster& message) {

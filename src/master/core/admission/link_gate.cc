@@ -5,19 +5,22 @@ namespace poolkv::master {
 using enum LinkGate::Verdict;
 
 LinkGate::Verdict LinkGate::check(const protocol::ToMaster& message, const FleetState& fleet) {
-  if (sender_of(message) != party_) {
+  const protocol::Sender sender = sender_of(message);
+  const auto* claimed = std::get_if<Incarnation>(&sender);
+  if (party_ !=
+      (claimed != nullptr ? protocol::Party::kOwner : std::get<protocol::Party>(sender))) {
     return kClose;
   }
-  if (const auto* request = std::get_if<protocol::ShardRequest>(&message)) {
-    return acts_for_its_owner(*request) ? check_claim(request->owner, fleet) : kClose;
+  if (const auto* request = std::get_if<protocol::ShardRequest>(&message);
+      request != nullptr && !acts_for_its_owner(*request)) {
+    return kClose;
   }
-  if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
-    return check_claim(lookup->owner, fleet);
-  }
-  if (const auto* heartbeat = std::get_if<protocol::Heartbeat>(&message)) {
-    // One that names no member changes nothing. Its answer lets an owner register, or tells it that
-    // it is fenced.
-    return check_claim(heartbeat->report.load.incarnation, fleet) == kClose ? kClose : kAdmit;
+  if (claimed != nullptr) {
+    const Verdict verdict = check_claim(*claimed, fleet);
+    // A heartbeat that names no member changes nothing. Its answer lets an owner register, or tells
+    // it that it is fenced.
+    return verdict == kDrop && std::holds_alternative<protocol::Heartbeat>(message) ? kAdmit
+                                                                                    : verdict;
   }
   if (const auto* request = std::get_if<protocol::Register>(&message)) {
     return is_this_run(request->identity) ? kAdmit : kClose;
