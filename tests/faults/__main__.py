@@ -14,8 +14,7 @@ from faults.record import audit, clock
 from faults.record.log import Log
 from faults.record.store import RecordedStore
 from faults.record.tool import Stuck, Tool
-from faults.record.worker import work
-from faults.record.workloads import WORKLOADS
+from faults.record.worker import CPP_WORKLOAD, WORKLOADS, become_cpp_worker, work
 from faults.run import run
 from faults.scenarios import FAULTS, SCENARIOS, storm
 
@@ -58,8 +57,14 @@ def show_command(options):
 
 def work_command(options):
     """load one owner of any cluster, and record every call"""
-    store = RecordedStore(options.socket, open_log(options, options.name), options.timeout)
     seed = f"{options.seed}/{options.name}"
+    if options.workload == CPP_WORKLOAD:
+        if options.clock:
+            sys.exit("the C++ worker knows only its own machine's clock")
+        options.record.mkdir(parents=True, exist_ok=True)
+        plan = {name: vars(options)[name] for name in ("socket", "threads", "pause", "seconds")}
+        become_cpp_worker(options.build, log=str(options.record / options.name), seed=seed, **plan)
+    store = RecordedStore(options.socket, open_log(options, options.name), options.timeout)
     work(store, options.workload, options.threads, options.pause, seed, options.seconds)
 
 
@@ -119,9 +124,9 @@ def parser() -> argparse.ArgumentParser:
     add("key")
     add("at", type=int)
     add("--seconds", type=float, default=0.2)
-    add = command(work_command, "record", "--socket", "--clock", "--seed")
+    add = command(work_command, "record", "--build", "--socket", "--clock", "--seed")
     add("--name", required=True)
-    add("--workload", choices=WORKLOADS, default="mixed")
+    add("--workload", choices=[*WORKLOADS, CPP_WORKLOAD], default="mixed")
     add("--threads", type=int, default=3)
     add("--pause", type=float, default=0.005, help="a thread's mean rest between calls")
     add("--timeout", type=float, default=1)

@@ -1,5 +1,6 @@
 """One scenario on one machine, from an empty folder to a complete record."""
 
+import contextlib
 import json
 import signal
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 from faults.inject import sandbox
 from faults.inject.cluster import Cluster
 from faults.inject.rig import Rig
-from faults.record import audit
+from faults.record import audit, sentry
 from faults.record.log import Log
 from faults.record.store import RecordedStore
 from faults.record.tool import Stuck, wait_for
@@ -52,7 +53,11 @@ def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seco
     audit.write_setup(stores[0], cluster.shape.replicas)
     audit.await_service(stores[0])
     start_workers(cluster, scenario, record, seed)
-    scenario.run(Rig(cluster, Log(record, "faults"), stores, seed), seconds)
+    rig = Rig(cluster, Log(record, "faults"), stores, seed)
+    with contextlib.ExitStack() as stack:
+        if scenario.has_sentry:
+            stack.enter_context(sentry.watching(cluster.tool, rig.stores_in_service, rig.log))
+        scenario.run(rig, seconds)
     stop_workers(cluster)
     floods = any(crew.workload == "flood" for crew in scenario.crews)
     audit.audit(stores, cluster.tool, cluster.shape.replicas, ALL_KEYS if floods else USUAL_KEYS)

@@ -10,6 +10,7 @@ from faults import relief
 from faults.inject import disk_faults as disk
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
+from faults.inject import procedures, slips
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
 from faults.inject.rig import Rig
@@ -308,6 +309,52 @@ def starved_master(rig: Rig, seconds: float):
         relief.await_shards(master, HALF_A_SHARE)
 
 
+def calls(rig: Rig, seconds: float):
+    """Every call meets a slow holder, a failover and its own owner's restart, and also a calm."""
+    faults = [process.stop_owner, process.kill_leader, process.kill_machine, process.stop_worker]
+    for _ in rounds(rig, seconds):
+        for fault in faults:
+            rig.pause(4, 5)
+            with rig.inject(fault):
+                rig.pause(0.5, 2)
+
+
+def operate(*acts) -> Callable:
+    """Each of an operator's acts, alone."""
+
+    def run(rig: Rig, seconds: float):
+        for _ in rounds(rig, seconds):
+            for act in acts:
+                with rig.inject(act):
+                    rig.pause(0.5, 2)
+                rig.await_recovery()
+
+    return run
+
+
+def firewalls(rig: Rig, seconds: float):
+    """The masters must work round theirs. An owner's lasts for longer than the status may lie."""
+    for _ in rounds(rig, seconds):
+        for master in rig.cluster.masters:
+            with rig.inject(slips.let_master_only_dial_out, master):
+                rig.pause(2, 3)
+                rig.await_service(avoiding=[])
+            rig.await_recovery()
+        with rig.inject(slips.let_owner_only_dial_out) as owners:
+            if owners:
+                rig.pause(BEYOND_EVERY_LEASE, BEYOND_EVERY_LEASE)
+
+
+def operator_storm(rig: Rig, seconds: float):
+    """An operator's acts in any order, on a network that keeps failing for moments."""
+    acts = [*procedures.PROCEDURES, *slips.TWINS, *slips.MISTAKES]
+    faults = [network.isolate_owner, network.split, network.split_one_way]
+    faults += [network.cut_random_paths, network.reset_connections, network.lose_packets]
+    for _ in rounds(rig, seconds):
+        with rig.meanwhile(faults), rig.inject(rig.random.choice(acts)):
+            rig.pause(0, 2)
+
+
 def squeeze_prefix(rig: Rig) -> str | None:
     """A prefix so hot is evicted only when pins leave room for nothing else."""
     store = rig.stores[0]
@@ -315,7 +362,8 @@ def squeeze_prefix(rig: Rig) -> str | None:
     with rig.inject(process.fill_pools):
         rig.pause(0.5, 0.5)
     rig.await_recovery()
-    return None if rig.cluster.tool.evicted & {*map(store.client.digest, PREFIX)} else "none yet"
+    evicted = rig.cluster.tool.told["eviction"]
+    return None if evicted & {*map(store.client.digest, PREFIX)} else "none yet"
 
 
 def hot_prefix(rig: Rig, seconds: float):
@@ -345,6 +393,13 @@ class Scenario:
     run: Callable[[Rig, float], None]
     shape: Shape = field(default_factory=Shape)
     crews: tuple[Crew, ...] = (Crew(), Crew("hasty", threads=2, pause=0.002))
+    has_sentry: bool = False  # Which holds the status against what the owners can do.
+
+
+def operated(run: Callable, **shape) -> Scenario:
+    """Its pools never fill, since no eviction is told while the masters are wrecked."""
+    crews = (Crew("roomy", threads=2, pause=0.01), Crew("roomy-hasty", threads=2, pause=0.01))
+    return Scenario(run, Shape(owners=4, **shape), crews, has_sentry=True)
 
 
 FIVE_MASTERS = Shape(masters=5, owners=6, replicas=3)
@@ -356,7 +411,22 @@ RACERS = (
     Crew("overwriter", threads=6, pause=0.15),
     Crew(threads=1),
 )
+SMALL_BUDGETS = Shape(owners=4, pool="48MiB")
+EVERY_CALL = (
+    Crew("every-call", threads=2, pause=0.02),
+    Crew("every-cpp-call", threads=1, pause=0.05),
+    Crew("resizer", threads=2, pause=0.01),
+)
 SCENARIOS = {
+    "calls": Scenario(calls, SMALL_BUDGETS, EVERY_CALL),
+    "calls-storm": Scenario(storm, SMALL_BUDGETS, EVERY_CALL),
+    "procedures": operated(operate(*procedures.PROCEDURES)),
+    "credentials": operated(operate(procedures.change_credentials)),
+    "twins": operated(operate(*slips.TWINS)),
+    "mistakes": operated(operate(*slips.MISTAKES)),
+    "firewalls": operated(firewalls),
+    "bad-copy": operated(operate(slips.spoil_copy)),
+    "operator-storm": operated(operator_storm),
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),
     "disks": Scenario(tour(disk)),

@@ -43,6 +43,21 @@ def lose(at, machine):
     return note("pool_lost", at, machine=machine)
 
 
+def reset(at, *stopped):
+    """The order, and its event a second later."""
+    return note("stopped", at, keys=stopped) + note("event", at + 1, event={"event": "reset"})
+
+
+def verdicts(moments, healthy, *failing):
+    return [
+        line for at in moments for line in note("verdict", at, healthy=healthy, failing=failing)
+    ]
+
+
+def founded(at):
+    return note("founded", at + 1, since=at * SECOND)
+
+
 FRAME = [
     note("setup", 0, replicas=2, digests={"d": "k"}),
     call("put", 0, 1, "ok", key="other", values=["z:1"]),
@@ -80,6 +95,17 @@ GOOD = {
     "if_absent that replaces an unseen put": [*REPLACED_AND_EVICTED, put(3, 4, B, "unknown")],
     "a read just after an eviction's commit": [FIRST, event(3, "eviction", 10), get(4, 5, A)],
     "a slow call of a stopped worker": [get(1, 200, "retry"), note("stalled", 199, since=SECOND)],
+    "a reset of a stopped shard": [PINNED, reset(3, "k"), get(6, 7, "absent")],
+    "a new founding": [PINNED, founded(3), get(6, 7, "absent")],
+    "a status that is slow to notice": [
+        verdicts(range(10), True, "o0"),
+        verdicts(range(10, 60), False, "o0"),
+    ],
+    "owners that fail in turn": [
+        *(verdicts(range(10), True, "o0"), verdicts(range(10, 20), True, "o1")),
+        verdicts(range(20, 30), True, "o0"),
+    ],
+    "every call made": [note("offered", 1, calls=["get"]), note("drove", 2, call="get")],
 }
 
 BAD = {
@@ -143,6 +169,47 @@ BAD = {
         "endings",
         [PINNED, lose(3, "x"), note("repaired", 4), lose(5, "y"), event(6, "loss", 10)],
     ),
+    "a reset that nobody is told of": (
+        ORDER,
+        [PINNED, note("stopped", 3, keys=["k"]), get(6, 7, "absent")],
+    ),
+    "a reset of a shard that had not stopped": (
+        ORDER,
+        [PINNED, reset(3, "other"), get(6, 7, "absent")],
+    ),
+    "a reset that brings back an older value": (
+        ORDER,
+        [FIRST, put(3, 4, B), reset(5, "k"), get(7, 8, A)],
+    ),
+    "a value that returns after a reset": (
+        ORDER,
+        [FIRST, reset(3, "k"), get(5, 6, "absent"), get(7, 8, A)],
+    ),
+    "a put that vanishes after a reset": (
+        ORDER,
+        [reset(1, "k"), put(3, 4, A), get(5, 6, "absent")],
+    ),
+    "a reset of a healthy fleet": ("endings", [note("event", 3, event={"event": "reset"})]),
+    "a reset after the incident": (
+        "endings",
+        [reset(1, "k"), note("repaired", 3), note("event", 4, event={"event": "reset"})],
+    ),
+    "a value of the earlier founding": (ORDER, [FIRST, founded(3), get(5, 6, "present")]),
+    "a put that vanishes after a founding": (
+        ORDER,
+        [founded(1), put(3, 4, A), get(5, 6, "absent")],
+    ),
+    "a healthy status while an owner cannot serve": ("status", [verdicts(range(20), True, "o0")]),
+    "a call that nobody makes": (
+        "completeness",
+        [note("offered", 1, calls=["get", "put"]), note("drove", 2, call="get")],
+    ),
+    "a cancelled put of reused buffers": (
+        "exact bytes",
+        [put(1, 2, A, "unknown"), get(3, 4, "x:10")],
+    ),
+    "a cancelled get that writes on": ("held bytes", [note("held", 1, key="k", was=0, now=4096)]),
+    "an error that no promise allows": ("errors", [get(1, 2, "invalid")]),
     "torn bytes": ("exact bytes", [FIRST, get(3, 4, C)]),
     "another key's bytes": ("exact bytes", [FIRST, get(3, 4, "z:1")]),
     "a refused put that lands": ("exact bytes", [put(1, 2, A, "refused"), get(3, 4, A)]),
@@ -158,6 +225,7 @@ def check(build):
     def run(parts, frame=FRAME):
         history = History()
         history.add("client", itertools.chain(*frame, *parts))
+        history.close()
         return violations(history, build / "test-bin" / "linearizable")
 
     return run

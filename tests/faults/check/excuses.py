@@ -7,7 +7,7 @@ from faults.check.history import NEVER, History, Operation, size_of
 
 class Excuses:
     def __init__(self, history: History):
-        keys = history.setup["digests"]
+        keys = history.keys_by_digest
         # When the operator last heard of such an end for a value of that key and size.
         self.ends = {"eviction": defaultdict(int), "loss": defaultdict(int)}
         for note in history.notes["event"]:
@@ -16,12 +16,15 @@ class Excuses:
                 value = keys[event["digest"]], event["size"]
                 ends[value] = max(ends[value], note["t"])
         self.disasters = disasters(history)
+        self._emptied = emptied(history)
         self._troubles = troubles(history)
 
     def was_evicted(self, key: str, put: Operation) -> bool:
         return self._ended("eviction", key, put)
 
     def was_lost(self, key: str, put: Operation) -> bool:
+        if put.call < self._emptied[key]:
+            return True
         return any(put.call < end for end in self.disasters) and self._ended("loss", key, put)
 
     def may_replace(self, put: Operation) -> bool:
@@ -31,6 +34,29 @@ class Excuses:
 
     def _ended(self, how: str, key: str, put: Operation) -> bool:
         return self.ends[how].get((key, size_of(put.value)), 0) > put.call
+
+
+def resets(history: History) -> list[int]:
+    return [note["t"] for note in history.notes["event"] if note["event"]["event"] == "reset"]
+
+
+def wrecks(history: History) -> list[tuple[int, int, list[str]]]:
+    """From each order to reset until the next full repair, with the keys that had stopped."""
+    repairs = [note["t"] for note in history.notes["repaired"]]
+    return [
+        (note["t"], min((t for t in repairs if t > note["t"]), default=NEVER), note["keys"])
+        for note in history.notes["stopped"]
+    ]
+
+
+def emptied(history: History) -> dict[str, int]:
+    """When each key last lost its value with a whole shard, or with the whole fleet."""
+    last = defaultdict(int)
+    for start, end, keys in wrecks(history):
+        told = max((t for t in resets(history) if start < t < end), default=0)
+        for key in keys:
+            last[key] = max(last[key], told)
+    return last
 
 
 def troubles(history: History) -> list[tuple[int, int]]:

@@ -49,7 +49,16 @@ class History:
             with path.open() as lines:
                 # A last line without its end was cut short by a kill.
                 history.add(path.stem, (json.loads(line) for line in lines if line.endswith("\n")))
+        history.close()
         return history
+
+    def close(self):
+        """To found a fleet anew is to delete every key, while no owner runs."""
+        for note in self.notes["founded"]:
+            for operations in self.operations.values():
+                operations.append(
+                    Operation(note["client"], "delete", note["since"], note["t"], "ok")
+                )
 
     def add(self, client: str, lines):
         pending, last = {}, 0
@@ -76,6 +85,13 @@ class History:
     @property
     def setup(self) -> dict:
         return self.notes["setup"][0]
+
+    @property
+    def keys_by_digest(self) -> dict[str, str]:
+        """A fleet that starts afresh has other digests."""
+        return {
+            digest: key for note in self.notes["setup"] for digest, key in note["digests"].items()
+        }
 
 
 def size_of(value: str) -> int:

@@ -5,25 +5,28 @@ import subprocess
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from faults.check.excuses import Excuses
-from faults.check.history import NEVER, SECOND, History, size_of
+from faults.check.excuses import Excuses, resets, wrecks
+from faults.check.history import NEVER, SECOND, History, Operation, size_of
 from faults.check.registers import register
 
 TIMEOUT_SLACK = 2 * SECOND
 SETTLING = 5 * SECOND  # From the commit of an end until no host serves the value: some leases.
+NOTICING = 15 * SECOND  # For how long the status may miss that an owner cannot serve.
 ALLOWED = {"put": {"ok", "refused", "unknown"}, "get": {"absent", "present", "retry"}}
 ALLOWED["delete"] = ALLOWED["put"]
 
 
+def wrong_reads(operations: list[Operation]) -> list[Operation]:
+    written = {op.value for op in operations if op.op == "put" and op.result != "refused"}
+    return [op for op in operations if op.has_bytes and op.result not in written]
+
+
 def exact_bytes(history: History):
     for key, operations in history.operations.items():
-        puts = [op for op in operations if op.op == "put"]
-        written = {op.value for op in puts if op.result != "refused"}
-        refused = {op.value for op in puts} - written
-        for op in operations:
-            if op.has_bytes and op.result not in written:
-                whose = "a refused put" if op.result in refused else "no put of that key"
-                yield f"{key} gave the bytes of {whose}: {op}"
+        values = {op.value for op in operations}
+        for op in wrong_reads(operations):
+            whose = "a refused put" if op.result in values else "no put of that key"
+            yield f"{key} gave the bytes of {whose}: {op}"
 
 
 def held_bytes(history: History):
@@ -56,6 +59,9 @@ def endings(history: History, excuses: Excuses):
         puts = (op for op in history.operations[key] if op.op == "put" and op.result != "refused")
         if not any(size_of(op.value) == size and not op.pin for op in puts):
             yield f"{key} was evicted, but no unpinned put wrote its {size} bytes"
+    for told in resets(history):
+        if not any(start < told < end for start, end, _ in wrecks(history)):
+            yield f"a group was reset at {told}, though none had lost a majority of its disks"
     if not excuses.disasters:
         for key, size in excuses.ends["loss"]:
             yield f"{key} ({size} bytes) was lost, though fewer than R machines failed"
@@ -76,7 +82,9 @@ def false_endings(history: History, excuses: Excuses):
 
 
 def linearizability(history: History, excuses: Excuses, program: Path):
-    registers = (register(key, ops, excuses) for key, ops in history.operations.items())
+    # A key that gave wrong bytes has failed already, and proving it again can take minutes.
+    keys = ((key, ops) for key, ops in history.operations.items() if not wrong_reads(ops))
+    registers = (register(key, ops, excuses) for key, ops in keys)
     lines = "\n".join(json.dumps(one) for one in registers if one["operations"])
     search = subprocess.run([program], input=lines, stdout=subprocess.PIPE, text=True, check=True)
     for verdict in map(json.loads, search.stdout.splitlines()):
@@ -84,6 +92,17 @@ def linearizability(history: History, excuses: Excuses, program: Path):
             yield f"{verdict['key']} has no order that explains the return at {verdict['stuck_at']}"
         else:
             yield f"{verdict['key']} could not be searched in time"
+
+
+def status(history: History):
+    since = {}
+    for note in sorted(history.notes["verdict"], key=lambda note: note["t"]):
+        failing = note["failing"] if note["healthy"] else []
+        since = {owner: since.get(owner, note["t"]) for owner in failing}
+        for owner, start in since.items():
+            if note["t"] - start > NOTICING:
+                since[owner] = NEVER
+                yield f"from {start} on the status was healthy, and {owner} could not serve"
 
 
 def completeness(history: History):
@@ -94,6 +113,9 @@ def completeness(history: History):
     for note in history.notes["event"]:
         if note["event"]["event"] == "gap":
             yield f"the operator missed events: {note['event']}"
+    offered = {call for note in history.notes["offered"] for call in note["calls"]}
+    for call in sorted(offered - {note["call"] for note in history.notes["drove"]}):
+        yield f"no workload made the public call {call}"
     if not history.notes["audited"]:
         yield "the run did not get through its audit"
 
@@ -107,6 +129,7 @@ def violations(history: History, program: Path) -> dict[str, list[str]]:
         "timeouts": timeouts(history),
         "endings": [*endings(history, excuses), *false_endings(history, excuses)],
         "linearizability": linearizability(history, excuses, program),
+        "status": status(history),
         "completeness": completeness(history),
     }
     found = defaultdict(list, {promise: list(texts) for promise, texts in checks.items()})

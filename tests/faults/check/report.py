@@ -40,8 +40,9 @@ def timeline(history: History, key: str, around: int, seconds: float) -> str:
         (op.call, op.returned, f"{op.client} {op.op} {op.value or ''} -> {op.result}", op)
         for op in history.operations[key]
     ]
+    keys = history.keys_by_digest
     for note in history.notes["event"]:
-        if history.setup["digests"].get(note["event"].get("digest"), key) == key:
+        if keys.get(note["event"].get("digest"), key) == key:
             rows.append((note["t"], note["t"], str(note["event"]), None))
     for note in history.notes["fault"] + history.notes["healed"]:
         rows.append((note["t"], note["t"], f"{note['what']}: {note['name']} {note['nodes']}", None))

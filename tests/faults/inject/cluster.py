@@ -1,6 +1,8 @@
 """Masters, owners and workers as real processes, started as an operator would start them."""
 
 import contextlib
+import itertools
+import mmap
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -8,9 +10,11 @@ from pathlib import Path
 
 from faults.inject.disk import Disk
 from faults.inject.network import make_network
-from faults.inject.process import Daemon, Process
+from faults.inject.process import Daemon, Process, with_flag
 from faults.inject.sandbox import Unsupported
-from faults.record.tool import Tool, wait_for
+from faults.record.tool import PATIENCE, Stuck, Tool, wait_for
+
+ROLES = ("master", "owner", "operator")
 
 
 @dataclass(frozen=True)
@@ -27,12 +31,27 @@ class Shape:
 
 class Master(Daemon):
     disk: Disk
-    address: str
 
 
 class Owner(Daemon):
     machine: str
     socket: str
+    out_of_service = False  # The operator has taken it out, so the status need not miss it.
+
+    def start(self):
+        super().start()
+        self.out_of_service = False
+
+    def spoil(self, value: bytes):
+        """Flips a bit in this value's bytes, as bad memory or a stray write would."""
+        for path in Path(f"/proc/{self._child.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if "poolkv-pool" in str(path.readlink()):
+                    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
+                        if (start := pool.find(value)) >= 0:
+                            pool[start + len(value) // 2] ^= 1
+                            return
+        raise Stuck(f"the pool of {self.name} lacks a value that it is said to hold")
 
 
 class Cluster:
@@ -40,24 +59,26 @@ class Cluster:
         self.shape = shape
         self.workers: list[Process] = []
         self._programs, self._record, self._scratch = programs, record, scratch
+        self._spares: list[Daemon] = []  # They are not kept running, nor struck at random.
+        self._numbers = itertools.count(100)
         master_names = [f"m{index}" for index in range(shape.masters)]
         owner_names = [f"o{index}" for index in range(shape.owners)]
         self.network = make_network(master_names + owner_names)
 
         self._addresses = {name: self.network.new_address(name) for name in master_names}
-        self._masters = ",".join(f"{name}={address}" for name, address in self._addresses.items())
-        self._credentials = scratch / "credentials"
-        self.masters = [self._master(name) for name in master_names]
-        self.owners = [self._owner(name, max(1, index)) for index, name in enumerate(owner_names)]
-        self.daemons = self.masters + self.owners
+        self.credentials = scratch / "credentials"
+        self.masters = [self._master(name, self._addresses[name]) for name in master_names]
+        self.owners = [
+            self._owner(name, f"machine{max(1, index)}") for index, name in enumerate(owner_names)
+        ]
         self.tool = Tool(str(programs / "poolkv"), self._common_flags("operator"))
 
+    @property
+    def daemons(self) -> list[Daemon]:
+        return self.masters + self.owners
+
     def start(self):
-        subprocess.run(
-            [self._programs / "poolkv", "credentials", self._credentials],
-            check=True,
-            capture_output=True,
-        )
+        self.make_credentials(self.credentials.name)
         if self.shape.relayed:
             with contextlib.suppress(Unsupported):  # The faults that need it say so.
                 self.network.relay([*self._addresses.values()])
@@ -67,13 +88,53 @@ class Cluster:
             daemon.start()
         self.await_health()
 
-    def format(self, master: Master):
+    def make_credentials(self, name: str) -> Path:
+        command = [self._programs / "poolkv", "credentials", self._scratch / name]
+        subprocess.run(command, check=True, capture_output=True)
+        return self._scratch / name
+
+    def try_format(self, master: Master) -> bool:
         settings = ["--replicas", str(self.shape.replicas), "--max-value", "8MiB"]
         settings += ["--shard-replicas", str(self.shape.shard_replicas)]
-        subprocess.run([*master.argv, "--format", *settings], check=True, capture_output=True)
+        command = [*master.argv, "--format", *settings]
+        return subprocess.run(command, capture_output=True, timeout=PATIENCE).returncode == 0
+
+    def format(self, master: Master):
+        if not self.try_format(master):
+            raise Stuck(f"the empty disk of {master.name} could not be formatted")
+
+    def new_name(self, prefix: str) -> str:
+        return f"{prefix}{next(self._numbers)}"
+
+    def spare_master(self, name: str) -> Master:
+        """On a new host with an empty disk, and not yet started."""
+        host = self._new_host(f"{name}-")
+        master = self._master(host, self.network.new_address(host))
+        master.rename(name)
+        addresses = listing({**self._addresses, name: master.address})
+        master.argv = with_flag(master.argv, "--masters", addresses)
+        self._spares.append(master)
+        return master
+
+    def spare_owner(self, like: Owner | None = None) -> Owner:
+        host = self._new_host("o")
+        owner = self._owner(host, like.machine if like else host)
+        owner.rename(like.name if like else host)
+        self._spares.append(owner)
+        return owner
+
+    def replace(self, old: Master, new: Master):
+        """Every configuration but the old host's names the new one, from its next start."""
+        self.masters[self.masters.index(old)] = new
+        self._spares.append(old)
+        self._addresses[new.name] = new.address
+        for daemon in self.daemons:
+            daemon.argv = with_flag(daemon.argv, "--masters", listing(self._addresses))
+        self.tool.arguments = self._common_flags("operator")
 
     def add_worker(self, owner: Owner, *flags) -> Process:
         argv = [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]
+        argv += ["--build", self._programs.parent]
         name = f"{owner.name}w{len(self.workers)}"
         self.workers.append(Process(name, [*argv, "--name", name, *flags], self._record))
         self.workers[-1].start()
@@ -95,30 +156,39 @@ class Cluster:
         return sorted(self.masters, key=lambda master: -leads.get(master.name, 0))
 
     def kill(self):
-        for process in self.workers + self.daemons:
+        for process in self.workers + self.daemons + self._spares:
             process.kill()
 
+    def _new_host(self, prefix: str) -> str:
+        self.network.add_host(host := self.new_name(prefix))
+        return host
+
     def _common_flags(self, role: str) -> list[str]:
-        return ["--masters", self._masters, "--credentials", str(self._credentials / role)]
+        credentials = str(self.credentials / role)
+        return ["--masters", listing(self._addresses), "--credentials", credentials]
 
-    def _argv(self, role: str, name: str, listen: str) -> list:
-        launch = [*self.network.launcher(name), self._programs / f"poolkv-{role}"]
-        launch += ["--listen", listen, "--plain-http", "--spin", self.shape.spin]
-        return [*launch, *self._common_flags(role)]
+    def _argv(self, role: str, host: str) -> list:
+        launch = [*self.network.launcher(host), self._programs / f"poolkv-{role}"]
+        return [*launch, "--plain-http", "--spin", self.shape.spin, *self._common_flags(role)]
 
-    def _master(self, name: str) -> Master:
-        disk = Disk(self._scratch / name)
-        argv = [*self._argv("master", name, self._addresses[name]), "--data-dir", disk.data]
+    def _master(self, host: str, address: str) -> Master:
+        disk = Disk(self._scratch / host)
+        argv = [*self._argv("master", host), "--data-dir", disk.data]
         argv += ["--log-size", "2MiB"]  # So that snapshots and compactions meet the faults.
-        master = Master(name, argv, self._record, self.network.new_address(name))
-        master.disk, master.address = disk, self._addresses[name]
+        master = Master(host, argv, self._record, address, self.network.new_address(host))
+        master.disk = disk
         return master
 
-    def _owner(self, name: str, machine_number: int) -> Owner:
-        machine, socket = f"machine{machine_number}", str(self._scratch / f"{name}.socket")
-        argv = self._argv("owner", name, self.network.new_address(name))
+    def _owner(self, host: str, machine: str) -> Owner:
+        socket = str(self._scratch / f"{host}.socket")
+        argv = self._argv("owner", host)
         argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
         argv += ["--drain-timeout", "5s"] + ["--encrypt-data"] * self.shape.encrypt_data
-        owner = Owner(name, argv, self._record, self.network.new_address(name))
+        address, http = self.network.new_address(host), self.network.new_address(host)
+        owner = Owner(host, argv, self._record, address, http)
         owner.machine, owner.socket = machine, socket
         return owner
+
+
+def listing(addresses: dict[str, str]) -> str:
+    return ",".join(f"{name}={address}" for name, address in addresses.items())

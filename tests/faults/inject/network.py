@@ -17,24 +17,28 @@ from faults.inject.sandbox import Unsupported, shell
 
 class Network:
     def __init__(self, nodes: list[str]):
-        self._hosts = {node: f"10.213.{index}.2" for index, node in enumerate(nodes)}
+        self._hosts: dict[str, str] = {}
         self._numbers = itertools.count(7000)
         self._relay: subprocess.Popen | None = None
         sandbox.require()
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         shell("ip", "link", "set", "lo", "up")
-        for node, host in self._hosts.items():
-            router = host[:-1] + "1"
-            outside = f"""netns add {node}
-                link add {node} type veth peer name eth0 netns {node}
-                address add {router}/24 dev {node}
-                link set {node} up"""
-            inside = f"""address add {host}/24 dev eth0
-                link set eth0 up
-                link set lo up
-                route add default via {router}"""
-            shell("ip", "-batch", "-", stdin=outside)
-            shell("ip", "-netns", node, "-batch", "-", stdin=inside)
+        for node in nodes:
+            self.add_host(node)
+
+    def add_host(self, node: str):
+        host = self._hosts[node] = f"10.213.{len(self._hosts)}.2"
+        router = host[:-1] + "1"
+        outside = f"""netns add {node}
+            link add {node} type veth peer name eth0 netns {node}
+            address add {router}/24 dev {node}
+            link set {node} up"""
+        inside = f"""address add {host}/24 dev eth0
+            link set eth0 up
+            link set lo up
+            route add default via {router}"""
+        shell("ip", "-batch", "-", stdin=outside)
+        shell("ip", "-netns", node, "-batch", "-", stdin=inside)
 
     def new_address(self, node: str) -> str:
         return f"{self._hosts[node]}:{next(self._numbers)}"
@@ -98,6 +102,9 @@ class Loopback:
 
     def __init__(self, why: Unsupported):
         self._why = why
+
+    def add_host(self, node: str):
+        pass
 
     def new_address(self, node: str) -> str:
         with socket.create_server(("127.0.0.1", 0)) as probe:

@@ -9,7 +9,7 @@ WINDOW_SCALE_OFFSET = 39  # In a SYN, as Linux lays out its options.
 
 
 def one_way(senders: list, receivers: list) -> list[tuple[str, str]]:
-    return [(a.name, b.name) for a in senders for b in receivers if a is not b]
+    return [(a.host, b.host) for a in senders for b in receivers if a is not b]
 
 
 def both_ways(side: list, other: list) -> list[tuple[str, str]]:
@@ -107,13 +107,13 @@ def spoil_new_connections(rig: Rig, nodes: list | None = None):
 
 def throttle(rig: Rig):
     node = rig.any(rig.cluster.daemons)
-    with rig.claim([node]), rig.cluster.network.throttle(node.name):
+    with rig.claim([node]), rig.cluster.network.throttle(node.host):
         yield [node]
 
 
 def stop_while_receiving(rig: Rig):
     """Behind a slow link, the owner is stopped with transfers under way."""
     owner = rig.any(rig.cluster.owners)
-    with rig.cluster.network.throttle(owner.name):
+    with rig.cluster.network.throttle(owner.host):
         rig.pause(0.5, 0.5)
         yield from stop(rig, [owner])

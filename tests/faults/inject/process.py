@@ -13,6 +13,11 @@ from faults.record.tool import PATIENCE, Stuck, wait_for
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
+def with_flag(argv: list[str], flag: str, value) -> list[str]:
+    at = argv.index(flag) if flag in argv else len(argv)
+    return [*argv[:at], flag, str(value), *argv[at + 2 :]]
+
+
 class Process:
     def __init__(self, name: str, argv: list, output: Path):
         self.name = name
@@ -20,9 +25,11 @@ class Process:
         self._output = output / f"{name}.log"
         self._child: subprocess.Popen | None = None
 
-    def start(self):
+    def start(self, *flag_and_value):
+        """With that flag for this once, if one is given."""
+        argv = with_flag(self.argv, *flag_and_value) if flag_and_value else self.argv
         with self._output.open("a") as output:
-            self._child = subprocess.Popen(self.argv, stdout=output, stderr=output)
+            self._child = subprocess.Popen(argv, stdout=output, stderr=output)
 
     @property
     def has_exited(self) -> bool:
@@ -35,6 +42,10 @@ class Process:
     def signal(self, number: int):
         self.check_alive()
         self._child.send_signal(number)
+
+    def wake(self):
+        """It may have been woken before, and have ended since."""
+        self._child.send_signal(signal.SIGCONT)
 
     def confine(self, cores: set[int]):
         """Every thread, if it runs."""
@@ -49,20 +60,25 @@ class Process:
             self._child.wait()
             self._child = None
 
-    def await_exit(self):
+    def await_exit(self, *statuses: int):
         try:
             code = self._child.wait(PATIENCE)
         except subprocess.TimeoutExpired:
             raise Stuck(f"{self.name} did not end within {PATIENCE} s: {self._output}") from None
-        if code not in (0, -signal.SIGTERM):
+        if code not in (statuses or (0, -signal.SIGTERM)):
             raise Stuck(f"{self.name} ended with {code}: {self._output}")
         self._child = None
 
 
 class Daemon(Process):
-    def __init__(self, name: str, argv: list, output: Path, http: str):
-        super().__init__(name, [*argv, "--name", name, "--http", http], output)
+    def __init__(self, host: str, argv: list, output: Path, address: str, http: str):
+        super().__init__(host, [*argv, "--name", host, "--listen", address, "--http", http], output)
+        self.host = host  # Its place in the network, and the name of its log.
+        self.address = address
         self._http = http
+
+    def rename(self, name: str):
+        self.name, self.argv = name, with_flag(self.argv, "--name", name)
 
     def page(self, path: str) -> str | None:
         try:

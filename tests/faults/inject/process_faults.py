@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults.inject.rig import Rig, Unsuitable
 from faults.record import audit
-from faults.record.tool import PATIENCE, wait_for
 
 
 @contextlib.contextmanager
@@ -130,16 +129,13 @@ def terminate_leader(rig: Rig):
 
 def replace_master(rig: Rig):
     """Its replicas move away, and back to a new one, while other faults strike."""
-    master, tool = rig.any(rig.cluster.masters), rig.cluster.tool
-
-    def order(*words: str):
-        wait_for(f"`poolkv {words[0]}`", lambda: tool.order(*words), 3 * PATIENCE)
+    master = rig.any(rig.cluster.masters)
 
     def replace():
-        order("remove-master", master.name, "--timeout", "20s")
+        rig.order("remove-master", master.name, "--timeout", "20s")
         with dead([master]):
             master.disk.wipe(rig.random)
-        order("add-master", master.name, master.address)
+        rig.order("add-master", master.name, master.address)
 
     with rig.claim([master]), ThreadPoolExecutor() as pool:
         replaced = pool.submit(replace)

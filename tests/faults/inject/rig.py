@@ -2,7 +2,9 @@
 
 import contextlib
 import random
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from faults.inject.cluster import Cluster, Master, Owner
 from faults.inject.process import Process
@@ -10,6 +12,7 @@ from faults.inject.sandbox import Unsupported
 from faults.record import audit
 from faults.record.log import Log
 from faults.record.store import RecordedStore
+from faults.record.tool import PATIENCE, wait_for
 from faults.record.workloads import BALLAST, COLD, STEADY
 
 
@@ -61,6 +64,30 @@ class Rig:
         finally:
             self._busy.difference_update(victims)
 
+    @contextlib.contextmanager
+    def alone(self):
+        """An operator begins on a healthy fleet. Meanwhile no other fault strikes a daemon."""
+        daemons = self.cluster.daemons
+        with self.claim(daemons):
+            self.require_health()
+            yield daemons
+
+    def require_health(self):
+        if self._lost_machines or self._damaged_disks:
+            raise Unsuitable
+        self.cluster.await_health()
+
+    def order(self, *words: str):
+        """Gives the order again until the tool says that it is done."""
+        wait_for(f"`poolkv {words[0]}`", lambda: self.cluster.tool.order(*words), 3 * PATIENCE)
+
+    def await_status(self, what: str, holds):
+        def complaint():
+            status = self.cluster.tool.status()
+            return not (status and holds(status)) and str(status and status["problems"])
+
+        wait_for(what, complaint)
+
     def lose_pool(self, owner: Owner):
         if len(self._lost_machines | {owner.machine}) > self.losable_machines:
             raise Unsuitable
@@ -93,9 +120,31 @@ class Rig:
             yield victims
         self.log.write("healed", name=name, nodes=nodes)
 
+    @contextlib.contextmanager
+    def meanwhile(self, faults: list):
+        """Another thread keeps doing those faults, which must claim no process."""
+        ended, other = threading.Event(), Rig(self.cluster, self.log, [], self.random.random())
+
+        def strike():
+            while not ended.wait(other.random.uniform(1, 6)):
+                with other.inject(other.random.choice(faults)):
+                    other.pause(0.2, 1.5)
+
+        with ThreadPoolExecutor() as pool:
+            striking = pool.submit(strike)
+            try:
+                yield
+            finally:
+                ended.set()
+            striking.result()
+
     def store(self, avoiding: list) -> RecordedStore:
         pairs = zip(self.cluster.owners, self.stores, strict=True)
         return self.random.choice([store for owner, store in pairs if owner not in avoiding])
+
+    def stores_in_service(self) -> dict[str, RecordedStore]:
+        pairs = zip(self.cluster.owners, self.stores, strict=True)
+        return {owner.name: store for owner, store in pairs if not owner.out_of_service}
 
     def await_service(self, avoiding: list):
         store = self.store(avoiding)

@@ -7,8 +7,8 @@ import time
 
 import poolkv
 from faults.record.store import RecordedStore, fresh_value
-from faults.record.tool import Tool, wait_for
-from faults.record.workloads import ALL_KEYS, BALLAST, family
+from faults.record.tool import Stuck, Tool, wait_for
+from faults.record.workloads import ALL_KEYS, BALLAST, SPOILED, family
 
 PROBES = family("probe", 200)  # Enough to touch every shard.
 BALLAST_BYTES = 1 << 20
@@ -58,6 +58,33 @@ def pin(store: RecordedStore, keys: list[str]):
 def await_service(store: RecordedStore):
     insist("puts to succeed", PROBES, lambda some: store.put(some, [fresh_value(64) for _ in some]))
     read(store, PROBES)
+
+
+def unanswered(store: RecordedStore, keys: list[str]) -> list[str]:
+    for _ in range(2):
+        words = store.contains(keys)
+        keys = [key for key, word in zip(keys, words, strict=True) if word in NO_ANSWER]
+    return keys
+
+
+def place_on(store: RecordedStore, owner: str) -> tuple[str, bytes, set[str]]:
+    """Pins a value that this owner holds. Gives its key, its bytes and its holders."""
+    for key in SPOILED:
+        value = fresh_value(100_000)
+        if store.put([key], [value], pin=True) == ["ok"]:
+            holders = set(store.client.where(key).owners)
+            if owner in holders:
+                return key, value, holders
+    raise Stuck(f"{owner} holds none of its workers' values")
+
+
+def differs(store: RecordedStore, key: str, value: bytes) -> str | None:
+    """Leaves no trace in the record."""
+    try:
+        view = store.client.get(key)
+    except poolkv.Retry as error:
+        return str(error)
+    return None if view is not None and bytes(view) == value else f"{key} is not what was put"
 
 
 def fill(stores: list[RecordedStore]) -> int:

@@ -13,6 +13,7 @@ class Log:
 
     def __init__(self, record: Path, name: str, clock=None):
         record.mkdir(parents=True, exist_ok=True)
+        self.record = record
         self.clock = clock or LocalClock()
         path = record / f"{name}.{uuid.uuid4().hex[:8]}.jsonl"
         self._file = open(path, "ab", buffering=0)  # noqa: SIM115

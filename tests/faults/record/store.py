@@ -1,11 +1,14 @@
 """The public client, with every call written down before it is made and after it returns."""
 
+import contextlib
+import copy
 import hashlib
 import itertools
 import random
 import time
 
 import poolkv
+from faults.record.buffers import Buffers
 from faults.record.log import Log
 
 NOISE = random.Random(0).randbytes(9 << 20)
@@ -56,10 +59,16 @@ def connect(socket: str) -> poolkv.Client:
 
 class RecordedStore:
     def __init__(self, socket: str, log: Log, timeout: float):
+        self.socket = socket
         self.client = connect(socket)
         self.log = log
         self.timeout = timeout
         self._numbers = itertools.count()
+
+    def for_child(self, client: poolkv.Client) -> "RecordedStore":
+        child = copy.copy(self)
+        child.client, child.log = client, Log(self.log.record, "child", self.log.clock)
+        return child
 
     def put(self, keys: list[str], values: list[bytes], **options) -> list[str]:
         def send():
@@ -77,7 +86,7 @@ class RecordedStore:
         return self._write("put", keys, send, values=[*map(name_of, values)], if_absent=True)
 
     def put_in_place(self, key: str, value: bytes, pin: bool, commits) -> None:
-        """Fills a slot, and commits it if `commits()`, which may take its time, says so."""
+        """Fills a slot, and commits it if `commits(slot)`, which may take its time, says so."""
         fields = {"values": [name_of(value)], "pin": pin}
         try:
             slot = self.client.reserve(key, len(value), timeout=self.timeout)
@@ -90,10 +99,72 @@ class RecordedStore:
 
         with slot:
             slot.buffer[:] = value
-            wanted = commits()
+            wanted = commits(slot)
             self.log.write("held", key=key, was=name_of(value), now=name_of(slot.buffer))
             if wanted:
                 self._write("put", [key], send, **fields)
+
+    def put_in_slots(self, keys: list[str], values: list[bytes], chance, **options) -> None:
+        """Aborts some slots, and scribbles on others through an array that outlives the commit."""
+        try:
+            slots = self.client.reserve_many(keys, [*map(len, values)], timeout=self.timeout)
+        except (poolkv.Refused, poolkv.Retry):
+            return
+        filled, arrays = [], []
+        with contextlib.ExitStack() as stack:
+            for key, value, slot in zip(keys, values, slots, strict=True):
+                if isinstance(slot, poolkv.Refused | poolkv.Retry):
+                    continue
+                stack.enter_context(slot).buffer[:] = value
+                if chance.random() < 0.1:
+                    slot.abort()
+                    continue
+                filled.append((key, name_of(value), slot))
+                if chance.random() < 0.2:
+                    arrays.append(slot.buffer)
+            if not filled:
+                return
+            keys, names, slots = map(list, zip(*filled, strict=True))
+
+            def send():
+                try:
+                    return self.client.commit_many(slots, timeout=self.timeout, **options)
+                finally:
+                    for array in arrays:
+                        array[:8] = b"too late"
+
+            self._write("put", keys, send, values=names, **options)
+
+    def gather(self, call: str, keys: list[str], values: list[bytes], buffers: Buffers, **options):
+        """The buffers hold the values, and are reused the moment that the call has ended."""
+
+        def send():
+            try:
+                make = getattr(self.client, call)
+                return make(keys, buffers.pieces, timeout=self.timeout, **options)
+            finally:
+                buffers.scribble()
+
+        fields = options or {"if_absent": True}
+        self._write("put", keys, send, values=[*map(name_of, values)], **fields)
+
+    def scatter(self, call: str, keys: list[str], buffers: Buffers, cramped: bool):
+        """If they are `cramped`, a value may not fit, which shows only that there is one."""
+
+        def result(index: int, size):
+            if cramped and isinstance(size, poolkv.InvalidArgument):
+                return True
+            return buffers.value(index, size) if isinstance(size, int) else size
+
+        def send():
+            try:
+                sizes = getattr(self.client, call)(keys, buffers.pieces, timeout=self.timeout)
+                self.log.write("held", key="between buffers", was=False, now=buffers.is_overrun())
+                return [*itertools.starmap(result, enumerate(sizes))]
+            finally:
+                buffers.scribble()
+
+        self._call("get", keys, send, lambda one: "present" if one is True else reading(one))
 
     def delete(self, keys: list[str]) -> list[str]:
         def send():
@@ -129,11 +200,17 @@ class RecordedStore:
 
         self._call("get", keys, send, presence)
 
-    def contains(self, keys: list[str]) -> None:
+    def contains(self, keys: list[str]) -> list[str]:
         def send():
             return self.client.contains_many(keys, timeout=self.timeout)
 
-        self._call("get", keys, send, presence)
+        return [word for word, _ in self._call("get", keys, send, presence)]
+
+    def where(self, key: str) -> None:
+        def send():
+            return [self.client.where(key, timeout=self.timeout) is not None]
+
+        self._call("get", [key], send, presence)
 
     def get_into(self, keys: list[str], room: int) -> None:
         buffers = [bytearray(room) for _ in keys]

@@ -3,8 +3,10 @@
 import contextlib
 import json
 import subprocess
+import sys
 import threading
 import time
+from collections import defaultdict
 
 from faults.record.log import Log
 
@@ -27,15 +29,22 @@ def wait_for(what: str, complaint, seconds: float = PATIENCE):
 class Tool:
     def __init__(self, program: str, arguments: list[str]):
         self._program = program
-        self._arguments = arguments
-        self.evicted: set[str] = set()  # Digests, from the events followed so far.
+        self.arguments = arguments
+        self._follower: Follower | None = None
+        self.retired: set[str] = set()  # Nodes that are meant to stay removed.
+        self.told: dict[str, set] = defaultdict(set)  # The digests in each kind of event so far.
 
     def command(self, *words: str) -> list[str]:
-        return [self._program, *words, *self._arguments]
+        return [self._program, *words, *self.arguments]
 
     def order(self, *words: str) -> str | None:
         """The tool's complaint, if it has one."""
-        done = subprocess.run(self.command(*words), capture_output=True, text=True)
+        try:
+            done = subprocess.run(
+                self.command(*words), capture_output=True, text=True, timeout=PATIENCE
+            )
+        except subprocess.TimeoutExpired:
+            return f"`poolkv {' '.join(words)}` did not end"
         return f"`poolkv {' '.join(words)}` said: {done.stderr}" if done.returncode else None
 
     def status(self) -> dict | None:
@@ -51,7 +60,7 @@ class Tool:
         if not status["healthy"]:
             return str(status["problems"])
         for node in status["masters"] + status["owners"]:
-            if node["state"] != "live":
+            if node["state"] != ("removed" if node["name"] in self.retired else "live"):
                 return f"{node['name']} is {node['state']}"
         if status["under_replicated"]:
             return f"{status['under_replicated']} values are short of copies"
@@ -59,20 +68,47 @@ class Tool:
 
     @contextlib.contextmanager
     def following_events(self, log: Log):
-        process = subprocess.Popen(self.command("events"), stdout=subprocess.PIPE)
-
-        def copy():
-            for line in process.stdout:
-                event = json.loads(line)
-                log.write("event", event=event)
-                if event["event"] == "eviction":
-                    self.evicted.add(event["digest"])
-
-        copier = threading.Thread(target=copy)
-        copier.start()
+        self._log = log
+        self.follow_again(wait=False)
         try:
             yield
         finally:
-            process.terminate()
-            copier.join()
-            process.wait()
+            self._follower.stop()
+
+    def follow_again(self, wait: bool = True):
+        """With the addresses and credentials as they are now. If it waits, it misses no event."""
+        earlier, self._follower = self._follower, Follower(self.command("events"), self._take)
+        if wait and not self._follower.is_following.wait(PATIENCE):
+            raise Stuck("`poolkv events` does not come to follow every shard")
+        if earlier:
+            earlier.stop()
+
+    def _take(self, event: dict):
+        self._log.write("event", event=event)
+        self.told[event["event"]].add(event.get("digest"))
+
+
+class Follower:
+    """One run of `poolkv events`."""
+
+    def __init__(self, command: list[str], take):
+        self.is_following = threading.Event()
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+        self._process = subprocess.Popen(command, **pipes)
+
+        def copy():
+            for line in self._process.stdout:
+                if line.startswith("{"):
+                    take(json.loads(line))
+                elif "following" in line:
+                    self.is_following.set()
+                else:
+                    print(line, end="", file=sys.stderr)
+
+        self._copier = threading.Thread(target=copy, daemon=True)
+        self._copier.start()
+
+    def stop(self):
+        self._process.terminate()
+        self._copier.join()
+        self._process.wait()

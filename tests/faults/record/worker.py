@@ -1,16 +1,36 @@
 """One worker process: several threads on one client, which lasts through its owner's restarts."""
 
+import json
 import math
 import os
 import signal
 import threading
 import time
 import traceback
+from pathlib import Path
 
+from faults.record import workloads
+from faults.record.every_call import EveryCall, Resizer
 from faults.record.store import RecordedStore
-from faults.record.workloads import WORKLOADS
 
 HEARTBEAT = 0.1
+CPP_WORKLOAD = "every-cpp-call"
+WORKLOADS = {
+    "mixed": workloads.Mixed,
+    "roomy": workloads.Roomy,
+    "roomy-hasty": workloads.RoomyHasty,
+    "hasty": workloads.Hasty,
+    "watcher": workloads.Watcher,
+    "overwriter": workloads.Overwriter,
+    "refill": workloads.Refill,
+    "flood": workloads.Flood,
+    "contested": workloads.Contested,
+    "large": workloads.Large,
+    "prefix-reader": workloads.PrefixReader,
+    "prefix-writer": workloads.PrefixWriter,
+    "resizer": Resizer,
+    "every-call": EveryCall,
+}
 
 
 def work(
@@ -44,3 +64,10 @@ def work(
             store.log.write("stalled", since=asleep)
         if time.monotonic() > deadline:
             stop.set()
+
+
+def become_cpp_worker(build: Path, **plan):
+    """It writes the same lines as the Python workers, on the same keys."""
+    families = {"raced": workloads.RACED, "bulky": workloads.BULKY, "wide": workloads.WIDE}
+    program = build / "test-bin" / "recording-worker"
+    os.execv(program, [program, json.dumps({**plan, **families, "largest": workloads.LARGEST})])

@@ -28,10 +28,23 @@ LARGE = [family(f"large{index}", 4) for index in range(6)]
 PREFIX = family("prefix", 6)
 CONTESTED = family("contested", 160)
 BALLAST = family("ballast", 1000)
+SENTRIES = family("sentry", 8)  # One for each owner.
+SPOILED = family("spoiled", 50)
 # About one for each call that a flood has in flight. With fewer, Porcupine's search never ends.
 FLOODED = family("flooded", 12_000)
+# For batches beyond the limits: BULKY holds more than a worker's budget, and WIDE has more keys
+# than one request takes.
+RACED = family("raced", 12)
+BULKY = family("bulky", 32)
+WIDE = family("wide", 1400)
+LARGEST = {
+    **dict.fromkeys(RACED, 512 * KIB),
+    **dict.fromkeys(BULKY, 1500 * KIB),
+    **dict.fromkeys(WIDE, 2 * KIB),
+}
 HOT = STEADY + PINNED + LOOSE + EITHER
 USUAL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, *CHAINS, *LARGE)]
+USUAL_KEYS += [*LARGEST, *SENTRIES, *SPOILED]
 ALL_KEYS = USUAL_KEYS + FLOODED
 
 
@@ -93,7 +106,7 @@ class Mixed(Workload):
         self.store.put([key], [value], pin=self.pins(key), if_absent=self.chance(0.25))
 
     def write_in_place(self):
-        def commits():
+        def commits(_):
             time.sleep(self.random.expovariate(50))
             return self.chance(0.7)
 
@@ -136,6 +149,13 @@ class Mixed(Workload):
         self.read([key])
 
 
+class Roomy(Mixed):
+    """Without the chains, so that nothing need be evicted."""
+
+    def chain(self):
+        self.store.restore(self.random.sample(HOT, 4))
+
+
 class Hasty(Mixed):
     """Timeouts that strike at every stage of a call. No dead shard holds this worker up, so it goes
     on overwriting and reading in the moments when a stale copy could be served."""
@@ -146,6 +166,10 @@ class Hasty(Mixed):
     def step(self):
         self.store.timeout = self.size(100, 100_000) / 1e6
         self.random.choices([self.read_hot, self.write_hot, super().step], [8, 1, 1])[0]()
+
+
+class RoomyHasty(Roomy, Hasty):
+    pass
 
 
 class Watcher(Mixed):
@@ -260,17 +284,3 @@ class PrefixWriter(Workload):
             self.store.put(PREFIX, [fresh_value(len(block)) for block in blocks])
         else:
             self.store.delete(PREFIX[self.random.randrange(len(PREFIX)) :])
-
-
-WORKLOADS = {
-    "mixed": Mixed,
-    "hasty": Hasty,
-    "watcher": Watcher,
-    "overwriter": Overwriter,
-    "refill": Refill,
-    "flood": Flood,
-    "contested": Contested,
-    "large": Large,
-    "prefix-reader": PrefixReader,
-    "prefix-writer": PrefixWriter,
-}

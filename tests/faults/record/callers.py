@@ -1,0 +1,111 @@
+"""Stand-ins for a client, which make each of its calls through a queue and wait for the end."""
+
+import asyncio
+import functools
+import random
+import select
+
+import poolkv
+
+WRITES = ("put", "save", "delete", "commit")
+
+
+def given_up(call: str) -> poolkv.Error:
+    """All that a caller knows of a call whose result it never saw."""
+    return (poolkv.OutcomeUnknown if call.startswith(WRITES) else poolkv.Retry)("given up")
+
+
+class Caller:
+    def __init__(self, client: poolkv.Client, chance: random.Random):
+        self._client, self._random = client, chance
+
+    def __getattr__(self, call: str):
+        return functools.partial(self._make, call)
+
+    def _moment(self) -> float:
+        """From before a thread has taken the call until a large one is well under way."""
+        return 0.00002 * 1000 ** self._random.random()
+
+    def _queue(self) -> poolkv.Queue:
+        return self._client.queue(max_threads=self._random.choice([1, 4]))
+
+
+class Polled(Caller):
+    """Waits on the queue's descriptor, with another call beside, and sometimes interrupts."""
+
+    def __init__(self, client: poolkv.Client, chance: random.Random):
+        super().__init__(client, chance)
+        self._calls = self._queue()
+
+    def _make(self, call: str, *arguments, **options):
+        other = self._calls.limits(timeout=options["timeout"])
+        pending = getattr(self._calls, call)(*arguments, **options)
+        tickets = {other.ticket, pending.ticket}
+        patience = self._moment() if self._random.random() < 0.3 else None
+        while tickets:
+            if not select.select([pending.queue.fileno()], [], [], patience)[0]:
+                pending.interrupt()
+                patience = None
+            for ticket in self._calls.drain():
+                tickets.remove(ticket)
+        assert pending.done()
+        return pending.result()
+
+
+class Abandoned(Caller):
+    """Ends the call or its whole queue, and takes the buffers back without waiting."""
+
+    def _make(self, call: str, *arguments, **options):
+        self._calls = self._queue()  # Kept, since to drop it would close it.
+        pending = getattr(self._calls, call)(*arguments, **options)
+        select.select([self._calls.fileno()], [], [], self._moment())
+        self._random.choice([self._calls.close, pending.interrupt, pending.close])()
+        raise given_up(call)
+
+
+class Awaited(Caller):
+    """Returns as soon as asyncio does, so the caller reuses its buffers at once."""
+
+    def __init__(self, client: poolkv.Client, chance: random.Random):
+        super().__init__(client, chance)
+        self._calls, self._loop = self._queue(), asyncio.new_event_loop()
+
+    def _make(self, call: str, *arguments, **options):
+        async def make():
+            return await self._wait(getattr(self._calls, call)(*arguments, **options))
+
+        try:
+            return self._loop.run_until_complete(make())
+        except (TimeoutError, asyncio.CancelledError):
+            raise given_up(call) from None
+
+    async def _wait(self, pending):
+        return await pending
+
+
+class Cancelled(Awaited):
+    async def _wait(self, pending):
+        ways = [self._once, self._again_and_again, self._out_of_time, self._before_it_starts]
+        return await self._random.choice(ways)(pending)
+
+    async def _once(self, pending):
+        return await asyncio.wait_for(pending, self._moment())
+
+    async def _again_and_again(self, pending):
+        """As an anyio scope does, and so FastAPI when its client hangs up."""
+        task = asyncio.ensure_future(pending)
+        await asyncio.wait([task], timeout=self._moment())
+        while task.cancel():
+            await asyncio.sleep(0)
+        return task.result()
+
+    async def _out_of_time(self, pending):
+        return await asyncio.wait_for(pending, 0)
+
+    async def _before_it_starts(self, pending):
+        task = asyncio.ensure_future(pending)
+        task.cancel()
+        return await task
+
+
+CALLERS = [Polled, Abandoned, Awaited, Cancelled]
