@@ -26,6 +26,21 @@ Control links stay encrypted, so they need not be direct, and the fault tests' r
 squatter could pass a dead master's calls to a live one, and the owners then kept that link and never
 found the first again. Hence the check of a master's name against its address.
 
+## What it costs
+
+A tag takes 34 ns, and a small pull has three frames, each tagged once and checked once. The handshake has
+as many round trips as before. `poolkv-bench remote --only wire --samples 300` ran six times with the
+programs of 649951d and six times with those of 98512ad, in turn. The machine had 40 to 200 runnable threads for
+its 32 cores, and the later programs have other changes too. So these medians, with their ranges, only rule
+out a large cost.
+
+| | Owners' CPU before, µs | After | p50 over a bare TCP copy's, before | After |
+|---|---|---|---|---|
+| A get of 256 KiB | 662 (560–795) | 732 (520–856) | 5.0 (4.9–6.1) | 5.6 (4.6–6.9) |
+| A get of 1 MiB | 1,167 (1,135–1,349) | 1,179 (916–1,394) | 3.0 (2.6–3.2) | 2.6 (2.5–3.1) |
+| A get of 8 MiB | 4,494 (3,882–5,387) | 4,508 (3,582–5,407) | 1.7 (1.4–1.9) | 1.7 (1.4–2.0) |
+| A restore of 32 MiB | 16,088 (14,147–19,250) | 16,594 (14,417–17,544) | 1.3 (1.2–1.4) | 1.2 (0.9–1.4) |
+
 ## The pre-shared key is gone
 
 Nodes of one role skipped their certificates by a secret derived from their common private key. The
@@ -40,7 +55,7 @@ So it saved an owner about 0.6 s of one core for each lane in use, once, since l
 that puts hundreds of owners on one machine needs that. Nor was it plainly sound: it used a signing key
 as a MAC key, gave a whole group one secret for both sides of a handshake, which RFC 9257 warns of, and
 had its own check of expiry. Tickets save less, and nothing on the first link between two owners, so
-neither is used. 95958ff is the last commit of this work that has the secret.
+neither is used. ea2dc29 removed the secret.
 
 ## Owners and the masters
 
