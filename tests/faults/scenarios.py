@@ -10,7 +10,7 @@ from faults import relief
 from faults.inject import disk_faults as disk
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
-from faults.inject import procedures, slips
+from faults.inject import procedures, slips, wrecks
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
 from faults.inject.rig import Rig
@@ -426,6 +426,12 @@ SCENARIOS = {
     "mistakes": operated(operate(*slips.MISTAKES)),
     "firewalls": operated(firewalls),
     "bad-copy": operated(operate(slips.spoil_copy)),
+    "lost-fleet": operated(operate(wrecks.wipe_most_disks, wrecks.lose_most_hosts)),
+    "formats": operated(operate(wrecks.format_most_disks, wrecks.format_all_disks)),
+    "lost-shards": operated(
+        operate(wrecks.wipe_most_disks, wrecks.wipe_all_disks), masters=6, shard_replicas=3
+    ),
+    "refounding": operated(operate(wrecks.miss_masters_in_founding), masters=9, shard_replicas=3),
     "operator-storm": operated(operator_storm),
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),

@@ -123,14 +123,22 @@ class Cluster:
         self._spares.append(owner)
         return owner
 
-    def replace(self, old: Master, new: Master):
-        """Every configuration but the old host's names the new one, from its next start."""
+    def address_of(self, master: Master) -> str:
+        """As the fleet knows it."""
+        return self._addresses[master.name]
+
+    def replace(self, old: Master, keeps_address: bool) -> Master:
+        """Either the address is led to the new host, as when a name in the DNS is moved, or every
+        configuration but the old host's is changed."""
+        new = self.spare_master(old.name)
+        if not (keeps_address and self.network.divert(self.address_of(old), new.address)):
+            self._addresses[new.name] = new.address
         self.masters[self.masters.index(old)] = new
         self._spares.append(old)
-        self._addresses[new.name] = new.address
         for daemon in self.daemons:
             daemon.argv = with_flag(daemon.argv, "--masters", listing(self._addresses))
         self.tool.arguments = self._common_flags("operator")
+        return new
 
     def add_worker(self, owner: Owner, *flags) -> Process:
         argv = [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]

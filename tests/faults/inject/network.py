@@ -68,6 +68,16 @@ class Network:
         finally:
             shell(*f"tc qdisc del dev {node} root".split())
 
+    def divert(self, address: str, to: str) -> bool:
+        """New connections to that address go elsewhere, from now on."""
+        host, port = address.split(":")
+        rule = f"ip daddr {host} tcp dport {port} dnat to {to}"
+        for hook in ("prerouting", "output"):
+            chain = f"chain {hook} {{ type nat hook {hook} priority -100; }}"
+            commands = f"table ip moves {{\n{chain}\n}}\ninsert rule ip moves {hook} {rule}"
+            shell("nft", "-f", "-", stdin=commands)
+        return True
+
     def relay(self, addresses: list[str]):
         """From now on, nodes reach those addresses through the relay, and past `treat`'s rules."""
         ports = ", ".join(address.split(":")[1] for address in addresses)
@@ -112,6 +122,9 @@ class Loopback:
 
     def launcher(self, node: str) -> list[str]:
         return []
+
+    def divert(self, address: str, to: str) -> bool:
+        return False
 
     def treat(self, *_):
         raise self._why

@@ -3,6 +3,7 @@
 None of these is given an excuse for a lost value, not even where an owner's pool goes.
 """
 
+import contextlib
 import shutil
 import signal
 
@@ -125,12 +126,13 @@ def add_master(rig: Rig):
 
 
 def take_over(rig: Rig, old: Master) -> Master:
-    """Another host, with an empty disk, takes the master's name."""
+    """Another host, with an empty disk, takes the master's name, and perhaps its address too."""
     rig.damage_disk(old)
-    new = rig.cluster.spare_master(old.name)
-    rig.cluster.replace(old, new)
+    address = rig.cluster.address_of(old)
+    new = rig.cluster.replace(old, keeps_address=rig.random.random() < 0.5)
     new.start()
-    rig.order("add-master", new.name, new.address)
+    if rig.cluster.address_of(new) != address:
+        rig.order("add-master", new.name, new.address)
     rig.order("wait", new.name, "--timeout", "20s")
     rig.cluster.tool.follow_again()
     return new
@@ -144,6 +146,30 @@ def replace_master_host(rig: Rig):
     yield [new]
 
 
+@contextlib.contextmanager
+def recovered_without(rig: Rig, gone: Master):
+    """All masters go down, and one of them for good. Afterwards it gets an empty disk."""
+    rig.damage_disk(gone)
+    with dead([gone]):
+        with dead([master for master in rig.cluster.masters if master is not gone]):
+            gone.disk.wipe(rig.random)
+        rig.pause(0, 2)
+        yield
+
+
+def recover_without_master(rig: Rig):
+    gone = rig.random.choice(rig.cluster.masters)
+    with rig.alone() as daemons, recovered_without(rig, gone):
+        rig.order("recover", "--without", gone.name)
+        rig.await_service(avoiding=[])
+        rig.cluster.tool.order("recover", "--without", gone.name)  # To be on the safe side.
+        if is_removed := rig.random.random() < 0.5:
+            rig.order("remove-master", gone.name, "--timeout", "20s")
+        yield daemons
+    if is_removed:
+        rig.order("add-master", gone.name, rig.cluster.address_of(gone))
+
+
 PROCEDURES = [
     restart_everything,
     add_owner,
@@ -152,4 +178,5 @@ PROCEDURES = [
     give_up_on_owner,
     add_master,
     replace_master_host,
+    recover_without_master,
 ]

@@ -3,15 +3,76 @@
 None of these goes beyond R-1 machines and a minority of the disks, so nothing may be lost.
 """
 
+import signal
 
 from faults.inject.cluster import Master
-from faults.inject.network_faults import cut, one_way
+from faults.inject.network_faults import both_ways, cut, one_way
+from faults.inject.procedures import recovered_without, take_over
 from faults.inject.process_faults import dead
 from faults.inject.rig import Rig
 from faults.record import audit
 from faults.record.tool import Stuck, wait_for
+from faults.record.workloads import COLD
 
 FENCED = 3  # The exit status of a node whose name another has.
+
+
+def halves(rig: Rig, old: Master, new: Master) -> list[tuple[str, str]]:
+    """A cut that leaves each of the twins with owners, and with what looks like a majority."""
+    others = [master for master in rig.cluster.masters if master is not new]
+    rig.random.shuffle(others)
+    one = [old, *others[::2], *rig.cluster.owners[::2]]
+    return both_ways(one, [daemon for daemon in rig.cluster.daemons if daemon not in one])
+
+
+def wake_replaced_master(rig: Rig):
+    """It only hung. It wakes before a partition, or inside one."""
+    with rig.alone():
+        old = rig.cluster.leaders()[0]
+        old.signal(signal.SIGSTOP)
+        rig.pause(0, 2)
+        new = take_over(rig, old)
+        if rig.random.random() < 0.5:
+            old.signal(signal.SIGCONT)
+            rig.pause(2, 4)
+        with rig.cluster.network.treat(halves(rig, old, new), "drop"):
+            old.wake()
+            rig.pause(5, 7)
+        yield [old, new]
+        old.await_exit(FENCED)
+
+
+def reboot_replaced_master(rig: Rig):
+    """The old host boots on its old disk, and is refused. Then it boots while its successor
+    restarts: whichever comes second is refused, and the operator stops the old one."""
+    with rig.alone():
+        old = rig.cluster.leaders()[0]
+        old.kill()
+        new = take_over(rig, old)
+        with rig.cluster.network.treat(halves(rig, old, new), "drop"):
+            old.start()
+            rig.pause(2, 4)
+        old.await_exit(FENCED)
+        with dead([new]):
+            old.start()
+            rig.pause(1, 3)
+        yield [old, new]
+        wait_for("a twin to end", lambda: not (old.has_exited or new.has_exited) and "both run")
+        if old.has_exited:
+            old.await_exit(FENCED)
+        else:
+            new.await_exit(FENCED)
+            old.kill()
+            new.start()
+
+
+def clone_master(rig: Rig):
+    """Another host is given a running master's configuration, and nobody adds it."""
+    with rig.alone():
+        clone = rig.cluster.spare_master(rig.random.choice(rig.cluster.masters).name)
+        clone.start()
+        yield [clone]
+        clone.await_exit(FENCED)
 
 
 def clone_owner(rig: Rig):
@@ -72,7 +133,7 @@ def give_wrong_orders(rig: Rig):
             ["remove", master.name],
             ["remove", "nobody"],
             ["remove-master", owner.name, "--timeout", "1s"],
-            ["add-master", master.name, master.address],
+            ["add-master", master.name, cluster.address_of(master)],
             ["reset"],
         ]
         for names in (master.name, f"{master.name},{other.name}", everyone, owner.name):
@@ -94,6 +155,46 @@ def add_master_that_never_comes(rig: Rig):
         if not refusal:
             rig.cluster.tool.retired.add(name)
             rig.order("remove-master", name, "--timeout", "20s")
+
+
+def lose_disk_after_recovery(rig: Rig):
+    """An order for one incident must not decide the next: here, only the master that was once given
+    up on knows the latest writes. The flag that used to give the order is still configured."""
+    with rig.alone() as daemons:
+        gone, behind, wiped = rig.random.sample(rig.cluster.masters, 3)
+        with recovered_without(rig, gone):
+            rig.cluster.tool.order("recover", "--without", gone.name)
+        rig.await_recovery()
+        rig.cluster.tool.order("recover", "--without", gone.name)  # Far too late.
+        behind.kill()
+        audit.pin(rig.store(avoiding=[]), COLD[:200])
+        gone.signal(signal.SIGSTOP)
+        rig.damage_disk(wiped)
+        wiped.kill()
+        wiped.disk.wipe(rig.random)
+        for master in (behind, wiped):
+            master.start("--recover-without", gone.name)
+        rig.pause(4, 5)
+        rig.cluster.tool.order("recover", "--without", gone.name)  # It must refuse to go back.
+        rig.pause(2, 3)
+        yield daemons
+        gone.signal(signal.SIGCONT)
+
+
+def put_disk_back(rig: Rig):
+    """Two of three masters start on empty disks, and then one gets its own again."""
+    with rig.alone() as daemons:
+        behind, found, lost = rig.random.sample(rig.cluster.masters, 3)
+        with dead([behind]):
+            audit.pin(rig.store(avoiding=[]), COLD[:200])
+            with dead([found, lost]):
+                found.disk.back_up()
+                found.disk.wipe(rig.random)
+                lost.disk.wipe(rig.random)
+        rig.pause(2, 4)
+        with dead([found]):
+            found.disk.roll_back(rig.random)
+            yield daemons
 
 
 def let_master_only_dial_out(rig: Rig, master: Master):
@@ -133,11 +234,13 @@ def spoil_copy(rig: Rig):
                     audit.read(its_store, [key])
 
 
-TWINS = [clone_owner]
+TWINS = [wake_replaced_master, reboot_replaced_master, clone_master, clone_owner]
 MISTAKES = [
     swap_data_folders,
     damage_label,
     format_used_disk,
     give_wrong_orders,
     add_master_that_never_comes,
+    lose_disk_after_recovery,
+    put_disk_back,
 ]

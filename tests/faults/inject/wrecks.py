@@ -1,0 +1,143 @@
+"""More disks go than the masters can spare. Values may then be lost, but only on an order."""
+
+import time
+
+from faults.inject.cluster import Master
+from faults.inject.process_faults import dead
+from faults.inject.rig import Rig
+from faults.record import audit
+from faults.record.store import fresh_value
+from faults.record.tool import Stuck
+from faults.record.workloads import COLD, USUAL_KEYS
+
+BEYOND_ELECTIONS = 6  # Seconds in which a group that must stop would have started instead.
+
+
+def a_shards_masters(rig: Rig) -> list[Master]:
+    """A founding places shards on neighbours in the list, if those divide evenly."""
+    masters = rig.cluster.masters
+    count = min(len(masters), rig.cluster.shape.shard_replicas)
+    start = rig.random.randrange(0, len(masters), count)
+    return rig.random.sample(masters[start : start + count], count)
+
+
+def reset(rig: Rig, *flags: str):
+    """The fleet must stay stopped and say so, until the order. Only what had stopped may go."""
+    store, tool = rig.store(avoiding=[]), rig.cluster.tool
+    rig.pause(2, 2)
+    deadline = time.monotonic() + BEYOND_ELECTIONS
+    while time.monotonic() < deadline:
+        if (tool.status() or {}).get("healthy"):
+            raise Stuck("a majority of the disks is gone, and the status is healthy")
+    if not flags:
+        rig.await_status("the status to ask for a reset", lambda s: "reset" in str(s["problems"]))
+    stopped = audit.unanswered(store, USUAL_KEYS + audit.PROBES)
+    ordered = rig.log.clock.earliest()
+    rig.log.write("stopped", t=ordered, keys=stopped)
+    digest = store.client.digest(COLD[0])
+    rig.order("reset", *flags)
+    tool.order("reset", *flags)  # The first seemed slow.
+    audit.await_service(store)
+    tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.
+    if store.client.digest(COLD[0]) != digest:  # The root was among them.
+        rig.log.write("stopped", t=ordered, keys=USUAL_KEYS + audit.PROBES)
+        audit.write_setup(store, rig.cluster.shape.replicas)
+
+
+def wipe(rig: Rig, masters: list[Master]):
+    with dead(masters):
+        for master in masters:
+            master.disk.wipe(rig.random)
+
+
+def wipe_most_disks(rig: Rig):
+    """The disk that is left is behind, so to go on from it would bring old values back."""
+    with rig.alone() as daemons:
+        behind, *others = a_shards_masters(rig)
+        with dead([behind]):
+            audit.pin(rig.store(avoiding=[]), COLD[:200])
+            wipe(rig, others)
+        reset(rig)
+        yield daemons
+
+
+def wipe_all_disks(rig: Rig):
+    """Of some shard."""
+    with rig.alone() as daemons:
+        wipe(rig, a_shards_masters(rig))
+        reset(rig)
+        yield daemons
+
+
+def lose_most_hosts(rig: Rig):
+    """They stay away until the rest has been reset, and then come back on empty disks."""
+    with rig.alone() as daemons, dead(gone := a_shards_masters(rig)[1:]):
+        reset(rig, "--without", ",".join(master.name for master in gone))
+        yield daemons
+        for master in gone:
+            master.disk.wipe(rig.random)
+
+
+def format_most_disks(rig: Rig):
+    """Two new disks are formatted instead of left empty. The operator wipes them again."""
+    with rig.alone() as daemons:
+        with dead(masters := a_shards_masters(rig)[1:]):
+            for master in masters:
+                master.disk.wipe(rig.random)
+                rig.cluster.format(master)
+        rig.pause(2, 4)
+        wipe(rig, masters)
+        reset(rig)
+        yield daemons
+
+
+def format_all_disks(rig: Rig):
+    """The owners run on, and must join the new fleet by themselves."""
+    with rig.alone() as daemons:
+        with dead(rig.cluster.masters):
+            found_anew(rig, rig.cluster.masters)
+        rig.await_service(avoiding=[])
+        rig.cluster.await_health()
+        audit.write_setup(rig.stores[0], rig.cluster.shape.replicas)
+        yield daemons
+
+
+def found_anew(rig: Rig, masters: list[Master]):
+    since = rig.log.clock.earliest()
+    for master in masters:
+        master.disk.wipe(rig.random)
+        rig.cluster.format(master)
+    rig.pause(2, 3)  # Workers read on until their owner's leases end.
+    rig.log.write("founded", since=since)
+
+
+def miss_masters_in_founding(rig: Rig):
+    """The last three run on with the old fleet's shards. Puts may fail, but none may vanish."""
+    cluster = rig.cluster
+    with rig.alone() as daemons:
+        # Owners that start in the same order as before get numbers that the old fleet knows.
+        numbers = {owner["name"]: owner["incarnation"] for owner in cluster.tool.status()["owners"]}
+        owners = sorted(cluster.owners, key=lambda owner: numbers[owner.name])
+        missed = cluster.masters[-3:]
+        for owner in owners:
+            owner.kill()
+        with dead(cluster.masters[:-3]):
+            found_anew(rig, cluster.masters[:-3])
+        for owner in owners:
+            owner.start()
+            rig.pause(0.3, 0.3)
+        cluster.tool.follow_again(wait=False)
+        saved = []
+        for store in rig.stores:
+            keys = rig.random.sample(COLD, 200)
+            words = store.put(keys, [fresh_value(64) for _ in keys], pin=True)
+            saved += [key for key, word in zip(keys, words, strict=True) if word == "ok"]
+            rig.store(avoiding=[]).get(keys)
+        yield daemons
+        with dead(missed):
+            audit.read(rig.store(avoiding=[]), saved)
+            for master in missed:
+                master.disk.wipe(rig.random)
+        rig.log.write("stopped", keys=[])  # Their shards never had a value in this fleet.
+        rig.order("reset")
+        audit.write_setup(rig.stores[0], cluster.shape.replicas)
