@@ -28,10 +28,14 @@ Safeguard named(std::string_view name) {
       {"abstain-unapplied", Safeguard::kAbstainUnapplied},
       {"abstain-unsettled", Safeguard::kAbstainUnsettled},
       {"abstain-below-floor", Safeguard::kAbstainBelowFloor},
-      {"abstain-in-change", Safeguard::kAbstainInChange},
       {"fence-old-runs", Safeguard::kFenceOldRuns},
       {"count-empty-disks", Safeguard::kCountEmptyDisks},
       {"abort-after-reset", Safeguard::kAbortAfterReset},
+      {"apply-first", Safeguard::kApplyFirst},
+      {"quorum-majority", Safeguard::kQuorumMajority},
+      {"quorum-members", Safeguard::kQuorumMembers},
+      {"quorum-term", Safeguard::kQuorumTerm},
+      {"fresh-quorum", Safeguard::kFreshQuorum},
   };
   POOLKV_CHECK(safeguards.contains(name));
   return safeguards.at(name);

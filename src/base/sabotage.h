@@ -26,8 +26,12 @@ enum class Safeguard {
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,
-  kAbstainBelowFloor,  // until it has applied its floor,
-  kAbstainInChange,    // and while a change of members is unapplied.
+  kAbstainBelowFloor,  // and until it has applied its floor.
+  kApplyFirst,         // It applies what it knows to be committed before it sends anything.
+  kQuorumMajority,     // It takes a majority,
+  kQuorumMembers,      // of answers that name the same voters,
+  kQuorumTerm,         // and have applied something of the latest term that the owner knows.
+  kFreshQuorum,        // A get takes only answers that were asked for after it began.
 };
 
 #ifdef POOLKV_SABOTAGE

@@ -36,9 +36,7 @@ class Restoration {
 // whatever has been committed is in the log of one of any majority of `voters`.
 struct Seat {
   Term applied_term{};
-  // Empty unless this replica is one of them, has applied its floor, and has no change of members
-  // unapplied.
-  std::vector<MasterId> voters;
+  std::vector<MasterId> voters;  // Empty unless this replica is one, and has applied its floor.
 };
 
 // One group's replica. These are never called from inside a call to Groups.
@@ -53,8 +51,8 @@ class StateMachine {
   // When it has changed, before any other replica is told of the cause. It starts empty.
   virtual void seated(const Seat& /*seat*/) {}
 
-  // Each committed proposal, once and in order. A leader applies it before it tells any follower
-  // that it is committed.
+  // Each committed proposal, once and in order. A replica applies all that it knows to be committed
+  // before it sends anything.
   virtual void apply(LogIndex index, ByteSpan entry, Time now) = 0;
 
   // This replica leads, and has applied everything from earlier terms. No earlier leader can still

@@ -138,6 +138,7 @@ void Replica::start_raft_if_allowed(Time now) {
 }
 
 void Replica::tick(bool is_beat, Time now) {
+  update_seat();  // A snapshot may have moved it.
   if (leader_) {
     leader_->tick(now);
     if (is_beat) {
@@ -220,8 +221,11 @@ void Replica::handle(RaftOutput output, Time now) {
   if (leads && !leader_) {
     leader_.emplace(context_, group_, machine_, state_, *raft_, now);
   }
-  // First, or followers could answer a quorum read with a value that their leader still denies.
-  apply(output.committed, now);
+  // Quorum reads need this before anything is sent. Otherwise followers could vouch for a value
+  // that their leader still denies, or for voters that are two changes out of date.
+  if (enforced(Safeguard::kApplyFirst) || output.once_durable.empty()) {
+    apply(output.committed, now);
+  }
   update_seat();
   // Raft tells each follower of each commit at once, which doubles the messages. The next entry or
   // heartbeat tells it too. Only the root's followers act on what they apply.
@@ -245,8 +249,7 @@ void Replica::handle(RaftOutput output, Time now) {
 void Replica::update_seat() {
   const std::vector<MasterId>& voters = state_.membership().voters;
   const bool is_seated = contains(voters, context_.options.self) &&
-                         (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor)) &&
-                         (!state_.is_changing_members() || !enforced(Safeguard::kAbstainInChange));
+                         (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor));
   const Term term = state_.applied().term;
   if (term != seat_.applied_term || (is_seated ? voters != seat_.voters : !seat_.voters.empty())) {
     seat_ = {term, is_seated ? voters : std::vector<MasterId>()};

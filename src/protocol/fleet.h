@@ -92,6 +92,9 @@ struct OwnerReport {
   uint64_t local_hits = 0;
   uint64_t remote_hits = 0;
   uint64_t misses = 0;
+  uint64_t quorum_reads = 0;     // Keys that a quorum answered, since their leader was late.
+  uint64_t capped_pulls = 0;     // Declined, since too many readers came by quorum reads.
+  uint64_t unsettled_stops = 0;  // Prefixes that ended at a key whose old value was being revoked.
   uint64_t evictions = 0;
   uint64_t moved_bytes = 0;
   uint64_t waits_for_room = 0;

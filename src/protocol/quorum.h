@@ -5,7 +5,6 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/fleet.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -15,7 +14,6 @@ enum class QuorumReadId : uint64_t {};
 
 struct QuorumLookup {
   QuorumReadId id{};
-  FleetId fleet{};
   Incarnation owner{};
   GroupId shard{};
   Digest key;

@@ -47,6 +47,15 @@ struct Record {
   uint8_t past_uses = 0;  // How often the key was wanted before this put, as far as is remembered.
 };
 
+// Two of a value's holders, for readers that take turns. A long restore draws on all the holders,
+// but blocks that were saved together share a link.
+inline Sources holders_in_turn(const Holders& holders, WriteId value, size_t turn) {
+  constexpr uint64_t kPutsInAStretch = 8;
+  const size_t count = std::max<size_t>(named(holders).size(), 1);
+  const size_t first = turn + value.sequence / kPutsInAStretch % count;
+  return {holders[first % count], holders[(first + 1) % count]};
+}
+
 // A block's place in the chain that it was saved with. A hint for eviction.
 struct ChainPosition {
   uint16_t index = 0;

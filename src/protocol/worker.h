@@ -19,10 +19,19 @@ enum class RequestId : uint64_t {};
 inline constexpr size_t kMaxBatchKeys = 1024;
 
 enum class ReadMode : uint8_t {
-  kEach,    // Every key on its own.
-  kPrefix,  // Up to the first key that cannot be had. Those after it are kSkipped.
-  kProbe,   // Only whether each is saved: no bytes and no lease.
+  kEach,         // Every key on its own.
+  kPrefix,       // Up to the first key that cannot be had. Those after it are kSkipped.
+  kProbe,        // Only whether each is saved: no bytes and no lease.
+  kProbePrefix,  // The same, up to the first key that is not.
 };
+
+constexpr bool is_probe(ReadMode mode) {
+  return mode == ReadMode::kProbe || mode == ReadMode::kProbePrefix;
+}
+
+constexpr bool is_prefix(ReadMode mode) {
+  return mode == ReadMode::kPrefix || mode == ReadMode::kProbePrefix;
+}
 
 struct Read {
   RequestId id{};
@@ -30,6 +39,7 @@ struct Read {
   ReadMode mode{};
   uint64_t budget_bytes = 0;  // How much more the worker may hold.
   std::vector<Digest> keys;
+  bool is_exact = true;  // If not, kUnsettled will do for an answer.
 };
 
 enum class ReadStatus : uint8_t {
@@ -40,6 +50,7 @@ enum class ReadStatus : uint8_t {
   kPresent,   // A probe found it, with all its copies.
   kDegraded,  // A probe found it, short of copies.
   // The rest mean "retry".
+  kUnsettled,  // Its last value is being revoked. This says nothing of the key.
   kNoQuorum,
   kNoSource,
   kOverloaded,
@@ -49,6 +60,10 @@ enum class ReadStatus : uint8_t {
 
 constexpr bool is_leased(ReadStatus status) {
   return status == ReadStatus::kLocal || status == ReadStatus::kFetched;
+}
+
+constexpr bool is_found(ReadStatus status) {
+  return is_leased(status) || status == ReadStatus::kPresent || status == ReadStatus::kDegraded;
 }
 
 struct ReadResult {

@@ -28,6 +28,7 @@ struct Pull {
   Urgency urgency{};
   Duration patience{};  // How long the source may be silent or trickle, beyond its round trip.
   Duration patience_once_heard{};  // If longer, it holds once the source has given a sign of life.
+  Incarnation quorum_reader{};     // See Route.
 };
 
 enum class PullResult : uint8_t {
@@ -43,7 +44,14 @@ struct Route {
   Digest key;
   WriteId value;
   uint32_t size = 0;
+  // The asker, if a quorum read sent it here. Zero if a leader did, which sends only a few.
+  Incarnation quorum_reader{};
 };
+
+inline Route route_of(const Pull& pull) {
+  return {pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size,
+          pull.quorum_reader};
+}
 
 // No call blocks, and none calls TransportEvents before it returns.
 class Transport {

@@ -198,8 +198,7 @@ void OwnerProcess::pull(const transfer::Pull& pull) {
   pulls_[pull.id] = pull;
   std::ranges::fill(pool_->bytes(pull.into), std::byte{0xdd});
   OwnerProcess& source = at(pull.source.address);
-  const transfer::Route route{pull.source.incarnation, pull.value.key, pull.value.id,
-                              pull.value.size};
+  const transfer::Route route = route_of(pull);
   cluster_.network.send(*this, source, [&source, route, asked = Asked{this, run(), pull.id}] {
     if (source.incarnation_ != Incarnation{}) {
       const ServeId id{++source.cluster_.last_id};

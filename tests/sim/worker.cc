@@ -52,7 +52,7 @@ void Worker::make_random_call() {
   } else if (kind > 0.94) {
     erase(draw_batch(keys, 0.1), timeout);
   } else {
-    const auto mode = static_cast<ReadMode>(world_.random.below(world_.chance(0.3) ? 3 : 2));
+    const auto mode = static_cast<ReadMode>(world_.random.below(world_.chance(0.3) ? 4 : 2));
     read(draw_batch(keys, 0.4), mode, timeout);
   }
 }
@@ -100,7 +100,7 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
 
 void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
   const std::vector<Oracle::Version> floors = floors_of(keys);
-  if (keys.size() == 1 && mode != ReadMode::kProbe && world_.chance(0.8)) {
+  if (keys.size() == 1 && !is_probe(mode) && world_.chance(0.8)) {
     if (const auto entry = pool_->hit(id_, keys[0], owner_.clock())) {
       ++world_.tally.operations;
       succeeded_ = true;
@@ -108,14 +108,16 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
       return;
     }
   }
-  call(protocol::Read{{}, owner_.clock() + timeout, mode, kGiB, keys},
-       [=, this](const WorkerReply& reply) {
-         succeeded_ = true;
-         for (size_t index = 0; index < keys.size(); ++index) {
-           on_read(keys[index], floors[index],
-                   std::get<protocol::ReadDone>(reply).results.at(index));
-         }
-       });
+  call(
+      protocol::Read{
+          {}, owner_.clock() + timeout, mode, kGiB, keys, !mean_pause_ || world_.chance(0.7)},
+      [=, this](const WorkerReply& reply) {
+        succeeded_ = true;
+        for (size_t index = 0; index < keys.size(); ++index) {
+          on_read(keys[index], floors[index],
+                  std::get<protocol::ReadDone>(reply).results.at(index));
+        }
+      });
 }
 
 void Worker::on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result) {

@@ -13,6 +13,7 @@ constexpr Duration kLongestBetweenRounds = 10ms;
 
 bool is_for_own_owners(const protocol::ToMaster& message) {
   return std::holds_alternative<protocol::ShardRequest>(message) ||
+         std::holds_alternative<protocol::QuorumLookup>(message) ||
          std::holds_alternative<protocol::Heartbeat>(message) ||
          std::holds_alternative<protocol::Register>(message);
 }
@@ -252,8 +253,7 @@ void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in, Time 
 void Master::answer(LinkId link, const protocol::QuorumLookup& lookup) {
   const Shard* replica = shard(lookup.shard);
   protocol::QuorumAnswer answer{.id = lookup.id};
-  // Another fleet's keys would all be absent here.
-  if (replica != nullptr && lookup.fleet == fleet_id(context_.fleet.facts().settings)) {
+  if (replica != nullptr) {
     answer = replica->answer(lookup);
   }
   answer.master = id_;

@@ -13,6 +13,10 @@ add_library(poolkv_owner_core STATIC
   cluster/prober.cc
   owner.cc
   write/puts.cc
+  read/ballots.cc
+  read/lateness.cc
+  read/quorum_reads.cc
+  read/reader_cap.cc
   read/reads.cc
   repair/repairs.cc
   repair/disowns.cc

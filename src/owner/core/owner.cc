@@ -29,6 +29,7 @@ void Owner::on_link_up(LinkId link, Time now) {
 void Owner::on_link_down(LinkId link, Time now) {
   context_.now = now;
   links_.on_link_down(link);
+  lookups_.quorum().on_link_down(link);
 }
 
 bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
@@ -39,6 +40,7 @@ bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
           on_shard_reply(reply);
         }
       },
+      [&](const protocol::QuorumAnswer& answer) { lookups_.quorum().on_answer(link, answer); },
       [&](const protocol::Leading& leading) { links_.on_leading(link, leading); },
       [&](const protocol::Affiliation& affiliation) { fleet_.on_affiliation(link, affiliation); },
       [&](const protocol::FleetUpdate& update) {
@@ -67,7 +69,7 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
         }
       },
       [&](const protocol::Missing& missing) { lookups_.on_missing(missing.key); },
-      [&](const protocol::Unsettled&) {},
+      [&](const protocol::Unsettled& unsettled) { lookups_.on_unsettled(unsettled); },
       [&](const protocol::Busy& busy) { lookups_.on_busy(busy.key); },
       [&](const protocol::Saved& saved) { on_saved(saved.record); },
       [&](const protocol::Released& released) {
@@ -227,8 +229,10 @@ Time Owner::poll(Time now) {
       links_.send_lazily(context_.shard_of(forget.key), forget);
     }
   }
+  const Time next_quorum_read = lookups_.quorum().poll();
   links_.flush();
-  const Time next = std::min({chores_.next(), context_.alarms.next(), links_.next_flush()});
+  const Time next =
+      std::min({chores_.next(), next_quorum_read, context_.alarms.next(), links_.next_flush()});
   return allocations_.empty() ? next : std::min(next, now + kPollWhileShortOfRoom);
 }
 

@@ -79,7 +79,7 @@ class Owner {
   Scrubber scrubber_{context_, copies_, disowns_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
   Sender sender_{context_, copies_, lookups_};
-  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, scrubber_};
+  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, scrubber_, auditor_};
   WriteWindow window_{context_};
   Reservations reservations_{context_, copies_, allocations_, window_};
   Puts puts_{context_, fleet_, copies_, lookups_, reservations_, window_, writes_, auditor_};

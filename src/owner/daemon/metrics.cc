@@ -27,6 +27,15 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.counter("owner_gets_total", gets, report.local_hits, {{"result", "local_hit"}});
   out.counter("owner_gets_total", gets, report.remote_hits, {{"result", "remote_hit"}});
   out.counter("owner_gets_total", gets, report.misses, {{"result", "miss"}});
+  out.counter("owner_quorum_reads_total",
+              "Keys that a majority of their shard answered, since its leader was late.",
+              report.quorum_reads);
+  out.counter("owner_capped_pulls_total",
+              "Asks that were declined, since quorum reads sent too many readers of one value.",
+              report.capped_pulls);
+  out.counter("owner_unsettled_stops_total",
+              "Prefixes that ended at a block which was being evicted or replaced.",
+              report.unsettled_stops);
   const std::string puts = "Values that this host's workers have put, by what came of it.";
   out.counter("owner_puts_total", puts, report.puts, {{"result", "saved"}});
   out.counter("owner_puts_total", puts, report.refused_puts, {{"result", "refused"}});

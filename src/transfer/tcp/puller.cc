@@ -196,12 +196,12 @@ void Puller::ask_next_piece(Progress& progress, Time now) {
   // Half of the limit at most, so that one piece travels while the next is asked for.
   const auto size =
       std::min<uint64_t>({piece_size(pull.value.size, share), limiter / 2, progress.unasked});
-  const Route route{pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size};
   // Nothing will come from a source that has fallen silent, so it is kept from holding the limit.
   const uint64_t counted = source.is_silent(kSilenceThatFreesRation) ? 0 : size;
   const std::shared_ptr<PullLink> link =
       sources_.choose_link(source, pull.urgency, share - share / 4, to_flush_);
-  link->ask({pull.id, route, offset, context_.locate(pull.into).bytes.subspan(offset, size),
+  link->ask({pull.id, route_of(pull), offset,
+             context_.locate(pull.into).bytes.subspan(offset, size),
              lane.limiter.take(counted, now)});
   progress.unasked -= size;
   progress.links.push_back(link);

@@ -1,11 +1,6 @@
 #include "master/core/shard_leader/grants.h"
 
 namespace poolkv::master {
-namespace {
-
-constexpr uint64_t kPutsInAStretch = 8;
-
-}  // namespace
 
 // Each holder is the root of a tree, with one child, and each cache has two children. A reader's
 // second source is its parent's sibling, so that using it makes no way longer.
@@ -21,9 +16,7 @@ protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owne
   const auto holders = protocol::named(record.holders);
   const size_t roots = holders.size();
   if (place < roots) {
-    // A long restore draws on all the holders, but blocks that were saved together share a link.
-    const size_t first = place + record.value.id.sequence / kPutsInAStretch % roots;
-    return {holders[first % roots], holders[(first + 1) % roots]};
+    return protocol::holders_in_turn(record.holders, record.value.id, place);
   }
   const size_t parent = (place - roots) / 2;
   const size_t sibling = parent < roots ? (parent + 1) % roots : roots + ((parent - roots) ^ 1);

@@ -95,6 +95,16 @@ bool MasterLinks::can_ask(GroupId shard) const {
   return group(shard).link != LinkId{} && has_lease(shard, state_.now);
 }
 
+std::vector<LinkId> MasterLinks::all() const {
+  std::vector<LinkId> links;
+  for (const auto& [link, pace] : links_) {
+    if (allegiance_.is_own(link)) {
+      links.push_back(link);
+    }
+  }
+  return links;
+}
+
 void MasterLinks::send(GroupId shard, const Request& request) {
   outbox_.send_paced(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
 }

@@ -48,9 +48,14 @@ class MasterLinks {
   std::vector<GroupId> unleased_shards(Time now) const;
   bool has_every_lease(Time now) const { return unleased_shards(now).empty(); }
   bool can_ask(GroupId shard) const;
+  // The link to the shard's leader if it can be asked, and otherwise zero.
+  LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
+  Term term(GroupId shard) const { return group(shard).term; }
+  std::vector<LinkId> all() const;
 
   void send(GroupId shard, const Request& request);
   void send_lazily(GroupId shard, const Request& request);
+  void send_to(LinkId link, const protocol::ToMaster& message) { outbox_.send(link, message); }
   void send_to_root(const protocol::ToMaster& message);
 
   // Tells every master which fleet this owner is of, and asks the same of it.

@@ -38,6 +38,7 @@ struct Copy {
   // Where to fetch it from, as last heard.
   protocol::Holders holders{};
   protocol::Sources sources{};
+  bool is_from_quorum = false;  // No leader knows of it yet, so it is in no fan-out tree.
 
   protocol::ChainPosition position;
   Time quiet_until;  // Its holders have recently been told of a read.

@@ -18,6 +18,7 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
     return;
   }
   fetch->attempts = plan(*copy);
+  fetch->is_from_quorum = copy->is_from_quorum;
   if (fetch->attempts.are_over()) {
     finish(copy->slot, FetchResult::kNoSource);
   } else {
@@ -106,7 +107,8 @@ void Fetcher::pull_next(Fetch& fetch) {
   pulls_[last_pull_] = copy.slot;
   context_.transport.pull({last_pull_, fetch.attempts.source(), copy.value, *copy.extent,
                            fetch.urgency, fetch.attempts.patience(),
-                           fetch.attempts.patience_once_heard()});
+                           fetch.attempts.patience_once_heard(),
+                           fetch.is_from_quorum ? context_.self : Incarnation{}});
 }
 
 void Fetcher::finish(SlotId slot, FetchResult result) {

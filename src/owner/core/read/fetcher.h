@@ -30,6 +30,7 @@ class Fetcher {
     Hold copy;
     transfer::Urgency urgency{};
     Attempts attempts;
+    bool is_from_quorum = false;
     std::vector<Done> waiters;
   };
 

@@ -3,11 +3,28 @@
 #include "base/sabotage.h"
 
 namespace poolkv::owner {
+namespace {
 
-void Lookups::ask(const protocol::Lookup& lookup, Time deadline, Done done) {
+// An overwrite settles within a round trip unless an owner has failed, and its value is worth that.
+constexpr Duration kWaitForLaterValue = 2ms;
+
+}  // namespace
+
+Lookups::Lookups(Context& context, MasterLinks& links, Copies& copies)
+    : context_(context),
+      links_(links),
+      copies_(copies),
+      quorum_(context, links, std::bind_front(&Lookups::on_verdict, this)) {}
+
+void Lookups::ask(const protocol::Lookup& lookup, Time deadline, Done done, Options options) {
   Pending& pending = pending_[lookup.key];
-  pending.waiters.push_back({lookup, deadline, std::move(done)});
-  send(pending);
+  pending.waiters.push_back({lookup, options, deadline, std::move(done), quorum_.next_id()});
+  send(lookup.key, pending);
+  if (pending.withheld_from) {
+    schedule_stop(lookup.key, pending);
+  } else if (options.takes_quorum) {
+    quorum_.watch(lookup.key);
+  }
 }
 
 void Lookups::on_found(const protocol::Found& found) {
@@ -17,15 +34,41 @@ void Lookups::on_found(const protocol::Found& found) {
     copies_.apply_record(*copy, found.record, found.granted);
     if (found.granted) {
       copy->sources = found.sources;
+      copy->is_from_quorum = false;
     }
   }
   deliver(value.key, {.found = &found, .copy = copy});
 }
 
+// The followers have the same tombstone, so there is no use in asking them.
+void Lookups::on_unsettled(const protocol::Unsettled& unsettled) {
+  const auto found = pending_.find(unsettled.key);
+  if (found == pending_.end() || !found->second.sent || found->second.withheld_from) {
+    return;
+  }
+  Pending& pending = found->second;
+  quorum_.on_leader_replied(context_.shard_of(unsettled.key), *pending.sent);
+  quorum_.unwatch(unsettled.key);
+  pending.withheld_from = context_.now + (unsettled.has_value ? kWaitForLaterValue : 0s);
+  schedule_stop(unsettled.key, pending);
+}
+
+void Lookups::schedule_stop(const Digest& key, Pending& pending) {
+  pending.stop = context_.alarms.set(*pending.withheld_from, [this, key] {
+    for (const Waiter& waiter : take(key, [](auto& one) { return one.options.takes_unsettled; })) {
+      waiter.done({.is_unsettled = true});
+    }
+  });
+}
+
 void Lookups::on_cut_off(GroupId shard) {
   for (auto& [key, pending] : pending_) {
-    if (context_.shard_of(key) == shard) {
-      pending.covered = 0;
+    if (context_.shard_of(key) != shard) {
+      continue;
+    }
+    pending = {.waiters = std::move(pending.waiters)};
+    if (wants_quorum(pending)) {
+      quorum_.watch(key);
     }
   }
 }
@@ -33,55 +76,131 @@ void Lookups::on_cut_off(GroupId shard) {
 void Lookups::on_serving(GroupId shard) {
   for (auto& [key, pending] : pending_) {
     if (context_.shard_of(key) == shard) {
-      send(pending);
+      send(key, pending);
     }
   }
 }
 
 void Lookups::drop_expired() {
   for (auto entry = pending_.begin(); entry != pending_.end();) {
-    auto& [waiters, covered] = entry->second;
-    const auto is_expired = [&](const Waiter& waiter) { return context_.now >= waiter.deadline; };
-    const auto uncovered = waiters.begin() + static_cast<std::ptrdiff_t>(covered);
-    waiters.erase(std::remove_if(uncovered, waiters.end(), is_expired), waiters.end());
-    entry = waiters.empty() ? pending_.erase(entry) : std::next(entry);
+    auto& [key, pending] = *entry++;
+    // A leader that has failed since would keep the key from a quorum for as long as its link
+    // lasts.
+    if (pending.withheld_from && !links_.can_ask(context_.shard_of(key))) {
+      pending = {.waiters = std::move(pending.waiters), .sent = pending.sent};
+      quorum_.watch(key);
+    }
+    take(Digest(key), [&](const Waiter& waiter) { return context_.now >= waiter.deadline; });
   }
 }
 
-void Lookups::send(Pending& pending) {
-  protocol::Lookup lookup{pending.waiters.front().lookup.key};
-  const GroupId shard = context_.shard_of(lookup.key);
-  if (pending.covered > 0 || !links_.can_ask(shard)) {
+void Lookups::send(const Digest& key, Pending& pending) {
+  const GroupId shard = context_.shard_of(key);
+  if (pending.sent || pending.waiters.empty() || !links_.can_ask(shard)) {
     return;
   }
-  for (const Waiter& waiter : pending.waiters) {
+  protocol::Lookup lookup{key};
+  for (Waiter& waiter : pending.waiters) {
     lookup.wants_grant |= waiter.lookup.wants_grant;
     lookup.is_use |= waiter.lookup.is_use;
+    waiter.is_covered = true;
   }
-  pending.covered = pending.waiters.size();
+  pending.sent = context_.now;
   links_.send(shard, lookup);
 }
 
 void Lookups::deliver(const Digest& key, const Answer& answer) {
-  auto entry = pending_.extract(key);
-  if (!entry) {
+  const auto found = pending_.find(key);
+  if (found == pending_.end() || !found->second.sent) {
     return;
   }
-  auto& [waiters, covered] = entry.mapped();
+  Pending& pending = found->second;
+  if (!pending.withheld_from) {
+    quorum_.on_leader_replied(context_.shard_of(key), *pending.sent);
+  }
+  pending = {.waiters = std::move(pending.waiters)};
   // The answer may be older than those who came after the lookup was sent. A grant that holds now
   // shows that it is still true. Without one, they need a lookup of their own.
   const bool is_still_true = answer.found != nullptr ? answer.found->granted && copies_.granted(key)
                                                      : !enforced(Safeguard::kFreshNotFound);
-  if (!is_still_true && covered < waiters.size()) {
-    Pending& later = pending_[key];
-    std::move(waiters.begin() + static_cast<std::ptrdiff_t>(covered), waiters.end(),
-              std::back_inserter(later.waiters));
-    waiters.resize(covered);
-    send(later);
+  const std::vector<Waiter> served =
+      take(key, [&](const Waiter& waiter) { return waiter.is_covered || is_still_true; });
+  if (const auto later = pending_.find(key); later != pending_.end()) {
+    send(key, later->second);
+    if (wants_quorum(later->second)) {
+      quorum_.watch(key);
+    }
   }
-  for (const Waiter& waiter : waiters) {
+  for (const Waiter& waiter : served) {
     waiter.done(answer);
   }
+}
+
+// The lookup in flight stays so, and brings the grant later.
+void Lookups::on_verdict(const Digest& key, protocol::QuorumReadId id,
+                         const protocol::Vote& verdict) {
+  const bool is_ending = std::holds_alternative<protocol::Ending>(verdict);
+  const std::vector<Waiter> served = take(key, [&](const Waiter& waiter) {
+    const bool is_fresh = waiter.first_quorum_read <= id || !enforced(Safeguard::kFreshQuorum);
+    return waiter.options.takes_quorum && (is_ending ? waiter.options.takes_unsettled : is_fresh);
+  });
+  if (const auto rest = pending_.find(key); rest != pending_.end() && wants_quorum(rest->second)) {
+    is_ending ? quorum_.watch_after_pause(key) : quorum_.watch(key);
+  }
+  context_.counters.quorum_reads += served.size();
+
+  Answer answer{.is_unsettled = is_ending};
+  protocol::Found found;
+  if (const auto* present = std::get_if<protocol::Present>(&verdict)) {
+    found = {.record = {present->value, present->holders}, .degraded = present->degraded};
+    answer.found = &found;
+    if (std::ranges::any_of(served, [](const Waiter& one) { return one.lookup.wants_grant; })) {
+      answer.copy = copy_for_quorum(*present);
+    }
+  }
+  for (const Waiter& waiter : served) {
+    waiter.done(answer);
+  }
+}
+
+// The holders may be those from before a repair. They say where to fetch, and never what a copy's
+// role is, so this does not go through Copies::apply_record.
+Hold Lookups::copy_for_quorum(const protocol::Present& present) {
+  Hold copy = copies_.find_or_add(present.value);
+  if (copy && !copy->whole && copy->role == Role::kCached && !copies_.has_current_grant(*copy)) {
+    copy->is_from_quorum = true;
+    copy->holders = present.holders;
+    copy->sources =
+        protocol::holders_in_turn(present.holders, present.value.id, raw(context_.self));
+  }
+  return copy;
+}
+
+std::vector<Lookups::Waiter> Lookups::take(const Digest& key,
+                                           const std::function<bool(const Waiter&)>& is_served) {
+  const auto found = pending_.find(key);
+  if (found == pending_.end()) {
+    return {};
+  }
+  Pending& pending = found->second;
+  std::vector<Waiter> served;
+  if (std::ranges::all_of(pending.waiters, is_served)) {
+    served.swap(pending.waiters);
+  }
+  for (Waiter& waiter : std::exchange(pending.waiters, {})) {
+    (is_served(waiter) ? served : pending.waiters).push_back(std::move(waiter));
+  }
+  if (!wants_quorum(pending)) {
+    quorum_.unwatch(key);
+  }
+  if (pending.waiters.empty() && !pending.sent) {
+    pending_.erase(found);
+  }
+  return served;
+}
+
+bool Lookups::wants_quorum(const Pending& pending) {
+  return std::ranges::any_of(pending.waiters, [](auto& one) { return one.options.takes_quorum; });
 }
 
 }  // namespace poolkv::owner

@@ -3,54 +3,81 @@
 #include <map>
 
 #include "owner/core/copies/copies.h"
+#include "owner/core/read/quorum_reads.h"
 
 namespace poolkv::owner {
 
 struct Answer {
-  const protocol::Found* found = nullptr;  // Null if the key has no value.
+  const protocol::Found* found = nullptr;  // Null if the key has no value, or with the next two.
   bool is_refused = false;                 // The master was too busy to say.
-  Hold copy;  // This owner's copy of that value. With a grant there is one, unless slots ran out.
+  bool is_unsettled = false;  // Only for those who take it. It says nothing of the key.
+  // This owner's copy of that value. If a grant was wanted there is one, unless slots ran out.
+  Hold copy;
 };
 
-// Questions to the shards' leaders, at most one in flight for each key.
+// Questions to the shards, at most one in flight to the leader for each key.
 class Lookups {
  public:
   using Done = std::function<void(const Answer&)>;
 
-  Lookups(Context& context, MasterLinks& links, Copies& copies)
-      : context_(context), links_(links), copies_(copies) {}
+  struct Options {
+    bool takes_quorum = false;     // If the leader is late. That answer brings no grant.
+    bool takes_unsettled = false;  // Rather than wait until the key's last value is revoked.
+  };
+
+  Lookups(Context& context, MasterLinks& links, Copies& copies);
 
   // The answer was true at some moment between this call and `done`, which is never called at once,
   // and perhaps not at all after `deadline`.
-  void ask(const protocol::Lookup& lookup, Time deadline, Done done);
+  void ask(const protocol::Lookup& lookup, Time deadline, Done done, Options options);
+  void ask(const protocol::Lookup& lookup, Time deadline, Done done) {
+    ask(lookup, deadline, std::move(done), {});
+  }
   bool is_pending(const Digest& key) const { return pending_.contains(key); }
 
   void on_found(const protocol::Found& found);
   void on_missing(const Digest& key) { deliver(key, {}); }
   void on_busy(const Digest& key) { deliver(key, {.is_refused = true}); }
+  void on_unsettled(const protocol::Unsettled& unsettled);
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
   // Keeps an outage from piling up questions that nobody waits for.
   void drop_expired();
 
+  QuorumReads& quorum() { return quorum_; }
+
  private:
   struct Waiter {
     protocol::Lookup lookup;
+    Options options;
     Time deadline;
     Done done;
+    protocol::QuorumReadId first_quorum_read{};  // Earlier ones were asked for before it came.
+    bool is_covered = false;                     // It came before the lookup in flight.
   };
 
   struct Pending {
     std::vector<Waiter> waiters;
-    size_t covered = 0;  // How many of them came before the lookup in flight. Zero if none is.
+    std::optional<Time> sent;  // Of the lookup in flight.
+    // The leader has that lookup, and holds it back. Those who take that as an answer get it
+    // from then on.
+    std::optional<Time> withheld_from;
+    Alarms::Handle stop;
   };
 
-  void send(Pending& pending);
+  void send(const Digest& key, Pending& pending);
   void deliver(const Digest& key, const Answer& answer);
+  void on_verdict(const Digest& key, protocol::QuorumReadId id, const protocol::Vote& verdict);
+  Hold copy_for_quorum(const protocol::Present& present);
+  void schedule_stop(const Digest& key, Pending& pending);
+  // Removes the waiters that `is_served` chooses.
+  std::vector<Waiter> take(const Digest& key, const std::function<bool(const Waiter&)>& is_served);
+  static bool wants_quorum(const Pending& pending);
 
   Context& context_;
   MasterLinks& links_;
   Copies& copies_;
+  QuorumReads quorum_;
   std::map<Digest, Pending> pending_;
 };
 

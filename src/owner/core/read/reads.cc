@@ -14,6 +14,9 @@ constexpr Duration kPrefixGivesUpAfter = 50ms;
 constexpr Duration kGetGivesUpAfter = 2s;
 
 ReadStatus presence(const Answer& answer) {
+  if (answer.is_unsettled) {
+    return ReadStatus::kUnsettled;
+  }
   if (answer.found == nullptr) {
     return answer.is_refused ? ReadStatus::kOverloaded : ReadStatus::kMissing;
   }
@@ -33,7 +36,7 @@ void Reads::start(WorkerId worker, const protocol::Read& request) {
   read.deadline = context_.alarms.set(request.deadline, [this, id] { finish(id); });
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
-    if (request.mode != ReadMode::kProbe && (item.copy = copies_.granted(request.keys[index]))) {
+    if (!is_probe(request.mode) && (item.copy = copies_.granted(request.keys[index]))) {
       item.stage = Stage::kFound;
       // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
       copies_.note_read(*item.copy, true);
@@ -88,12 +91,12 @@ void Reads::poll() {
 }
 
 void Reads::ask(Ticket ticket) {
-  const protocol::Read& request = reads_.at(ticket.read).request;
-  lookups_.ask({.key = request.keys[ticket.item],
-                .wants_grant = request.mode != ReadMode::kProbe,
-                .is_use = true},
-               request.deadline,
-               [this, ticket](const Answer& answer) { on_answer(ticket, answer); });
+  const Read& read = reads_.at(ticket.read);
+  const protocol::Read& request = read.request;
+  lookups_.ask(
+      {.key = request.keys[ticket.item], .wants_grant = !is_probe(request.mode), .is_use = true},
+      request.deadline, [this, ticket](const Answer& answer) { on_answer(ticket, answer); },
+      {.takes_quorum = read.items[ticket.item].takes_quorum, .takes_unsettled = !request.is_exact});
 }
 
 void Reads::on_answer(Ticket ticket, const Answer& answer) {
@@ -104,7 +107,7 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
   Item& item = read->items[ticket.item];
   item.asked = true;
   item.stage = Stage::kDone;
-  if (answer.found == nullptr || read->request.mode == ReadMode::kProbe) {
+  if (answer.found == nullptr || is_probe(read->request.mode)) {
     item.status = presence(answer);
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);
@@ -118,6 +121,10 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     item.stage = Stage::kFound;
     item.status = ReadStatus::kNoSource;
     item.copy = answer.copy;
+    if (!answer.found->granted) {
+      item.takes_quorum = false;  // If these holders turn it away, only a leader knows of others.
+      auditor_.audit(*item.copy);
+    }
   }
 }
 
@@ -160,8 +167,8 @@ void Reads::retry_or_fail(Ticket ticket, Read& read, Item& item) {
     ask(ticket);
     return;
   }
-  const bool is_prefix = read.request.mode == ReadMode::kPrefix;
-  if (context_.now - item.failing_since >= (is_prefix ? kPrefixGivesUpAfter : kGetGivesUpAfter)) {
+  const Duration patience = is_prefix(read.request.mode) ? kPrefixGivesUpAfter : kGetGivesUpAfter;
+  if (context_.now - item.failing_since >= patience) {
     item.stage = Stage::kDone;
     return;
   }
@@ -180,7 +187,6 @@ Reads::Read* Reads::touch_read(uint64_t id) {
 }
 
 bool Reads::advance(uint64_t id, Read& read) {
-  const bool is_prefix = read.request.mode == ReadMode::kPrefix;
   bool is_done = true;
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
@@ -189,8 +195,8 @@ bool Reads::advance(uint64_t id, Read& read) {
     }
     is_done = is_done && item.stage == Stage::kDone;
     // A block is of no use without all those before it, so it is not fetched on a guess.
-    if (is_prefix &&
-        (item.stage == Stage::kAsking || (item.stage == Stage::kDone && !is_leased(item.status)))) {
+    if (is_prefix(read.request.mode) &&
+        (item.stage == Stage::kAsking || (item.stage == Stage::kDone && !is_found(item.status)))) {
       break;
     }
   }
@@ -225,7 +231,7 @@ void Reads::finish(uint64_t id) {
   done.results.reserve(read.items.size());
   for (const Item& item : read.items) {
     done.results.push_back(hand_over(read.worker, item));
-    if (read.request.mode == ReadMode::kPrefix && !is_leased(done.results.back().status)) {
+    if (is_prefix(read.request.mode) && !is_found(done.results.back().status)) {
       break;
     }
   }
@@ -237,6 +243,7 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   protocol::OwnerReport& counters = context_.counters;
   if (!is_leased(item.status)) {
     counters.misses += item.status == ReadStatus::kMissing ? 1 : 0;
+    counters.unsettled_stops += item.status == ReadStatus::kUnsettled ? 1 : 0;
     return {item.status};
   }
   if (item.copy->integrity == Integrity::kDamaged) {

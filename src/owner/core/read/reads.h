@@ -3,6 +3,7 @@
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
 #include "owner/core/repair/scrubber.h"
+#include "owner/core/repair/auditor.h"
 
 namespace poolkv::owner {
 
@@ -10,13 +11,15 @@ namespace poolkv::owner {
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
-        Scrubber& scrubber)
+        Scrubber& scrubber,
+        Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lookups_(lookups),
         fetcher_(fetcher),
-        scrubber_(scrubber) {}
+        scrubber_(scrubber),
+        auditor_(auditor) {}
 
   void start(WorkerId worker, const protocol::Read& request);
   void locate(WorkerId worker, const protocol::Locate& request);
@@ -34,6 +37,7 @@ class Reads {
     protocol::ReadStatus status = protocol::ReadStatus::kNoQuorum;
     Hold copy;
     bool asked = false;  // Then the leader has told the holders of this read.
+    bool takes_quorum = true;
     uint32_t charged_bytes = 0;
     WriteId failing;  // The value that could not be fetched, and since when.
     Time failing_since;
@@ -75,6 +79,7 @@ class Reads {
   Lookups& lookups_;
   Fetcher& fetcher_;
   Scrubber& scrubber_;
+  Auditor& auditor_;
   std::map<uint64_t, Read> reads_;
   std::map<uint64_t, Alarms::Handle> locates_;
   std::vector<uint64_t> changed_;

@@ -14,7 +14,11 @@ constexpr Duration kLongestRelayWait = 4s;
 
 void Sender::on_asked(transfer::ServeId id, const transfer::Route& route) {
   const Ask ask{id, route, context_.now + kLongestRelayWait};
-  if (!answer(ask)) {
+  if (route.quorum_reader != Incarnation{} &&
+      !quorum_readers_.admits(route.value, route.quorum_reader, context_.now)) {
+    ++context_.counters.capped_pulls;
+    context_.transport.decline(id);
+  } else if (!answer(ask)) {
     waiting_.push_back(ask);
   }
 }

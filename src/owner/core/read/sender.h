@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/core/read/lookups.h"
+#include "owner/core/read/reader_cap.h"
 
 namespace poolkv::owner {
 
@@ -28,6 +29,7 @@ class Sender {
   Copies& copies_;
   const Lookups& lookups_;
   std::vector<Ask> waiting_;
+  ReaderCap quorum_readers_;
   absl::flat_hash_map<transfer::ServeId, Hold> serving_;  // The transfers' leases on their sources.
 };
 

@@ -8,6 +8,10 @@ constexpr size_t kSlotsPerStep = 2048;
 constexpr size_t kFewestLookupsPerStep = 32;
 constexpr size_t kMostStepsPerLap = 2048;  // A pool of small values is audited faster.
 
+bool is_coming(const Copy& copy) {
+  return copy.grant != Epoch{} || copy.is_from_quorum;
+}
+
 }  // namespace
 
 void Auditor::step() {
@@ -21,8 +25,7 @@ void Auditor::step() {
     --slots_left_;
     const Hold copy = copies_.at(static_cast<SlotId>(slots_left_));
     // One that is still arriving under an old epoch's grant may have missed its revocation.
-    is_lap_owed_ |=
-        copy && !copy->whole && copy->grant != Epoch{} && !copies_.has_current_grant(*copy);
+    is_lap_owed_ |= copy && !copy->whole && is_coming(*copy) && !copies_.has_current_grant(*copy);
     lookups -= copy && audit(*copy) ? 1 : 0;
   }
 }
@@ -38,9 +41,9 @@ void Auditor::keep_as_cache(Copy& copy, Role former) {
 }
 
 bool Auditor::audit(const Copy& copy) {
-  // One that is still on its way under an old grant would otherwise stay, unheard of, for ever.
-  const bool is_here_or_coming = copy.whole || copy.grant != Epoch{};
-  if (!is_here_or_coming || copy.ended || copies_.has_current_grant(copy) ||
+  // One that is still on its way without a current grant would otherwise stay, unheard of, for
+  // ever.
+  if (!(copy.whole || is_coming(copy)) || copy.ended || copies_.has_current_grant(copy) ||
       !links_.can_ask(context_.shard_of(copy.value.key))) {
     return false;
   }

@@ -18,10 +18,10 @@ class Auditor {
   // If the copy still has the role `former`, no record names it. It stays as a cache.
   void keep_as_cache(Copy& copy, Role former);
 
- private:
-  // False if there was no need, or no way.
+  // Gets the copy a grant, or ends it. False if there was no need, or no way until the next lap.
   bool audit(const Copy& copy);
 
+ private:
   Context& context_;
   MasterLinks& links_;
   Copies& copies_;

@@ -1,0 +1,194 @@
+#include "owner/core/read/quorum_reads.h"
+
+#include <gtest/gtest.h>
+
+#include "owner/core/read/reader_cap.h"
+
+namespace poolkv::owner {
+namespace {
+
+using protocol::Absent;
+using protocol::Abstains;
+using protocol::Ending;
+using protocol::Present;
+using protocol::QuorumAnswer;
+using protocol::Vote;
+
+constexpr Digest kKey{1, 2};
+constexpr GroupId kShard{1};
+constexpr protocol::FleetId kFleet{7};
+
+std::vector<MasterId> masters(std::initializer_list<uint32_t> ids) {
+  std::vector<MasterId> all;
+  for (const uint32_t id : ids) {
+    all.push_back(MasterId{id});
+  }
+  return all;
+}
+
+Present value(uint64_t sequence, bool degraded = false) {
+  return {.value = {kKey, {Incarnation{1}, sequence}}, .degraded = degraded};
+}
+
+// An owner with links to masters 1 to 7. The first five vote, and master 1 leads in term 2.
+class QuorumReadsTest : public testing::Test {
+ protected:
+  QuorumReadsTest() {
+    for (uint64_t link = 1; link <= 7; ++link) {
+      links_.on_link_up(LinkId{link});
+      links_.allegiance().on_affiliation(LinkId{link}, {kFleet, link == 1}, state_.now);
+    }
+    EXPECT_TRUE(links_.allegiance().choose(state_.now));
+    links_.on_leading(LinkId{1}, {kShard, Term{2}});
+    links_.on_renewed(kShard, state_.now);
+  }
+
+  // Returns the masters that are asked meanwhile, as digits.
+  std::string pass(Duration span) {
+    state_.now += span;
+    reads_.poll();
+    links_.flush();
+    return std::exchange(asked_, {});
+  }
+
+  void answer(uint32_t master, Vote vote, std::vector<MasterId> voters = masters({1, 2, 3, 4, 5}),
+              Term term = Term{2}) {
+    reads_.on_answer(LinkId{master}, {id_, MasterId{master}, term, std::move(voters), vote});
+  }
+
+  void start_round() {
+    reads_.watch(kKey);
+    pass(1ms);
+  }
+
+  template <class Kind>
+  bool is_decided() const {
+    return verdict_ && std::holds_alternative<Kind>(*verdict_);
+  }
+
+  void transmit(LinkId link, ByteSpan batch) {
+    EXPECT_TRUE(decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
+      if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
+        asked_ += std::to_string(raw(link));
+        std::ranges::sort(asked_);
+        id_ = lookup->id;
+      }
+    }));
+  }
+
+  LocalState state_{.now = Time{1s}, .self = Incarnation{1}, .settings = {.shards = 1}};
+  MasterLinks links_{state_,
+                     {.transmit = [this](LinkId link, ByteSpan batch) { transmit(link, batch); },
+                      .show_lease = [](auto...) {},
+                      .cut_off = [](GroupId) {},
+                      .serving = [](GroupId) {}}};
+  QuorumReads reads_{state_, links_,
+                     [this](const Digest&, auto, const Vote& verdict) { verdict_ = verdict; }};
+  std::string asked_;
+  protocol::QuorumReadId id_{};
+  std::optional<Vote> verdict_;
+};
+
+TEST_F(QuorumReadsTest, ALeaderThatAnswersInTimeIsTheOnlyOneAsked) {
+  reads_.watch(kKey);
+  EXPECT_EQ(pass(400us), "");
+  reads_.unwatch(kKey);
+  EXPECT_EQ(reads_.poll(), Time::max());
+}
+
+TEST_F(QuorumReadsTest, OnceALeaderIsOverdueItsKeysDoNotWaitUntilItReplies) {
+  reads_.watch(kKey);
+  EXPECT_EQ(pass(500us), "234567");
+  reads_.watch({3, 4});
+  EXPECT_EQ(pass(0s), "234567");
+  reads_.on_leader_replied(kShard, state_.now - 100us);
+  reads_.watch({5, 6});
+  EXPECT_EQ(pass(0s), "");
+}
+
+TEST_F(QuorumReadsTest, WithoutALeaderTheVotersAreAskedAtOnce) {
+  links_.on_link_down(LinkId{1});
+  reads_.watch(kKey);
+  EXPECT_EQ(pass(0s), "234567");
+}
+
+TEST_F(QuorumReadsTest, AMajorityMustAgreeOnTheValue) {
+  start_round();
+  answer(2, value(1));
+  answer(3, value(2, /*degraded=*/true));
+  answer(4, Abstains{});
+  answer(5, value(2));
+  EXPECT_FALSE(verdict_);
+  EXPECT_EQ(pass(10ms), "12345") << "those that have answered, and the leader, are asked again";
+  answer(5, value(2));
+  EXPECT_FALSE(verdict_) << "no master counts twice";
+  answer(4, value(2));
+  ASSERT_TRUE(is_decided<Present>());
+  EXPECT_EQ(std::get<Present>(*verdict_).value.id.sequence, 2);
+  EXPECT_TRUE(std::get<Present>(*verdict_).degraded);
+}
+
+TEST_F(QuorumReadsTest, AKeyIsNotAbsentWhileOneOfTheMajorityHasItsTombstone) {
+  start_round();
+  answer(2, Absent{});
+  answer(3, Ending{});
+  answer(4, Absent{});
+  EXPECT_TRUE(is_decided<Ending>());
+}
+
+TEST_F(QuorumReadsTest, OnlyVotersOfOneMembershipCount) {
+  start_round();
+  answer(2, Absent{});
+  answer(3, Absent{});
+  answer(4, Absent{}, masters({1, 2, 3, 4, 5, 6}));
+  answer(6, Absent{});
+  EXPECT_FALSE(verdict_);
+  answer(5, Absent{});
+  EXPECT_TRUE(is_decided<Absent>());
+}
+
+TEST_F(QuorumReadsTest, AnswersFromBeforeAKnownTermDoNotCount) {
+  start_round();
+  answer(2, value(1));
+  answer(3, value(1));
+  answer(6, Abstains{}, {}, Term{1000});
+  answer(4, value(1));
+  EXPECT_FALSE(verdict_);
+}
+
+TEST_F(QuorumReadsTest, MastersThatAreKnownNotToVoteAreAskedOnlyIfTheVotersAreGone) {
+  start_round();
+  answer(6, Abstains{}, {});
+  answer(7, Abstains{}, {});
+  answer(2, Absent{});
+  reads_.unwatch(kKey);
+  reads_.watch(kKey);
+  EXPECT_EQ(pass(1ms), "2345");
+  EXPECT_EQ(pass(10ms), "1");
+  EXPECT_EQ(pass(10ms), "67");
+  EXPECT_EQ(pass(200ms), "") << "nothing piles up at a master that does not answer";
+}
+
+TEST(LatenessTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
+  Lateness lateness;
+  for (uint64_t link = 1; link <= 5; ++link) {
+    lateness.on_answer(LinkId{link}, link <= 2 ? 50ms : 2ms);
+  }
+  EXPECT_EQ(lateness.allowance(LinkId{1}), 8ms);
+}
+
+TEST(ReaderCapTest, AValueHasOnlyAFewReadersInEachWindow) {
+  ReaderCap cap;
+  const Time now{1s};
+  const WriteId hot{Incarnation{1}, 1};
+  for (uint32_t reader = 1; reader <= ReaderCap::kMostReaders; ++reader) {
+    EXPECT_TRUE(cap.admits(hot, Incarnation{reader}, now));
+  }
+  EXPECT_FALSE(cap.admits(hot, Incarnation{9}, now));
+  EXPECT_TRUE(cap.admits(hot, Incarnation{1}, now)) << "its next piece";
+  EXPECT_TRUE(cap.admits({Incarnation{1}, 2}, Incarnation{9}, now));
+  EXPECT_TRUE(cap.admits(hot, Incarnation{9}, now + ReaderCap::kWindow));
+}
+
+}  // namespace
+}  // namespace poolkv::owner
