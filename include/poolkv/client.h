@@ -34,8 +34,9 @@ class POOLKV_API Client {
   Result<> delete_(Key key, Timeout timeout = kDefaultTimeout);
 
   // The length of the longest saved prefix. Moves no bytes.
-  Result<size_t> match(Keys keys, Timeout timeout = kDefaultTimeout);
-  // That prefix, or as much of it as came in time and fits the budget.
+  Result<size_t> match(Keys keys, Timeout timeout = kDefaultTimeout, LookupOptions options = {});
+  // That prefix, or as much of it as came in time and fits the budget. It ends at a block that is
+  // being evicted or replaced.
   Result<std::vector<View>> restore(Keys keys, Timeout timeout = kDefaultTimeout);
   // Puts a chain, each block if absent.
   std::vector<Result<>> save(Keys keys, std::span<const ByteSpan> blocks,
@@ -46,7 +47,8 @@ class POOLKV_API Client {
                                  PutOptions options = {}, Timeout timeout = kDefaultTimeout);
   std::vector<Result<>> delete_many(Keys keys, Timeout timeout = kDefaultTimeout);
   // Whether each key has a value. Moves no bytes.
-  std::vector<Result<bool>> contains_many(Keys keys, Timeout timeout = kDefaultTimeout);
+  std::vector<Result<bool>> contains_many(Keys keys, Timeout timeout = kDefaultTimeout,
+                                          LookupOptions options = {});
 
   // A chain written in place: reserve its blocks, fill them, and commit them in order.
   std::vector<Result<Slot>> reserve_many(Keys keys, std::span<const size_t> sizes,

@@ -31,6 +31,12 @@ struct PutOptions {
   bool if_absent = false;  // Leave a value that is there, if it has all its copies.
 };
 
+struct LookupOptions {
+  // If not, a value that is being evicted or replaced may count as not there, as it may for a
+  // restore. An exact answer waits until that is over, which a failed owner can make last a second.
+  bool exact = true;
+};
+
 // Where a value is saved.
 struct Placement {
   std::string digest;  // The key's name in events, as hex.

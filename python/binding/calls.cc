@@ -27,6 +27,14 @@ nb::object with_keys(Calls& self, nb::handle keys, Seconds seconds) {
   return self.call(to_timeout(seconds), std::move(work));
 }
 
+template <auto method>
+nb::object looking_up(Calls& self, nb::handle keys, Seconds seconds, bool exact) {
+  auto work = [list = KeyList(keys), exact](Client& client, Timeout timeout) {
+    return (client.*method)(list.keys(), timeout, {.exact = exact});
+  };
+  return self.call(to_timeout(seconds), std::move(work));
+}
+
 template <auto method, class Span>
 nb::object with_buffers(Calls& self, nb::handle keys, nb::handle buffers, Seconds seconds) {
   KeyList list(keys);
@@ -133,8 +141,11 @@ A value with `pin` is never evicted. `if_absent` leaves a value that is there.)"
 }
 
 void bind_chains(nb::class_<Calls>& calls) {
-  calls.def("match", &with_keys<&Client::match>, "keys"_a, timeout_argument(),
-            "The length of the longest saved prefix of `keys`. Moves no bytes.");
+  calls.def("match", &looking_up<&Client::match>, "keys"_a, timeout_argument(), "exact"_a = true,
+            R"(The length of the longest saved prefix of `keys`. Moves no bytes.
+
+Unless `exact`, it ends at a block that is being evicted or replaced, as a restore does, and so
+never waits for an owner that has failed.)");
   calls.def("restore", &with_keys<&Client::restore>, "keys"_a, timeout_argument(),
             "Views of the longest saved prefix, or as much as came in time and fits the budget.");
   calls.def("restore_into", &with_buffers<&Client::restore_into, MutableByteSpan>, "keys"_a,
@@ -152,8 +163,9 @@ void bind_batches(nb::class_<Calls>& calls) {
   calls.def("get_many_into", &with_buffers<&Client::get_many_into, MutableByteSpan>, "keys"_a,
             "buffers"_a, timeout_argument(),
             "Copies values to `buffers`. The value's size, None or an Error for each key.");
-  calls.def("contains_many", &with_keys<&Client::contains_many>, "keys"_a, timeout_argument(),
-            "True, False or an Error for each key. Moves no bytes.");
+  calls.def("contains_many", &looking_up<&Client::contains_many>, "keys"_a, timeout_argument(),
+            "exact"_a = true,
+            "True, False or an Error for each key. Moves no bytes. See `match` for `exact`.");
   for (const char* name : {"put_many", "put_many_from"}) {
     calls.def(name, &put_many, "keys"_a, "values"_a, "pin"_a = false, "if_absent"_a = false,
               timeout_argument(), "Puts values at the same time. None or an Error for each key.");

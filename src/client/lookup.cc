@@ -14,9 +14,15 @@ ReadMode mode_for(Want want) {
       return ReadMode::kEach;
     case Want::kPrefix:
       return ReadMode::kPrefix;
+    case Want::kUsablePrefix:
+      return ReadMode::kProbePrefix;
     default:
       return ReadMode::kProbe;
   }
+}
+
+bool is_exact(Want want) {
+  return want == Want::kEach || want == Want::kPresence || want == Want::kCopies;
 }
 
 bool is_open(const Finding& finding) {
@@ -24,10 +30,11 @@ bool is_open(const Finding& finding) {
 }
 
 bool find_locally(Attachment& owner, const Digest& key, Want want, Finding& finding) {
-  if (want == Want::kEach || want == Want::kPrefix) {
+  const bool wants_bytes = !is_probe(mode_for(want));
+  if (wants_bytes) {
     finding.view = owner.hit(key);
   }
-  if (finding.view || (want == Want::kPresence && owner.has_locally(key))) {
+  if (wants_bytes ? finding.view.has_value() : want != Want::kCopies && owner.has_locally(key)) {
     finding.status = ReadStatus::kLocal;
   }
   return !is_open(finding);
@@ -45,8 +52,7 @@ bool take_result(Attachment& owner, const Digest& key, protocol::ReadResult resu
     result.status = finding.view ? result.status : kOverBudget;
   }
   finding.status = result.status;
-  if (!finding.view && result.status != kMissing && result.status != kPresent &&
-      result.status != kDegraded) {
+  if (!is_found(result.status) && result.status != kMissing && result.status != kUnsettled) {
     finding.error = read_error(result.status, owner.limits());
     finding.merely_late = result.status != kOverBudget && owner.is_served(key);
   }
@@ -96,7 +102,8 @@ bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
     return true;
   }
   const uint64_t budget = owner.budget_left();
-  protocol::Read request{.mode = mode_for(want), .budget_bytes = budget, .keys = digests};
+  protocol::Read request{
+      .mode = mode_for(want), .budget_bytes = budget, .keys = digests, .is_exact = is_exact(want)};
   std::optional<Call> call = owner.channel().start(std::move(request), deadline);
   if (call && meanwhile) {
     call->work_until_answered([&] { return meanwhile(owner); }, deadline);

@@ -10,6 +10,9 @@ enum class Want {
   kPrefix,    // Views, up to the first key that cannot be had.
   kPresence,  // Whether each key has a value.
   kCopies,    // The same, and whether that has all its copies, which only its shard knows.
+  // As kPresence, but a key that is unsettled is not waited for.
+  kUsable,
+  kUsablePrefix,  // Up to the first key that is not.
 };
 
 struct Finding {
@@ -19,7 +22,7 @@ struct Finding {
   bool merely_late = false;       // The error is only that the time was too short.
   bool is_beyond_budget = false;  // It did not fit, though the request had the whole budget.
 
-  bool is_present() const { return !error && status != protocol::ReadStatus::kMissing; }
+  bool is_present() const { return !error && is_found(status); }
 };
 
 // Something to do while the owner works on a request. False if there is nothing just now.

@@ -53,23 +53,25 @@ std::vector<Result<std::optional<View>>> Client::get_many(Keys keys, Timeout tim
   return results;
 }
 
-std::vector<Result<bool>> Client::contains_many(Keys keys, Timeout timeout) {
+std::vector<Result<bool>> Client::contains_many(Keys keys, Timeout timeout, LookupOptions options) {
+  const Want want = options.exact ? Want::kPresence : Want::kUsable;
   Deadline deadline(timeout);
   std::vector<Result<bool>> results;
-  for_each_finding(*connection_, keys, Want::kPresence, deadline, [&](const Finding& finding) {
+  for_each_finding(*connection_, keys, want, deadline, [&](const Finding& finding) {
     results.push_back(finding.error ? Result<bool>(*finding.error) : finding.is_present());
     return true;
   });
   return results;
 }
 
-Result<size_t> Client::match(Keys keys, Timeout timeout) {
+Result<size_t> Client::match(Keys keys, Timeout timeout, LookupOptions options) {
   if (const Result<> valid = check_keys(keys); !valid) {
     return valid.error();
   }
   Deadline deadline(timeout);
+  const Want want = options.exact ? Want::kPresence : Want::kUsablePrefix;
   Result<size_t> length = size_t{0};
-  for_each_finding(*connection_, keys, Want::kPresence, deadline, [&](const Finding& finding) {
+  for_each_finding(*connection_, keys, want, deadline, [&](const Finding& finding) {
     if (finding.error) {
       length = *finding.error;
     } else if (finding.is_present()) {

@@ -65,13 +65,13 @@ class BlockCache:
             self._warn(error)
 
     def match(self, names: Sequence[Name], deadline: Deadline) -> int:
-        """The length of the saved prefix."""
+        """The length of the saved prefix, up to a block that is being evicted."""
         keys = self._keys(names)
-        return self._ask(lambda store: store.match(keys, deadline.left()), deadline, 0)
+        return self._ask(lambda store: store.match(keys, deadline.left(), exact=False), deadline, 0)
 
     def contains(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
         def look_up(store: poolkv.Client) -> list[bool]:
-            found = store.contains_many(self._keys(names), deadline.left())
+            found = store.contains_many(self._keys(names), deadline.left(), exact=False)
             if found and all(isinstance(each, poolkv.Error) for each in found):
                 raise poolkv.Retry(found[0])
             return [each is True for each in found]
