@@ -34,6 +34,7 @@ Safeguard named(std::string_view name) {
       {"apply-first", Safeguard::kApplyFirst},
       {"quorum-majority", Safeguard::kQuorumMajority},
       {"quorum-members", Safeguard::kQuorumMembers},
+      {"quorum-runs", Safeguard::kQuorumRuns},
       {"quorum-term", Safeguard::kQuorumTerm},
       {"fresh-quorum", Safeguard::kFreshQuorum},
   };

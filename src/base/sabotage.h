@@ -30,6 +30,7 @@ enum class Safeguard {
   kApplyFirst,         // It applies what it knows to be committed before it sends anything.
   kQuorumMajority,     // It takes a majority,
   kQuorumMembers,      // of answers that name the same voters,
+  kQuorumRuns,         // and the same processes under their names,
   kQuorumTerm,         // and have applied something of the latest term that the owner knows.
   kFreshQuorum,        // A get takes only answers that were asked for after it began.
 };

@@ -37,6 +37,11 @@ class Restoration {
 struct Seat {
   Term applied_term{};
   std::vector<MasterId> voters;  // Empty unless this replica is one, and has applied its floor.
+  // Stands for the process that this replica knows under each of their names. One that has been
+  // replaced, and has not heard so, may be missing what its successor acknowledged.
+  uint64_t runs = 0;
+
+  friend bool operator==(const Seat&, const Seat&) = default;
 };
 
 // One group's replica. These are never called from inside a call to Groups.

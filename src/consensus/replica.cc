@@ -62,6 +62,7 @@ void Replica::on(MasterId from, const Promise& promise, Time now) {
 
 void Replica::on(MasterId from, const Query& query, Time now) {
   run(now);  // The answer must reflect every message that came before.
+  update_seat();
   if (leader_) {
     leader_->on_query(from, query);
   } else if (!context_.runs.awaits_disk()) {
@@ -138,7 +139,7 @@ void Replica::start_raft_if_allowed(Time now) {
 }
 
 void Replica::tick(bool is_beat, Time now) {
-  update_seat();  // A snapshot may have moved it.
+  update_seat();  // After a snapshot, or news of another master's run.
   if (leader_) {
     leader_->tick(now);
     if (is_beat) {
@@ -247,12 +248,17 @@ void Replica::handle(RaftOutput output, Time now) {
 }
 
 void Replica::update_seat() {
+  const MasterId self = context_.options.self;
   const std::vector<MasterId>& voters = state_.membership().voters;
-  const bool is_seated = contains(voters, context_.options.self) &&
-                         (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor));
-  const Term term = state_.applied().term;
-  if (term != seat_.applied_term || (is_seated ? voters != seat_.voters : !seat_.voters.empty())) {
-    seat_ = {term, is_seated ? voters : std::vector<MasterId>()};
+  Seat seat{state_.applied().term};
+  if (contains(voters, self) && (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor))) {
+    seat.voters = voters;
+  }
+  for (const MasterId voter : seat.voters) {
+    seat.runs += (voter == self ? context_.peers.run() : context_.runs.latest(voter)).nonce;
+  }
+  if (seat != seat_) {
+    seat_ = std::move(seat);
     machine_.seated(seat_);
   }
 }

@@ -13,7 +13,8 @@ if(POOLKV_SABOTAGE)
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
-                    abort-after-reset)
+                    abort-after-reset abstain-unapplied abstain-unsettled abstain-below-floor
+                    apply-first quorum-majority quorum-members quorum-runs fresh-quorum)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

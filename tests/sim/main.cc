@@ -25,6 +25,7 @@ struct Options {
 
 constexpr uint64_t kReplayEvery = 50;
 constexpr uint64_t kMostFailures = 10;
+constexpr uint64_t kSeedsToCoverAll = 100;
 
 thread_local std::array<char, 64> last_words;
 
@@ -50,6 +51,14 @@ class Campaign {
                 finished_, failures_.load(), total_.faults, total_.operations, total_.hits,
                 total_.puts, total_.evictions, total_.repairs, total_.disowns, total_.resets,
                 total_.events);
+    std::printf("%" PRIu64 " quorum reads: %" PRIu64 " while a master was replaced, %" PRIu64
+                " while one rejoined\n",
+                total_.quorum_reads, total_.quorum_reads_in_moves, total_.quorum_reads_in_rejoins);
+    if (finished_ >= kSeedsToCoverAll && failures_ == 0 &&
+        (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0)) {
+      std::printf("so many seeds should have had some of each\n");
+      return false;
+    }
     return (failures_ > 0) == options_.expect_failure;
   }
 

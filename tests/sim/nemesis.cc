@@ -54,6 +54,9 @@ void Nemesis::strike() {
       &Nemesis::order_about_owner,
       &Nemesis::recover_without_one,
       &Nemesis::lose_most_disks,
+      &Nemesis::strand_masters,
+      &Nemesis::strand_masters,
+      &Nemesis::delay_answers,
   };
   if (!mean_gap_) {
     return;
@@ -153,6 +156,79 @@ void Nemesis::hide_master() {
   const MasterProcess& master = any_master();
   cut_off_from_owners(master);
   undo_later("hide " + master.name() + " from the owners", [this] { cluster_.network.heal(); });
+}
+
+// Leaves an owner with only masters that are falling behind: a minority, and one more that counts
+// no longer, since it has been replaced or has lost what it had.
+void Nemesis::strand_masters() {
+  std::vector<MasterProcess*> rest = cluster_.masters;
+  std::erase_if(rest, [&](const MasterProcess* master) { return operator_.is_spare(*master); });
+  const auto draw = [&] {
+    std::swap(rest[world_.random.below(rest.size())], rest.back());
+    MasterProcess* drawn = rest.back();
+    rest.pop_back();
+    return drawn;
+  };
+  const bool has_twin = cluster_.twin != nullptr && world_.chance(0.5);
+  if (has_twin) {
+    std::erase_if(rest, [&](auto* master) { return master->name() == cluster_.twin->name(); });
+    replace_hung_host();
+  }
+  MasterProcess* extra = has_twin ? cluster_.twin : draw();
+  std::vector<MasterProcess*> minority((cluster_.founders - 1) / 2);
+  std::ranges::generate(minority, draw);
+  const bool loses_disk = !has_twin && world_.chance(0.4);
+  if (loses_disk) {
+    backups_.insert_or_assign(extra->name(), extra->disk());
+  } else if (!has_twin && !in_disaster_) {
+    operator_.replace(*extra);
+  }
+  for (const MasterProcess* master : loses_disk ? minority : std::vector{extra}) {
+    strand(*master);
+  }
+  world_.after(world_.between(0ms, 1s), [=, this] {
+    if (!mean_gap_) {
+      return;
+    }
+    if (loses_disk) {
+      extra->kill();
+      spoil_disk(*extra);
+      start_if_in_service(*extra);
+    }
+    extra->resume();
+    strand(*extra);
+    std::ranges::for_each(minority, [this](const MasterProcess* master) { strand(*master); });
+    const OwnerProcess& owner = any_owner();
+    for (const MasterProcess* master : cluster_.master_hosts()) {
+      if (master != extra && std::ranges::count(minority, master) == 0) {
+        cluster_.network.cut(*master, owner);
+      }
+    }
+    undo_later("leave " + owner.name() + " with stranded masters",
+               [this] { cluster_.network.heal(); });
+  });
+  undos_[++world_.tally.faults] = [this] { cluster_.network.heal(); };
+}
+
+void Nemesis::strand(const MasterProcess& master) {
+  world_.log("fault: strand " + master.name());
+  for (const MasterProcess* other : cluster_.master_hosts()) {
+    cluster_.network.cut(master, *other);
+    cluster_.network.cut(*other, master);
+  }
+}
+
+// An owner's questions arrive, and their answers are old by the time that they do.
+void Nemesis::delay_answers() {
+  const OwnerProcess& owner = any_owner();
+  for (const MasterProcess* master : cluster_.masters) {
+    cluster_.network.cut(*master, owner);
+  }
+  for (Worker& worker : workers_) {
+    worker.rush_for(100ms);
+  }
+  world_.after(world_.between(10ms, 100ms), [this] { cluster_.network.heal(); });
+  undo_later("delay the answers to " + owner.name(), [] {});
 }
 
 void Nemesis::roughen_network() {

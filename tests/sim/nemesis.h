@@ -33,6 +33,9 @@ class Nemesis {
   void pause();
   void partition();
   void hide_master();
+  void strand_masters();
+  void strand(const MasterProcess& master);
+  void delay_answers();
   void split(std::vector<Process*> left, std::vector<Process*> right);
   void roughen_network();
   void kill_worker();

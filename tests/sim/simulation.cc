@@ -47,6 +47,7 @@ Simulation::Simulation(uint64_t seed, bool verbose)
 
 const World& Simulation::run() {
   watch_saved_copies();
+  count_quorum_reads();
   for (Worker& worker : workers_) {
     worker.start_traffic(world_.between(5ms, 60ms));
   }
@@ -153,6 +154,26 @@ std::string Simulation::ask_for_lost_copies() {
     }
   });
   return missing;
+}
+
+void Simulation::count_quorum_reads() {
+  const auto is_rejoining = [&](const MasterProcess* master) {
+    return master->is_running() && master->run() > 0 && !master->is_caught_up() &&
+           !operator_.is_spare(*master);
+  };
+  for (OwnerProcess& owner : owners_) {
+    if (owner.incarnation() != Incarnation{}) {
+      const uint64_t total = owner.core().report(owner.clock()).quorum_reads;
+      const uint64_t news =
+          total - std::exchange(counted_quorum_reads_[owner.incarnation()], total);
+      Tally& tally = world_.tally;
+      tally.quorum_reads += news;
+      tally.quorum_reads_in_moves += operator_.is_busy() ? news : 0;
+      tally.quorum_reads_in_rejoins +=
+          std::ranges::any_of(cluster_.masters, is_rejoining) ? news : 0;
+    }
+  }
+  world_.after(50ms, [this] { count_quorum_reads(); });
 }
 
 std::string Simulation::what_is_unhealed() {

@@ -18,6 +18,7 @@ class Simulation {
   OwnerProcess* running_as(Incarnation incarnation);
 
   void watch_saved_copies();
+  void count_quorum_reads();
   // Each is empty when all is well, and otherwise says what is not yet.
   std::string ask_for_lost_copies();
   std::string what_is_unhealed();
@@ -38,6 +39,7 @@ class Simulation {
   Worker::Keys keys_;
   std::deque<Worker> workers_;
   Operator operator_{cluster_};
+  std::map<Incarnation, uint64_t> counted_quorum_reads_;
   Nemesis nemesis_{cluster_, workers_, operator_};
 };
 

@@ -20,6 +20,9 @@ struct Tally {
   uint64_t repairs = 0;
   uint64_t disowns = 0;
   uint64_t resets = 0;
+  uint64_t quorum_reads = 0;
+  uint64_t quorum_reads_in_moves = 0;    // While a master was being replaced.
+  uint64_t quorum_reads_in_rejoins = 0;  // While one that had restarted was catching up.
   uint64_t faults = 0;
   uint64_t events = 0;
 
@@ -31,6 +34,9 @@ struct Tally {
     repairs += other.repairs;
     disowns += other.disowns;
     resets += other.resets;
+    quorum_reads += other.quorum_reads;
+    quorum_reads_in_moves += other.quorum_reads_in_moves;
+    quorum_reads_in_rejoins += other.quorum_reads_in_rejoins;
     faults += other.faults;
     events += other.events;
   }

@@ -34,8 +34,11 @@ void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
 }
 
 protocol::QuorumAnswer Shard::answer(const protocol::QuorumLookup& lookup) const {
-  return {
-      .id = lookup.id, .term = seat_.applied_term, .voters = seat_.voters, .vote = vote(lookup)};
+  return {.id = lookup.id,
+          .term = seat_.applied_term,
+          .voters = seat_.voters,
+          .runs = seat_.runs,
+          .vote = vote(lookup)};
 }
 
 protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {

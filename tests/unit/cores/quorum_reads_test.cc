@@ -52,8 +52,8 @@ class QuorumReadsTest : public testing::Test {
   }
 
   void answer(uint32_t master, Vote vote, std::vector<MasterId> voters = masters({1, 2, 3, 4, 5}),
-              Term term = Term{2}) {
-    reads_.on_answer(LinkId{master}, {id_, MasterId{master}, term, std::move(voters), vote});
+              Term term = Term{2}, uint64_t runs = 0) {
+    reads_.on_answer(LinkId{master}, {id_, MasterId{master}, term, std::move(voters), runs, vote});
   }
 
   void start_round() {
@@ -145,6 +145,14 @@ TEST_F(QuorumReadsTest, OnlyVotersOfOneMembershipCount) {
   EXPECT_FALSE(verdict_);
   answer(5, Absent{});
   EXPECT_TRUE(is_decided<Absent>());
+}
+
+TEST_F(QuorumReadsTest, AMasterThatOthersKnowToBeReplacedDoesNotCount) {
+  start_round();
+  answer(2, Absent{});
+  answer(3, Absent{});
+  answer(4, Absent{}, masters({1, 2, 3, 4, 5}), Term{2}, /*runs=*/1);
+  EXPECT_FALSE(verdict_);
 }
 
 TEST_F(QuorumReadsTest, AnswersFromBeforeAKnownTermDoNotCount) {

@@ -50,7 +50,6 @@ class MasterLinks {
   bool can_ask(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.
   LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
-  Term term(GroupId shard) const { return group(shard).term; }
   std::vector<LinkId> all() const;
 
   void send(GroupId shard, const Request& request);

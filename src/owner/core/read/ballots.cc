@@ -52,7 +52,9 @@ std::optional<Vote> Ballots::verdict(Term least_term) const {
   for (const QuorumAnswer& claim : answers_) {
     const auto agrees = [&](const QuorumAnswer& other) {
       return counts(other) && supports(other.vote, claim.vote) &&
-             (other.voters == claim.voters || !enforced(Safeguard::kQuorumMembers));
+             (other.voters == claim.voters || !enforced(Safeguard::kQuorumMembers)) &&
+             (other.runs == claim.runs || other.voters != claim.voters ||
+              !enforced(Safeguard::kQuorumRuns));
     };
     if (counts(claim) && is_majority(std::ranges::count_if(answers_, agrees), claim) &&
         (!verdict || rank(claim.vote) > rank(*verdict))) {

@@ -44,8 +44,9 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result) {
     finish(slot, FetchResult::kWhole);
     return;
   }
-  if (result == PullResult::kCorrupt ||
-      (result == PullResult::kDeclined && protocol::names(fetch.copy->holders, source))) {
+  // A holder declines all but a few of those who come by quorum reads, and that means nothing.
+  const bool should_have_it = protocol::names(fetch.copy->holders, source) && !fetch.is_from_quorum;
+  if (result == PullResult::kCorrupt || (result == PullResult::kDeclined && should_have_it)) {
     const protocol::Value& value = fetch.copy->value;
     fleet_.post(source, protocol::Suspect{value.key, value.id, context_.self});
   }

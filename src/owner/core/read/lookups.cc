@@ -154,9 +154,9 @@ void Lookups::on_verdict(const Digest& key, protocol::QuorumReadId id,
   if (const auto* present = std::get_if<protocol::Present>(&verdict)) {
     found = {.record = {present->value, present->holders}, .degraded = present->degraded};
     answer.found = &found;
-    if (std::ranges::any_of(served, [](const Waiter& one) { return one.lookup.wants_grant; })) {
-      answer.copy = copy_for_quorum(*present);
-    }
+    const auto wants_bytes = [](const Waiter& waiter) { return waiter.lookup.wants_grant; };
+    answer.copy = std::ranges::any_of(served, wants_bytes) ? copy_for_quorum(*present)
+                                                           : copies_.find(present->value.id);
   }
   for (const Waiter& waiter : served) {
     waiter.done(answer);

@@ -2,8 +2,8 @@
 
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
-#include "owner/core/repair/scrubber.h"
 #include "owner/core/repair/auditor.h"
+#include "owner/core/repair/scrubber.h"
 
 namespace poolkv::owner {
 
@@ -11,8 +11,7 @@ namespace poolkv::owner {
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
-        Scrubber& scrubber,
-        Auditor& auditor)
+        Scrubber& scrubber, Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
