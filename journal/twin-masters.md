@@ -32,6 +32,10 @@ would depose each other for ever. Retiring the old *disk* would refuse a backup 
 the promises allow. So the rule is about processes: a newcomer is refused while an earlier process of that
 name is connected. Safety does not depend on that rule, and the simulator answers it only roughly.
 
+The independent check then rebooted a fenced host while its successor was restarting, and it got the name
+back. A process that loses the name now notes that on its disk. What remains is a host that is switched off
+and on without ever hearing of its successor, at the very moment that this is down.
+
 ## Evidence
 
 The simulator pauses a master, starts a twin on an empty, cloned or old disk with an unrelated clock,

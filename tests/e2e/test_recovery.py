@@ -56,11 +56,26 @@ def test_a_hung_master_that_was_replaced_is_fenced_for_good(start_cluster):
         put_all(cluster.connect(0), b"new")
 
     assert old.exit_status() == EXIT_FENCED
-    old.restart()  # Its host reboots.
+    successor.kill()
+    old.restart()  # Its host reboots, while nobody has the name.
     assert old.exit_status() == EXIT_FENCED
+    successor.restart()
+    wait_until(successor.is_ready, "the successor is back")
 
     cluster.masters[0].kill()
     assert values(cluster.connect(1)) == {b"new"}
+
+
+def test_a_second_process_cannot_take_the_name_of_a_running_master(start_cluster):
+    cluster = start_cluster()
+    twin = twin_of(cluster, cluster.masters[2])
+
+    twin.restart()
+
+    assert twin.exit_status() == EXIT_FENCED
+    cluster.masters[2].kill()
+    twin.restart()
+    wait_until(twin.is_ready, "it has taken the free name")
 
 
 def test_an_order_to_recover_is_for_one_incident(start_cluster):

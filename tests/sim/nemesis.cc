@@ -1,5 +1,7 @@
 #include "sim/nemesis.h"
 
+#include "base/sabotage.h"
+
 namespace poolkv::sim {
 
 namespace {
@@ -21,6 +23,11 @@ void Nemesis::stop() {
   mean_gap_.reset();
   for (const auto& [id, undo] : std::exchange(undos_, {})) {
     undo();
+  }
+  // Without this, the lack of fencing would show in nearly every run as two hosts that both go on,
+  // and nothing would prove that the checks can see a split brain.
+  if (cluster_.twin != nullptr && !enforced(Safeguard::kFenceOldRuns)) {
+    cluster_.twin->kill();
   }
 }
 
@@ -409,12 +416,20 @@ void Nemesis::lose_most_disks() {
   if (world_.chance(0.5)) {
     survivor->pause();
   }
-  world_.after(world_.between(0ms, 1500ms), [this, survivor] {
+  const Duration delay = world_.between(0ms, 1500ms);
+  world_.after(std::max<Duration>(0ms, delay - 50ms), [this] { deafen_owner(); });
+  world_.after(delay, [this, survivor] {
     const double share = world_.chance(0.5) ? 1 : 0.6;
+    const auto shard = static_cast<GroupId>(1 + world_.random.below(cluster_.settings.shards));
+    const bool spares_root = world_.chance(0.5);
     for (MasterProcess* master : cluster_.masters) {
       if (master != survivor && world_.chance(share)) {
         master->kill();
-        master->disk() = {};
+        if (spares_root) {
+          master->disk().lose_snapshot(shard);
+        } else {
+          master->disk() = {};
+        }
         master->start();
       }
     }
@@ -424,6 +439,18 @@ void Nemesis::lose_most_disks() {
     world_.log("fault: most disks are emptied, but not that of " + survivor->name());
     world_.after(world_.between(0s, 3s), [this] { see_disaster_through(); });
   });
+}
+
+// Its writes are applied, and it does not hear of that.
+void Nemesis::deafen_owner() {
+  if (!mean_gap_) {
+    return;
+  }
+  const OwnerProcess& owner = any_owner();
+  for (const MasterProcess* master : cluster_.masters) {
+    cluster_.network.cut(*master, owner);
+  }
+  undo_later("deafen " + owner.name(), [this] { cluster_.network.heal(); });
 }
 
 void Nemesis::see_disaster_through() {

@@ -51,6 +51,7 @@ class Nemesis {
   void order_about_owner();
   void recover_without_one();
   void lose_most_disks();
+  void deafen_owner();
   void see_disaster_through();
   bool may_spoil(const MasterProcess& master);
   bool are_masters_whole() const;

@@ -43,7 +43,8 @@ void Worker::take_turn() {
 void Worker::make_random_call() {
   const bool is_hot = world_.chance(0.6);
   const std::vector<Digest>& keys = is_hot ? keys_.hot : keys_.cold;
-  const Duration timeout = world_.between(5ms, world_.chance(0.3) ? 3s : 300ms);
+  const Duration timeout =
+      world_.between(5ms, world_.chance(0.3) ? (world_.chance(0.3) ? 8s : 3s) : 300ms);
   const double kind = world_.random.fraction();
   if (kind < (is_hot ? 0.2 : 0.5)) {
     const bool pin = is_hot && world_.chance(0.3);

@@ -26,7 +26,7 @@ void Log::flush() {
 
 void Log::observe(Time now) {
   const Position durable = disk_.durable();
-  if (durable != durable_ || durable == end()) {
+  if (durable != durable_ || durable == end() || last_headway_ == Time{}) {
     last_headway_ = now;
   }
   durable_ = durable;

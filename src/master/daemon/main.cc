@@ -5,6 +5,7 @@
 #include "admin/status_page.h"
 #include "base/scheduling.h"
 #include "consensus/storage/file_disk.h"
+#include "master/daemon/fence_note.h"
 #include "master/daemon/format.h"
 #include "master/daemon/health_reporter.h"
 #include "master/daemon/huge_pages.h"
@@ -37,16 +38,8 @@ void log_disk_trouble(const Error& error) {
   }
 }
 
-[[noreturn]] void end_without_name(consensus::NameLoss loss) {
-  spdlog::error(loss == consensus::NameLoss::kSuperseded
-                    ? "fenced: another process has taken over this master's name, so this one ends"
-                    : "another process is running under this master's name, so this one ends; stop "
-                      "that first if this is to replace it");
-  _exit(service::kExitFenced);
-}
-
 [[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints,
-                        admin::StatusPage& page) {
+                        admin::StatusPage& page, const std::string& data_dir) {
   HealthReporter vitals;
   const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
   std::optional<Time> exit_by;
@@ -60,7 +53,7 @@ void log_disk_trouble(const Error& error) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());
     if (const auto loss = server.node().name_loss()) {
-      end_without_name(*loss);
+      end_without_name(*loss, data_dir);
     }
   }
   server.poll();
@@ -78,6 +71,7 @@ Result<> run(const Options& options) {
   if (!endpoints) {
     return endpoints.error();
   }
+  end_if_fenced(options.data_dir);
   if (!options.recover_without.empty()) {
     spdlog::error(
         "--recover-without has no effect, so remove it; `poolkv recover --without NAME` gives that "
@@ -97,7 +91,7 @@ Result<> run(const Options& options) {
   spdlog::info("read {} groups from {}; listening on {}", server.node().status().replicas,
                options.data_dir, options.daemon.listen);
   admin::StatusPage page({{own_address}, endpoints->credentials});
-  serve(server, loop, *endpoints, page);
+  serve(server, loop, *endpoints, page, options.data_dir);
 }
 
 }  // namespace
