@@ -99,6 +99,18 @@ void add_waits(const Sample& timed, Report& report) {
   report.set("lateness_us", timed.waits([](auto& one) { return one.started - one.queued; }));
 }
 
+// Of the restores that needed more than local hits.
+void add_phases(const Sample& restores, Report& report) {
+  const Sample some = restores.where([](auto&, auto& one) { return total(one.phases) > 0s; });
+  if (some.size() == 0) {
+    return;
+  }
+  for (const protocol::ReadPhase& phase : protocol::kReadPhases) {
+    report.set("restore_phases_us." + std::string(phase.name),
+               some.waits([&](auto& one) { return one.phases.*phase.time; }));
+  }
+}
+
 void add_prefix_classes(const Sample& restores, Report& report) {
   uint64_t least = 0;
   for (const uint64_t most : kPrefixClasses) {
@@ -112,6 +124,7 @@ void add_prefix_classes(const Sample& restores, Report& report) {
                                              : "to " + size_text(most));
       row.set("mean_bytes", ratio(some.sum(&Outcome::verified_bytes), some.size()));
       row.set("restore_us", some.waits(&Outcome::read));
+      add_phases(some, row);
       report.add_row("by_prefix_size", row);
     }
     least = most + 1;
@@ -256,6 +269,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   report.set("pool_fill", recording.mean_fill.all);
   report.set("saved_fill", recording.mean_fill.saved);
   add_cpu(timed, recording, report);
+  add_phases(restores_of(timed), report);
   add_prefix_classes(restores_of(timed), report);
   add_faults(restores_of(timed), recording, report);
   add_failures(trace, recording, report);

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "base/clock.h"
+#include "protocol/read_times.h"
 
 namespace poolkv::bench {
 
@@ -26,6 +26,7 @@ struct Outcome {
   Duration ended;
   // Until the last write was acknowledged: from `verified` in a restore, else from when it was due.
   Duration write;
+  protocol::ReadTimes phases;  // Of the store's part in `read`.
 
   uint32_t hits;
   uint32_t local_hits;

@@ -58,6 +58,7 @@ bool Player::read(const Request& request, Time due, Outcome& outcome) {
   const bool prefix = request.op == Op::kRestore;
   Reading reading = session_.read(batch.keys, batch.largest_sizes, prefix);
   outcome.read = Clock::now() - due;
+  outcome.phases = reading.phases;
 
   for (size_t index = 0; index < reading.values.size(); ++index) {
     const Block& block = request.blocks[index];

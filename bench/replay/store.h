@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "bench/workload/trace.h"
+#include "protocol/read_times.h"
 
 namespace poolkv::bench {
 
@@ -25,6 +26,7 @@ struct Reading {
   std::vector<std::optional<Found>> values;
   bool failed = false;         // Some key had no answer, so a miss proves nothing.
   std::shared_ptr<void> hold;  // Keeps the bytes as they are.
+  protocol::ReadTimes phases;  // Zero if the store does not say, or all were local hits.
 };
 
 enum class Written : uint8_t { kDone, kRefused, kUnknown };

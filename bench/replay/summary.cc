@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "bench/common/plot.h"
+#include "protocol/read_times.h"
 
 namespace poolkv::bench {
 namespace {
@@ -28,7 +29,7 @@ std::string heading(const Report& report) {
 
 std::string waits_text(const Report& report) {
   std::vector<Cells> table{{"Wait, from when it was due", "count", "p50", "p99", "p99.9", "max"}};
-  const auto add = [&](const char* name, const std::string& path) {
+  const auto add = [&](const std::string& name, const std::string& path) {
     if (report.number(path + ".count") > 0) {
       table.push_back(wait_cells(name, report, path));
     }
@@ -36,6 +37,10 @@ std::string waits_text(const Report& report) {
   add("restore", "restore_us");
   for (const Report& row : report.rows("by_prefix_size")) {
     table.push_back(wait_cells("  prefix: " + row.word("prefix"), row, "restore_us"));
+  }
+  for (const protocol::ReadPhase& phase : protocol::kReadPhases) {
+    add(fmt::format("  if not all local: {}", phase.name),
+        fmt::format("restore_phases_us.{}", phase.name));
   }
   add("restore and verify", "restore_and_verify_us");
   add("save of the rest", "save_us");

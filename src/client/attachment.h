@@ -41,6 +41,7 @@ class alignas(64) Attachment {
   // These need an AttachmentGuard.
 
   Channel& channel() { return *channel_; }
+  pool::ReadHistograms& read_histograms() { return leases_->read_histograms(); }
   void prefetch() const;  // What a hit needs whatever its key.
   // A local hit: no lock, no system call and no allocation.
   std::optional<View> hit(const Digest& key);

@@ -45,7 +45,9 @@ Meanwhile Copier::meanwhile() {
 
 const std::optional<Result<size_t>>& Copier::offer(size_t index, std::optional<View> view) {
   if (view && !results_[index]) {
+    const Time began = Clock::now();
     results_[index] = copy(view->bytes(), buffers_[index]);
+    deadline_.stopwatch().note_copy(began);
   }
   return results_[index];
 }

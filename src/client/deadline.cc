@@ -28,11 +28,12 @@ Interruptible::~Interruptible() {
 
 namespace client {
 
-Deadline::Deadline(Timeout timeout) {
-  const Time now = Clock::now();
-  at_ = now + std::clamp(timeout, Duration(), kLongestTimeout);
-  next_interrupt_check_ = now + kInterruptInterval;
-}
+Deadline::Deadline(Timeout timeout) : Deadline(Clock::now(), timeout) {}
+
+Deadline::Deadline(Time now, Timeout timeout)
+    : at_(now + std::clamp(timeout, Duration(), kLongestTimeout)),
+      next_interrupt_check_(now + kInterruptInterval),
+      stopwatch_(now) {}
 
 Deadline::Deadline(Deadline& whole, int parts) : Deadline(whole.left() / parts) {
   whole_ = &whole;

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "client/buffer_loan.h"
+#include "client/stopwatch.h"
 
 namespace poolkv::client {
 
@@ -24,6 +25,8 @@ class Deadline {
 
   Duration left() const;
   bool has_passed() const { return left() == 0s; }
+
+  Stopwatch& stopwatch() { return stopwatch_; }
 
   // A little earlier, so that the owner's own account of a failure arrives in time.
   Time for_owner() const;
@@ -61,6 +64,8 @@ class Deadline {
   }
 
  private:
+  Deadline(Time now, Timeout timeout);
+
   Duration slice() const;
   bool may_copy(size_t bytes);
   void expire();
@@ -71,6 +76,7 @@ class Deadline {
   Duration next_pause_ = 200us;
   Time next_interrupt_check_;
   size_t bytes_copied_late_ = 0;
+  Stopwatch stopwatch_;
 };
 
 }  // namespace poolkv::client

@@ -101,6 +101,7 @@ bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
   if (asked.empty()) {
     return true;
   }
+  const Time sent = Clock::now();
   const uint64_t budget = owner.budget_left();
   protocol::Read request{
       .mode = mode_for(want), .budget_bytes = budget, .keys = digests, .is_exact = is_exact(want)};
@@ -109,6 +110,7 @@ bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
     call->work_until_answered([&] { return meanwhile(owner); }, deadline);
   }
   const auto reply = call ? call->wait<protocol::ReadDone>(deadline) : std::nullopt;
+  deadline.stopwatch().note_request(sent, reply ? &*reply : nullptr);
   if (reply) {
     for (size_t i = 0; i < asked.size(); ++i) {
       asked[i]->is_beyond_budget = budget == owner.limits().budget_bytes &&

@@ -40,6 +40,7 @@ bool should_ask_again(bool made_progress, bool is_beyond_budget, Deadline& deadl
 
 std::vector<Result<std::optional<View>>> Client::get_many(Keys keys, Timeout timeout) {
   Deadline deadline(timeout);
+  const ReportAtEnd report(*connection_, deadline.stopwatch());
   std::vector<Result<std::optional<View>>> results;
   results.reserve(keys.size());
   for_each_finding(*connection_, keys, Want::kEach, deadline, [&](Finding& finding) {
@@ -88,6 +89,7 @@ Result<std::vector<View>> Client::restore(Keys keys, Timeout timeout) {
     return verdict.error();
   }
   Deadline deadline(timeout);
+  const ReportAtEnd report(*connection_, deadline.stopwatch());
   std::vector<View> views;
   views.reserve(keys.size());
   for_each_finding(*connection_, keys, Want::kPrefix, deadline, [&](Finding& finding) {
@@ -110,6 +112,7 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
   Result<> verdict = check_one_for_each_key(keys, buffers.size(), "lists of buffers");
   verdict = verdict ? check_keys(keys) : verdict;
   Deadline deadline(timeout);
+  const ReportAtEnd report(*connection_, deadline.stopwatch());
   std::vector<size_t> sizes;
   Copier copier(keys, buffers, Want::kPrefix, deadline);
   for (bool again = true; verdict && again;) {
@@ -148,6 +151,7 @@ std::vector<Result<std::optional<size_t>>> Client::get_many_into(Keys keys,
     return results;
   }
   Deadline deadline(timeout);
+  const ReportAtEnd report(*connection_, deadline.stopwatch());
   Copier copier(keys, buffers, Want::kEach, deadline);
   std::vector<size_t> waiting(keys.size());
   std::iota(waiting.begin(), waiting.end(), 0);

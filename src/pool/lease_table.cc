@@ -29,6 +29,10 @@ void LeaseTable::collect_hits(std::vector<SlotId>& slots) {
   hits_collected_ = end;
 }
 
+ReadHistograms& LeaseTable::read_histograms() {
+  return header_->reads;
+}
+
 bool LeaseTable::decide(Presence outcome) {
   Presence expected = Presence::kExpected;
   return header_->presence.compare_exchange_strong(expected, outcome);

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "pool/memory.h"
+#include "pool/read_histograms.h"
 
 namespace poolkv::pool {
 
@@ -35,6 +36,8 @@ class LeaseTable {
   void record_hit(SlotId slot);
   void prefetch_hits() const;
   void collect_hits(std::vector<SlotId>& slots);
+
+  ReadHistograms& read_histograms();
 
   // A worker arrives before it first uses the pool, and the owner turns away one that hung up
   // without arriving. Only one of the two succeeds.
@@ -72,6 +75,7 @@ struct alignas(64) LeaseTable::Header {
   std::atomic<Presence> presence;
   std::atomic<uint32_t> hits_recorded;
   std::array<std::atomic<uint32_t>, kHitsKept> hits;  // A ring of slots plus one.
+  ReadHistograms reads;
 };
 
 inline void LeaseTable::claim(SlotId slot) {

@@ -10,6 +10,12 @@ namespace {
 constexpr uint64_t kSmallestPool = kMiB;
 constexpr uint64_t kLargestPool = 8192 * kGiB;  // Its slots still fit a SlotId.
 
+void add_if_intact(LeaseTable& table, ReadHistograms& sum) {
+  if (table.is_intact()) {
+    sum.add(table.read_histograms());
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Pool>> Pool::create(uint64_t bytes, HugePages huge) {
@@ -50,7 +56,21 @@ void Pool::add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases) {
 
 bool Pool::remove_worker(WorkerId worker) {
   const std::lock_guard lock(workers_mutex_);
-  return std::erase_if(workers_, [&](const Worker& other) { return other.id == worker; }) > 0;
+  const auto found = std::ranges::find(workers_, worker, &Worker::id);
+  if (found == workers_.end()) {
+    return false;
+  }
+  add_if_intact(*found->leases, reads_of_former_workers_);
+  workers_.erase(found);
+  return true;
+}
+
+void Pool::add_read_histograms(ReadHistograms& sum) const {
+  const std::lock_guard lock(workers_mutex_);
+  sum.add(reads_of_former_workers_);
+  for (const Worker& worker : workers_) {
+    add_if_intact(*worker.leases, sum);
+  }
 }
 
 void Pool::note_used(SlotId slot) {

@@ -28,6 +28,7 @@ class Pool final : public SharedIndexWriter {
   uint32_t slots_used() const { return slots_used_; }  // Every slot ever shown or lent is below it.
   void add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases);
   bool remove_worker(WorkerId worker);  // Ends its leases. False if it was removed already.
+  void add_read_histograms(ReadHistograms& sum) const;  // Of all the workers that there have been.
 
   void publish(const IndexEntry& entry) override;
   void unpublish(const Digest& key) override;
@@ -53,6 +54,7 @@ class Pool final : public SharedIndexWriter {
 
   mutable std::mutex workers_mutex_;
   std::vector<Worker> workers_;
+  ReadHistograms reads_of_former_workers_{};
 };
 
 }  // namespace poolkv::pool

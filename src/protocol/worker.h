@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "protocol/read_times.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -75,6 +76,8 @@ struct ReadResult {
 struct ReadDone {
   RequestId id{};
   std::vector<ReadResult> results;
+  ReadTimes times;  // The owner's phases, which fill the time up to `answered`.
+  Time answered;
 };
 
 struct Reserve {

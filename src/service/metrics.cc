@@ -3,6 +3,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <limits>
 
 namespace poolkv::service {
 
@@ -13,6 +14,19 @@ void Metrics::counter(const std::string& name, const std::string& help, double v
 
 void Metrics::gauge(const std::string& name, const std::string& help, double value, Labels labels) {
   add(name, help, prometheus::MetricType::Gauge, std::move(labels)).gauge.value = value;
+}
+
+void Metrics::histogram(const std::string& name, const std::string& help,
+                        const std::vector<double>& bounds, const std::vector<uint64_t>& counts,
+                        double sum, Labels labels) {
+  auto& histogram = add(name, help, prometheus::MetricType::Histogram, std::move(labels)).histogram;
+  histogram.sample_sum = sum;
+  for (size_t i = 0; i < counts.size(); ++i) {
+    histogram.sample_count += counts[i];
+    histogram.bucket.push_back(
+        {histogram.sample_count,
+         i < bounds.size() ? bounds[i] : std::numeric_limits<double>::infinity()});
+  }
 }
 
 std::string Metrics::text() const {

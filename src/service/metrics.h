@@ -15,6 +15,10 @@ class Metrics {
 
   void counter(const std::string& name, const std::string& help, double value, Labels labels = {});
   void gauge(const std::string& name, const std::string& help, double value, Labels labels = {});
+  // `counts` has one more than `bounds`, for what lies beyond them all.
+  void histogram(const std::string& name, const std::string& help,
+                 const std::vector<double>& bounds, const std::vector<uint64_t>& counts, double sum,
+                 Labels labels = {});
 
   std::string text() const;
 

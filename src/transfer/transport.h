@@ -75,7 +75,8 @@ class TransportEvents {
  public:
   virtual ~TransportEvents() = default;
 
-  virtual void on_pulled(PullId id, PullResult result) = 0;
+  // `connecting` is how long the pull waited for a link to its source.
+  virtual void on_pulled(PullId id, PullResult result, Duration connecting) = 0;
   virtual void on_unreachable(Incarnation peer) = 0;  // Notes to it have probably been lost.
 
   // These come in runs, and `on_lull` ends each. What they call for can wait until then.

@@ -53,6 +53,7 @@ def test_chat_on_a_cluster_that_is_already_up(cluster, tmp_path):
     report = replay(tmp_path, "--dir", cluster.dir, *flags)
     assert report["wrong_answers"] == 0
     assert report["restore_us"]["count"] > 0
+    assert report["restore_phases_us"]["lookup"]["p50"] > 0
     assert report["pool_fill"] > 0
     assert report["verified_gb_per_core_second"] > 0
     assert "<svg" in page.read_text()

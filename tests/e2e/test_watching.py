@@ -66,6 +66,7 @@ def test_every_panel_of_the_dashboard_gets_figures_from_prometheus(cluster, stor
     def has_figures(expression):
         store.put(key, b"value")
         read(store, key)
+        read(store, "no such key")
         query = urllib.parse.urlencode({"query": expression.replace("$__rate_interval", "1m")})
         with urllib.request.urlopen(f"http://{address}/api/v1/query?{query}") as response:
             series = json.load(response)["data"]["result"]

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/stopwatch.h"
+
 namespace poolkv::bench {
 namespace {
 
@@ -36,6 +38,7 @@ class PoolkvSession final : public Session {
       if (restored) {
         std::ranges::for_each(*restored, add);
       }
+      reading.phases = client::take_read_times();
       return reading;
     }
     for (Result<std::optional<View>>& got : client_.get_many(keys, kRequestTimeout)) {
@@ -46,6 +49,7 @@ class PoolkvSession final : public Session {
         reading.values.emplace_back();
       }
     }
+    reading.phases = client::take_read_times();
     return reading;
   }
 

@@ -150,9 +150,10 @@ void Owner::on_worker_gone(WorkerId worker, Time now) {
   reservations_.on_worker_gone(worker);
 }
 
-void Owner::on_pulled(transfer::PullId id, transfer::PullResult result, Time now) {
+void Owner::on_pulled(transfer::PullId id, transfer::PullResult result, Time now,
+                      Duration connecting) {
   context_.now = now;
-  fetcher_.on_pulled(id, result);
+  fetcher_.on_pulled(id, result, connecting);
 }
 
 void Owner::on_asked(transfer::ServeId id, const transfer::Route& route, Time now) {

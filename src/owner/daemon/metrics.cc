@@ -1,6 +1,17 @@
 #include "owner/daemon/metrics.h"
 
 namespace poolkv::owner {
+namespace {
+
+void add_waits(const std::string& name, const std::string& help, const pool::WaitHistogram& waits,
+               service::Metrics::Labels labels, service::Metrics& out) {
+  std::vector<double> bounds;
+  std::ranges::transform(pool::kWaitBounds, std::back_inserter(bounds), in_seconds);
+  out.histogram(name, help, bounds, {waits.counts.begin(), waits.counts.end()},
+                static_cast<double>(waits.nanoseconds) / 1e9, std::move(labels));
+}
+
+}  // namespace
 
 void add_metrics(const PullCounts& pulls, service::Metrics& out) {
   constexpr std::array kResults = {"complete", "declined", "corrupt", "unreachable"};
@@ -14,6 +25,15 @@ void add_metrics(const pool::Pool& pool, service::Metrics& out) {
   out.gauge("owner_pool_bytes", "The size of the pool.", pool.size());
   out.gauge("owner_huge_page_bytes", "How much of the pool is in huge pages.",
             pool.huge_page_bytes());
+
+  pool::ReadHistograms reads{};
+  pool.add_read_histograms(reads);
+  add_waits("owner_read_seconds", "Gets and restores that needed more than local hits.",
+            reads.waits, {}, out);
+  for (size_t phase = 0; phase < reads.phases.size(); ++phase) {
+    add_waits("owner_read_phase_seconds", "Where their time went.", reads.phases[phase],
+              {{"phase", std::string(protocol::kReadPhases[phase].name)}}, out);
+  }
 }
 
 void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {

@@ -160,6 +160,7 @@ Link::Next PullLink::read_replies() {
       return Next::kAwaitInput;
     }
     last_heard_ = Clock::now();
+    first_heard_ = std::min(first_heard_, last_heard_.load());
     moved += std::max<size_t>(*count, kKiB);
 
     body = body.first(std::min(*count, body.size()));

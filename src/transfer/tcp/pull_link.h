@@ -46,6 +46,7 @@ class PullLink : public Link {
 
   const Peer& peer() const { return peer_; }
   bool is_connecting() const { return last_heard() == Time(); }
+  Time first_heard() const { return first_heard_; }  // Only for the Listener.
   Time last_heard() const { return last_heard_; }
   Time last_used() const { return last_used_; }
   bool is_within_chunk() const { return chunk_left_ > 0; }
@@ -90,6 +91,7 @@ class PullLink : public Link {
   // The rest belongs to the turn.
   bool has_dialled_ = false;
   bool has_closed_ = false;
+  Time first_heard_ = Time::max();
   AskId last_ask_{};
   absl::flat_hash_map<AskId, Receipt> receipts_;
   ReplyBytes reply_bytes_{};

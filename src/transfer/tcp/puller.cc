@@ -110,6 +110,8 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   Progress& progress = pulls_.at(piece.pull);
   account_for(piece, progress.pull.urgency, result == PullResult::kComplete);
   progress.mismatch ^= share;
+  const Time connected = link.is_connecting() ? Clock::now() : link.first_heard();
+  progress.connecting = std::max(progress.connecting, connected - progress.started);
   const auto own = std::ranges::find(progress.links, &link, &std::shared_ptr<PullLink>::get);
   owed_dones_.push_back({std::move(*own), Clock::now()});
   progress.links.erase(own);
@@ -124,13 +126,14 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   }
   const bool is_corrupt = progress.result == PullResult::kComplete && progress.mismatch != 0;
   const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
+  const Duration connecting = progress.connecting;
   pulls_.erase(piece.pull);
   unlock_and_flush(std::move(lock));
   // `poolkv-bench fanout` rebuilds the relay trees from these lines.
   spdlog::debug("{} {} bytes of value {}:{} from incarnation {}",
                 outcome == PullResult::kComplete ? "pulled" : "failed to pull", piece.route.size,
                 raw(piece.route.value.writer), piece.route.value.sequence, raw(piece.route.source));
-  context_.events.on_pulled(piece.pull, outcome);
+  context_.events.on_pulled(piece.pull, outcome, connecting);
 }
 
 void Puller::on_closed(PullLink& link) {

@@ -38,6 +38,7 @@ class Puller : private PullLink::Listener {
     Pull pull;
     std::shared_ptr<Source> source;  // Set with `started`, by the first piece.
     Time started;
+    Duration connecting{};
     uint32_t unasked = 0;
     uint32_t mismatch = 0;  // The value's checksum, less the shares of the pieces so far.
     PullResult result = PullResult::kComplete;

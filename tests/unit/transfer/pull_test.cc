@@ -57,6 +57,13 @@ TEST_P(PullTest, OpensLinksOnlyWhenNeededAndKeepsThem) {
   EXPECT_EQ(receiver_.counters().connections_opened, 1);
 }
 
+TEST_P(PullTest, OnlyAPullThatOpensALinkWaitsForIt) {
+  expect_arrival(receiver_.pull(source_.peer(), source_.store(1000)));
+  EXPECT_GT(receiver_.state().last_connecting, 0s);
+  expect_arrival(receiver_.pull(source_.peer(), source_.store(1000)));
+  EXPECT_EQ(receiver_.state().last_connecting, 0s);
+}
+
 TEST_P(PullTest, StripesALargeValueOverBoundedLinks) {
   const protocol::Value value = source_.store(4 * kMiB + 5);
   for (int i = 0; i < 10; ++i) {

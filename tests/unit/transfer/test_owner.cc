@@ -119,8 +119,11 @@ TestOwner::State TestOwner::state() {
   return state_;
 }
 
-void TestOwner::on_pulled(PullId id, PullResult result) {
-  locked([&] { POOLKV_CHECK(state_.results.emplace(id, result).second); });
+void TestOwner::on_pulled(PullId id, PullResult result, Duration connecting) {
+  locked([&] {
+    POOLKV_CHECK(state_.results.emplace(id, result).second);
+    state_.last_connecting = connecting;
+  });
 }
 
 void TestOwner::on_asked(ServeId id, const Route& route) {

@@ -43,6 +43,10 @@ struct Copy {
   protocol::ChainPosition position;
   Time quiet_until;  // Its holders have recently been told of a read.
 
+  // Of its latest fetch: when it got its room, and how long it has waited for links since.
+  Time fetch_had_room;
+  Duration fetch_connecting{};
+
   // Kept by Copies.
   uint32_t holds = 0;
   BlockState block_state = BlockState::kCached;

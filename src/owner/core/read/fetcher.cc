@@ -33,9 +33,10 @@ void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
   }
 }
 
-void Fetcher::on_pulled(transfer::PullId id, PullResult result) {
+void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connecting) {
   const SlotId slot = pulls_.extract(id).mapped();
   Fetch& fetch = fetches_.at(slot);
+  fetch.copy->fetch_connecting += connecting;
   const Incarnation source = fetch.attempts.source().incarnation;
   if (result == PullResult::kComplete) {
     fleet_.trust(source);
@@ -91,7 +92,10 @@ void Fetcher::find_room(SlotId slot) {
   allocations_.enter(fetches_.at(slot).copy, context_.now + kLongestWaitForRoom,
                      [this, slot](bool has_room) {
                        if (has_room) {
-                         pull_next(fetches_.at(slot));
+                         Fetch& fetch = fetches_.at(slot);
+                         fetch.copy->fetch_had_room = context_.now;
+                         fetch.copy->fetch_connecting = {};
+                         pull_next(fetch);
                        } else {
                          finish(slot, FetchResult::kNoRoom);
                        }

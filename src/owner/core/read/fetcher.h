@@ -23,7 +23,7 @@ class Fetcher {
   // From this peer alone, which the fleet may not have heard of yet.
   void fetch_from(const Hold& copy, transfer::Peer source, Done done);
 
-  void on_pulled(transfer::PullId id, transfer::PullResult result);
+  void on_pulled(transfer::PullId id, transfer::PullResult result, Duration connecting);
 
  private:
   struct Fetch {

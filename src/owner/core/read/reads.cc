@@ -1,5 +1,7 @@
 #include "owner/core/read/reads.h"
 
+#include "owner/core/read/fetch_times.h"
+
 namespace poolkv::owner {
 
 using protocol::ReadMode;
@@ -29,6 +31,7 @@ void Reads::start(WorkerId worker, const protocol::Read& request) {
   const uint64_t id = ++last_id_;
   Read& read = reads_[id];
   read.worker = worker;
+  read.began = context_.now;
   read.request = request;
   read.request.budget_bytes =
       std::min(request.budget_bytes, protocol::worker_budget(context_.identity.pool_bytes));
@@ -149,6 +152,8 @@ void Reads::on_fetched(Ticket ticket, FetchResult result) {
     return;
   }
   Item& item = read->items[ticket.item];
+  item.times += fetch_times(*item.copy, item.fetching_since, context_.now);
+  read->last_fetched = ticket.item;
   if (result == FetchResult::kNoSource) {
     retry_or_fail(ticket, *read, item);
     return;
@@ -217,6 +222,7 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
     return;
   }
   item.stage = Stage::kFetching;
+  item.fetching_since = context_.now;
   item.status = ReadStatus::kNoSource;
   const bool is_small = uint64_t{size} * read.items.size() <= kSmallReadBytes;
   fetcher_.fetch(Hold(item.copy),
@@ -227,7 +233,7 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
 void Reads::finish(uint64_t id) {
   const auto entry = reads_.extract(id);
   const Read& read = entry.mapped();
-  protocol::ReadDone done{read.request.id};
+  protocol::ReadDone done{.id = read.request.id, .times = times_of(read), .answered = context_.now};
   done.results.reserve(read.items.size());
   for (const Item& item : read.items) {
     done.results.push_back(hand_over(read.worker, item));
@@ -237,6 +243,20 @@ void Reads::finish(uint64_t id) {
   }
   done.results.resize(read.items.size(), {ReadStatus::kSkipped});
   context_.host.reply(read.worker, done);
+}
+
+// By the block that the read has waited for longest.
+protocol::ReadTimes Reads::times_of(const Read& read) const {
+  protocol::ReadTimes times;
+  if (const auto late = std::ranges::find(read.items, Stage::kFetching, &Item::stage);
+      late != read.items.end()) {
+    times = fetch_times(*late->copy, late->fetching_since, context_.now);
+    times += late->times;
+  } else if (!read.items.empty()) {
+    times = read.items[read.last_fetched].times;
+  }
+  times.lookup = context_.now - read.began - total(times);
+  return times;
 }
 
 protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {

@@ -41,6 +41,8 @@ class Reads {
     WriteId failing;  // The value that could not be fetched, and since when.
     Time failing_since;
     Alarms::Handle retry;
+    Time fetching_since;
+    protocol::ReadTimes times;  // Of its fetches that are over.
   };
 
   struct Read {
@@ -50,6 +52,8 @@ class Reads {
     uint64_t charged_bytes = 0;
     bool changed = false;
     Alarms::Handle deadline;
+    Time began;
+    size_t last_fetched = 0;
   };
 
   // Callbacks carry this, since the read may be over by the time they run.
@@ -70,6 +74,7 @@ class Reads {
   bool advance(uint64_t id, Read& read);
   void start_fetch(Ticket ticket, Read& read, Item& item);
   void finish(uint64_t id);
+  protocol::ReadTimes times_of(const Read& read) const;
   protocol::ReadResult hand_over(WorkerId worker, const Item& item);
 
   Context& context_;
