@@ -345,14 +345,17 @@ def firewalls(rig: Rig, seconds: float):
                 rig.pause(BEYOND_EVERY_LEASE, BEYOND_EVERY_LEASE)
 
 
-def operator_storm(rig: Rig, seconds: float):
+def operate_in_storm(*acts) -> Callable:
     """An operator's acts in any order, on a network that keeps failing for moments."""
-    acts = [*procedures.PROCEDURES, *slips.TWINS, *slips.MISTAKES]
     faults = [network.isolate_owner, network.split, network.split_one_way]
     faults += [network.cut_random_paths, network.reset_connections, network.lose_packets]
-    for _ in rounds(rig, seconds):
-        with rig.meanwhile(faults), rig.inject(rig.random.choice(acts)):
-            rig.pause(0, 2)
+
+    def run(rig: Rig, seconds: float):
+        for _ in rounds(rig, seconds):
+            with rig.meanwhile(faults), rig.inject(rig.random.choice(acts)):
+                rig.pause(0, 2)
+
+    return run
 
 
 def squeeze_prefix(rig: Rig) -> str | None:
@@ -417,6 +420,8 @@ EVERY_CALL = (
     Crew("every-cpp-call", threads=1, pause=0.05),
     Crew("resizer", threads=2, pause=0.01),
 )
+HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.MISTAKES]
+WRECKS = [wrecks.wipe_most_disks, wrecks.lose_most_hosts, wrecks.format_most_disks]
 SCENARIOS = {
     "calls": Scenario(calls, SMALL_BUDGETS, EVERY_CALL),
     "calls-storm": Scenario(storm, SMALL_BUDGETS, EVERY_CALL),
@@ -432,7 +437,12 @@ SCENARIOS = {
         operate(wrecks.wipe_most_disks, wrecks.wipe_all_disks), masters=6, shard_replicas=3
     ),
     "refounding": operated(operate(wrecks.miss_masters_in_founding), masters=9, shard_replicas=3),
-    "operator-storm": operated(operator_storm),
+    "operator-storm": operated(operate_in_storm(*HARMLESS_ACTS)),
+    "operator-storm-5": operated(operate_in_storm(*HARMLESS_ACTS), masters=5),
+    "wreck-storm": operated(operate_in_storm(*WRECKS, wrecks.format_all_disks)),
+    "shard-wreck-storm": operated(
+        operate_in_storm(*WRECKS, wrecks.wipe_all_disks), masters=6, shard_replicas=3
+    ),
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),
     "disks": Scenario(tour(disk)),

@@ -223,19 +223,25 @@ void EveryCall::one_key() {
 
 void EveryCall::look_up() {
   const Batch keys = batch();
+  const poolkv::LookupOptions how{.exact = chance(0.5)};
+  const std::string not_there = how.exact ? "absent" : "retry";  // Which claims nothing.
   const auto prefix = [&](const Result<size_t>& length) {
     if (!length) {
       return Words(keys.size(), word_for(length.error()));
     }
     Words words(*length, "present");
-    words.resize(std::min(*length + 1, keys.size()), "absent");
+    words.resize(std::min(*length + 1, keys.size()), not_there);
+    return words;
+  };
+  const auto each = [&](const std::vector<Result<bool>>& results) {
+    Words words = kWordForEach(results);
+    std::ranges::replace(words, "absent", not_there);
     return words;
   };
   std::ignore = record(
-      "get", keys, {}, [&](Timeout left) { return client_.match(keys, left); }, prefix);
+      "get", keys, {}, [&](Timeout left) { return client_.match(keys, left, how); }, prefix);
   record(
-      "get", keys, {}, [&](Timeout left) { return client_.contains_many(keys, left); },
-      kWordForEach);
+      "get", keys, {}, [&](Timeout left) { return client_.contains_many(keys, left, how); }, each);
 }
 
 void EveryCall::view() {

@@ -26,7 +26,7 @@ def halves(rig: Rig, old: Master, new: Master) -> list[tuple[str, str]]:
 
 
 def wake_replaced_master(rig: Rig):
-    """It only hung. It wakes before a partition, or inside one."""
+    """It only hung. It wakes before a partition or inside one, and others may restart there."""
     with rig.alone():
         old = rig.cluster.leaders()[0]
         old.signal(signal.SIGSTOP)
@@ -37,7 +37,10 @@ def wake_replaced_master(rig: Rig):
             rig.pause(2, 4)
         with rig.cluster.network.treat(halves(rig, old, new), "drop"):
             old.wake()
-            rig.pause(5, 7)
+            rig.pause(0, 3)
+            with dead(rig.random.sample(rig.cluster.masters, rig.random.choice([0, 0, 1, 3]))):
+                pass  # What they knew of the replacement must be on their disks.
+            rig.pause(4, 5)
         yield [old, new]
         old.await_exit(FENCED)
 

@@ -1,13 +1,15 @@
 """More disks go than the masters can spare. Values may then be lost, but only on an order."""
 
+import contextlib
+import signal
 import time
 
 from faults.inject.cluster import Master
 from faults.inject.process_faults import dead
 from faults.inject.rig import Rig
 from faults.record import audit
-from faults.record.store import fresh_value
-from faults.record.tool import Stuck
+from faults.record.store import RecordedStore, fresh_value
+from faults.record.tool import Stuck, wait_for
 from faults.record.workloads import COLD, USUAL_KEYS
 
 BEYOND_ELECTIONS = 6  # Seconds in which a group that must stop would have started instead.
@@ -21,9 +23,20 @@ def a_shards_masters(rig: Rig) -> list[Master]:
     return rig.random.sample(masters[start : start + count], count)
 
 
-def reset(rig: Rig, *flags: str):
+@contextlib.contextmanager
+def with_sleeper(rig: Rig):
+    """Gives a client. Some other owner may sleep through it all, with old copies and writes."""
+    sleepers = rig.random.sample(rig.cluster.owners, rig.random.randint(0, 1))
+    for owner in sleepers:
+        owner.signal(signal.SIGSTOP)
+    yield rig.store(avoiding=sleepers)
+    for owner in sleepers:
+        owner.signal(signal.SIGCONT)
+
+
+def reset(rig: Rig, store: RecordedStore, *flags: str):
     """The fleet must stay stopped and say so, until the order. Only what had stopped may go."""
-    store, tool = rig.store(avoiding=[]), rig.cluster.tool
+    tool = rig.cluster.tool
     rig.pause(2, 2)
     deadline = time.monotonic() + BEYOND_ELECTIONS
     while time.monotonic() < deadline:
@@ -35,7 +48,14 @@ def reset(rig: Rig, *flags: str):
     ordered = rig.log.clock.earliest()
     rig.log.write("stopped", t=ordered, keys=stopped)
     digest = store.client.digest(COLD[0])
-    rig.order("reset", *flags)
+
+    def is_stopped():
+        status = tool.status()
+        return "the order fails" if not status or status["leaderless_shards"] else None
+
+    if rig.random.random() < 0.5:
+        tool.order("reset", *flags, seconds=rig.random.uniform(0.01, 0.2))  # Cut short by Ctrl-C.
+    wait_for("the reset", lambda: tool.order("reset", *flags) and is_stopped())
     tool.order("reset", *flags)  # The first seemed slow.
     audit.await_service(store)
     tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.
@@ -52,27 +72,27 @@ def wipe(rig: Rig, masters: list[Master]):
 
 def wipe_most_disks(rig: Rig):
     """The disk that is left is behind, so to go on from it would bring old values back."""
-    with rig.alone() as daemons:
+    with rig.alone() as daemons, with_sleeper(rig) as store:
         behind, *others = a_shards_masters(rig)
         with dead([behind]):
-            audit.pin(rig.store(avoiding=[]), COLD[:200])
+            audit.pin(store, COLD[:200])
             wipe(rig, others)
-        reset(rig)
+        reset(rig, store)
         yield daemons
 
 
 def wipe_all_disks(rig: Rig):
     """Of some shard."""
-    with rig.alone() as daemons:
+    with rig.alone() as daemons, with_sleeper(rig) as store:
         wipe(rig, a_shards_masters(rig))
-        reset(rig)
+        reset(rig, store)
         yield daemons
 
 
 def lose_most_hosts(rig: Rig):
     """They stay away until the rest has been reset, and then come back on empty disks."""
     with rig.alone() as daemons, dead(gone := a_shards_masters(rig)[1:]):
-        reset(rig, "--without", ",".join(master.name for master in gone))
+        reset(rig, rig.store(avoiding=[]), "--without", ",".join(master.name for master in gone))
         yield daemons
         for master in gone:
             master.disk.wipe(rig.random)
@@ -87,7 +107,7 @@ def format_most_disks(rig: Rig):
                 rig.cluster.format(master)
         rig.pause(2, 4)
         wipe(rig, masters)
-        reset(rig)
+        reset(rig, rig.store(avoiding=[]))
         yield daemons
 
 

@@ -78,8 +78,8 @@ class EveryCall(Resizer):
             assert self.store.client.limits(timeout=2).budget_bytes > 0
 
     def look_up(self):
-        self.store.match(self.batch())
-        self.store.contains(self.batch())
+        self.store.match(self.batch(), exact=self.chance(0.5))
+        self.store.contains(self.batch(), exact=self.chance(0.5))
 
     def view(self):
         for read in (self.store.get, self.store.restore):

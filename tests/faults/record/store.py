@@ -45,6 +45,11 @@ def presence(result) -> str:
     return "present" if result is True else reading(result or None)
 
 
+def mere_presence(result) -> str:
+    """Of a lookup that is not exact, whose "not there" claims nothing."""
+    return "retry" if result is False else presence(result)
+
+
 def connect(socket: str) -> poolkv.Client:
     """A worker may start while its owner is down."""
     deadline = time.monotonic() + 600
@@ -193,18 +198,19 @@ class RecordedStore:
 
         return self._call("get", keys, send, reading)
 
-    def match(self, keys: list[str]) -> None:
+    def match(self, keys: list[str], exact: bool = True) -> None:
         def send():
-            length = self.client.match(keys, timeout=self.timeout)
+            length = self.client.match(keys, timeout=self.timeout, exact=exact)
             return ([True] * length + [False])[: len(keys)]
 
-        self._call("get", keys, send, presence)
+        self._call("get", keys, send, presence if exact else mere_presence)
 
-    def contains(self, keys: list[str]) -> list[str]:
+    def contains(self, keys: list[str], exact: bool = True) -> list[str]:
         def send():
-            return self.client.contains_many(keys, timeout=self.timeout)
+            return self.client.contains_many(keys, timeout=self.timeout, exact=exact)
 
-        return [word for word, _ in self._call("get", keys, send, presence)]
+        results = self._call("get", keys, send, presence if exact else mere_presence)
+        return [word for word, _ in results]
 
     def where(self, key: str) -> None:
         def send():

@@ -37,11 +37,11 @@ class Tool:
     def command(self, *words: str) -> list[str]:
         return [self._program, *words, *self.arguments]
 
-    def order(self, *words: str) -> str | None:
-        """The tool's complaint, if it has one."""
+    def order(self, *words: str, seconds: float = PATIENCE) -> str | None:
+        """The tool's complaint, if it has one. It is killed after `seconds`."""
         try:
             done = subprocess.run(
-                self.command(*words), capture_output=True, text=True, timeout=PATIENCE
+                self.command(*words), capture_output=True, text=True, timeout=seconds
             )
         except subprocess.TimeoutExpired:
             return f"`poolkv {' '.join(words)}` did not end"
