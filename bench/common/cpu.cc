@@ -86,9 +86,4 @@ double CpuMeter::seconds_of(pid_t process) {
   return readings.last - readings.first;
 }
 
-unsigned usable_cores() {
-  const cpu_set_t cores = allowed_cores();
-  return CPU_COUNT(&cores);
-}
-
 }  // namespace poolkv::bench

@@ -5,6 +5,8 @@
 #include <map>
 #include <vector>
 
+#include "base/system.h"
+
 namespace poolkv::bench {
 
 struct CpuUse {
@@ -38,8 +40,5 @@ class CpuMeter {
   std::map<pid_t, Readings> processes_;
   CpuUse machine_at_start_;
 };
-
-// The number of cores that this process may run on.
-unsigned usable_cores();
 
 }  // namespace poolkv::bench

@@ -19,7 +19,7 @@ void Step::merge(const Step& other) {
   lateness.merge(other.lateness);
   for (const auto count :
        {&Step::keys_looked_up, &Step::refused_lookups, &Step::refused_writes, &Step::leases_lost,
-        &Step::epochs_lost, &Step::elections, &Step::frames_sent}) {
+        &Step::epochs_lost, &Step::elections, &Step::frames_sent, &Step::frames_received}) {
     this->*count += other.*count;
   }
 }
@@ -51,6 +51,7 @@ void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds,
   report.set("per_second.refused_lookups", ratio(step.refused_lookups, seconds));
   report.set("per_second.refused_writes", ratio(step.refused_writes, seconds));
   report.set("per_second.frames_to_masters", ratio(step.frames_sent, seconds));
+  report.set("per_second.frames_from_masters", ratio(step.frames_received, seconds));
   report.set("leases_lost", step.leases_lost);
   report.set("epochs_lost", step.epochs_lost);
   report.set("elections_heard", step.elections);

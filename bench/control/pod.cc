@@ -42,7 +42,8 @@ void Pod::run(const std::atomic<Cue>& cue) {
     if (work(now)) {
       finished_ = static_cast<int>(commons_.phase) + 1;
     }
-    commons_.loop.run_once(std::min(next_tick_, flush()));
+    flush();
+    commons_.loop.run_once(next_tick_);
   }
   commons_.tally.saved_keys = commons_.ledger.count(State::kSaved);
   commons_.tally.doubtful_keys = commons_.ledger.count(State::kDoubtful);
@@ -212,20 +213,11 @@ void Pod::tick_owners(Time now) {
   }
 }
 
-Time Pod::flush() {
+void Pod::flush() {
   for (SyntheticOwner* owner : commons_.busy) {
     owner->flush();
   }
   commons_.busy.clear();
-  const Time now = Clock::now();
-  Time next = Time::max();
-  for (const auto& [incarnation, owner] : registered_) {
-    if (owner->next_flush() <= now) {
-      owner->wake();
-    }
-    next = std::min(next, owner->next_flush());
-  }
-  return next;
 }
 
 }  // namespace poolkv::bench::control

@@ -44,7 +44,7 @@ class Pod {
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
   void tick_owners(Time now);
-  Time flush();  // Returns when to do so again.
+  void flush();
 
   Options options_;
   Random random_;

@@ -136,6 +136,7 @@ void SyntheticOwner::on_link_up(LinkId link, const net::Peer& /*peer*/) {
 
 bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
   wake();
+  ++commons_.step->frames_received;
   const Overloaded handle{
       [&](const protocol::ShardReply& reply) {
         if (masters_.is_current(link, reply)) {
@@ -147,9 +148,7 @@ bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
         masters_.on_leading(link, leading);
         commons_.step->elections += masters_.epoch(leading.group) != before ? 1 : 0;
       },
-      [&](const protocol::Affiliation& affiliation) {
-        masters_.allegiance().on_affiliation(link, affiliation, state_.now);
-      },
+      [&](const protocol::Affiliation& affiliation) { masters_.on_affiliation(link, affiliation); },
       [&](const protocol::FleetUpdate& update) { on_update(update); },
       [&](const auto& /*meant for the tool*/) {},
   };

@@ -48,9 +48,7 @@ class SyntheticOwner : private net::LinkEvents {
   void evict(uint64_t key, Time due);
 
   void tick();
-  void wake();  // It will be flushed in this round.
   void flush();
-  Time next_flush() const { return masters_.next_flush(); }
 
  private:
   struct Chain {
@@ -71,6 +69,7 @@ class SyntheticOwner : private net::LinkEvents {
   void on_link_down(LinkId link) override;
   void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
 
+  void wake();  // It will be flushed in this round.
   void transmit(LinkId link, ByteSpan batch);
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);

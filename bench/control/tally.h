@@ -46,6 +46,7 @@ struct Step {
   uint64_t epochs_lost = 0;  // Those of them that the leader had given up as well.
   uint64_t elections = 0;    // Once for each owner that heard of one.
   uint64_t frames_sent = 0;
+  uint64_t frames_received = 0;
 
   void merge(const Step& other);
 };

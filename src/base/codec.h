@@ -72,12 +72,18 @@ void walk(const T& value, auto& emit) {
 
 }  // namespace codec
 
-// Appends `value` to `out`.
 template <class T>
-void encode(const T& value, Bytes& out) {
+size_t encoded_size(const T& value) {
   size_t total = 0;
   auto measure = [&](const void* /*data*/, size_t size) { total += size; };
   codec::walk(value, measure);
+  return total;
+}
+
+// Appends `value` to `out`.
+template <class T>
+void encode(const T& value, Bytes& out) {
+  const size_t total = encoded_size(value);
   out.resize(out.size() + total);
   auto copy = [next = out.data() + out.size() - total](const void* data, size_t size) mutable {
     std::memcpy(std::exchange(next, next + size), data, size);

@@ -1,6 +1,7 @@
 #include "base/system.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -38,6 +39,12 @@ void allow_many_descriptors() {
   constexpr rlim_t kMostExpected = 65536;
   const Fd any(open("/", O_PATH | O_CLOEXEC));
   const Fd last(fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kMostExpected) - 1));
+}
+
+unsigned usable_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::max(1, CPU_COUNT(&cores));
 }
 
 uint64_t entropy() {

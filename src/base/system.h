@@ -30,6 +30,9 @@ Error errno_error(std::string_view what);
 // Raises this process's limit on open files as far as it is allowed to.
 void allow_many_descriptors();
 
+// The number of cores that this process may run on.
+unsigned usable_cores();
+
 // From the kernel: fit for secrets and nonces.
 uint64_t entropy();
 

@@ -1,9 +1,13 @@
 find_program(POOLKV_GO go REQUIRED DOC "The Go toolchain, 1.26 or later")
 set(binding ${CMAKE_CURRENT_BINARY_DIR}/libpoolkv_raft.a)
 file(GLOB binding_sources CONFIGURE_DEPENDS raft/etcd/*.go raft/etcd/go.*)
+# cgo then tells the sanitizer of each call into Go, and installs its signal handlers through libc.
+if(POOLKV_SANITIZE STREQUAL "thread")
+  set(cgo_flags CGO_CFLAGS=-fsanitize=thread CGO_LDFLAGS=-fsanitize=thread)
+endif()
 add_custom_command(
   OUTPUT ${binding}
-  COMMAND ${CMAKE_COMMAND} -E env CGO_ENABLED=1 CC=${CMAKE_C_COMPILER}
+  COMMAND ${CMAKE_COMMAND} -E env CGO_ENABLED=1 CC=${CMAKE_C_COMPILER} ${cgo_flags}
           ${POOLKV_GO} build -buildmode=c-archive -buildvcs=false -trimpath -o ${binding} .
   DEPENDS ${binding_sources}
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/raft/etcd
@@ -12,7 +16,7 @@ add_custom_target(poolkv_raft_binding DEPENDS ${binding})
 
 add_library(poolkv_consensus STATIC
   leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
-  election/election_timer.cc election/lag.cc
+  election/election_timer.cc
   raft/raft.cc
   recovery/format.cc recovery/rejoin.cc recovery/run_table.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc

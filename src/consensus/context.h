@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/random.h"
-#include "consensus/election/lag.h"
 #include "consensus/groups.h"
 #include "consensus/options.h"
 #include "consensus/peers.h"
@@ -19,8 +18,7 @@ struct Counters {
   Duration last_silence{};
   uint64_t terms_led = 0;
   uint64_t handovers = 0;
-  uint64_t reliefs = 0;              // Those of them that were for its lag.
-  uint64_t unreached_handovers = 0;  // Those that were for want of callers.
+  uint64_t reliefs = 0;  // Those of them that were for its poor reach.
   uint64_t snapshots_saved = 0;
   uint64_t snapshots_received = 0;
 };
@@ -48,7 +46,6 @@ struct Context {
   Time awake_since;                     // See kOwnStall.
   Duration patience{};                  // See kMostPatience.
   Duration unrest{};                    // See kMostUnrest.
-  Lag lag;
   Time next_rebalance;
   int snapshot_streams = 0;
 };

@@ -106,8 +106,10 @@ class Groups {
   // False if it cannot be taken now. If taken, it is applied unless `follow` comes first.
   [[nodiscard]] virtual bool propose(GroupId group, ByteSpan entry) = 0;
 
-  // Whether this master leads the group, and no other can have been elected by `now`.
-  virtual bool is_sure_leader(GroupId group, Time now) const = 0;
+  // If this master leads the group, no other can be elected before then, unless the state machine
+  // is first told to `follow`. Otherwise it is zero.
+  virtual Time sure_until(GroupId group) const = 0;
+  bool is_sure_leader(GroupId group, Time now) const { return now < sure_until(group); }
 
   // As far as the replica here has applied. Empty if there is none.
   virtual std::vector<MasterId> voters(GroupId group) const = 0;
@@ -119,10 +121,7 @@ class Groups {
   // Every master repeats this for every group whenever it learns of a change.
   virtual void place(GroupId group, const GroupPlacement& placement) = 0;
 
-  // How long this master's callers are kept waiting. If far longer than others', it leads less.
-  virtual void set_lag(Duration lag, Time now) = 0;
-
-  // How many callers can reach this master. If far fewer than can reach others, it leads nothing.
+  // How many callers this master answers promptly. If far fewer than others do, it leads nothing.
   virtual void set_reach(uint32_t callers) = 0;
 
   // The operator's word that these masters are gone for good. It reaches the replicas that are

@@ -40,8 +40,11 @@ Leader::Leader(Context& context, GroupId group, StateMachine& machine, ReplicaSt
   beat(now);
 }
 
-bool Leader::is_sure(Time now) const {
-  return phase_ == Phase::kServing && (now < lease_end_ || !enforced(Safeguard::kLeaderLease));
+Time Leader::sure_until() const {
+  if (phase_ != Phase::kServing) {
+    return {};
+  }
+  return enforced(Safeguard::kLeaderLease) ? lease_end_ : Time::max();
 }
 
 bool Leader::has_heir(Time now) const {
@@ -100,7 +103,6 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   }
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;
-  follower.lag = promise.lag;
   follower.reach = promise.reach;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
@@ -205,12 +207,8 @@ void Leader::tick(Time now) {
   }
   compare_reach(now);
   if (const auto successor = choose_successor(now)) {
-    context_.counters.unreached_handovers += is_unreached(now) ? 1 : 0;
+    context_.counters.reliefs += is_unreached(now) ? 1 : 0;
     hand_over(*successor, now);
-  } else if (const auto reliever = choose_reliever(now)) {
-    context_.lag.on_relief(now);
-    ++context_.counters.reliefs;
-    hand_over(*reliever, now);
   } else {
     move_toward_placement(now);
   }
@@ -302,24 +300,8 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
       break;
     }
     const Duration probation = candidate == candidates.front() ? kProbation : kStandInsProbation;
-    if (could_lead(candidate, must_go ? Duration{} : probation, now) &&
-        (must_go || followers_.at(candidate).lag < Lag::kHarmful)) {
+    if (could_lead(candidate, must_go ? Duration{} : probation, now)) {
       return candidate;
-    }
-  }
-  return std::nullopt;
-}
-
-// In the placement's order, or the heir would pass the group on at once.
-std::optional<MasterId> Leader::choose_reliever(Time now) const {
-  const auto placement = context_.placements.find(group_);
-  if (placement == context_.placements.end()) {
-    return std::nullopt;
-  }
-  for (const MasterId voter : placement->second.voters) {
-    if (could_lead(voter, {}, now) &&
-        context_.lag.calls_for_relief(followers_.at(voter).lag, now)) {
-      return voter;
     }
   }
   return std::nullopt;

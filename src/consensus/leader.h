@@ -17,7 +17,7 @@ class Leader {
          Time now);
 
   Term term() const { return term_; }
-  bool is_sure(Time now) const;
+  Time sure_until() const;
   bool is_handing_over() const { return phase_ == Phase::kHandingOver; }
   bool has_heir(Time now) const;
   std::vector<MasterId> sound_voters(Time now) const;
@@ -48,7 +48,6 @@ class Leader {
     bool keeps_up = false;
     Time sound_until;
     std::optional<Time> would_lead_since;
-    Duration lag{};
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
@@ -70,7 +69,6 @@ class Leader {
   void compare_reach(Time now);
   bool is_unreached(Time now) const;
   std::optional<MasterId> choose_successor(Time now) const;
-  std::optional<MasterId> choose_reliever(Time now) const;
   bool would_lead(MasterId master, Duration proven_for, Time now) const;
   // And callers have reached it for as long.
   bool could_lead(MasterId master, Duration proven_for, Time now) const;

@@ -42,7 +42,6 @@ struct Promise {
   bool keeps_up = false;
   bool would_lead = false;  // Its disk works, and it is not leaving.
   uint32_t reach = 0;       // See election/reach.h.
-  Duration lag{};
 };
 
 // ---- Rejoining; see rejoin.h.

@@ -211,7 +211,6 @@ void Node::tick(Time now) {
   const Duration earned = std::clamp<Duration>(6 * (lateness - 2 * kTick), 0s, kMostPatience);
   context_.patience = std::max(earned, context_.patience - kTick / 2);
   next_tick_ = now + kTick;
-  context_.lag.note_lateness(lateness, now);
   // Without the root it cannot learn that it has been removed, or where its groups should go.
   const Replica* root = find(kRootGroup);
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
@@ -233,9 +232,9 @@ bool Node::propose(GroupId group, ByteSpan entry) {
   return replica && replica->leader() && replica->leader()->propose(entry);
 }
 
-bool Node::is_sure_leader(GroupId group, Time now) const {
+Time Node::sure_until(GroupId group) const {
   Replica* replica = find(group);
-  return replica && replica->leader() && replica->leader()->is_sure(now);
+  return replica && replica->leader() ? replica->leader()->sure_until() : Time{};
 }
 
 std::vector<MasterId> Node::voters(GroupId group) const {
@@ -314,7 +313,6 @@ NodeStatus Node::status() const {
   NodeStatus status{.replicas = static_cast<uint32_t>(replicas_.size()),
                     .disk_stalled = context_.log.is_stalled(),
                     .log_bytes = checkpoints_.log_bytes(),
-                    .lag = context_.lag.current(),
                     .counters = context_.counters};
   for (const auto& [group, replica] : replicas_) {
     status.leads += replica->leader() ? 1 : 0;

@@ -30,7 +30,6 @@ struct NodeStatus {
   uint32_t leads = 0;
   bool disk_stalled = false;
   uint64_t log_bytes = 0;
-  Duration lag{};
   Counters counters;
   // Those that must answer before some group can recover from the restart of its majority.
   std::vector<MasterId> awaited;
@@ -67,11 +66,10 @@ class Node final : public Groups {
   std::optional<NameLoss> name_loss() const { return name_loss_; }
 
   bool propose(GroupId group, ByteSpan entry) override;
-  bool is_sure_leader(GroupId group, Time now) const override;
+  Time sure_until(GroupId group) const override;
   std::vector<MasterId> voters(GroupId group) const override;
   std::vector<MasterId> sound_voters(GroupId group, Time now) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
-  void set_lag(Duration lag, Time now) override { context_.lag.set(lag, now); }
   void set_reach(uint32_t callers) override { context_.reach = callers; }
   void recover_without(const std::vector<MasterId>& masters) override;
   void reset(GroupId group, Foundation foundation) override;

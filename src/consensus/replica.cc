@@ -292,8 +292,7 @@ void Replica::answer_beat(Time now) {
                                              .applied = applied,
                                              .keeps_up = caught_up_ && applied >= beat.expected,
                                              .would_lead = context_.would_lead,
-                                             .reach = context_.reach,
-                                             .lag = context_.lag.reputed(now)}});
+                                             .reach = context_.reach}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

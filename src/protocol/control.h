@@ -15,6 +15,8 @@ namespace poolkv::protocol {
 struct CheckIn {
   FleetId fleet{};           // Zero until the owner has chosen one.
   bool is_answered = false;  // The master has lately answered one, so the link works both ways.
+  bool is_slow = false;      // Its answers have been far later than those of the other masters.
+  Time sent;                 // On the owner's clock; only echoed.
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
@@ -22,6 +24,7 @@ struct CheckIn {
 struct Affiliation {
   FleetId fleet{};  // Zero while the master does not know.
   bool leads_root = false;
+  Time asked;  // Zero if it comes unasked.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master
@@ -30,19 +33,13 @@ struct Hello {
   RunSecret secret{};
 };
 
-// How far the link's round trip has lately stood above its best. Repeated until it is zero. Both
-// sides keep their frames apart by it, and a master that is far slower than others leads less.
-struct Pace {
-  Duration delay{};
-};
-
 struct Leading {
   GroupId group{};
   Term term{};
 };
 
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
-                              Recover, Reset, Pace, CheckIn, QuorumLookup>;
+                              Recover, Reset, CheckIn, QuorumLookup>;
 using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
                                 OrderResult, Affiliation, QuorumAnswer>;
 

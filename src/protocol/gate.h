@@ -24,7 +24,6 @@ inline Sender sender_of(const ToMaster& message) {
       [](const QuorumLookup& lookup) { return lookup.owner; },
       [](const Heartbeat& heartbeat) { return heartbeat.report.load.incarnation; },
       [](const Register&) { return Party::kOwner; },
-      [](const Pace&) { return Party::kOwner; },
       [](const AskStatus&) { return Party::kOperator; },
       [](const Subscribe&) { return Party::kOperator; },
       [](const Order&) { return Party::kOperator; },

@@ -17,9 +17,6 @@ inline constexpr Duration kRenewalOverdue = kRenewalInterval * 3 / 2;
 // than this. Any longer, and the owner could not keep a lease over it.
 inline constexpr Duration kCheckInTimeout = kServingLease;
 
-// However congested a link to a master is, its frames are kept no further apart than this.
-inline constexpr Duration kLongestGap = 150ms;
-
 // A leader tells a value's holders of its reads no more often than this.
 inline constexpr Duration kTouchInterval = 20ms;
 // News of a read may be this long on its way, as it waits for other messages to ride with.

@@ -6,12 +6,12 @@ namespace poolkv::fuzz {
 
 void run(Input& input) {
   Rig rig;
-  rig.master().on_link_up(LinkId{Rig::kOwners + 1}, protocol::Party::kOperator, "operator");
-  rig.master().on_link_up(LinkId{Rig::kOwners + 2}, protocol::Party::kOwner, "newcomer");
+  rig.frontend().on_link_up(LinkId{Rig::kOwners + 1}, protocol::Party::kOperator, "operator");
+  rig.frontend().on_link_up(LinkId{Rig::kOwners + 2}, protocol::Party::kOwner, "newcomer");
   while (!input.done()) {
     // On a link of its own, or in the midst of a real owner's messages.
     const auto link = static_cast<LinkId>(1 + input.byte() % (Rig::kOwners + 2));
-    (void)rig.master().on_batch(link, input.message<protocol::ToMaster>(), rig.now());
+    (void)rig.frontend().on_batch(link, input.message<protocol::ToMaster>(), rig.now());
     rig.pass(input.byte() * 1ms);
   }
   rig.put_and_get();

@@ -18,42 +18,51 @@ std::optional<Incarnation> reader_of(ByteSpan batch) {
   return reader;
 }
 
-// Enough requests to fill a master's queue. They are for no shard, so they change nothing.
+// Enough requests to overload a link thread. They are for no shard, so they change nothing.
 ByteSpan flood_from(Incarnation owner) {
   thread_local std::map<Incarnation, Bytes> floods;
   const auto [flood, is_new] = floods.try_emplace(owner);
   const protocol::ToMaster touch{protocol::ShardRequest{.owner = owner, .body = protocol::Touch{}}};
-  for (size_t count = 0; is_new && count < master::Master::kMostQueued; ++count) {
+  for (size_t count = 0; is_new && count < master::ReadLimiter::kMostInBurst; ++count) {
     encode(touch, flood->second);
   }
   return flood->second;
 }
 
+// How long a thread may be off its core with no fault in force.
+constexpr Duration kBriefStall = 2ms;
+
 }  // namespace
 
-// Shows the oracle each entry on its way to the real state machine.
+// Shows the oracle each entry on its way to the real state machine. Each call takes the shard's
+// lock anew, so the link threads may get in ahead of it.
 class MasterProcess::Witness : public consensus::StateMachine {
  public:
   Witness(MasterProcess& process, GroupId group, StateMachine& real)
       : process_(process), group_(group), real_(real) {}
 
-  void appended(LogIndex index, ByteSpan entry) override { real_.appended(index, entry); }
-  void truncated(LogIndex index) override { real_.truncated(index); }
-  void seated(const consensus::Seat& seat) override { real_.seated(seat); }
+  void appended(LogIndex index, ByteSpan entry) override { real().appended(index, entry); }
+  void truncated(LogIndex index) override { real().truncated(index); }
+  void seated(const consensus::Seat& seat) override { real().seated(seat); }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
     process_.cluster_.oracle.on_applied(group_, index, entry);
-    real_.apply(index, entry, now);
+    real().apply(index, entry, now);
   }
   void lead(Term term, Time now) override {
     process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
                         " in term " + std::to_string(raw(term)));
-    real_.lead(term, now);
+    real().lead(term, now);
   }
-  void follow() override { real_.follow(); }
-  std::unique_ptr<consensus::Snapshot> snapshot() override { return real_.snapshot(); }
-  std::unique_ptr<consensus::Restoration> restore() override { return real_.restore(); }
+  void follow() override { real().follow(); }
+  std::unique_ptr<consensus::Snapshot> snapshot() override { return real().snapshot(); }
+  std::unique_ptr<consensus::Restoration> restore() override { return real().restore(); }
 
  private:
+  StateMachine& real() {
+    process_.interleave();
+    return real_;
+  }
+
   MasterProcess& process_;
   GroupId group_;
   StateMachine& real_;
@@ -70,13 +79,21 @@ void MasterProcess::stall_disk(bool stalled) {
   is_disk_stalled_ = stalled;
 }
 
+void MasterProcess::stall_a_thread(Duration span) {
+  if (is_running()) {
+    const bool is_consensus = world_.chance(0.5);
+    (is_consensus ? *consensus_thread_ : link_threads_[world_.random.below(link_threads_.size())])
+        .stall(span);
+  }
+}
+
 // On a link of its own, which is gone before the answer comes.
 void MasterProcess::give(const protocol::ToMaster& order) {
   after(0ms, [this, order] {
     const LinkId link{++cluster_.last_id};
-    master_->on_link_up(link, protocol::Party::kOperator, "operator");
+    on_link_up(link, protocol::Party::kOperator, "operator");
     on_batch(link, encode(order));
-    master_->on_link_down(link);
+    on_link_down(link);
   });
 }
 
@@ -101,22 +118,44 @@ void MasterProcess::give_up_name() {
 std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive receive) {
   const auto on_down = [this, id] {
     clients_.erase(id);
-    master_->on_link_down(id);
+    on_link_down(id);
   };
-  master_->on_link_up(id, protocol::Party::kOwner, client.process->name());
+  on_link_up(id, protocol::Party::kOwner, client.process->name());
   auto link =
       std::make_shared<Link>(world_, cluster_.network, std::move(client), Link::End{this, on_down});
   clients_[id] = {link, std::move(receive)};
   return link;
 }
 
+void MasterProcess::on_link_up(LinkId link, protocol::Party party, const std::string& name) {
+  add_step(link_threads_[thread_of(link)], [=, this](Time /*now*/) {
+    master_->frontend(thread_of(link)).on_link_up(link, party, name);
+  });
+}
+
 void MasterProcess::on_batch(LinkId link, ByteSpan batch) {
-  if (const auto reader = batches_to_swamp_ > 0 ? reader_of(batch) : std::nullopt) {
-    --batches_to_swamp_;
-    world_.require(master_->on_batch(link, flood_from(*reader), clock()),
-                   "a master could not read a flood");
+  const auto step = [this, link, bytes = Bytes(batch.begin(), batch.end())](Time now) {
+    master::Frontend& frontend = master_->frontend(thread_of(link));
+    if (const auto reader = batches_to_swamp_ > 0 ? reader_of(bytes) : std::nullopt) {
+      --batches_to_swamp_;
+      world_.require(frontend.on_batch(link, flood_from(*reader), now),
+                     "a master could not read a flood");
+    }
+    world_.require(frontend.on_batch(link, bytes, now), "a master could not read a batch");
+  };
+  add_step(link_threads_[thread_of(link)], step);
+}
+
+void MasterProcess::on_link_down(LinkId link) {
+  add_step(link_threads_[thread_of(link)],
+           [=, this](Time /*now*/) { master_->frontend(thread_of(link)).on_link_down(link); });
+}
+
+void MasterProcess::add_step(Thread& thread, Thread::Step step) {
+  if (world_.chance(0.1)) {
+    thread.stall(world_.between(0us, kBriefStall));
   }
-  world_.require(master_->on_batch(link, batch, clock()), "a master could not read a batch");
+  thread.add(std::move(step));
 }
 
 void MasterProcess::on_start() {
@@ -128,8 +167,14 @@ void MasterProcess::on_start() {
       .disk_log_bytes = 8 * kKiB << world_.random.below(6),
       .memory_log_bytes = kKiB << world_.random.below(6)};
   node_.emplace(options, static_cast<consensus::Network&>(*this), disk_);
+  const size_t link_threads = 1 + world_.random.below(3);
   master_.emplace(name(), DigestSecret{world_.random.next(), 1}, *node_,
-                  static_cast<master::Host&>(*this), world_.random.next());
+                  static_cast<master::Host&>(*this), link_threads, world_.random.next());
+  consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
+  for (size_t thread = 0; thread < link_threads; ++thread) {
+    link_threads_.emplace_back(
+        *this, [this, thread](Time now) { return master_->frontend(thread).poll(now); });
+  }
   node_->start(*this, clock());
 }
 
@@ -137,6 +182,8 @@ void MasterProcess::on_kill() {
   for (const auto& [id, client] : std::exchange(clients_, {})) {
     client.link->break_off();
   }
+  consensus_thread_.reset();
+  link_threads_.clear();
   node_.reset();
   witnesses_.clear();
   master_.reset();
@@ -146,9 +193,10 @@ void MasterProcess::on_kill() {
 }
 
 Time MasterProcess::poll() {
-  node_->poll(clock());
-  master_->poll(clock());
-  const Time next = node_->poll(clock());
+  consensus_thread_->run();
+  for (Thread& thread : link_threads_) {
+    thread.run();
+  }
   if (node_->name_loss()) {
     after(0ms, [this] { give_up_name(); });
   } else if (is_stopping_ && !node_->can_hand_over(clock())) {
@@ -158,12 +206,37 @@ Time MasterProcess::poll() {
     after(world_.between(100us, world_.chance(0.01) ? 50ms : 2ms), [this] {
       is_syncing_ = false;
       disk_.sync();
+      consensus_thread_->wake();
     });
   }
-  return std::min(next, clock() + (master_->has_backlog() ? 0ms : 20ms));
+  Time next = consensus_thread_->due();
+  for (const Thread& thread : link_threads_) {
+    next = std::min(next, thread.due());
+  }
+  return std::max(next, clock());
 }
 
-void MasterProcess::send(LinkId link, ByteSpan batch) {
+Time MasterProcess::poll_consensus(Time now) {
+  node_->poll(now);
+  master_->flush();
+  interleave();
+  const Time next = master_->poll(now);
+  interleave();
+  const Time next_for_node = node_->poll(now);
+  master_->flush();
+  return std::min(next, next_for_node);
+}
+
+// In the midst of a step of the consensus thread.
+void MasterProcess::interleave() {
+  for (Thread& thread : link_threads_) {
+    if (thread.due() <= clock() + kBriefStall && world_.chance(0.5)) {
+      thread.run(kBriefStall);
+    }
+  }
+}
+
+void MasterProcess::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
   if (const auto client = clients_.find(link); client != clients_.end()) {
     client->second.link->send(
         *this, [receive = client->second.receive, bytes = Bytes(batch.begin(), batch.end())] {
@@ -175,11 +248,12 @@ void MasterProcess::send(LinkId link, ByteSpan batch) {
 void MasterProcess::send(MasterId to, ByteSpan frame) {
   for (MasterProcess* peer : cluster_.master_hosts()) {
     if (peer->id_ == to) {
-      cluster_.network.send(
-          *this, *peer, [peer, from = id_, bytes = Bytes(frame.begin(), frame.end())] {
-            peer->world_.require(peer->node_->on_frame(from, bytes, peer->clock()),
-                                 "a master could not read a frame");
-          });
+      const auto step = [peer, from = id_, bytes = Bytes(frame.begin(), frame.end())](Time now) {
+        peer->world_.require(peer->node_->on_frame(from, bytes, now),
+                             "a master could not read a frame");
+      };
+      cluster_.network.send(*this, *peer,
+                            [peer, step] { peer->add_step(*peer->consensus_thread_, step); });
     }
   }
 }

@@ -3,11 +3,12 @@
 #include "consensus/node.h"
 #include "master/core/master.h"
 #include "sim/cluster.h"
+#include "sim/thread.h"
 #include "unit/consensus/memory_disk.h"
 
 namespace poolkv::sim {
 
-// The real master core and the real consensus, on a simulated disk and network.
+// The real master core and the real consensus, on simulated threads, disk and network.
 class MasterProcess : public Process,
                       private master::Host,
                       private consensus::Network,
@@ -20,7 +21,8 @@ class MasterProcess : public Process,
   protocol::MasterInfo info() const;
   consensus::MemoryDisk& disk() { return disk_; }
   void stall_disk(bool stalled);
-  // The next `batches` that have a lookup find the master's queue full.
+  void stall_a_thread(Duration span);
+  // The next `batches` that have a lookup find their link thread overloaded.
   void swamp(int batches) { batches_to_swamp_ = batches; }
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
   protocol::MasterStatus status() const { return master_->status(clock()); }
@@ -48,7 +50,16 @@ class MasterProcess : public Process,
   void on_kill() override;
   Time poll() override;
 
-  void send(LinkId link, ByteSpan batch) override;
+  Time poll_consensus(Time now);
+  void interleave();
+  void add_step(Thread& thread, Thread::Step step);
+  size_t thread_of(LinkId link) const { return raw(link) % link_threads_.size(); }
+  void on_link_up(LinkId link, protocol::Party party, const std::string& name);
+  void on_link_down(LinkId link);
+
+  void send(size_t link_thread, LinkId link, ByteSpan batch) override;
+  void wake_consensus_thread() override { consensus_thread_->wake(); }
+  void wake_link_thread(size_t link_thread) override { link_threads_[link_thread].wake(); }
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void send(MasterId to, ByteSpan frame) override;
   bool has_twins(MasterId master) const override;
@@ -64,6 +75,8 @@ class MasterProcess : public Process,
   int batches_to_swamp_ = 0;
   std::optional<consensus::Node> node_;
   std::optional<master::Master> master_;
+  std::optional<Thread> consensus_thread_;
+  std::deque<Thread> link_threads_;
   std::map<GroupId, std::unique_ptr<consensus::StateMachine>> witnesses_;
   std::map<LinkId, Client> clients_;
 };

@@ -52,6 +52,8 @@ void Nemesis::strike() {
       &Nemesis::replace_master,
       &Nemesis::replace_master,
       &Nemesis::swamp_master,
+      &Nemesis::stall_thread,
+      &Nemesis::stall_thread,
       &Nemesis::hide_master,
       &Nemesis::harm_copies,
       &Nemesis::harm_copies,
@@ -498,6 +500,12 @@ void Nemesis::spoil_disk(MasterProcess& master) {
     master.disk().corrupt(world_.random);
     undo_later("corrupt disk on " + master.name(), [] {});
   }
+}
+
+void Nemesis::stall_thread() {
+  MasterProcess& master = any_master();
+  master.stall_a_thread(world_.between(10ms, 1500ms));
+  undo_later("stalled thread on " + master.name(), [] {});
 }
 
 void Nemesis::swamp_master() {

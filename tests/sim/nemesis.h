@@ -58,6 +58,7 @@ class Nemesis {
   void start_if_in_service(MasterProcess& master);
   void spoil_disk(MasterProcess& master);
   void hinder_disk();
+  void stall_thread();
   void swamp_master();
 
   Cluster& cluster_;

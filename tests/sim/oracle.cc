@@ -64,7 +64,7 @@ void Oracle::on_reset(const protocol::Reset& order) {
 void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
   const auto take = [&](const master::RootCommand& command) {
     if (std::holds_alternative<master::FoundFleet>(command)) {
-      fleet_ = {};
+      fleet_.restore({});
     }
     const master::RootEffect effect = fleet_.apply(index, command);
     if (effect.fenced && effect.result) {

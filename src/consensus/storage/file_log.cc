@@ -1,5 +1,7 @@
 #include "consensus/storage/file_log.h"
 
+#include <pthread.h>
+
 namespace poolkv::consensus {
 
 FileLog::FileLog(const Path& folder, DiskEvents events)
@@ -35,6 +37,7 @@ void FileLog::append(Bytes bytes) {
 }
 
 void FileLog::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "log");
   std::vector<Bytes> appends;
   Bytes records;
   std::unique_lock lock(mutex_);

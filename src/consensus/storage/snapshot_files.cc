@@ -1,6 +1,7 @@
 #include "consensus/storage/snapshot_files.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include "base/check.h"
@@ -73,6 +74,7 @@ Path SnapshotFiles::path_of(GroupId group) const {
 }
 
 void SnapshotFiles::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "snapshots");
   const Path draft = folder_ / "snapshot-new";
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [&] { return !jobs_.empty(); })) {

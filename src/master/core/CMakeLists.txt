@@ -3,10 +3,10 @@ add_library(poolkv_master_core STATIC
   membership/fleet_state.cc
   membership/bootstrap.cc
   shard_leader/grants.cc
-  admission/admission_queue.cc
-  admission/link_gate.cc
+  frontend/frontend.cc
+  frontend/link_queue.cc
+  frontend/link_gate.cc
   master.cc
-  admission/owner_delays.cc
   shard_state/record_table.cc
   shard_leader/repairer.cc
   membership/owner_links.cc

@@ -4,8 +4,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/control.h"
-#include "protocol/outbox.h"
+#include "master/core/outbox.h"
 
 namespace poolkv::master {
 
@@ -13,8 +12,6 @@ namespace poolkv::master {
 // that come back after a broken link.
 class EventFeed {
  public:
-  using Outbox = protocol::Outbox<protocol::FromMaster>;
-
   void publish(const protocol::Event& event, Outbox& outbox);
   void subscribe(LinkId link, const protocol::Subscribe& request, Outbox& outbox);
   void unsubscribe(LinkId link) { subscribers_.erase(link); }

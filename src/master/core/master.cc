@@ -2,7 +2,6 @@
 
 #include "base/overloaded.h"
 #include "master/core/membership/bootstrap.h"
-#include "master/core/prefetch.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -11,100 +10,100 @@ namespace {
 
 constexpr Duration kLongestBetweenRounds = 10ms;
 
-bool is_for_own_owners(const protocol::ToMaster& message) {
-  return std::holds_alternative<protocol::ShardRequest>(message) ||
-         std::holds_alternative<protocol::QuorumLookup>(message) ||
-         std::holds_alternative<protocol::Heartbeat>(message) ||
-         std::holds_alternative<protocol::Register>(message);
-}
+// An entry costs each of its replicas as much as dozens of commands do. So beyond a burst, rounds
+// are kept this far apart for each entry of the last, and the commands share fewer and larger ones.
+// A small fleet never waits for that.
+constexpr Duration kGapPerEntry = 250us;
+constexpr Duration kBurstOfEntries = 64 * kGapPerEntry;
+constexpr Duration kLongestGap = 5ms;
 
 }  // namespace
 
 Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
-               uint64_t seed)
+               size_t link_threads, uint64_t seed)
     : name_(std::move(name)),
-      id_(master_id(name_)),
       fresh_secret_(fresh_secret),
-      host_(host),
       context_{groups, Random(seed)},
-      root_(std::in_place, context_, fresh_secret) {}
-
-void Master::on_link_up(LinkId link, protocol::Party party, std::string name) {
-  gates_.try_emplace(link, party, std::move(name));
-  context_.outbox.open(link);
+      shared_(host, master_id(name_), context_.fleet, context_.needs_round, link_threads),
+      root_(std::in_place, context_, fresh_secret) {
+  for (size_t thread = 0; thread < link_threads; ++thread) {
+    frontends_.emplace_back(shared_, thread);
+  }
 }
 
-bool Master::on_batch(LinkId link, ByteSpan batch, Time now) {
-  follow_fleet_id();
-  bool is_served = context_.owners.serves(link);
+Time Master::poll(Time now) {
+  context_.owners.set_fleet(context_.fleet.id());
+  if (root_->take_masters_changed()) {
+    follow_shard_map();
+  }
+  for (Inbox::Item& item : shared_.inbox.take()) {
+    const Overloaded handle{
+        [&](Inbox::LinkUp& up) {
+          link_names_[item.link] = std::move(up.name);
+          context_.outbox.open(item.link, std::move(up.queue));
+        },
+        [&](const protocol::ToMaster& message) { take(item.link, message, now); },
+        [&](Inbox::LinkDown) {
+          link_names_.erase(item.link);
+          context_.outbox.close(item.link);
+          context_.owners.on_link_down(item.link);
+          context_.events.unsubscribe(item.link);
+        },
+    };
+    std::visit(handle, item.body);
+  }
+  if (reach_reports_.due(now)) {
+    context_.groups.set_reach(context_.owners.reach(now) - context_.owners.kept_waiting(now));
+  }
+  root_->poll(now);
+  if (now >= (is_round_unfinished_ ? earliest_round_ : next_round())) {
+    make_round(now);
+  }
+  return next_round();
+}
+
+void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
+  const bool is_served = context_.owners.serves(link);
   const Overloaded handle{
-      [&](const protocol::ShardRequest& request) {
-        admit({link, request, now}, now);
-      },
-      [&](const protocol::QuorumLookup& lookup) { answer(link, lookup); },
       [&](const protocol::Hello&) { greet(link); },
-      [&](const protocol::CheckIn& check_in) {
-        take_check_in(link, check_in, now);
-        is_served = context_.owners.serves(link);
+      [&](const protocol::CheckIn& check_in) { take_check_in(link, check_in, now); },
+      [&](const protocol::Heartbeat& heartbeat) {
+        if (is_served) {
+          root_->on_heartbeat(link, heartbeat, now);
+        }
       },
-      [&](const protocol::Pace& pace) { follow_pace(link, pace, now); },
-      [&](const protocol::Heartbeat& heartbeat) { root_->on_heartbeat(link, heartbeat, now); },
-      [&](const protocol::Register& request) { root_->on_register(request); },
+      [&](const protocol::Register& request) {
+        if (is_served) {
+          root_->on_register(request);
+        }
+      },
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
       [&](const protocol::Subscribe& request) { subscribe(link, request); },
       [&](const protocol::Order& order) { root_->on_order(link, order); },
       [&](const protocol::Recover& order) { recover(order); },
       [&](const protocol::Reset& order) { reset(order); },
+      // The link threads serve these themselves.
+      [](const protocol::ShardRequest&) {},
+      [](const protocol::QuorumLookup&) {},
   };
-  LinkGate& gate = gates_.at(link);
-  auto verdict = LinkGate::Verdict::kAdmit;
-  const bool is_sound = decode_each<protocol::ToMaster>(batch, [&](const auto& message) {
-    if (verdict != LinkGate::Verdict::kClose) {
-      verdict = gate.check(message, context_.fleet);
-    }
-    if (verdict == LinkGate::Verdict::kAdmit && (is_served || !is_for_own_owners(message))) {
-      std::visit(handle, message);
-    }
-  });
-  return is_sound && verdict != LinkGate::Verdict::kClose;
+  std::visit(handle, message);
 }
 
-void Master::on_link_down(LinkId link) {
-  // Its leases run on: a dead owner's workers can hit its index until the deadline.
-  context_.outbox.close(link);
-  context_.owners.on_link_down(link);
-  gates_.erase(link);
-  context_.events.unsubscribe(link);
-}
-
-void Master::poll(Time now) {
-  follow_fleet_id();
-  if (reach_reports_.due(now)) {
-    context_.groups.set_reach(context_.owners.reach(now));
-  }
-  if (root_->take_masters_changed()) {
-    follow_shard_map();
-  }
-  if (lag_reports_.due(now)) {
-    context_.groups.set_lag(delays_.median(context_.owners.size(), now) + reads_.wait(now), now);
-  }
-  root_->poll(now);
-  serve_turn(reads_, now);
-  serve_turn(writes_, now);
-  if (std::exchange(context_.needs_round, false) || now >= next_round_) {
-    make_round(now);
-  }
-  context_.outbox.flush(now, [&](LinkId link, ByteSpan batch) { host_.send(link, batch); });
+Time Master::next_round() const {
+  return context_.needs_round.is_raised() ? earliest_round_ : last_round_ + kLongestBetweenRounds;
 }
 
 // What the leaders propose in one round shares its frames, and one sync on each master.
 void Master::make_round(Time now) {
-  next_round_ = now + kLongestBetweenRounds;
+  context_.needs_round.take();
+  Round round;
   for (const auto& [id, shard] : shards_) {
-    if (ShardLeader* leader = shard.leader()) {
-      leader->poll(now);
-    }
+    shard.poll(round, now);
   }
+  is_round_unfinished_ = round.is_unfinished;
+  last_round_ = now;
+  const Duration gap = kGapPerEntry * static_cast<int64_t>(round.entries);
+  earliest_round_ = std::clamp(earliest_round_ + gap, now - kBurstOfEntries, now + kLongestGap);
 }
 
 protocol::MasterStatus Master::status(Time now) const {
@@ -122,6 +121,7 @@ protocol::MasterStatus Master::status(Time now) const {
       .disk_stalled = context_.groups.is_disk_stalled(),
       .fleet = context_.owners.fleet(),
       .reach = context_.owners.reach(now),
+      .kept_waiting = context_.owners.kept_waiting(now),
       .strays = context_.owners.strays(),
   };
   status.settings.secret = {};
@@ -134,11 +134,11 @@ protocol::MasterStatus Master::status(Time now) const {
   }
   absl::flat_hash_map<Incarnation, uint64_t> copies;
   for (const auto& [id, shard] : shards_) {
-    if (shard.leader() == nullptr || !shard.leader()->is_sure(now)) {
+    if (!shard.leading_term() || !context_.groups.is_sure_leader(id, now)) {
       continue;
     }
     const ShardState& state = shard.state();
-    status.shards.push_back({id, shard.leader()->term(), state.records().size(),
+    status.shards.push_back({id, *shard.leading_term(), state.records().size(),
                              state.under_replicated(), state.roster().version,
                              context_.groups.voters(id), context_.groups.sound_voters(id, now)});
     for (const auto& [owner, count] : state.copies()) {
@@ -162,102 +162,28 @@ consensus::StateMachine& Master::open(GroupId group) {
   if (group == kRootGroup) {
     return *root_;
   }
-  return shards_.try_emplace(group, group, context_).first->second;
+  if (shared_.shard(group) == nullptr) {
+    shared_.shards[raw(group)] = &ever_opened_.emplace_back(group, context_);
+  }
+  return shards_.emplace(group, *shared_.shard(group)).first->second;
 }
 
 void Master::close(GroupId group) {
   if (group == kRootGroup) {
-    context_.fleet = {};
+    context_.fleet.restore({});
     root_.emplace(context_, fresh_secret_);
-  } else {
-    shards_.erase(group);
+  } else if (shards_.erase(group) > 0) {
+    shared_.shard(group)->clear();
   }
-}
-
-void Master::admit(const Request& request, Time now) {
-  const bool is_full = reads_.size() >= kMostQueued;
-  const bool refuses_reads = is_full || reads_.is_overloaded();
-  const auto add_write = [&](WriteId id) {
-    writes_.add(request);
-    if (writes_.is_overloaded()) {
-      reply(request, protocol::Delayed{id});
-    }
-  };
-  const Overloaded handle{
-      [&](const protocol::Lookup& lookup) {
-        refuses_reads ? reply(request, protocol::Busy{lookup.key}) : reads_.add(request);
-      },
-      [&](const protocol::Touch&) {
-        if (!refuses_reads) {
-          reads_.add(request);
-        }
-      },
-      // Only answered lookups lead to these, and each that is dropped leaves a grant behind.
-      [&](const protocol::Forget&) {
-        if (!is_full) {
-          reads_.add(request);
-        }
-      },
-      // These keep their order, and their place behind a Forget, which must not cancel the grant
-      // that they lead to.
-      [&](const protocol::Adopt&) { reads_.add(request); },
-      [&](const protocol::Disown&) { reads_.add(request); },
-      [&](const protocol::Put& put) { add_write(put.value.id); },
-      [&](const protocol::Delete& erase) { add_write(erase.id); },
-      [&](const protocol::Abort&) { writes_.add(request); },
-      [&](const protocol::Evict&) { writes_.add(request); },
-      [&](const auto& /*keeps a lease or a key from waiting*/) { serve(request, now); },
-  };
-  std::visit(handle, request.message.body);
-}
-
-void Master::reply(const Request& request, const ServingLeases::Body& body) {
-  const protocol::ShardRequest& message = request.message;
-  context_.outbox.send(request.link, protocol::ShardReply{message.shard, message.epoch, body});
-}
-
-void Master::serve_turn(AdmissionQueue& line, Time now) {
-  for_each_prefetched(
-      line.take_turn(now),
-      [&](const Request& request, int step) {
-        if (const Shard* replica = shard(request.message.shard)) {
-          replica->prefetch(key_of(request.message.body), step);
-          if (step == 0 && replica->leader() != nullptr) {
-            replica->leader()->prefetch(request.message.owner);
-          }
-        }
-      },
-      [&](const Request& request) { serve(request, now); });
-}
-
-void Master::serve(const Request& request, Time now) {
-  const Shard* replica = shard(request.message.shard);
-  if (replica != nullptr && replica->leader() != nullptr) {
-    replica->leader()->on_request(request.link, request.message, now);
-  }
-}
-
-void Master::follow_fleet_id() {
-  context_.owners.set_fleet(fleet_id(context_.fleet.facts().settings));
 }
 
 void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now) {
   context_.outbox.send(
-      link, protocol::Affiliation{context_.owners.fleet(), root_->leading_term().has_value()});
-  if (context_.owners.on_check_in(link, gates_.at(link).name(), check_in, now)) {
+      link, protocol::Affiliation{context_.owners.fleet(), root_->leading_term().has_value(),
+                                  check_in.sent});
+  if (context_.owners.on_check_in(link, link_names_.at(link), check_in, now)) {
     greet(link);
   }
-}
-
-// At once: it costs no more than to queue it, and its owner has already waited for a leader.
-void Master::answer(LinkId link, const protocol::QuorumLookup& lookup) {
-  const Shard* replica = shard(lookup.shard);
-  protocol::QuorumAnswer answer{.id = lookup.id};
-  if (replica != nullptr) {
-    answer = replica->answer(lookup);
-  }
-  answer.master = id_;
-  context_.outbox.send(link, std::move(answer));
 }
 
 void Master::greet(LinkId link) {
@@ -268,17 +194,10 @@ void Master::greet(LinkId link) {
     context_.outbox.send(link, protocol::Leading{kRootGroup, *term});
   }
   for (const auto& [id, shard] : shards_) {
-    if (const ShardLeader* leader = shard.leader()) {
-      context_.outbox.send(link, protocol::Leading{id, leader->term()});
+    if (const std::optional<Term> term = shard.leading_term()) {
+      context_.outbox.send(link, protocol::Leading{id, *term});
     }
   }
-}
-
-void Master::follow_pace(LinkId link, const protocol::Pace& pace, Time now) {
-  const Duration delay = std::clamp<Duration>(pace.delay, 0s, protocol::kServingLease);
-  delays_.note(link, delay, now);
-  // Twice the owner's, so that most decisions ride with the answers to its lookups.
-  context_.outbox.set_gap(link, 2 * std::min(delay, protocol::kLongestGap));
 }
 
 void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
@@ -310,7 +229,7 @@ void Master::reset(const protocol::Reset& order) {
 
 void Master::follow_shard_map() {
   const FleetState::Facts& facts = context_.fleet.facts();
-  host_.set_masters(facts.masters);
+  shared_.host.set_masters(facts.masters);
   for (size_t group = 0; group < facts.shard_map.size(); ++group) {
     context_.groups.place(static_cast<GroupId>(group), facts.shard_map[group]);
   }

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <span>
 #include <variant>
 
-#include "master/core/shard_state/record_table.h"
+#include "base/digest.h"
 
 namespace poolkv::master {
 
@@ -20,22 +19,6 @@ const Digest* key_of(const std::variant<Bodies...>& message) {
     }
   };
   return std::visit(key, message);
-}
-
-// Handles the items in order, having called `prefetch(item, step)` for a few of them at a time.
-void for_each_prefetched(const auto& items, auto prefetch, auto handle) {
-  for (std::span rest(items); !rest.empty();) {
-    const auto few = rest.first(std::min(rest.size(), RecordTable::kPrefetchKeys));
-    for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
-      for (const auto& item : few) {
-        prefetch(item, step);
-      }
-    }
-    for (const auto& item : few) {
-      handle(item);
-    }
-    rest = rest.subspan(few.size());
-  }
 }
 
 }  // namespace poolkv::master

@@ -7,33 +7,33 @@
 
 namespace poolkv::master {
 
-void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
-  commands_.clear();
-  const auto keep = [&](ShardCommand& command) { commands_.push_back(std::move(command)); };
-  // A replica that skipped what its peers applied would give wrong answers.
-  POOLKV_CHECK(decode_each<ShardCommand>(entry, keep));
-  for_each_prefetched(
-      commands_,
-      [&](const ShardCommand& command, int step) {
-        prefetch(key_of(command), step);
-        state_.prefetch(command, step);
-      },
-      [&](const ShardCommand& command) {
-        const Effect effect = state_.apply(index, command);
-        if (effect.event) {
-          publish_event(index, effect);
-        }
-        if (leader_) {
-          leader_->on_applied(index, effect, now);
-        }
-      });
-  unapplied_.drop_through(index);
+void Shard::prefetch(const protocol::ShardRequest& request, int step) const {
+  const Digest* key = key_of(request.body);
+  const bool reads_record = !std::holds_alternative<protocol::Put>(request.body) &&
+                            !std::holds_alternative<protocol::Forget>(request.body);
+  if (key == nullptr || (step > 0 && !reads_record)) {
+    return;
+  }
+  const std::lock_guard lock(mutex_);
+  if (reads_record) {
+    state_.records().prefetch(*key, step);
+  }
+  if (leader_ && step == 0) {
+    leader_->prefetch(*key);
+    leader_->prefetch(request.owner);
+  }
+}
+
+void Shard::serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+                  Time now) {
+  const std::lock_guard lock(mutex_);
   if (leader_) {
-    leader_->on_entry_applied(entry.size());
+    leader_->on_request(link, request, advance_to(now));
   }
 }
 
 protocol::QuorumAnswer Shard::answer(const protocol::QuorumLookup& lookup) const {
+  const std::lock_guard lock(mutex_);
   return {.id = lookup.id,
           .term = seat_.applied_term,
           .voters = seat_.voters,
@@ -61,27 +61,115 @@ protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {
   return protocol::Present{record->value, record->holders, roster.is_degraded(record->holders)};
 }
 
-void Shard::prefetch(const Digest* key, int step) const {
-  if (key == nullptr) {
-    return;
+std::optional<Term> Shard::leading_term() const {
+  return leader_ ? std::optional(leader_->term()) : std::nullopt;
+}
+
+void Shard::poll(Round& round, Time now) {
+  if (leader_) {
+    const std::lock_guard lock(mutex_);
+    leader_->poll(round, advance_to(now));
   }
-  state_.records().prefetch(*key, step);
-  if (leader_ && step == 0) {
-    leader_->prefetch(*key);
+}
+
+void Shard::clear() {
+  follow();
+  ShardState old;  // Freed after the lock is let go.
+  const std::lock_guard lock(mutex_);
+  std::swap(state_, old);
+  unapplied_ = {};
+  seat_ = {};
+}
+
+void Shard::appended(LogIndex index, ByteSpan entry) {
+  const std::lock_guard lock(mutex_);
+  unapplied_.append(index, entry);
+}
+
+void Shard::truncated(LogIndex index) {
+  const std::lock_guard lock(mutex_);
+  unapplied_.drop_from(index);
+}
+
+void Shard::seated(const consensus::Seat& seat) {
+  const std::lock_guard lock(mutex_);
+  seat_ = seat;
+}
+
+void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
+  commands_.clear();
+  const auto keep = [&](ShardCommand& command) { commands_.push_back(std::move(command)); };
+  // A replica that skipped what its peers applied would give wrong answers.
+  POOLKV_CHECK(decode_each<ShardCommand>(entry, keep));
+  for (std::span rest(commands_); !rest.empty();) {
+    const size_t few = std::min(rest.size(), RecordTable::kPrefetchKeys);
+    apply_few(index, rest.first(few), now);
+    rest = rest.subspan(few);
+  }
+  const std::lock_guard lock(mutex_);
+  unapplied_.drop_through(index);
+  if (leader_) {
+    leader_->on_entry_applied(entry.size());
+  }
+}
+
+// The waiting for memory comes first, outside the lock.
+void Shard::apply_few(LogIndex index, std::span<const ShardCommand> commands, Time now) {
+  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+    for (const ShardCommand& command : commands) {
+      if (const Digest* key = key_of(command)) {
+        state_.records().prefetch(*key, step);
+      }
+      state_.prefetch(command, step);
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  for (const ShardCommand& command : commands) {
+    if (const Digest* key = leader_ ? key_of(command) : nullptr) {
+      leader_->prefetch(*key);
+    }
+  }
+  for (const ShardCommand& command : commands) {
+    const Effect effect = state_.apply(index, command);
+    if (effect.event) {
+      publish_event(index, effect);
+    }
+    if (leader_) {
+      leader_->on_applied(index, effect, advance_to(now));
+    }
   }
 }
 
 void Shard::lead(Term term, Time now) {
-  leader_ = std::make_unique<ShardLeader>(id_, term, state_, context_, now);
+  auto leader = std::make_unique<ShardLeader>(id_, term, state_, context_, now);
+  {
+    const std::lock_guard lock(mutex_);
+    leader_.swap(leader);
+  }
   context_.announce(id_, term);
 }
 
+void Shard::follow() {
+  std::unique_ptr<ShardLeader> old;  // Freed after the lock is let go.
+  const std::lock_guard lock(mutex_);
+  leader_.swap(old);
+}
+
 std::unique_ptr<consensus::Snapshot> Shard::snapshot() {
-  return std::make_unique<ShardSnapshot>(state_);
+  return std::make_unique<ShardSnapshot>(state_);  // It changes nothing that link threads read.
 }
 
 std::unique_ptr<consensus::Restoration> Shard::restore() {
-  return std::make_unique<ShardRestoration>(state_);
+  return std::make_unique<ShardRestoration>([this](ShardState& restored) {
+    const std::lock_guard lock(mutex_);
+    std::swap(state_, restored);
+  });
+}
+
+// A thread may have read its clock long before it got the lock. If it went by that, a fence would
+// be timed from before the last renewal that another thread has granted, or a lease be cut short.
+Time Shard::advance_to(Time now) {
+  return latest_ = std::max(latest_, now);
 }
 
 void Shard::publish_event(LogIndex index, const Effect& effect) {

@@ -80,7 +80,6 @@ Result<> run(const Options& options) {
   const std::string own_address = net::local_address(endpoints->listening.get()).text();
   finish_starting_go();
   net::EventLoop loop;
-  loop.set_spin(options.daemon.spin);
   const auto wake = [&loop] { loop.post([] {}); };
   const auto disk = consensus::FileDisk::open(options.data_dir, options.daemon.name,
                                               {wake, log_disk_trouble}, {kClusterIdFile});

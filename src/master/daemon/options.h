@@ -10,6 +10,7 @@ struct Options {
   std::string data_dir;
   std::vector<std::string> recover_without;
   uint64_t log_bytes = 64 * kMiB;
+  uint32_t link_threads = 0;  // Zero: as many as the links call for.
 
   bool format = false;
   protocol::Settings settings;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/codec.h"
 #include "base/system.h"
 #include "master/core/membership/bootstrap.h"
@@ -9,7 +11,13 @@
 namespace poolkv::master {
 namespace {
 
-constexpr Duration kCorePollInterval = 10ms;
+// A thread with more frames is more often awake when the next comes, so links are not spread thin.
+// This many owners at the full rate keep one about a third busy.
+constexpr size_t kLinksPerThread = 150;
+
+size_t count_link_threads(const Options& options) {
+  return options.link_threads > 0 ? options.link_threads : std::clamp(usable_cores() / 2, 1U, 16U);
+}
 
 // Raft sends again what is lost, so nothing is gained by queueing for a master that does not read.
 constexpr size_t kMaxRaftBacklog = 32 * kMiB;
@@ -32,14 +40,20 @@ struct Introduction {
 
 Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
                net::EventLoop& loop, consensus::Disk& disk, service::Endpoints& endpoints)
-    : self_(master_id(options.daemon.name)),
+    : loop_(loop),
+      self_(master_id(options.daemon.name)),
       process_(entropy() | 1),
       listed_(listed),
       data_dir_(options.data_dir),
       cluster_id_(read_cluster_id(data_dir_)),
       links_(loop, {net::Role::kMaster, options.daemon.name}, endpoints.credentials, *this),
       node_(node_options(options), *this, disk),
-      master_(options.daemon.name, {entropy(), entropy()}, node_, *this, entropy()) {
+      master_(options.daemon.name, {entropy(), entropy()}, node_, *this,
+              count_link_threads(options), entropy()),
+      links_per_thread_(options.link_threads > 0 ? 1 : kLinksPerThread) {
+  for (size_t thread = 0; thread < count_link_threads(options); ++thread) {
+    link_threads_.emplace_back(options, endpoints.credentials, master_.frontend(thread));
+  }
   node_.start(master_, Clock::now());
   set_masters(listed_);
   links_.accept_from(std::move(endpoints.listening));
@@ -47,9 +61,11 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
 
 Time Server::poll() {
   node_.poll(Clock::now());
-  master_.poll(Clock::now());
-  const Time now = Clock::now();
-  return std::min(node_.poll(now), master_.has_backlog() ? now : now + kCorePollInterval);
+  master_.flush();
+  const Time next = master_.poll(Clock::now());
+  const Time next_for_node = node_.poll(Clock::now());
+  master_.flush();
+  return std::min(next, next_for_node);
 }
 
 std::string Server::name_of(MasterId master) const {
@@ -57,24 +73,27 @@ std::string Server::name_of(MasterId master) const {
   return found != names_.end() ? found->second : "master " + std::to_string(raw(master));
 }
 
-void Server::on_link_up(LinkId link, const net::Peer& peer) {
+net::Links* Server::home_for(const net::Peer& peer) {
   if (peer.role == net::Role::kMaster) {
-    const MasterId master = master_id(peer.name);
-    raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
-    links_.send(link, encode(Introduction{cluster_id_, process_}));
-  } else {
-    const bool is_owner = peer.role == net::Role::kOwner;
-    master_.on_link_up(link, is_owner ? protocol::Party::kOwner : protocol::Party::kOperator,
-                       peer.name);
+    return nullptr;
   }
+  size_t links = 0;
+  for (const LinkThread& thread : link_threads_) {
+    links += thread.link_count();
+  }
+  const auto in_use =
+      std::views::take(link_threads_, static_cast<std::ptrdiff_t>(links / links_per_thread_ + 1));
+  return &std::ranges::min_element(in_use, {}, &LinkThread::link_count)->home_for_one_more();
+}
+
+void Server::on_link_up(LinkId link, const net::Peer& peer) {
+  const MasterId master = master_id(peer.name);
+  raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
+  links_.send(link, encode(Introduction{cluster_id_, process_}));
 }
 
 bool Server::on_frame(LinkId link, ByteSpan payload) {
-  const auto raft = raft_links_.find(link);
-  if (raft == raft_links_.end()) {
-    return master_.on_batch(link, payload, Clock::now());
-  }
-  RaftLink& peer = raft->second;
+  RaftLink& peer = raft_links_.at(link);
   if (peer.process != 0) {
     return node_.on_frame(peer.master, payload, Clock::now());
   }
@@ -115,9 +134,11 @@ bool Server::check_cluster_id(LinkId link, MasterId master, const ClusterId& the
 }
 
 void Server::on_link_down(LinkId link) {
-  if (raft_links_.erase(link) == 0) {
-    master_.on_link_down(link);
-  }
+  raft_links_.erase(link);
+}
+
+void Server::send(size_t link_thread, LinkId link, ByteSpan batch) {
+  link_threads_[link_thread].send(link, batch);
 }
 
 void Server::send(MasterId to, ByteSpan frame) {

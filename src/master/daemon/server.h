@@ -6,12 +6,12 @@
 #include "consensus/node.h"
 #include "master/core/master.h"
 #include "master/daemon/cluster_id.h"
-#include "master/daemon/options.h"
-#include "net/links/links.h"
+#include "master/daemon/link_thread.h"
 
 namespace poolkv::master {
 
-// Joins the master's core and its consensus node to the links and the clock, on one thread.
+// Joins the master's core and its consensus node to the other masters and the clock, on the calling
+// thread. It also accepts every link, and moves those from owners and operators to link threads.
 class Server final : net::LinkEvents, consensus::Network, Host {
  public:
   Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
@@ -25,12 +25,17 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   std::string name_of(MasterId master) const;
 
  private:
+  net::Links* home_for(const net::Peer& peer) override;
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
   void send(MasterId to, ByteSpan frame) override;
   bool has_twins(MasterId master) const override { return links_to(master).size() > 1; }
-  void send(LinkId link, ByteSpan batch) override { links_.send(link, batch); }
+  void send(size_t link_thread, LinkId link, ByteSpan batch) override;
+  void wake_consensus_thread() override {
+    loop_.post([] {});
+  }
+  void wake_link_thread(size_t link_thread) override { link_threads_[link_thread].wake(); }
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
 
   // Two masters dial each other, since either may be the one that knows the other's address.
@@ -44,6 +49,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   // One for each process that goes by the master's name.
   absl::InlinedVector<LinkId, 2> links_to(MasterId master) const;
 
+  net::EventLoop& loop_;
   const MasterId self_;
   const uint64_t process_;
   const std::vector<protocol::MasterInfo> listed_;
@@ -55,6 +61,8 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   std::map<LinkId, RaftLink> raft_links_;
   consensus::Node node_;
   Master master_;
+  std::deque<LinkThread> link_threads_;
+  const size_t links_per_thread_;  // Before another thread is brought in.
 };
 
 }  // namespace poolkv::master

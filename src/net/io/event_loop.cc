@@ -29,10 +29,8 @@ int milliseconds_until(Time deadline) {
 }  // namespace
 
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      favoured_(epoll_create1(EPOLL_CLOEXEC)),
-      wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  POOLKV_CHECK(epoll_ && favoured_ && wake_);
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  POOLKV_CHECK(epoll_ && wake_);
   watch(wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
 }
 
@@ -47,12 +45,7 @@ void EventLoop::rewatch(int fd, uint32_t epoll_events) {
 
 void EventLoop::unwatch(int fd) {
   control(epoll_.get(), EPOLL_CTL_DEL, fd, 0);
-  epoll_ctl(favoured_.get(), EPOLL_CTL_DEL, fd, nullptr);  // Most are not in it.
   handlers_.erase(fd);
-}
-
-void EventLoop::favour(int fd) {
-  control(favoured_.get(), EPOLL_CTL_ADD, fd, EPOLLIN);
 }
 
 void EventLoop::post(Task task) {
@@ -75,22 +68,18 @@ void EventLoop::run() {
 }
 
 void EventLoop::run_once(Time deadline) {
-  int count = 0;
-  const auto has_run_some = [&] { return (count = run_handlers(epoll_, 0)) > 0; };
+  const auto has_run_some = [&] { return run_handlers(0) > 0; };
   if (!spin_until(has_run_some, std::min(spin_, deadline - Clock::now()))) {
-    count = run_handlers(epoll_, milliseconds_until(deadline));
-  }
-  if (count == kEventsPerRound) {
-    run_handlers(favoured_, 0);
+    run_handlers(milliseconds_until(deadline));
   }
   if (after_round_) {
     after_round_();
   }
 }
 
-int EventLoop::run_handlers(const Fd& epoll, int timeout_ms) {
+int EventLoop::run_handlers(int timeout_ms) {
   std::array<epoll_event, kEventsPerRound> events;
-  const int count = epoll_wait(epoll.get(), events.data(), events.size(), timeout_ms);
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
   for (int i = 0; i < count; ++i) {
     if (const auto found = handlers_.find(events[i].data.fd); found != handlers_.end()) {
       const std::shared_ptr<Handler> outlives_unwatch = found->second;

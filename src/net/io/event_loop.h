@@ -28,8 +28,6 @@ class EventLoop {
   void watch(int fd, uint32_t epoll_events, Handler handler);
   void rewatch(int fd, uint32_t epoll_events);  // Any thread, as long as `fd` is watched.
   void unwatch(int fd);                         // Before `fd` is closed.
-  // Input on this watched descriptor is handled in every round, however many others are ready.
-  void favour(int fd);
 
   // Runs `task` after each round of handlers: the place to flush what they have batched.
   void after_each_round(Task task) { after_round_ = std::move(task); }
@@ -49,11 +47,10 @@ class EventLoop {
   bool run_until(const std::function<bool()>& done, Time deadline);
 
  private:
-  int run_handlers(const Fd& epoll, int timeout_ms);
+  int run_handlers(int timeout_ms);
   void run_posted();
 
   Fd epoll_;
-  Fd favoured_;
   Fd wake_;
   std::unordered_map<int, std::shared_ptr<Handler>> handlers_;
   Task after_round_;

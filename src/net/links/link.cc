@@ -15,11 +15,16 @@ constexpr size_t kReadBytesPerRound = 256 * kKiB;
 
 }  // namespace
 
-Link::Link(EventLoop& loop, Stream stream, Side side)
-    : loop_(loop),
-      stream_(std::move(stream)),
+Link::Link(Stream stream, Side side)
+    : stream_(std::move(stream)),
       stage_(side == Side::kDialer ? Stage::kConnecting : Stage::kShakingHands) {
   resend_promptly(fd());
+}
+
+void Link::watch_on(EventLoop& loop, EventLoop::Handler handler) {
+  const std::lock_guard lock(mutex_);
+  loop_ = &loop;
+  loop.watch(fd(), awaited_, std::move(handler));
 }
 
 void Link::send(ByteSpan payload) {
@@ -130,7 +135,7 @@ void Link::flush() {
 
 void Link::wait_for(uint32_t epoll_events) {
   if (std::exchange(awaited_, epoll_events) != epoll_events) {
-    loop_.rewatch(fd(), epoll_events);
+    loop_->rewatch(fd(), epoll_events);
   }
 }
 

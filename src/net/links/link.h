@@ -6,11 +6,14 @@
 
 namespace poolkv::net {
 
-// One connection of a `Links`: frames in and out of a stream, which `loop` must be watching.
-// `send` is for any thread, and the rest for the loop's.
+// One connection of a `Links`: frames in and out of a stream. `send` is for any thread, and the
+// rest for that of the loop that watches it.
 class Link {
  public:
-  Link(EventLoop& loop, Stream stream, Side side);
+  Link(Stream stream, Side side);
+
+  // Before anything else, and again once an earlier loop has unwatched it.
+  void watch_on(EventLoop& loop, EventLoop::Handler handler);
 
   int fd() const { return stream_.fd(); }
   bool peer_may_act_as(Role role) const { return stream_.peer_may_act_as(role); }
@@ -48,13 +51,13 @@ class Link {
   void wait_for(uint32_t epoll_events);
   void fail_locked(Error reason);
 
-  EventLoop& loop_;
   FrameReader reader_;
   bool heard_ = false;
   uint64_t due_bytes_ = 0;
   bool unfinished_read_ = false;
 
   std::mutex mutex_;
+  EventLoop* loop_ = nullptr;
   Stream stream_;
   Stage stage_;
   uint32_t awaited_ = EPOLLIN | EPOLLOUT;

@@ -33,7 +33,6 @@ void LinkEvents::on_trouble(const Peer& peer, const std::string& reason) {
 Links::Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events)
     : loop_(loop),
       greeting_(encode_greeting(self)),
-      is_master_(self.role == Role::kMaster),
       credentials_(std::move(credentials)),
       events_(events),
       dialer_(loop,
@@ -129,12 +128,39 @@ void Links::admit(Fd socket, const Address& from) {
 void Links::add(Fd socket, Peer peer) {
   const LinkId id = last_id_ = successor(last_id_);
   const auto link =
-      std::make_shared<Link>(loop_, Stream(std::move(socket), peer.side, credentials_), peer.side);
-  loop_.watch(link->fd(), EPOLLIN | EPOLLOUT,
-              [this, id](uint32_t epoll_events) { on_events(id, epoll_events); });
+      std::make_shared<Link>(Stream(std::move(socket), peer.side, credentials_), peer.side);
+  insert(id, {link, std::move(peer)});
   link->send(greeting_);
+}
+
+void Links::insert(LinkId id, Entry entry) {
+  entry.link->watch_on(loop_, [this, id](uint32_t epoll_events) { on_events(id, epoll_events); });
   const std::lock_guard lock(mutex_);
-  entries_.emplace(id, Entry{link, std::move(peer)});
+  entries_.emplace(id, std::move(entry));
+}
+
+Links::Entry Links::extract(LinkId id) {
+  loop_.unwatch(entries_.at(id).link->fd());
+  strangers_.erase(id);
+  const std::lock_guard lock(mutex_);
+  return std::move(entries_.extract(id).mapped());
+}
+
+void Links::move_away(LinkId id) {
+  Entry entry = extract(id);
+  Links* home = std::exchange(entry.moving_to, nullptr);
+  home->loop_.post([home, id, entry] { home->adopt(id, entry); });
+}
+
+void Links::adopt(LinkId id, Entry entry) {
+  const Peer peer = entry.peer;
+  insert(id, std::move(entry));
+  events_.on_link_up(id, peer);
+  if (entries_.size() > kMaxLinks) {
+    remove(id, trouble("there are too many links"));
+  } else {
+    on_events(id, EPOLLIN);  // Frames may have come with the greeting.
+  }
 }
 
 void Links::on_events(LinkId id, uint32_t epoll_events) {
@@ -145,7 +171,9 @@ void Links::on_events(LinkId id, uint32_t epoll_events) {
   Entry& entry = found->second;
   const Result<> advanced = entry.link->advance(epoll_events);
   const Result<> delivered = deliver(id, entry);
-  if (!delivered || !advanced) {
+  if (entry.moving_to != nullptr) {
+    move_away(id);  // Any failure shows again there.
+  } else if (!delivered || !advanced) {
     remove(id, delivered ? advanced.error() : delivered.error());
   } else if (entry.link->has_unfinished_read()) {
     unfinished_.push_back(id);
@@ -154,7 +182,7 @@ void Links::on_events(LinkId id, uint32_t epoll_events) {
 }
 
 Result<> Links::deliver(LinkId id, Entry& entry) {
-  while (true) {
+  while (entry.moving_to == nullptr) {
     const auto frame = entry.link->next_frame(entry.up ? kMaxFrameBytes : kMaxGreetingBytes);
     if (!frame) {
       return frame.error();
@@ -172,6 +200,7 @@ Result<> Links::deliver(LinkId id, Entry& entry) {
       return trouble("it sent a message that makes no sense, or that it has no right to send");
     }
   }
+  return {};
 }
 
 Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
@@ -189,11 +218,11 @@ Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
     return checked;
   }
   entry.up = true;
-  if (is_master_ && entry.peer.role == Role::kMaster) {
-    loop_.favour(entry.link->fd());  // A heartbeat must not wait for 600 owners to have a turn.
-  }
   strangers_.erase(id);
-  events_.on_link_up(id, entry.peer);
+  entry.moving_to = events_.home_for(entry.peer);
+  if (entry.moving_to == nullptr) {
+    events_.on_link_up(id, entry.peer);
+  }
   return {};
 }
 
@@ -220,14 +249,8 @@ void Links::tick() {
 }
 
 void Links::remove(LinkId id, const Error& reason) {
-  const Entry entry = entries_.at(id);
-  entry.link->fail(reason);  // No other thread touches the loop for it after this.
-  loop_.unwatch(entry.link->fd());
-  strangers_.erase(id);
-  {
-    const std::lock_guard lock(mutex_);
-    entries_.erase(id);
-  }
+  entries_.at(id).link->fail(reason);  // No other thread touches the loop for it after this.
+  const Entry entry = extract(id);
   report(entry.peer, reason);
   if (entry.up) {
     events_.on_link_down(id);

@@ -22,10 +22,16 @@ struct Peer {
   std::string name;     // Its own word.
 };
 
+class Links;
+
 // Called on the loop's thread, and never from within a call to `Links`.
 class LinkEvents {
  public:
   virtual ~LinkEvents() = default;
+
+  // If a peer that has greeted is given another home, its link moves there with its id, and only
+  // that one's events hear of it. Such a home must have no links but those from here.
+  virtual Links* home_for(const Peer& /*peer*/) { return nullptr; }
 
   virtual void on_link_up(LinkId link, const Peer& peer) = 0;
   virtual bool on_frame(LinkId link, ByteSpan payload) = 0;  // False: garbage, close the link.
@@ -63,6 +69,7 @@ class Links {
     std::shared_ptr<Link> link;
     Peer peer;
     bool up = false;
+    Links* moving_to = nullptr;
     uint64_t ticks = 0;
     int silent_ticks = 0;
     int ticks_without_frame = 0;
@@ -70,6 +77,10 @@ class Links {
 
   void admit(Fd socket, const Address& from);
   void add(Fd socket, Peer peer);
+  void insert(LinkId id, Entry entry);
+  Entry extract(LinkId id);
+  void move_away(LinkId id);
+  void adopt(LinkId id, Entry entry);
   void on_events(LinkId id, uint32_t epoll_events);
   Result<> deliver(LinkId id, Entry& entry);
   Result<> greet(LinkId id, Entry& entry, ByteSpan payload);
@@ -81,7 +92,6 @@ class Links {
 
   EventLoop& loop_;
   const Bytes greeting_;
-  const bool is_master_;
   const Credentials credentials_;
   LinkEvents& events_;
 

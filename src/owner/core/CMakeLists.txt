@@ -11,6 +11,7 @@ add_library(poolkv_owner_core STATIC
   read/lookups.cc
   cluster/master_links.cc
   cluster/prober.cc
+  cluster/slow_masters.cc
   owner.cc
   write/puts.cc
   read/ballots.cc

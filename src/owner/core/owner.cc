@@ -232,8 +232,7 @@ Time Owner::poll(Time now) {
   }
   const Time next_quorum_read = lookups_.quorum().poll();
   links_.flush();
-  const Time next =
-      std::min({chores_.next(), next_quorum_read, context_.alarms.next(), links_.next_flush()});
+  const Time next = std::min({chores_.next(), next_quorum_read, context_.alarms.next()});
   return allocations_.empty() ? next : std::min(next, now + kPollWhileShortOfRoom);
 }
 

@@ -38,23 +38,6 @@ TEST_F(OutboxTest, ALazyMessageGoesByItselfOnAQuietLink) {
   EXPECT_EQ(flush_at(20ms), (Batches{{1}}));
 }
 
-TEST_F(OutboxTest, PacedMessagesWaitOnlyForTheLinksGap) {
-  outbox_.send_paced(kLink, 1);
-  EXPECT_EQ(flush_at(0ms), (Batches{{1}}));
-  outbox_.set_gap(kLink, 5ms);
-  outbox_.send_paced(kLink, 2);
-  EXPECT_EQ(flush_at(1ms), Batches{});
-  outbox_.send_paced(kLink, 3);
-  EXPECT_EQ(outbox_.next_due(), Time(5ms));
-  EXPECT_EQ(flush_at(5ms), (Batches{{2, 3}}));
-  outbox_.send_paced(kLink, 4);
-  outbox_.send(kLink, 5);
-  EXPECT_EQ(flush_at(6ms), (Batches{{4, 5}}));
-  outbox_.send_paced(kLink, 6);
-  EXPECT_EQ(flush_at(10ms), Batches{});
-  EXPECT_EQ(flush_at(11ms), (Batches{{6}}));
-}
-
 TEST_F(OutboxTest, ALongBatchIsCutBetweenMessages) {
   for (uint32_t number = 0; number < 100'000; ++number) {
     outbox_.send(kLink, number);

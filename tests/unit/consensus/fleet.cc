@@ -233,7 +233,6 @@ void Fleet::step(Machine& machine) {
   }
   machine.node->set_reach(machine.reach);
   if (machine.lag_reports.due(now)) {
-    machine.node->set_lag(machine.lag, now);
   }
   machine.node->poll(now);
 }

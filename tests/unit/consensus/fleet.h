@@ -19,7 +19,6 @@ class Fleet {
     std::unique_ptr<Network> network;
     std::unique_ptr<Node> node;  // Null while it is down.
     double clock_rate = 1;
-    Duration lag{};
     Ticker lag_reports{100ms};
     uint32_t reach = 0;
     bool is_paused = false;

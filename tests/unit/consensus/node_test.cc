@@ -143,63 +143,6 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NodeTest, ALaggingLeaderGivesWayAndIsTriedAgainLessAndLessOften) {
-  for (const Duration rest : {20s, 40s}) {
-    machine(1).lag = 200ms;
-    EXPECT_THAT(time_to_new_leader(), testing::AllOf(testing::Ge(2s), testing::Lt(2500ms)));
-    machine(1).lag = 0s;
-    fleet_->set_writing(false);
-    fleet_->run(rest - 1s);
-    EXPECT_NE(fleet_->sure_leader(kShard), 1);
-    fleet_->run(2s);
-    EXPECT_EQ(fleet_->sure_leader(kShard), 1);
-  }
-}
-
-TEST_F(NodeTest, ALeaderThatGaveWayIsNotTriedAgainWhileItIsStarved) {
-  machine(1).lag = 200ms;
-  time_to_new_leader();
-  machine(1).lag = 0s;
-  fleet_->set_writing(false);
-  for (int step = 0; step < 500; ++step) {
-    machine(1).is_paused = true;
-    fleet_->run(50ms);
-    machine(1).is_paused = false;
-    fleet_->run(10ms);
-  }
-  EXPECT_NE(fleet_->sure_leader(kShard), 1);
-  EXPECT_TRUE(settles());
-}
-
-TEST_F(NodeTest, AMasterThatIsRunInScrapsLosesItsGroupsForGood) {
-  for (const Duration pause : {100ms, 200ms}) {
-    begin(3, 3);
-    const auto starve = [&](int rounds) {
-      for (int round = 0; round < rounds; ++round) {
-        machine(1).is_paused = true;
-        fleet_->run(pause);
-        machine(1).is_paused = false;
-        fleet_->run(pause / 20);
-      }
-    };
-    starve(40);
-    const uint64_t terms = fleet_->total(&Counters::terms_led);
-    starve(400);
-    EXPECT_EQ(machine(1).node->status().leads, 0);
-    EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
-    EXPECT_EQ(fleet_->history().violation, "");
-  }
-}
-
-TEST_F(NodeTest, MastersThatAllLagKeepTheirGroups) {
-  const uint64_t terms = fleet_->total(&Counters::terms_led);
-  for (int master = 0; master < 3; ++master) {
-    machine(master).lag = 100ms * (1 + master);
-  }
-  fleet_->run(10s);
-  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
-}
-
 TEST_F(NodeTest, ALeaderThatCallersCannotReachGivesWayUntilTheyCan) {
   machine(0).reach = 1;
   EXPECT_LT(time_to_new_leader(), 2s);

@@ -87,7 +87,8 @@ TEST(Allegiance, AMasterServesNoOwnerOfAnotherFleet) {
   Bytes batch = encode(protocol::ToMaster{protocol::CheckIn{kTheirs}});
   encode(protocol::ToMaster{protocol::Heartbeat{.report = {.load = {Incarnation{1}}, .puts = 77}}},
          batch);
-  ASSERT_TRUE(rig.master().on_batch(LinkId{1}, batch, rig.now()));
+  ASSERT_TRUE(rig.frontend().on_batch(LinkId{1}, batch, rig.now()));
+  rig.master().poll(rig.now());
   const protocol::MasterStatus status = rig.master().status(rig.now());
   EXPECT_NE(status.owners.at(0).report.puts, 77);
   EXPECT_EQ(status.strays, (std::vector<protocol::StrayOwner>{{"0", true}}));

@@ -96,7 +96,8 @@ TEST(Eviction, SparesAColdValueThatWasReadMeanwhile) {
     const Incarnation self = copy.value.id.writer;
     const auto send = [&](const owner::MasterLinks::Request& body) {
       const protocol::ShardRequest request{shard_of(copy.value.key, 2), self, copy.grant, body};
-      EXPECT_TRUE(rig.master().on_batch(LinkId{1}, encode(protocol::ToMaster{request}), rig.now()));
+      EXPECT_TRUE(
+          rig.frontend().on_batch(LinkId{1}, encode(protocol::ToMaster{request}), rig.now()));
       rig.pass(50ms);
     };
     send(protocol::Touch{copy.value.key});
@@ -173,19 +174,6 @@ TEST(ServingLeases, AnOwnerThatRenewsButHearsNothingHoldsAKeyUpForOneLease) {
   EXPECT_FALSE(rig.owner(1).is_ready(rig.now()));
 }
 
-TEST(Lag, IsWhatMostOwnersSee) {
-  Rig rig;
-  const auto lag_with = [&](Duration first, Duration second) {
-    rig.set_latency(0, first);
-    rig.set_latency(1, second);
-    rig.pass(2s);
-    return rig.lag();
-  };
-  EXPECT_EQ(lag_with(0s, 300ms), 0s);
-  EXPECT_EQ(lag_with(200ms, 300ms), 200ms);
-  EXPECT_EQ(lag_with(0s, 0s), 0s);
-}
-
 TEST(ServingLeases, AnOwnerReportsThoseThatItLacks) {
   Rig rig;
   rig.machine(GroupId{2}).follow();
@@ -204,22 +192,15 @@ TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
 
 TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
   Rig rig;
-  Bytes flood;  // For no shard, so it changes nothing.
-  const Incarnation sender = rig.owner(1).report(rig.now()).load.incarnation;
-  const protocol::ShardRequest eviction{.owner = sender, .body = protocol::Evict{.asker = sender}};
-  for (int count = 0; count < 100'000; ++count) {
-    encode(protocol::ToMaster{eviction}, flood);
-  }
-  ASSERT_TRUE(rig.master().on_batch(LinkId{2}, flood, rig.now()));
-  rig.pass(400ms);
+  rig.set_full(true);
+  rig.start_put({1, 3});
+  rig.pass(600ms);
   for (const uint64_t refused : {0, 1}) {
     rig.start_put({1, refused});
     rig.pass(1ms);
     EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, refused);
   }
-  while (rig.master().has_backlog()) {
-    rig.pass(1ms);
-  }
+  rig.set_full(false);
   rig.pass(50ms);
   EXPECT_TRUE(rig.put_and_get({1, 2}));
 }

@@ -10,7 +10,7 @@ class GateTest : public testing::Test {
  protected:
   LinkId connect(Party party, const std::string& name) {
     last_link_ = successor(last_link_);
-    rig_.master().on_link_up(last_link_, party, name);
+    rig_.frontend().on_link_up(last_link_, party, name);
     return last_link_;
   }
 
@@ -23,7 +23,7 @@ class GateTest : public testing::Test {
 
   // False if the master would close the link.
   bool send(LinkId link, const ToMaster& message) {
-    const bool stays_open = rig_.master().on_batch(link, encode(message), rig_.now());
+    const bool stays_open = rig_.frontend().on_batch(link, encode(message), rig_.now());
     rig_.pass(200ms);
     return stays_open;
   }
@@ -48,7 +48,7 @@ class GateTest : public testing::Test {
 TEST_F(GateTest, AnOperatorCanSayNothingThatAnOwnerSays) {
   const RunSecret secret{9, 9};
   for (const ToMaster& message :
-       std::vector<ToMaster>{Hello{secret}, Heartbeat{}, drain_victim_, Pace{1s},
+       std::vector<ToMaster>{Hello{secret}, Heartbeat{}, drain_victim_,
                              Register{{.name = "operator", .nonce = nonce_of("operator", secret)}},
                              ShardRequest{GroupId{1}, victim_, Epoch{99}, Renew{Term{2}}}}) {
     EXPECT_FALSE(send(connect(Party::kOperator, "operator"), message)) << message.index();
@@ -128,8 +128,8 @@ TEST_F(NoteTest, CountsOnlyFromTheOwnerThatItNames) {
 TEST_F(NoteTest, FromAnOwnerThatHasJustJoinedWaitsOnlyForTheMastersWord) {
   const RunSecret secret{9, 9};
   const Register request{{"new", "new", "address", Rig::kPoolBytes, nonce_of("new", secret)}};
-  ASSERT_TRUE(
-      rig_.master().on_batch(connect_owner("new", secret), encode(ToMaster{request}), rig_.now()));
+  ASSERT_TRUE(rig_.frontend().on_batch(connect_owner("new", secret), encode(ToMaster{request}),
+                                       rig_.now()));
   rig_.pass(0s);
   const WriteId id{member(2).incarnation, 1};
   const uint64_t pulls_before = rig_.pulls();

@@ -33,7 +33,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
 
   void send_to_master(LinkId /*link*/, ByteSpan batch) override {
     later([this, bytes = Bytes(batch.begin(), batch.end())] {
-      POOLKV_CHECK(rig.master_.on_batch(link, bytes, rig.now_));
+      POOLKV_CHECK(rig.frontend().on_batch(link, bytes, rig.now_));
     });
   }
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
@@ -153,7 +153,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig() : master_("m0", {1, 2}, *this, *this, 0) {
+Rig::Rig() : master_("m0", {1, 2}, *this, *this, 1, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding :
        master::bootstrap_groups(settings, {{master::master_id("m0"), "m0"}})) {
@@ -163,7 +163,7 @@ Rig::Rig() : master_("m0", {1, 2}, *this, *this, 0) {
   }
   for (size_t host = 0; host < kOwners; ++host) {
     nodes_.push_back(std::make_unique<Node>(*this, host));
-    master_.on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
+    frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
     owner(host).on_link_up(LinkId{1}, now_);
   }
   pass(500ms);
@@ -207,6 +207,7 @@ void Rig::settle() {
       event();
     }
     master_.poll(now_);
+    frontend().poll(now_);
     for (const auto& node : nodes_) {
       node->receive();
       node->core.poll(now_);
@@ -245,13 +246,16 @@ bool Rig::is_full_of_pins() {
   return owner(0).report(now_).pinned_bytes > kPoolBytes / 2;
 }
 
-void Rig::send(LinkId link, ByteSpan batch) {
+void Rig::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
   if (raw(link) <= nodes_.size()) {
     nodes_[raw(link) - 1]->incoming.emplace_back(now_, Bytes(batch.begin(), batch.end()));
   }
 }
 
 bool Rig::propose(GroupId group, ByteSpan entry) {
+  if (is_full_) {
+    return false;
+  }
   under_way_.emplace_back([this, group, bytes = Bytes(entry.begin(), entry.end())] {
     last_index_ = successor(last_index_);
     machine(group).apply(last_index_, bytes, now_);

@@ -23,16 +23,17 @@ class Rig : private master::Host, private consensus::Groups {
 
   Time now() const { return now_; }
   master::Master& master() { return master_; }
+  master::Frontend& frontend() { return master_.frontend(0); }
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
   owner::Owner& owner(size_t host);        // Its link to the master is LinkId{host + 1}.
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
+  void set_full(bool is_full) { is_full_ = is_full; }  // Whether consensus takes no proposals.
   void set_latency(size_t host, Duration latency);     // Of what the master sends it.
   bool is_replaced(size_t host) const;                 // Whether that owner wants to start afresh.
   void fail_checks(size_t host, size_t count);         // Its next checksums do not match.
-  Duration lag() const { return lag_; }
   uint64_t pulls() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
   // On the first owner. Returns what would commit the slot.
@@ -47,15 +48,16 @@ class Rig : private master::Host, private consensus::Groups {
 
   void settle();
 
-  void send(LinkId link, ByteSpan batch) override;
+  void send(size_t link_thread, LinkId link, ByteSpan batch) override;
+  void wake_consensus_thread() override {}
+  void wake_link_thread(size_t /*link_thread*/) override {}
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   bool propose(GroupId group, ByteSpan entry) override;
-  bool is_sure_leader(GroupId /*group*/, Time /*now*/) const override { return is_sure_; }
+  Time sure_until(GroupId /*group*/) const override { return is_sure_ ? Time::max() : Time{}; }
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   std::vector<MasterId> sound_voters(GroupId /*group*/, Time /*now*/) const override { return {}; }
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
-  void set_lag(Duration lag, Time /*now*/) override { lag_ = lag; }
   void set_reach(uint32_t /*callers*/) override {}
   void recover_without(const std::vector<MasterId>& /*masters*/) override {}
   void reset(GroupId /*group*/, consensus::Foundation /*foundation*/) override {}
@@ -64,7 +66,7 @@ class Rig : private master::Host, private consensus::Groups {
 
   Time now_{1s};
   bool is_sure_ = true;
-  Duration lag_{};
+  bool is_full_ = false;
   uint64_t pulls_ = 0;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;

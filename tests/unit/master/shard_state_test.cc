@@ -116,7 +116,7 @@ TEST_F(ShardStateTest, ASnapshotKeepsRecordsTombstonesFencesAndDecisions) {
   set_roster({{kA, {}, 1}, {kB, {}, 2}});
   ShardSnapshot snapshot(state_);
   state_ = {};
-  ShardRestoration restoration(state_);
+  ShardRestoration restoration([&](ShardState& state) { state_ = std::move(state); });
   for (Bytes chunk; snapshot.next(chunk);) {
     ASSERT_TRUE(restoration.add(chunk));
   }

@@ -11,6 +11,7 @@ using protocol::Member;
 using protocol::OwnerState;
 
 RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
+  const std::lock_guard lock(mutex_);
   facts_.version = index;
   RootEffect effect;
   std::visit([&](const auto& body) { carry_out(body, effect); }, command);
@@ -22,6 +23,7 @@ RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
 }
 
 void FleetState::restore(Facts facts) {
+  const std::lock_guard lock(mutex_);
   facts_ = std::move(facts);
   index_members();
 }
@@ -29,6 +31,12 @@ void FleetState::restore(Facts facts) {
 const Member* FleetState::find(Incarnation owner) const {
   const auto found = positions_.find(owner);
   return found != positions_.end() ? &facts_.members[found->second] : nullptr;
+}
+
+std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner) const {
+  const std::lock_guard lock(mutex_);
+  const Member* member = find(owner);
+  return member != nullptr ? std::optional(member->identity) : std::nullopt;
 }
 
 void FleetState::carry_out(const FoundFleet& found, RootEffect& effect) {
@@ -149,6 +157,9 @@ void FleetState::set_health(Member& member, bool silent, bool leaving) const {
 }
 
 void FleetState::index_members() {
+  if (has_secret()) {
+    id_ = fleet_id(facts_.settings);
+  }
   roster_ = {facts_.version, facts_.newest};
   positions_.clear();
   for (size_t position = 0; position < facts_.members.size(); ++position) {

@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
+#include <mutex>
 #include <optional>
 #include <variant>
 
@@ -70,6 +72,11 @@ class FleetState {
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
 
+  // Any thread may call these two. The rest is for the one that changes the state.
+  std::optional<protocol::OwnerIdentity> identity_of(Incarnation owner) const;
+  // Zero until it is known. A master that loses its replica of the root is still of the same fleet.
+  protocol::FleetId id() const { return id_; }
+
  private:
   void carry_out(const FoundFleet& found, RootEffect& effect);
   void carry_out(const SetShardMap& set, RootEffect& effect);
@@ -86,6 +93,8 @@ class FleetState {
   void set_health(protocol::Member& member, bool silent, bool leaving) const;
   void index_members();
 
+  std::atomic<protocol::FleetId> id_{};
+  mutable std::mutex mutex_;  // Held to change the rest.
   Facts facts_;
   Roster roster_;
   absl::flat_hash_map<Incarnation, size_t> positions_;

@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "protocol/control.h"
-#include "protocol/outbox.h"
+#include "master/core/outbox.h"
 
 namespace poolkv::master {
 
@@ -11,7 +10,7 @@ namespace poolkv::master {
 // out the same incarnations and terms, so nothing else that an owner sends would tell them apart.
 class OwnerLinks {
  public:
-  explicit OwnerLinks(protocol::Outbox<protocol::FromMaster>& outbox) : outbox_(outbox) {}
+  explicit OwnerLinks(Outbox& outbox) : outbox_(outbox) {}
 
   protocol::FleetId fleet() const { return fleet_; }
   // Zero changes nothing: a master that loses its replica of the root is still of the same fleet.
@@ -23,10 +22,10 @@ class OwnerLinks {
   void on_link_down(LinkId link) { links_.erase(link); }
 
   bool serves(LinkId link) const;
-  size_t size() const { return links_.size(); }
   // How many owners hear this master and are heard by it. Those that have chosen no fleet count
   // too, since it may be the root's leader that they lack.
   uint32_t reach(Time now) const;
+  uint32_t kept_waiting(Time now) const;  // Those of them that find it slow.
   void announce(const protocol::Leading& leading);
   std::vector<protocol::StrayOwner> strays() const;
 
@@ -36,9 +35,14 @@ class OwnerLinks {
     protocol::FleetId fleet{};
     bool is_served = false;
     Time works_until;
+    bool is_slow = false;
+
+    bool works(Time now) const {
+      return now < works_until && (is_served || fleet == protocol::FleetId{});
+    }
   };
 
-  protocol::Outbox<protocol::FromMaster>& outbox_;
+  Outbox& outbox_;
   protocol::FleetId fleet_{};
   std::map<LinkId, Link> links_;
 };

@@ -127,7 +127,7 @@ void Root::poll(Time now) {
     leader_->proposals.add(
         SetShardMap{facts.map_is_due, balance(facts.shard_map, facts.settings, facts.masters)});
   }
-  leader_->proposals.flush();
+  leader_->proposals.flush(now);
 }
 
 void Root::review_health(Time now) {

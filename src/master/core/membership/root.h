@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/ticker.h"
 #include "master/core/context.h"
 #include "master/core/proposals.h"
 

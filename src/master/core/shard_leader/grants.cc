@@ -8,7 +8,8 @@ protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owne
   if (protocol::names(record.holders, owner)) {
     return {};
   }
-  Owners& caches = table_of(record.value.key)[record.value.key];
+  auto& [value, caches] = table_of(record.value.key)[record.value.key];
+  value = record.value.id;
   const size_t place = std::ranges::find(caches, owner) - caches.begin();
   if (place == caches.size()) {
     caches.push_back(owner);
@@ -23,13 +24,13 @@ protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owne
   return {caches[parent], sibling != parent ? caches[sibling] : holders[0]};
 }
 
-void Grants::forget(const Digest& key, Incarnation owner) {
+void Grants::forget(const Digest& key, WriteId value, Incarnation owner) {
   Table& table = table_of(key);
   const auto found = table.find(key);
-  if (found == table.end()) {
+  if (found == table.end() || found->second.value != value) {
     return;
   }
-  Owners& caches = found->second;
+  Owners& caches = found->second.caches;
   caches.erase(std::remove(caches.begin(), caches.end(), owner), caches.end());
   if (caches.empty()) {
     table.erase(found);
@@ -38,7 +39,7 @@ void Grants::forget(const Digest& key, Incarnation owner) {
 
 Grants::Owners Grants::take(const Digest& key) {
   auto entry = table_of(key).extract(key);
-  return entry ? std::move(entry.mapped()) : Owners{};
+  return entry ? std::move(entry.mapped().caches) : Owners{};
 }
 
 }  // namespace poolkv::master

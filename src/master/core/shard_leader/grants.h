@@ -16,12 +16,18 @@ class Grants {
   // Says where `owner` should fetch the value from, so that a hot one spreads as a tree: see
   // journal/fan-out.md. No owner is named to more than four others.
   protocol::Sources grant(const protocol::Record& record, Incarnation owner);
-  void forget(const Digest& key, Incarnation owner);
+  // Does nothing if the key has another value by now.
+  void forget(const Digest& key, WriteId value, Incarnation owner);
   Owners take(const Digest& key);
   void prefetch(const Digest& key) { table_of(key).prefetch(key); }
 
  private:
-  using Table = absl::flat_hash_map<Digest, Owners>;
+  struct Entry {
+    WriteId value;  // Here too, since to look for the record would double the cost of `forget`.
+    Owners caches;
+  };
+
+  using Table = absl::flat_hash_map<Digest, Entry>;
 
   Table& table_of(const Digest& key) { return tables_[key.high % tables_.size()]; }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "master/core/context.h"
 #include "master/core/proposals.h"
 #include "master/core/shard_leader/serving_leases.h"
 #include "master/core/shard_state/shard_state.h"

@@ -7,8 +7,8 @@ namespace poolkv::master {
 using protocol::kServingLease;
 using protocol::ShardReply;
 
-void ServingLeases::open(Incarnation owner, Epoch epoch, LinkId link, Time now,
-                         std::vector<Digest>& cleared) {
+void ServingLeases::open(Incarnation owner, Epoch epoch, const std::shared_ptr<LinkQueue>& link,
+                         Time now, std::vector<Digest>& cleared) {
   Lease& lease = leases_[owner];
   if (epoch > lease.epoch) {
     clear(lease, lease.owed.size(), cleared);
@@ -33,6 +33,7 @@ void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
     if (now >= lease.expires) {
       send(owner, protocol::Lapsed{});
       lease.open = false;
+      lease.link.reset();
     }
   }
 }
@@ -55,19 +56,13 @@ bool ServingLeases::is_overdue(Incarnation owner, Time now) const {
 
 void ServingLeases::send(Incarnation owner, const Body& body) {
   if (const Lease* lease = find_open(owner)) {
-    context_.outbox.send(lease->link, ShardReply{shard_, lease->epoch, body});
-  }
-}
-
-void ServingLeases::send_paced(Incarnation owner, const Body& body) {
-  if (const Lease* lease = find_open(owner)) {
-    context_.outbox.send_paced(lease->link, ShardReply{shard_, lease->epoch, body});
+    lease->link->send(ShardReply{shard_, lease->epoch, body});
   }
 }
 
 void ServingLeases::send_lazily(Incarnation owner, const Body& body) {
   if (const Lease* lease = find_open(owner)) {
-    context_.outbox.send_lazily(lease->link, ShardReply{shard_, lease->epoch, body});
+    lease->link->send_lazily(ShardReply{shard_, lease->epoch, body});
   }
 }
 
@@ -79,9 +74,9 @@ bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool
   }
   const ShardReply revocation{shard_, lease->epoch, protocol::Revoke{value.id}};
   if (urgent) {
-    context_.outbox.send_paced(lease->link, revocation);
+    lease->link->send(revocation);
   } else {
-    context_.outbox.send_lazily(lease->link, revocation);
+    lease->link->send_lazily(revocation);
   }
   lease->owed.push_back({awaited ? std::optional(value.key) : std::nullopt, lease->expires});
   return true;

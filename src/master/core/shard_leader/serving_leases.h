@@ -1,10 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "master/core/by_owner.h"
-#include "master/core/context.h"
+#include "master/core/frontend/link_queue.h"
 
 namespace poolkv::master {
 
@@ -14,10 +15,11 @@ class ServingLeases {
  public:
   using Body = decltype(protocol::ShardReply::body);
 
-  ServingLeases(GroupId shard, Context& context) : shard_(shard), context_(context) {}
+  explicit ServingLeases(GroupId shard) : shard_(shard) {}
 
   // A later epoch proves that the owner has voided all its earlier grants.
-  void open(Incarnation owner, Epoch epoch, LinkId link, Time now, std::vector<Digest>& cleared);
+  void open(Incarnation owner, Epoch epoch, const std::shared_ptr<LinkQueue>& link, Time now,
+            std::vector<Digest>& cleared);
   void extend(Incarnation owner, Time now);
   void expire(Time now, std::vector<Digest>& cleared);
 
@@ -29,7 +31,6 @@ class ServingLeases {
 
   // These do nothing unless the owner's lease is open. The owner audits its copies in the next.
   void send(Incarnation owner, const Body& body);
-  void send_paced(Incarnation owner, const Body& body);
   void send_lazily(Incarnation owner, const Body& body);
   // True if the owner now owes a confirmation. With `awaited`, that will clear the value's key.
   bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, bool urgent);
@@ -45,7 +46,7 @@ class ServingLeases {
 
   struct Lease {
     Epoch epoch{};
-    LinkId link{};
+    std::shared_ptr<LinkQueue> link;
     Time expires;
     bool open = false;  // Once closed, an epoch stays closed: its revocations were skipped.
     uint64_t confirmed = 0;
@@ -56,7 +57,6 @@ class ServingLeases {
   static void clear(Lease& lease, size_t count, std::vector<Digest>& cleared);
 
   GroupId shard_;
-  Context& context_;
   ByOwner<Lease> leases_;
 };
 

@@ -16,12 +16,14 @@ ShardLeader::ShardLeader(GroupId shard, Term term, const ShardState& state, Cont
       term_(term),
       state_(state),
       context_(context),
+      sure_until_(context.groups.sure_until(shard)),
       proposals_(context.groups, shard),
-      leases_(shard, context),
+      leases_(shard),
       revocations_(state, now),
       repairer_(state, context, leases_, proposals_) {}
 
-void ShardLeader::on_request(LinkId link, const ShardRequest& request, Time now) {
+void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const ShardRequest& request,
+                             Time now) {
   const Incarnation owner = request.owner;
   if (!std::holds_alternative<protocol::Renew>(request.body) &&
       !leases_.is_open(owner, request.epoch)) {
@@ -38,25 +40,22 @@ void ShardLeader::on_request(LinkId link, const ShardRequest& request, Time now)
         leases_.confirm(owner, confirm.revocations, cleared_);
         clear_debts(now);
       },
-      [&](const protocol::Forget& forget) {
-        const Record* record = state_.records().find(forget.key);
-        if (record != nullptr && record->value.id == forget.value) {
-          grants_.forget(forget.key, owner);
-        }
-      },
+      [&](const protocol::Forget& forget) { grants_.forget(forget.key, forget.value, owner); },
       [&](const protocol::Touch& touch) {
         if (const Record* record = state_.records().find(touch.key)) {
           pass_on_touch(*record, owner, now);
         }
       },
-      [&](const protocol::Hurry&) { context_.needs_round = true; },
+      [&](const protocol::Hurry&) { context_.needs_round.raise(); },
+      [&](const protocol::Put& put) { propose_write(put.value.id, put); },
+      [&](const protocol::Delete& erase) { propose_write(erase.id, erase); },
       [&](const auto& write) { propose_now(write); },
   };
   std::visit(handle, request.body);
 }
 
-void ShardLeader::renew(LinkId link, const ShardRequest& request, const protocol::Renew& renew,
-                        Time now) {
+void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardRequest& request,
+                        const protocol::Renew& renew, Time now) {
   const Incarnation owner = request.owner;
   // Only an owner in the replicated roster gets a lease, so that a successor knows whom to wait
   // for.
@@ -67,7 +66,7 @@ void ShardLeader::renew(LinkId link, const ShardRequest& request, const protocol
   revocations_.on_renewed(owner);
   clear_debts(now);
   if (!leases_.is_open(owner, request.epoch)) {
-    context_.outbox.send(link, protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
+    link->send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
   } else if (!answer_renewal(owner, renew.sent, now)) {
     postponed_[owner] = {request.epoch, renew.sent};
   }
@@ -108,9 +107,16 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
   }
 }
 
+void ShardLeader::propose_write(WriteId id, const ShardCommand& command) {
+  propose_now(command);
+  if (proposals_.is_overloaded()) {
+    leases_.send(id.writer, protocol::Delayed{id});
+  }
+}
+
 void ShardLeader::propose_now(const ShardCommand& command) {
   proposals_.add(command);
-  context_.needs_round = true;
+  context_.needs_round.raise();
 }
 
 void ShardLeader::pass_on_touch(const Record& record, Incarnation reader, Time now) {
@@ -180,7 +186,8 @@ void ShardLeader::clear_debts(Time now) {
   ask_all(std::move(freed), now);
 }
 
-void ShardLeader::poll(Time now) {
+void ShardLeader::poll(Round& round, Time now) {
+  sure_until_ = context_.groups.sure_until(shard_);
   if (!until_sure_.empty() && is_sure(now)) {
     ask_all(std::exchange(until_sure_, {}), now);
   }
@@ -194,8 +201,8 @@ void ShardLeader::poll(Time now) {
     do_chores(now);
   }
   repairer_.step(now);
-  proposals_.flush();
-  context_.needs_round |= !until_sure_.empty() || repairer_.is_active() || !proposals_.empty();
+  round.entries += proposals_.flush(now);
+  round.is_unfinished |= !until_sure_.empty() || repairer_.is_active() || !proposals_.empty();
 }
 
 void ShardLeader::do_chores(Time now) {
@@ -224,7 +231,7 @@ void ShardLeader::ask(const Question& question, Time now) {
     }
   } else if (!is_sure(now)) {
     until_sure_.push_back(question);
-    context_.needs_round = true;
+    context_.needs_round.raise();
   } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
     answer_lookup(question, *lookup, now);
   } else {
@@ -283,7 +290,7 @@ void ShardLeader::tell_decision(const Question& question, const protocol::Decide
       pass_on_touch(*record, Incarnation{}, now);
     }
   }
-  leases_.send_paced(question.asker, decided);
+  leases_.send(question.asker, decided);
 }
 
 }  // namespace poolkv::master

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ticker.h"
 #include "master/core/shard_leader/grants.h"
 #include "master/core/shard_leader/recent_touches.h"
 #include "master/core/shard_leader/repairer.h"
@@ -7,21 +8,30 @@
 
 namespace poolkv::master {
 
+// What came of giving each of a master's leaders a turn.
+struct Round {
+  size_t entries = 0;          // Proposed.
+  bool is_unfinished = false;  // Some leader waits for consensus to make headway.
+};
+
 // One shard's leader for one term: commit, revoke, then tell. All its state is soft, and ends with
-// the term. docs/protocol.md has the rules.
+// the term. docs/protocol.md has the rules. Every call needs the shard's lock.
 class ShardLeader {
  public:
   ShardLeader(GroupId shard, Term term, const ShardState& state, Context& context, Time now);
 
   Term term() const { return term_; }
-  bool is_sure(Time now) const { return context_.groups.is_sure_leader(shard_, now); }
 
-  void on_request(LinkId link, const protocol::ShardRequest& request, Time now);
-  void on_applied(LogIndex index, const Effect& effect, Time now);
-  void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
+  // For link threads, so these touch nothing of the context but its signal.
+  void on_request(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+                  Time now);
   void prefetch(const Digest& key) { grants_.prefetch(key); }
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
-  void poll(Time now);
+
+  // For the consensus thread.
+  void on_applied(LogIndex index, const Effect& effect, Time now);
+  void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
+  void poll(Round& round, Time now);
 
  private:
   struct Renewal {
@@ -29,11 +39,13 @@ class ShardLeader {
     Time sent;
   };
 
-  void renew(LinkId link, const protocol::ShardRequest& request, const protocol::Renew& renew,
-             Time now);
+  bool is_sure(Time now) const { return now < sure_until_; }
+  void renew(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+             const protocol::Renew& renew, Time now);
   bool answer_renewal(Incarnation owner, Time sent, Time now);
   void answer_postponed_renewals(Time now);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
+  void propose_write(WriteId id, const ShardCommand& command);
   void propose_now(const ShardCommand& command);
   void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 
@@ -52,6 +64,7 @@ class ShardLeader {
   Term term_;
   const ShardState& state_;
   Context& context_;
+  Time sure_until_;  // As of the last round, since no link thread may ask consensus.
 
   Proposals<ShardCommand> proposals_;
   ServingLeases leases_;

@@ -63,7 +63,7 @@ bool ShardSnapshot::next(Bytes& chunk) {
   return !chunk.empty();
 }
 
-ShardRestoration::ShardRestoration(ShardState& target) : target_(target) {
+ShardRestoration::ShardRestoration(Install install) : install_(std::move(install)) {
   state_.records_ = RecordTable::blank();
 }
 
@@ -91,7 +91,7 @@ bool ShardRestoration::finish() {
   if (expected_pages_ == 0 || expected_pages_ != state_.records_.page_count()) {
     return false;
   }
-  target_ = std::move(state_);
+  install_(state_);
   return true;
 }
 

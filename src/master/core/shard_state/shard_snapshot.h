@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "consensus/groups.h"
 #include "master/core/shard_state/shard_state.h"
 
@@ -20,13 +22,15 @@ class ShardSnapshot : public consensus::Snapshot {
 
 class ShardRestoration : public consensus::Restoration {
  public:
-  explicit ShardRestoration(ShardState& target);
+  using Install = std::function<void(ShardState& state)>;
+
+  explicit ShardRestoration(Install install);
 
   bool add(ByteSpan chunk) override;
   bool finish() override;
 
  private:
-  ShardState& target_;
+  Install install_;
   ShardState state_;
   uint64_t expected_pages_ = 0;
 };

@@ -45,7 +45,7 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
 }
 
 void Fleet::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
-  links_.allegiance().on_affiliation(link, affiliation, context_.now);
+  links_.on_affiliation(link, affiliation);
   if (!fenced_ && links_.allegiance().is_replaced(context_.now)) {
     fenced_ = true;
     links_.give_up_leases();

@@ -8,7 +8,7 @@ using protocol::ShardRequest;
 
 void MasterLinks::on_link_up(LinkId link) {
   outbox_.open(link);
-  links_.try_emplace(link);
+  links_.insert(link);
   outbox_.send(link, protocol::Hello{state_.secret});
   check_in(link);
 }
@@ -16,6 +16,7 @@ void MasterLinks::on_link_up(LinkId link) {
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
   links_.erase(link);
+  slow_masters_.on_link_down(link);
   allegiance_.on_link_down(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
@@ -23,6 +24,13 @@ void MasterLinks::on_link_down(LinkId link) {
       groups_[id].link = LinkId{};
       hooks_.cut_off(static_cast<GroupId>(id));
     }
+  }
+}
+
+void MasterLinks::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
+  allegiance_.on_affiliation(link, affiliation, state_.now);
+  if (affiliation.asked > Time{} && affiliation.asked <= state_.now) {
+    slow_masters_.on_answer(link, state_.now - affiliation.asked);
   }
 }
 
@@ -51,10 +59,6 @@ void MasterLinks::on_renewed(GroupId shard, Time sent) {
   const bool was_serving = can_ask(shard);
   group.deadline = std::max(group.deadline, std::min(sent, state_.now) + protocol::kServingLease);
   hooks_.show_lease(shard, group.epoch, group.deadline);
-  if (LinkPace& pace = links_.at(group.link); pace.on_round_trip(sent, state_.now)) {
-    outbox_.set_gap(group.link, pace.gap());
-    outbox_.send_lazily(group.link, protocol::Pace{pace.delay()});
-  }
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);
   }
@@ -78,7 +82,7 @@ void MasterLinks::confirm_revocation(GroupId shard) {
 }
 
 void MasterLinks::confirm_now(GroupId shard) {
-  send_now(shard, protocol::Confirm{group(shard).revocations});
+  send(shard, protocol::Confirm{group(shard).revocations});
 }
 
 std::vector<GroupId> MasterLinks::unleased_shards(Time now) const {
@@ -97,7 +101,7 @@ bool MasterLinks::can_ask(GroupId shard) const {
 
 std::vector<LinkId> MasterLinks::all() const {
   std::vector<LinkId> links;
-  for (const auto& [link, pace] : links_) {
+  for (const LinkId link : links_) {
     if (allegiance_.is_own(link)) {
       links.push_back(link);
     }
@@ -106,10 +110,6 @@ std::vector<LinkId> MasterLinks::all() const {
 }
 
 void MasterLinks::send(GroupId shard, const Request& request) {
-  outbox_.send_paced(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
-}
-
-void MasterLinks::send_now(GroupId shard, const Request& request) {
   outbox_.send(group(shard).link, ShardRequest{shard, state_.self, epoch(shard), request});
 }
 
@@ -122,13 +122,17 @@ void MasterLinks::send_to_root(const protocol::ToMaster& message) {
 }
 
 void MasterLinks::check_in() {
-  for (const auto& [link, pace] : links_) {
+  slow_masters_.end_round();
+  for (const LinkId link : links_) {
     check_in(link);
   }
 }
 
 void MasterLinks::check_in(LinkId link) {
-  outbox_.send(link, allegiance_.check_in(link, state_.now));
+  protocol::CheckIn check_in = allegiance_.check_in(link, state_.now);
+  check_in.is_slow = slow_masters_.is_slow(link);
+  check_in.sent = state_.now;
+  outbox_.send(link, check_in);
 }
 
 void MasterLinks::give_up_leases() {
@@ -142,7 +146,7 @@ void MasterLinks::give_up_leases() {
 
 void MasterLinks::renew(bool all) {
   if (all && (!has_root() || !has_every_lease(state_.now))) {
-    for (const auto& [link, pace] : links_) {
+    for (const LinkId link : links_) {
       outbox_.send(link, protocol::Hello{state_.secret});
     }
   }
@@ -181,7 +185,7 @@ void MasterLinks::start_epoch(GroupId shard) {
 
 void MasterLinks::renew_lease(GroupId shard) {
   if (state_.self != Incarnation{}) {
-    send_now(shard, protocol::Renew{group(shard).term, state_.now});
+    send(shard, protocol::Renew{group(shard).term, state_.now});
   }
 }
 

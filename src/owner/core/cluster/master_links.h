@@ -1,10 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <set>
 
 #include "owner/core/cluster/allegiance.h"
-#include "owner/core/cluster/link_pace.h"
+#include "owner/core/cluster/slow_masters.h"
 #include "owner/core/local_state.h"
 #include "protocol/control.h"
 #include "protocol/outbox.h"
@@ -32,6 +32,7 @@ class MasterLinks {
   void on_link_down(LinkId link);
   Allegiance& allegiance() { return allegiance_; }
   const Allegiance& allegiance() const { return allegiance_; }
+  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
   void on_leading(LinkId link, const protocol::Leading& leading);
   // False if the reply is from an older epoch, and so void.
   bool is_current(LinkId link, const protocol::ShardReply& reply) const;
@@ -64,8 +65,6 @@ class MasterLinks {
   // Renews every lease if `all`, and otherwise those that have lapsed.
   void renew(bool all);
   void flush();
-  // When something that `flush` has held back is due.
-  Time next_flush() const { return outbox_.next_due(); }
 
  private:
   struct Group {
@@ -81,12 +80,12 @@ class MasterLinks {
   void check_in(LinkId link);
   void start_epoch(GroupId shard);
   void renew_lease(GroupId shard);
-  void send_now(GroupId shard, const Request& request);
 
   const LocalState& state_;
   Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
-  std::map<LinkId, LinkPace> links_;
+  std::set<LinkId> links_;
+  SlowMasters slow_masters_;
   Allegiance allegiance_;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;

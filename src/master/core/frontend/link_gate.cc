@@ -1,4 +1,4 @@
-#include "master/core/admission/link_gate.h"
+#include "master/core/frontend/link_gate.h"
 
 namespace poolkv::master {
 
@@ -43,11 +43,11 @@ LinkGate::Verdict LinkGate::check_claim(Incarnation claimed, const FleetState& f
   if (claimed == incarnation_) {
     return kAdmit;
   }
-  const protocol::Member* member = fleet.find(claimed);
-  if (member == nullptr) {
+  const std::optional<protocol::OwnerIdentity> identity = fleet.identity_of(claimed);
+  if (!identity) {
     return kDrop;
   }
-  if (incarnation_ || !is_this_run(member->identity)) {
+  if (incarnation_ || !is_this_run(*identity)) {
     return kClose;
   }
   incarnation_ = claimed;

@@ -20,7 +20,6 @@ class LinkGate {
 
   LinkGate(protocol::Party party, std::string name) : party_(party), name_(std::move(name)) {}
 
-  const std::string& name() const { return name_; }
   Verdict check(const protocol::ToMaster& message, const FleetState& fleet);
 
  private:

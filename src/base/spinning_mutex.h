@@ -1,0 +1,38 @@
+#pragma once
+
+#include <mutex>
+
+namespace poolkv {
+
+// For a lock that is held for a few microseconds. To sleep and be woken takes far longer than that,
+// so a thread tries for a while first. It does sleep in the end, since the holder may have lost its
+// core.
+class SpinningMutex {
+ public:
+  void lock() {
+    for (int tries = 0; tries < kTries; ++tries) {
+      if (mutex_.try_lock()) {
+        return;
+      }
+      relax();
+    }
+    mutex_.lock();
+  }
+
+  void unlock() { mutex_.unlock(); }
+
+ private:
+  static constexpr int kTries = 1000;  // Some tens of microseconds.
+
+  static void relax() {
+#if defined(__x86_64__)
+    __builtin_ia32_pause();
+#elif defined(__aarch64__)
+    asm volatile("isb");
+#endif
+  }
+
+  std::mutex mutex_;
+};
+
+}  // namespace poolkv

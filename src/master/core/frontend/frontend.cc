@@ -1,0 +1,124 @@
+#include "master/core/frontend/frontend.h"
+
+#include "master/core/prefetch.h"
+#include "master/core/shard.h"
+
+namespace poolkv::master {
+
+void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name) {
+  const auto queue = std::make_shared<LinkQueue>(link, shared_.urgent_links[thread_]);
+  links_.emplace(link, Link{LinkGate(party, name), queue});
+  shared_.inbox.add({link, Inbox::LinkUp{std::move(name), queue}});
+}
+
+bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
+  Link& link = links_.at(id);
+  if (const LinkId last = std::exchange(last_read_, id); last != id) {
+    flush(last);
+    link.queue->attend();
+  }
+  auto verdict = LinkGate::Verdict::kAdmit;
+  const bool is_sound = decode_each<protocol::ToMaster>(batch, [&](protocol::ToMaster& message) {
+    if (verdict != LinkGate::Verdict::kClose) {
+      verdict = link.gate.check(message, shared_.fleet);
+    }
+    if (verdict == LinkGate::Verdict::kAdmit) {
+      take(id, link, message, now);
+    }
+  });
+  serve_admitted(link, now);
+  return is_sound && verdict != LinkGate::Verdict::kClose;
+}
+
+// Its leases run on: a dead owner's workers can hit its index until the deadline.
+void Frontend::on_link_down(LinkId link) {
+  links_.extract(link).mapped().queue->close();
+  shared_.inbox.add({link, Inbox::LinkDown{}});
+}
+
+Time Frontend::poll(Time now) {
+  flush(std::exchange(last_read_, LinkId{}));
+  shared_.wake_consensus_thread();
+  reads_.end_round(now);
+  if (lazy_turn_.due(now)) {
+    for (const auto& [id, link] : links_) {
+      link.queue->end_lazy_turn();
+    }
+  }
+  shared_.urgent_links[thread_].take(due_);
+  shared_.wake_link_threads();
+  std::ranges::sort(due_);  // Some came in a hash table's order.
+  for (const LinkId id : due_) {
+    flush(id);
+  }
+  due_.clear();
+  return links_.empty() ? Time::max() : lazy_turn_.next();
+}
+
+void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now) {
+  // Two fleets give out the same incarnations and terms, and each lacks all the other's keys.
+  const bool is_served = link.fleet != protocol::FleetId{} && link.fleet == shared_.fleet.id();
+  if (const auto* request = std::get_if<protocol::ShardRequest>(&message)) {
+    if (is_served) {
+      admit(link, *request, now);
+    }
+  } else if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
+    if (is_served) {
+      answer(link, *lookup);
+    }
+  } else {
+    if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
+      link.fleet = check_in->fleet;
+    }
+    shared_.inbox.add({id, std::move(message)});
+  }
+}
+
+void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now) {
+  const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
+  const bool is_read = lookup != nullptr || std::holds_alternative<protocol::Touch>(request.body);
+  if (!is_read || reads_.admit()) {
+    admitted_.push_back(request);
+  } else if (lookup != nullptr) {
+    link.queue->send(
+        protocol::ShardReply{request.shard, request.epoch, protocol::Busy{lookup->key}});
+  }
+  if (admitted_.size() == RecordTable::kPrefetchKeys) {
+    serve_admitted(link, now);
+  }
+}
+
+void Frontend::serve_admitted(Link& link, Time now) {
+  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+    for (const protocol::ShardRequest& request : admitted_) {
+      if (const Shard* shard = shared_.shard(request.shard)) {
+        shard->prefetch(request, step);
+      }
+    }
+  }
+  for (const protocol::ShardRequest& request : admitted_) {
+    if (Shard* shard = shared_.shard(request.shard)) {
+      shard->serve(link.queue, request, now);
+    }
+  }
+  admitted_.clear();
+}
+
+void Frontend::answer(Link& link, const protocol::QuorumLookup& lookup) {
+  const Shard* shard = shared_.shard(lookup.shard);
+  protocol::QuorumAnswer answer{.id = lookup.id};
+  if (shard != nullptr) {
+    answer = shard->answer(lookup);
+  }
+  answer.master = shared_.self;
+  link.queue->send(std::move(answer));
+}
+
+void Frontend::flush(LinkId link) {
+  if (const auto found = links_.find(link); found != links_.end()) {
+    found->second.queue->take(batches_);
+    batches_.drain([&](ByteSpan batch) { shared_.host.send(thread_, link, batch); });
+  }
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ticker.h"
+#include "master/core/frontend/link_gate.h"
+#include "master/core/frontend/read_limiter.h"
+#include "master/core/shared.h"
+
+namespace poolkv::master {
+
+// The core of one link thread, which has a share of the links from owners and operators. It takes
+// each request to its shard as it reads it, so a lookup changes no thread and waits for no round.
+class Frontend {
+ public:
+  Frontend(Shared& shared, size_t thread) : shared_(shared), thread_(thread) {}
+
+  // `name` is the peer's own word.
+  void on_link_up(LinkId link, protocol::Party party, std::string name);
+  // `now` is read after the bytes arrived. False if they are garbage, or not this peer's to send:
+  // close the link.
+  [[nodiscard]] bool on_batch(LinkId id, ByteSpan batch, Time now);
+  void on_link_down(LinkId link);
+  // Sends what is due. Call it after each round of events, and at the time that it returns.
+  Time poll(Time now);
+
+ private:
+  struct Link {
+    LinkGate gate;
+    std::shared_ptr<LinkQueue> queue;
+    protocol::FleetId fleet{};  // By its last check-in.
+  };
+
+  void take(LinkId id, Link& link, protocol::ToMaster& message, Time now);
+  void admit(Link& link, const protocol::ShardRequest& request, Time now);
+  void serve_admitted(Link& link, Time now);
+  void answer(Link& link, const protocol::QuorumLookup& lookup);
+  void flush(LinkId link);
+
+  Shared& shared_;
+  const size_t thread_;
+  absl::flat_hash_map<LinkId, Link> links_;
+  LinkId last_read_{};  // It is answered when the thread moves on, so frames that came together go
+                        // as one.
+  ReadLimiter reads_;
+  Ticker lazy_turn_{20ms};
+
+  // These are empty between calls, and kept for their memory.
+  std::vector<protocol::ShardRequest> admitted_;
+  std::vector<LinkId> due_;
+  protocol::Batches batches_;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "master/core/frontend/link_queue.h"
+
+namespace poolkv::master {
+
+// What the link threads pass on to the consensus thread: all that is not about a key or a lease.
+// None of it is urgent, so it wakes nobody, and waits for that thread's next poll.
+class Inbox {
+ public:
+  struct LinkUp {
+    std::string name;
+    std::shared_ptr<LinkQueue> queue;
+  };
+
+  struct LinkDown {};
+
+  struct Item {
+    LinkId link{};
+    std::variant<LinkUp, protocol::ToMaster, LinkDown> body;
+  };
+
+  // A message is dropped if too many wait. Owners repeat theirs, and the tool gives up in time.
+  void add(Item item) {
+    const auto* message = std::get_if<protocol::ToMaster>(&item.body);
+    const size_t bytes = message != nullptr ? sizeof item + encoded_size(*message) : 0;
+    const std::lock_guard lock(mutex_);
+    if (bytes_ + bytes <= kMostBytes) {
+      bytes_ += bytes;
+      items_.push_back(std::move(item));
+    }
+  }
+
+  std::vector<Item> take() {
+    const std::lock_guard lock(mutex_);
+    bytes_ = 0;
+    return std::exchange(items_, {});
+  }
+
+ private:
+  static constexpr size_t kMostBytes = 16 * kMiB;  // Two seconds of what 2,000 owners say.
+
+  SpinningMutex mutex_;
+  std::vector<Item> items_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace poolkv::master

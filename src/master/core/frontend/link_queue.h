@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/spinning_mutex.h"
+#include "master/core/frontend/signal.h"
+#include "protocol/batches.h"
+#include "protocol/control.h"
+
+namespace poolkv::master {
+
+// Those of one link thread's links that have something urgent to send.
+class UrgentLinks {
+ public:
+  void add(LinkId link);  // Any thread.
+  // Swaps the list for `links`, which is empty.
+  void take(std::vector<LinkId>& links);
+  Signal& signal() { return signal_; }
+
+ private:
+  Signal signal_;
+  SpinningMutex mutex_;
+  std::vector<LinkId> links_;
+};
+
+// What waits to be sent on one link. Any thread adds to it, and only the link's own thread sends.
+// A shard adds under its lock, so its messages arrive in the order in which it decided them.
+class alignas(64) LinkQueue {
+ public:
+  LinkQueue(LinkId link, UrgentLinks& home) : link_(link), home_(home) {}
+
+  void send(const protocol::FromMaster& message);
+  // For what nobody is waiting for. It rides with the next urgent message, and costs a send of its
+  // own only if the link stays quiet for a whole turn.
+  void send_lazily(const protocol::FromMaster& message);
+
+  // The rest is for the link's thread.
+
+  // It will call `take` without being asked.
+  void attend();
+  // Makes urgent what has waited since the last turn.
+  void end_lazy_turn();
+  // Swaps all that waits for `batches`, which is empty, if any of it is urgent.
+  void take(protocol::Batches& batches);
+  // Later messages are dropped.
+  void close();
+
+ private:
+  void make_urgent();
+
+  SpinningMutex mutex_;
+  bool is_open_ = true;
+  bool is_urgent_ = false;
+  bool is_attended_ = false;
+  bool has_waited_ = false;
+  protocol::Batches batches_;
+  const LinkId link_;
+  UrgentLinks& home_;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "base/codec.h"
+
+namespace poolkv::protocol {
+
+// Messages that wait for one link, in order.
+class Batches {
+ public:
+  bool empty() const { return bytes_.empty(); }
+
+  template <class Message>
+  void add(const Message& message) {
+    if (bytes_.size() - (cuts_.empty() ? 0 : cuts_.back()) >= kBatchBytes) {
+      cuts_.push_back(bytes_.size());
+    }
+    encode(message, bytes_);
+  }
+
+  // Calls `transmit(batch)` until none is left.
+  void drain(auto transmit) {
+    size_t start = 0;
+    for (const size_t cut : cuts_) {
+      transmit(ByteSpan(bytes_).subspan(start, cut - start));
+      start = cut;
+    }
+    if (!empty()) {
+      transmit(ByteSpan(bytes_).subspan(start));
+    }
+    cuts_.clear();
+    bytes_.clear();
+  }
+
+ private:
+  // A batch is cut after the message that passes this, to keep it far below a frame's limit.
+  static constexpr size_t kBatchBytes = 128 * kKiB;
+
+  Bytes bytes_;
+  std::vector<size_t> cuts_;
+};
+
+}  // namespace poolkv::protocol
