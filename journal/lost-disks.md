@@ -48,8 +48,29 @@ a registration, and would then give out an incarnation twice. A new fleet has no
 One more came from reasoning, and `abort-after-reset` now guards it: a put that was applied, read and
 overwritten, but never acknowledged, would be sent again to the empty shard and come back.
 
+## What a review found
+
+- **An old log could win a term of the new generation.** "Old replicas are simply behind" is false for a quorum
+  of them. They learn the new term from any reply, and then elect one of their own in the next. That takes an order
+  that reaches only some masters, or a `--without` for masters that were only cut off. In the unit fleet the old
+  leader served again and the group never settled. On real processes the two sides deposed each other, though no get
+  saw an old value. A replica whose term is far above its log's now neither campaigns nor counts as intact.
+  The second half keeps `reset` available if the only new replica is lost as well.
+- **A lost shard could not be reset** if its one surviving replica had been down while a fellow voter was
+  removed. It waited for that voter, which the tool neither counted as gone nor accepted in `--without`.
+  A voter that is no longer a master now counts as a lost disk. The survivor's log still asks for it by name.
+- **Status advised `--format` for a working fleet.** Two masters that had been dismissed from the old fleet
+  outvoted the one master of the new, and had nothing to report. Such answers no longer choose the fleet.
+  An owner that starts still counts them, and waits until they are stopped.
+
+Two cases are left. Masters that are formatted by mistake, instead of started empty, show only as catching up, and
+`reset` refuses; the logs name them. And an owner that had no link during `reset --without` does not follow
+a fleet that has a minority of the old masters, for the reason in [health.md](health.md).
+
 ## An unreadable label
 
 Refusing to start is the plain answer, but one flipped bit would then need an operator, and a damaged disk is
 promised to catch up by itself. The files are moved aside instead, with an error in the log. Nothing is read
 that nothing identifies, and nothing is destroyed.
+A label that cannot even be opened, as when it belongs to another user, is a different matter: the same slip may
+have been made on every master, so the master refuses to start.

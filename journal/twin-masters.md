@@ -36,6 +36,13 @@ The independent check then rebooted a fenced host while its successor was restar
 back. A process that loses the name now notes that on its disk. What remains is a host that is switched off
 and on without ever hearing of its successor, at the very moment that this is down.
 
+One such host is safe, and two are not. In a review, two of three dead hosts were replaced in turn, and the third
+master was then down for the last writes. After a power cut the old hosts booted first, which made a majority of
+old disks. They were fenced once their successors started, but by then the logs had diverged. In one run 38 of 96
+acknowledged values were gone while status said "Healthy.", and in another 7 of 12 shards had no leader. The third
+master's table knew of both successors, but a run's number comes from the clock, so an old disk outbids them. That
+disk has no record of its successor's run, just as a backup has none. The guide says to wipe a replaced host.
+
 ## Evidence
 
 The simulator pauses a master, starts a twin on an empty, cloned or old disk with an unrelated clock,

@@ -58,9 +58,12 @@ bool is_lost(const std::vector<MasterStatus>& answers, const std::set<MasterId>&
       best = *replica;
     }
   }
+  // A replica that was down may still count on a master that has been removed since.
+  const auto has_forgotten = [&](MasterId id) {
+    return forgetful.contains(id) || std::ranges::count(masters, id, &MasterInfo::id) == 0;
+  };
   const auto has_quorum_forgotten = [&](const std::vector<MasterId>& voters) {
-    return 2 * std::ranges::count_if(voters, [&](MasterId id) { return forgetful.contains(id); }) >
-           std::ssize(voters);
+    return 2 * std::ranges::count_if(voters, has_forgotten) > std::ssize(voters);
   };
   return forgetful.size() == masters.size() || has_quorum_forgotten(best.voters) ||
          has_quorum_forgotten(best.next_voters);

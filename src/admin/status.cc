@@ -61,7 +61,8 @@ void sum_copies(const std::vector<MasterStatus>& answers,
 // Keeps the fleet that an owner would join: the one with most masters, or else with a root.
 std::set<std::string> drop_foreign(std::vector<MasterStatus>& answers) {
   const auto weight = [&](const MasterStatus& answer) {
-    return std::tuple(answer.fleet != protocol::FleetId{},
+    // One that was dismissed from the root still names its fleet, but knows nothing of it.
+    return std::tuple(answer.fleet != protocol::FleetId{}, !answer.masters.empty(),
                       std::ranges::count(answers, answer.fleet, &MasterStatus::fleet),
                       answer.leads_root);
   };

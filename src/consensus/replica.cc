@@ -158,7 +158,8 @@ void Replica::tick(bool is_beat, Time now) {
     raft_->compact(*through);
   }
   const Membership& members = state_.membership();
-  if (!leader_ && held_.empty() && has_reached_floor() &&
+  // A quorum that missed a reset would otherwise elect an old log in a term above the new one's.
+  if (!leader_ && held_.empty() && has_reached_floor() && !state_.predates_reset() &&
       members.role_of(context_.options.self) == Role::kVoter &&
       timer_.should_campaign(members, now)) {
     ++context_.counters.campaigns;

@@ -28,8 +28,10 @@ class ReplicaState {
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool is_changing_members() const;
-  // False while it is empty, or has not got back all that it may have had before it was.
-  bool is_intact() const { return applied_ != EntryId{} && last() >= owed_; }
+  // It has heard a term from after a reset, and its log is from before.
+  bool predates_reset() const { return raw(term_) > raw(last().term) + kLeastResetLeap; }
+  // False while it is as good as empty, or has not got back all that it may have had before it was.
+  bool is_intact() const { return applied_ != EntryId{} && !predates_reset() && last() >= owed_; }
   void owe(EntryId floor) { owed_ = floor; }
   LogSummary summary(MasterId self) const;
   RaftStart raft_start(MasterId self) const;

@@ -21,6 +21,10 @@ struct EntryId {
 // gets a snapshot first, and learns the members from it.
 inline constexpr EntryId kFoundation{Term{1}, LogIndex{1}};
 
+// A reset raises a group's term by more than this. Elections that commit nothing never do, since a
+// candidate first needs a quorum's consent, and then tries only a few times a second.
+inline constexpr uint64_t kLeastResetLeap = 1 << 19;
+
 struct Entry {
   EntryId id;
   bool changes_members = false;  // Then the data is a MemberChange.

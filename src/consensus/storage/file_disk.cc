@@ -78,12 +78,19 @@ Result<> set_aside(const Path& folder, const std::vector<std::string>& id_files)
 
 Result<> identify(const Path& folder, const std::string& master_name, const DiskEvents& events,
                   std::vector<std::string> id_files) {
+  id_files.emplace_back(kLabelFile);
+  // A file of another user, say, is not damaged, and the same slip may be on every master.
+  for (const std::string& name : id_files) {
+    const Fd file(open((folder / name).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file && errno != ENOENT && errno != EIO) {
+      return errno_error("cannot open " + (folder / name).string());
+    }
+  }
   RecordReader reader(folder / kLabelFile);
   const std::optional<ByteSpan> label = reader.next(0);
   if (auto checked = label ? check_label(folder, *label, master_name) : Result<>(); !checked) {
     return checked;
   }
-  id_files.emplace_back(kLabelFile);
   const auto unreadable = std::ranges::find_if(
       id_files, [&](const std::string& name) { return !RecordReader(folder / name).next(0); });
   // A master writes its label before anything else, and the other files before any snapshot.

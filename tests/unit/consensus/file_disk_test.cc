@@ -197,6 +197,20 @@ TEST_F(FileDiskTest, ASnapshotThatIsDamagedOrCutAnywhereIsNotBelieved) {
   }
 }
 
+TEST_F(FileDiskTest, ALabelThatCannotBeOpenedIsNotTakenForDamaged) {
+  ASSERT_TRUE(save({"kept"}));
+  disk_.reset();
+  // As with a file of another user, which a test that runs as root could open.
+  fs::rename(folder_ / "label", folder_ / "real");
+  fs::create_symlink("label", folder_ / "label");
+  const auto refused = open("m0");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("cannot open"));
+  fs::rename(folder_ / "real", folder_ / "label");
+  reopen();
+  EXPECT_EQ(read_snapshot(), Texts{"kept"});
+}
+
 TEST_F(FileDiskTest, AFolderBelongsToOneProcessAndOneMaster) {
   EXPECT_THAT(open("m0").error().message, HasSubstr("another process"));
   disk_.reset();

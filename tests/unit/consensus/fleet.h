@@ -54,6 +54,9 @@ class Fleet {
   std::vector<MasterId> sound_voters(int leader, GroupId group) const {
     return machines_[leader].node->sound_voters(group, clock_of(machines_[leader]));
   }
+  std::vector<ReplicaReport> replicas(int master) const {
+    return machines_[master].node->replicas(clock_of(machines_[master]));
+  }
   size_t committed(GroupId group) { return history_.groups[group].size(); }
   uint64_t total(uint64_t Counters::*counter) const;
   // Every group is where it is placed, led by its first voter, and current on all its members.

@@ -48,6 +48,9 @@ class ListRestoration final : public Restoration {
 }  // namespace
 
 void ListMachine::apply(LogIndex index, ByteSpan entry, Time /*now*/) {
+  if (entry.empty()) {
+    return;  // A foundation.
+  }
   list_.push_back({index, decode<uint64_t>(entry).value()});
   check(list_.size() - 1);
 }

@@ -325,6 +325,38 @@ TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
   EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
 }
 
+// The order reaches only master 0, whose term then deposes the leader. Nothing is written, since
+// the history has no notion of a loss.
+class InterruptedResetTest : public NodeTest {
+ protected:
+  static constexpr EntryId kFresh{Term{1 << 20}, LogIndex{1 << 20}};
+
+  void SetUp() override {
+    fleet_.emplace(1, 3, 3, 3);
+    ASSERT_TRUE(settles());
+    fleet_->set_writing(false);
+    machine(0).node->reset(kShard, {kFresh, fleet_->placements()[raw(kShard)].voters});
+    ASSERT_TRUE(fleet_->run_until([&] { return log_of(1).term >= kFresh.term; }));
+  }
+
+  LogSummary log_of(int master) { return fleet_->replicas(master).at(raw(kShard)).log; }
+};
+
+TEST_F(InterruptedResetTest, AnOldLogNeverWinsATermOfTheNewGeneration) {
+  fleet_->isolate(0);
+  fleet_->run(5s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  for (int master = 0; master < 3; ++master) {
+    EXPECT_GT(log_of(master).applied.index, kFresh.index);
+  }
+}
+
+TEST_F(InterruptedResetTest, AnOldLogCountsAsLostOnceItHasHeardOfTheReset) {
+  EXPECT_FALSE(log_of(1).is_intact);
+}
+
 TEST_F(NodeTest, ADeadVoterIsReplaced) {
   begin(4, 3);
   fleet_->crash(3);

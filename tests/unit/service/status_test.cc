@@ -94,6 +94,28 @@ TEST(FleetStatus, TheWeakestGroupDecidesWhatCanBeSpared) {
                           HasSubstr("m4 does not keep up")));
 }
 
+TEST(FleetStatus, MastersThatWereDismissedFromAnEarlierFleetDoNotOutvoteThisOne) {
+  auto answers = sound_fleet(1);
+  answers[0].fleet = protocol::FleetId{2};
+  answers.push_back({.name = "m1", .fleet = protocol::FleetId{1}});
+  answers.push_back({.name = "m2", .fleet = protocol::FleetId{1}});
+  EXPECT_THAT(combine(answers).problems(), ElementsAre("masters of another fleet: m1, m2"));
+}
+
+TEST(FleetStatus, AVoterThatHasSinceBeenRemovedCountsAsALostDisk) {
+  auto answers = sound_fleet(3);
+  const std::vector<MasterId> all = answers[0].root_voters;
+  answers[0].shard_map = {all, all};
+  answers[0].groups = {{.group = kRootGroup, .has_leader = true}};
+  answers[0].shards.clear();
+  // Only m1 has the shard, as it was before m0 took the place of another.
+  answers[1].groups = {{.group = GroupId{1},
+                        .is_intact = true,
+                        .last_term = Term{2},
+                        .voters = {all[1], all[2], MasterId{9}}}};
+  EXPECT_THAT(combine(answers).lost_groups, ElementsAre(GroupId{1}));
+}
+
 TEST(FleetStatus, IsNotHealthyWhileAnOwnerCannotServe) {
   const auto problems_if = [](auto change) {
     auto answers = sound_fleet(3);

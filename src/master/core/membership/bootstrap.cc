@@ -11,6 +11,8 @@
 namespace poolkv::master {
 namespace {
 
+static_assert(first_number_of(protocol::Generation{1}) >= 2 * consensus::kLeastResetLeap);
+
 bool is_well_formed(const protocol::Reset& reset) {
   const auto& groups = reset.groups;
   const auto is_sound = [&](const protocol::Reset::Group& group) {
