@@ -77,6 +77,7 @@ class Disk:
     def wipe(self, _: random.Random):
         shutil.rmtree(self.data)
         self.data.mkdir()
+        shell("sync", "--file-system", self.data)  # Or a power cut would bring the files back.
 
     def roll_back(self, _: random.Random):
         shutil.rmtree(self.data)
