@@ -41,7 +41,12 @@ master was then down for the last writes. After a power cut the old hosts booted
 old disks. They were fenced once their successors started, but by then the logs had diverged. In one run 38 of 96
 acknowledged values were gone while status said "Healthy.", and in another 7 of 12 shards had no leader. The third
 master's table knew of both successors, but a run's number comes from the clock, so an old disk outbids them. That
-disk has no record of its successor's run, just as a backup has none. The guide says to wipe a replaced host.
+disk has no record of its successor's run, just as a backup has none.
+
+Counting a disk as old whenever it lacks a known run would also condemn a good disk after any stray twin.
+Refusing a run from another address would miss a successor that keeps the address. So the group's log now records
+how far each replica that began empty had to catch up (`Refill`). A log of that name that ends earlier can only be
+on the replaced disk, and counts as empty. The two old hosts now stop the group, and it resumes once they make way for their successors.
 
 ## Evidence
 

@@ -33,11 +33,12 @@ bool is_present(const OwnerStatus& owner) {
 void check_groups(const FleetStatus& status, Problems& found) {
   if (const std::vector<GroupId>& lost = status.lost_groups; !lost.empty()) {
     const bool has_root = lost.front() == kRootGroup;
-    found.push_back(fmt::format(
-        "{} shards{} have stopped, because most of their masters have empty disks; put those disks "
-        "back, or restart {} empty with `poolkv reset`",
-        lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : "",
-        has_root ? "the whole fleet" : "those shards"));
+    found.push_back(
+        fmt::format("{} shards{} have stopped, because most of their masters have empty or "
+                    "replaced disks; put the right disks "
+                    "back, or restart {} empty with `poolkv reset`",
+                    lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : "",
+                    has_root ? "the whole fleet" : "those shards"));
   }
   if (!status.root_has_leader) {
     found.emplace_back("the root group has no leader, so no owner can join");

@@ -41,21 +41,29 @@ bool has_leader(const std::vector<MasterStatus>& answers, GroupId group) {
   });
 }
 
+bool can_vouch(MasterId master, const ReplicaStatus* replica, const ReplicaStatus& best) {
+  return replica != nullptr && replica->is_intact &&
+         std::ranges::none_of(best.least_logs, [&](const protocol::LeastLog& least) {
+           return least.master == master && replica->last < least.end;
+         });
+}
+
 // The rule of consensus::Rejoin, applied from outside, since a master with no replica says nothing.
 bool is_lost(const std::vector<MasterStatus>& answers, const std::set<MasterId>& gone,
              GroupId group) {
-  std::set<MasterId> forgetful = gone;
   ReplicaStatus best;
+  for (const MasterStatus& answer : answers) {
+    if (const ReplicaStatus* replica = replica_in(answer, group);
+        replica && replica->last > best.last) {
+      best = *replica;
+    }
+  }
+  std::set<MasterId> forgetful = gone;
   const std::vector<MasterInfo>& masters = newest(answers).masters;
   for (const MasterInfo& master : masters) {
     const MasterStatus* answer = answer_of(answers, master);
-    const ReplicaStatus* replica = answer != nullptr ? replica_in(*answer, group) : nullptr;
-    if (answer != nullptr && (replica == nullptr || !replica->is_intact)) {
+    if (answer != nullptr && !can_vouch(master.id, replica_in(*answer, group), best)) {
       forgetful.insert(master.id);
-    }
-    if (replica != nullptr && std::tie(replica->last_term, replica->last_index) >
-                                  std::tie(best.last_term, best.last_index)) {
-      best = *replica;
     }
   }
   // A replica that was down may still count on a master that has been removed since.
@@ -205,7 +213,7 @@ Result<protocol::Reset> plan_reset(const std::vector<MasterStatus>& answers,
     for (const ReplicaStatus& replica : answer.groups) {
       reset.generation =
           std::max({reset.generation, successor(protocol::generation_of(replica.term)),
-                    successor(protocol::generation_of(replica.last_index))});
+                    successor(protocol::generation_of(replica.last.index))});
     }
   }
   for (const protocol::OwnerStatus& owner : known.owners) {

@@ -103,6 +103,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   }
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;
+  follower.refills_to = promise.refills_to;
   follower.reach = promise.reach;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
@@ -209,7 +210,7 @@ void Leader::tick(Time now) {
   if (const auto successor = choose_successor(now)) {
     context_.counters.reliefs += is_unreached(now) ? 1 : 0;
     hand_over(*successor, now);
-  } else {
+  } else if (!state_.is_changing_members() && !record_a_refill()) {
     move_toward_placement(now);
   }
 }
@@ -242,10 +243,23 @@ void Leader::send_snapshot(MasterId master, Follower& follower, Time now) {
   }
 }
 
+bool Leader::record_a_refill() {
+  const Membership& members = state_.membership();
+  for (const MasterId voter : members.voters) {
+    const EntryId goal =
+        voter == context_.options.self ? state_.refills_to() : followers_[voter].refills_to;
+    if (goal > refilled_to(members.refills, voter)) {
+      const MemberChange change{Role::kVoter, voter, goal};
+      raft_.propose({.changes_members = true, .data = encode(change)});
+      return true;
+    }
+  }
+  return false;
+}
+
 void Leader::move_toward_placement(Time now) {
   const auto placement = context_.placements.find(group_);
-  if (!context_.placements_are_current || placement == context_.placements.end() ||
-      state_.is_changing_members()) {
+  if (!context_.placements_are_current || placement == context_.placements.end()) {
     return;
   }
   std::vector<MasterId> keeping_up{context_.options.self};

@@ -51,6 +51,7 @@ class Leader {
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
+    EntryId refills_to;
 
     std::optional<LifeId> rejoining;
     LogIndex marker_after{};  // Any later entry was made after it asked.
@@ -65,6 +66,7 @@ class Leader {
   void renew_lease();
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
+  bool record_a_refill();
   void move_toward_placement(Time now);
   void compare_reach(Time now);
   bool is_unreached(Time now) const;

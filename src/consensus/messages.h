@@ -39,6 +39,7 @@ struct Promise {
   Term term{};
   Time sent;
   LogIndex applied{};
+  EntryId refills_to;  // See Refill.
   bool keeps_up = false;
   bool would_lead = false;  // Its disk works, and it is not leaving.
   uint32_t reach = 0;       // See election/reach.h.
@@ -66,7 +67,8 @@ struct LogSummary {
   EntryId applied;
   std::vector<MasterId> voters;       // As far as it has applied.
   std::vector<MasterId> next_voters;  // Once it has applied the rest.
-  bool can_campaign = false;          // It is one of `voters`.
+  std::vector<Refill> refills;
+  bool can_campaign = false;  // It is one of `voters`.
   // False if it is known to have forgotten: it began empty, and has yet to catch up.
   bool is_intact = false;
 };

@@ -63,7 +63,7 @@ void Node::load_snapshot(GroupId group, Time now) {
     farewells_[group] = {farewell->term, farewell->last, farewell->last,
                          farewell->membership.voters};
   } else if (intake && is_whole && find(group)->state().install(*intake)) {
-    find(group)->state().owe(intake->header()->owed);
+    find(group)->state().refill_to(intake->header()->refills_to);
     checkpoints_.on_loaded(group, bytes);
   } else if (intake) {
     intake.reset();

@@ -127,7 +127,9 @@ void Replica::start_raft_if_allowed(Time now) {
     return;
   }
   if (!state_.is_intact()) {
-    state_.owe(rejoin_.floor()->last);
+    // The disk that this one replaces may end at the best of the voters' logs, but not at a marker.
+    const auto& [term, last, is_from_all_voters] = *rejoin_.floor();
+    state_.refill_to({last.term, is_from_all_voters ? successor(last.index) : last.index});
   }
   state_.raise_term(rejoin_.floor()->term);
   raft_.emplace(state_.raft_start(context_.options.self));
@@ -291,6 +293,7 @@ void Replica::answer_beat(Time now) {
   context_.peers.send(from, {group_, Promise{.term = beat.term,
                                              .sent = beat.sent,
                                              .applied = applied,
+                                             .refills_to = state_.refills_to(),
                                              .keeps_up = caught_up_ && applied >= beat.expected,
                                              .would_lead = context_.would_lead,
                                              .reach = context_.reach}});

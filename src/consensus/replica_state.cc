@@ -24,12 +24,18 @@ LogSummary ReplicaState::summary(MasterId self) const {
           .applied = applied_,
           .voters = membership_.voters,
           .next_voters = next.voters,
+          .refills = next.refills,
           .can_campaign = contains(membership_.voters, self),
           .is_intact = is_intact()};
 }
 
 RaftStart ReplicaState::raft_start(MasterId self) const {
-  return {self, term_, applied_, membership_, {unapplied_.begin(), unapplied_.end()}};
+  return {self,
+          term_,
+          applied_,
+          membership_.voters,
+          membership_.learners,
+          {unapplied_.begin(), unapplied_.end()}};
 }
 
 void ReplicaState::replay(Position position, LogRecord& record, Time now) {
@@ -80,8 +86,9 @@ size_t ReplicaState::apply_next(Time now) {
 }
 
 std::unique_ptr<Snapshot> ReplicaState::snapshot() {
-  return with_header({.term = term_, .last = applied_, .membership = membership_, .owed = owed_},
-                     applied_ == kFoundation ? nullptr : machine_.snapshot());
+  return with_header(
+      {.term = term_, .last = applied_, .membership = membership_, .refills_to = refills_to_},
+      applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
 bool ReplicaState::install(SnapshotIntake& intake) {

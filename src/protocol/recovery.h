@@ -7,16 +7,30 @@
 
 namespace poolkv::protocol {
 
+// A place in a group's log. Of two logs, the one that ends at the greater is the more up to date.
+struct LogEnd {
+  Term term{};
+  LogIndex index{};
+
+  friend auto operator<=>(const LogEnd&, const LogEnd&) = default;
+};
+
+// A log of this master that ends earlier is on a disk that has been replaced since.
+struct LeastLog {
+  MasterId master{};
+  LogEnd end;
+};
+
 // One master's replica of a group, for telling why the group has no leader.
 struct ReplicaStatus {
   GroupId group{};
   bool has_leader = false;
   bool is_intact = false;  // False if it began empty, and has yet to catch up.
   Term term{};
-  Term last_term{};  // Of its last entry.
-  LogIndex last_index{};
+  LogEnd last;
   std::vector<MasterId> voters;
   std::vector<MasterId> next_voters;  // Once it has applied its whole log.
+  std::vector<LeastLog> least_logs;
 };
 
 // These masters are gone for good, so the replicas that are recovering now need not hear from them.

@@ -37,7 +37,20 @@ enum class Role : uint8_t { kVoter = 0, kNone = 1, kLearner = 3 };
 struct MemberChange {
   Role role{};
   MasterId master{};
+  EntryId refilled_to;  // See Refill. Zero says nothing.
 };
+
+// This member once began with an empty disk, and had to catch up to here. A log of its name that
+// ends earlier is on a disk that was replaced, and lacks whatever the member acknowledged since.
+struct Refill {
+  MasterId master{};
+  EntryId to;
+};
+
+inline EntryId refilled_to(const std::vector<Refill>& refills, MasterId master) {
+  const auto found = std::ranges::find(refills, master, &Refill::master);
+  return found != refills.end() ? found->to : EntryId{};
+}
 
 inline bool contains(const std::vector<MasterId>& masters, MasterId master) {
   return std::ranges::find(masters, master) != masters.end();
@@ -46,6 +59,7 @@ inline bool contains(const std::vector<MasterId>& masters, MasterId master) {
 struct Membership {
   std::vector<MasterId> voters;
   std::vector<MasterId> learners;
+  std::vector<Refill> refills;
 
   Role role_of(MasterId master) const {
     if (contains(voters, master)) {
@@ -55,6 +69,13 @@ struct Membership {
   }
 
   void apply(const MemberChange& change) {
+    if (change.role == Role::kNone || change.refilled_to != EntryId{}) {
+      std::erase_if(refills, [&](const Refill& refill) { return refill.master == change.master; });
+    }
+    if (change.refilled_to != EntryId{}) {
+      refills.push_back({change.master, change.refilled_to});
+      return;
+    }
     std::erase(voters, change.master);
     std::erase(learners, change.master);
     if (change.role != Role::kNone) {

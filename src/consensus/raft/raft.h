@@ -39,7 +39,8 @@ struct RaftStart {
   MasterId self{};
   Term term{};
   EntryId applied;
-  Membership membership;
+  std::vector<MasterId> voters;
+  std::vector<MasterId> learners;
   std::vector<Entry> unapplied;
 };
 

@@ -52,7 +52,8 @@ const std::vector<MasterId>& Rejoin::tally(LogSummary own) {
   if (!awaited_.empty() || best->voters.empty()) {
     return awaited_;
   }
-  is_lost_ = has_quorum_forgotten(best->voters) || has_quorum_forgotten(best->next_voters);
+  is_lost_ = has_quorum_forgotten(best->voters, best->refills) ||
+             has_quorum_forgotten(best->next_voters, best->refills);
   // The first round only shows that no leader is left that could still use a forgotten promise.
   // Later floors replace earlier ones, since the best log may end in entries that are lost again.
   if (!std::exchange(is_first_round_, is_lost_) && !is_lost_) {
@@ -63,10 +64,12 @@ const std::vector<MasterId>& Rejoin::tally(LogSummary own) {
   return awaited_;
 }
 
-bool Rejoin::has_quorum_forgotten(const std::vector<MasterId>& voters) const {
+bool Rejoin::has_quorum_forgotten(const std::vector<MasterId>& voters,
+                                  const std::vector<Refill>& refills) const {
   const auto forgetful = std::ranges::count_if(voters, [&](MasterId voter) {
     const auto answer = answers_.find(voter);
-    return answer == answers_.end() || !answer->second.is_intact;
+    return answer == answers_.end() || !answer->second.is_intact ||
+           answer->second.last < refilled_to(refills, voter);
   });
   return 2 * forgetful > std::ssize(voters) && enforced(Safeguard::kCountEmptyDisks);
 }

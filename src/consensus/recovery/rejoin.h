@@ -44,7 +44,8 @@ class Rejoin {
   bool is_lost() const { return is_lost_; }
 
  private:
-  bool has_quorum_forgotten(const std::vector<MasterId>& voters) const;
+  bool has_quorum_forgotten(const std::vector<MasterId>& voters,
+                            const std::vector<Refill>& refills) const;
 
   MasterId self_;
   LifeId life_;

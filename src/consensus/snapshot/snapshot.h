@@ -12,7 +12,7 @@ struct SnapshotHeader {
   Term term{};
   EntryId last;
   Membership membership;
-  EntryId owed;              // See ReplicaState::owe. Means nothing to another replica.
+  EntryId refills_to;        // The writer's own: see Refill. Means nothing to another replica.
   bool is_farewell = false;  // The replica was dismissed, and only this header is left of it.
 };
 

@@ -126,8 +126,16 @@ protocol::MasterStatus Master::status(Time now) const {
   };
   status.settings.secret = {};
   for (const auto& [group, has_leader, log] : context_.groups.replicas(now)) {
-    status.groups.push_back({group, has_leader, log.is_intact, log.term, log.last.term,
-                             log.last.index, log.voters, log.next_voters});
+    status.groups.push_back({group,
+                             has_leader,
+                             log.is_intact,
+                             log.term,
+                             {log.last.term, log.last.index},
+                             log.voters,
+                             log.next_voters});
+    for (const auto& [master, to] : log.refills) {
+      status.groups.back().least_logs.push_back({master, {to.term, to.index}});
+    }
   }
   for (const consensus::GroupPlacement& placement : facts.shard_map) {
     status.shard_map.push_back(placement.voters);

@@ -21,7 +21,8 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
         "a new master must be added with the poolkv tool");
   } else if (node.lost > 0) {
     spdlog::error(
-        "{} groups have stopped, because most of their masters have empty disks; put those disks "
+        "{} groups have stopped, because most of their masters have empty or replaced disks; put "
+        "those disks "
         "back, or restart the groups empty with `poolkv reset`",
         node.lost);
   } else if (!names.empty()) {

@@ -265,6 +265,34 @@ TEST_F(NodeTest, AVoterThatIsGivenUpCountsAsOneThatHasForgotten) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, DisksThatWereReplacedDoNotOutvoteTheirSuccessors) {
+  std::map<int, MemoryDisk> replaced;
+  for (const int master : {1, 2}) {
+    fleet_->crash(master);
+    replaced[master] = std::exchange(machine(master).disk, {});
+    fleet_->start(master);
+    ASSERT_TRUE(settles());
+    fleet_->run(1s);
+  }
+  fleet_->crash(0);
+  ASSERT_TRUE(commits());
+  const auto swap_disks = [&] {
+    for (auto& [master, disk] : replaced) {
+      fleet_->crash(master);
+      std::swap(machine(master).disk, disk);
+    }
+    fleet_->heal();
+  };
+
+  swap_disks();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_EQ(machine(0).node->status().lost, 3);
+
+  swap_disks();
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack) {
   fleet_->crash(0);
   ASSERT_TRUE(commits());

@@ -111,7 +111,7 @@ TEST(FleetStatus, AVoterThatHasSinceBeenRemovedCountsAsALostDisk) {
   // Only m1 has the shard, as it was before m0 took the place of another.
   answers[1].groups = {{.group = GroupId{1},
                         .is_intact = true,
-                        .last_term = Term{2},
+                        .last = {Term{2}},
                         .voters = {all[1], all[2], MasterId{9}}}};
   EXPECT_THAT(combine(answers).lost_groups, ElementsAre(GroupId{1}));
 }
