@@ -99,7 +99,12 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
   }
   const auto introduction = decode<Introduction>(payload);
   if (introduction && check_cluster_id(link, peer.master, introduction->cluster)) {
+    const bool had_twins = has_twins(peer.master);
     peer.process = introduction->process;
+    if (!had_twins && has_twins(peer.master)) {
+      spdlog::warn("two processes go by the name {}; if both go on running, stop the older",
+                   name_of(peer.master));
+    }
   }
   return peer.process != 0;
 }
