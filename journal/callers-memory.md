@@ -54,7 +54,10 @@ All memoryviews of one export refer to one managed buffer until they are destroy
 export back when its count reaches zero, or else in its destructor. The binding starts that count at
 one. This relies on a struct that Python's headers declare but do not promise, so it is confined to
 `python/binding/memoryviews.cc`, checks four fields before it writes one, and has a test that fails if
-a later Python changes. The price is that a released memoryview which a variable still names holds
+a later Python changes. A test protects nobody who builds for another Python, so the import also tries
+the trick on an object of its own, and otherwise leaves memoryviews alone and warns. It does the same where
+Python was built with assertions, which would abort on that count. We had looked only for debug builds.
+The tests pass on 3.11, 3.12 and 3.13. A direct call of `view.__buffer__(flags)` is not covered. The price is that a released memoryview which a variable still names holds
 its lease, and makes a commit copy. Bare addresses remain unprotected, and the guide says so.
 
 That copy used to be reserved within the budget, for all slots at once, so half a budget of slots
@@ -74,6 +77,11 @@ up to a third of the pool for each fork.
 nanobind's import of DLPack ignores lanes, so packed FP4 was saved at half its size. When PyTorch
 refused to export a conjugated tensor, nanobind exported it by another way, without the conjugation.
 The binding now reads the capsule itself, and refuses whatever is not one run of the tensor's values.
+
+A second review still saved pointers. NumPy has no buffer format for `StringDType`, or for a record with both
+a date and an object, and without a format we had assumed plain bytes. Such arrays are now asked for
+`dtype.hasobject`. That review also crashed `drain`: giving a buffer back can run Python, or let go of the
+GIL, and a `close` in that moment took away the calls that `drain` had yet to settle.
 
 ## Engines' keys
 

@@ -6,10 +6,14 @@
 namespace poolkv::python {
 namespace {
 
-// In the notation of the `struct` module, where a field's name stands between colons.
-bool has_python_objects(std::string_view format) {
+bool has_python_objects(nb::handle object, const char* format) {
+  if (format == nullptr) {  // NumPy has none for its strings of any length, which are pointers too.
+    const nb::object dtype = nb::getattr(object, "dtype", nb::none());
+    return nb::getattr(dtype, "hasobject", nb::none()).is(nb::bool_(true));
+  }
+  // In the notation of the `struct` module, where a field's name stands between colons.
   bool in_name = false;
-  for (const char code : format) {
+  for (const char code : std::string_view(format)) {
     in_name = in_name != (code == ':');
     if (code == 'O' && !in_name) {
       return true;
@@ -31,7 +35,7 @@ Result<MutableByteSpan> borrow_by_protocol(nb::handle object, bool for_writing, 
     }
     return Error{ErrorCode::kInvalidArgument, "is not"};
   }
-  if (buffer->format != nullptr && has_python_objects(buffer->format)) {
+  if (has_python_objects(object, buffer->format)) {
     return Error{ErrorCode::kInvalidArgument, "holds pointers to Python objects"};
   }
   loans.push_back(buffer);

@@ -76,6 +76,7 @@ nb::object Memory::to_dlpack(const nb::kwargs& options) const {
 }
 
 void bind_memory(nb::module_& module) {
+  probe_memoryviews();
   nb::class_<Memory>(module, "Memory", "Bytes in the pool, for the buffer protocol and DLPack.",
                      nb::type_slots(kBufferSlots))
       .def("__len__", &Memory::size)

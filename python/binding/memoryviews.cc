@@ -5,6 +5,7 @@
 
 #include <cerrno>
 #include <cstddef>
+#include <string_view>
 
 namespace poolkv::python {
 namespace {
@@ -18,13 +19,29 @@ using ManagedBuffer = _PyManagedBufferObject;
 constexpr size_t kHeaderBytes = offsetof(ManagedBuffer, master);
 constexpr size_t kSmallestPageBytes = 4096;
 
-// Null in a debug build of Python, which asserts that the count is zero by the end.
-PyTypeObject* find_managed_buffer_type() {
-  if (PySys_GetObject("gettotalrefcount") != nullptr) {
+PyTypeObject* managed_buffer_type = nullptr;  // Null unless this Python has passed the probe.
+
+// Such a build, a debug one for example, aborts unless the count is zero by the end.
+bool has_assertions() {
+  const nb::object flags = nb::module_::import_("sysconfig").attr("get_config_var")("CFLAGS");
+  return std::string_view(nb::str(flags).c_str()).find("-DNDEBUG") == std::string_view::npos;
+}
+
+// Tries an extra count on an object of our own. It must outlast the release, and not the
+// memoryview.
+PyTypeObject* probe_managed_buffer_type() {
+  const nb::bytearray exporter;
+  nb::memoryview sample(exporter);
+  ManagedBuffer* managed = reinterpret_cast<PyMemoryViewObject*>(sample.ptr())->mbuf;
+  PyTypeObject* type = Py_TYPE(managed);
+  if (managed->master.obj != exporter.ptr() || managed->exports != 1) {
     return nullptr;
   }
-  const nb::memoryview sample(nb::bytes(""));
-  return Py_TYPE(reinterpret_cast<PyMemoryViewObject*>(sample.ptr())->mbuf);
+  ++managed->exports;
+  sample.attr("release")();
+  const bool is_kept = Py_REFCNT(exporter.ptr()) == 2;
+  sample.reset();
+  return is_kept && Py_REFCNT(exporter.ptr()) == 1 ? type : nullptr;
 }
 
 // Some other consumer's Py_buffer could be the first thing in a mapping.
@@ -40,8 +57,19 @@ bool can_read_before(Py_buffer* buffer) {
 
 }  // namespace
 
+void probe_memoryviews() {
+  managed_buffer_type = has_assertions() ? nullptr : probe_managed_buffer_type();
+  if (managed_buffer_type == nullptr &&
+      PyErr_WarnEx(PyExc_RuntimeWarning,
+                   "in this build of Python, a released memoryview cannot keep poolkv's bytes; do "
+                   "not use a tensor that was made from one after its release",
+                   1) != 0) {
+    throw nb::python_error();
+  }
+}
+
 void keep_while_memoryviews_exist(Py_buffer* buffer) {
-  static PyTypeObject* const type = find_managed_buffer_type();
+  const PyTypeObject* type = managed_buffer_type;
   if (type == nullptr || !can_read_before(buffer)) {
     return;
   }

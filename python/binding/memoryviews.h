@@ -8,6 +8,9 @@
 
 namespace poolkv::python {
 
+// At import. Unless this Python behaves as expected, it warns, and the next function does nothing.
+void probe_memoryviews();
+
 // If `buffer` is being filled for a memoryview, it is given back only once that object, and every
 // slice and cast of it, is destroyed.
 void keep_while_memoryviews_exist(Py_buffer* buffer);

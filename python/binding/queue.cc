@@ -36,8 +36,13 @@ class PyQueue final : public Calls {
 
   std::vector<Ticket> drain() {
     std::vector<Ticket> tickets = queue().drain();
+    // All are taken first: giving a buffer back can let another thread in, which may close this.
+    Running completed;
     for (const Ticket ticket : tickets) {
-      running_.extract(ticket).mapped()->settle();
+      completed.insert(running_.extract(ticket));
+    }
+    for (const auto& [ticket, call] : completed) {
+      call->settle();
     }
     return tickets;
   }

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import poolkv
-from harness import MIB, PATIENCE, read
+from harness import MIB, PATIENCE, read, wait_until
 
 
 async def awaiting(pending):
@@ -185,3 +185,17 @@ def test_ctrl_c_interrupts_a_copy(store, key):
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
         signal.signal(signal.SIGVTALRM, previous)
     assert buffers[-1, -1] == 0
+
+
+def test_a_queue_may_be_closed_while_it_gives_buffers_back(store, chain):
+    """By another thread, say, since a tensor lets go of the GIL as it is freed."""
+    queue = store.queue(max_threads=1)
+
+    class Buffer(bytearray):
+        def __del__(self):
+            queue.close()
+
+    puts = [queue.put(key, Buffer(b"value"), timeout=PATIENCE) for key in chain]
+    wait_until(lambda: store.match(chain) == len(chain), "all are saved")
+    queue.drain()
+    assert all(put.done() for put in puts)

@@ -1,6 +1,8 @@
 """No array is copied, and none is ever left on recycled or published bytes."""
 
 import ctypes
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -43,6 +45,23 @@ def keeping_only_a_released_memoryview(memory):
 def test_a_released_memoryview_keeps_its_bytes_until_it_is_gone(start_cluster):
     cluster = start_cluster(owners=2, pool_mib=64)
     assert_arrays_are_safe(cluster, {"released": keeping_only_a_released_memoryview})
+
+
+LEAVES_MEMORYVIEWS_ALONE = """
+import sys, sysconfig
+sysconfig.get_config_vars()["CFLAGS"] = "-O3"
+import poolkv
+with memoryview(poolkv.connect(sys.argv[1]).reserve("key", 1)) as lent:
+    share = lent.obj
+assert sys.getrefcount(share) == 2  # This name, and the argument.
+"""
+
+
+def test_a_python_with_assertions_is_left_alone(cluster):
+    command = [sys.executable, "-c", LEAVES_MEMORYVIEWS_ALONE, cluster.owners[0].socket]
+    child = subprocess.run(command, capture_output=True, text=True)
+    assert child.returncode == 0, child.stderr
+    assert "a released memoryview cannot keep" in child.stderr
 
 
 def test_a_whole_budget_of_slots_is_committed_under_live_arrays(start_cluster):

@@ -109,6 +109,8 @@ def test_exactly_a_tensors_bytes_are_moved(store, key, description, size):
         (np.zeros((4, 4)).T, "contiguous"),
         (np.array([object()]), "Python objects"),
         (np.zeros(1, [("number", "i8"), ("name", object)]), "Python objects"),
+        (np.zeros(1, [("date", "datetime64[s]"), ("name", object)]), "Python objects"),
+        (np.array(["long" * 10], np.dtypes.StringDType()), "Python objects"),
     ],
 )
 def test_what_is_not_one_run_of_bytes_is_refused(store, key, value, reason):
