@@ -63,3 +63,19 @@ Binding a link to the name in its greeting was the first idea, but any owner can
 and every owner is told the others' nonces. Making the nonce a hash of a secret gave a real proof for the
 price of one field. Between owners the same would take a key pair for each run and a signature in each
 handshake. That was not built, since whoever has the `owner` key can change every value anyway.
+
+## What a second review found
+
+The old attack, a relay on a dead owner's port to a live owner or to a master, now shows only TLS records,
+and every get and put beside it succeeds. Three claims were too strong:
+
+- The same attack works one layer down. With the workers' socket in a folder like `/tmp`, `nobody` linked
+  the socket of a fleet of its own to that path while the owner was down. A running worker went back to it,
+  got forged bytes, and put its next value there. A worker cannot know which user its owner should be, and
+  refusing such folders would shut out a pod's shared volume. So the owner warns, and the guide has the rule.
+- An order to reset the fleet carries the settings, and the masters took a digest secret from it. An operator
+  could thus choose the secret that it may not learn. They now draw their own.
+- Any local user can read the status from an HTTP port on loopback. That is intended, and is now said.
+
+The check of a master's address also hid a test. A foreign master under another name was now refused for its
+address, in words that the test took for the check of its fleet. The test now tries both names.

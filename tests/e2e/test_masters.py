@@ -8,6 +8,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
+import pytest
+
 import poolkv
 from harness import (
     KIB,
@@ -158,7 +160,12 @@ def test_owners_and_their_workers_go_over_to_a_fleet_that_is_founded_anew(start_
     assert (cluster.dir / "o0.log").read_text().count("starting afresh") == 1
 
 
-def test_owners_take_nothing_from_the_leaders_of_another_fleet(start_cluster):
+@pytest.mark.parametrize(
+    ("place", "why"),
+    [(0, "is of another fleet, and is ignored"), (2, "our master of that name is at")],
+    ids=["under the same name", "under another's name"],
+)
+def test_owners_take_nothing_from_the_leaders_of_another_fleet(start_cluster, place, why):
     ours = start_cluster(masters=3, owners=2, flags=("--no-tls",))
     theirs = start_cluster(masters=1, owners=2, flags=("--no-tls",))
     stranger = theirs.masters[0]
@@ -167,7 +174,7 @@ def test_owners_take_nothing_from_the_leaders_of_another_fleet(start_cluster):
         wait_until(stranger.is_ready, "it leads again")
     for node in theirs.owners:
         node.kill()
-    replaced = ours.masters[2]
+    replaced = ours.masters[place]
     replaced.kill()
     stranger.restart(stranger.argv_with("--listen", replaced.address))
     wait_until(stranger.is_ready, "it leads at the address of one of our masters")
@@ -182,7 +189,7 @@ def test_owners_take_nothing_from_the_leaders_of_another_fleet(start_cluster):
 
     assert "poolkv_master_values 0\n" in stranger.fetch("/metrics")
     log = ours.dir / "o0.restarted.log"
-    wait_until(lambda: "is of another fleet" in log.read_text(), "the owner says so")
+    wait_until(lambda: why in log.read_text(), "the owner says so")
     status = ours.status()
     assert status["values"] == 100
     assert "masters of another fleet: m0" in status["problems"]

@@ -1,10 +1,12 @@
 #include "owner/ipc/unix_listener.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <filesystem>
 
 #include "pool/handover.h"
 
@@ -36,6 +38,20 @@ Result<> remove_stale_socket(const std::string& path, const pool::SocketAddress&
   return {};
 }
 
+// Workers trust whoever listens at the path, and go back to it by themselves. It is no error, since
+// a volume that only one pod can see is often open to all.
+void warn_if_others_can_take(const std::string& path) {
+  const std::filesystem::path folder = std::filesystem::path(path).parent_path() / ".";
+  struct stat status {};
+  if (stat(folder.c_str(), &status) == 0 &&
+      ((status.st_mode & S_IWOTH) != 0 || (status.st_uid != 0 && status.st_uid != geteuid()))) {
+    spdlog::warn(
+        "another user can write to the folder of {}, and so pass for this owner while it is down; "
+        "give --socket a folder of the owner's own",
+        path);
+  }
+}
+
 }  // namespace
 
 Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path,
@@ -62,6 +78,7 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path
       listen(door->socket().get(), SOMAXCONN) != 0) {
     return errno_error("cannot listen on the socket " + path);
   }
+  warn_if_others_can_take(path);
   return door;
 }
 

@@ -1,6 +1,7 @@
 // Peers that have a good certificate, and say what is not theirs to say.
 #include <gtest/gtest.h>
 
+#include "master/core/membership/bootstrap.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv::protocol {
@@ -47,10 +48,10 @@ class GateTest : public testing::Test {
 
 TEST_F(GateTest, AnOperatorCanSayNothingThatAnOwnerSays) {
   const RunSecret secret{9, 9};
-  for (const ToMaster& message :
-       std::vector<ToMaster>{Hello{secret}, Heartbeat{}, drain_victim_,
-                             Register{{.name = "operator", .nonce = nonce_of("operator", secret)}},
-                             ShardRequest{GroupId{1}, victim_, Epoch{99}, Renew{Term{2}}}}) {
+  for (const ToMaster& message : std::vector<ToMaster>{
+           Hello{secret}, Heartbeat{}, drain_victim_, CheckIn{}, QuorumLookup{.owner = victim_},
+           Register{{.name = "operator", .nonce = nonce_of("operator", secret)}},
+           ShardRequest{GroupId{1}, victim_, Epoch{99}, Renew{Term{2}}}}) {
     EXPECT_FALSE(send(connect(Party::kOperator, "operator"), message)) << message.index();
   }
   expect_no_harm();
@@ -58,7 +59,8 @@ TEST_F(GateTest, AnOperatorCanSayNothingThatAnOwnerSays) {
 
 TEST_F(GateTest, AnOwnerCanSayNothingThatAnOperatorSays) {
   const Order removal{Action::kRemoveOwner, "1"};
-  for (const ToMaster& message : std::vector<ToMaster>{AskStatus{}, Subscribe{}, removal}) {
+  for (const ToMaster& message :
+       std::vector<ToMaster>{AskStatus{}, Subscribe{}, removal, Recover{}, Reset{}}) {
     EXPECT_FALSE(send(connect_owner("0", Rig::secret_of(0)), message)) << message.index();
   }
   expect_no_harm();
@@ -80,6 +82,7 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
       request(attacker_, Put{.value = {.id = theirs}}),
       request(attacker_, Delete{theirs}),
       request(attacker_, Adopt{theirs}),
+      request(attacker_, Disown{theirs}),
       request(attacker_, Abort{.asker = victim_}),
       request(attacker_, Evict{.asker = victim_}),
       Hello{Rig::secret_of(1)},
@@ -90,6 +93,16 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
   }
   EXPECT_FALSE(send(connect(Party::kOwner, "1"), drain_victim_));
   expect_no_harm();
+}
+
+TEST(Reset, DoesNotLetAnOperatorChooseTheSecret) {
+  const Reset order{.generation = Generation{1},
+                    .groups = {{GroupId{0}, {MasterId{1}}}, {GroupId{1}, {MasterId{1}}}},
+                    .settings = {.shards = 1, .secret = {7, 7}},
+                    .masters = {{.id = MasterId{1}}},
+                    .newest = Incarnation{1}};
+  const auto root = decode<master::RootCommand>(master::foundations(order).at(0).second.entry);
+  EXPECT_EQ(std::get<master::FoundFleet>(*root).settings.secret, DigestSecret{});
 }
 
 TEST_F(GateTest, AFencedOwnerIsStillAnswered) {

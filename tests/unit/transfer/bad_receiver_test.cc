@@ -94,6 +94,14 @@ TEST_F(BadReceiverTest, BreaksEachRuleOfTheWire) {
   EXPECT_EQ(source_.counters().protocol_errors, conversations.size());
 }
 
+TEST_F(BadReceiverTest, SpeaksAnotherVersion) {
+  RawPeer receiver = RawPeer::dial(source_.peer(), kWireVersion + 1);
+  receiver.send(Hello{.lease = kLease});
+  receiver.send(Note{Bytes(50)});
+  EXPECT_TRUE(receiver.is_closed_soon());
+  EXPECT_TRUE(source_.state().notes.empty());
+}
+
 TEST_F(BadReceiverTest, FlipsOneBitOfANote) {
   RawPeer receiver = greet();
   Bytes frame = receiver.frame(Note{Bytes(50)});

@@ -14,9 +14,9 @@ namespace poolkv::transfer {
 
 class RawPeer {
  public:
-  static RawPeer dial(const Peer& peer) {
+  static RawPeer dial(const Peer& peer, uint16_t version = kWireVersion) {
     RawPeer dialer(*net::start_connect(*net::parse_address(peer.address)));
-    dialer.write(encode(Introduction{.wanted = peer.incarnation}));
+    dialer.write(encode(Introduction{.version = version, .wanted = peer.incarnation}));
     dialer.read_introduction();
     return dialer;
   }
