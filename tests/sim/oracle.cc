@@ -56,18 +56,19 @@ void Oracle::on_reset(const protocol::Reset& order) {
   for (const protocol::Reset::Group& group : order.groups) {
     groups_[group.id].resets.try_emplace(LogIndex{first_number_of(order.generation)});
   }
-  if (order.groups.front().id == kRootGroup) {
-    replaced_through_ = order.newest;
-  }
 }
 
 void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
   const auto take = [&](const master::RootCommand& command) {
-    if (std::holds_alternative<master::FoundFleet>(command)) {
+    if (const auto* found = std::get_if<master::FoundFleet>(&command)) {
       fleet_.restore({});
+      if (found->newest != Incarnation{}) {
+        replaced_through_ = found->newest;
+      }
     }
     const master::RootEffect effect = fleet_.apply(index, command);
-    if (effect.fenced && effect.result) {
+    const auto* order = std::get_if<protocol::Order>(&command);
+    if (effect.fenced && order != nullptr && order->action == protocol::Action::kRemoveOwner) {
       removed_incarnations_.insert(effect.fenced->incarnation);
     }
   };
@@ -181,13 +182,14 @@ bool Oracle::may_lack(Incarnation owner, WriteId value) const {
   return damages_.contains({owner, value});
 }
 
-bool Oracle::is_rotten(ByteSpan bytes) const {
-  if (damaged_checksums_.empty()) {
-    return false;
-  }
+uint32_t Oracle::checksum_if_mended(ByteSpan bytes) {
   Bytes mended(bytes.begin(), bytes.end());
   flip(mended);
-  return damaged_checksums_.contains(crc32c(mended));
+  return crc32c(mended);
+}
+
+bool Oracle::is_rotten(ByteSpan bytes) const {
+  return !damaged_checksums_.empty() && damaged_checksums_.contains(checksum_if_mended(bytes));
 }
 
 void Oracle::check_holders(const protocol::Holders& holders, const master::Roster& roster) {

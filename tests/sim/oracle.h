@@ -29,6 +29,7 @@ class Oracle {
   static void fill(Tag tag, MutableByteSpan bytes);
   // What rot does to a value's bytes. Done twice, it is undone.
   static void flip(MutableByteSpan bytes) { bytes.back() ^= std::byte{0x40}; }
+  static uint32_t checksum_if_mended(ByteSpan bytes);
 
   // Every replica reports every entry that it applies.
   void on_applied(GroupId group, LogIndex index, ByteSpan entry);
@@ -102,7 +103,7 @@ class Oracle {
   std::set<uint32_t> damaged_checksums_;
   master::FleetState fleet_;
   std::set<Incarnation> removed_incarnations_;
-  std::optional<Incarnation> replaced_through_;  // By the latest reset of the root.
+  std::optional<Incarnation> replaced_through_;  // By the last reset of the root to take effect.
 };
 
 }  // namespace poolkv::sim

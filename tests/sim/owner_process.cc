@@ -47,6 +47,7 @@ const owner::Copy* OwnerProcess::choose_victim() {
   }
   const owner::Copy* victim = some[world_.random.below(some.size())];
   cluster_.oracle.on_damaged(incarnation_, victim->value);
+  known_rot_.erase(victim->value.checksum);
   world_.log(name() + "'s copy of key " + to_hex(victim->value.key).substr(0, 8) + " is harmed");
   return victim;
 }
@@ -64,6 +65,10 @@ void OwnerProcess::lose_a_copy() {
     auto& copies = const_cast<owner::Copies&>(core_->copies());
     copies.end(*copies.at(copy->slot));
   }
+}
+
+bool OwnerProcess::is_known_rot(ByteSpan bytes) const {
+  return !known_rot_.empty() && known_rot_.contains(Oracle::checksum_if_mended(bytes));
 }
 
 bool OwnerProcess::has_rotten_copy() const {
@@ -106,6 +111,7 @@ void OwnerProcess::on_kill() {
   pulls_.clear();
   asks_.clear();
   lost_keys_.clear();
+  known_rot_.clear();
 }
 
 void OwnerProcess::dial(MasterProcess& master) {
@@ -167,6 +173,9 @@ void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what
   world_.require(
       what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(incarnation_, value.id),
       name() + " took a good copy for a damaged one");
+  if (what == owner::BadCopy::kDamaged) {
+    known_rot_.insert(value.checksum);
+  }
 }
 
 void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) {

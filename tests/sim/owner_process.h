@@ -26,6 +26,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void rot_a_copy();
   void lose_a_copy();
   bool has_rotten_copy() const;
+  // Whether these are the bytes of a rotten copy that the core has reported.
+  bool is_known_rot(ByteSpan bytes) const;
   // The keys of the copies that it has lost in this run.
   const std::set<Digest>& lost_keys() const { return lost_keys_; }
 
@@ -79,6 +81,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   std::map<transfer::PullId, transfer::Pull> pulls_;
   std::map<transfer::ServeId, Asked> asks_;
   std::set<Digest> lost_keys_;
+  std::set<uint32_t> known_rot_;  // By the value's checksum.
 };
 
 }  // namespace poolkv::sim

@@ -105,6 +105,8 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
     if (const auto entry = pool_->hit(id_, keys[0], owner_.clock())) {
       ++world_.tally.operations;
       succeeded_ = true;
+      world_.require(!owner_.is_known_rot(pool_->bytes(entry->extent)),
+                     "a copy was still served after its rot was found");
       hold_view(keys[0], floors[0], entry->slot, entry->extent);
       return;
     }
@@ -195,7 +197,9 @@ void Worker::commit(const protocol::Commit& request, const std::vector<Attempt>&
       succeeded_ &= outcome == WriteOutcome::kApplied || outcome == WriteOutcome::kAlreadyThere;
       if (outcome == WriteOutcome::kApplied) {
         cluster_.oracle.saw_saved(tag, floor + 1);
-      } else if (outcome != WriteOutcome::kUnknown && outcome != WriteOutcome::kShardReset) {
+      } else if (outcome == WriteOutcome::kShardReset) {
+        world_.require(world_.tally.resets > 0, "a put was lost to a reset that nobody ordered");
+      } else if (outcome != WriteOutcome::kUnknown) {
         cluster_.oracle.saw_refusal(tag);
       }
       if (outcome == WriteOutcome::kAlreadyThere) {
