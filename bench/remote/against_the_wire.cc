@@ -3,6 +3,7 @@
 
 #include "bench/common/cpu.h"
 #include "bench/remote/scenarios.h"
+#include "client/stopwatch.h"
 
 namespace poolkv::bench {
 namespace {
@@ -29,6 +30,7 @@ struct BareWay {
 
 struct Timings {
   Histogram poolkv;
+  std::array<Histogram, protocol::kReadPhases.size()> phases;
   Histogram round_trip;
   std::list<BareWay> bare;
   double owner_seconds = 0;
@@ -67,6 +69,10 @@ Result<> take_sample(Testbed& testbed, BareTcp& bare, Blocks blocks, Timings& ti
     return wait.error();
   }
   timings.poolkv.record(*wait);
+  const protocol::ReadTimes times = client::take_read_times();
+  for (size_t phase = 0; phase < timings.phases.size(); ++phase) {
+    timings.phases[phase].record(times.*protocol::kReadPhases[phase].time);
+  }
   std::this_thread::sleep_for(kPause);
   timings.owner_seconds += meter.read().process_seconds;
 
@@ -97,6 +103,16 @@ Result<> take_samples(Testbed& testbed, BareTcp& bare, const Case& what, Timings
   return {};
 }
 
+void add_phases(const Case& what, const Timings& timings, Report& report) {
+  Report row;
+  row.set("read", std::to_string(what.blocks) + " of " + size_text(what.block_bytes));
+  for (size_t phase = 0; phase < timings.phases.size(); ++phase) {
+    row.set(std::string(protocol::kReadPhases[phase].name) + "_us",
+            timings.phases[phase].percentile_us(0.5));
+  }
+  report.add_row("phases_at_p50", row);
+}
+
 void add_rows(const Case& what, const Timings& timings, Report& report) {
   for (const auto& [name, fraction] : {std::pair("p50", 0.5), std::pair("p99", 0.99)}) {
     const double wait = timings.poolkv.percentile_us(fraction);
@@ -121,31 +137,6 @@ void add_rows(const Case& what, const Timings& timings, Report& report) {
   }
 }
 
-// Beside the same call once the blocks are local, which is the copy alone.
-Result<> measure_restore_into(Testbed& testbed, const Case& what, Report& report) {
-  const auto stock = testbed.stock(
-      std::min<size_t>(what.samples, kStockBytes / what.bytes()) * what.blocks, what.block_bytes);
-  if (!stock) {
-    return stock.error();
-  }
-  Bytes room(what.bytes());
-  std::vector<Histogram> waits(2);
-  for (Blocks left = *stock; !left.empty(); left = left.subspan(what.blocks)) {
-    for (Histogram& histogram : waits) {
-      std::this_thread::sleep_for(kPause);
-      const Result<Duration> wait = testbed.restore_into(left.first(what.blocks), room);
-      if (!wait) {
-        return wait.error();
-      }
-      histogram.record(*wait);
-    }
-  }
-  testbed.remove(*stock);
-  report.set("restore_into_of_32_us.remote", waits[0]);
-  report.set("restore_into_of_32_us.local", waits[1]);
-  return {};
-}
-
 }  // namespace
 
 Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
@@ -162,8 +153,9 @@ Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samp
       return taken;
     }
     add_rows(what, *timings, report);
+    add_phases(what, *timings, report);
   }
-  return measure_restore_into(testbed, {kMiB, 32, fewer}, report);
+  return {};
 }
 
 }  // namespace poolkv::bench

@@ -8,7 +8,8 @@ namespace {
 class RemoteCommand : public Command {
  public:
   void declare(Flags& flags) override {
-    flags.add_choice("--only", &only_, {"all", "wire", "crowd", "bad-source"}, "which part to run");
+    flags.add_choice("--only", &only_, {"all", "wire", "overlap", "crowd", "bad-source"},
+                     "which part to run");
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
     flags.add("--spin", &spin_, "for every owner and master, such as 20ms");
     flags.add("--owner-flag", &owner_flag_, "one more for each owner, such as --encrypt-data");
@@ -53,6 +54,9 @@ class RemoteCommand : public Command {
     Result<> done;
     if (runs("wire")) {
       done = measure_against_the_wire(testbed, bare, samples_, report);
+    }
+    if (done && runs("overlap")) {
+      done = measure_overlap(testbed, samples_, report);
     }
     if (done && runs("crowd")) {
       done = measure_small_behind_large(testbed, samples_, report);

@@ -14,6 +14,9 @@ inline constexpr Duration kPause = 300us;
 Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
                                   Report& report);
 
+// Restores into buffers beside their fetch alone and their copy alone, and streams.
+Result<> measure_overlap(Testbed& testbed, uint32_t samples, Report& report);
+
 // Small gets while large restores, saves and repair go as fast as they can. The last owner
 // restarts.
 Result<> measure_small_behind_large(Testbed& testbed, uint32_t samples, Report& report);

@@ -140,4 +140,26 @@ Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room) {
   return wait;
 }
 
+Result<Testbed::Streamed> Testbed::restore_stream(Blocks blocks) {
+  const std::vector<Key> keys = keys_of(blocks);
+  std::vector<View> views;
+  Streamed streamed;
+  const Time start = Clock::now();
+  Result<Stream> stream = clients_[kReaderHost].restore_stream(keys);
+  while (views.size() < blocks.size()) {
+    Result<std::optional<View>> view = stream ? stream->next() : stream.error();
+    if (!view || !*view) {
+      return view ? came_back_short() : view.error();
+    }
+    streamed.last = Clock::now() - start;
+    streamed.first = views.empty() ? streamed.last : streamed.first;
+    views.push_back(**std::move(view));
+  }
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const ByteSpan bytes = views[index].bytes();
+    wrong_answers_ += bytes.size() != blocks[index].size || !is_payload(bytes, blocks[index].stamp);
+  }
+  return streamed;
+}
+
 }  // namespace poolkv::bench

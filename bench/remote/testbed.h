@@ -49,6 +49,12 @@ class Testbed {
   // Through that client into `room`, which is as large as the blocks.
   Result<Duration> restore_into(Blocks blocks, MutableByteSpan room);
 
+  struct Streamed {
+    Duration first{};
+    Duration last{};
+  };
+  Result<Streamed> restore_stream(Blocks blocks);
+
   uint64_t wrong_answers() const { return wrong_answers_; }
 
  private:

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <poolkv/lease.h>
+#include <poolkv/stream.h>
 #include <poolkv/types.h>
 
 #include <functional>
@@ -38,6 +39,9 @@ class POOLKV_API Client {
   // That prefix, or as much of it as came in time and fits the budget. It ends at a block that is
   // being evicted or replaced.
   Result<std::vector<View>> restore(Keys keys, Timeout timeout = kDefaultTimeout);
+  // The same block by block, and beyond the budget. The timeout is for the whole stream. The keys
+  // are copied, and the first blocks are on their way when this returns.
+  Result<Stream> restore_stream(Keys keys, Timeout timeout = kDefaultTimeout);
   // Puts a chain, each block if absent.
   std::vector<Result<>> save(Keys keys, std::span<const ByteSpan> blocks,
                              Timeout timeout = kDefaultTimeout);

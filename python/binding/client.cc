@@ -6,6 +6,7 @@
 
 #include "binding/calls.h"
 #include "binding/queue.h"
+#include "binding/stream.h"
 #include "binding/waiting.h"
 
 namespace poolkv::python {
@@ -55,6 +56,10 @@ void bind_client(nb::module_& module) {
   nb::class_<PyClient, Calls>(module, "Client", R"(A connection to the owner on this host.
 
 It is thread-safe, and survives a restart of the owner. A forked child must connect for itself.)")
+      .def("restore_stream", &open_stream, "keys"_a, timeout_argument(),
+           R"(A Stream of the longest saved prefix, which may be larger than the budget.
+
+Release each view when you are done with it. The timeout is for the whole stream.)")
       .def(
           "queue",
           [](PyClient& self, size_t max_threads) { return open_queue(self.client(), max_threads); },

@@ -2,6 +2,7 @@
 #include "binding/client.h"
 #include "binding/queue.h"
 #include "binding/slot.h"
+#include "binding/stream.h"
 
 NB_MODULE(_core, module) {
   using namespace poolkv::python;
@@ -12,6 +13,7 @@ NB_MODULE(_core, module) {
   bind_memory(module);
   bind_slot(module);
   bind_calls(module);
+  bind_stream(module);
   bind_queue(module);
   bind_client(module);
 }

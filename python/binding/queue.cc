@@ -5,6 +5,7 @@
 #include <map>
 
 #include "binding/calls.h"
+#include "binding/stream.h"
 #include "binding/waiting.h"
 #include "client/fork_guard.h"
 
@@ -129,6 +130,12 @@ void bind_queue(nb::module_& module) {
 
 Either await the Pendings, or poll `fileno()` and call `drain()`. Leave a call's buffers alone until
 it is done.)")
+      .def(
+          "restore_stream",
+          [](PyQueue& self, nb::handle keys, Seconds seconds) {
+            return asyncio_support().attr("blocks_of")(open_stream(self, keys, seconds));
+          },
+          nb::arg("keys"), timeout_argument(), "The same as a Client's, for `async for`.")
       .def("fileno", &PyQueue::fileno, "Readable while `drain` has something to give.")
       .def("drain", &PyQueue::drain,
            "The tickets of the calls that have completed since the last time. Never waits.");

@@ -10,7 +10,7 @@ DLPack, or a list of such pieces. Timeouts are in seconds. Batches give a result
 which an Error is returned and not raised.
 """
 
-from poolkv._core import Client, Limits, Pending, Placement, Queue, Slot, View, connect
+from poolkv._core import Client, Limits, Pending, Placement, Queue, Slot, Stream, View, connect
 from poolkv.errors import Error, InvalidArgument, OutcomeUnknown, Refused, Retry, SystemFailure
 
 __all__ = [
@@ -25,6 +25,7 @@ __all__ = [
     "Refused",
     "Retry",
     "Slot",
+    "Stream",
     "SystemFailure",
     "View",
     "connect",

@@ -7,11 +7,11 @@ that, since a task that is being cancelled may never get to await again.
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
-from poolkv._core import Pending, Queue
+from poolkv._core import Pending, Queue, Stream, View
 from poolkv.errors import InvalidArgument
 
 T = TypeVar("T")
@@ -90,6 +90,13 @@ async def wait(pending: Pending[T]) -> T:
         abandon(pending)
         raise
     return pending.result()
+
+
+async def blocks_of(opening: Pending[Stream]) -> AsyncGenerator[View, None]:
+    """A cancellation ends it, since the block that was on its way is lost."""
+    with await opening as stream:
+        while (view := await stream._start_next(opening.queue)) is not None:
+            yield view
 
 
 def send(pending: Pending[Any]) -> Any:

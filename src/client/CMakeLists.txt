@@ -1,6 +1,6 @@
-set(sources attachment.cc channel.cc client.cc commits.cc connection.cc copier.cc deadline.cc
-            errors.cc filling.cc fork_guard.cc handshake.cc lease.cc local_hit.cc lookup.cc
-            queue.cc reads.cc stopwatch.cc threads.cc writes.cc)
+set(sources attachment.cc channel.cc client.cc commits.cc connection.cc copier.cc
+            copy_threads.cc deadline.cc errors.cc filling.cc fork_guard.cc handshake.cc lease.cc
+            local_hit.cc lookup.cc queue.cc reads.cc stopwatch.cc stream.cc threads.cc writes.cc)
 
 add_library(poolkv_client_objects OBJECT ${sources})
 target_link_libraries(poolkv_client_objects PRIVATE poolkv_pool)

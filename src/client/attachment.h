@@ -45,7 +45,8 @@ class alignas(64) Attachment {
   void prefetch() const;  // What a hit needs whatever its key.
   // A local hit: no lock, no system call and no allocation.
   std::optional<View> hit(const Digest& key);
-  std::optional<View> peek(const Digest& key);  // The same, not counted as a use.
+  std::optional<View> peek(const Digest& key,
+                           bool was_local = true);  // The same, not counted as a use.
   bool has_locally(const Digest& key);
   // Whether the owner has been hearing from the leader of the key's shard.
   bool is_served(const Digest& key) const;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <shared_mutex>
 #include <utility>
 
 namespace poolkv::client {
@@ -10,10 +11,10 @@ namespace poolkv::client {
 // at any time, and then waits for one step of a copy at most, not for the call to end.
 class BufferLoan {
  public:
-  // While this exists, the calls on this thread are under `loan`.
+  // While this exists, the calls on this thread are under `loan`, unless that is null.
   class Scope {
    public:
-    explicit Scope(BufferLoan& loan) : outer_(std::exchange(of_this_thread, &loan)) {}
+    explicit Scope(BufferLoan* loan) : outer_(std::exchange(of_this_thread, loan)) {}
     Scope(const Scope&) = delete;
     ~Scope() { of_this_thread = outer_; }
 
@@ -21,12 +22,14 @@ class BufferLoan {
     BufferLoan* outer_;
   };
 
+  static BufferLoan* current() { return of_this_thread; }
+
   // Runs `step`, unless this thread is under a loan that was revoked.
   template <class Step>
   static bool use(Step step) {
-    std::unique_lock<std::mutex> lock;
+    std::shared_lock<std::shared_mutex> lock;
     if (BufferLoan* loan = of_this_thread) {
-      lock = std::unique_lock(loan->in_use_);
+      lock = std::shared_lock(loan->in_use_);
       if (loan->revoked_) {
         return false;
       }
@@ -45,7 +48,7 @@ class BufferLoan {
  private:
   static inline thread_local BufferLoan* of_this_thread = nullptr;
 
-  std::mutex in_use_;
+  std::shared_mutex in_use_;
   std::atomic<bool> revoked_ = false;
 };
 

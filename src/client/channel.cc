@@ -20,24 +20,13 @@ Call::~Call() {
   }
 }
 
-void Call::work_until_answered(const std::function<bool()>& work, Deadline& deadline) {
-  constexpr Duration kShortestPause = 100us;
-  constexpr Duration kLongestPause = 5ms;
-  Time idle_since = Clock::now();
+std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {
+  std::vector<uint16_t> arrived;
   deadline.wait([&](Duration longest) {
-    for (const Time until = Clock::now() + longest; Clock::now() < until;) {
-      Duration pause{};
-      if (work()) {
-        idle_since = Clock::now();
-      } else {
-        pause = std::clamp((Clock::now() - idle_since) / 4, kShortestPause, kLongestPause);
-      }
-      if (channel_->mailboxes_.wait(mailbox_, pause)) {
-        return true;
-      }
-    }
-    return false;
+    return channel_->mailboxes_.wait(mailbox_, longest) ||
+           !(arrived = channel_->mailboxes_.take_arrivals(mailbox_)).empty();
   });
+  return arrived;
 }
 
 std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {

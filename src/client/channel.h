@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -32,9 +31,8 @@ class Call {
     return reply != nullptr ? std::optional(std::move(*reply)) : std::nullopt;
   }
 
-  // Returns when `wait` would. Nothing announces `work`, so when it returns false it is tried again
-  // after a pause.
-  void work_until_answered(const std::function<bool()>& work, Deadline& deadline);
+  // The positions of the keys that have arrived since the last time. Empty once `wait` would not.
+  std::vector<uint16_t> await_arrivals(Deadline& deadline);
 
  private:
   std::optional<protocol::WorkerReply> wait_for_any(Deadline& deadline);

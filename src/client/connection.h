@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/attachment.h"
+#include "client/copy_threads.h"
 
 namespace poolkv::client {
 
@@ -21,6 +22,8 @@ class Connection {
   }
   // Waits for an owner.
   Result<AttachmentGuard> acquire(Deadline& deadline);
+
+  CopyThreads& copy_threads() { return copy_threads_; }
 
  private:
   Connection(std::string socket_path, EventFd event);
@@ -43,6 +46,7 @@ class Connection {
   std::vector<std::shared_ptr<Attachment>> attachments_;
 
   std::thread thread_;
+  CopyThreads copy_threads_;
 };
 
 }  // namespace poolkv::client

@@ -7,6 +7,7 @@
 namespace poolkv::client {
 namespace {
 
+// Below this, hearing of each arrival costs more than the overlap gains.
 constexpr size_t kLeastBytesToCopyEarly = 2 * kMiB;
 
 size_t room_in(const Scatter& buffers) {
@@ -31,50 +32,55 @@ Scatter first_bytes(const Scatter& buffers, size_t size) {
 
 }  // namespace
 
-Meanwhile Copier::meanwhile() {
+std::vector<Finding> Copier::read(std::span<const size_t> indexes) {
+  const Meanwhile copy_arrivals = [&](std::span<Finding> findings) { copy(findings, indexes); };
+  std::vector<Finding> findings = look_up(connection_, pick(keys_, indexes), want_, deadline_,
+                                          is_worth_overlapping(indexes) ? copy_arrivals : nullptr);
+  copy(findings, indexes);
+  return findings;
+}
+
+bool Copier::is_worth_overlapping(std::span<const size_t> indexes) const {
   size_t room = 0;
-  for (const Scatter& buffers : buffers_) {
-    room += room_in(buffers);
+  for (const size_t index : indexes) {
+    room += room_in(buffers_[index]);
   }
-  // The owner answers as soon as it has the last value of a prefix, or the only one of a batch.
-  if (!buffers_.empty() && (want_ == Want::kPrefix || buffers_.size() == 1)) {
-    room -= room_in(buffers_.back());
-  }
-  return room < kLeastBytesToCopyEarly ? Meanwhile() : std::bind_front(&Copier::copy_any, this);
+  return indexes.size() > 1 && room >= kLeastBytesToCopyEarly;
 }
 
-const std::optional<Result<size_t>>& Copier::offer(size_t index, std::optional<View> view) {
-  if (view && !results_[index]) {
-    const Time began = Clock::now();
-    results_[index] = copy(view->bytes(), buffers_[index]);
-    deadline_.stopwatch().note_copy(began);
-  }
-  return results_[index];
-}
-
-bool Copier::copy_any(Attachment& owner) {
-  const bool is_prefix = want_ == Want::kPrefix;
-  while (awaited_ < keys_.size() && results_[awaited_] && (!is_prefix || *results_[awaited_])) {
-    ++awaited_;
-  }
-  if (awaited_ < keys_.size() && copy_if_local(owner, awaited_)) {
-    return true;
-  }
-  // One key that never comes must not use up the time for those that are here.
-  while (!is_prefix && swept_ < keys_.size()) {
-    if (copy_if_local(owner, swept_++)) {
-      return true;
+// All the views that are at hand go together, so that the threads can share them.
+void Copier::copy(std::span<Finding> findings, std::span<const size_t> indexes) {
+  struct Planned {
+    View view;
+    size_t index;
+    size_t end_of_chunks;
+  };
+  std::vector<Planned> values;
+  std::vector<Chunk> chunks;
+  for (size_t i = 0; i < findings.size(); ++i) {
+    const size_t index = indexes[i];
+    if (findings[i].view && !results_[index] && index < end_) {
+      results_[index] = plan(findings[i].view->bytes(), buffers_[index], chunks);
+      values.push_back({*std::move(findings[i].view), index, chunks.size()});
+      end_ = want_ == Want::kPrefix && !*results_[index] ? index : end_;
     }
+    findings[i].view.reset();
   }
-  return false;
+  const Time began = Clock::now();
+  connection_.copy_threads().copy(chunks, deadline_);
+  deadline_.stopwatch().note_copy(began);
+
+  size_t chunk = 0;
+  for (const Planned& value : values) {
+    const auto own = std::span(chunks).subspan(chunk, value.end_of_chunks - chunk);
+    if (!std::ranges::all_of(own, &Chunk::is_copied)) {
+      results_[value.index] = late_copy_error(ErrorCode::kRetry);
+    }
+    chunk = value.end_of_chunks;
+  }
 }
 
-bool Copier::copy_if_local(Attachment& owner, size_t index) {
-  return !results_[index] && is_valid_key(keys_[index]) &&
-         offer(index, owner.peek(owner.digest(keys_[index])));
-}
-
-Result<size_t> Copier::copy(ByteSpan value, const Scatter& buffers) {
+Result<size_t> Copier::plan(ByteSpan value, const Scatter& buffers, std::vector<Chunk>& chunks) {
   if (const size_t room = room_in(buffers); value.size() > room) {
     return Error{ErrorCode::kInvalidArgument, "the value has " + std::to_string(value.size()) +
                                                   " bytes, and its buffers only " +
@@ -87,11 +93,9 @@ Result<size_t> Copier::copy(ByteSpan value, const Scatter& buffers) {
   }
   ByteSpan rest = value;
   for (const MutableByteSpan piece : pieces) {
-    const auto step = [&](size_t offset, size_t length) {
-      copy_bytes(rest.subspan(offset, length), piece.data() + offset);
-    };
-    if (!deadline_.copy_in_steps(piece.size(), step)) {
-      return late_copy_error(ErrorCode::kRetry);
+    for (size_t offset = 0; offset < piece.size(); offset += kMostChunkBytes) {
+      const size_t length = std::min(piece.size() - offset, kMostChunkBytes);
+      chunks.push_back({rest.subspan(offset, length), piece.data() + offset});
     }
     rest = rest.subspan(piece.size());
   }

@@ -23,6 +23,7 @@ class Deadline {
   // For one step of a call, which may take 1/`parts` of the time that is left.
   Deadline(Deadline& whole, int parts);
 
+  Time at() const { return at_; }
   Duration left() const;
   bool has_passed() const { return left() == 0s; }
 

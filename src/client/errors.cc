@@ -25,6 +25,15 @@ Result<> check_key(Key key) {
   return {};
 }
 
+Result<> check_keys(Keys keys) {
+  for (const Key key : keys) {
+    if (Result<> valid = check_key(key); !valid) {
+      return valid;
+    }
+  }
+  return {};
+}
+
 Result<> check_value_size(size_t size, const Limits& limits) {
   if (size > limits.max_value_bytes) {
     return Error{ErrorCode::kInvalidArgument,

@@ -12,6 +12,7 @@ constexpr bool is_valid_key(Key key) {
 }
 
 Result<> check_key(Key key);
+Result<> check_keys(Keys keys);
 Result<> check_value_size(size_t size, const Limits& limits);
 Result<> check_one_for_each_key(Keys keys, size_t count, const char* what);
 

@@ -17,7 +17,7 @@ void Attachment::prefetch() const {
   __builtin_prefetch(segments_.data(), /*for writing*/ 1);
 }
 
-std::optional<View> Attachment::peek(const Digest& key) {
+std::optional<View> Attachment::peek(const Digest& key, bool was_local) {
   const GroupId shard = shard_of(key, settings_.shards);
   index_->prefetch(shard);
   const std::optional<pool::IndexEntry> entry =
@@ -25,7 +25,7 @@ std::optional<View> Attachment::peek(const Digest& key) {
   if (!entry) {
     return std::nullopt;
   }
-  return open_view(entry->slot, entry->extent, /*was_local=*/true);
+  return open_view(entry->slot, entry->extent, was_local);
 }
 
 std::optional<View> Attachment::hit(const Digest& key) {

@@ -25,10 +25,6 @@ bool is_exact(Want want) {
   return want == Want::kEach || want == Want::kPresence || want == Want::kCopies;
 }
 
-bool is_open(const Finding& finding) {
-  return finding.status == ReadStatus::kSkipped && !finding.error;
-}
-
 bool find_locally(Attachment& owner, const Digest& key, Want want, Finding& finding) {
   const bool wants_bytes = !is_probe(mode_for(want));
   if (wants_bytes) {
@@ -37,7 +33,7 @@ bool find_locally(Attachment& owner, const Digest& key, Want want, Finding& find
   if (wants_bytes ? finding.view.has_value() : want != Want::kCopies && owner.has_locally(key)) {
     finding.status = ReadStatus::kLocal;
   }
-  return !is_open(finding);
+  return !finding.is_open();
 }
 
 // False if the attachment was retired under it, which leaves the finding open.
@@ -81,54 +77,84 @@ bool take_results(Attachment& owner, const protocol::ReadDone& reply, std::span<
   return is_complete;
 }
 
-// False if some findings are still open, and should be asked for again.
-bool ask_owner(Attachment& owner, Keys keys, Want want, Deadline& deadline,
-               const Meanwhile& meanwhile, std::span<Finding> findings) {
-  std::vector<Digest> digests;
-  std::vector<Finding*> asked;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (!is_open(findings[i])) {
-      continue;
-    }
-    const Digest key = owner.digest(keys[i]);
-    // A hit beyond a gap in a prefix could use up the budget that the gap needs.
-    const bool may_hit = want != Want::kPrefix || asked.empty();
-    if (!may_hit || !find_locally(owner, key, want, findings[i])) {
-      digests.push_back(key);
-      asked.push_back(&findings[i]);
-    }
+bool inquire(AttachmentGuard owner, Keys keys, Want want, Deadline& deadline,
+             const Meanwhile& meanwhile, std::span<Finding> findings) {
+  Inquiry inquiry(std::move(owner), keys, want, meanwhile != nullptr, deadline, findings);
+  if (meanwhile && inquiry.has_asked()) {
+    do {
+      meanwhile(findings);
+    } while (inquiry.await_arrivals());
   }
-  if (asked.empty()) {
-    return true;
-  }
-  const Time sent = Clock::now();
-  const uint64_t budget = owner.budget_left();
-  protocol::Read request{
-      .mode = mode_for(want), .budget_bytes = budget, .keys = digests, .is_exact = is_exact(want)};
-  std::optional<Call> call = owner.channel().start(std::move(request), deadline);
-  if (call && meanwhile) {
-    call->work_until_answered([&] { return meanwhile(owner); }, deadline);
-  }
-  const auto reply = call ? call->wait<protocol::ReadDone>(deadline) : std::nullopt;
-  deadline.stopwatch().note_request(sent, reply ? &*reply : nullptr);
-  if (reply) {
-    for (size_t i = 0; i < asked.size(); ++i) {
-      asked[i]->is_beyond_budget = budget == owner.limits().budget_bytes &&
-                                   reply->results.at(i).status == ReadStatus::kOverBudget;
-    }
-    return take_results(owner, *reply, digests, want, asked);
-  }
-  if (owner.channel().is_closed()) {
-    return false;
-  }
-  for (size_t i = 0; i < asked.size(); ++i) {
-    asked[i]->error = no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
-    asked[i]->merely_late = owner.is_served(digests[i]);
-  }
-  return true;
+  return inquiry.finish();
 }
 
 }  // namespace
+
+Inquiry::Inquiry(AttachmentGuard owner, Keys keys, Want want, bool wants_arrivals,
+                 Deadline& deadline, std::span<Finding> findings)
+    : owner_(std::move(owner)), want_(want), deadline_(deadline) {
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!findings[i].is_open()) {
+      continue;
+    }
+    const Digest key = owner_->digest(keys[i]);
+    // A hit beyond a gap in a prefix could use up the budget that the gap needs.
+    const bool may_hit = want != Want::kPrefix || asked_.empty();
+    if (!may_hit || !find_locally(*owner_, key, want, findings[i])) {
+      digests_.push_back(key);
+      asked_.push_back(&findings[i]);
+      was_local_.push_back(wants_arrivals && owner_->has_locally(key));
+    }
+  }
+  if (asked_.empty()) {
+    return;
+  }
+  sent_ = Clock::now();
+  budget_ = owner_->budget_left();
+  protocol::Read request{.mode = mode_for(want),
+                         .budget_bytes = budget_,
+                         .keys = digests_,
+                         .is_exact = is_exact(want),
+                         .wants_arrivals = wants_arrivals};
+  if (std::optional<Call> call = owner_->channel().start(std::move(request), deadline)) {
+    call_.emplace(*std::move(call));
+  }
+}
+
+// An arrival is only a hint. The view comes from the index, and is as good as any local hit.
+bool Inquiry::await_arrivals() {
+  const std::vector<uint16_t> arrived =
+      call_ ? call_->await_arrivals(deadline_) : std::vector<uint16_t>();
+  for (const size_t i : arrived) {
+    if (i < asked_.size() && !asked_[i]->view) {
+      asked_[i]->view = owner_->peek(digests_[i], was_local_[i]);
+    }
+  }
+  return !arrived.empty();
+}
+
+bool Inquiry::finish() {
+  if (asked_.empty()) {
+    return true;
+  }
+  const auto reply = call_ ? call_->wait<protocol::ReadDone>(deadline_) : std::nullopt;
+  deadline_.stopwatch().note_request(sent_, reply ? &*reply : nullptr);
+  if (reply) {
+    for (size_t i = 0; i < asked_.size(); ++i) {
+      asked_[i]->is_beyond_budget = budget_ == owner_->limits().budget_bytes &&
+                                    reply->results.at(i).status == ReadStatus::kOverBudget;
+    }
+    return take_results(*owner_, *reply, digests_, want_, asked_);
+  }
+  if (owner_->channel().is_closed()) {
+    return false;
+  }
+  for (size_t i = 0; i < asked_.size(); ++i) {
+    asked_[i]->error = no_answer_error(ErrorCode::kRetry, /*connection_lost=*/false);
+    asked_[i]->merely_late = owner_->is_served(digests_[i]);
+  }
+  return true;
+}
 
 std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline,
                              const Meanwhile& meanwhile) {
@@ -139,16 +165,26 @@ std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadl
     }
   }
   Result<AttachmentGuard> owner = connection.acquire(deadline);
-  while (owner && !ask_owner(**owner, keys, want, deadline, meanwhile, findings)) {
-    owner->reset();
+  while (owner && !inquire(std::move(*owner), keys, want, deadline, meanwhile, findings)) {
     owner = connection.acquire(deadline);
   }
   for (Finding& finding : findings) {
-    if (is_open(finding)) {
+    if (finding.is_open()) {
       finding.error = owner.error();
     }
   }
   return findings;
+}
+
+Result<> check_end_of_prefix(const Finding& end, size_t length) {
+  if (length == 0 && end.error && !end.merely_late) {
+    return *end.error;
+  }
+  return {};
+}
+
+bool should_ask_again(bool made_progress, bool is_beyond_budget, Deadline& deadline) {
+  return made_progress || (!is_beyond_budget && deadline.pause());
 }
 
 }  // namespace poolkv::client

@@ -23,14 +23,49 @@ struct Finding {
   bool is_beyond_budget = false;  // It did not fit, though the request had the whole budget.
 
   bool is_present() const { return !error && is_found(status); }
+  bool is_open() const { return status == protocol::ReadStatus::kSkipped && !error; }
 };
 
-// Something to do while the owner works on a request. False if there is nothing just now.
-using Meanwhile = std::function<bool(Attachment&)>;
+// Settles the open findings that are local hits, and asks the owner about the rest in one request.
+class Inquiry {
+ public:
+  Inquiry(AttachmentGuard owner, Keys keys, Want want, bool wants_arrivals, Deadline& deadline,
+          std::span<Finding> findings);
+
+  bool has_asked() const { return call_.has_value(); }
+  // Waits for blocks to arrive ahead of the answer, and gives their findings views. Those may be
+  // taken out. False once `finish` would not wait.
+  bool await_arrivals();
+  // Waits for the answer, which brings new views in place of those. False if some findings are
+  // still open, and should be asked for again. Once only.
+  bool finish();
+
+ private:
+  const AttachmentGuard owner_;
+  const Want want_;
+  Deadline& deadline_;
+  // For each key of the request.
+  std::vector<Digest> digests_;
+  std::vector<Finding*> asked_;
+  std::vector<bool> was_local_;
+
+  uint64_t budget_ = 0;
+  Time sent_;
+  std::optional<Call> call_;
+};
+
+// Takes the views that are at hand while the owner works on the rest.
+using Meanwhile = std::function<void(std::span<Finding>)>;
 
 // For at most protocol::kMaxBatchKeys. Starts again with the next owner if this one ends.
 std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline,
                              const Meanwhile& meanwhile = {});
+
+// A prefix that stops here is a good answer, unless it is empty and something is wrong.
+Result<> check_end_of_prefix(const Finding& end, size_t length);
+// Whether to ask again for a value that did not fit the budget. Waiting helps only while other
+// views hold some of it.
+bool should_ask_again(bool made_progress, bool is_beyond_budget, Deadline& deadline);
 
 // The part of a batch, from `first` on, that fits one request.
 template <class T>
@@ -40,10 +75,9 @@ std::span<T> batch_at(std::span<T> all, size_t first) {
 
 // Calls `take` with the finding for each key, in order, until it returns false.
 template <class Take>
-void for_each_finding(Connection& connection, Keys keys, Want want, Deadline& deadline, Take take,
-                      const Meanwhile& meanwhile = {}) {
+void for_each_finding(Connection& connection, Keys keys, Want want, Deadline& deadline, Take take) {
   for (size_t first = 0; first < keys.size(); first += protocol::kMaxBatchKeys) {
-    for (Finding& finding : look_up(connection, batch_at(keys, first), want, deadline, meanwhile)) {
+    for (Finding& finding : look_up(connection, batch_at(keys, first), want, deadline)) {
       if (!take(finding)) {
         return;
       }

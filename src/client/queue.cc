@@ -164,7 +164,7 @@ void Runner::run(Ticket ticket, std::unique_lock<std::mutex>& lock) {
   due_.erase({job.due, ticket});
   lock.unlock();
   const Interruptible interruptible([&] { return job.loan.is_revoked(); });
-  const BufferLoan::Scope under_loan(job.loan);
+  const BufferLoan::Scope under_loan(&job.loan);
   std::exchange(job.call, nullptr)(std::max(job.due - Clock::now(), Duration()));
   lock.lock();
   jobs_.erase(ticket);

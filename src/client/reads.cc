@@ -13,27 +13,10 @@ namespace {
 using namespace client;
 using protocol::ReadStatus;
 
-Result<> check_keys(Keys keys) {
-  for (const Key key : keys) {
-    if (Result<> valid = check_key(key); !valid) {
-      return valid;
-    }
-  }
-  return {};
-}
-
-// A prefix that stops here is a good answer, unless it is empty and something is wrong.
-Result<> check_end_of_prefix(const Finding& end, size_t length) {
-  if (length == 0 && end.error && !end.merely_late) {
-    return *end.error;
-  }
-  return {};
-}
-
-// Whether to ask again for a value that did not fit the budget. Waiting helps only while other
-// views hold some of it.
-bool should_ask_again(bool made_progress, bool is_beyond_budget, Deadline& deadline) {
-  return made_progress || (!is_beyond_budget && deadline.pause());
+std::vector<size_t> all_indexes(Keys keys) {
+  std::vector<size_t> indexes(keys.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
 }
 
 }  // namespace
@@ -114,25 +97,25 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
   Deadline deadline(timeout);
   const ReportAtEnd report(*connection_, deadline.stopwatch());
   std::vector<size_t> sizes;
-  Copier copier(keys, buffers, Want::kPrefix, deadline);
-  for (bool again = true; verdict && again;) {
+  Copier copier(*connection_, keys, buffers, Want::kPrefix, deadline);
+  const std::vector<size_t> indexes = all_indexes(keys);
+  for (bool again = true; verdict && again && sizes.size() < keys.size();) {
     const size_t first = sizes.size();
-    again = false;
-    const auto take = [&](Finding& found) {
-      const auto& size = copier.offer(sizes.size(), std::move(found.view));
-      if (!size) {
-        again = found.status == ReadStatus::kOverBudget &&
-                should_ask_again(sizes.size() > first, found.is_beyond_budget, deadline);
-        verdict = again ? verdict : check_end_of_prefix(found, sizes.size());
-      } else if (*size) {
+    for (const Finding& found : copier.read(batch_at(std::span(indexes), first))) {
+      const auto& size = copier.result(sizes.size());
+      if (size && *size) {
         sizes.push_back(**size);
-      } else if (size->error().code != ErrorCode::kRetry) {  // A late block only ends the prefix.
+        continue;
+      }
+      again = !size && found.status == ReadStatus::kOverBudget &&
+              should_ask_again(sizes.size() > first, found.is_beyond_budget, deadline);
+      if (!size && !again) {
+        verdict = check_end_of_prefix(found, sizes.size());
+      } else if (size && size->error().code != ErrorCode::kRetry) {  // Lateness only ends it.
         verdict = size->error();
       }
-      return size && *size;
-    };
-    for_each_finding(*connection_, keys.subspan(first), Want::kPrefix, deadline, take,
-                     copier.meanwhile());
+      break;
+    }
   }
   if (!verdict) {
     return verdict.error();
@@ -152,30 +135,25 @@ std::vector<Result<std::optional<size_t>>> Client::get_many_into(Keys keys,
   }
   Deadline deadline(timeout);
   const ReportAtEnd report(*connection_, deadline.stopwatch());
-  Copier copier(keys, buffers, Want::kEach, deadline);
-  std::vector<size_t> waiting(keys.size());
-  std::iota(waiting.begin(), waiting.end(), 0);
+  Copier copier(*connection_, keys, buffers, Want::kEach, deadline);
+  std::vector<size_t> waiting = all_indexes(keys);
   for (bool again = true; again;) {
     const std::vector<size_t> round = std::exchange(waiting, {});
-    auto index = round.begin();
     bool is_beyond_budget = true;
-    const auto take = [&](Finding& found) {
-      if (const auto& size = copier.offer(*index, std::move(found.view))) {
-        results[*index] = *size ? Size(std::optional(**size)) : size->error();
-      } else {
-        results[*index] = found.error ? Size(*found.error) : Size();
+    for (size_t position = 0; position < round.size();) {
+      for (const Finding& found : copier.read(batch_at(std::span(round), position))) {
+        const size_t index = round[position++];
+        if (const auto& size = copier.result(index)) {
+          results[index] = *size ? Size(std::optional(**size)) : size->error();
+          continue;
+        }
+        results[index] = found.error ? Size(*found.error) : Size();
         if (found.status == ReadStatus::kOverBudget) {
-          waiting.push_back(*index);
+          waiting.push_back(index);
           is_beyond_budget = is_beyond_budget && found.is_beyond_budget;
-        } else {
-          copier.skip(*index);
         }
       }
-      ++index;
-      return true;
-    };
-    for_each_finding(*connection_, pick(keys, round), Want::kEach, deadline, take,
-                     copier.meanwhile());
+    }
     again = !waiting.empty() &&
             should_ask_again(waiting.size() < round.size(), is_beyond_budget, deadline);
   }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bit>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -17,6 +18,9 @@ namespace {
 // The other states are the size of the reply that is there.
 constexpr uint32_t kEmpty = 0;
 constexpr uint32_t kHungUp = UINT32_MAX;
+constexpr uint32_t kHasArrivals = UINT32_MAX - 1;  // Empty, but the worker should look at those.
+
+constexpr size_t kWordBits = 64;
 
 // Holds the reply to the largest batch. Only the pages that are written take memory.
 constexpr size_t kMailboxBytes = 20 * kKiB;
@@ -29,7 +33,9 @@ void wake(std::atomic<uint32_t>& futex) {
 
 struct Mailboxes::Mailbox {
   std::atomic<uint32_t> state;
-  std::array<std::byte, kMailboxBytes - sizeof state> reply;
+  // A bit for each key, so that several threads can announce at once, and in any order.
+  std::array<std::atomic<uint64_t>, protocol::kMaxBatchKeys / kWordBits> arrivals;
+  std::array<std::byte, kMailboxBytes - sizeof(uint64_t) - sizeof arrivals> reply;
 };
 
 uint64_t Mailboxes::bytes() {
@@ -41,6 +47,10 @@ Mailboxes::Mailbox& Mailboxes::at(uint32_t mailbox) const {
 }
 
 void Mailboxes::deliver(const protocol::WorkerReply& reply) {
+  if (const auto* arrived = std::get_if<protocol::Arrived>(&reply)) {
+    announce(*arrived);
+    return;
+  }
   Mailbox& mailbox = at(std::visit([](const auto& any) { return mailbox_of(any.id); }, reply));
   const Bytes encoded = encode(reply);
   POOLKV_CHECK(encoded.size() <= mailbox.reply.size());
@@ -49,14 +59,30 @@ void Mailboxes::deliver(const protocol::WorkerReply& reply) {
   wake(mailbox.state);
 }
 
+// A worker that is busy with earlier arrivals costs no wake-up.
+void Mailboxes::announce(const protocol::Arrived& arrived) {
+  Mailbox& mailbox = at(mailbox_of(arrived.id));
+  for (const uint16_t position : arrived.positions) {
+    mailbox.arrivals.at(position / kWordBits) |= uint64_t{1} << position % kWordBits;
+  }
+  uint32_t expected = kEmpty;
+  if (mailbox.state.compare_exchange_strong(expected, kHasArrivals)) {
+    wake(mailbox.state);
+  }
+}
+
 void Mailboxes::empty(uint32_t mailbox) {
   at(mailbox).state = kEmpty;
+  take_arrivals(mailbox);
 }
 
 void Mailboxes::hang_up(uint32_t mailbox) {
-  uint32_t expected = kEmpty;
-  if (at(mailbox).state.compare_exchange_strong(expected, kHungUp)) {
-    wake(at(mailbox).state);
+  std::atomic<uint32_t>& state = at(mailbox).state;
+  for (uint32_t seen = state; seen == kEmpty || seen == kHasArrivals;) {
+    if (state.compare_exchange_weak(seen, kHungUp)) {
+      wake(state);
+      return;
+    }
   }
 }
 
@@ -69,7 +95,20 @@ bool Mailboxes::wait(uint32_t mailbox, Duration longest) const {
     const timespec timeout{longest / 1s, (longest % 1s).count()};
     syscall(SYS_futex, &state, FUTEX_WAIT, kEmpty, &timeout);
   }
-  return state != kEmpty;
+  uint32_t seen = kHasArrivals;
+  return !state.compare_exchange_strong(seen, kEmpty) && seen != kEmpty;
+}
+
+std::vector<uint16_t> Mailboxes::take_arrivals(uint32_t mailbox) {
+  std::vector<uint16_t> positions;
+  size_t first = 0;
+  for (std::atomic<uint64_t>& word : at(mailbox).arrivals) {
+    for (uint64_t bits = word == 0 ? 0 : word.exchange(0); bits != 0; bits &= bits - 1) {
+      positions.push_back(first + std::countr_zero(bits));
+    }
+    first += kWordBits;
+  }
+  return positions;
 }
 
 std::optional<protocol::WorkerReply> Mailboxes::read(uint32_t mailbox) const {

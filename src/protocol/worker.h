@@ -41,6 +41,7 @@ struct Read {
   uint64_t budget_bytes = 0;  // How much more the worker may hold.
   std::vector<Digest> keys;
   bool is_exact = true;  // If not, kUnsettled will do for an answer.
+  bool wants_arrivals = false;
 };
 
 enum class ReadStatus : uint8_t {
@@ -78,6 +79,13 @@ struct ReadDone {
   std::vector<ReadResult> results;
   ReadTimes times;  // The owner's phases, which fill the time up to `answered`.
   Time answered;
+};
+
+// Ahead of the answer: these keys of a Read are worth looking for in the index now, and in a prefix
+// all before them were found. It leases nothing, so it may be lost, late or wrong.
+struct Arrived {
+  RequestId id{};
+  std::vector<uint16_t> positions;
 };
 
 struct Reserve {
@@ -146,7 +154,7 @@ struct Located {
 };
 
 using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate>;
-using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located>;
+using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived>;
 
 // No worker may hold more than this in reservations, nor more than this in read leases.
 constexpr uint64_t worker_budget(uint64_t pool_bytes) {

@@ -85,7 +85,8 @@ void Worker::look_after_owner() {
   owner_.attach(id_, [this, id = id_](const WorkerReply& reply) {
     if (id == id_) {
       world_.require(on_reply_ != nullptr, "a request was answered twice");
-      std::exchange(on_reply_, nullptr)(reply);
+      const bool is_answer = !std::holds_alternative<protocol::Arrived>(reply);
+      (is_answer ? std::exchange(on_reply_, nullptr) : on_reply_)(reply);
     }
   });
 }
@@ -111,16 +112,35 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
       return;
     }
   }
-  call(
-      protocol::Read{
-          {}, owner_.clock() + timeout, mode, kGiB, keys, !mean_pause_ || world_.chance(0.7)},
-      [=, this](const WorkerReply& reply) {
-        succeeded_ = true;
-        for (size_t index = 0; index < keys.size(); ++index) {
-          on_read(keys[index], floors[index],
-                  std::get<protocol::ReadDone>(reply).results.at(index));
-        }
-      });
+  const protocol::Read request{.deadline = owner_.clock() + timeout,
+                               .mode = mode,
+                               .budget_bytes = kGiB,
+                               .keys = keys,
+                               .is_exact = !mean_pause_ || world_.chance(0.7),
+                               .wants_arrivals = mean_pause_ && world_.chance(0.5)};
+  call(request, [=, this](const WorkerReply& reply) {
+    if (const auto* arrived = std::get_if<protocol::Arrived>(&reply)) {
+      world_.require(request.wants_arrivals && !is_probe(mode), "arrivals were not asked for");
+      for (const size_t index : arrived->positions) {
+        on_arrival(keys.at(index), floors.at(index));
+      }
+      return;
+    }
+    succeeded_ = true;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      on_read(keys[index], floors[index], std::get<protocol::ReadDone>(reply).results.at(index));
+    }
+  });
+}
+
+// A stream's caller may be slow to come for the block, even until after the answer.
+void Worker::on_arrival(const Digest& key, Oracle::Version floor) {
+  world_.after(world_.between(0us, world_.chance(0.1) ? 300ms : 100us), [=, this, id = id_] {
+    if (const auto entry = id == id_ ? pool_->hit(id_, key, owner_.clock()) : std::nullopt) {
+      ++world_.tally.streamed;
+      hold_view(key, floor, entry->slot, entry->extent);
+    }
+  });
 }
 
 void Worker::on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result) {

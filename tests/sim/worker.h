@@ -43,6 +43,7 @@ class Worker {
   std::vector<Digest> draw_batch(const std::vector<Digest>& keys, double chance_of_many);
   void look_after_owner();
   void call(protocol::WorkerRequest request, OnReply on_reply);
+  void on_arrival(const Digest& key, Oracle::Version floor);
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent);
   void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts);

@@ -197,7 +197,7 @@ void SocketGateway::reply(WorkerId id, const protocol::WorkerReply& reply) {
   }
   const std::shared_ptr<Worker> worker = found->second;
   lock.unlock();  // The worker that is woken may take this thread's core.
-  --worker->requests_in_flight;
+  worker->requests_in_flight -= std::holds_alternative<protocol::Arrived>(reply) ? 0 : 1;
   worker->mailboxes.deliver(reply);
 }
 

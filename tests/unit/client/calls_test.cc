@@ -119,7 +119,7 @@ TEST_F(Calls, CopiesBeginBeforeTheOwnerHasAnsweredForEveryKey) {
   // The call itself lets three blocks arrive, one at a time, and then gives up on the owner.
   const Interruptible arrivals([&] {
     if (stored < 3) {
-      EXPECT_TRUE(owner_->store(chain.keys[stored], chain.blocks[stored]));
+      EXPECT_TRUE(owner_->arrive(chain.keys[stored], chain.blocks[stored]));
       ++stored;
       return false;
     }

@@ -104,6 +104,44 @@ TEST_F(Copies, NoValueOverwritesAnotherOfTheSameCall) {
   EXPECT_THAT(client_.restore_into(chain.keys, buffers), FailsWith(kInvalidArgument, "overlap"));
 }
 
+TEST_F(Copies, ALargeCopyFillsExactlyItsBuffersWhateverTheirAlignment) {
+  constexpr size_t kSize = kBlock - 7;
+  const Chain chain("block", kBlocksInBudget, kSize);
+  ASSERT_THAT(client_.save(chain.keys, chain.blocks, kPatience), Each(IsOk()));
+  Bytes memory(kBlocksInBudget * kBlock);
+  Bytes expected = memory;
+  std::vector<Scatter> buffers;
+  for (size_t i = 0; i < kBlocksInBudget; ++i) {
+    const size_t start = i * (kSize + 2);
+    const std::span place = std::span(memory).subspan(start, kSize);
+    buffers.push_back({place.first(i * 1001), place.subspan(i * 1001)});
+    copy_bytes(chain.blocks[i], expected.data() + start);
+  }
+  ASSERT_EQ(client_.restore_into(chain.keys, buffers, kPatience)->size(), kBlocksInBudget);
+  EXPECT_TRUE(as_text(memory) == as_text(expected));
+}
+
+TEST_F(Copies, NoThreadCopiesOnceTheCallIsInterrupted) {
+  const Chain chain("block", kBlocksInBudget, kBlock);
+  ASSERT_THAT(client_.save(chain.keys, chain.blocks, kPatience), Each(IsOk()));
+  Queue queue = *Queue::open();
+  Buffers buffers(chain.keys.size(), kBlock);
+  for (Duration delay = 0us; delay < 2ms; delay += 20us) {
+    auto read = queue.submit(kPatience, [&](Timeout left) {
+      return client_.restore_into(chain.keys, buffers.scatters, left);
+    });
+    std::this_thread::sleep_for(delay);
+    queue.interrupt(read.ticket);
+    for (size_t i = 0; i < chain.keys.size(); ++i) {
+      buffers.bytes[i].back() = ~chain.blocks[i].back();
+    }
+    read.result.wait();
+    for (size_t i = 0; i < chain.keys.size(); ++i) {
+      ASSERT_NE(buffers.bytes[i].back(), chain.blocks[i].back());
+    }
+  }
+}
+
 TEST_F(Copies, CopyingStopsAtTheTimeout) {
   const Chain chain("block", kBlocksInBudget, kBlock);
   ASSERT_THAT(client_.save(chain.keys, chain.blocks, kPatience), Each(IsOk()));

@@ -32,6 +32,8 @@ class LoneOwner final : private owner::GatewayEvents {
 
   // Writes a value as a fetch would, into the first slot that is free. False if none is.
   bool store(Key key, ByteSpan value);
+  // The same, and announces it to the reads that are held back.
+  bool arrive(Key key, ByteSpan value);
 
   size_t requests() const;  // That have arrived.
   size_t reservations_made() const;

@@ -86,9 +86,13 @@ void Reads::poll() {
     if (found == reads_.end()) {
       continue;
     }
-    found->second.changed = false;
-    if (advance(id, found->second)) {
+    Read& read = found->second;
+    read.changed = false;
+    if (advance(id, read)) {
       finish(id);
+    } else if (!read.arrived.empty()) {
+      context_.host.reply(read.worker,
+                          protocol::Arrived{read.request.id, std::exchange(read.arrived, {})});
     }
   }
 }
@@ -160,6 +164,7 @@ void Reads::on_fetched(Ticket ticket, FetchResult result) {
   }
   item.stage = Stage::kDone;
   item.status = result == FetchResult::kWhole ? ReadStatus::kFetched : ReadStatus::kPoolFull;
+  note_arrival(*read, ticket.item);
 }
 
 // The value may have ended or moved since the lookup, so the way on is another lookup.
@@ -219,6 +224,7 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   read.charged_bytes += size;
   if (item.copy->whole) {
     item.status = ReadStatus::kLocal;
+    note_arrival(read, ticket.item);
     return;
   }
   item.stage = Stage::kFetching;
@@ -228,6 +234,13 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   fetcher_.fetch(Hold(item.copy),
                  is_small ? transfer::Urgency::kSmallRead : transfer::Urgency::kLargeRead,
                  [this, ticket](FetchResult result) { on_fetched(ticket, result); });
+}
+
+// A copy that no leader has granted is not in the index, and must wait for the answer.
+void Reads::note_arrival(Read& read, size_t index) {
+  if (read.request.wants_arrivals && read.items[index].copy->published) {
+    read.arrived.push_back(index);
+  }
 }
 
 void Reads::finish(uint64_t id) {

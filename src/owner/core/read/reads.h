@@ -54,6 +54,7 @@ class Reads {
     Alarms::Handle deadline;
     Time began;
     size_t last_fetched = 0;
+    std::vector<uint16_t> arrived;  // Since the worker was last told, if it wants to be.
   };
 
   // Callbacks carry this, since the read may be over by the time they run.
@@ -73,6 +74,7 @@ class Reads {
   // Whether there is nothing left to wait for.
   bool advance(uint64_t id, Read& read);
   void start_fetch(Ticket ticket, Read& read, Item& item);
+  static void note_arrival(Read& read, size_t index);
   void finish(uint64_t id);
   protocol::ReadTimes times_of(const Read& read) const;
   protocol::ReadResult hand_over(WorkerId worker, const Item& item);

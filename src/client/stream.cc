@@ -1,0 +1,121 @@
+#include <poolkv/client.h>
+
+#include "client/errors.h"
+#include "client/lookup.h"
+
+namespace poolkv {
+namespace client {
+
+using protocol::ReadStatus;
+
+// Reads in rounds, each of which is one request for as much as the budget has room for.
+class PrefixReader {
+ public:
+  PrefixReader(std::shared_ptr<Connection> connection, Keys keys, Timeout timeout)
+      : connection_(std::move(connection)),
+        names_(keys.begin(), keys.end()),
+        keys_(names_.begin(), names_.end()),
+        deadline_(timeout) {
+    start_round();
+  }
+
+  Result<std::optional<View>> next();
+
+ private:
+  void start_round();
+  // Null if it lies beyond this round.
+  Finding* await_next();
+  bool is_worth_another_round(const Finding& finding);
+
+  const std::shared_ptr<Connection> connection_;
+  const std::vector<std::string> names_;
+  const std::vector<Key> keys_;
+  Deadline deadline_;
+  const ReportAtEnd report_{*connection_, deadline_.stopwatch()};
+
+  size_t given_ = 0;
+  size_t round_start_ = 0;
+  std::vector<Finding> findings_;  // For the keys from `round_start_` on.
+  std::optional<Inquiry> inquiry_;
+  Time handed_over_ = Clock::now();
+};
+
+Result<std::optional<View>> PrefixReader::next() {
+  deadline_.stopwatch().note_copy(handed_over_);
+  while (given_ < keys_.size()) {
+    Finding* finding = await_next();
+    if (finding != nullptr && finding->view) {
+      ++given_;
+      handed_over_ = Clock::now();
+      return std::exchange(finding->view, std::nullopt);
+    }
+    if (finding != nullptr && !is_worth_another_round(*finding)) {
+      const Result<> verdict = check_end_of_prefix(*finding, given_);
+      return verdict ? Result<std::optional<View>>() : verdict.error();
+    }
+    start_round();
+  }
+  return std::optional<View>();
+}
+
+void PrefixReader::start_round() {
+  inquiry_.reset();
+  round_start_ = given_;
+  const Keys keys = batch_at(Keys(keys_), given_);
+  findings_ = std::vector<Finding>(keys.size());
+  Result<AttachmentGuard> owner = connection_->acquire(deadline_);
+  if (owner) {
+    inquiry_.emplace(*std::move(owner), keys, Want::kPrefix, /*wants_arrivals=*/true, deadline_,
+                     findings_);
+  } else if (!keys.empty()) {
+    findings_.front().error = owner.error();
+  }
+}
+
+Finding* PrefixReader::await_next() {
+  const size_t index = given_ - round_start_;
+  while (inquiry_ && (index == findings_.size() || !findings_[index].view)) {
+    if (!inquiry_->await_arrivals()) {
+      inquiry_->finish();
+      inquiry_.reset();
+      // The answer leases anew the blocks that went ahead of it.
+      for (Finding& given : std::span(findings_).first(index)) {
+        given.view.reset();
+      }
+    }
+  }
+  return index < findings_.size() ? &findings_[index] : nullptr;
+}
+
+bool PrefixReader::is_worth_another_round(const Finding& finding) {
+  const bool made_progress = given_ > round_start_;
+  if (finding.status == ReadStatus::kOverBudget) {
+    return should_ask_again(made_progress, finding.is_beyond_budget, deadline_);
+  }
+  return finding.is_open() || (finding.status == ReadStatus::kSkipped && made_progress);
+}
+
+}  // namespace client
+
+Result<Stream> Client::restore_stream(Keys keys, Timeout timeout) {
+  if (const Result<> valid = client::check_keys(keys); !valid) {
+    return valid.error();
+  }
+  return Stream({new client::PrefixReader(connection_, keys, timeout), client::UnlessInherited()});
+}
+
+Result<std::optional<View>> Stream::next() {
+  if (!reader_) {
+    return std::optional<View>();
+  }
+  if (!std::get_deleter<client::UnlessInherited>(reader_)->fork_guard.is_this_process()) {
+    return client::inherited_error();
+  }
+  Result<std::optional<View>> block = reader_->next();
+  if (!block || !*block) {
+    reader_.reset();
+  }
+  return block;
+}
+
+}  // namespace poolkv

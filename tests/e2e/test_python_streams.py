@@ -1,0 +1,100 @@
+"""Restores that hand over each block as it arrives."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+import poolkv
+from harness import MIB, payload
+
+
+def save(store, keys, size=100_000):
+    blocks = [payload(key, size) for key in keys]
+    for key, block in zip(keys, blocks, strict=True):
+        store.put(key, block)
+    return blocks
+
+
+def test_a_stream_goes_beyond_the_budget_and_ends_at_a_gap(store, elsewhere, key):
+    keys = [f"{key}/{index}" for index in range(store.limits().budget_bytes // MIB + 8)]
+    blocks = save(elsewhere, keys, MIB)
+    with store.restore_stream([*keys, "missing", keys[0]], timeout=60) as stream:
+        assert [bytes(view) for view in stream] == blocks
+    assert list(stream) == []
+    elsewhere.delete_many(keys)
+
+
+def test_a_stream_from_a_queue(store, elsewhere, chain):
+    blocks = save(elsewhere, chain)
+
+    async def restore():
+        with store.queue() as queue:
+            return [bytes(view) async for view in queue.restore_stream([*chain, "missing"])]
+
+    assert asyncio.run(restore()) == blocks
+
+
+def test_a_block_is_handed_over_while_the_next_cannot_come(start_cluster):
+    cluster = start_cluster(owners=3, replicas=1)
+    held = {}
+    for index in (1, 2):
+        writer = cluster.connect(index)
+        for key in (f"{index}/{number}" for number in range(8)):
+            save(writer, [key])
+            held[writer.where(key).owners[0]] = key
+    keys = [held[owner.name] for owner in cluster.owners[1:]]
+    store = cluster.connect(0)
+    with cluster.owners[2].paused():
+        stream = store.restore_stream(keys, timeout=60)
+        first = next(stream)
+        assert (bytes(first), first.was_local) == (payload(keys[0], 100_000), False)
+        # The owner counts a read's blocks when it answers.
+        assert 'gets_total{result="remote_hit"} 0' in cluster.owners[0].fetch("/metrics")
+    assert [bytes(view) for view in stream] in ([], [payload(keys[1], 100_000)])
+
+
+def test_ctrl_c_closes_a_stream(cluster, store, key):
+    save(store, [key])
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    try:
+        with cluster.owners[0].paused():
+            stream = store.restore_stream(["missing", key], timeout=None)
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+            with pytest.raises(KeyboardInterrupt):
+                next(stream)
+    finally:
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    assert list(stream) == []
+
+
+def test_a_cancelled_stream_never_gives_a_block_in_the_place_of_another(store, chain):
+    blocks = save(store, chain)
+
+    async def restore():
+        with store.queue() as queue:
+            stream = queue.restore_stream(chain)
+            assert bytes(await anext(stream)) == blocks[0]
+            second = asyncio.ensure_future(anext(stream))
+            await asyncio.sleep(0)
+            second.cancel()
+            await asyncio.wait([second])
+            return [view async for view in stream]
+
+    assert asyncio.run(restore()) == []
+
+
+def test_a_forked_child_cannot_use_its_parents_stream(store, chain):
+    blocks = save(store, chain)
+    stream = store.restore_stream(chain)
+    if (child := os.fork()) == 0:
+        try:
+            next(stream)
+        except poolkv.Error:
+            stream.close()
+            os._exit(0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(child, 0)[1] == 0
+    assert [bytes(view) for view in stream] == blocks
