@@ -12,7 +12,7 @@ from faults.inject.sandbox import Unsupported
 from faults.record import audit
 from faults.record.log import Log
 from faults.record.store import RecordedStore
-from faults.record.tool import PATIENCE, wait_for
+from faults.record.tool import PATIENCE, Stuck, wait_for
 from faults.record.workloads import BALLAST, COLD, STEADY
 
 
@@ -112,6 +112,9 @@ class Rig:
             except Unsupported as why:
                 self.log.write("skipped", name=name, why=str(why))
                 victims = None
+            except Stuck:  # What it has done so far must be in the record all the same.
+                self.log.write("fault", t=began, name=name, nodes=[])
+                raise
             if victims is None:
                 yield []
                 return
