@@ -135,7 +135,7 @@ void EveryCall::step() {
     turns_ = {&EveryCall::one_key, &EveryCall::look_up, &EveryCall::view,
               &EveryCall::write,   &EveryCall::slots,   &EveryCall::delete_and_save,
               &EveryCall::gather,  &EveryCall::scatter, &EveryCall::scatter,
-              &EveryCall::fork};
+              &EveryCall::fork,    &EveryCall::stream};
     std::ranges::shuffle(turns_, random_);
   }
   const std::vector<Buffers> earlier = std::exchange(reused_, {});
@@ -258,6 +258,29 @@ void EveryCall::view() {
     write();
     log_.write("held", {{"key", keys[0]}, {"was", names[0]}, {"now", word(views->front())}});
   }
+}
+
+// Releases each block as it comes, and may drop the stream before its end.
+void EveryCall::stream() {
+  const Batch keys = batch();
+  const size_t most = between(random_, 0, 3 * keys.size());
+  const auto read = [&](Timeout left) {
+    Result<poolkv::Stream> blocks = client_.restore_stream(keys, left);
+    if (!blocks) {
+      return Words{word_for(blocks.error())};
+    }
+    Words words;
+    while (words.size() < most) {
+      const Result<std::optional<View>> block = blocks->next();
+      if (block && !*block) {
+        break;
+      }
+      words.push_back(word(block));
+    }
+    log_.expect(words.size() <= keys.size(), "errors", "a stream went on beyond its keys");
+    return words;
+  };
+  record("get", keys, {}, read, std::identity());
 }
 
 void EveryCall::write() {

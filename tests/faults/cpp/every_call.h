@@ -37,6 +37,7 @@ class EveryCall {
   void one_key();
   void look_up();
   void view();
+  void stream();
   void write();
   void delete_and_save();
   void slots();

@@ -22,6 +22,10 @@ class Caller:
     def __getattr__(self, call: str):
         return functools.partial(self._make, call)
 
+    def restore_stream(self, *arguments, **options):
+        """A queue's can only be awaited."""
+        return self._client.restore_stream(*arguments, **options)
+
     def _moment(self) -> float:
         """From before a thread has taken the call until a large one is well under way."""
         return 0.00002 * 1000 ** self._random.random()
@@ -70,9 +74,20 @@ class Awaited(Caller):
         super().__init__(client, chance)
         self._calls, self._loop = self._queue(), asyncio.new_event_loop()
 
+    def restore_stream(self, *arguments, **options):
+        views = self._calls.restore_stream(*arguments, **options)
+        try:
+            while view := self._run("restore_stream", lambda: anext(views, None)):
+                yield view
+        finally:
+            self._loop.run_until_complete(views.aclose())
+
     def _make(self, call: str, *arguments, **options):
+        return self._run(call, lambda: getattr(self._calls, call)(*arguments, **options))
+
+    def _run(self, call: str, start):
         async def make():
-            return await self._wait(getattr(self._calls, call)(*arguments, **options))
+            return await self._wait(start())
 
         try:
             return self._loop.run_until_complete(make())

@@ -49,7 +49,7 @@ class EveryCall(Resizer):
         """Each step in each way, before any comes again."""
         if not self._turns:
             steps = [self.one_key, self.look_up, self.view, self.write, self.delete, self.slots]
-            steps += [self.gather, self.scatter, self.scatter]
+            steps += [self.gather, self.scatter, self.scatter, self.stream]
             self._turns = [(caller, step) for caller in self._callers for step in steps]
             self._turns += [(self._client, self.outlive), (self._client, self.fork)]
             self.random.shuffle(self._turns)
@@ -85,6 +85,10 @@ class EveryCall(Resizer):
         for read in (self.store.get, self.store.restore):
             keys = self.batch()
             self.check_views(keys, read(keys))
+
+    def stream(self):
+        keys = self.batch()
+        self.store.stream(keys, self.random.randint(0, 3 * len(keys)))
 
     def check_views(self, keys: list[str], results):
         views = [(key, *result) for key, result in zip(keys, results, strict=False) if result[1]]

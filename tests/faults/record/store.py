@@ -198,6 +198,21 @@ class RecordedStore:
 
         return self._call("get", keys, send, reading)
 
+    def stream(self, keys: list[str], most: int) -> None:
+        """Releases each block as it comes, and drops the stream after `most` of them."""
+
+        def send():
+            copies = []
+            with contextlib.closing(
+                self.client.restore_stream(keys, timeout=self.timeout)
+            ) as views:
+                for view in itertools.islice(views, most):
+                    with view:
+                        copies.append(bytes(view))
+            return copies
+
+        self._call("get", keys, send, reading)
+
     def match(self, keys: list[str], exact: bool = True) -> None:
         def send():
             length = self.client.match(keys, timeout=self.timeout, exact=exact)
