@@ -1,7 +1,5 @@
 #include "client/copy_threads.h"
 
-#include <sched.h>
-
 #include "base/scheduling.h"
 #include "client/threads.h"
 #include "client/uncached_copy.h"
@@ -20,11 +18,7 @@ size_t helpers_for(std::span<const Chunk> chunks) {
     bytes += chunk.from.size();
   }
   const size_t threads = std::min(bytes / kBytesForEachThread, kMostHelpers + 1);
-  cpu_set_t cores;
-  if (threads < 2 || sched_getaffinity(0, sizeof cores, &cores) != 0) {
-    return 0;
-  }
-  return std::min<size_t>(threads, CPU_COUNT(&cores)) - 1;
+  return threads < 2 ? 0 : std::min<size_t>(threads, usable_cores()) - 1;
 }
 
 void copy_chunk(Chunk& chunk) {

@@ -68,6 +68,9 @@ class Transport {
 
   // A short note, which may be lost, but reaches no other incarnation.
   virtual void post(const Peer& to, ByteSpan note) = 0;
+
+  // A hint: pulls of this urgency may come within minutes, and should not have to connect first.
+  virtual void warm(const Peer& source, Urgency urgency) = 0;
 };
 
 // Called on any of the transport's threads.

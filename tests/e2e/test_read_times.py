@@ -63,3 +63,22 @@ def test_local_hits_are_not_counted_and_a_closed_client_still_is(cluster, key):
             assert read(store, key) == b"value"
     wait_until(lambda: "poolkv_owner_workers 0" in owner.fetch("/metrics"), "the worker has left")
     assert counted <= phases(owner, "count")["lookup"] < counted + 100
+
+
+def test_the_first_read_from_each_owner_finds_its_link_ready(start_cluster):
+    cluster = start_cluster(owners=4, replicas=1)
+    reader = cluster.owners[0]
+
+    def connections():
+        return float(
+            re.search(r"(?m)^poolkv_transfer_connections (\S+)", reader.fetch("/metrics"))[1]
+        )
+
+    # Two lanes to and from each peer, and the probes' links to and from two of them.
+    wait_until(lambda: connections() >= 2 * 2 * 3 + 2 * 2, "the links are warm")
+    cluster.tool("wait")
+    for index in (1, 2, 3):
+        cluster.connect(index).put(f"key/{index}", b"value")
+        assert read(cluster.connect(0), f"key/{index}") == b"value"
+    assert phases(reader)["transfer"] > 0
+    assert phases(reader)["connecting"] == 0

@@ -65,6 +65,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void serve(transfer::ServeId id, Extent from) override;
   void decline(transfer::ServeId id) override;
   void post(const transfer::Peer& to, ByteSpan note) override;
+  void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
   OwnerProcess& at(const std::string& address) const;
   void end_pull(transfer::PullId id, transfer::PullResult result);
   void receive(transfer::PullId id, ByteSpan bytes);

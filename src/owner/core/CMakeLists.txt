@@ -8,6 +8,7 @@ add_library(poolkv_owner_core STATIC
   read/fetcher.cc
   cluster/allegiance.cc
   cluster/fleet.cc
+  cluster/link_warmer.cc
   read/lookups.cc
   cluster/master_links.cc
   cluster/prober.cc

@@ -259,6 +259,7 @@ void Owner::do_chores() {
   copies_.collect_hits();
   copies_.sweep_leased();
   auditor_.step();
+  fleet_.warm_links();
 }
 
 bool Owner::has_left() const {

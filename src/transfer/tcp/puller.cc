@@ -22,6 +22,9 @@ constexpr Duration kLongestStretch = 1s;
 // Well below the time after which a source takes a busy block for a leased one.
 constexpr Duration kLongestDoneDelay = 48ms;
 
+// The ping keeps a warm link from being retired, and finds out if its other end has given it up.
+constexpr Duration kIdleBeforePing = 1min;
+
 // A note that is older than this when its link fails has arrived, or no longer matters.
 constexpr Duration kNoteLifetime = 10s;
 
@@ -149,6 +152,16 @@ void Puller::on_closed(PullLink& link) {
   lock.unlock();
   if (lost_notes) {
     context_.events.on_unreachable(link.peer().incarnation);
+  }
+}
+
+void Puller::carry_out(const Warm& warm) {
+  const auto link = sources_.with_lane(warm.source, warm.lane)->lane(warm.lane).front();
+  if (link->is_connecting()) {
+    to_flush_.push_back(link);
+  } else if (Clock::now() - link->last_used() > kIdleBeforePing) {
+    link->send(Ping{});
+    to_flush_.push_back(link);
   }
 }
 

@@ -15,7 +15,12 @@ struct Post {
   Note note;
 };
 
-using Order = std::variant<Pull, Post>;
+struct Warm {
+  Peer source;
+  Urgency lane{};
+};
+
+using Order = std::variant<Warm, Pull, Post>;
 
 // Thread-safe. Only its links' turns call the events.
 class Puller : private PullLink::Listener {
@@ -61,6 +66,7 @@ class Puller : private PullLink::Listener {
                       uint32_t checksum) override;
   void on_closed(PullLink& link) override;
 
+  void carry_out(const Warm& warm);
   void carry_out(const Pull& pull);
   void carry_out(const Post& post);
   void account_for(const Piece& piece, Urgency urgency, bool has_arrived);

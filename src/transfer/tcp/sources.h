@@ -1,4 +1,4 @@
-// Every source that a receiver has links to. Links are opened when first needed.
+// Every source that a receiver has links to. Links are opened when first needed or warmed.
 #pragma once
 
 #include "transfer/tcp/source.h"

@@ -32,6 +32,8 @@ class Tcp : public TcpTransport {
     puller_.order(Post{to, Note{{note.begin(), note.end()}}});
   }
 
+  void warm(const Peer& source, Urgency urgency) override { puller_.order(Warm{source, urgency}); }
+
   void set_identity(Identity self) override { context_.self = self; }
   void accept_from(Fd listener) override { server_->accept_from(std::move(listener)); }
 

@@ -6,3 +6,4 @@ poolkv_test(cores_test SOURCES allegiance_test.cc attempts_test.cc quorum_reads_
   cores_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)
+poolkv_test(link_warmer_test SOURCES link_warmer_test.cc LIBRARIES poolkv_owner_core)

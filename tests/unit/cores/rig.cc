@@ -105,6 +105,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
       other().core.on_note(self, bytes, rig.now_);
     });
   }
+  void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
   void end_pull(transfer::ServeId id, transfer::PullResult result) {
     if (raw(id) < kFirstStrayAsk) {
       later([=, this] { other().core.on_pulled(transfer::PullId{raw(id)}, result, rig.now_); });

@@ -64,6 +64,17 @@ TEST_P(PullTest, OnlyAPullThatOpensALinkWaitsForIt) {
   EXPECT_EQ(receiver_.state().last_connecting, 0s);
 }
 
+TEST_P(PullTest, APullTakesTheLinkThatWasWarmedForIt) {
+  for (int i = 0; i < 3; ++i) {
+    receiver_.warm(source_.peer(), Urgency::kLargeRead);
+  }
+  while (source_.counters().connections == 0) {
+    std::this_thread::sleep_for(1ms);
+  }
+  expect_arrival(receiver_.pull(source_.peer(), source_.store(1000), Urgency::kLargeRead));
+  EXPECT_EQ(receiver_.counters().connections_opened, 1);
+}
+
 TEST_P(PullTest, StripesALargeValueOverBoundedLinks) {
   const protocol::Value value = source_.store(4 * kMiB + 5);
   for (int i = 0; i < 10; ++i) {

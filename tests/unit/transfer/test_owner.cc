@@ -95,6 +95,10 @@ Pull TestOwner::pull(const Peer& source, const protocol::Value& value, Urgency u
   return pull;
 }
 
+void TestOwner::warm(const Peer& source, Urgency urgency) {
+  locked([&] { transport_->warm(source, urgency); });
+}
+
 void TestOwner::post(const Peer& to, ByteSpan note) {
   locked([&] { transport_->post(to, note); });
 }

@@ -43,6 +43,7 @@ class TestOwner : private TransportEvents {
   Pull pull(const Peer& source, const protocol::Value& value, Urgency urgency = Urgency::kSmallRead,
             Duration patience = 60s);
   void post(const Peer& to, ByteSpan note);
+  void warm(const Peer& source, Urgency urgency);
 
   PullResult result_of(const Pull& pull);
   // False if it did not come true in a generous time.

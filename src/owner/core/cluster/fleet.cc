@@ -97,6 +97,13 @@ void Fleet::post(Incarnation to, const protocol::PeerNote& note) {
   }
 }
 
+void Fleet::warm_links() {
+  const auto link = warmer_.next(candidates_, context_.self, context_.now);
+  if (link && !is_doubtful(link->peer)) {
+    context_.transport.warm({link->peer, find(link->peer)->identity.address}, link->lane);
+  }
+}
+
 void Fleet::take_member(const Member& member) {
   const Incarnation previous = std::exchange(latest_[member.identity.name], member.incarnation);
   members_.erase(previous);

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "owner/core/cluster/link_warmer.h"
 #include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
 #include "owner/space/placement/placer.h"
@@ -44,6 +45,7 @@ class Fleet {
   bool is_doubtful(Incarnation owner) const;
 
   void post(Incarnation to, const protocol::PeerNote& note);
+  void warm_links();
 
  private:
   void take_member(const protocol::Member& member);
@@ -64,6 +66,7 @@ class Fleet {
   std::vector<Candidate> candidates_;                     // In order of incarnation.
   size_t live_machines_ = 0;
   absl::flat_hash_map<Incarnation, Time> suspects_;
+  LinkWarmer warmer_;
 };
 
 }  // namespace poolkv::owner

@@ -1,0 +1,22 @@
+#include "owner/core/cluster/link_warmer.h"
+
+#include <algorithm>
+
+namespace poolkv::owner {
+
+std::optional<LinkWarmer::Link> LinkWarmer::next(std::span<const Candidate> live, Incarnation self,
+                                                 Time now) {
+  using enum transfer::Urgency;
+  const auto incarnation_of = [](const Candidate& owner) { return owner.load.incarnation; };
+  if (live.size() < 2 || !ticker_.due(now)) {
+    return std::nullopt;
+  }
+  if (++distance_ >= live.size()) {
+    distance_ = 1;
+    lane_ = lane_ == kSmallRead ? kLargeRead : kSmallRead;
+  }
+  const size_t own = std::ranges::lower_bound(live, self, {}, incarnation_of) - live.begin();
+  return Link{incarnation_of(live[(own + distance_) % live.size()]), lane_};
+}
+
+}  // namespace poolkv::owner

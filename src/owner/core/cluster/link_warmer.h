@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "base/ticker.h"
+#include "owner/space/placement/placer.h"
+#include "transfer/transport.h"
+
+namespace poolkv::owner {
+
+// A handshake costs its two ends 1.2 ms together, so this is 0.8% of a core until all are done.
+inline constexpr Duration kWarmingInterval = 150ms;
+
+// Says which link to open, or keep open, before a read needs it.
+//
+// It goes round the live owners for ever, one in each interval, whether or not that one needs a
+// handshake. Each owner begins with its own successor. So no owner is dialled by all at once,
+// neither when the fleet starts nor when it alone is new.
+class LinkWarmer {
+ public:
+  struct Link {
+    Incarnation peer{};
+    transfer::Urgency lane{};
+  };
+
+  // `live` is in order of incarnation. Empty until the next is due.
+  std::optional<Link> next(std::span<const Candidate> live, Incarnation self, Time now);
+
+ private:
+  Ticker ticker_{kWarmingInterval};
+  size_t distance_ = 0;  // From this owner to the last one visited.
+  transfer::Urgency lane_ = transfer::Urgency::kSmallRead;
+};
+
+}  // namespace poolkv::owner
