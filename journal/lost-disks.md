@@ -67,6 +67,9 @@ Two cases are left. Masters that are formatted by mistake, instead of started em
 `reset` refuses; the logs name them. And an owner that had no link during `reset --without` does not follow
 a fleet that has a minority of the old masters, for the reason in [health.md](health.md).
 
+The independent check found that a second `reset --without` on the same survivor left its groups stuck. The bug
+was older: a lone voter's lease has no end, and its time to step down stayed there when the group grew.
+
 ## An unreadable label
 
 Refusing to start is the plain answer, but one flipped bit would then need an operator, and a damaged disk is

@@ -23,7 +23,7 @@ None of the losers was built, since each fails on a short counterexample.
   (`consensus/recovery/run_table.h`). The time of day is only the first guess at a number. A wrong guess
   costs one round of frames, or at the very worst one restart.
 
-A frame's header grew from 24 to 62 bytes. The table itself travels only until the receiver echoes it.
+A frame's header grew from 24 to 70 bytes. The table itself travels only until the receiver echoes it.
 
 ## Fenced for good
 
@@ -32,7 +32,14 @@ would depose each other for ever. Retiring the old *disk* would refuse a backup 
 the promises allow. So the rule is about processes: a newcomer is refused while an earlier process of that
 name is connected. Safety does not depend on that rule, and the simulator answers it only roughly.
 
-The independent check then rebooted a fenced host while its successor was restarting, and it got the name
+That rule was too hasty at first. One master's word fences a process everywhere, and the independent check
+got it from a single reset connection, and from a master that was partitioned off together with the old host.
+A run on another disk is now admitted only by a master that has been in touch with a quorum of the others, and
+has seen no second process, for 2 s (`NameGuard`). That costs nothing, since a newcomer needs that quorum to
+catch up anyway. A vote among the masters would also cover one that has lost only the earlier process, for
+longer than that, but needs messages of its own.
+
+The independent check also rebooted a fenced host while its successor was restarting, and it got the name
 back. A process that loses the name now notes that on its disk. What remains is a host that is switched off
 and on without ever hearing of its successor, at the very moment that this is down.
 

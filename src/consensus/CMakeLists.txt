@@ -18,7 +18,7 @@ add_library(poolkv_consensus STATIC
   leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
   election/election_timer.cc
   raft/raft.cc
-  recovery/format.cc recovery/rejoin.cc recovery/run_table.cc
+  recovery/format.cc recovery/name_guard.cc recovery/rejoin.cc recovery/run_table.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
   storage/log.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)

@@ -191,8 +191,10 @@ void Leader::beat(Time now) {
 
 void Leader::tick(Time now) {
   if (phase_ != Phase::kHandingOver) {
+    // A lone voter's lease has no end, but the group may grow.
+    const Time sure_until = std::min(lease_end_, now + kLeaderLease);
     give_up_at_ =
-        std::max({give_up_at_, lease_end_ + kLongestPause, context_.awake_since + kOwnStall});
+        std::max({give_up_at_, sure_until + kLongestPause, context_.awake_since + kOwnStall});
   }
   if (now >= give_up_at_ + context_.patience &&
       (enforced(Safeguard::kLeaderLease) || phase_ != Phase::kServing)) {

@@ -16,6 +16,7 @@ struct FrameHeader {
   RunId from;
   RunId to;
   uint64_t sequence = 0;
+  DiskId disk{};
   bool has_taken_part = false;  // The sender has had a floor, so it may not change its number.
   bool refuses_twin = false;    // To any other run than `to`: that one is still connected.
   // The sender's RunTable comes with every frame, until the receiver has echoed its version.

@@ -14,8 +14,8 @@ class Network {
   // processes go by that master's name, each is sent it.
   virtual void send(MasterId to, ByteSpan frame) = 0;
 
-  // Whether several are connected now. It decides which keeps the name, and nothing unsafe.
-  virtual bool has_twins(MasterId master) const = 0;
+  // How many of them are connected now. It decides which keeps the name, and nothing unsafe.
+  virtual size_t processes(MasterId master) const = 0;
 };
 
 }  // namespace poolkv::consensus

@@ -28,20 +28,22 @@ void Node::start(Application& application, Time now) {
   for (const GroupId group : disk_.groups_with_snapshots()) {
     load_snapshot(group, now);
   }
-  std::vector<Run> runs;
+  RunRecord table{.own_disk = DiskId{context_.random.next()}};
   context_.log.replay([&](Position position, LogItem& item) {
     if (auto* record = std::get_if<LogRecord>(&item); !record) {
-      runs = std::move(std::get<std::vector<Run>>(item));
+      table = std::move(std::get<RunRecord>(item));
     } else if (Replica* replica = find(record->group)) {
       replica->state().replay(position, *record, now);
     }
   });
-  context_.peers.adopt(runs);
+  context_.runs.set_own_disk(table.own_disk);
+  context_.peers.adopt(table.runs);
   const uint64_t last_number = context_.runs.latest(context_.options.self).number;
   context_.peers.run_as(
       {std::max(context_.options.run_number, last_number + 1), context_.random.next()});
   next_tick_ = now;
   context_.awake_since = now;
+  context_.peers.tick(voters(kRootGroup), now);
 }
 
 void Node::load_snapshot(GroupId group, Time now) {
@@ -216,6 +218,7 @@ void Node::tick(Time now) {
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
   context_.placements_are_current = root && root->caught_up();
 
+  context_.peers.tick(voters(kRootGroup), now);
   checkpoints_.tick(now);
   const bool is_beat = ++ticks_ % 2 == 0;
   for (const auto& [group, replica] : replicas_) {
@@ -257,6 +260,7 @@ void Node::place(GroupId group, const GroupPlacement& placement) {
 }
 
 void Node::recover_without(const std::vector<MasterId>& masters) {
+  context_.peers.guard().trust_own_view();
   for (const auto& [group, replica] : replicas_) {
     if (!replica->caught_up()) {
       replica->rejoin().do_without(masters);
@@ -265,6 +269,7 @@ void Node::recover_without(const std::vector<MasterId>& masters) {
 }
 
 void Node::reset(GroupId group, Foundation foundation) {
+  context_.peers.guard().trust_own_view();
   resets_[group] = std::move(foundation);
 }
 
@@ -319,7 +324,8 @@ NodeStatus Node::status() const {
     status.rejoining += replica->caught_up() ? 0 : 1;
     status.lost += !replica->caught_up() && replica->rejoin().is_lost() ? 1 : 0;
     for (const MasterId master : replica->rejoin().awaited()) {
-      if (!replica->rejoin().floor() && !contains(status.awaited, master)) {
+      if (!replica->rejoin().floor() && !context_.peers.guard().is_connected(master) &&
+          !contains(status.awaited, master)) {
         status.awaited.push_back(master);
       }
     }

@@ -1,5 +1,7 @@
 #include "consensus/peers.h"
 
+#include <utility>
+
 #include "base/codec.h"
 #include "base/sabotage.h"
 
@@ -11,7 +13,7 @@ constexpr size_t kFullFrame = kMiB;
 }  // namespace
 
 Peers::Peers(MasterId self, RunTable& runs, Network& network)
-    : self_(self), runs_(runs), network_(network) {}
+    : self_(self), runs_(runs), network_(network), guard_(self, network) {}
 
 void Peers::run_as(RunId run) {
   run_ = run;
@@ -50,6 +52,20 @@ void Peers::flush() {
   }
 }
 
+void Peers::tick(const std::vector<MasterId>& root_voters, Time now) {
+  flush();
+  std::vector<MasterId> masters;
+  for (auto& [master, peer] : peers_) {
+    masters.push_back(master);
+    // The table and the header tell the stranger that it is superseded or refused.
+    if (std::exchange(peer.has_stranger, false)) {
+      peer.echoed_version = 0;
+      frame_for(master);
+    }
+  }
+  guard_.observe(masters, root_voters, now);
+}
+
 std::vector<Run> Peers::new_runs(MasterId from, const FrameHeader& header) const {
   std::vector<Run> runs;
   if (!enforced(Safeguard::kFenceOldRuns)) {
@@ -60,10 +76,11 @@ std::vector<Run> Peers::new_runs(MasterId from, const FrameHeader& header) const
       runs.push_back(run);
     }
   }
-  // A master that is alive keeps its name, or a replaced host that reboots would take it back.
-  if (header.from > runs_.latest(from) && (header.has_taken_part || !network_.has_twins(from))) {
+  const Run last = runs_.find(from);
+  if (header.from > last.id && (header.has_taken_part || last.id == RunId{} ||
+                                guard_.admits(from, header.disk == last.disk))) {
     std::erase_if(runs, [&](const Run& run) { return run.master == from && run.id < header.from; });
-    runs.insert(runs.begin(), {from, header.from});
+    runs.insert(runs.begin(), {from, header.from, header.disk});
   }
   return runs;
 }
@@ -82,13 +99,10 @@ void Peers::adopt(const std::vector<Run>& runs) {
 bool Peers::accept(MasterId from, const FrameHeader& header) {
   Peer& peer = peers_[from];
   if (header.from != runs_.latest(from)) {
-    // The table and the header tell it that it is superseded or refused.
-    flush();
-    peer.echoed_version = 0;
-    frame_for(from);
+    peer.has_stranger = true;
     return false;
   }
-  if (header.to != run_ && !header.refuses_twin) {
+  if (header.to != run_) {
     frame_for(from);  // Even an empty frame tells it which run this is.
   }
   const bool is_in_order = header.sequence > peer.last_received;
@@ -108,8 +122,9 @@ Bytes& Peers::frame_for(MasterId master) {
     encode(FrameHeader{.from = run_,
                        .to = runs_.latest(master),
                        .sequence = ++sequence_,
+                       .disk = runs_.own_disk(),
                        .has_taken_part = has_taken_part_,
-                       .refuses_twin = network_.has_twins(master),
+                       .refuses_twin = guard_.has_twins(master),
                        .runs_version = runs_.version(),
                        .echoed_version = peer.their_version,
                        .runs = lacks_table ? runs_.all() : std::vector<Run>()},

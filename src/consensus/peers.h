@@ -4,6 +4,7 @@
 
 #include "consensus/messages.h"
 #include "consensus/network.h"
+#include "consensus/recovery/name_guard.h"
 #include "consensus/recovery/run_table.h"
 
 namespace poolkv::consensus {
@@ -26,6 +27,10 @@ class Peers {
   void send(MasterId to, const Message& message);
   void broadcast(const Message& message);
   void flush();
+  // Tells the runs that were turned away since the last tick why.
+  void tick(const std::vector<MasterId>& root_voters, Time now);
+  NameGuard& guard() { return guard_; }
+  const NameGuard& guard() const { return guard_; }
 
   // The runs that the frame tells of, its sender's included, that are later than those known. Each
   // may have lost anything. Pass them to `adopt`, and then the header to `accept`.
@@ -39,6 +44,7 @@ class Peers {
     uint64_t last_received = 0;
     uint64_t their_version = 0;   // Of its RunTable, as far as that has been adopted here.
     uint64_t echoed_version = 0;  // Of ours, as far as it has adopted that.
+    bool has_stranger = false;    // Another run of its name has called.
     Bytes frame;
   };
 
@@ -49,6 +55,7 @@ class Peers {
   bool has_taken_part_ = false;
   RunTable& runs_;
   Network& network_;
+  NameGuard guard_;
   std::map<MasterId, Peer> peers_;
   uint64_t sequence_ = 0;
 };

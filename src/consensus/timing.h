@@ -30,6 +30,9 @@ inline constexpr Duration kMostUnrest = 200ms;
 // A disk that has made no headway for this long is stalled.
 inline constexpr Duration kDiskStall = 1s;
 
+// A master whose link broke, or that a partition hid, is back in touch within this time.
+inline constexpr Duration kTimeToReconnect = 2s;
+
 // A process that is still refused its master's name after this long gives up. By then the links of
 // an earlier one that hangs, or whose host is gone, have timed out.
 inline constexpr Duration kLongestRefusal = 10s;

@@ -258,13 +258,13 @@ void MasterProcess::send(MasterId to, ByteSpan frame) {
   }
 }
 
-bool MasterProcess::has_twins(MasterId master) const {
+size_t MasterProcess::processes(MasterId master) const {
   const auto is_connected = [&](const MasterProcess* host) {
     return host->id_ == master && host->is_running() && !host->is_paused() &&
            !cluster_.network.is_cut(*host, *this);
   };
-  return cluster_.twin != nullptr && is_connected(cluster_.twin) &&
-         std::ranges::any_of(cluster_.masters, is_connected);
+  return std::ranges::count_if(cluster_.masters, is_connected) +
+         (cluster_.twin != nullptr && is_connected(cluster_.twin) ? 1 : 0);
 }
 
 consensus::StateMachine& MasterProcess::open(GroupId group) {

@@ -62,7 +62,7 @@ class MasterProcess : public Process,
   void wake_link_thread(size_t link_thread) override { link_threads_[link_thread].wake(); }
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void send(MasterId to, ByteSpan frame) override;
-  bool has_twins(MasterId master) const override;
+  size_t processes(MasterId master) const override;
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
 

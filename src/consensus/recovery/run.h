@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -14,9 +15,19 @@ struct RunId {
   friend auto operator<=>(const RunId&, const RunId&) = default;
 };
 
+// Drawn by the first run on an empty disk, and kept by the later ones.
+enum class DiskId : uint64_t {};
+
 struct Run {
   MasterId master{};
   RunId id;
+  DiskId disk{};
+};
+
+// A copy of the RunTable, as the log has it.
+struct RunRecord {
+  DiskId own_disk{};
+  std::vector<Run> runs;
 };
 
 }  // namespace poolkv::consensus

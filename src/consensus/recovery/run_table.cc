@@ -2,29 +2,29 @@
 
 namespace poolkv::consensus {
 
-RunId RunTable::latest(MasterId master) const {
+Run RunTable::find(MasterId master) const {
   const auto found = runs_.find(master);
-  return found != runs_.end() ? found->second : RunId{};
+  return found != runs_.end() ? found->second : Run{};
 }
 
 std::vector<Run> RunTable::all() const {
   std::vector<Run> runs;
   runs.reserve(runs_.size());
-  for (const auto& [master, id] : runs_) {
-    runs.push_back({master, id});
+  for (const auto& [master, run] : runs_) {
+    runs.push_back(run);
   }
   return runs;
 }
 
 void RunTable::add(const Run& run) {
-  runs_[run.master] = run.id;
+  runs_[run.master] = run;
   ++version_;
 }
 
 void RunTable::write() {
   durable_copy_ = needs_from();
   latest_copy_ = log_.end();
-  log_.write(all());
+  log_.write(RunRecord{own_disk_, all()});
   written_ = log_.end();
 }
 

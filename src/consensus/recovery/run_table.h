@@ -22,7 +22,11 @@ class RunTable {
  public:
   explicit RunTable(Log& log) : log_(log) {}
 
-  RunId latest(MasterId master) const;
+  DiskId own_disk() const { return own_disk_; }
+  void set_own_disk(DiskId disk) { own_disk_ = disk; }
+
+  RunId latest(MasterId master) const { return find(master).id; }
+  Run find(MasterId master) const;  // All zero if none is known.
   std::vector<Run> all() const;
   uint64_t version() const { return version_; }  // Rises with every change.
 
@@ -40,7 +44,8 @@ class RunTable {
   bool is_durable() const { return log_.durable() >= written_; }
 
   Log& log_;
-  std::map<MasterId, RunId> runs_;
+  DiskId own_disk_{};
+  std::map<MasterId, Run> runs_;
   uint64_t version_ = 0;
   Position durable_copy_ = 0;
   Position latest_copy_ = 0;

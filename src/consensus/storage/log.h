@@ -18,8 +18,7 @@ struct LogRecord {
   std::vector<Entry> entries;
 };
 
-// Between the groups' records lie copies of the RunTable.
-using LogItem = std::variant<LogRecord, std::vector<Run>>;
+using LogItem = std::variant<LogRecord, RunRecord>;
 
 // The one log of all groups. What they write during one poll is one append.
 class Log {

@@ -99,9 +99,9 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
   }
   const auto introduction = decode<Introduction>(payload);
   if (introduction && check_cluster_id(link, peer.master, introduction->cluster)) {
-    const bool had_twins = has_twins(peer.master);
+    const size_t before = processes(peer.master);
     peer.process = introduction->process;
-    if (!had_twins && has_twins(peer.master)) {
+    if (before == 1 && processes(peer.master) == 2) {
       spdlog::warn("two processes go by the name {}; if both go on running, stop the older",
                    name_of(peer.master));
     }

@@ -30,7 +30,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
   void send(MasterId to, ByteSpan frame) override;
-  bool has_twins(MasterId master) const override { return links_to(master).size() > 1; }
+  size_t processes(MasterId master) const override { return links_to(master).size(); }
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
   void wake_consensus_thread() override {
     loop_.post([] {});

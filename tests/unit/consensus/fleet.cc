@@ -24,7 +24,10 @@ class Fleet::Port final : public Network {
   void send(MasterId to, ByteSpan frame) override {
     fleet_.send(master_, static_cast<int>(raw(to)) - 1, frame);
   }
-  bool has_twins(MasterId /*master*/) const override { return false; }
+  size_t processes(MasterId master) const override {
+    const int other = static_cast<int>(raw(master)) - 1;
+    return fleet_[other].node && !fleet_.cuts_.contains({other, master_}) ? 1 : 0;
+  }
 
  private:
   Fleet& fleet_;

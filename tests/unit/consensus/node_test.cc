@@ -394,6 +394,15 @@ TEST_F(NodeTest, ADeadVoterIsReplaced) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(NodeTest, ALeaderThatBeganAloneStepsDownWhenItLosesTheVotersThatItGained) {
+  begin(3, 1);
+  fleet_->place(kShard, {1, 0, 2});
+  ASSERT_TRUE(fleet_->run_until([&] { return machine(1).node->voters(kShard).size() == 3; }));
+  fleet_->isolate(1);
+  fleet_->run(3s);
+  EXPECT_FALSE(machine(1).lists->find(kShard)->leads());
+}
+
 TEST_F(NodeTest, ASingleMasterGrowsIntoThree) {
   begin(3, 1);
   fleet_->crash(1);

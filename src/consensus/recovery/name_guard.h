@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/clock.h"
+#include "consensus/network.h"
+
+namespace poolkv::consensus {
+
+// Decides whether a newcomer may take a master's name. That fences the process which had it, so one
+// that is alive should keep it, even if this master has just lost touch with it. No safety rests on
+// this.
+class NameGuard {
+ public:
+  NameGuard(MasterId self, const Network& network) : self_(self), network_(network) {}
+
+  // At every tick. `masters` are all that are known, and `root_voters` may be empty.
+  void observe(const std::vector<MasterId>& masters, const std::vector<MasterId>& root_voters,
+               Time now);
+  // An operator has said that the masters which are out of reach are gone.
+  void trust_own_view();
+
+  bool is_connected(MasterId master) const { return network_.processes(master) > 0; }
+  bool has_twins(MasterId master) const { return network_.processes(master) > 1; }
+  // A run on the same disk as the last is an ordinary restart.
+  bool admits(MasterId master, bool is_on_same_disk) const;
+
+ private:
+  MasterId self_;
+  const Network& network_;
+  Time now_;
+  Time trusted_until_;
+  std::map<MasterId, Time> doubted_until_;
+};
+
+}  // namespace poolkv::consensus
