@@ -1,7 +1,7 @@
 """Runs LMCache's own benchmark on poolkv and on its Redis backend, in turn, and prints a table.
 
-make test-integrations
-export PYTHONPATH=tests:tests/integrations
+make test-integrations small-peers
+export PYTHONPATH=tests:tests/integrations PATH=$PATH:build/peers/bin
 build/engines/bin/python bench/python/lmcache_beside_redis.py
 """
 

@@ -22,13 +22,17 @@ namespace fs = std::filesystem;
 constexpr uint32_t kDefaultWorkers = 4;
 constexpr uint32_t kMostWorkersUnasked = 32;
 
+const StoreKind* kind_named(std::string_view name) {
+  const StoreKind* kind = std::ranges::find(kStoreKinds, name, &StoreKind::name);
+  return kind == std::end(kStoreKinds) ? nullptr : kind;
+}
+
 Result<> check(const Experiment& experiment, const std::string& store_name, double load) {
   const StoreOptions& store = experiment.store_options;
   const std::pair<bool, const char*> rules[] = {
       {experiment.workload.empty() != experiment.trace_path.empty(),
        "give either --workload chat or --trace FILE"},
-      {std::ranges::count(kStoreNames, store_name) > 0,
-       "the stores are poolkv, redis and mooncake"},
+      {kind_named(store_name) != nullptr, "there is no such store"},
       {load > 0, "--load must be above 0"},
       {experiment.seconds >= 0, "--duration cannot be negative"},
       {experiment.shrink >= 1 && experiment.shrink <= 1024, "--shrink must be from 1 to 1024"},
@@ -59,10 +63,10 @@ Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const st
   options.scratch = scratch.path;
   std::istringstream flags(experiment.server_flags);
   options.server_flags.assign(std::istream_iterator<std::string>(flags), {});
-  const auto start = name == "redis"      ? start_redis
-                     : name == "mooncake" ? start_mooncake
-                                          : start_poolkv;
-  return start(options);
+  options.peers = options.peers.empty()
+                      ? fs::canonical("/proc/self/exe").parent_path().parent_path() / "peers"
+                      : fs::absolute(options.peers);
+  return kind_named(name)->start(options);
 }
 
 Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double load) {
@@ -108,6 +112,14 @@ Layout layout_for(const Trace& trace, uint32_t hosts, uint32_t workers) {
 
 }  // namespace
 
+std::vector<std::string> store_names() {
+  std::vector<std::string> names;
+  for (const StoreKind& kind : kStoreKinds) {
+    names.emplace_back(kind.name);
+  }
+  return names;
+}
+
 void Experiment::declare(Flags& flags) {
   flags.add_choice("--workload", &workload, {"chat", "recency"}, "A built-in workload");
   flags.add("--trace", &trace_path, "A trace, in poolkv's format or Mooncake's");
@@ -128,9 +140,31 @@ void Experiment::declare(Flags& flags) {
   flags.add("--owners", &store_options.hosts, "In the benchmark's own cluster");
   flags.add_size("--pool", &store_options.pool_bytes, "Of each of those owners");
   flags.add("--replicas", &store_options.replicas, "Copies of each value there");
-  flags.add("--server-flags", &server_flags, "For its owners, each Redis, or Mooncake's master");
+  flags.add("--server-flags", &server_flags, "For each host's server, or Mooncake's master");
   flags.add("--programs", &store_options.programs, "A folder with other builds of the daemons");
+  flags.add("--peers", &store_options.peers, "Where `make peers` put them, if not in this build");
   flags.add("--python", &store_options.python, "An interpreter that has Mooncake's wheel");
+}
+
+Result<double> Experiment::load_for(double bytes_per_second) const {
+  if (const Result<> checked = check(*this, "poolkv", 1); !checked) {
+    return checked.error();
+  }
+  Experiment uncut = *this;
+  uncut.seconds = 0;
+  const StoreOptions& store = store_options;
+  const Result<Trace> trace = make_trace(
+      uncut, {store.masters, store.hosts, store.hosts * store.pool_bytes, store.replicas}, 1);
+  if (!trace) {
+    return trace.error();
+  }
+  double bytes = 0;
+  for (const Request& request : trace->requests) {
+    for (const Block& block : request.blocks) {
+      bytes += block.size;
+    }
+  }
+  return ratio(bytes_per_second * in_seconds(trace->length()), bytes);
 }
 
 Result<Report> Experiment::run(const std::string& store_name, double load) const {

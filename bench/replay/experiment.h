@@ -10,6 +10,8 @@ struct Experiment {
   // The flags that `replay` and `sweep` share.
   void declare(Flags& flags);
   Result<Report> run(const std::string& store_name, double load) const;
+  // The load at which the workload names this many bytes a second.
+  Result<double> load_for(double bytes_per_second) const;
 
   std::string workload;
   std::string trace_path;
@@ -28,6 +30,6 @@ struct Experiment {
   Seat seat;
 };
 
-inline const std::vector<std::string> kStoreNames{"poolkv", "redis", "mooncake"};
+std::vector<std::string> store_names();
 
 }  // namespace poolkv::bench

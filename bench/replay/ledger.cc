@@ -37,7 +37,7 @@ Ledger::Ledger(const Trace& trace)
       histories_(trace.keys) {}
 
 std::string Ledger::name_of(KeyNumber key) const {
-  return fmt::format("{:016x}/{}", run_, key);
+  return fmt::format("{:016x}-{}", run_, key);
 }
 
 Ledger::WriteNumber Ledger::begin_write(Block block, Kind kind) {

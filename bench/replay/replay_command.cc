@@ -9,7 +9,7 @@ class ReplayCommand final : public Command {
   void declare(Flags& flags) override {
     experiment_.declare(flags);
     flags.add("--load", &load_, "Multiplies the rate of requests");
-    flags.add_choice("--store", &store_, kStoreNames, "What to replay against");
+    flags.add_choice("--store", &store_, store_names(), "What to replay against");
     flags.add("--html", &html_path_, "Write the report to this file, with plots");
   }
 

@@ -83,9 +83,10 @@ struct StoreOptions {
   uint32_t hosts = 4;
   uint64_t pool_bytes = 256 * kMiB;  // On each host.
   uint32_t replicas = 2;
-  std::vector<std::string> server_flags;  // For poolkv's owners, each Redis, or Mooncake's master.
+  std::vector<std::string> server_flags;  // For each host's server, or Mooncake's master.
   std::string python = "python3";         // The interpreter that has Mooncake's wheel.
   std::string programs;  // The folder with poolkv's daemons, if not this program's.
+  std::string peers;     // The folder that `make peers` fills.
   std::string scratch;
 };
 

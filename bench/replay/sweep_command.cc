@@ -1,19 +1,22 @@
 // Replays one workload at rising loads, to find each store's knee: the highest load at which it
 // serves 99% of requests with no growing backlog.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "bench/common/plot.h"
+#include "bench/replay/comparison.h"
 #include "bench/replay/experiment.h"
+#include "bench/replay/stores/stores.h"
 #include "bench/replay/summary.h"
 
 namespace poolkv::bench {
 namespace {
 
 constexpr double kComparedShareOfKnee = 0.7;
-constexpr int kMostSteps = 12;
+constexpr double kFirstBytesPerSecond = 3e9;  // Near the peers' knees on a large machine.
 
 std::string runs_text(const std::vector<Report>& runs) {
   std::vector<std::vector<std::string>> table{{"store", "load", "kept up", "p50", "p99",
@@ -38,15 +41,19 @@ class SweepCommand final : public Command {
  public:
   void declare(Flags& flags) override {
     experiment_.declare(flags);
-    flags.add("--stores", &stores_, "Any of poolkv, redis and mooncake");
-    flags.add("--load", &first_load_, "Where the search starts");
+    flags.add("--stores", &stores_, "Any of those that `replay --store` takes");
+    flags.add("--load", &first_load_, "Where the search starts. 0: at 3 GB a second");
     flags.add("--step", &step_, "The factor from one load to the next");
+    flags.add("--steps", &most_steps_, "The most runs in the search for one knee");
     flags.add("--refinements", &refinements_, "Runs that then halve the gap around the knee");
-    flags.add("--comparisons", &comparisons_, "Rounds at 70% of the better peer's knee");
+    flags.add("--comparisons", &comparisons_, "Rounds at 70% of the best peer's knee");
     flags.add("--html", &html_path_, "Write the report to this file, with plots");
   }
 
   Result<Report> run() override {
+    if (const Result<> prepared = prepare(); !prepared) {
+      return prepared.error();
+    }
     double best_peer_knee = 0;
     for (const std::string& store : stores_) {
       const Result<double> knee = find_knee(store);
@@ -54,7 +61,7 @@ class SweepCommand final : public Command {
         return knee.error();
       }
       report_.set("knees." + store, *knee);
-      best_peer_knee = store == "poolkv" ? best_peer_knee : std::max(best_peer_knee, *knee);
+      best_peer_knee = is_peer(store) ? std::max(best_peer_knee, *knee) : best_peer_knee;
     }
     for (uint32_t round = 0; round < comparisons_ && best_peer_knee > 0; ++round) {
       for (const std::string& store : stores_) {
@@ -64,6 +71,8 @@ class SweepCommand final : public Command {
         }
       }
     }
+    report_.set("compared_load", kComparedShareOfKnee * best_peer_knee);
+    report_.set("summary", compare_stores(report_.rows("comparison")));
     if (!html_path_.empty()) {
       const std::string page =
           html_page("Restores against load", describe(report_),
@@ -83,20 +92,46 @@ class SweepCommand final : public Command {
       text += fmt::format("  The knee of {} is at load {:.3g}.\n", store,
                           report.number("knees." + store));
     }
+    for (const Report& run : report.rows("broken_runs")) {
+      text += fmt::format("  A run of {} at load {:.3g} broke off: {}\n", run.word("store"),
+                          run.number("load"), run.word("error"));
+    }
     if (const std::vector<Report> compared = report.rows("comparison"); !compared.empty()) {
-      text += "\nAt 70% of the better peer's knee:\n" + runs_text(compared);
+      text +=
+          fmt::format("\nAt load {:.3g}, which is 70% of the best peer's knee:\n{}\nMedians:\n{}",
+                      report.number("compared_load"), runs_text(compared),
+                      comparison_text(compare_stores(compared)));
     }
     return text;
   }
 
  private:
+  // So that a misspelt store does not end the sweep after an hour.
+  Result<> prepare() {
+    const std::vector<std::string> known = store_names();
+    for (const std::string& store : stores_) {
+      if (std::ranges::count(known, store) == 0) {
+        return Error{ErrorCode::kInvalidArgument,
+                     fmt::format("{} is not a store; there are {}", store, fmt::join(known, ", "))};
+      }
+    }
+    if (first_load_ == 0) {
+      const Result<double> load = experiment_.load_for(kFirstBytesPerSecond);
+      if (!load) {
+        return load.error();
+      }
+      first_load_ = *load;
+    }
+    return {};
+  }
+
   // 0 if the store kept up with no load that was tried.
   Result<double> find_knee(const std::string& store) {
     double kept_up = 0;
     double fell_behind = 0;
     double load = first_load_;
     uint32_t refined = 0;
-    for (int step = 0; step < kMostSteps && refined <= refinements_; ++step) {
+    for (uint32_t step = 0; step < most_steps_ && refined <= refinements_; ++step) {
       const Result<bool> ran = run_one("runs", store, load);
       if (!ran) {
         return ran.error();
@@ -114,9 +149,19 @@ class SweepCommand final : public Command {
 
   Result<bool> run_one(const std::string& table, const std::string& store, double load) {
     const Result<Report> run = experiment_.run(store, load);
+    if (!run && is_peer(store) && has_run_.contains(store)) {
+      // Some peers crash or hang past their knees. One that cannot run at all ends the sweep.
+      Report row;
+      row.set("store", store);
+      row.set("load", load);
+      row.set("error", run.error().message);
+      report_.add_row("broken_runs", row);
+      return false;
+    }
     if (!run) {
       return run.error();
     }
+    has_run_.insert(store);
     report_.add_row(table, *run);
     report_.set("wrong_answers",
                 std::llround(report_.number("wrong_answers") + run->number("wrong_answers")));
@@ -142,9 +187,11 @@ class SweepCommand final : public Command {
   std::vector<std::string> stores_{"poolkv"};
   double first_load_ = 1;
   double step_ = 1.6;
+  uint32_t most_steps_ = 12;
   uint32_t refinements_ = 2;
   uint32_t comparisons_ = 3;
   std::string html_path_;
+  std::set<std::string> has_run_;
   Report report_;
 };
 

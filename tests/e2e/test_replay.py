@@ -2,11 +2,10 @@
 
 import json
 import random
-import shutil
 
 import pytest
 
-from harness import complaint, output_of
+from harness import BIN, MIB, complaint, output_of
 
 FAULTS = [
     ("kill", "restart", "owner"),
@@ -69,13 +68,68 @@ def test_every_operation_and_every_fault(tmp_path):
     assert nodes[::2] == nodes[1::2]
 
 
-@pytest.mark.skipif(not shutil.which("redis-server"), reason="needs redis-server")
-def test_redis_is_verified_in_the_same_way(tmp_path):
-    report = replay(
-        tmp_path, "--trace", write_trace(tmp_path / "trace.jsonl", 2), "--store", "redis"
-    )
+def installed(store, path):
+    """`make small-peers` installs Redis and memcached, and `make peers` all of them."""
+    missing = not (BIN.parent / "peers" / path).exists()
+    return pytest.param(store, marks=pytest.mark.skipif(missing, reason=f"needs {store}"))
+
+
+MEMCACHED = installed("memcached", "bin/memcached")
+SHARDED = [
+    MEMCACHED,
+    installed("redis", "bin/redis-server"),
+    installed("valkey", "bin/valkey-server"),
+]
+
+
+@pytest.mark.parametrize("store", ["poolkv-copies", *SHARDED])
+def test_other_stores_are_verified_in_the_same_way(tmp_path, store):
+    trace = write_trace(tmp_path / "trace.jsonl", 2)
+    report = replay(tmp_path, "--trace", trace, "--store", store)
     assert report["wrong_answers"] == 0
     assert report["byte_hit_ratio"] > 0
+
+
+@pytest.mark.parametrize(
+    "store",
+    [
+        "poolkv-copies",
+        *SHARDED,
+        installed("mooncake", "bin/mooncake_master"),
+        installed("yuanrong", "yuanrong_session.so"),
+    ],
+)
+def test_a_store_restores_what_another_host_saved(tmp_path, store):
+    chain = {"op": "restore", "keys": list("abcd"), "size": [5000, MIB, 3 * MIB + 1, 300_000]}
+    lines = [chain | {"t_us": 0, "host": 0}, chain | {"t_us": 3 * 10**6, "host": 1}]
+    trace = tmp_path / "trace.jsonl"
+    trace.write_text("".join(json.dumps(line | {"worker": 0}) + "\n" for line in lines))
+    report = replay(tmp_path, "--trace", trace, "--store", store, "--owners", 2)
+    assert report["wrong_answers"] == 0
+    assert report["byte_hit_ratio"] == 1
+    assert report["cores"]["owners"] > 0
+
+
+@pytest.mark.parametrize("peer", [MEMCACHED])
+def test_a_sweep_sets_poolkv_against_the_best_peer(tmp_path, peer):
+    trace = write_trace(tmp_path / "trace.jsonl", 1)
+    flags = ["--trace", trace, "--requests", 8, "--owners", 2, "--masters", 1, "--pool", "64MiB"]
+    flags += ["--stores", f"{peer},poolkv", "--steps", 1, "--comparisons", 1]
+    text = output_of("poolkv-bench", "sweep", "--json", tmp_path / "sweep.json", *flags).decode()
+    report = json.loads((tmp_path / "sweep.json").read_text())
+    assert [run["load"] for run in report["comparison"]] == [0.7, 0.7]
+    assert report["summary"]["best_peer"] == peer
+    assert "times its p99" in text
+
+
+def test_a_peer_that_is_missing_is_explained(tmp_path):
+    flags = ["--workload", "chat", "--store", "yuanrong", "--peers", tmp_path]
+    assert "make peers" in complaint("poolkv-bench", "replay", *flags)
+
+
+def test_a_sweep_knows_its_stores_before_it_starts():
+    flags = ["--workload", "chat", "--stores", "poolkv,memcache"]
+    assert "memcache is not a store" in complaint("poolkv-bench", "sweep", *flags)
 
 
 def test_a_replay_needs_a_workload():

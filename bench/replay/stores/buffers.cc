@@ -47,6 +47,14 @@ Buffers::Loan Buffers::borrow(std::span<const size_t> sizes) {
   return loan;
 }
 
+Buffers::Loan Buffers::borrow_filled(std::span<const size_t> sizes, const Filler& fill) {
+  Loan loan = borrow(sizes);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    fill(index, loan.pieces[index]);
+  }
+  return loan;
+}
+
 std::byte* allocate_private(size_t bytes) {
   void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);

@@ -24,6 +24,7 @@ class Buffers {
   Buffers(const Needs& needs, Allocator allocator);
 
   Loan borrow(std::span<const size_t> sizes);
+  Loan borrow_filled(std::span<const size_t> sizes, const Filler& fill);
 
  private:
   size_t buffer_bytes_;

@@ -5,14 +5,10 @@
 #include <netinet/tcp.h>
 #include <unistd.h>
 
-#include <fstream>
-#include <sstream>
+#include <array>
 
 namespace poolkv::bench {
 namespace {
-
-constexpr Duration kLongestStart = 60s;
-constexpr size_t kLogTailBytes = 1000;
 
 template <class Call>
 Result<Fd> socket_for(uint16_t port, Call bind_or_connect) {
@@ -22,13 +18,6 @@ Result<Fd> socket_for(uint16_t port, Call bind_or_connect) {
     return errno_error(fmt::format("127.0.0.1:{}", port));
   }
   return fd;
-}
-
-std::string tail_of(const std::string& path) {
-  std::ostringstream content;
-  content << std::ifstream(path).rdbuf();
-  const std::string text = content.str();
-  return text.substr(text.size() - std::min(text.size(), kLogTailBytes));
 }
 
 }  // namespace
@@ -51,21 +40,6 @@ Result<Fd> connect_to(uint16_t port) {
     setsockopt(fd->get(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
   }
   return fd;
-}
-
-Result<Child> start_server(const std::vector<std::string>& argv, uint16_t port,
-                           const std::string& log_path) {
-  Child server = Child::exec(argv, log_path);
-  const Time deadline = Clock::now() + kLongestStart;
-  while (!connect_to(port)) {
-    if (!server.is_running() || Clock::now() > deadline) {
-      return Error{ErrorCode::kSystem,
-                   fmt::format("{} did not start; see docs/benchmark.md for what it needs:\n{}",
-                               argv.front(), tail_of(log_path))};
-    }
-    sleep_until(Clock::now() + 10ms);
-  }
-  return server;
 }
 
 std::optional<double> ask_number(uint16_t port, std::string_view request, std::string_view label) {

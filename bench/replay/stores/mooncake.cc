@@ -5,6 +5,7 @@
 #include "bench/common/report.h"
 #include "bench/replay/stores/loopback.h"
 #include "bench/replay/stores/mooncake_session.h"
+#include "bench/replay/stores/peer.h"
 #include "bench/replay/stores/stores.h"
 
 namespace poolkv::bench {
@@ -27,18 +28,18 @@ constexpr std::pair<const char*, const char*> kEnvironment[] = {
     {"GLOG_minloglevel", "3"},
 };
 
-class MooncakeStore final : public Store {
+class MooncakeStore final : public Peer {
  public:
   explicit MooncakeStore(const StoreOptions& options)
-      : options_(options), client_{.master_port = free_port(), .replicas = options.replicas} {}
+      : Peer(options), client_{.master_port = free_port(), .replicas = options.replicas} {}
 
-  Result<> start() {
+  Result<> start() override {
     for (const auto& [name, value] : kEnvironment) {
       setenv(name, value, /*replace=*/0);
     }
     Result<> started = find_wheel();
     started = started ? start_master() : started;
-    while (started && servers_.size() <= options_.hosts) {
+    for (uint32_t host = 0; started && host < options_.hosts; ++host) {
       started = start_service();
     }
     return started;
@@ -46,14 +47,6 @@ class MooncakeStore final : public Store {
 
   StoreShape shape() const override {
     return {1, options_.hosts, options_.pool_bytes * options_.hosts, options_.replicas};
-  }
-
-  std::vector<StoreProcess> processes() const override {
-    std::vector<StoreProcess> processes;
-    for (const Child& server : servers_) {
-      processes.push_back({processes.empty() ? "masters" : "owners", server.pid()});
-    }
-    return processes;
   }
 
   Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
@@ -74,11 +67,10 @@ class MooncakeStore final : public Store {
  private:
   Result<> find_wheel() {
     const std::string answer_path = options_.scratch + "/wheel.txt";
-    if (!Child::exec({options_.python, "-c", kFindWheel}, answer_path).join()) {
+    const std::string python = program(options_.python);
+    if (!Child::exec({python, "-c", kFindWheel}, answer_path).join()) {
       return Error{ErrorCode::kSystem,
-                   fmt::format("{} cannot import mooncake: pip install "
-                               "mooncake-transfer-engine-non-cuda, or pass --python",
-                               options_.python)};
+                   fmt::format("{} cannot import mooncake; `make peers` installs it", python)};
     }
     std::ifstream answer(answer_path);
     std::getline(answer, client_.libpython);
@@ -87,50 +79,39 @@ class MooncakeStore final : public Store {
   }
 
   Result<> start_master() {
-    std::vector<std::string> flags{
-        "--rpc_address=127.0.0.1", fmt::format("--rpc_port={}", client_.master_port),
-        "--metrics_host=127.0.0.1", fmt::format("--metrics_port={}", metrics_port_),
+    const std::vector<std::string> argv{
+        in_wheel("mooncake_master"), "--rpc_address=127.0.0.1",
+        fmt::format("--rpc_port={}", client_.master_port), "--metrics_host=127.0.0.1",
+        fmt::format("--metrics_port={}", metrics_port_),
         // A block that was read cannot be evicted for this long. The default is most of a run.
         "--default_kv_lease_ttl=1000", "--eviction_high_watermark_ratio=0.95",
         "--eviction_ratio=0.02"};
-    flags.insert(flags.end(), options_.server_flags.begin(), options_.server_flags.end());
-    return start_program("mooncake_master", client_.master_port, flags);
+    return start_server("masters", with_server_flags(argv), client_.master_port);
   }
 
   Result<> start_service() {
     const uint16_t port = free_port();
-    return start_program("mooncake_client", port,
-                         {"--host=127.0.0.1", fmt::format("--port={}", port), "--protocol=tcp",
-                          "--metadata_server=P2PHANDSHAKE", "--start_offload_rpc_server=false",
-                          fmt::format("--master_server_address=127.0.0.1:{}", client_.master_port),
-                          fmt::format("--global_segment_size={}", options_.pool_bytes)});
+    return start_server(
+        "owners",
+        {in_wheel("mooncake_client"), "--host=127.0.0.1", fmt::format("--port={}", port),
+         "--protocol=tcp", "--metadata_server=P2PHANDSHAKE", "--start_offload_rpc_server=false",
+         fmt::format("--master_server_address=127.0.0.1:{}", client_.master_port),
+         fmt::format("--global_segment_size={}", options_.pool_bytes)},
+        port);
   }
 
-  Result<> start_program(const char* name, uint16_t port, std::vector<std::string> argv) {
-    argv.insert(argv.begin(), fmt::format("{}/mooncake/{}", client_.site_packages, name));
-    Result<Child> server =
-        start_server(argv, port, fmt::format("{}/{}.log", options_.scratch, port));
-    if (!server) {
-      return server.error();
-    }
-    servers_.push_back(std::move(*server));
-    return {};
+  std::string in_wheel(const char* name) const {
+    return fmt::format("{}/mooncake/{}", client_.site_packages, name);
   }
 
-  StoreOptions options_;
   MooncakeClientOptions client_;
   uint16_t metrics_port_ = free_port();
-  std::vector<Child> servers_;  // The master comes first.
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Store>> start_mooncake(const StoreOptions& options) {
-  auto store = std::make_unique<MooncakeStore>(options);
-  if (const Result<> started = store->start(); !started) {
-    return started.error();
-  }
-  return {std::move(store)};
+  return started(std::make_unique<MooncakeStore>(options));
 }
 
 }  // namespace poolkv::bench

@@ -66,10 +66,7 @@ class MooncakeSession final : public Session {
 
   std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
                              const Filler& fill) override {
-    const Buffers::Loan loan = buffers_.borrow(sizes);
-    for (size_t index = 0; index < keys.size(); ++index) {
-      fill(index, loan.pieces[index]);
-    }
+    const Buffers::Loan loan = buffers_.borrow_filled(sizes, fill);
     const Operation operation = options.if_absent ? kPutIfAbsent : options.pin ? kPinnedPut : kPut;
     std::vector<Written> results;
     for (const int64_t result : call(operation, keys, loan.pieces)) {

@@ -8,10 +8,15 @@
 namespace poolkv::bench {
 namespace {
 
+enum class Reads : uint8_t { kViews, kCopies };
+
 class PoolkvStore final : public Store {
  public:
-  PoolkvStore(local::Cluster cluster, local::Lifetime lifetime)
-      : cluster_(std::move(cluster)), lifetime_(lifetime), faults_(cluster_, lifetime) {}
+  PoolkvStore(local::Cluster cluster, local::Lifetime lifetime, Reads reads)
+      : cluster_(std::move(cluster)),
+        lifetime_(lifetime),
+        reads_(reads),
+        faults_(cluster_, lifetime) {}
 
   ~PoolkvStore() override {
     faults_.end();
@@ -50,7 +55,9 @@ class PoolkvStore final : public Store {
   }
 
   Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
-    return connect_poolkv(cluster_.owners[needs.host].socket);
+    const std::string& socket = cluster_.owners[needs.host].socket;
+    return reads_ == Reads::kViews ? connect_poolkv(socket)
+                                   : connect_poolkv_with_copies(socket, needs);
   }
 
   std::optional<Fill> fill() const override {
@@ -83,25 +90,25 @@ class PoolkvStore final : public Store {
 
   local::Cluster cluster_;
   local::Lifetime lifetime_;
+  Reads reads_;
   NodeFaults faults_;
   StoreShape shape_;
 };
 
-Result<std::unique_ptr<Store>> store_of(Result<local::Cluster> cluster, local::Lifetime lifetime) {
+Result<std::unique_ptr<Store>> store_of(Result<local::Cluster> cluster, local::Lifetime lifetime,
+                                        Reads reads) {
   if (!cluster) {
     return cluster.error();
   }
   local::refresh_pids(*cluster);
-  auto store = std::make_unique<PoolkvStore>(std::move(*cluster), lifetime);
+  auto store = std::make_unique<PoolkvStore>(std::move(*cluster), lifetime, reads);
   if (const Result<> learnt = store->learn_shape(); !learnt) {
     return learnt.error();
   }
   return {std::move(store)};
 }
 
-}  // namespace
-
-Result<std::unique_ptr<Store>> start_poolkv(const StoreOptions& options) {
+Result<std::unique_ptr<Store>> launch_store(const StoreOptions& options, Reads reads) {
   const local::LaunchOptions launch{
       .dir = options.scratch,
       .masters = options.masters,
@@ -110,11 +117,21 @@ Result<std::unique_ptr<Store>> start_poolkv(const StoreOptions& options) {
       .settings = {.replicas = static_cast<uint8_t>(options.replicas)},
       .owner_flags = options.server_flags,
       .programs = options.programs};
-  return store_of(local::launch(launch), launch.lifetime);
+  return store_of(local::launch(launch), launch.lifetime, reads);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> start_poolkv(const StoreOptions& options) {
+  return launch_store(options, Reads::kViews);
+}
+
+Result<std::unique_ptr<Store>> start_poolkv_with_copies(const StoreOptions& options) {
+  return launch_store(options, Reads::kCopies);
 }
 
 Result<std::unique_ptr<Store>> attach_poolkv(const std::string& dir) {
-  return store_of(local::read_cluster(dir), local::Lifetime::kDetached);
+  return store_of(local::read_cluster(dir), local::Lifetime::kDetached, Reads::kViews);
 }
 
 }  // namespace poolkv::bench

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/replay/stores/buffers.h"
 #include "client/stopwatch.h"
 
 namespace poolkv::bench {
@@ -18,7 +19,13 @@ Written written(const Result<>& result) {
                                                                             : Written::kUnknown;
 }
 
-class PoolkvSession final : public Session {
+std::vector<Written> all_written(const std::vector<Result<>>& results) {
+  std::vector<Written> all;
+  std::ranges::transform(results, std::back_inserter(all), written);
+  return all;
+}
+
+class PoolkvSession : public Session {
  public:
   PoolkvSession(Client client, size_t budget_bytes)
       : client_(std::move(client)), window_bytes_(budget_bytes / 2) {}
@@ -84,15 +91,71 @@ class PoolkvSession final : public Session {
   }
 
   std::vector<Written> erase(Keys keys) override {
-    std::vector<Written> results;
-    std::ranges::transform(client_.delete_many(keys, kRequestTimeout), std::back_inserter(results),
-                           written);
-    return results;
+    return all_written(client_.delete_many(keys, kRequestTimeout));
+  }
+
+ protected:
+  Client client_;
+
+ private:
+  size_t window_bytes_;
+};
+
+class CopyingSession final : public PoolkvSession {
+ public:
+  // The client's own calls keep within the budget here.
+  CopyingSession(Client client, const Needs& needs)
+      : PoolkvSession(std::move(client), 0), buffers_(needs, allocate_private) {}
+
+  Reading read(Keys keys, std::span<const size_t> sizes, bool prefix) override {
+    const Buffers::Loan loan = buffers_.borrow(sizes);
+    const auto targets = pieces_of<Scatter>(loan);
+    Reading reading{.hold = loan.hold};
+    const auto add = [&](size_t size) {
+      reading.values.emplace_back(Found{loan.pieces[reading.values.size()].first(size)});
+    };
+    if (prefix) {
+      const Time deadline = Clock::now() + kRequestTimeout;
+      const Result<std::vector<size_t>> restored =
+          client_.restore_into(keys, targets, kRequestTimeout);
+      reading.failed = !restored || Clock::now() >= deadline;
+      if (restored) {
+        std::ranges::for_each(*restored, add);
+      }
+    } else {
+      for (const auto& size : client_.get_many_into(keys, targets, kRequestTimeout)) {
+        reading.failed |= !size;
+        if (size && *size) {
+          add(**size);
+        } else {
+          reading.values.emplace_back();
+        }
+      }
+    }
+    reading.phases = client::take_read_times();
+    return reading;
+  }
+
+  std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
+                             const Filler& fill) override {
+    const Buffers::Loan loan = buffers_.borrow_filled(sizes, fill);
+    const auto values = pieces_of<Gather>(loan);
+    return all_written(options.if_absent && !options.pin
+                           ? client_.save_from(keys, values, kRequestTimeout)
+                           : client_.put_many_from(keys, values, options, kRequestTimeout));
   }
 
  private:
-  Client client_;
-  size_t window_bytes_;
+  template <class Pieces>
+  static std::vector<Pieces> pieces_of(const Buffers::Loan& loan) {
+    std::vector<Pieces> values;
+    for (const MutableByteSpan piece : loan.pieces) {
+      values.push_back({piece});
+    }
+    return values;
+  }
+
+  Buffers buffers_;
 };
 
 }  // namespace
@@ -107,6 +170,15 @@ Result<std::unique_ptr<Session>> connect_poolkv(const std::string& socket_path) 
     return limits.error();
   }
   return {std::make_unique<PoolkvSession>(std::move(*client), limits->budget_bytes)};
+}
+
+Result<std::unique_ptr<Session>> connect_poolkv_with_copies(const std::string& socket_path,
+                                                            const Needs& needs) {
+  Result<Client> client = Client::connect(socket_path, kLongestConnect);
+  if (!client) {
+    return client.error();
+  }
+  return {std::make_unique<CopyingSession>(std::move(*client), needs)};
 }
 
 }  // namespace poolkv::bench

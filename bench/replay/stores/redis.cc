@@ -1,120 +1,44 @@
+// Redis, and Valkey, which was forked from it and speaks the same protocol.
 #include <fmt/core.h>
 
-#include <algorithm>
-
-#include "bench/common/report.h"
-#include "bench/replay/stores/buffers.h"
 #include "bench/replay/stores/loopback.h"
-#include "bench/replay/stores/resp.h"
+#include "bench/replay/stores/sharded.h"
 #include "bench/replay/stores/stores.h"
 
 namespace poolkv::bench {
 namespace {
 
-class RedisSession final : public Session {
- public:
-  RedisSession(std::vector<uint16_t> ports, const Needs& needs)
-      : ports_(std::move(ports)), buffers_(needs, allocate_private) {
-    for (uint32_t thread = 0; thread < needs.threads; ++thread) {
-      idle_.push_back(connect_all());
-    }
+Envelope resp_request(Verb verb, Key key, size_t value_size) {
+  const auto head = [&](int words, std::string_view name) {
+    return fmt::format("*{}\r\n${}\r\n{}\r\n${}\r\n{}\r\n", words, name.size(), name, key.size(),
+                       key);
+  };
+  switch (verb) {
+    case Verb::kExists:
+      return {head(2, "EXISTS")};
+    case Verb::kGet:
+      return {head(2, "GET")};
+    case Verb::kPut:
+      return {fmt::format("{}${}\r\n", head(3, "SET"), value_size), "\r\n"};
+    case Verb::kPutIfAbsent:
+      return {fmt::format("{}${}\r\n", head(4, "SET"), value_size), "\r\n$2\r\nNX\r\n"};
+    case Verb::kDelete:
+      break;
   }
+  return {head(2, "DEL")};
+}
 
-  Reading read(Keys keys, std::span<const size_t> sizes, bool prefix) override {
-    Reading reading;
-    // Without this round, the blocks beyond a gap would be sent for nothing.
-    if (prefix && keys.size() > 1) {
-      std::vector<RedisCall> probes = calls_for("EXISTS", keys);
-      reading.failed = !run(probes);
-      keys = keys.first(std::ranges::find(probes, 0, &RedisCall::number) - probes.begin());
-    }
-    const Buffers::Loan loan = buffers_.borrow(sizes);
-    std::vector<RedisCall> calls = calls_for("GET", keys);
-    for (size_t index = 0; index < calls.size(); ++index) {
-      calls[index].room = loan.pieces[index];
-    }
-    reading.failed |= !run(calls);
-    reading.hold = loan.hold;
-    for (const RedisCall& call : calls) {
-      if (call.type == '$' && call.number >= 0) {
-        reading.values.emplace_back(Found{call.room.first(call.number)});
-      } else if (prefix) {
-        break;
-      } else {
-        reading.values.emplace_back();
-      }
-    }
-    return reading;
+Reply resp_reply(const std::string& line) {
+  if (line == "$-1" || line == ":0") {
+    return {Reply::kNo};
   }
-
-  std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
-                             const Filler& fill) override {
-    const Buffers::Loan loan = buffers_.borrow(sizes);
-    std::vector<RedisCall> calls = calls_for("SET", keys);
-    for (size_t index = 0; index < calls.size(); ++index) {
-      fill(index, loan.pieces[index]);
-      calls[index].words.push_back(as_text(loan.pieces[index]));
-      if (options.if_absent) {
-        calls[index].words.emplace_back("NX");
-      }
-    }
-    return run_writes(calls);
+  if (line.starts_with('$')) {
+    return {Reply::kValue, std::strtoull(line.c_str() + 1, nullptr, 10)};
   }
+  return {line.starts_with('-') ? Reply::kError : Reply::kYes};
+}
 
-  std::vector<Written> erase(Keys keys) override {
-    std::vector<RedisCall> calls = calls_for("DEL", keys);
-    return run_writes(calls);
-  }
-
- private:
-  std::vector<Fd> connect_all() const {
-    std::vector<Fd> sockets;
-    for (const uint16_t port : ports_) {
-      Result<Fd> socket = connect_to(port);
-      sockets.push_back(socket ? std::move(*socket) : Fd());
-    }
-    return sockets;
-  }
-
-  std::vector<RedisCall> calls_for(std::string_view command, Keys keys) const {
-    std::vector<RedisCall> calls;
-    for (const Key key : keys) {
-      calls.push_back({std::hash<Key>()(key) % ports_.size(), {command, key}});
-    }
-    return calls;
-  }
-
-  bool run(std::span<RedisCall> calls) {
-    std::unique_lock lock(mutex_);
-    std::vector<Fd> sockets = std::move(idle_.back());
-    idle_.pop_back();
-    lock.unlock();
-    const bool answered = call_redis(sockets, calls, Clock::now() + kRequestTimeout);
-    if (!answered) {
-      sockets = connect_all();
-    }
-    lock.lock();
-    idle_.push_back(std::move(sockets));
-    return answered;
-  }
-
-  std::vector<Written> run_writes(std::span<RedisCall> calls) {
-    run(calls);
-    std::vector<Written> results;
-    for (const RedisCall& call : calls) {
-      results.push_back(call.type == 0     ? Written::kUnknown
-                        : call.type == '-' ? Written::kRefused
-                                           : Written::kDone);
-    }
-    return results;
-  }
-
-  std::vector<uint16_t> ports_;
-  Buffers buffers_;
-  std::mutex mutex_;
-  std::vector<std::vector<Fd>> idle_;  // A socket to each server, for each thread.
-};
-
+constexpr int kValkeyThreads = 2;  // With the main one. All hosts share this machine's cores.
 constexpr const char* kAskMemory = "INFO memory\r\nQUIT\r\n";
 
 // Redis counts its connections' buffers against `maxmemory`, and with large values they can crowd
@@ -131,88 +55,74 @@ Result<> allow_for_buffers(const std::vector<uint16_t>& ports, uint64_t server_b
   }
 }
 
-class RedisStore final : public Store {
+class Redis : public ShardedPeer {
  public:
-  explicit RedisStore(const StoreOptions& options)
-      : options_(options), server_bytes_(options.pool_bytes / options.replicas) {}
+  explicit Redis(const StoreOptions& options) : ShardedPeer(options, {resp_request, resp_reply}) {}
 
-  Result<> start_server_for(uint32_t host) {
-    const uint16_t port = ports_.emplace_back(free_port());
-    std::vector<std::string> argv{"redis-server",
-                                  "--bind 127.0.0.1",
-                                  fmt::format("--port {}", port),
-                                  "--appendonly no",
-                                  fmt::format("--maxmemory {}", server_bytes_),
-                                  "--maxmemory-policy allkeys-lru",
-                                  "--maxmemory-samples 10",
-                                  "--dir",
-                                  options_.scratch,
-                                  "--save",
-                                  ""};
-    argv.insert(argv.end(), options_.server_flags.begin(), options_.server_flags.end());
-    Result<Child> server =
-        start_server(argv, port, fmt::format("{}/redis{}.log", options_.scratch, host));
-    if (!server) {
-      return server.error();
+  Result<> start() final {
+    Result<> started = ShardedPeer::start();
+    if (started) {
+      governor_ = Child::fork([this] { return allow_for_buffers(ports(), server_bytes()); });
     }
-    servers_.push_back(std::move(*server));
-    return {};
-  }
-
-  void start_governor() {
-    governor_ = Child::fork([this] { return allow_for_buffers(ports_, server_bytes_); });
-  }
-
-  StoreShape shape() const override {
-    return {0, options_.hosts, server_bytes_ * options_.hosts, 1};
-  }
-
-  std::vector<StoreProcess> processes() const override {
-    std::vector<StoreProcess> processes;
-    for (const Child& server : servers_) {
-      processes.push_back({"owners", server.pid()});
-    }
-    return processes;
-  }
-
-  Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
-    return {std::make_unique<RedisSession>(ports_, needs)};
-  }
-
-  // Redis counts its allocator's padding too.
-  std::optional<Fill> fill() const override {
-    double bytes = 0;
-    for (const uint16_t port : ports_) {
-      const auto used = ask_number(port, kAskMemory, "used_memory:");
-      const auto buffers = ask_number(port, kAskMemory, "mem_clients_normal:");
-      if (!used || !buffers) {
-        return std::nullopt;
-      }
-      bytes += *used - *buffers;
-    }
-    const double share = ratio(bytes, shape().total_pool_bytes);
-    return Fill{share, share};
+    return started;
   }
 
  private:
-  StoreOptions options_;
-  uint64_t server_bytes_;
-  std::vector<uint16_t> ports_;
-  std::vector<Child> servers_;
-  std::optional<Child> governor_;
+  // The program, and the settings that are its alone.
+  virtual std::vector<std::string> server() const { return {program("redis-server")}; }
+
+  std::vector<std::string> command(uint16_t port) const final {
+    std::vector<std::string> argv = server();
+    argv.insert(argv.end(),
+                {"--bind 127.0.0.1", fmt::format("--port {}", port), "--appendonly no",
+                 fmt::format("--maxmemory {}", server_bytes()), "--maxmemory-policy allkeys-lru",
+                 "--maxmemory-samples 10",
+                 // Never reached, but with a limit it counts those buffers as they change.
+                 "--maxmemory-clients 1000gb", "--dir", options_.scratch, "--save", ""});
+    return argv;
+  }
+
+  // With the allocator's padding.
+  std::optional<double> stored_bytes(uint16_t port) const final {
+    const auto used = ask_number(port, kAskMemory, "used_memory:");
+    const auto buffers = ask_number(port, kAskMemory, "mem_clients_normal:");
+    return used && buffers ? std::optional(*used - *buffers) : std::nullopt;
+  }
+
+  std::optional<Child> governor_;  // The benchmark's own device, so its CPU time is not counted.
+};
+
+// journal/peers.md tells how its settings were chosen.
+class Valkey final : public Redis {
+ public:
+  Valkey(const StoreOptions& options, int threads) : Redis(options), threads_(threads) {}
+
+ private:
+  std::vector<std::string> server() const override {
+    return {"env",
+            // This build has glibc's allocator, which wastes nothing on size classes. Here it keeps
+            // large values on its heap, on huge pages, and gives no memory back.
+            "GLIBC_TUNABLES=glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=0x10000000000:"
+            "glibc.malloc.hugetlb=1",
+            program("valkey-server"), "--disable-thp no", fmt::format("--io-threads {}", threads_),
+            "--lazyfree-lazy-eviction no"};
+  }
+
+  int threads_;
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Store>> start_redis(const StoreOptions& options) {
-  auto store = std::make_unique<RedisStore>(options);
-  for (uint32_t host = 0; host < options.hosts; ++host) {
-    if (const Result<> started = store->start_server_for(host); !started) {
-      return started.error();
-    }
-  }
-  store->start_governor();
-  return {std::move(store)};
+  return started(std::make_unique<Redis>(options));
+}
+
+Result<std::unique_ptr<Store>> start_valkey(const StoreOptions& options) {
+  return started(std::make_unique<Valkey>(options, kValkeyThreads));
+}
+
+Result<std::unique_ptr<Store>> start_valkey_with_one_thread(const StoreOptions& options) {
+  return started(std::make_unique<Valkey>(options, 1));
 }
 
 }  // namespace poolkv::bench

@@ -1,6 +1,5 @@
-#include "bench/replay/stores/resp.h"
+#include "bench/replay/stores/pipeline.h"
 
-#include <fmt/core.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -11,27 +10,16 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr size_t kLongestCopiedWord = 1024;
-
 // One server's share of the calls.
 class Exchange {
  public:
-  explicit Exchange(int socket) : socket_(socket) {}
+  Exchange(Dialect dialect, int socket) : dialect_(dialect), socket_(socket) {}
 
-  void add(RedisCall& call) {
+  void add(Call& call) {
     calls_.push_back(&call);
-    std::string text = fmt::format("*{}\r\n", call.words.size());
-    for (const std::string_view word : call.words) {
-      text += fmt::format("${}\r\n", word.size());
-      if (word.size() > kLongestCopiedWord) {
-        queue(texts_.emplace_back(std::exchange(text, {})));
-        queue(word);
-      } else {
-        text += word;
-      }
-      text += "\r\n";
-    }
-    queue(texts_.emplace_back(std::move(text)));
+    queue(call.envelope.head);
+    queue(as_text(call.value));
+    queue(call.envelope.tail);
   }
 
   bool is_done() const { return calls_.empty(); }
@@ -75,7 +63,9 @@ class Exchange {
 
  private:
   void queue(std::string_view bytes) {
-    unsent_.push_back({const_cast<char*>(bytes.data()), bytes.size()});
+    if (!bytes.empty()) {
+      unsent_.push_back({const_cast<char*>(bytes.data()), bytes.size()});
+    }
   }
 
   bool parse() {
@@ -87,43 +77,43 @@ class Exchange {
       if (line_end == std::string::npos) {
         return true;
       }
-      RedisCall& call = *calls_.front();
-      if (type_ == 0) {
-        type_ = inbox_.front();
-        call.number = std::strtoll(inbox_.c_str() + 1, nullptr, 10);
-        if (type_ == '$' && call.number >= 0) {
-          if (call.number > std::ssize(call.room)) {
+      Call& call = *calls_.front();
+      const std::string line = inbox_.substr(0, line_end);
+      inbox_.erase(0, line_end + 2);
+      if (arriving_.kind == Reply::kNone) {
+        arriving_ = dialect_.reply(line);
+        if (arriving_.kind == Reply::kValue) {
+          if (arriving_.size > call.room.size()) {
             return false;
           }
-          body_ = call.room.first(call.number);
-          inbox_.erase(0, line_end + 2);
-          continue;  // The string ends with a line end of its own.
+          body_ = call.room.first(arriving_.size);
+          continue;
         }
       }
-      inbox_.erase(0, line_end + 2);
-      call.type = std::exchange(type_, 0);
+      call.reply = std::exchange(arriving_, {});
       calls_.pop_front();
     }
     return true;
   }
 
+  Dialect dialect_;
   int socket_;
-  std::deque<RedisCall*> calls_;  // Not yet answered.
-  std::deque<std::string> texts_;
+  std::deque<Call*> calls_;  // Not yet answered.
   std::vector<iovec> unsent_;
   std::string inbox_;
-  char type_ = 0;         // Of the reply that is arriving.
-  MutableByteSpan body_;  // What is still to come of its string.
+  Reply arriving_;
+  MutableByteSpan body_;  // What is still to come of its value.
 };
 
 }  // namespace
 
-bool call_redis(std::span<const Fd> servers, std::span<RedisCall> calls, Time deadline) {
+bool run_pipelined(Dialect dialect, std::span<const Fd> servers, std::span<Call> calls,
+                   Time deadline) {
   std::deque<Exchange> exchanges;
   for (const Fd& server : servers) {
-    exchanges.emplace_back(server.get());
+    exchanges.emplace_back(dialect, server.get());
   }
-  for (RedisCall& call : calls) {
+  for (Call& call : calls) {
     exchanges[call.server].add(call);
   }
   std::vector<pollfd> sockets(servers.size(), {.revents = POLLOUT});

@@ -1,0 +1,77 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "bench/replay/stores/loopback.h"
+#include "bench/replay/stores/sharded.h"
+#include "bench/replay/stores/stores.h"
+
+namespace poolkv::bench {
+namespace {
+
+constexpr uint64_t kLargestValue = 64 * kMiB;  // As poolkv's default.
+
+// The meta commands, which give exactly one reply for each key.
+Envelope meta_request(Verb verb, Key key, size_t value_size) {
+  switch (verb) {
+    case Verb::kExists:
+      return {fmt::format("mg {} u\r\n", key)};  // `u` leaves its place in the LRU as it is.
+    case Verb::kGet:
+      return {fmt::format("mg {} v\r\n", key)};
+    case Verb::kPut:
+      return {fmt::format("ms {} {}\r\n", key, value_size), "\r\n"};
+    case Verb::kPutIfAbsent:
+      return {fmt::format("ms {} {} ME\r\n", key, value_size), "\r\n"};
+    case Verb::kDelete:
+      break;
+  }
+  return {fmt::format("md {}\r\n", key)};
+}
+
+Reply meta_reply(const std::string& line) {
+  const std::string code = line.substr(0, 2);
+  if (code == "VA") {
+    return {Reply::kValue, std::strtoull(line.c_str() + code.size(), nullptr, 10)};
+  }
+  if (code == "EN" || code == "NS" || code == "NF") {
+    return {Reply::kNo};
+  }
+  return {code == "HD" ? Reply::kYes : Reply::kError};
+}
+
+class Memcached final : public ShardedPeer {
+ public:
+  explicit Memcached(const StoreOptions& options)
+      : ShardedPeer(options, {meta_request, meta_reply}) {}
+
+ private:
+  // journal/peers.md tells how these were chosen.
+  std::vector<std::string> command(uint16_t port) const override {
+    const uint64_t megabytes = server_bytes() / kMiB;
+    std::vector<std::string> argv{
+        program("memcached"), "--listen=127.0.0.1", fmt::format("--port={}", port),
+        fmt::format("--memory-limit={}", megabytes),
+        // It refuses to start if one value could take over half of its memory.
+        fmt::format("--max-item-size={}m", std::min(kLargestValue / kMiB + 1, megabytes / 2)),
+        "--conn-limit=4096", "--enable-largepages",
+        // A large value is a chain of chunks. Small ones waste less at its end, and each of the few
+        // size classes keeps a page for itself. Version 1.6.18 takes this size in bytes.
+        "--extended=slab_chunk_max=65536", "--slab-growth-factor=2"};
+    if (geteuid() == 0) {
+      // Any other user would also cost it the signal that ends it with the benchmark.
+      argv.emplace_back("--user=root");
+    }
+    return argv;
+  }
+
+  std::optional<double> stored_bytes(uint16_t port) const override {
+    return ask_number(port, "stats\r\nquit\r\n", "STAT bytes ");
+  }
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> start_memcached(const StoreOptions& options) {
+  return started(std::make_unique<Memcached>(options));
+}
+
+}  // namespace poolkv::bench

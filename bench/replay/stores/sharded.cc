@@ -1,0 +1,149 @@
+#include "bench/replay/stores/sharded.h"
+
+#include <algorithm>
+
+#include "bench/common/report.h"
+#include "bench/replay/stores/buffers.h"
+#include "bench/replay/stores/loopback.h"
+
+namespace poolkv::bench {
+namespace {
+
+class ShardedSession final : public Session {
+ public:
+  ShardedSession(Dialect dialect, std::vector<uint16_t> ports, const Needs& needs)
+      : dialect_(dialect), ports_(std::move(ports)), buffers_(needs, allocate_private) {
+    for (uint32_t thread = 0; thread < needs.threads; ++thread) {
+      idle_.push_back(connect_all());
+    }
+  }
+
+  Reading read(Keys keys, std::span<const size_t> sizes, bool prefix) override {
+    Reading reading;
+    // Without this round, the blocks beyond a gap would be sent for nothing.
+    if (prefix && keys.size() > 1) {
+      std::vector<Call> probes = calls_for(Verb::kExists, keys);
+      reading.failed = !run(probes);
+      const auto gap = std::ranges::find_if(
+          probes, [](const Call& probe) { return probe.reply.kind != Reply::kYes; });
+      keys = keys.first(gap - probes.begin());
+    }
+    const Buffers::Loan loan = buffers_.borrow(sizes);
+    std::vector<Call> calls = calls_for(Verb::kGet, keys);
+    for (size_t index = 0; index < calls.size(); ++index) {
+      calls[index].room = loan.pieces[index];
+    }
+    reading.failed |= !run(calls);
+    reading.hold = loan.hold;
+    for (const Call& call : calls) {
+      if (call.reply.kind == Reply::kValue) {
+        reading.values.emplace_back(Found{call.room.first(call.reply.size)});
+      } else if (prefix) {
+        break;
+      } else {
+        reading.values.emplace_back();
+      }
+    }
+    return reading;
+  }
+
+  std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
+                             const Filler& fill) override {
+    const Buffers::Loan loan = buffers_.borrow_filled(sizes, fill);
+    std::vector<Call> calls;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      calls.push_back(call_for(options.if_absent ? Verb::kPutIfAbsent : Verb::kPut, keys[index],
+                               loan.pieces[index]));
+    }
+    return run_writes(calls);
+  }
+
+  std::vector<Written> erase(Keys keys) override {
+    std::vector<Call> calls = calls_for(Verb::kDelete, keys);
+    return run_writes(calls);
+  }
+
+ private:
+  std::vector<Fd> connect_all() const {
+    std::vector<Fd> sockets;
+    for (const uint16_t port : ports_) {
+      Result<Fd> socket = connect_to(port);
+      sockets.push_back(socket ? std::move(*socket) : Fd());
+    }
+    return sockets;
+  }
+
+  Call call_for(Verb verb, Key key, ByteSpan value = {}) const {
+    return {std::hash<Key>()(key) % ports_.size(), dialect_.request(verb, key, value.size()),
+            value};
+  }
+
+  std::vector<Call> calls_for(Verb verb, Keys keys) const {
+    std::vector<Call> calls;
+    for (const Key key : keys) {
+      calls.push_back(call_for(verb, key));
+    }
+    return calls;
+  }
+
+  bool run(std::span<Call> calls) {
+    std::unique_lock lock(mutex_);
+    std::vector<Fd> sockets = std::move(idle_.back());
+    idle_.pop_back();
+    lock.unlock();
+    const bool answered = run_pipelined(dialect_, sockets, calls, Clock::now() + kRequestTimeout);
+    if (!answered) {
+      sockets = connect_all();
+    }
+    lock.lock();
+    idle_.push_back(std::move(sockets));
+    return answered;
+  }
+
+  std::vector<Written> run_writes(std::span<Call> calls) {
+    run(calls);
+    std::vector<Written> results;
+    for (const Call& call : calls) {
+      results.push_back(call.reply.kind == Reply::kNone    ? Written::kUnknown
+                        : call.reply.kind == Reply::kError ? Written::kRefused
+                                                           : Written::kDone);
+    }
+    return results;
+  }
+
+  Dialect dialect_;
+  std::vector<uint16_t> ports_;
+  Buffers buffers_;
+  std::mutex mutex_;
+  std::vector<std::vector<Fd>> idle_;  // A socket to each server, for each thread.
+};
+
+}  // namespace
+
+Result<> ShardedPeer::start() {
+  Result<> started;
+  while (started && ports_.size() < options_.hosts) {
+    const uint16_t port = ports_.emplace_back(free_port());
+    started = start_server("owners", with_server_flags(command(port)), port);
+  }
+  return started;
+}
+
+Result<std::unique_ptr<Session>> ShardedPeer::connect(const Needs& needs) const {
+  return {std::make_unique<ShardedSession>(dialect_, ports_, needs)};
+}
+
+std::optional<Fill> ShardedPeer::fill() const {
+  double total = 0;
+  for (const uint16_t port : ports_) {
+    const std::optional<double> bytes = stored_bytes(port);
+    if (!bytes) {
+      return std::nullopt;
+    }
+    total += *bytes;
+  }
+  const double share = ratio(total, shape().total_pool_bytes);
+  return Fill{share, share};
+}
+
+}  // namespace poolkv::bench
