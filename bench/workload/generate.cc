@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numbers>
+
+#include "bench/workload/draw.h"
 
 namespace poolkv::bench {
 namespace {
@@ -18,11 +19,6 @@ class Author {
   explicit Author(const Recipe& recipe) : recipe_(recipe), random_(recipe.seed) {}
 
   Random& random() { return random_; }
-  double exponential() { return -std::log(1 - random_.fraction()); }
-  double normal() {
-    const double radius = std::sqrt(2 * exponential());
-    return radius * std::cos(2 * std::numbers::pi * random_.fraction());
-  }
   uint32_t any_host() { return random_.below(recipe_.layout.hosts); }
 
   Block new_block() {
@@ -34,7 +30,7 @@ class Author {
   // The rate of requests follows from their mean length, so that a long one buys no pause.
   void restore(uint32_t host, std::vector<Block> blocks, double mean_blocks) {
     const double rate = kBlocksPerHostSecond * recipe_.load * recipe_.layout.hosts / mean_blocks;
-    now_ += duration_cast<Duration>(1s * (exponential() / rate));
+    now_ += duration_cast<Duration>(1s * (exponential(random_) / rate));
     if (new_bytes_ < recipe_.capacity) {
       filled_at_ = now_;
     }
@@ -106,14 +102,14 @@ Trace generate_chat(const Recipe& recipe) {
         conversation.host = author.any_host();
       }
     } else {
-      const auto rank = static_cast<size_t>(author.exponential()) % prompts.size();
+      const auto rank = static_cast<size_t>(exponential(author.random())) % prompts.size();
       conversation = {author.any_host(), prompts[rank]};
     }
     grow(conversation.blocks, 1 + random.below(kMostTurnBlocks), author);
     author.restore(conversation.host, conversation.blocks, kMeanChatBlocks);
     if (random.fraction() < kChanceOfAnotherTurn &&
         conversation.blocks.size() < kMostConversationBlocks) {
-      const double pause = median_pause * std::exp(kPauseSpread * author.normal());
+      const double pause = median_pause * log_normal(kPauseSpread, random);
       paused.emplace(turn + pause, std::move(conversation));
     }
   }
@@ -126,7 +122,7 @@ Trace generate_recency(const Recipe& recipe) {
   const double mean_distance = static_cast<double>(recipe.capacity) / kMiB;
   std::vector<Block> by_last_use;
   while (!author.is_done()) {
-    const auto distance = static_cast<ptrdiff_t>(author.exponential() * mean_distance);
+    const auto distance = static_cast<ptrdiff_t>(exponential(author.random()) * mean_distance);
     if (author.random().fraction() < kChanceOfNewBlock || distance >= std::ssize(by_last_use)) {
       by_last_use.push_back(author.new_block());
     } else {

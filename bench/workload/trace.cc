@@ -12,6 +12,14 @@ void for_each_line(auto& trace, const auto& visit) {
 
 }  // namespace
 
+uint64_t bytes_of(const std::vector<Block>& blocks) {
+  uint64_t bytes = 0;
+  for (const Block& block : blocks) {
+    bytes += block.size;
+  }
+  return bytes;
+}
+
 Duration Trace::length() const {
   return std::max(requests.empty() ? Duration() : requests.back().due,
                   faults.empty() ? Duration() : faults.back().due);

@@ -16,6 +16,8 @@ struct Block {
   uint32_t size = 0;  // In a get, what the key was last given in the trace: 0 if nothing.
 };
 
+uint64_t bytes_of(const std::vector<Block>& blocks);
+
 enum class Op : uint8_t {
   kRestore,  // Reads the longest prefix, then saves the rest.
   kGet,
