@@ -119,7 +119,7 @@ void SyntheticOwner::tick() {
     masters_.check_in();
   }
   if (is_renewal_due) {
-    masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.load = {state_.self}}});
+    masters_.send_to_root(protocol::Heartbeat{fleet_version_, {.incarnation = state_.self}});
   }
   masters_.renew(is_renewal_due);
 }
@@ -216,7 +216,7 @@ void SyntheticOwner::send_eviction(Asked& asked) {
   const GroupId shard = state_.shard_of(digest);
   if (!asked.is_sent && masters_.can_ask(shard)) {
     asked.is_sent = true;
-    masters_.send_lazily(shard, protocol::Evict{digest, asked.then.value, 1, state_.self});
+    masters_.send_lazily(shard, protocol::Evict{digest, asked.then.value, {}, state_.self});
   }
 }
 

@@ -16,7 +16,7 @@ target_include_directories(poolkv_bench_replayer PRIVATE ${CMAKE_CURRENT_BINARY_
 target_link_libraries(poolkv_bench_replayer PUBLIC poolkv_bench_common poolkv_bench_workload
                                             PRIVATE poolkv_local ${CMAKE_DL_LIBS})
 
-poolkv_bench_command(replay SOURCES replay_command.cc storm_command.cc sweep_command.cc
+poolkv_bench_command(replay SOURCES flood_command.cc replay_command.cc storm_command.cc sweep_command.cc
                      LIBRARIES poolkv_bench_replayer)
 
 # Only where `make peers` has installed openYuanrong. The glob makes the build notice that.

@@ -10,7 +10,6 @@
 #include "bench/common/scratch.h"
 #include "bench/replay/figures.h"
 #include "bench/replay/stores/stores.h"
-#include "bench/workload/generate.h"
 #include "bench/workload/ideal_lru.h"
 #include "bench/workload/trace_file.h"
 
@@ -72,11 +71,12 @@ Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const st
 Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double load) {
   const Layout layout{shape.hosts, experiment.workers > 0 ? experiment.workers : kDefaultWorkers};
   const auto length = duration_cast<Duration>(experiment.seconds * 1s);
+  const uint64_t capacity = usable_capacity(shape.total_pool_bytes, shape.replicas);
   Result<Trace> trace;
   if (experiment.trace_path.empty()) {
-    const uint64_t capacity = usable_capacity(shape.total_pool_bytes, shape.replicas);
-    const auto generate = experiment.workload == "chat" ? generate_chat : generate_recency;
-    trace = generate({layout, capacity * experiment.shrink, load, length, experiment.seed});
+    trace = generate(experiment.workload,
+                     {layout, capacity * experiment.shrink, load, length, experiment.seed});
+    experiment.variation.apply(*trace, capacity * experiment.shrink, experiment.seed);
     trace->shrink_blocks(experiment.shrink);
   } else {
     trace = read_trace(experiment.trace_path,
@@ -86,6 +86,7 @@ Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double 
     }
     trace->speed_up(load);
     trace->cut_at(length > 0s ? length : trace->length());
+    experiment.variation.apply(*trace, capacity, experiment.seed);
   }
   if (experiment.requests > 0 && experiment.requests < trace->requests.size()) {
     trace->cut_at(trace->requests[experiment.requests - 1].due);
@@ -121,9 +122,10 @@ std::vector<std::string> store_names() {
 }
 
 void Experiment::declare(Flags& flags) {
-  flags.add_choice("--workload", &workload, {"chat", "recency"}, "A built-in workload");
+  flags.add_choice("--workload", &workload, kWorkloadNames, "A built-in workload");
   flags.add("--trace", &trace_path, "A trace, in poolkv's format or Mooncake's");
   flags.add_size("--block-size", &block_size, "For a trace that gives no sizes");
+  variation.declare(flags);
   flags.add("--shrink", &shrink, "Divides a built-in workload's block sizes, for many small pools");
   flags.add("--duration", &seconds,
             "Seconds to run. 0: all of a trace; a built-in workload for 20, or until its first "

@@ -3,6 +3,7 @@
 
 #include "bench/common/command.h"
 #include "bench/replay/seat.h"
+#include "bench/workload/workloads.h"
 
 namespace poolkv::bench {
 
@@ -16,6 +17,7 @@ struct Experiment {
   std::string workload;
   std::string trace_path;
   uint64_t block_size = kMiB;
+  Variation variation;
   uint32_t shrink = 1;
   double seconds = 0;
   uint64_t requests = 0;

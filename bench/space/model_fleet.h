@@ -3,13 +3,14 @@
 #include <memory>
 
 #include "bench/space/model_owner.h"
-#include "owner/space/placement/placer.h"
+#include "master/core/membership/retention_planner.h"
 
 namespace poolkv::bench {
 
 struct FleetFigures {
   SpaceFigures space;
   Histogram restores;
+  Histogram put_requests;
   uint64_t asked_bytes = 0;
   uint64_t hit_bytes = 0;
   uint64_t local_bytes = 0;
@@ -38,27 +39,31 @@ class ModelFleet {
     std::vector<uint32_t> granted;
     uint64_t version = 0;
     Time touched;
-    uint8_t past_uses = 0;
-    uint64_t evicted_as = 0;  // Which eviction left `past_uses`.
+    protocol::LastUse last_use{};
+    uint64_t evicted_as = 0;  // Which eviction left `last_use`.
   };
+  struct Save;
   struct Put;
 
   void read(const Request& request, uint32_t writer);
-  void touch(KeyNumber key);
+  void touch(KeyNumber key, std::optional<uint32_t> reader);
   void save(const Request& request, size_t first, uint32_t writer);
+  void reserve(const std::shared_ptr<Save>& save);
+  void probe(uint32_t writer, uint64_t bytes);
   void replicate(const std::shared_ptr<Put>& put);
+  void choose_holders(Put& put);
   void commit(const Put& put);
-  void evict(KeyNumber key, uint8_t uses);
+  void evict(uint32_t asker, KeyNumber key, protocol::LastUse last_use, bool is_cold);
   void end(KeyNumber key);
-  void exchange_reports();
+  void exchange_heartbeats();
 
   uint32_t replicas_;
   Random random_;
   Agenda agenda_;
   FleetFigures figures_;
   std::deque<ModelOwner> owners_;
-  std::vector<owner::Candidate> reported_;
-  std::vector<owner::Candidate> known_;  // The reports before those.
+  std::vector<Incarnation> live_;  // An owner's incarnation is its index.
+  master::RetentionPlanner planner_{Time{}};
   std::vector<Record> records_;
   uint64_t values_ = 0;
   uint64_t evictions_ = 0;

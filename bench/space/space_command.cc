@@ -2,52 +2,13 @@
 
 #include "bench/common/command.h"
 #include "bench/space/model_fleet.h"
-#include "bench/workload/generate.h"
+#include "bench/workload/flood.h"
+#include "bench/workload/workloads.h"
 #include "bench/workload/ideal_lru.h"
-#include "bench/workload/storm.h"
 #include "bench/workload/trace_file.h"
 
 namespace poolkv::bench {
 namespace {
-
-// `progress` is the share of the trace that has gone by when the block first appears.
-uint32_t draw_size(const std::string& mix, double progress, Random& random) {
-  if (mix == "swing") {
-    const uint32_t turns[] = {draw_block_size(random), kSmallestBlock, kLargestBlock,
-                              kSmallestBlock};
-    return turns[static_cast<size_t>(progress * 8) % std::size(turns)];
-  }
-  const uint32_t least = mix == "large" ? kLargestBlock / 2 : kSmallestBlock;
-  return least + static_cast<uint32_t>(random.below(kLargestBlock - least));
-}
-
-void resize_blocks(Trace& trace, const std::string& mix, Random& random) {
-  std::vector<uint32_t> sizes(trace.keys);
-  for (Request& request : trace.requests) {
-    for (Block& block : request.blocks) {
-      if (sizes[block.key] == 0) {
-        sizes[block.key] = draw_size(mix, 1.0 * request.due / trace.length(), random);
-      }
-      block.size = sizes[block.key];
-    }
-  }
-}
-
-// Follows each request with puts that nobody reads: a flood, or pins until `pin_bytes` are used.
-void add_unread_puts(Trace& trace, uint32_t flood, uint64_t pin_bytes) {
-  std::vector<Request> requests;
-  for (const Request& request : trace.requests) {
-    requests.push_back(request);
-    const uint32_t size = request.blocks.back().size;
-    Request put{.due = request.due, .host = request.host, .op = Op::kPut, .pin = pin_bytes >= size};
-    pin_bytes -= put.pin ? size : 0;
-    for (uint32_t count = put.pin ? 1 : flood; count > 0; --count) {
-      put.blocks.push_back({trace.keys++, size});
-    }
-    requests.push_back(std::move(put));
-  }
-  trace.requests = std::move(requests);
-}
 
 Report report_of(const FleetFigures& figures, double ideal) {
   const double hits = ratio(figures.hit_bytes, figures.asked_bytes);
@@ -62,6 +23,7 @@ Report report_of(const FleetFigures& figures, double ideal) {
   report.set("sent_per_byte_put", ratio(figures.sent_bytes, figures.put_bytes));
   report.set("moved_per_byte_put", ratio(figures.space.moved_bytes, figures.put_bytes));
   report.set("restore_us", figures.restores);
+  report.set("put_us", figures.put_requests);
   report.set("fetch_wait_us", figures.space.fetch_waits);
   report.set("put_wait_us", figures.space.put_waits);
   return report;
@@ -70,14 +32,13 @@ Report report_of(const FleetFigures& figures, double ideal) {
 class SpaceCommand : public Command {
  public:
   void declare(Flags& flags) override {
-    flags.add_choice("--workload", &workload_, {"chat", "recency", "storm"}, "A built-in workload");
+    flags.add_choice("--workload", &workload_, kWorkloadNames, "A built-in workload");
     flags.add("--trace", &trace_path_, "A trace to replay instead");
+    flags.add_size("--block-size", &block_size_, "For a trace that gives no sizes");
     flags.add("--load", &load_, "Multiplies the rate of requests");
     flags.add("--seconds", &seconds_, "The length of a built-in workload");
-    flags.add_choice("--sizes", &sizes_, {"own", "uniform", "large", "swing"},
-                     "Other sizes: any from 256 KiB or from 4 MiB to 8 MiB, or changing in turns");
-    flags.add("--flood", &flood_, "Blocks that nobody reads, put after each request");
-    flags.add("--pinned", &pinned_, "The share of the memory to pin, in scattered blocks");
+    variation_.declare(flags);
+    flags.add("--calm", &calm_, "Leaves out the floods");
     flags.add("--owners", &owners_, "How many owners there are");
     flags.add_size("--pool", &pool_, "The mean size of their pools");
     flags.add("--uneven", &uneven_, "Makes every other pool three times the size of the rest");
@@ -96,27 +57,21 @@ class SpaceCommand : public Command {
     if (!trace) {
       return trace.error();
     }
-    Random random(seed_);
-    if (sizes_ != "own") {
-      resize_blocks(*trace, sizes_, random);
+    variation_.apply(*trace, capacity, seed_);
+    if (calm_) {
+      trace = without_floods(std::move(*trace));
     }
-    add_unread_puts(*trace, flood_, static_cast<uint64_t>(pinned_ * static_cast<double>(capacity)));
     return replay(*trace, ideal_lru_byte_hit_ratio(*trace, capacity));
   }
 
  private:
   Result<Trace> make_trace(uint64_t capacity) const {
     const Layout layout{.hosts = owners_};
-    if (trace_path_.empty() && workload_ == "storm") {
-      return generate_storm(layout, capacity, load_ * kBlocksPerHostSecond / 4 * owners_ * kMiB,
-                            seed_)
-          .trace;
-    }
     if (trace_path_.empty()) {
       const Recipe recipe{layout, capacity, load_, std::chrono::seconds(seconds_), seed_};
-      return workload_ == "chat" ? generate_chat(recipe) : generate_recency(recipe);
+      return generate(workload_, recipe);
     }
-    auto trace = read_trace(trace_path_, {.layout = layout, .seed = seed_});
+    auto trace = read_trace(trace_path_, {static_cast<uint32_t>(block_size_), layout, seed_});
     if (trace) {
       trace->fold_into(layout);
       trace->speed_up(load_);
@@ -146,9 +101,9 @@ class SpaceCommand : public Command {
   std::string trace_path_;
   double load_ = 10;
   uint32_t seconds_ = 0;
-  std::string sizes_ = "own";
-  uint32_t flood_ = 0;
-  double pinned_ = 0;
+  uint64_t block_size_ = kMiB;
+  Variation variation_;
+  bool calm_ = false;
   uint32_t owners_ = 8;
   uint64_t pool_ = 2 * kGiB;
   bool uneven_ = false;

@@ -12,7 +12,7 @@ void for_each_line(auto& trace, const auto& visit) {
 
 }  // namespace
 
-uint64_t bytes_of(const std::vector<Block>& blocks) {
+uint64_t bytes_of(std::span<const Block> blocks) {
   uint64_t bytes = 0;
   for (const Block& block : blocks) {
     bytes += block.size;

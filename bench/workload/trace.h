@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/clock.h"
@@ -16,7 +17,7 @@ struct Block {
   uint32_t size = 0;  // In a get, what the key was last given in the trace: 0 if nothing.
 };
 
-uint64_t bytes_of(const std::vector<Block>& blocks);
+uint64_t bytes_of(std::span<const Block> blocks);
 
 enum class Op : uint8_t {
   kRestore,  // Reads the longest prefix, then saves the rest.

@@ -118,7 +118,7 @@ void check_reports(const FleetStatus& status, Problems& found) {
       continue;
     }
     const protocol::OwnerIdentity& identity = owner.member.identity;
-    if (owner.report.load.incarnation != owner.member.incarnation) {
+    if (owner.report.incarnation != owner.member.incarnation) {
       unheard.push_back(identity.name);
     }
     if (const size_t shards = owner.report.unleased_shards.size(); shards > 0) {

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/digest.h"
 #include "base/ids.h"
+#include "protocol/reuse.h"
 
 namespace poolkv::protocol {
 
@@ -69,20 +70,8 @@ struct MasterInfo {
   friend bool operator==(const MasterInfo&, const MasterInfo&) = default;
 };
 
-// For each kind of value, how much more often it is read than the average one.
-inline constexpr size_t kReuseClasses = 16;
-using ReuseWeights = std::array<float, kReuseClasses>;
-
-// How much an owner would like to be sent new values.
-struct OwnerLoad {
-  Incarnation incarnation{};
-  float spare = 0;         // The share of its pool that it can fill without evicting.
-  float turnover = 0;      // Pools a second that it takes in as saved copies.
-  ReuseWeights weights{};  // As it has learned them from those copies.
-};
-
 struct OwnerReport {
-  OwnerLoad load;
+  Incarnation incarnation{};
   uint64_t saved_bytes = 0;
   uint64_t pinned_bytes = 0;
   uint64_t cached_bytes = 0;
@@ -114,6 +103,7 @@ struct OwnerReport {
 struct Heartbeat {
   LogIndex known_version{};
   OwnerReport report;  // Its incarnation is zero until the owner has registered.
+  ReuseCounts reuse;
 };
 
 // Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a
@@ -128,7 +118,7 @@ struct FleetUpdate {
   Settings settings;
   std::vector<MasterInfo> masters;
   std::vector<Member> changed;   // Since the heartbeat's version.
-  std::vector<OwnerLoad> loads;  // A sample, in a large fleet.
+  RetentionPlan retention;
 };
 
 }  // namespace poolkv::protocol

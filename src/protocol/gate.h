@@ -22,7 +22,7 @@ inline Sender sender_of(const ToMaster& message) {
       [](const Hello&) { return Party::kOwner; },
       [](const CheckIn&) { return Party::kOwner; },
       [](const QuorumLookup& lookup) { return lookup.owner; },
-      [](const Heartbeat& heartbeat) { return heartbeat.report.load.incarnation; },
+      [](const Heartbeat& heartbeat) { return heartbeat.report.incarnation; },
       [](const Register&) { return Party::kOwner; },
       [](const AskStatus&) { return Party::kOperator; },
       [](const Subscribe&) { return Party::kOperator; },
@@ -73,7 +73,7 @@ inline bool acts_for_its_owner(const ShardRequest& request) {
 inline Incarnation sender_of(const PeerNote& note) {
   const Overloaded sender{
       [](const Store& store) { return store.value.id.writer; },
-      [](const Stored& stored) { return stored.sender.incarnation; },
+      [](const Stored& stored) { return stored.sender; },
       [](const Probe& probe) { return probe.sender; },
       [](const Discard& discard) { return discard.value.writer; },
       [](const Suspect& suspect) { return suspect.sender; },

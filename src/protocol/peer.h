@@ -19,7 +19,7 @@ struct Store {
 struct Stored {
   WriteId value;
   bool ok = false;
-  OwnerLoad sender;
+  Incarnation sender{};
 };
 
 // From the writer: no commit names your copy, and none ever will.
@@ -27,10 +27,12 @@ struct Discard {
   WriteId value;
 };
 
-// Shows that each of two owners can reach the other's data port, even while no value moves.
+// Shows that each of two owners can reach the other's data port, even while no value moves. A
+// writer also sends it to learn who has room.
 struct Probe {
   Incarnation sender{};
   bool is_answer = false;
+  Room room;  // In an answer.
 };
 
 // From an owner whose pull failed: your bytes did not match their checksum, or you declined a value

@@ -6,11 +6,11 @@
 
 #include "base/digest.h"
 #include "base/ids.h"
+#include "protocol/reuse.h"
 
 namespace poolkv::protocol {
 
 inline constexpr size_t kMaxReplicas = 4;
-inline constexpr uint8_t kMostUses = 7;  // Uses of a key are counted no further.
 
 // The owners of a value's saved copies: R incarnations, then zeros.
 using Holders = std::array<Incarnation, kMaxReplicas>;
@@ -44,7 +44,7 @@ struct Record {
   Value value;
   Holders holders{};
   bool pinned = false;
-  uint8_t past_uses = 0;  // How often the key was wanted before this put, as far as is remembered.
+  LastUse last_use{};  // Of the key's previous value, if that was evicted not long before.
 };
 
 // Two of a value's holders, for readers that take turns. A long restore draws on all the holders,

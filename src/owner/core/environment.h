@@ -4,6 +4,7 @@
 
 #include "owner/space/space.h"
 #include "pool/shared_index_writer.h"
+#include "protocol/fleet.h"
 #include "protocol/worker.h"
 #include "transfer/transport.h"
 

@@ -45,6 +45,7 @@ bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
       [&](const protocol::Affiliation& affiliation) { fleet_.on_affiliation(link, affiliation); },
       [&](const protocol::FleetUpdate& update) {
         fleet_.on_update(update);
+        copies_.space().policy().follow(update.retention, now);
         replicas_.on_fleet_update();
       },
       [&](const auto& /*stopped at the gate*/) {},
@@ -148,6 +149,7 @@ void Owner::on_worker_gone(WorkerId worker, Time now) {
   context_.now = now;
   reads_.on_worker_gone(worker);
   reservations_.on_worker_gone(worker);
+  puts_.on_worker_gone(worker);
 }
 
 void Owner::on_pulled(transfer::PullId id, transfer::PullResult result, Time now,
@@ -172,7 +174,7 @@ void Owner::on_note(Incarnation sender, ByteSpan note, Time now) {
       [&](const protocol::Store& store) { replicas_.on_store(store); },
       [&](const protocol::Stored& stored) { puts_.on_stored(stored); },
       [&](const protocol::Discard& discard) { replicas_.discard(discard.value); },
-      [&](const protocol::Probe& probe) { prober_.on_probe(probe); },
+      [&](const protocol::Probe& probe) { on_probe(probe); },
       [&](const protocol::Suspect& suspect) {
         if (!scrubber_.suspect(suspect.value)) {
           disowns_.ask_shard(suspect.key);
@@ -182,6 +184,15 @@ void Owner::on_note(Incarnation sender, ByteSpan note, Time now) {
   if (const auto message = decode<protocol::PeerNote>(note);
       message && sender_of(*message) == sender) {
     std::visit(handle, *message);
+  }
+}
+
+void Owner::on_probe(const protocol::Probe& probe) {
+  if (probe.is_answer) {
+    prober_.on_answer(probe.sender);
+    placer_.on_answer(probe.sender, probe.room);
+  } else {
+    fleet_.post(probe.sender, protocol::Probe{context_.self, true, copies_.space().room(context_.now)});
   }
 }
 
@@ -208,7 +219,7 @@ Time Owner::poll(Time now) {
     do_chores();
   }
   if (fleet_.take_wants_news()) {
-    fleet_.send_heartbeat(report(now));
+    send_heartbeat();
   }
   repairs_.poll();
   scrubber_.poll();
@@ -246,7 +257,7 @@ void Owner::do_chores() {
     prober_.step();
   }
   if (is_renewal_due || !is_registered) {
-    fleet_.send_heartbeat(report(context_.now));
+    send_heartbeat();
   }
   if (!is_registered) {
     return;
@@ -254,12 +265,15 @@ void Owner::do_chores() {
   links_.renew(is_renewal_due);
   if (is_renewal_due) {
     lookups_.drop_expired();
-    copies_.space().go_by(agreed_weights(fleet_.candidates()));
   }
   copies_.collect_hits();
   copies_.sweep_leased();
   auditor_.step();
   fleet_.warm_links();
+}
+
+void Owner::send_heartbeat() {
+  fleet_.send_heartbeat(report(context_.now), copies_.space().policy().take_counts());
 }
 
 bool Owner::has_left() const {
@@ -296,8 +310,7 @@ bool Owner::is_ready(Time now) const {
 protocol::OwnerReport Owner::report(Time now) const {
   const Space& space = copies_.space();
   protocol::OwnerReport report = context_.counters;
-  report.load = space.load(now);
-  report.load.incarnation = context_.self;
+  report.incarnation = context_.self;
   report.unleased_shards = links_.unleased_shards(now);
   report.unreachable_peers = prober_.unreachable_peers(now);
   report.leaving = fleet_.is_leaving();

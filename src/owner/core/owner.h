@@ -63,7 +63,9 @@ class Owner {
   void on_revoked(GroupId shard, WriteId value);
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
+  void on_probe(const protocol::Probe& probe);
   void do_chores();
+  void send_heartbeat();
 
   // Each part uses only those above it.
   Context context_;
@@ -82,8 +84,9 @@ class Owner {
   Sender sender_{context_, copies_, lookups_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, scrubber_, auditor_};
   WriteWindow window_{context_};
-  Reservations reservations_{context_, copies_, allocations_, window_};
-  Puts puts_{context_, fleet_, copies_, lookups_, reservations_, window_, writes_, auditor_};
+  Placer placer_{context_.identity.pool_bytes, context_.random};
+  Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_};
+  Puts puts_{context_, fleet_, placer_, copies_, lookups_, reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_,  links_,   copies_,  fetcher_, writes_,

@@ -1,7 +1,7 @@
 add_library(poolkv_owner_space STATIC
-  allocator/blocks.cc allocator/fitting.cc allocator/layout.cc allocator/range_set.cc
-  compaction/compactor.cc compaction/defragmenter.cc
-  eviction/eviction_policy.cc eviction/headroom.cc eviction/reuse_weights.cc
+  allocator/blocks.cc allocator/layout.cc allocator/range_set.cc
+  compaction/compactor.cc
+  eviction/eviction_policy.cc eviction/headroom.cc eviction/reuse_class.cc
   placement/placer.cc
   space.cc)
 target_link_libraries(poolkv_owner_space PUBLIC poolkv_protocol absl::btree)

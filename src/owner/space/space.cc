@@ -3,282 +3,317 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "owner/space/allocator/fitting.h"
+#include "owner/space/tuning.h"
 
 namespace poolkv::owner {
 namespace {
 
-// Bounds on the work of one call.
-constexpr int kPlacesToTry = 64;
-constexpr int kVictimsToTry = 16;
-constexpr size_t kMostAsked = 2048;
-constexpr size_t kBusyPerPoll = 2;
-constexpr size_t kBusyWhenShort = 64;
-
-// An eviction waits less than this for traffic to ride with, unless its shard is failing over.
-constexpr Duration kOverdueAfter = 80ms;
-// When allocations have queued for this long, moves are not keeping up.
-constexpr Duration kPatienceWithMoves = 5ms;
-constexpr Duration kPatienceForTheYoungest = 15ms;
-
-// A read that a holder does not hear of takes up to one interval off the value's life.
-constexpr Duration kLongestTouchInterval = 200ms;
-constexpr int kTouchesPerLifetime = 32;
-
-// Shares of the pool, as divisors.
-constexpr uint64_t kFavouredShare = 64;
-constexpr uint64_t kOverdueShare = 16;
+bool can_be_victim(const Block& block) {
+  return block.state == BlockState::kSaved && block.queue == Queue::kNone;
+}
 
 }  // namespace
 
-Space::Space(uint64_t pool_bytes, BlockUsage& usage) : blocks_(pool_bytes, usage) {}
+Space::Space(uint64_t pool_bytes, BlockUsage& usage)
+    : blocks_(pool_bytes, usage), headroom_(pool_bytes) {}
+
+// ---- Allocation.
 
 std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now) {
   POOLKV_CHECK(state == BlockState::kCached || state == BlockState::kPending);
-  const auto offset = make_hole(footprint(size), state, now);
-  if (!offset) {
-    return std::nullopt;
-  }
-  const Extent extent{*offset, size};
-  blocks_.add(slot, extent, first_standing(state), now);
-  policy_.reset(slot);
-  headroom_.note_allocated(footprint(size));
-  compactor_.note_allocated(footprint(size));
-  return extent;
-}
-
-std::optional<uint64_t> Space::make_hole(uint64_t size, BlockState state, Time now) {
-  bool reviewed = false;
-  for (int tries = 0; tries < kPlacesToTry; ++tries) {
-    if (const auto offset = choose_place(size, state, blocks_, headroom_, compactor_)) {
-      if (blocks_.empty_out({*offset, *offset + size}, now)) {
-        return offset;
-      }
-    } else if (!reviewed) {
-      review_busy(Standing::kHeld, Standing::kSpare, kBusyWhenShort, now);
-      reviewed = true;
-    } else if (!compactor_.is_urgent() && blocks_.layout().free_ranges().largest() >= size) {
-      compactor_.abandon();
-    } else {
+  const uint64_t needed = footprint(size);
+  for (size_t tries = 0; tries < kMostTries; ++tries) {
+    const std::optional<uint64_t> offset = choose_place(needed, state);
+    if (offset && make_hole({*offset, *offset + needed}, now)) {
+      const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
+      blocks_.add(slot, {*offset, now, size, state, queue});
+      headroom_.note_allocated(needed);
+      has_changed_ = true;
+      return Extent{*offset, size};
+    }
+    if (!offset && reviewed_at_ == now) {
       break;
+    }
+    if (!offset) {
+      reviewed_at_ = now;
+      review_busy(Queue::kFetched, kMostTries, now);
+      review_busy(Queue::kBusy, kMostTries, now);
     }
   }
   return std::nullopt;
 }
 
-void Space::release(SlotId slot) {
-  if (blocks_[slot].standing == Standing::kSaved) {
-    policy_.leave(slot);
+// The tightest fit. Cached copies are spared while that costs nothing: while there is plenty of
+// empty space, or if the new block will soon be spare itself.
+std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) const {
+  const RangeSet& holes = blocks_.layout().holes();
+  if (state == BlockState::kPending && would_starve_fetches(size)) {
+    return std::nullopt;
   }
+  static const int CH = env("CH", 0);
+  if ((CH && state == BlockState::kCached) || holes.bytes() > 2 * headroom_.bytes()) {
+    if (const auto hole = holes.best_fit(size, window_)) {
+      return hole->begin;
+    }
+  }
+  if (CH == 2 && state == BlockState::kCached) {
+    auto spare = blocks_.front(Queue::kSpare);
+    for (int tries = 0; spare && tries < 8; ++tries) {
+      const uint64_t offset = blocks_[*spare].offset;
+      const Range room = *free_ranges().containing(offset);
+      if (room.size() >= size && !room.overlaps(window_)) {
+        const auto hole_below = holes.containing(offset - 1);
+        const uint64_t begin = hole_below ? hole_below->begin : offset;
+        return std::clamp(begin, room.begin, room.end - size);
+      }
+      spare = blocks_.behind(*spare);
+    }
+  }
+  const auto free = free_ranges().best_fit(size, window_);
+  return free ? std::optional(free->begin) : std::nullopt;
+}
+
+// Half of the headroom is for fetches alone, as long as evictions can give a put other room.
+bool Space::would_starve_fetches(uint64_t size) const {
+  static const double share = env("RSV", 0.5);
+  const bool can_evict = !policy_.empty() || blocks_.front(Queue::kAsked);
+  const uint64_t for_fetches = free_ranges().bytes() + blocks_.total(Queue::kFetched).bytes;
+  return can_evict && for_fetches < size + headroom_.bytes() * share;
+}
+
+bool Space::make_hole(Range range, Time now) {
+  const std::optional<SlotId> busy = blocks_.drop_spares(range);
+  if (busy) {
+    set_queue(*busy, Queue::kBusy, now);
+  }
+  return !busy;
+}
+
+Duration Space::longest_wait(uint32_t size) const {
+  const uint64_t needed = footprint(size);
+  const uint64_t pinned = blocks_.total(BlockState::kPinned).bytes;
+  if (needed > blocks_.layout().segment_at(0).size() || pinned + needed > pool_bytes()) {
+    return 0s;
+  }
+  const size_t can_end =
+      count(BlockState::kSaved) + count(BlockState::kPending) + count(BlockState::kLeaving);
+  const bool is_blocked = compactor_.is_blocked(needed) || (lacks_destinations_ && can_end == 0);
+  return is_blocked ? kWaitWhileBlocked : kLongestWait;
+}
+
+void Space::release(SlotId slot) {
+  policy_.unlist(slot);
   blocks_.remove(slot);
+  has_changed_ = true;
+  if (demand_.bytes > 0) {
+    next_search_ = {};
+  }
+}
+
+// ---- States and queues.
+
+void Space::save(SlotId slot, const Origin& origin, Time now) {
+  policy_.unlist(slot);
+  if (!origin.is_pinned) {
+    policy_.add(slot, blocks_[slot].size, origin.position, origin.last_use, now);
+  }
+  if (origin.is_own) {
+    blocks_.set_own(slot);
+  }
+  set_state(slot, origin.is_pinned ? BlockState::kPinned : BlockState::kSaved, Queue::kNone, now);
 }
 
 void Space::set_state(SlotId slot, BlockState state, Time now) {
-  const Block& block = blocks_[slot];
-  const BlockState before = state_of(block.standing);
-  if (state == before && state != BlockState::kLeaving) {
-    return;
+  if (state != blocks_[slot].state) {
+    set_state(slot, state, state == BlockState::kCached ? Queue::kFetched : Queue::kNone, now);
   }
-  if (before == BlockState::kPending &&
-      (state == BlockState::kSaved || state == BlockState::kPinned)) {
-    intake_.add(footprint(block.size), now);
-  }
-  set_standing(slot, first_standing(state), now);
-}
-
-void Space::set_standing(SlotId slot, Standing standing, Time now) {
-  if (blocks_[slot].standing == Standing::kSaved) {
-    policy_.leave(slot);
-  }
-  blocks_.set_standing(slot, standing, now);
-  if (standing == Standing::kSaved) {
-    policy_.enter(slot, now);
-  }
-}
-
-void Space::describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses) {
-  policy_.describe(slot, position, past_uses);
 }
 
 void Space::touch(SlotId slot, Time now) {
-  policy_.touch(slot, now);
-  const Standing standing = blocks_[slot].standing;
-  if (standing == Standing::kSpare || standing == Standing::kFavoured) {
-    blocks_.set_standing(slot, Standing::kFavoured, now);
+  const Block& block = blocks_[slot];
+  if (block.state == BlockState::kSaved || block.queue == Queue::kAsked ||
+      block.queue == Queue::kOverdue) {
+    policy_.touch(slot, now);
+  } else if (block.queue == Queue::kSpare || block.queue == Queue::kHot) {
+    set_queue(slot, Queue::kHot, now);
   }
-}
-
-uint8_t Space::uses(SlotId slot) const {
-  return policy_.uses(slot);
 }
 
 Duration Space::touch_interval() const {
-  return std::min(kLongestTouchInterval, policy_.lifetime() / kTouchesPerLifetime);
+  return std::min(kSameUse, policy_.lifetime() / kUsesPerLifetime) / 2;
 }
 
-void Space::set_demand(uint64_t total_bytes, uint32_t first_bytes) {
-  first_waiting_ = total_bytes == 0 ? 0 : footprint(first_bytes);
-  waiting_bytes_ = std::max(total_bytes, first_waiting_);
+void Space::set_queue(SlotId slot, Queue queue, Time now) {
+  const Block& block = blocks_[slot];
+  set_state(slot, block.state, queue, queue == block.queue ? block.since : now);
 }
 
-std::optional<SlotId> Space::next_victim(Time now) {
-  review(now);
-  const uint64_t pool_bytes = blocks_.layout().bytes();
-  if (blocks_.taken(Standing::kOverdue) > pool_bytes / kOverdueShare + first_waiting_) {
-    return std::nullopt;  // The masters are not answering; asking for more would empty the pool.
+void Space::set_state(SlotId slot, BlockState state, Queue queue, Time since) {
+  policy_.unlist(slot);
+  blocks_.set_state(slot, state, queue, since);
+  if (can_be_victim(blocks_[slot])) {
+    policy_.list(slot);
   }
-  if (blocks_.count(Standing::kAsked) >= kMostAsked) {
-    return std::nullopt;
-  }
-  // Values whose turn it is go first. Theirs may be all the room that is needed.
-  auto victim = headroom_.is_short(waiting_bytes_) ? victim_by_rank(now) : std::nullopt;
-  if (!victim) {
-    compactor_.pursue(compaction_goal(), now);
-    victim = victim_in_window(now);
-  }
-  if (victim) {
-    set_standing(*victim, Standing::kAsked, now);
-  }
-  return victim;
-}
-
-bool Space::is_pressed() const {
-  return first_waiting_ > 0 || blocks_.taken(Standing::kAsked) > headroom_.bytes() / 4;
 }
 
 // Catches up with what happens unannounced: leases end, and evictions fail to come.
 void Space::review(Time now) {
-  reviewed_at_ = now;
-  waiting_since_ = first_waiting_ == 0 ? Time::max() : std::min(waiting_since_, now);
-  review_busy(Standing::kHeld, Standing::kSpare, kBusyPerPoll, now);
-  review_busy(Standing::kPassedOver, Standing::kSaved, kBusyPerPoll, now);
-  while (const auto slot = blocks_.oldest(Standing::kAsked)) {
+  // Nothing should be evicted for room that is there.
+  const bool is_thorough = is_short() && std::exchange(reviewed_at_, now) != now;
+  review_busy(Queue::kFetched, is_thorough ? kMostTries : 2, now);
+  review_busy(Queue::kBusy, is_thorough ? kMostTries / 4 : 1, now);
+  while (const auto slot = blocks_.front(Queue::kAsked)) {
     if (now - blocks_[*slot].since < kOverdueAfter) {
       break;
     }
-    set_standing(*slot, blocks_.is_busy(*slot) ? Standing::kEnded : Standing::kOverdue, now);
+    set_queue(*slot, blocks_.is_busy(*slot) ? Queue::kNone : Queue::kOverdue, now);
   }
-  for (int tries = 0; tries < kPlacesToTry && headroom_.is_short(waiting_bytes_); ++tries) {
-    const auto coldest = blocks_.oldest(Standing::kFavoured);
-    if (!coldest || (!favours_too_many() && blocks_.oldest(Standing::kSaved))) {
-      break;
+  const uint64_t most_hot = policy_.empty() ? 0 : pool_bytes() / kMostHotCopies;
+  while (blocks_.total(Queue::kHot).bytes > most_hot && is_short()) {
+    set_queue(*blocks_.front(Queue::kHot), Queue::kSpare, now);
+  }
+}
+
+void Space::review_busy(Queue queue, size_t count, Time now) {
+  for (count = std::min(count, blocks_.total(queue).count); count > 0; --count) {
+    const SlotId slot = *blocks_.front(queue);
+    const Block& block = blocks_[slot];
+    if (blocks_.is_busy(slot)) {
+      set_queue(slot, now - block.since < kOverdueAfter ? queue : Queue::kBusy, now);
+    } else {
+      set_queue(slot, block.state == BlockState::kCached ? Queue::kSpare : Queue::kNone, now);
     }
-    set_standing(*coldest, Standing::kSpare, now);
   }
 }
 
-// Looks at some of the blocks that were busy, in turn.
-void Space::review_busy(Standing busy, Standing idle, size_t count, Time now) {
-  for (count = std::min(count, blocks_.count(busy)); count > 0; --count) {
-    const SlotId slot = *blocks_.oldest(busy);
-    set_standing(slot, blocks_.is_busy(slot) ? busy : idle, now);
-  }
-}
+// ---- Eviction.
 
-bool Space::favours_too_many() const {
-  return blocks_.taken(Standing::kFavoured) > blocks_.layout().bytes() / kFavouredShare;
-}
-
-std::optional<Compactor::Goal> Space::compaction_goal() const {
-  if (first_waiting_ > blocks_.layout().free_ranges().largest()) {
-    return Compactor::Goal{.size = first_waiting_, .urgent = true};
+std::optional<SlotId> Space::next_victim(Time now) {
+  review(now);
+  const uint64_t most_overdue = pool_bytes() / kMostEvictedAhead / 2 + demand_.first_size;
+  if (blocks_.total(Queue::kOverdue).bytes > most_overdue ||
+      blocks_.total(Queue::kAsked).count >= kMostBlocksPerCall || !is_short()) {
+    return std::nullopt;
   }
-  if (headroom_.lacks_large_rooms()) {
-    return Compactor::Goal{.size = headroom_.large_size(), .urgent = false};
-  }
-  return std::nullopt;
-}
-
-std::optional<SlotId> Space::victim_by_rank(Time now) {
-  if (favours_too_many()) {
-    return std::nullopt;  // Cached copies go first.
-  }
-  for (int tries = 0; tries < kVictimsToTry; ++tries) {
-    const auto slot = policy_.least_worth(now);
-    if (!slot || !blocks_.is_busy(*slot)) {
+  for (size_t tries = 0; tries < kMostTries && !policy_.empty(); ++tries) {
+    const SlotId slot = *policy_.next_victim(now);
+    if (!blocks_.is_busy(slot)) {
+      set_state(slot, BlockState::kLeaving, Queue::kAsked, now);
       return slot;
     }
-    set_standing(*slot, Standing::kPassedOver, now);
+    set_queue(slot, Queue::kBusy, now);
   }
   return std::nullopt;
 }
 
-std::optional<SlotId> Space::victim_in_window(Time now) {
-  while (compactor_.is_urgent()) {
-    const auto slot = compactor_.next_block();
-    if (!slot || blocks_[*slot].standing == Standing::kPinned) {
+bool Space::is_pressed() const {
+  return demand_.bytes > 0 || blocks_.total(Queue::kAsked).bytes > headroom_.bytes() / 4;
+}
+
+protocol::Room Space::room(Time now) const {
+  const std::optional<SlotId> victim = policy_.next_victim(now);
+  return {surplus(), victim ? static_cast<float>(policy_.used_up(*victim, now)) : 0};
+}
+
+int64_t Space::surplus() const {
+  const uint64_t unusable = std::min(fragment_bytes(), pool_bytes() / kMostFragments);
+  // Fetched blocks are the headroom at work, and will be back in a moment.
+  static const double lentf = env("LENT", 0.5);
+  const uint64_t lent = std::min<uint64_t>(blocks_.total(Queue::kFetched).bytes, headroom_.bytes() * lentf);
+  const uint64_t coming = free_ranges().bytes() - unusable + lent + blocks_.total(Queue::kAsked).bytes;
+  const uint64_t wanted = headroom_.bytes() + std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
+  return static_cast<int64_t>(coming - wanted);
+}
+
+bool Space::is_short() const {
+  if (surplus() < 0) {
+    return true;
+  }
+  const uint64_t asked = blocks_.total(Queue::kAsked).bytes;
+  if (demand_.bytes > 0) {
+    const bool is_stuck = lacks_destinations_ || would_starve_fetches(footprint(demand_.first_size));
+    return is_stuck && asked < std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
+  }
+  static const double shape = env("SHAPE", 8);
+  return lacks_destinations_ && asked == 0 && free_ranges().bytes() < pool_bytes() / shape;
+}
+
+uint64_t Space::fragment_bytes() const {
+  return free_ranges().bytes() - free_ranges().bytes_from(headroom_.fragment_size());
+}
+
+// ---- Compaction.
+
+std::vector<Move> Space::plan_moves(Time now) {
+  std::vector<Move> moves;
+  const std::optional<Compactor::Plan> plan = moves_under_way_ == 0 ? search(now) : std::nullopt;
+  if (!plan) {
+    return moves;
+  }
+  for (const auto [slot, to] : plan->relocations) {
+    const Block& block = blocks_[slot];
+    if (!make_hole({to, to + footprint(block.size)}, now)) {
       break;
     }
-    const Block& block = blocks_[*slot];
-    if (state_of(block.standing) == BlockState::kCached) {
-      set_standing(*slot, Standing::kSpare, now);
-      continue;
-    }
-    // A few milliseconds cost less than a value that is still wanted, and the rest of its chain.
-    const bool can_move = compactor_.destination(footprint(block.size)).has_value();
-    const auto patience = std::max<Duration>(
-        can_move ? kPatienceWithMoves : 0ms,
-        duration_cast<Duration>(kPatienceForTheYoungest * policy_.life_left(*slot, now)));
-    if (now - patience >= waiting_since_) {
-      return slot;
-    }
-    const bool is_room_coming = can_move || blocks_.count(Standing::kAsked) > 0;
-    return is_room_coming ? std::nullopt : victim_by_rank(now);
+    blocks_.begin_move(slot, to);
+    moves.push_back({.slot = slot, .from = block.extent(), .to = {to, block.size}});
   }
-  return std::nullopt;
-}
-
-std::optional<Move> Space::plan_move(Time now) {
-  compactor_.pursue(compaction_goal(), now);
-  for (int tries = 0; tries < kPlacesToTry; ++tries) {
-    const auto relocation = next_relocation(now);
-    if (!relocation) {
-      break;
-    }
-    const Block& block = blocks_[relocation->slot];
-    const uint64_t to = relocation->room.begin;
-    if (blocks_.empty_out({to, to + footprint(block.size)}, now)) {
-      blocks_.begin_move(relocation->slot, to);
-      return Move{.slot = relocation->slot, .from = block.extent(), .to = {to, block.size}};
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<Relocation> Space::next_relocation(Time now) {
-  if (const auto slot = compactor_.next_block()) {
-    const auto room = compactor_.destination(footprint(blocks_[*slot].size));
-    return room ? std::optional(Relocation{*slot, *room}) : std::nullopt;
-  }
-  return first_waiting_ == 0 ? defragmenter_.next(now) : std::nullopt;
+  moves_under_way_ = moves.size();
+  window_ = moves.empty() ? Range{} : plan->window;
+  return moves;
 }
 
 void Space::finish_move(const Move& move, bool moved) {
   blocks_.end_move(move.slot, move.to.offset, moved);
-  if (!moved) {
-    compactor_.abandon();
+  has_changed_ = true;
+  if (--moves_under_way_ == 0) {
+    window_ = {};
   }
 }
 
-bool Space::can_make_room(uint32_t size) const {
-  const Layout& layout = blocks_.layout();
-  const uint64_t needed = footprint(size);
-  return needed <= layout.segment_at(0).size() &&
-         blocks_.taken(Standing::kPinned) + needed <= layout.bytes() &&
-         !compactor_.is_hopeless(needed, reviewed_at_);
+std::optional<Compactor::Plan> Space::search(Time now) {
+  const std::optional<uint64_t> lacking = lacking_size();
+  lacks_destinations_ &= lacking.has_value();
+  if (now < next_search_ || !(has_changed_ || demand_.bytes > 0) ||
+      !(lacking || is_worth_tidying())) {
+    return std::nullopt;
+  }
+  has_changed_ = false;
+  Compactor::Search search = lacking ? compactor_.search(*lacking, 0)
+                                     : compactor_.search(headroom_.fragment_size(), kLeastYield);
+  for (const SlotId slot : search.found_busy) {
+    set_queue(slot, Queue::kBusy, now);
+  }
+  lacks_destinations_ = lacking && !search.plan && search.lacks_destinations;
+  next_search_ = search.plan ? now : now + kSearchAgainAfter;
+  return std::move(search.plan);
 }
 
-uint64_t Space::bytes(BlockState state) const {
-  return blocks_.value_bytes(state);
+// The size of which there are too few free ranges, even with the evictions that are on their way.
+std::optional<uint64_t> Space::lacking_size() const {
+  uint64_t size = footprint(demand_.first_size);
+  uint64_t count = demand_.bytes / size;
+  if (demand_.bytes == 0 || free_ranges().largest() >= size) {
+    static const double lazy = env("LAZY", 16);
+    static const uint64_t rooms = env("ROOMS", 2);
+    size = headroom_.large_size();
+    // Those that readers hold will come back.
+    if (size == 0 || blocks_.total(Queue::kFetched).bytes >= headroom_.bytes() / lazy) {
+      return std::nullopt;
+    }
+    count = std::clamp<uint64_t>(headroom_.bytes() / 2 / size, 1, rooms);
+  }
+  auto asked = blocks_.front(Queue::kAsked);
+  for (size_t seen = 0; asked && count > 0 && seen < kMostTries; ++seen) {
+    count -= std::min(count, footprint(blocks_[*asked].size) / size);
+    asked = blocks_.behind(*asked);
+  }
+  return free_ranges().fits(size, count) ? std::nullopt : std::optional(size);
 }
 
-protocol::OwnerLoad Space::load(Time now) const {
-  const auto pool = static_cast<double>(blocks_.layout().bytes());
-  const uint64_t usable = headroom_.usable_bytes();
-  const auto spare = static_cast<double>(usable - std::min(usable, headroom_.bytes()));
-  return {.spare = static_cast<float>(spare / pool),
-          .turnover = static_cast<float>(intake_.at(now) / pool),
-          .weights = policy_.learned()};
+bool Space::is_worth_tidying() const {
+  return demand_.bytes == 0 && fragment_bytes() > pool_bytes() / kTolerableFragments &&
+         free_ranges().bytes() < 2 * pool_bytes() / kMostEvictedAhead;
 }
 
 }  // namespace poolkv::owner

@@ -5,14 +5,9 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "owner/space/allocator/blocks.h"
-#include "owner/space/block_usage.h"
 #include "owner/space/compaction/compactor.h"
-#include "owner/space/compaction/defragmenter.h"
 #include "owner/space/eviction/eviction_policy.h"
 #include "owner/space/eviction/headroom.h"
-#include "owner/space/placement/fading_rate.h"
-#include "protocol/fleet.h"
-#include "protocol/value.h"
 
 namespace poolkv::owner {
 
@@ -22,69 +17,96 @@ struct Move {
   Extent to;  // Does not overlap `from`.
 };
 
+// What is known of a value when it is saved.
+struct Origin {
+  protocol::ChainPosition position;
+  protocol::LastUse last_use{};
+  bool is_own = false;  // It was put on this host.
+  bool is_pinned = false;
+};
+
+// The allocations that are waiting for room.
+struct Demand {
+  uint64_t bytes = 0;
+  uint32_t first_size = 0;  // Of the one to be served first.
+
+  void add(uint32_t size) {
+    first_size = bytes == 0 ? size : first_size;
+    bytes += footprint(size);
+  }
+};
+
 // Decides where in the pool each block lies, and which blocks go. No I/O, and never the bytes.
+// docs/space.md explains it.
 class Space {
  public:
   Space(uint64_t pool_bytes, BlockUsage& usage);
 
   // For a kCached or kPending block. May drop cached ones. Empty if there is no room now.
   std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now);
+  // For how long, in all, an allocation that has failed is worth trying again.
+  Duration longest_wait(uint32_t size) const;
+  void set_demand(Demand demand) { demand_ = demand; }
   void release(SlotId slot);
 
+  // The block has become one of its value's saved copies.
+  void save(SlotId slot, const Origin& origin, Time now);
   void set_state(SlotId slot, BlockState state, Time now);
-  // What is known of a block's worth. Comes before it first becomes kSaved.
-  void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
   // The value was read, on this host or any other.
   void touch(SlotId slot, Time now);
-  // What the key's next put should get as `past_uses`: at least 1, and at most 7.
-  uint8_t uses(SlotId slot) const;
-  Time last_used(SlotId slot) const { return policy_.last_used(slot); }
   // How often a value's holders should hear that it is being read.
   Duration touch_interval() const;
-  // The weights that the fleet has agreed on, from those in each owner's `load`.
-  void go_by(const protocol::ReuseWeights& weights) { policy_.go_by(weights); }
 
-  // The allocations that are waiting for room: their sum, and the size of the first in line.
-  void set_demand(uint64_t total_bytes, uint32_t first_bytes);
   // The next value to evict, which becomes kLeaving. Empty while enough room is on its way.
   // Also finds out which leases have ended, so call it at every poll.
   std::optional<SlotId> next_victim(Time now);
   // Whether room is wanted so soon that an eviction should not wait for other traffic.
   bool is_pressed() const;
-  // A move worth making. Until it is finished, its block is not released, dropped or moved again.
-  std::optional<Move> plan_move(Time now);
+  // Until its move is finished, a block is not released, dropped or moved again.
+  std::vector<Move> plan_moves(Time now);
   void finish_move(const Move& move, bool moved);
-  // False if pinned and busy blocks leave no way to make room for `size`, however long one waits.
-  bool can_make_room(uint32_t size) const;
 
-  size_t count(BlockState state) const { return blocks_.count(state); }
-  uint64_t bytes(BlockState state) const;    // The values' own, without padding.
-  protocol::OwnerLoad load(Time now) const;  // Without the incarnation.
+  protocol::Room room(Time now) const;
+  // What the saved copies of this host's own puts take up.
+  uint64_t own_bytes() const { return blocks_.own_bytes(); }
+
+  size_t count(BlockState state) const { return blocks_.total(state).count; }
+  uint64_t bytes(BlockState state) const { return blocks_.total(state).value_bytes; }
+  EvictionPolicy& policy() { return policy_; }
 
  private:
-  std::optional<uint64_t> make_hole(uint64_t size, BlockState state, Time now);
-  void set_standing(SlotId slot, Standing standing, Time now);
+  std::optional<uint64_t> choose_place(uint64_t size, BlockState state) const;
+  bool would_starve_fetches(uint64_t size) const;
+  bool make_hole(Range range, Time now);
 
+  void set_queue(SlotId slot, Queue queue, Time now);
+  void set_state(SlotId slot, BlockState state, Queue queue, Time since);
   void review(Time now);
-  void review_busy(Standing busy, Standing idle, size_t count, Time now);
-  bool favours_too_many() const;
-  std::optional<Compactor::Goal> compaction_goal() const;
-  std::optional<SlotId> victim_by_rank(Time now);
-  std::optional<SlotId> victim_in_window(Time now);
-  std::optional<Relocation> next_relocation(Time now);
+  void review_busy(Queue queue, size_t count, Time now);
+
+  // The room that is there or on its way, beyond the headroom and the demand. May be negative.
+  int64_t surplus() const;
+  bool is_short() const;
+  uint64_t fragment_bytes() const;
+  std::optional<uint64_t> lacking_size() const;
+  bool is_worth_tidying() const;
+  std::optional<Compactor::Plan> search(Time now);
+
+  uint64_t pool_bytes() const { return blocks_.layout().bytes(); }
+  const RangeSet& free_ranges() const { return blocks_.layout().free_ranges(); }
 
   Blocks blocks_;
   EvictionPolicy policy_;
-  Headroom headroom_{blocks_};
-  Compactor compactor_{blocks_, policy_};
-  Defragmenter defragmenter_{blocks_, headroom_, compactor_};
-
-  uint64_t waiting_bytes_ = 0;
-  uint64_t first_waiting_ = 0;  // The footprint of the first in line, or zero.
-  Time waiting_since_ = Time::max();
+  Headroom headroom_;
+  Compactor compactor_{blocks_};
+  Demand demand_;
   Time reviewed_at_;
 
-  FadingRate intake_;  // Of bytes that became saved.
+  Range window_;  // Being emptied, so that nothing is allocated in it.
+  size_t moves_under_way_ = 0;
+  Time next_search_;
+  bool has_changed_ = false;         // Since the last search.
+  bool lacks_destinations_ = false;  // So that only evictions can give the size that is lacking.
 };
 
 }  // namespace poolkv::owner

@@ -101,7 +101,7 @@ TEST(Eviction, SparesAColdValueThatWasReadMeanwhile) {
       rig.pass(50ms);
     };
     send(protocol::Touch{copy.value.key});
-    send(protocol::Evict{copy.value.key, copy.value.id, 1, self, is_cold});
+    send(protocol::Evict{copy.value.key, copy.value.id, {}, self, is_cold});
     rig.pass(200ms);
     EXPECT_EQ(rig.owner(0).copies().peek(copy.value.id) != nullptr, is_cold);
   }

@@ -43,7 +43,7 @@ class GateTest : public testing::Test {
   LinkId last_link_{100};
   const Incarnation attacker_ = member(0).incarnation;
   const Incarnation victim_ = member(1).incarnation;
-  const Heartbeat drain_victim_{.report = {.load = {victim_}, .leaving = true}};
+  const Heartbeat drain_victim_{.report = {.incarnation = victim_, .leaving = true}};
 };
 
 TEST_F(GateTest, AnOperatorCanSayNothingThatAnOwnerSays) {

@@ -13,11 +13,11 @@ class LinkWarmerTest : public testing::Test {
  protected:
   LinkWarmerTest() {
     for (uint32_t owner = 1; owner <= kOwners; ++owner) {
-      live_.push_back({{Incarnation{owner}}});
+      live_.push_back(Incarnation{owner});
     }
   }
 
-  std::vector<Candidate> live_;
+  std::vector<Incarnation> live_;
   Time now_;
 };
 

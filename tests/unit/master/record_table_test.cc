@@ -65,12 +65,12 @@ TEST(RecordTable, FrozenPagesNeverChange) {
 TEST(RecordTable, RemembersAnEvictedKeyThroughGrowth) {
   RecordTable table;
   const Digest evicted{0x1234'5678, 0xff};
-  table.remember_evicted(evicted, 3);
+  table.remember_evicted(evicted, protocol::LastUse{3});
   for (uint64_t key = 0; key < 10'000; ++key) {
     table.put(record_for({key, key}, 0));
   }
-  EXPECT_EQ(table.evicted_uses(evicted), 3);
-  EXPECT_EQ(table.evicted_uses({0x1234'0000, 0xff}), 0);
+  EXPECT_EQ(table.last_use_of_evicted(evicted), protocol::LastUse{3});
+  EXPECT_EQ(table.last_use_of_evicted({0x1234'0000, 0xff}), protocol::LastUse::kUnknown);
 }
 
 }  // namespace

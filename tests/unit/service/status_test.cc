@@ -11,7 +11,7 @@ using testing::HasSubstr;
 protocol::MasterStatus answer_of(std::string name, std::vector<protocol::ShardStatus> shards) {
   const auto owner = [](const std::string& owner_name, uint32_t incarnation) {
     return protocol::OwnerStatus{.member = {{owner_name, owner_name}, Incarnation{incarnation}},
-                                 .report = {.load = {Incarnation{incarnation}}},
+                                 .report = {.incarnation = Incarnation{incarnation}},
                                  .copies = incarnation};
   };
   return {.name = name,

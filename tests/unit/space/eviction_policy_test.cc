@@ -4,21 +4,24 @@
 
 #include <map>
 
+#include "base/bytes.h"
 #include "base/random.h"
+#include "master/core/membership/retention_planner.h"
 #include "master/core/shard_state/record_table.h"
 
 namespace poolkv::owner {
 namespace {
 
-// Holds a fixed number of values, and remembers the uses of all that it has evicted.
+// Holds a fixed number of values, follows the root's plan, and remembers all that it has evicted.
 class Cache {
  public:
   explicit Cache(uint32_t capacity) : keys_(capacity) {}
 
   // Puts the key if it is missing.
   bool hits(uint64_t key, protocol::ChainPosition position = {}) {
-    now_ += 10ms;
-    policy_.go_by(policy_.learned());
+    if (position.index == 0) {
+      pass_time();
+    }
     if (has(key)) {
       policy_.touch(slots_[key], now_);
       return true;
@@ -26,28 +29,37 @@ class Cache {
     const SlotId slot = slots_.size() < keys_.size() ? SlotId(slots_.size()) : evict();
     keys_[raw(slot)] = key;
     slots_[key] = slot;
-    policy_.reset(slot);
-    policy_.describe(slot, position, past_uses_[key]);
-    policy_.enter(slot, now_);
+    policy_.add(slot, kMiB, position, last_uses_[key], now_);
+    policy_.list(slot);
     return false;
   }
 
   bool has(uint64_t key) const { return slots_.contains(key); }
 
  private:
+  void pass_time() {
+    now_ += 10ms;
+    planner_.add(policy_.take_counts());
+    if (planner_.is_due(now_)) {
+      planner_.replan(slots_.size() * kMiB, now_);
+    }
+    policy_.follow(planner_.plan(now_), now_);
+  }
+
   SlotId evict() {
-    const SlotId slot = *policy_.least_worth(now_);
-    past_uses_[keys_[raw(slot)]] = policy_.uses(slot);
+    const SlotId slot = *policy_.next_victim(now_);
+    last_uses_[keys_[raw(slot)]] = policy_.pack_last_use(slot);
     slots_.erase(keys_[raw(slot)]);
-    policy_.leave(slot);
+    policy_.unlist(slot);
     return slot;
   }
 
   EvictionPolicy policy_;
   Time now_{1h};
+  master::RetentionPlanner planner_{now_};
   std::vector<uint64_t> keys_;
   std::map<uint64_t, SlotId> slots_;
-  std::map<uint64_t, uint8_t> past_uses_;
+  std::map<uint64_t, protocol::LastUse> last_uses_;
 };
 
 constexpr uint64_t kUnread = 1'000'000;
@@ -94,14 +106,55 @@ TEST(EvictionPolicy, AChainGoesFromItsTail) {
   }
 }
 
+// Under LRU no value is ever hit, so only the uses that come too late can show what is wanted.
+TEST(EvictionPolicy, LearnsFromValuesThatItHasEvicted) {
+  Cache cache(1000);
+  int hits = 0;
+  for (uint64_t round = 0; round < 20000; ++round) {
+    hits += cache.hits(round % 700) && round >= 10000 ? 1 : 0;
+    cache.hits(kUnread + round);
+  }
+  EXPECT_GT(hits, 9000);
+}
+
 TEST(EvictionPolicy, AReadThatIsReportedTwiceCountsOnce) {
   EvictionPolicy policy;
   const Time start{1h};
-  policy.reset(SlotId{0});
-  policy.enter(SlotId{0}, start);
+  policy.add(SlotId{0}, kMiB, {}, protocol::LastUse::kUnknown, start);
   policy.touch(SlotId{0}, start + 1s);
   policy.touch(SlotId{0}, start + 1s + 50ms);
-  EXPECT_EQ(policy.uses(SlotId{0}), 2);
+  EXPECT_EQ(policy.take_counts().reused.size(), 1);
+}
+
+TEST(EvictionPolicy, OwnersWithOtherClocksAgreeOnAnEvictedKeysPause) {
+  const Time root{100h};
+  const Time first{3h};
+  const Time second{7min};
+  EvictionPolicy evictor;
+  EvictionPolicy holder;
+  evictor.follow({.clock = root}, first);
+  holder.follow({.clock = root}, second);
+  evictor.add(SlotId{0}, kMiB, {}, protocol::LastUse::kUnknown, first);
+  holder.add(SlotId{0}, kMiB, {}, evictor.pack_last_use(SlotId{0}), second + 50s);
+  EXPECT_EQ(holder.take_counts().reused.at(0).age_bucket, protocol::age_bucket(50s));
+}
+
+TEST(EvictionPolicy, NonsenseFromAnOwnerOrTheRootLeavesLru) {
+  const Time start{1h};
+  master::RetentionPlanner planner(start);
+  planner.add({.entered = {{255, 1}, {0, UINT32_MAX}}, .reused = {{255, 0, 1}, {0, 255, 1}}});
+  planner.replan(UINT64_MAX, start + 1s);
+  protocol::RetentionPlan plan = planner.plan(Time::max());
+  EXPECT_TRUE(std::ranges::all_of(plan.seconds, [](float each) { return std::isfinite(each); }));
+
+  plan.seconds.fill(NAN);
+  EvictionPolicy policy;
+  policy.follow(plan, start);
+  policy.add(SlotId{0}, kKiB, {}, protocol::LastUse{UINT32_MAX}, start + 1s);
+  policy.add(SlotId{1}, kMiB, {}, protocol::LastUse::kUnknown, start);
+  policy.list(SlotId{0});
+  policy.list(SlotId{1});
+  EXPECT_EQ(policy.next_victim(start + 2s), SlotId{1});
 }
 
 // One forgotten block would be kept for less long than the rest of its chain, and so break it.
@@ -111,12 +164,12 @@ TEST(Ghosts, NoRecentEvictionIsForgotten) {
   std::vector<Digest> keys;
   for (int count = 0; count < 2000; ++count) {
     keys.push_back({random.next(), random.next()});
-    table.remember_evicted(keys.back(), 3);
+    table.remember_evicted(keys.back(), protocol::LastUse{3});
   }
-  for (const Digest& key : std::span(keys).last(128)) {
-    EXPECT_EQ(table.evicted_uses(key), 3);
+  for (const Digest& key : std::span(keys).last(64)) {
+    EXPECT_EQ(table.last_use_of_evicted(key), protocol::LastUse{3});
   }
-  EXPECT_EQ(table.evicted_uses(keys.front()), 0);
+  EXPECT_EQ(table.last_use_of_evicted(keys.front()), protocol::LastUse::kUnknown);
 }
 
 }  // namespace

@@ -2,69 +2,90 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <map>
+
+#include "base/bytes.h"
+
 namespace poolkv::owner {
 namespace {
 
-constexpr int kDraws = 20000;
+constexpr Incarnation kSelf{1};
+constexpr protocol::Room kFull{.surplus_bytes = 0, .victim_age = 1};
 
-std::vector<Candidate> full_fleet(size_t owners) {
-  Candidate candidate{.load = {.turnover = 0.02F}, .pool_bytes = kGiB};
-  candidate.load.weights.fill(1);
-  return {owners, candidate};
-}
-
-double share_of_first(const std::vector<Candidate>& fleet) {
-  Random random(1);
-  int wins = 0;
-  for (int draw = 0; draw < kDraws; ++draw) {
-    wins += choose_holder(
-                fleet, [](size_t) { return true; }, random) == 0U
-                ? 1
-                : 0;
+class Writer {
+ public:
+  Writer(uint32_t owners, uint64_t pool_bytes) : placer(pool_bytes, random_) {
+    for (uint32_t number = 1; number <= owners; ++number) {
+      live.push_back(Incarnation{number});
+    }
   }
-  return 1.0 * wins / kDraws;
+
+  // Gives the other holder. Owners that have no entry in `rooms` are just full.
+  Incarnation write(uint64_t bytes) {
+    for (const Incarnation owner : placer.probes_for(bytes, live, kSelf)) {
+      probes += 1;
+      placer.on_answer(owner, rooms.contains(owner) ? rooms[owner] : kFull);
+    }
+    const Incarnation holder = *placer.choose(live, [](Incarnation each) { return each != kSelf; });
+    placer.note_sent(holder, bytes);
+    return holder;
+  }
+
+  Placer placer;
+  std::vector<Incarnation> live;
+  std::map<Incarnation, protocol::Room> rooms;
+  int probes = 0;
+
+ private:
+  Random random_{1};
+};
+
+TEST(Placer, ALongSaveGoesToWhoeverHasRoomJustNow) {
+  Writer writer(8, kGiB);
+  for (const uint32_t number : {5, 2, 8, 7}) {
+    writer.rooms = {{Incarnation{number}, {.surplus_bytes = 40 * kMiB, .victim_age = 1}}};
+    EXPECT_EQ(writer.write(32 * kMiB), Incarnation{number});
+  }
 }
 
-TEST(Placer, SharesFollowThePoolsSizes) {
-  auto fleet = full_fleet(4);
-  fleet[0].pool_bytes = 3 * kGiB;
-  EXPECT_NEAR(share_of_first(fleet), 0.5, 0.02);
+TEST(Placer, AmongFullOwnersItPrefersTheOneWithTheOldestValues) {
+  Writer writer(8, kGiB);
+  writer.rooms[Incarnation{4}] = {.victim_age = 1.5};
+  EXPECT_EQ(writer.write(32 * kMiB), Incarnation{4});
 }
 
 TEST(Placer, AnEmptyOwnerGetsMoreThanItsShareButIsNotBuried) {
-  auto fleet = full_fleet(600);
-  fleet[0].load = {.spare = 0.95F};
-  EXPECT_GT(share_of_first(fleet), 2.0 / 600);
-  EXPECT_LT(share_of_first(fleet), 5.0 / 600);
+  constexpr int kPuts = 200'000;
+  Writer writer(600, 64 * kGiB);
+  writer.rooms[Incarnation{300}] = {.surplus_bytes = 63 * kGiB};
+  int received = 0;
+  for (int put = 0; put < kPuts; ++put) {
+    received += writer.write(kMiB) == Incarnation{300} ? 1 : 0;
+  }
+  EXPECT_GT(received, 2 * kPuts / 600);
+  EXPECT_LT(received, 9 * kPuts / 600);
+  EXPECT_LT(writer.probes, kPuts / 10);
 }
 
-TEST(Placer, ChoosesOnlyAmongTheAllowed) {
-  const auto fleet = full_fleet(8);
-  Random random(1);
-  EXPECT_EQ(choose_holder(
-                fleet, [](size_t index) { return index == 5; }, random),
-            5U);
-  EXPECT_EQ(choose_holder(
-                fleet, [](size_t) { return false; }, random),
-            std::nullopt);
+TEST(Placer, ChoosesOnlyAmongTheLiveAndAllowed) {
+  Writer writer(20, kGiB);
+  writer.rooms[Incarnation{2}] = {.surplus_bytes = kGiB};
+  ASSERT_EQ(writer.write(32 * kMiB), Incarnation{2});
+  std::erase(writer.live, Incarnation{2});
+  EXPECT_NE(writer.write(0), Incarnation{2});
+  const auto only_one = [](Incarnation owner) { return owner == Incarnation{17}; };
+  EXPECT_EQ(writer.placer.choose(writer.live, only_one), Incarnation{17}) << "it was not probed";
+  EXPECT_EQ(writer.placer.choose(writer.live, [](Incarnation) { return false; }), std::nullopt);
 }
 
-TEST(Placer, AWriterHoldsItsPutsUntilItGetsAheadOfTheFleet) {
-  const auto fleet = full_fleet(8);
-  Candidate self = fleet[0];
-  const double share = self.load.turnover * kGiB;
-  EXPECT_TRUE(should_hold_locally(self, 2 * share, fleet));
-  self.load.turnover *= 4;
-  EXPECT_FALSE(should_hold_locally(self, 2 * share, fleet));
-  EXPECT_TRUE(should_hold_locally(self, share / 2, fleet)) << "others' copies put it ahead";
-}
-
-TEST(Placer, AnOwnerThatHasTakenNothingInHasNoSayInWorths) {
-  auto fleet = full_fleet(3);
-  fleet[0].load = {};
-  fleet[1].load.weights[2] = 4;
-  EXPECT_NEAR(agreed_weights(fleet)[2], 2, 0.01);
-  EXPECT_EQ(agreed_weights({})[2], 1);
+TEST(Placer, AWriterHoldsItsPutsUntilTheyCrowdItsPoolAndOthersHaveMoreRoom) {
+  Writer writer(8, kGiB);
+  writer.rooms[Incarnation{3}] = {.surplus_bytes = 60 * kMiB, .victim_age = 1};
+  writer.write(32 * kMiB);
+  EXPECT_TRUE(writer.placer.should_hold_locally(kGiB / 2, kFull));
+  EXPECT_FALSE(writer.placer.should_hold_locally(kGiB * 3 / 4, kFull));
+  EXPECT_TRUE(writer.placer.should_hold_locally(kGiB * 3 / 4, {.surplus_bytes = kGiB / 5}));
 }
 
 }  // namespace

@@ -198,7 +198,7 @@ TEST(Space, MovesPinsOutOfTheWay) {
 TEST(Space, PinsThatFillThePoolRefuseAtOnceUntilOneGoes) {
   TestPool pool(64 * kMiB);
   fill(pool, 64, kMiB, BlockState::kPinned);
-  EXPECT_FALSE(pool.space().can_make_room(kMiB));
+  EXPECT_EQ(pool.space().longest_wait(kMiB), 0s);
   pool.remove(SlotId{7});
   EXPECT_TRUE(pool.try_add(kMiB, BlockState::kSaved));
 }
@@ -206,11 +206,11 @@ TEST(Space, PinsThatFillThePoolRefuseAtOnceUntilOneGoes) {
 TEST(Space, LeasesThatFillThePoolRefuseUntilOneEnds) {
   for (const BlockState state : {BlockState::kSaved, BlockState::kCached}) {
     TestPool pool(64 * kMiB);
-    while (const auto slot = pool.try_add(kMiB, state)) {
+    while (const auto slot = pool.add(kMiB, state)) {
       pool.set_busy(*slot, true);
     }
     EXPECT_FALSE(pool.add(kMiB, BlockState::kSaved));
-    EXPECT_FALSE(pool.space().can_make_room(kMiB));
+    EXPECT_LT(pool.longest_wait(), 200ms);
     pool.set_busy(SlotId{7}, false);
     EXPECT_TRUE(pool.add(kMiB, BlockState::kSaved));
   }

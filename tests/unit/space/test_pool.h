@@ -43,7 +43,9 @@ class TestPool : public BlockUsage {
     EXPECT_EQ(extent->size, size);
     claim(*extent);
     entries_[slot] = {*extent, state};
-    space_.set_state(slot, state, now_);
+    if (state != first) {
+      space_.save(slot, {.is_pinned = state == BlockState::kPinned}, now_);
+    }
     return slot;
   }
 
@@ -51,17 +53,13 @@ class TestPool : public BlockUsage {
   std::optional<SlotId> add(uint32_t size, BlockState state) {
     const Time start = now_;
     auto slot = try_add(size, state);
-    while (!slot && space_.can_make_room(size)) {
-      if (now_ - start > 10s) {
-        ADD_FAILURE() << "neither room nor a refusal for " << size << " bytes";
-        break;
-      }
-      space_.set_demand(std::max(size, 1U), size);
+    while (!slot && now_ - start < space_.longest_wait(size)) {
+      space_.set_demand({footprint(size), size});
       poll();
       slot = try_add(size, state);
     }
     longest_wait_ = std::max(longest_wait_, now_ - start);
-    space_.set_demand(0, 0);
+    space_.set_demand({});
     poll();
     return slot;
   }
@@ -82,15 +80,15 @@ class TestPool : public BlockUsage {
         return !has(slot);
       });
     }
+    for (int moves = 0; moves < 4 && move_one();) {
+      ++moves;
+    }
     while (const auto victim = space_.next_victim(now_)) {
       Entry& entry = entries_.at(*victim);
       EXPECT_EQ(entry.state, BlockState::kSaved);
       EXPECT_FALSE(entry.busy);
       entry.state = BlockState::kLeaving;
       asked_.insert(*victim);
-    }
-    for (int moves = 0; moves < 4 && move_one();) {
-      ++moves;
     }
   }
 
@@ -107,18 +105,24 @@ class TestPool : public BlockUsage {
 
  private:
   bool move_one() {
-    const auto move = space_.plan_move(now_);
-    if (!move) {
+    if (planned_.empty()) {
+      for (const Move& move : space_.plan_moves(now_)) {
+        EXPECT_FALSE(is_busy(move.slot));
+        EXPECT_EQ(entries_.at(move.slot).extent.offset, move.from.offset);
+        claim(move.to);
+        planned_.push_back(move);
+      }
+    }
+    if (planned_.empty()) {
       return false;
     }
-    Entry& entry = entries_.at(move->slot);
-    EXPECT_FALSE(entry.busy);
-    EXPECT_EQ(entry.extent.offset, move->from.offset);
-    claim(move->to);
-    const bool moved = ++moves_ % 16 != 0;  // Now and then a reader gets in the way.
-    end_by_offset_.erase(moved ? move->from.offset : move->to.offset);
-    entry.extent = moved ? move->to : move->from;
-    space_.finish_move(*move, moved);
+    const Move move = planned_.front();
+    planned_.pop_front();
+    Entry& entry = entries_.at(move.slot);
+    const bool moved = ++moves_ % 16 != 0 && !entry.busy;  // Now and then a reader gets in the way.
+    end_by_offset_.erase(moved ? move.from.offset : move.to.offset);
+    entry.extent = moved ? move.to : move.from;
+    space_.finish_move(move, moved);
     return true;
   }
 
@@ -144,6 +148,7 @@ class TestPool : public BlockUsage {
   std::map<SlotId, Entry> entries_;
   std::map<uint64_t, uint64_t> end_by_offset_;
   std::set<SlotId> asked_;
+  std::deque<Move> planned_;
   uint64_t moves_ = 0;
   Duration longest_wait_{};
 };

@@ -11,9 +11,7 @@ using protocol::OwnerState;
 namespace {
 
 constexpr size_t kChunkBytes = 192 * kKiB;
-constexpr size_t kLoadsPerUpdate = 48;
-// An update is several kilobytes, and this master has shards to serve too. So in a larger fleet the
-// owners take turns to hear the loads.
+// This master has shards to serve too. So in a larger fleet the owners take turns to hear the plan.
 constexpr size_t kUpdatesPerRenewal = 128;
 
 class RootSnapshot : public consensus::Snapshot {
@@ -74,19 +72,20 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   if (!leader_ || !fleet.has_secret()) {
     return;
   }
-  const Incarnation owner = heartbeat.report.load.incarnation;
+  const Incarnation owner = heartbeat.report.incarnation;
   const FleetState::Facts& facts = fleet.facts();
   if (fleet.find(owner) != nullptr) {
     Watch& watch = leader_->watches[owner];
     watch.last_heard = now;
     watch.heartbeat = heartbeat;
+    leader_->retention.add(heartbeat.reuse);
     const size_t turns = 1 + (facts.members.size() - 1) / kUpdatesPerRenewal;
     if ((raw(owner) + ++watch.heartbeats) % turns != 0 &&
         heartbeat.known_version == facts.version) {
       return;
     }
   }
-  protocol::FleetUpdate update{facts.version, facts.settings, facts.masters, {}, sample_loads()};
+  protocol::FleetUpdate update{facts.version, facts.settings, facts.masters, {}, leader_->retention.plan(now)};
   if (heartbeat.known_version < facts.version) {
     std::ranges::copy_if(
         facts.members, std::back_inserter(update.changed),
@@ -122,6 +121,9 @@ void Root::poll(Time now) {
   if (leader_->reviews.due(now)) {
     review_health(now);
   }
+  if (leader_->retention.is_due(now)) {
+    leader_->retention.replan(evictable_bytes(), now);
+  }
   if (const FleetState::Facts& facts = context_.fleet.facts(); facts.map_is_due > leader_->mapped) {
     leader_->mapped = facts.map_is_due;
     leader_->proposals.add(
@@ -151,18 +153,13 @@ void Root::review_health(Time now) {
   }
 }
 
-std::vector<protocol::OwnerLoad> Root::sample_loads() {
-  const auto& watches = leader_->watches;
-  const uint32_t start = context_.random.below(uint64_t{raw(context_.fleet.facts().newest)} + 1);
-  std::vector<protocol::OwnerLoad> loads;
-  auto watch = watches.lower_bound(Incarnation{start});
-  for (size_t i = 0; i < std::min<size_t>(watches.size(), kLoadsPerUpdate); ++i, ++watch) {
-    if (watch == watches.end()) {
-      watch = watches.begin();
-    }
-    loads.push_back(watch->second.heartbeat.report.load);
+uint64_t Root::evictable_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [owner, watch] : leader_->watches) {
+    const protocol::OwnerReport& report = watch.heartbeat.report;
+    bytes += report.saved_bytes - std::min(report.saved_bytes, report.pinned_bytes);
   }
-  return loads;
+  return bytes;
 }
 
 void Root::apply(LogIndex index, ByteSpan entry, Time now) {

@@ -4,12 +4,13 @@
 
 #include "base/ticker.h"
 #include "master/core/context.h"
+#include "master/core/membership/retention_planner.h"
 #include "master/core/proposals.h"
 
 namespace poolkv::master {
 
-// The replica of the root group. While it leads, it registers owners, notices their silence and
-// carries out the operator's orders.
+// The replica of the root group. While it leads, it registers owners, notices their silence, plans
+// how long they keep values, and carries out the operator's orders.
 class Root : public consensus::StateMachine {
  public:
   Root(Context& context, DigestSecret fresh_secret)
@@ -43,6 +44,7 @@ class Root : public consensus::StateMachine {
     Term term{};
     Proposals<RootCommand> proposals;
     Time listening_since;  // An outage of the masters is not the owners' silence.
+    RetentionPlanner retention{listening_since};
     absl::btree_map<Incarnation, Watch> watches;
     absl::btree_map<uint64_t, LinkId> orders;  // By nonce.
     LogIndex mapped{};                         // The change of masters that it has answered.
@@ -50,7 +52,7 @@ class Root : public consensus::StateMachine {
   };
 
   void review_health(Time now);
-  std::vector<protocol::OwnerLoad> sample_loads();
+  uint64_t evictable_bytes() const;
 
   Context& context_;
   DigestSecret fresh_secret_;

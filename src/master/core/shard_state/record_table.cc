@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kMeanRecordsPerPage = 128;
 constexpr size_t kGrowthStep = 16;  // Doubling would waste a third of the master's memory.
-constexpr uint16_t kUsesMask = 7;
 
 // The page comes from the low bits of `low`, and the shard from the top of `high`.
 uint16_t tag_of(const Digest& key) {
@@ -24,11 +23,11 @@ uint16_t tag_of(const Digest& key) {
 constexpr size_t kGhostsPerQueue = 16;
 
 size_t ghost_index(const Digest& key) {
-  return (key.high >> 16) * kGhostsPerQueue % std::tuple_size_v<RecordTable::Ghosts>;
+  return (key.high >> 16) * kGhostsPerQueue % RecordTable::Ghosts::kCount;
 }
 
 uint16_t ghost_tag(const Digest& key) {
-  return static_cast<uint16_t>(key.high) & ~kUsesMask;
+  return static_cast<uint16_t>(key.high);
 }
 
 // The first position from `at` on with this tag, or the size. memchr does it with vectors.
@@ -129,7 +128,8 @@ void RecordTable::prefetch(const Digest& key, int step) const {
 void RecordTable::prefetch_for_change(const Digest& key, int step) const {
   const Page& page = *pages_[page_of(key)];
   if (step == 0) {
-    __builtin_prefetch(&page.ghosts[ghost_index(key)]);
+    __builtin_prefetch(&page.ghosts.tags[ghost_index(key)]);
+    __builtin_prefetch(&page.ghosts.last_uses[ghost_index(key)]);
   } else if (step == 1 && !page.records.empty()) {
     // A put adds after the last record, and an erase moves that.
     const Record* end = page.records.data() + page.records.size();
@@ -139,21 +139,25 @@ void RecordTable::prefetch_for_change(const Digest& key, int step) const {
   }
 }
 
-void RecordTable::remember_evicted(const Digest& key, uint8_t uses) {
-  const auto queue =
-      std::span(writable(page_of(key)).ghosts).subspan(ghost_index(key), kGhostsPerQueue);
-  std::shift_right(queue.begin(), queue.end(), 1);
-  queue.front() = ghost_tag(key) | std::min<uint16_t>(uses, kUsesMask);
+void RecordTable::remember_evicted(const Digest& key, protocol::LastUse last_use) {
+  const auto push = [&](auto& all, auto newest) {
+    const auto queue = std::span(all).subspan(ghost_index(key), kGhostsPerQueue);
+    std::shift_right(queue.begin(), queue.end(), 1);
+    queue.front() = newest;
+  };
+  Ghosts& ghosts = writable(page_of(key)).ghosts;
+  push(ghosts.tags, ghost_tag(key));
+  push(ghosts.last_uses, last_use);
 }
 
-uint8_t RecordTable::evicted_uses(const Digest& key) const {
+protocol::LastUse RecordTable::last_use_of_evicted(const Digest& key) const {
   const Ghosts& ghosts = pages_[page_of(key)]->ghosts;
-  for (const uint16_t ghost : std::span(ghosts).subspan(ghost_index(key), kGhostsPerQueue)) {
-    if ((ghost & ~kUsesMask) == ghost_tag(key)) {
-      return ghost & kUsesMask;
+  for (size_t index = ghost_index(key); index < ghost_index(key) + kGhostsPerQueue; ++index) {
+    if (ghosts.tags[index] == ghost_tag(key)) {
+      return ghosts.last_uses[index];
     }
   }
-  return 0;
+  return protocol::LastUse::kUnknown;
 }
 
 std::vector<std::shared_ptr<const RecordTable::Page>> RecordTable::freeze() {

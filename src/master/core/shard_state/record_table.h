@@ -12,8 +12,13 @@ namespace poolkv::master {
 // grows by linear hashing, one page at a time, and a snapshot shares the pages until they change.
 class RecordTable {
  public:
-  // Remembers about four evicted keys for each record: 13 bits of the key, and 3 for its uses.
-  using Ghosts = std::array<uint16_t, 512>;
+  // What is remembered of evicted keys: about two for each record.
+  struct Ghosts {
+    static constexpr size_t kCount = 256;
+
+    std::array<uint16_t, kCount> tags{};
+    std::array<protocol::LastUse, kCount> last_uses{};
+  };
 
   struct Page {
     uint64_t generation = 0;     // A page from before the last `freeze` is copied to be changed.
@@ -41,9 +46,8 @@ class RecordTable {
   // What a change touches besides.
   void prefetch_for_change(const Digest& key, int step) const;
 
-  void remember_evicted(const Digest& key, uint8_t uses);
-  // Zero if the key is not remembered.
-  uint8_t evicted_uses(const Digest& key) const;
+  void remember_evicted(const Digest& key, protocol::LastUse last_use);
+  protocol::LastUse last_use_of_evicted(const Digest& key) const;
 
   // Growth moves records only to a later page, so a walk in order misses none.
   size_t page_count() const { return pages_.size(); }

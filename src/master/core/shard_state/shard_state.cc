@@ -74,7 +74,7 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
       enforced(Safeguard::kCheckIncarnation)) {
     return WriteOutcome::kHolderFenced;
   }
-  Record record{put.value, put.holders, put.pin, records_.evicted_uses(put.value.key)};
+  Record record{put.value, put.holders, put.pin};
   if (const Record* old = records_.find(put.value.key)) {
     if (put.if_absent && !roster_.is_degraded(old->holders)) {
       if (put.pin && !old->pinned) {
@@ -87,6 +87,8 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
     }
     record.pinned = put.pin || (put.if_absent && old->pinned);
     end_value(*old, effect);
+  } else {
+    record.last_use = records_.last_use_of_evicted(put.value.key);
   }
   records_.put(record);
   count_copies(record.holders, +1);
@@ -147,7 +149,7 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
     return;
   }
   end_value(*record, effect);
-  records_.remember_evicted(evict.key, evict.uses);
+  records_.remember_evicted(evict.key, evict.last_use);
   effect.evictor = evict.asker;
   effect.event = EventKind::kEviction;
 }

@@ -9,18 +9,8 @@ namespace poolkv::owner {
 using protocol::Member;
 using protocol::OwnerState;
 
-namespace {
-
-auto find_candidate(std::vector<Candidate>& candidates, Incarnation owner) {
-  const auto found = std::ranges::lower_bound(
-      candidates, owner, {}, [](const Candidate& candidate) { return candidate.load.incarnation; });
-  return found != candidates.end() && found->load.incarnation == owner ? &*found : nullptr;
-}
-
-}  // namespace
-
-void Fleet::send_heartbeat(const protocol::OwnerReport& report) {
-  links_.send_to_root(protocol::Heartbeat{version_, report});
+void Fleet::send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse) {
+  links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse)});
 }
 
 void Fleet::on_update(const protocol::FleetUpdate& update) {
@@ -35,10 +25,7 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
     take_member(member);
   }
   if (!update.changed.empty()) {
-    list_candidates();
-  }
-  for (const protocol::OwnerLoad& load : update.loads) {
-    note_load(load);
+    list_live_owners();
   }
   follow_masters(update.masters);
   check_own_place();
@@ -72,12 +59,6 @@ bool Fleet::is_live(Incarnation owner) const {
   return member != nullptr && member->state == OwnerState::kLive;
 }
 
-void Fleet::note_load(const protocol::OwnerLoad& load) {
-  if (Candidate* candidate = find_candidate(candidates_, load.incarnation)) {
-    candidate->load = load;
-  }
-}
-
 void Fleet::suspect(Incarnation owner) {
   if (find(owner) != nullptr) {
     suspects_[owner] = context_.now + protocol::kSilentAfter + 2 * protocol::kRenewalInterval;
@@ -98,7 +79,7 @@ void Fleet::post(Incarnation to, const protocol::PeerNote& note) {
 }
 
 void Fleet::warm_links() {
-  const auto link = warmer_.next(candidates_, context_.self, context_.now);
+  const auto link = warmer_.next(live_owners_, context_.self, context_.now);
   if (link && !is_doubtful(link->peer)) {
     context_.transport.warm({link->peer, find(link->peer)->identity.address}, link->lane);
   }
@@ -113,16 +94,14 @@ void Fleet::take_member(const Member& member) {
   }
 }
 
-void Fleet::list_candidates() {
-  std::vector<Candidate> before = std::exchange(candidates_, {});
+void Fleet::list_live_owners() {
+  live_owners_.clear();
   std::set<std::string_view> machines;
   for (const auto& [incarnation, member] : members_) {
     if (member.state != OwnerState::kLive) {
       continue;
     }
-    const Candidate* known = find_candidate(before, incarnation);
-    candidates_.push_back({known != nullptr ? known->load : protocol::OwnerLoad{incarnation},
-                           member.identity.pool_bytes});
+    live_owners_.push_back(incarnation);
     machines.insert(member.identity.machine);
   }
   live_machines_ = machines.size();

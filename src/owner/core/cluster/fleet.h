@@ -6,7 +6,6 @@
 #include "owner/core/cluster/link_warmer.h"
 #include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
-#include "owner/space/placement/placer.h"
 #include "protocol/peer.h"
 
 namespace poolkv::owner {
@@ -16,7 +15,7 @@ class Fleet {
  public:
   Fleet(Context& context, MasterLinks& links) : context_(context), links_(links) {}
 
-  void send_heartbeat(const protocol::OwnerReport& report);
+  void send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse);
   // Asks for a heartbeat ahead of its time, since its answer names the owners that have joined.
   void want_news() { wants_news_ = true; }
   bool take_wants_news() { return std::exchange(wants_news_, false); }
@@ -35,9 +34,8 @@ class Fleet {
   const protocol::Member* find(Incarnation owner) const;
   bool is_live(Incarnation owner) const;
   size_t live_machines() const { return live_machines_; }
-  // The live owners, for placement.
-  std::span<const Candidate> candidates() const { return candidates_; }
-  void note_load(const protocol::OwnerLoad& load);
+  // In order of incarnation.
+  std::span<const Incarnation> live_owners() const { return live_owners_; }
 
   // An owner that has just failed to answer is tried last, well before the root calls it silent.
   void suspect(Incarnation owner);
@@ -49,7 +47,7 @@ class Fleet {
 
  private:
   void take_member(const protocol::Member& member);
-  void list_candidates();
+  void list_live_owners();
   void follow_masters(const std::vector<protocol::MasterInfo>& masters);
   void check_own_place();
 
@@ -63,7 +61,7 @@ class Fleet {
 
   absl::btree_map<Incarnation, protocol::Member> members_;
   absl::flat_hash_map<std::string, Incarnation> latest_;  // By name, removed ones too.
-  std::vector<Candidate> candidates_;                     // In order of incarnation.
+  std::vector<Incarnation> live_owners_;
   size_t live_machines_ = 0;
   absl::flat_hash_map<Incarnation, Time> suspects_;
   LinkWarmer warmer_;

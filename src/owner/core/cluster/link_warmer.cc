@@ -4,10 +4,9 @@
 
 namespace poolkv::owner {
 
-std::optional<LinkWarmer::Link> LinkWarmer::next(std::span<const Candidate> live, Incarnation self,
-                                                 Time now) {
+std::optional<LinkWarmer::Link> LinkWarmer::next(std::span<const Incarnation> live,
+                                                 Incarnation self, Time now) {
   using enum transfer::Urgency;
-  const auto incarnation_of = [](const Candidate& owner) { return owner.load.incarnation; };
   if (live.size() < 2 || !ticker_.due(now)) {
     return std::nullopt;
   }
@@ -15,8 +14,8 @@ std::optional<LinkWarmer::Link> LinkWarmer::next(std::span<const Candidate> live
     distance_ = 1;
     lane_ = lane_ == kSmallRead ? kLargeRead : kSmallRead;
   }
-  const size_t own = std::ranges::lower_bound(live, self, {}, incarnation_of) - live.begin();
-  return Link{incarnation_of(live[(own + distance_) % live.size()]), lane_};
+  const size_t own = std::ranges::lower_bound(live, self) - live.begin();
+  return Link{live[(own + distance_) % live.size()], lane_};
 }
 
 }  // namespace poolkv::owner

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "base/ticker.h"
-#include "owner/space/placement/placer.h"
 #include "transfer/transport.h"
 
 namespace poolkv::owner {
@@ -24,7 +24,7 @@ class LinkWarmer {
   };
 
   // `live` is in order of incarnation. Empty until the next is due.
-  std::optional<Link> next(std::span<const Candidate> live, Incarnation self, Time now);
+  std::optional<Link> next(std::span<const Incarnation> live, Incarnation self, Time now);
 
  private:
   Ticker ticker_{kWarmingInterval};

@@ -14,10 +14,8 @@ constexpr Duration kAnswerGoodFor = 3 * kProbeInterval;
 
 }  // namespace
 
-void Prober::on_probe(const protocol::Probe& probe) {
-  if (!probe.is_answer) {
-    fleet_.post(probe.sender, protocol::Probe{context_.self, true});
-  } else if (const auto watch = watches_.find(probe.sender); watch != watches_.end()) {
+void Prober::on_answer(Incarnation peer) {
+  if (const auto watch = watches_.find(peer); watch != watches_.end()) {
     watch->second = {context_.now + kAnswerGoodFor, context_.now + kProbeInterval};
   }
 }
@@ -55,13 +53,11 @@ std::vector<Incarnation> Prober::unreachable_peers(Time now) const {
 }
 
 std::vector<Incarnation> Prober::neighbours() const {
-  const std::span<const Candidate> live = fleet_.candidates();
-  const auto incarnation_of = [](const Candidate& owner) { return owner.load.incarnation; };
-  const size_t first =
-      std::ranges::upper_bound(live, context_.self, {}, incarnation_of) - live.begin();
+  const std::span<const Incarnation> live = fleet_.live_owners();
+  const size_t first = std::ranges::upper_bound(live, context_.self) - live.begin();
   std::vector<Incarnation> next;
   for (size_t step = 0; step < std::min(kNeighbours, live.size()); ++step) {
-    next.push_back(incarnation_of(live[(first + step) % live.size()]));
+    next.push_back(live[(first + step) % live.size()]);
   }
   std::erase(next, context_.self);
   return next;

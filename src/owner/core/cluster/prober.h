@@ -13,7 +13,7 @@ class Prober {
  public:
   Prober(Context& context, Fleet& fleet) : context_(context), fleet_(fleet) {}
 
-  void on_probe(const protocol::Probe& probe);
+  void on_answer(Incarnation peer);
   // A note could not be delivered, so the peer is probed too, until it answers.
   void on_unreachable(Incarnation peer);
   void step();

@@ -2,47 +2,39 @@
 
 namespace poolkv::owner {
 
-namespace {
-
-// Small blocks may pass a large one that has found no hole, but only for this long.
-constexpr Duration kOvertakingTime = 4ms;
-
-}  // namespace
-
 void AllocationQueue::enter(Hold copy, Time deadline, Done done) {
-  if (copy->extent || (!is_head_starving() && copies_.allocate(*copy))) {
+  if (copy->extent || copies_.allocate(*copy)) {
     done(true);
-  } else if (!copies_.space().can_make_room(copy->value.size)) {
-    done(false);
-  } else {
-    ++context_.counters.waits_for_room;
-    line_.push_back({std::move(copy), context_.now, deadline, std::move(done)});
+    return;
   }
+  ++context_.counters.waits_for_room;
+  const auto is_fetch = [](const Waiter& waiter) { return waiter.is_fetch; };
+  const bool is_for_reader = copy->role == Role::kCached;
+  line_.insert(is_for_reader ? std::ranges::partition_point(line_, is_fetch) : line_.end(),
+               {std::move(copy), is_for_reader, context_.now, deadline, std::move(done)});
 }
 
 void AllocationQueue::poll() {
   std::vector<std::pair<Waiter, bool>> leaving;
-  uint64_t demand = 0;
+  Demand demand;
+  uint32_t smallest_failed = UINT32_MAX;
   for (Waiter& waiter : std::exchange(line_, {})) {
     const uint32_t size = waiter.copy->value.size;
     const bool is_wanted = waiter.copy->holds > 1 && context_.now < waiter.deadline;
-    if (is_wanted && !is_head_starving() && copies_.allocate(*waiter.copy)) {
+    if (is_wanted && size < smallest_failed && copies_.allocate(*waiter.copy)) {
       leaving.emplace_back(std::move(waiter), true);
-    } else if (!is_wanted || !copies_.space().can_make_room(size)) {
+    } else if (!is_wanted || context_.now - waiter.since >= copies_.space().longest_wait(size)) {
       leaving.emplace_back(std::move(waiter), false);
     } else {
-      demand += size;
+      smallest_failed = std::min(smallest_failed, size);
+      demand.add(size);
       line_.push_back(std::move(waiter));
     }
   }
-  copies_.space().set_demand(demand, line_.empty() ? 0 : line_.front().copy->value.size);
+  copies_.space().set_demand(demand);
   for (const auto& [waiter, has_room] : leaving) {
     waiter.done(has_room);
   }
-}
-
-bool AllocationQueue::is_head_starving() const {
-  return !line_.empty() && context_.now - line_.front().since >= kOvertakingTime;
 }
 
 }  // namespace poolkv::owner

@@ -4,7 +4,8 @@
 
 namespace poolkv::owner {
 
-// Copies that wait for room in the pool, first come first served.
+// Copies that wait for room in the pool. Fetches go before puts, and a copy that fits never waits
+// for one that does not.
 class AllocationQueue {
  public:
   using Done = std::function<void(bool has_room)>;
@@ -19,17 +20,15 @@ class AllocationQueue {
  private:
   struct Waiter {
     Hold copy;
+    bool is_fetch = false;
     Time since;
     Time deadline;
     Done done;
   };
 
-  // Whether the first in line has waited so long that nobody else may take room before it.
-  bool is_head_starving() const;
-
   Context& context_;
   Copies& copies_;
-  std::deque<Waiter> line_;
+  std::deque<Waiter> line_;  // In the order in which they are served.
 };
 
 }  // namespace poolkv::owner

@@ -114,7 +114,7 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
   copy.pinned = record.pinned;
   if (protocol::names(record.holders, context_.self) && copy.whole) {
     if (std::exchange(copy.role, Role::kSaved) != Role::kSaved) {
-      space_.describe(copy.slot, copy.position, record.past_uses);
+      save(copy, record);
     }
   } else if (copy.role == Role::kSaved) {
     copy.role = Role::kCached;
@@ -132,6 +132,17 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
     copy.grant = links_.epoch(context_.shard_of(key));
   }
   refresh(copy);
+}
+
+void Copies::save(Copy& copy, const protocol::Record& record) {
+  Origin origin{.is_own = copy.value.id.writer == context_.self, .is_pinned = record.pinned};
+  // A copy that is made by repair is no new use of its key.
+  if (const auto position = std::exchange(copy.position, std::nullopt)) {
+    origin.position = *position;
+    origin.last_use = record.last_use;
+  }
+  copy.block_state = record.pinned ? BlockState::kPinned : BlockState::kSaved;
+  space_.save(copy.slot, origin, context_.now);
 }
 
 void Copies::end(Copy& copy) {

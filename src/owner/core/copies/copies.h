@@ -64,6 +64,7 @@ class Copies : private BlockUsage {
   bool try_drop(SlotId slot) override;
 
   Hold add();
+  void save(Copy& copy, const protocol::Record& record);
   void unpublish(Copy& copy);
   void unlist(Copy& copy);
   void recycle(Copy& copy);

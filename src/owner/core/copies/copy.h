@@ -40,7 +40,7 @@ struct Copy {
   protocol::Sources sources{};
   bool is_from_quorum = false;  // No leader knows of it yet, so it is in no fan-out tree.
 
-  protocol::ChainPosition position;
+  std::optional<protocol::ChainPosition> position;  // Known if it came with its put.
   Time quiet_until;  // Its holders have recently been told of a read.
 
   // Of its latest fetch: when it got its room, and how long it has waited for links since.

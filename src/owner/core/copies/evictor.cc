@@ -6,6 +6,12 @@ namespace poolkv::owner {
 
 void Evictor::poll() {
   Space& space = copies_.space();
+  // Moves come first, since what they cannot give is left to evictions.
+  for (const Move& move : space.plan_moves(context_.now)) {
+    moving_[move.slot] = copies_.at(move.slot);
+    context_.counters.moved_bytes += move.from.size;
+    context_.host.start_move(move);
+  }
   while (const std::optional<SlotId> victim = space.next_victim(context_.now)) {
     const Hold copy = copies_.at(*victim);
     copy->evicting = true;
@@ -14,8 +20,8 @@ void Evictor::poll() {
     ++context_.counters.evictions;
     const GroupId shard = context_.shard_of(copy->value.key);
     unhurried_[copy->value.id] = shard;
-    const bool is_cold = context_.now - space.last_used(*victim) > 2 * protocol::kTouchUnderWay;
-    links_.send_lazily(shard, protocol::Evict{copy->value.key, copy->value.id, space.uses(*victim),
+    const bool is_cold = context_.now - space.policy().last_used(*victim) > 2 * protocol::kTouchUnderWay;
+    links_.send_lazily(shard, protocol::Evict{copy->value.key, copy->value.id, space.policy().pack_last_use(*victim),
                                               context_.self, is_cold});
   }
   if (space.is_pressed()) {
@@ -23,19 +29,11 @@ void Evictor::poll() {
       links_.send(shard, protocol::Hurry{});
     }
   }
-  if (moving_) {
-    return;
-  }
-  if (const std::optional<Move> move = space.plan_move(context_.now)) {
-    moving_ = copies_.at(move->slot);
-    context_.counters.moved_bytes += move->from.size;
-    context_.host.start_move(*move);
-  }
 }
 
 void Evictor::on_moved(const Move& move) {
-  const Hold copy = std::exchange(moving_, {});
-  copies_.space().finish_move(move, copies_.relocate(*copy, move.to));
+  const auto moving = moving_.extract(move.slot);
+  copies_.space().finish_move(move, copies_.relocate(*moving.mapped(), move.to));
 }
 
 void Evictor::on_gone(WriteId value) {

@@ -29,7 +29,7 @@ class Evictor {
   std::set<WriteId> asked_;
   // An eviction rides with other traffic, unless its room is wanted before it is done.
   std::map<WriteId, GroupId> unhurried_;
-  Hold moving_;
+  std::map<SlotId, Hold> moving_;
 };
 
 }  // namespace poolkv::owner

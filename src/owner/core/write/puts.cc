@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kFirstPatience = 300ms;  // Doubles, so that a busy fleet is not made busier.
 constexpr size_t kMostTargets = 16;
 constexpr Duration kLongestLook = 20ms;  // A silent shard must not keep the window full.
-// A request's blocks go to the same holders in runs of this size, to share their notes and
-// wake-ups. Longer runs would leave a restore too few sources.
-constexpr uint64_t kRunBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -24,7 +21,9 @@ size_t Puts::Put::count(Standing standing) const {
 void Puts::start(WorkerId worker, const protocol::Commit& request) {
   auto receipts =
       WriteReceipt::for_request(context_.host, worker, request.id, request.slots.size());
-  Run run;
+  if (!request.slots.empty() && request.slots.front().position.index == 0) {
+    runs_.erase(worker);
+  }
   for (size_t index = 0; index < receipts.size(); ++index) {
     const protocol::FilledSlot& filled = request.slots[index];
     const Hold copy = reservations_.take(worker, filled.slot);
@@ -36,27 +35,24 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     }
     copies_.seal(*copy, {filled.key, writes_.begin(filled.key), copy->value.size, filled.checksum});
     copy->position = filled.position;
-    if (run.bytes + copy->value.size > kRunBytes) {
-      run = {};
-    }
-    run.bytes += copy->value.size;
     start_one({.copy = copy,
                .share = window_.take(copy->value.size),
                .receipt = receipts[index],
                .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
                .patience = kFirstPatience},
-              request.deadline, run);
+              request.deadline, worker);
   }
 }
 
-void Puts::start_one(Put fresh, Time deadline, Run& run) {
+void Puts::start_one(Put fresh, Time deadline, WorkerId worker) {
   const WriteId id = fresh.commit.value.id;
   Put& put = puts_[id] = std::move(fresh);
   put.deadline = context_.alarms.set(deadline, [this, &put] {
     give_up(put, put.submitted ? WriteOutcome::kNoQuorum : WriteOutcome::kTimedOut);
   });
+  Run& run = runs_[worker];
   if (put.commit.if_absent && !put.commit.pin && window_.has_line()) {
-    look_first(put);
+    look_first(put, worker);
   } else {
     place(put, run);
   }
@@ -64,8 +60,8 @@ void Puts::start_one(Put fresh, Time deadline, Run& run) {
 
 // Writers that are behind save much that others have saved meanwhile. To send it all the same would
 // put them further behind: see journal/overload.md.
-void Puts::look_first(Put& put) {
-  const auto go_on = [this, id = put.commit.value.id](bool is_there) {
+void Puts::look_first(Put& put, WorkerId worker) {
+  const auto go_on = [this, worker, id = put.commit.value.id](bool is_there) {
     const auto found = puts_.find(id);
     if (found == puts_.end() || !found->second.targets.empty()) {
       return;
@@ -74,7 +70,7 @@ void Puts::look_first(Put& put) {
       give_up(found->second, WriteOutcome::kAlreadyThere);
     } else {
       Run own;
-      place(found->second, own);
+      place(found->second, runs_.contains(worker) ? runs_.at(worker) : own);
     }
   };
   const Time deadline = context_.now + kLongestLook;
@@ -89,9 +85,11 @@ void Puts::look_first(Put& put) {
 }
 
 void Puts::place(Put& put, Run& run) {
-  const Candidate self{copies_.space().load(context_.now), context_.identity.pool_bytes};
-  writing_.add(put.commit.value.size, context_.now);
-  if (should_hold_locally(self, writing_.at(context_.now), fleet_.candidates())) {
+  if (run.bytes >= placer_.run_bytes()) {
+    run = {};
+  }
+  run.bytes += footprint(put.commit.value.size);
+  if (placer_.should_hold_locally(copies_.space().own_bytes(), copies_.space().room(context_.now))) {
     hold_locally(put);
   }
   join(run, put);
@@ -106,15 +104,15 @@ void Puts::join(Run& run, Put& put) {
         return;
       }
       run.holders.push_back(put.targets.back().owner);
-    } else if (can_hold(put, run.holders[index])) {
+    } else if (can_hold(put, run.holders[index]) && fleet_.is_live(run.holders[index]) &&
+ !fleet_.is_doubtful(run.holders[index])) {
       ask(put, run.holders[index]);
     }
   }
 }
 
 void Puts::on_stored(const protocol::Stored& stored) {
-  const Incarnation sender = stored.sender.incarnation;
-  fleet_.note_load(stored.sender);
+  const Incarnation sender = stored.sender;
   fleet_.trust(sender);
   const auto found = puts_.find(stored.value);
   if (found == puts_.end() || found->second.submitted) {
@@ -186,36 +184,35 @@ bool Puts::hold_locally(Put& put) {
 }
 
 bool Puts::ask_another(Put& put) {
-  const std::span<const Candidate> candidates = fleet_.candidates();
   const auto choose = [&](bool even_if_doubtful) {
-    const auto allowed = [&](size_t index) {
-      const Incarnation owner = candidates[index].load.incarnation;
+    const auto allowed = [&](Incarnation owner) {
       return owner != context_.self && can_hold(put, owner) &&
              (even_if_doubtful || !fleet_.is_doubtful(owner));
     };
-    return choose_holder(candidates, allowed, context_.random);
+    return placer_.choose(fleet_.live_owners(), allowed);
   };
   if (put.targets.size() >= kMostTargets) {
     return false;
   }
-  std::optional<size_t> chosen = choose(false);
+  std::optional<Incarnation> chosen = choose(false);
   // This owner itself is a better holder than a doubtful one.
   if (!chosen && (fleet_.is_leaving() || !can_hold(put, context_.self))) {
     chosen = choose(true);
   }
   if (chosen) {
-    ask(put, candidates[*chosen].load.incarnation);
+    ask(put, *chosen);
   }
   return chosen.has_value();
 }
 
 void Puts::ask(Put& put, Incarnation owner) {
   put.targets.push_back({owner, fleet_.find(owner)->identity.machine, Standing::kAsked});
+  placer_.note_sent(owner, footprint(put.commit.value.size));
   send_store(put, owner);
 }
 
 void Puts::send_store(const Put& put, Incarnation target) {
-  fleet_.post(target, protocol::Store{put.commit.value, put.copy->position});
+  fleet_.post(target, protocol::Store{put.commit.value, put.copy->position.value_or(protocol::ChainPosition{})});
 }
 
 void Puts::remind_later(Put& put) {

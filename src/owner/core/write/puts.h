@@ -11,10 +11,10 @@ namespace poolkv::owner {
 // The writer's side of a put: have R machines hold the bytes, then commit their names.
 class Puts {
  public:
-  Puts(Context& context, Fleet& fleet, Copies& copies, Lookups& lookups, Reservations& reservations,
+  Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, Lookups& lookups, Reservations& reservations,
        WriteWindow& window, ShardWrites& writes, Auditor& auditor)
       : context_(context),
-        fleet_(fleet),
+        fleet_(fleet), placer_(placer),
         copies_(copies),
         lookups_(lookups),
         reservations_(reservations),
@@ -25,6 +25,7 @@ class Puts {
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
   void on_unreachable(Incarnation peer);
+  void on_worker_gone(WorkerId worker) { runs_.erase(worker); }
 
  private:
   enum class Standing : uint8_t {
@@ -54,14 +55,14 @@ class Puts {
     size_t count(Standing standing) const;
   };
 
-  // Puts of one request that are offered to the same owners.
+  // Puts of one save that are offered to the same owners. It may come in several requests.
   struct Run {
     std::vector<Incarnation> holders;
     uint64_t bytes = 0;
   };
 
-  void start_one(Put put, Time deadline, Run& run);
-  void look_first(Put& put);
+  void start_one(Put put, Time deadline, WorkerId worker);
+  void look_first(Put& put, WorkerId worker);
   void place(Put& put, Run& run);
   void join(Run& run, Put& put);
   // Asks more owners, commits, or gives up: whichever the put's targets now call for.
@@ -82,6 +83,7 @@ class Puts {
 
   Context& context_;
   Fleet& fleet_;
+  Placer& placer_;
   Copies& copies_;
   Lookups& lookups_;
   Reservations& reservations_;
@@ -89,7 +91,7 @@ class Puts {
   ShardWrites& writes_;
   Auditor& auditor_;
   std::map<WriteId, Put> puts_;
-  FadingRate writing_;
+  std::map<WorkerId, Run> runs_;
 };
 
 }  // namespace poolkv::owner

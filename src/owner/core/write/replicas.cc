@@ -85,9 +85,7 @@ void Replicas::discard(WriteId value) {
 }
 
 void Replicas::answer(const protocol::Store& store, bool ok) {
-  protocol::Stored stored{store.value.id, ok, copies_.space().load(context_.now)};
-  stored.sender.incarnation = context_.self;
-  fleet_.post(store.value.id.writer, stored);
+  fleet_.post(store.value.id.writer, protocol::Stored{store.value.id, ok, context_.self});
 }
 
 void Replicas::on_lease_expired(WriteId value) {

@@ -23,6 +23,7 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
       return;
     }
     if (in_time) {
+      probe_holders(message);
       find_room(worker, message);
       return;
     }
@@ -32,6 +33,17 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
     context_.host.reply(worker,
                         protocol::Reserved{message.id, {count, {WriteOutcome::kOverloaded}}});
   });
+}
+
+// The answers come while the worker fills its slots.
+void Reservations::probe_holders(const protocol::Reserve& message) {
+  uint64_t bytes = 0;
+  for (const uint32_t size : message.sizes) {
+    bytes += footprint(size);
+  }
+  for (const Incarnation owner : placer_.probes_for(bytes, fleet_.live_owners(), context_.self)) {
+    fleet_.post(owner, protocol::Probe{context_.self});
+  }
 }
 
 void Reservations::find_room(WorkerId worker, const protocol::Reserve& message) {

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "owner/core/cluster/fleet.h"
+#include "owner/space/placement/placer.h"
 #include "owner/core/copies/allocation_queue.h"
 #include "owner/core/write/write_window.h"
 
@@ -10,8 +12,8 @@ namespace poolkv::owner {
 // Slots that workers are writing. No clock ends one: a stopped writer could still write to it.
 class Reservations {
  public:
-  Reservations(Context& context, Copies& copies, AllocationQueue& room, WriteWindow& window)
-      : context_(context), copies_(copies), allocations_(room), window_(window) {}
+  Reservations(Context& context, Fleet& fleet, Placer& placer, Copies& copies, AllocationQueue& room, WriteWindow& window)
+      : context_(context), fleet_(fleet), placer_(placer), copies_(copies), allocations_(room), window_(window) {}
 
   void reserve(WorkerId worker, const protocol::Reserve& message);
   // Ends the reservation. Empty if the worker has no such slot.
@@ -36,6 +38,7 @@ class Reservations {
     size_t open = 0;
   };
 
+  void probe_holders(const protocol::Reserve& message);
   void find_room(WorkerId worker, const protocol::Reserve& message);
   protocol::WriteOutcome admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy);
   void on_room(Request& request, size_t index, const Copy* copy);
@@ -43,6 +46,8 @@ class Reservations {
   void close_one(Request& request);
 
   Context& context_;
+  Fleet& fleet_;
+  Placer& placer_;
   Copies& copies_;
   AllocationQueue& allocations_;
   WriteWindow& window_;

@@ -10,81 +10,82 @@
 
 namespace poolkv::owner {
 
-// A block's state, with the finer distinctions that Space draws.
-enum class Standing : uint8_t {
-  kHeld,      // Cached, and busy when last seen.
-  kSpare,     // Cached, and idle when last seen. Its place counts as room.
-  kFavoured,  // Cached, and read again since it was fetched.
-  kPending,
-  kSaved,
-  kPassedOver,  // Saved, and busy when its turn to go came.
-  kPinned,
+// What a block is waiting for. Nobody announces that a lease has ended, so busy blocks are queued
+// to be looked at again.
+enum class Queue : uint8_t {
+  kNone,
+  kFetched,  // Cached, and still with the reader that it was fetched for.
+  kBusy,     // Found busy when it was to go or to move.
+  kSpare,    // Cached and idle. Its place counts as free.
+  kHot,      // Cached, and read again since it was fetched.
   kAsked,    // Its eviction should come any moment.
   kOverdue,  // Its eviction is slow in coming, as in a failover.
-  kEnded,    // Waits for its last lease, which may take for ever.
 };
-
-inline constexpr size_t kStandings = raw(Standing::kEnded) + 1;
-
-BlockState state_of(Standing standing);
-Standing first_standing(BlockState state);
 
 struct Block {
   uint64_t offset = 0;
-  Time since;  // When it last joined its standing's queue.
+  Time since;  // When it joined its queue.
   uint32_t size = 0;
-  Standing standing = Standing::kPending;
-  bool moving = false;
+  BlockState state = BlockState::kPending;
+  Queue queue = Queue::kNone;
+  bool is_moving = false;
+  bool is_own = false;  // Put by this owner's workers.
 
   Range range() const { return {offset, offset + footprint(size)}; }
   Extent extent() const { return {offset, size}; }
 };
 
-// Every block of the pool: where it lies, and a queue for each standing, oldest first.
+// Every block of the pool: where it lies, its state, and its place in a queue.
 class Blocks {
  public:
+  struct Total {
+    size_t count = 0;
+    uint64_t value_bytes = 0;
+    uint64_t bytes = 0;  // With padding.
+  };
+
   Blocks(uint64_t pool_bytes, BlockUsage& usage) : layout_(pool_bytes), usage_(usage) {}
 
-  void add(SlotId slot, Extent extent, Standing standing, Time now);  // Within a hole.
+  void add(SlotId slot, const Block& block);  // Within a hole.
   void remove(SlotId slot);
-  // Sends the block to the back of that standing's queue.
-  void set_standing(SlotId slot, Standing standing, Time now);
+  // Sends the block to the back of the queue.
+  void set_state(SlotId slot, BlockState state, Queue queue, Time since);
+  void set_own(SlotId slot);
 
-  // Makes a hole of a part of a room. False if a block there is busy after all, and now kHeld.
-  bool empty_out(Range range, Time now);
+  // Drops the spare blocks in a part of a free range. Stops at one that is busy after all.
+  std::optional<SlotId> drop_spares(Range range);
 
   // In between, the block has both places.
   void begin_move(SlotId slot, uint64_t to);
   void end_move(SlotId slot, uint64_t to, bool moved);
 
   const Block& operator[](SlotId slot) const { return blocks_[slot]; }
-  bool is_busy(SlotId slot) const { return blocks_[slot].moving || usage_.is_busy(slot); }
+  bool is_busy(SlotId slot) const { return blocks_[slot].is_moving || usage_.is_busy(slot); }
   bool is_leased(SlotId slot) const { return usage_.is_leased(slot); }
-  std::optional<SlotId> oldest(Standing standing) const { return queues_.front(raw(standing)); }
-  std::optional<SlotId> next_oldest(SlotId slot) const { return queues_.behind(slot); }
+  std::optional<SlotId> front(Queue queue) const { return queues_.front(raw(queue)); }
+  std::optional<SlotId> behind(SlotId slot) const { return queues_.behind(slot); }
 
-  size_t count(Standing standing) const { return totals_[raw(standing)].count; }
-  uint64_t taken(Standing standing) const { return totals_[raw(standing)].taken; }  // Padded.
-  size_t count(BlockState state) const { return totals_of(state).count; }
-  uint64_t value_bytes(BlockState state) const { return totals_of(state).value_bytes; }
+  const Total& total(BlockState state) const { return by_state_[raw(state)]; }
+  const Total& total(Queue queue) const { return by_queue_[raw(queue)]; }
+  uint64_t own_bytes() const { return own_bytes_; }
   const Layout& layout() const { return layout_; }
+  Layout& layout() { return layout_; }
 
  private:
-  struct Totals {
-    size_t count = 0;
-    uint64_t value_bytes = 0;
-    uint64_t taken = 0;
-  };
+  static constexpr size_t kStates = raw(BlockState::kLeaving) + 1;
+  static constexpr size_t kQueues = raw(Queue::kOverdue) + 1;
 
-  Totals totals_of(BlockState state) const;
-  void enter_standing(SlotId slot);
-  void leave_standing(SlotId slot);
+  void enter(SlotId slot);
+  void leave(SlotId slot);
+  void count(const Block& block, int64_t sign);
 
   Layout layout_;
   BlockUsage& usage_;
   SlotTable<Block> blocks_;
-  SlotQueues queues_{kStandings};
-  std::array<Totals, kStandings> totals_{};
+  SlotQueues queues_{kQueues};
+  std::array<Total, kStates> by_state_{};
+  std::array<Total, kQueues> by_queue_{};
+  uint64_t own_bytes_ = 0;
 };
 
 }  // namespace poolkv::owner

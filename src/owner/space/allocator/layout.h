@@ -11,8 +11,8 @@ namespace poolkv::owner {
 // smaller than a page, so that a pool runs out of bytes before it runs out of slots.
 uint64_t footprint(uint32_t size);
 
-// The map of the pool. A *hole* is a stretch with nothing in it. A *room* is one that can be had
-// at once: holes, and the spare cached blocks between them.
+// The map of the pool. A *hole* is a stretch with nothing in it. A *free range* is one that can be
+// had at once: holes, and the spare cached blocks between them.
 class Layout {
  public:
   struct Occupant {
@@ -24,8 +24,9 @@ class Layout {
 
   void occupy(Range range, SlotId slot);  // Within a hole.
   void vacate(Range range);               // Of a block that is not spare.
-  void make_spare(Range range) { free_ranges_.add(range); }
-  void keep(Range range) { free_ranges_.remove(range); }
+  // Counts a stretch as free, or no longer, whatever lies in it.
+  void offer(Range range) { free_ranges_.add(range); }
+  void withhold(Range range) { free_ranges_.remove(range); }
 
   // The lowest block that overlaps `range`.
   std::optional<Occupant> first_in(Range range) const;

@@ -57,6 +57,15 @@ std::optional<Range> RangeSet::containing(uint64_t offset) const {
   return Range{entry->first, entry->second};
 }
 
+std::optional<Range> RangeSet::best_fit(uint64_t size, Range avoid) const {
+  for (auto entry = by_size_.lower_bound({size, 0}); entry != by_size_.end(); ++entry) {
+    if (!range_of(*entry).overlaps(avoid)) {
+      return range_of(*entry);
+    }
+  }
+  return std::nullopt;
+}
+
 uint64_t RangeSet::bytes_from(uint64_t size) const {
   const auto [doubling, step] = size_class(size, kSteps);
   const auto& steps = bytes_by_step_[doubling];

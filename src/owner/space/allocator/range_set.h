@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -16,6 +17,7 @@ struct Range {
 
   uint64_t size() const { return end - begin; }
   bool overlaps(Range other) const { return begin < other.end && other.begin < end; }
+  Range spanning(Range other) const { return {std::min(begin, other.begin), std::max(end, other.end)}; }
 };
 
 // Disjoint ranges, to be found by place or by size. Neighbours merge, except across segments.
@@ -26,17 +28,8 @@ class RangeSet {
 
   std::optional<Range> containing(uint64_t offset) const;
 
-  // The smallest range of at least `size` that `accept` takes.
-  template <class Accept>
-  std::optional<Range> best_fit(uint64_t size, Accept accept) const {
-    auto entry = by_size_.lower_bound({size, 0});
-    for (int tries = 0; tries < kMostTries && entry != by_size_.end(); ++tries, ++entry) {
-      if (accept(range_of(*entry))) {
-        return range_of(*entry);
-      }
-    }
-    return std::nullopt;
-  }
+  // The smallest range of at least `size` that does not overlap `avoid`.
+  std::optional<Range> best_fit(uint64_t size, Range avoid) const;
 
   // Visits the `count` largest ranges that are smaller than `size`.
   template <class Visit>
@@ -56,7 +49,6 @@ class RangeSet {
 
  private:
   using SizeAndBegin = std::pair<uint64_t, uint64_t>;
-  static constexpr int kMostTries = 1024;
   static constexpr size_t kDoublings = 26;  // From kSteps bytes to a segment.
   static constexpr size_t kSteps = 32;
 

@@ -2,247 +2,156 @@
 
 #include <algorithm>
 
+#include "owner/space/tuning.h"
+
 namespace poolkv::owner {
 namespace {
 
-constexpr int kRoomsToGrow = 8;
-constexpr int kVictimsToLookAt = 64;
-constexpr int kPlacesAtRandom = 16;
-constexpr uint64_t kBlocksPerSearch = 4096;
-constexpr Duration kLookAgainAfter = 1ms;
-// Longer than a transfer or a put keeps a block busy, so that only pins and leases are left.
-constexpr Duration kHopelessAfter = 100ms;
-// After a failover or a fence, though, the masters may decide nothing for a serving lease or two.
-constexpr Duration kHopelessWithoutMastersAfter = 3s;
-
-// To evict a value that has just been used is as bad as to move it this many times. It is computed
-// again, and so is the rest of its chain.
-constexpr double kCostOfYoungVictim = 50;
+bool can_move(const Block& block) {
+  const bool is_here_to_stay = block.state == BlockState::kSaved ||
+                               block.state == BlockState::kPinned || block.queue == Queue::kHot;
+  return is_here_to_stay && block.queue != Queue::kBusy;
+}
 
 bool is_on_its_way_out(const Block& block) {
-  return block.moving || block.standing == Standing::kSpare || block.standing == Standing::kAsked;
+  return block.queue == Queue::kSpare || block.queue == Queue::kAsked;
 }
 
 }  // namespace
 
-void Compactor::pursue(std::optional<Goal> goal, Time now) {
-  if (!goal) {
-    abandon();
-    return;
-  }
-  if (window_) {
-    const auto room = blocks_.layout().free_ranges().containing(window_->begin);
-    if (*goal == goal_ && !(room && room->end >= window_->end)) {
-      if (now - looked_at_ >= kLookAgainAfter) {
-        looked_at_ = now;
-        cleared_to_ = window_->begin;  // Some block that was leaving may have stayed.
-      }
-      return;
-    }
-  } else if (*goal == goal_ && now - looked_at_ < kLookAgainAfter) {
-    return;
-  }
-  goal_ = *goal;
-  looked_at_ = now;
-  window_ = cheapest_window();
-  if (!window_ && goal_.urgent) {
-    window_ = sweep_on(now);
-  }
-  if (window_) {
-    cleared_to_ = window_->begin;
-    note_allocated(goal_.size);
-  }
-}
+Compactor::Search Compactor::search(uint64_t size, double least_yield) {
+  size_ = size;
+  blocks_seen_ = 0;
+  std::vector<Window> windows = find_windows();
+  std::ranges::stable_sort(windows, std::greater(), &Window::best_yield);
 
-std::optional<SlotId> Compactor::next_block() {
-  while (window_) {
-    const auto occupant = blocks_.layout().first_in({cleared_to_, window_->end});
-    if (!occupant) {
-      break;
-    }
-    if (is_on_its_way_out(blocks_[occupant->slot])) {
-      cleared_to_ = occupant->range.end;
-    } else if (is_obstacle(occupant->slot, *window_, goal_)) {
-      abandon();
-    } else {
-      return occupant->slot;
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<Range> Compactor::destination(uint64_t size) const {
-  return destination(size, *window_, goal_);
-}
-
-void Compactor::note_allocated(uint64_t size) {
-  if (stuck_ && size >= stuck_->size) {
-    stuck_.reset();
-  }
-}
-
-bool Compactor::is_hopeless(uint64_t size, Time now) const {
-  if (!stuck_ || size < stuck_->size || stuck_->swept < blocks_.layout().bytes() ||
-      now - stuck_->since < kHopelessAfter) {
-    return false;
-  }
-  const bool counts_on_masters = now - stuck_->since < kHopelessWithoutMastersAfter;
-  return !sweep(sweep_from_, {size, true, counts_on_masters}).window;
-}
-
-std::optional<Range> Compactor::cheapest_window() {
   Search search;
-  for (const Range room : seeds()) {
-    grow(room, search);
-  }
-  if (search.window && search.cost <= static_cast<double>(goal_.size)) {
-    return search.window;
-  }
-  // Rooms that can grow are used up, so the largest that remain are often hemmed in by blocks too
-  // large to move. Any stretch of small blocks does better.
-  const Layout& layout = blocks_.layout();
-  for (int tries = 0; tries < kPlacesAtRandom; ++tries) {
-    if (const auto occupant = layout.first_in({random_.below(layout.bytes()), layout.bytes()})) {
-      grow(occupant->range, search);
-    }
-  }
-  return search.window;
-}
-
-// Considers the windows that reach from the seed upwards and downwards.
-void Compactor::grow(Range seed, Search& search) const {
-  const auto consider = [&](Range window) {
-    if (search.blocks_seen >= kBlocksPerSearch) {
-      return;
-    }
-    const Survey found = survey(window, goal_);
-    search.blocks_seen += found.blocks_seen;
-    if (!found.obstacle && (!search.window || found.cost < search.cost)) {
-      search.window = window;
-      search.cost = found.cost;
-    }
-  };
-  const Range segment = blocks_.layout().segment_at(seed.begin);
-  if (seed.begin + goal_.size <= segment.end) {
-    consider({seed.begin, seed.begin + goal_.size});
-  }
-  if (segment.begin + goal_.size <= seed.end) {
-    consider({seed.end - goal_.size, seed.end});
-  }
-}
-
-// The largest of the rooms that evictions under way will leave, and of those that are too small.
-std::vector<Range> Compactor::seeds() const {
-  const RangeSet& rooms = blocks_.layout().free_ranges();
-  std::vector<Range> seeds;
-  for (auto victim = blocks_.oldest(Standing::kAsked);
-       victim && std::ssize(seeds) < kVictimsToLookAt; victim = blocks_.next_oldest(*victim)) {
-    const Range place = blocks_[*victim].range();
-    const Range segment = blocks_.layout().segment_at(place.begin);
-    seeds.push_back(
-        {std::max(segment.begin, rooms.containing(place.begin - 1).value_or(place).begin),
-         std::min(segment.end, rooms.containing(place.end).value_or(place).end)});
-  }
-  std::ranges::stable_sort(seeds, std::greater(), &Range::size);
-  seeds.resize(std::min<size_t>(seeds.size(), kRoomsToGrow));
-  rooms.largest_below(goal_.size, kRoomsToGrow, [&](Range room) { seeds.push_back(room); });
-  return seeds;
-}
-
-// Goes on round the pool, and keeps track of how long it has been in vain.
-std::optional<Range> Compactor::sweep_on(Time now) {
-  const Sweep found = sweep(sweep_from_, goal_);
-  sweep_from_ = (sweep_from_ + found.distance) % blocks_.layout().bytes();
-  if (!stuck_ || stuck_->size != goal_.size) {
-    stuck_ = Stuck{.size = goal_.size, .since = now};
-  }
-  stuck_->swept += found.distance;
-  return found.window;
-}
-
-// The first window from `from` on that has no obstacle, within a bounded effort.
-Compactor::Sweep Compactor::sweep(uint64_t from, Goal goal) const {
-  const Layout& layout = blocks_.layout();
-  Sweep result;
-  for (uint64_t seen = 0;
-       seen < kBlocksPerSearch && result.distance < layout.bytes() + goal.size;) {
-    const uint64_t begin = (from + result.distance) % layout.bytes();
-    const Range window{begin, begin + goal.size};
-    const Range segment = layout.segment_at(begin);
-    if (window.end > segment.end) {
-      result.distance += segment.end - begin;
-      continue;
-    }
-    const Survey found = survey(window, goal);
-    if (!found.obstacle) {
-      result.window = window;
+  const auto is_busy = [&](SlotId slot) { return blocks_.is_busy(slot); };
+  size_t blocks_tried = 0;
+  for (Window& window : windows) {
+    const double to_beat = search.plan ? search.plan->yield : least_yield;
+    if (window.best_yield() <= to_beat || blocks_tried >= 4 * kMostTries) {
       break;
     }
-    seen += found.blocks_seen;
-    result.distance += found.obstacle->end - begin;
-  }
-  return result;
-}
-
-Compactor::Survey Compactor::survey(Range window, Goal goal) const {
-  Survey result;
-  Range rest = window;
-  while (const auto occupant = blocks_.layout().first_in(rest)) {
-    result.blocks_seen += 1;
-    if (is_obstacle(occupant->slot, window, goal)) {
-      result.obstacle = occupant->range;
-      break;
+    blocks_tried += window.to_move.size();
+    std::optional<Plan> plan = find_destinations(window);
+    if (!plan || plan->yield <= to_beat) {
+      search.lacks_destinations = true;
+    } else if (std::ranges::none_of(window.to_move, is_busy)) {
+      search.plan = std::move(plan);
+    } else {
+      std::ranges::copy_if(window.to_move, std::back_inserter(search.found_busy), is_busy);
     }
-    if (!is_on_its_way_out(blocks_[occupant->slot])) {
-      result.cost += cost_to_clear(occupant->slot, window, goal);
+  }
+  return search;
+}
+
+bool Compactor::is_blocked(uint64_t size) const {
+  return size >= blocked_size_ && blocked_for_ >= blocks_.layout().bytes();
+}
+
+// Those that reach up or down from the largest fragments, and the next ones along the pool.
+std::vector<Compactor::Window> Compactor::find_windows() {
+  const Layout& layout = blocks_.layout();
+  std::vector<Window> windows;
+  layout.free_ranges().largest_below(size_, kWindowsToTry, [&](Range fragment) {
+    const Range segment = layout.segment_at(fragment.begin);
+    if (blocks_seen_ < kMostBlocksPerCall / 2 && fragment.begin + size_ <= segment.end) {
+      windows.push_back(survey({fragment.begin, fragment.begin + size_}));
     }
-    rest.begin = occupant->range.end;
-  }
-  return result;
-}
-
-double Compactor::cost_to_clear(SlotId slot, Range window, Goal goal) const {
-  const Block& block = blocks_[slot];
-  const uint64_t size = footprint(block.size);
-  if (!goal.urgent || state_of(block.standing) != BlockState::kSaved ||
-      destination(size, window, goal)) {
-    return static_cast<double>(size);
-  }
-  // Even a small one cuts its chain. Most reads come early in a value's life.
-  const double left = policy_.life_left(slot, looked_at_);
-  const uint64_t harm = size + goal.size / 8;
-  return kCostOfYoungVictim * left * left * static_cast<double>(harm);
-}
-
-bool Compactor::is_obstacle(SlotId slot, Range window, Goal goal) const {
-  const Block& block = blocks_[slot];
-  if (goal.counts_on_masters && block.standing != Standing::kPinned && !blocks_.is_leased(slot)) {
-    return false;
-  }
-  const auto can_move = [&] { return destination(footprint(block.size), window, goal); };
-  switch (block.standing) {
-    case Standing::kSpare:
-    case Standing::kAsked:
-      return block.moving;
-    case Standing::kHeld:
-      return !goal.urgent || blocks_.is_busy(slot);
-    case Standing::kFavoured:
-    case Standing::kSaved:
-    case Standing::kPassedOver:
-      return !(goal.urgent || can_move()) || blocks_.is_busy(slot);
-    case Standing::kPinned:
-      return !can_move() || blocks_.is_busy(slot);
-    default:
-      return true;
-  }
-}
-
-std::optional<Range> Compactor::destination(uint64_t size, Range window, Goal goal) const {
-  const RangeSet& rooms = blocks_.layout().free_ranges();
-  return rooms.best_fit(size, [&](Range room) {
-    // To spoil one large room for the sake of another would never end.
-    return !room.overlaps(window) && room.size() % goal.size >= size;
+    if (blocks_seen_ < kMostBlocksPerCall / 2 && segment.begin + size_ <= fragment.end) {
+      windows.push_back(survey({fragment.end - size_, fragment.end}));
+    }
   });
+  sweep(windows);
+  std::erase_if(windows, [](const Window& each) { return each.obstacle || each.to_move.empty(); });
+  return windows;
+}
+
+// Fragments that can grow are soon used up, and the rest are hemmed in. This finds what they miss.
+void Compactor::sweep(std::vector<Window>& windows) {
+  const Layout& layout = blocks_.layout();
+  if (std::exchange(blocked_size_, size_) != size_) {
+    blocked_for_ = 0;
+  }
+  uint64_t distance = 0;
+  for (int found = 0; found < kWindowsToTry && distance < layout.bytes();) {
+    uint64_t next = layout.segment_at(sweep_at_).end;
+    bool is_blocked = true;
+    if (sweep_at_ + size_ <= next) {
+      Window window = survey({sweep_at_, sweep_at_ + size_});
+      next = window.obstacle.value_or(window.range).end;
+      is_blocked = window.has_lease;
+      if (!window.obstacle) {
+        windows.push_back(std::move(window));
+        found += 1;
+      }
+    }
+    distance += next - sweep_at_;
+    blocked_for_ = is_blocked ? blocked_for_ + next - sweep_at_ : 0;
+    sweep_at_ = next % layout.bytes();
+    if (blocks_seen_ >= kMostBlocksPerCall) {
+      break;
+    }
+  }
+}
+
+// The window is `core`, the whole of the blocks at its ends, and the free ranges beside those.
+Compactor::Window Compactor::survey(Range core) {
+  const Layout& layout = blocks_.layout();
+  Window window{.range = core};
+  for (Range rest = core; const auto occupant = layout.first_in(rest);
+       rest.begin = occupant->range.end) {
+    const Block& block = blocks_[occupant->slot];
+    blocks_seen_ += 1;
+    window.range = window.range.spanning(occupant->range);
+    if (block.is_moving || !(can_move(block) || is_on_its_way_out(block))) {
+      const bool is_leased = blocks_.is_leased(occupant->slot);
+      window.obstacle = is_leased || !window.has_lease ? occupant->range : window.obstacle;
+      window.has_lease |= is_leased;
+    } else if (can_move(block)) {
+      window.to_move.push_back(occupant->slot);
+      window.bytes_to_move += occupant->range.size();
+    }
+  }
+  const Range segment = layout.segment_at(core.begin);
+  uint64_t usable_before = 0;
+  for (const uint64_t beside : {window.range.begin - 1, window.range.end}) {
+    if (const auto free = layout.free_ranges().containing(beside); free && free->overlaps(segment)) {
+      window.range = window.range.spanning(*free);
+      usable_before += usable(free->size());
+    }
+  }
+  window.gain = static_cast<double>(window.range.size()) - usable_before;
+  return window;
+}
+
+// Best fit, for the largest blocks first. Each place is withheld meanwhile, to be found only once.
+std::optional<Compactor::Plan> Compactor::find_destinations(Window& window) {
+  Layout& layout = blocks_.layout();
+  std::ranges::stable_sort(window.to_move, std::greater(),
+                           [&](SlotId slot) { return blocks_[slot].size; });
+  Plan plan{.window = window.range};
+  double gain = window.gain;
+  for (const SlotId slot : window.to_move) {
+    const uint64_t size = footprint(blocks_[slot].size);
+    const auto free = layout.free_ranges().best_fit(size, window.range);
+    if (!free) {
+      break;
+    }
+    gain -= usable(free->size()) - usable(free->size() - size);
+    plan.relocations.push_back({slot, free->begin});
+    layout.withhold({free->begin, free->begin + size});
+  }
+  for (const auto [slot, to] : plan.relocations) {
+    layout.offer({to, to + footprint(blocks_[slot].size)});
+  }
+  plan.yield = gain / static_cast<double>(window.bytes_to_move);
+  return plan.relocations.size() == window.to_move.size() ? std::optional(plan) : std::nullopt;
+}
+
+double Compactor::usable(uint64_t free_bytes) const {
+  return free_bytes >= size_ ? static_cast<double>(free_bytes) : 0;
 }
 
 }  // namespace poolkv::owner

@@ -1,143 +1,125 @@
 #include "owner/space/eviction/eviction_policy.h"
 
-#include <algorithm>
+#include "base/check.h"
+#include "owner/space/tuning.h"
 
 namespace poolkv::owner {
 namespace {
 
-// Bounds on what a wrong or outdated worth can cost.
-constexpr float kLeastWorth = 1.0F / 16;
-constexpr float kMostWorth = 4;
-
-// A chain's blocks lie on many owners, which evict at slightly different ages, and the first block
-// to go makes all those after it useless. So the end of a long chain is this much of a lifetime
-// older than its head.
-constexpr double kTailHandicap = 0.25;
-constexpr uint16_t kLongChain = 16;
-
-// One read may be reported twice: by the worker's own owner, and a little later by the shard.
-constexpr Duration kSameRead = 250ms;
-
-constexpr int kSamplesPerUse = 4;
-constexpr size_t kFitsPerTurnover = 4;
-constexpr size_t kLeastUsesPerFit = 256;
-constexpr int kVictimsInLifetime = 64;
+// A LastUse is the class plus one, above a time in ticks that wraps after three days.
+constexpr Duration kTick = 16ms;
+constexpr uint32_t kTicks = 1 << 24;
 
 }  // namespace
 
-void EvictionPolicy::reset(SlotId slot) {
-  entries_[slot] = {};
-  slots_ = std::max(slots_, raw(slot) + 1);
-}
-
-void EvictionPolicy::describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses) {
-  entries_[slot].uses = static_cast<uint8_t>(std::min<int>(protocol::kMostUses, past_uses + 1));
-  entries_[slot].position = position;
+void EvictionPolicy::add(SlotId slot, uint32_t size, protocol::ChainPosition position,
+                         protocol::LastUse last_use, Time now) {
+  POOLKV_CHECK(!entries_[slot].is_listed);
+  Entry& entry = entries_[slot] = {.kib = static_cast<uint32_t>(size / kKiB + 1),
+                                   .position = position,
+                                   .reuse_class = class_of_new(position, size)};
+  if (const uint32_t before = raw(last_use) / kTicks - 1; before < protocol::kReuseClasses) {
+    entry.reuse_class = static_cast<ReuseClass>(before);
+    count_reuse(entry, (tick_at(now) - raw(last_use)) % kTicks * kTick);
+  }
+  entered_kib_[entry.reuse_class] += entry.kib;
+  restart_age(entry, now);
 }
 
 void EvictionPolicy::touch(SlotId slot, Time now) {
   Entry& entry = entries_[slot];
-  if (!entry.used) {
-    return;
+  const bool was_listed = entry.is_listed;
+  unlist(slot);
+  const Time expiry = entry.ages_from + duration_cast<Duration>(retention_seconds_[entry.reuse_class] * 1s);
+  if (now - entry.used >= std::min(kSameUse, lifetime_ / kUsesPerLifetime)) {
+    count_reuse(entry, now - entry.used);
+    entered_kib_[entry.reuse_class] += entry.kib;
   }
-  const bool was_ranked = entry.ranked;
-  if (was_ranked) {
-    leave(slot);
-  }
-  if (now - *entry.used < std::min(kSameRead, lifetime_ / 8)) {
-    restart_age(entry, now);
-  } else {
-    if (was_ranked) {
-      learner_.note_read(entry.kind, now - *entry.used);
-    }
-    entry.uses = std::min<uint8_t>(protocol::kMostUses, entry.uses + 1);
-    use(entry, now);
-  }
-  if (was_ranked) {
-    enter(slot, now);
-  }
-}
-
-void EvictionPolicy::enter(SlotId slot, Time now) {
-  Entry& entry = entries_[slot];
-  if (!entry.used) {
-    use(entry, now);
-  }
-  entry.ranked = true;
-  oldest_first_[entry.kind].emplace(entry.ages_from, slot);
-  ranked_ += 1;
-}
-
-void EvictionPolicy::leave(SlotId slot) {
-  Entry& entry = entries_[slot];
-  entry.ranked = false;
-  oldest_first_[entry.kind].erase({entry.ages_from, slot});
-  ranked_ -= 1;
-}
-
-std::optional<SlotId> EvictionPolicy::least_worth(Time now) {
-  std::optional<SlotId> worst;
-  Duration worst_age{};
-  for (const auto& kind : oldest_first_) {
-    if (kind.empty()) {
-      continue;
-    }
-    const SlotId slot = kind.begin()->second;
-    const Duration age = age_of(entries_[slot], now);
-    if (!worst || age > worst_age) {
-      worst = slot;
-      worst_age = age;
-    }
-  }
-  if (worst) {
-    // An idle night must not hand out handicaps of hours.
-    lifetime_ += (std::min(worst_age, 2 * lifetime_ + 1ms) - lifetime_) / kVictimsInLifetime;
-  }
-  return worst;
-}
-
-double EvictionPolicy::life_left(SlotId slot, Time now) const {
-  return std::max(0.0, 1 - in_seconds(age_of(entries_[slot], now)) / in_seconds(lifetime_ + 1ms));
-}
-
-void EvictionPolicy::go_by(const protocol::ReuseWeights& weights) {
-  for (size_t kind = 0; kind < weights.size(); ++kind) {
-    weights_[kind] =
-        weights[kind] > kLeastWorth ? std::min(weights[kind], kMostWorth) : kLeastWorth;
-  }
-}
-
-void EvictionPolicy::use(Entry& entry, Time now) {
-  entry.used = now;
-  entry.kind = class_of(entry.uses, entry.position);
   restart_age(entry, now);
-  learn(now);
+  static const int MAXR = env("MAXR", 0);
+  if (MAXR) entry.ages_from = std::max(entry.ages_from, expiry - duration_cast<Duration>(retention_seconds_[entry.reuse_class] * 1s));
+  if (was_listed) {
+    list(slot);
+  }
+}
+
+protocol::LastUse EvictionPolicy::pack_last_use(SlotId slot) const {
+  const Entry& entry = entries_[slot];
+  return protocol::LastUse{(entry.reuse_class + 1U) * kTicks + tick_at(entry.used)};
+}
+
+void EvictionPolicy::list(SlotId slot) {
+  Entry& entry = entries_[slot];
+  entry.is_listed = true;
+  oldest_first_[entry.reuse_class].emplace(entry.ages_from, slot);
+}
+
+void EvictionPolicy::unlist(SlotId slot) {
+  Entry& entry = entries_[slot];
+  if (std::exchange(entry.is_listed, false)) {
+    const auto values = oldest_first_.find(entry.reuse_class);
+    values->second.erase({entry.ages_from, slot});
+    if (values->second.empty()) {
+      oldest_first_.erase(values);
+    }
+  }
+}
+
+std::optional<SlotId> EvictionPolicy::next_victim(Time now) const {
+  std::optional<SlotId> victim;
+  double most_used_up = 0;
+  for (const auto& [reuse_class, values] : oldest_first_) {
+    const SlotId slot = values.begin()->second;
+    const double share = used_up(slot, now);
+    if (!victim || share > most_used_up) {
+      victim = slot;
+      most_used_up = share;
+    }
+  }
+  return victim;
+}
+
+double EvictionPolicy::used_up(SlotId slot, Time now) const {
+  const Entry& entry = entries_[slot];
+  return in_seconds(now - entry.ages_from) / retention_seconds_[entry.reuse_class];
+}
+
+protocol::ReuseCounts EvictionPolicy::take_counts() {
+  protocol::ReuseCounts counts;
+  for (const auto& [reuse_class, kib] : std::exchange(entered_kib_, {})) {
+    counts.entered.push_back({reuse_class, kib});
+  }
+  for (const auto& [cell, kib] : std::exchange(reused_kib_, {})) {
+    counts.reused.push_back({cell.first, cell.second, kib});
+  }
+  return counts;
+}
+
+void EvictionPolicy::follow(const protocol::RetentionPlan& plan, Time now) {
+  clock_offset_ = plan.clock.time_since_epoch() % (kTicks * kTick) - now.time_since_epoch();
+  const auto is_sane = [](float seconds) { return seconds > 0 && seconds < 1e6; };
+  if (is_sane(plan.lru_seconds) && std::ranges::all_of(plan.seconds, is_sane)) {
+    lifetime_ = duration_cast<Duration>(plan.lru_seconds * 1s);
+    static const int NOPLAN = env("NOPLAN", 0); if (!NOPLAN)
+    std::ranges::copy(plan.seconds, retention_seconds_.begin());
+  }
+}
+
+void EvictionPolicy::count_reuse(Entry& entry, Duration pause) {
+  reused_kib_[{entry.reuse_class, protocol::age_bucket(pause)}] += entry.kib;
+  entry.reuse_class = class_of_reused(entry.reuse_class, pause);
 }
 
 void EvictionPolicy::restart_age(Entry& entry, Time now) const {
   const auto [index, length] = entry.position;
-  const double depth = 1.0 * std::min(index, length) / std::max(length, kLongChain);
-  entry.ages_from =
-      now - duration_cast<Duration>(kTailHandicap * depth * weights_[entry.kind] * lifetime_);
+  const double depth = std::min(index, length) / (length + 1.0);
+  static const double TL = env("TL", 0), NP = env("NOPLAN", 0);
+  entry.used = now;
+  entry.ages_from = now - duration_cast<Duration>(depth * (kTailHandicap + TL * (NP ? lifetime_ : duration_cast<Duration>(retention_seconds_[entry.reuse_class] * 1s))));
 }
 
-// At the pace of its kind.
-Duration EvictionPolicy::age_of(const Entry& entry, Time now) const {
-  return duration_cast<Duration>((now - entry.ages_from) / double{weights_[entry.kind]});
-}
-
-void EvictionPolicy::learn(Time now) {
-  for (int count = 0; count < kSamplesPerUse; ++count) {
-    next_sample_ = (next_sample_ + 1) % slots_;
-    const Entry& sample = entries_[SlotId{next_sample_}];
-    if (sample.ranked) {
-      learner_.note_seen(sample.kind, now - *sample.used);
-    }
-  }
-  if (++uses_since_fit_ > std::max(kLeastUsesPerFit, ranked_ / kFitsPerTurnover)) {
-    uses_since_fit_ = 0;
-    learner_.fit();
-  }
+uint32_t EvictionPolicy::tick_at(Time time) const {
+  return static_cast<uint32_t>((time + clock_offset_).time_since_epoch() / kTick) % kTicks;
 }
 
 }  // namespace poolkv::owner

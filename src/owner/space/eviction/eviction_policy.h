@@ -1,64 +1,65 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <optional>
 
-#include "owner/space/eviction/reuse_weights.h"
+#include "owner/space/eviction/reuse_class.h"
 #include "owner/space/slot_queues.h"
 
 namespace poolkv::owner {
 
-// Says which saved value is worth least. It is LRU in which each kind of value ages at its own
-// pace: one that is read twice as often may go unread for twice as long. Where kinds tell nothing,
-// their weights come out equal and it is plain LRU.
+// Says which saved value should go next. It is LRU within each class of values, and among the
+// classes it takes the value that has used up the most of its class's retention. Without a plan
+// from the root it is plain LRU. It also counts the uses from which the root makes that plan.
 class EvictionPolicy {
  public:
-  EvictionPolicy() { weights_.fill(1); }
+  EvictionPolicy() { retention_seconds_.fill(1); }
 
-  void reset(SlotId slot);
-  void describe(SlotId slot, protocol::ChainPosition position, uint8_t past_uses);
+  // A value has been saved here. `last_use` is of the key's previous value, if that was evicted.
+  void add(SlotId slot, uint32_t size, protocol::ChainPosition position, protocol::LastUse last_use,
+           Time now);
   void touch(SlotId slot, Time now);
-  Time last_used(SlotId slot) const { return entries_[slot].used.value_or(Time{}); }
-  uint8_t uses(SlotId slot) const { return entries_[slot].uses; }
+  Time last_used(SlotId slot) const { return entries_[slot].used; }
+  protocol::LastUse pack_last_use(SlotId slot) const;
 
-  // A value that leaves and enters again keeps its age.
-  void enter(SlotId slot, Time now);
-  void leave(SlotId slot);
-  std::optional<SlotId> least_worth(Time now);
+  // Only a listed value can be a victim. One that is listed again has kept its age.
+  void list(SlotId slot);
+  void unlist(SlotId slot);
+  bool empty() const { return oldest_first_.empty(); }
+  std::optional<SlotId> next_victim(Time now) const;
+  // The share of its retention. Victims have about one, if the plan fits and the owners are even.
+  double used_up(SlotId slot, Time now) const;
+
+  protocol::ReuseCounts take_counts();
+  void follow(const protocol::RetentionPlan& plan, Time now);
+  // How long LRU would keep a value, as last heard.
   Duration lifetime() const { return lifetime_; }
-  // The share of its life that a value would lose by going now.
-  double life_left(SlotId slot, Time now) const;
-
-  // What this owner has learned, and what it is to go by.
-  const protocol::ReuseWeights& learned() const { return learner_.weights(); }
-  void go_by(const protocol::ReuseWeights& weights);
 
  private:
   struct Entry {
-    std::optional<Time> used;
+    Time used;
     Time ages_from;
+    uint32_t kib = 0;
     protocol::ChainPosition position;
-    uint8_t uses = 1;
-    ReuseClass kind = 0;
-    bool ranked = false;
+    ReuseClass reuse_class = 0;
+    bool is_listed = false;
   };
 
-  void use(Entry& entry, Time now);
+  void count_reuse(Entry& entry, Duration pause);
   void restart_age(Entry& entry, Time now) const;
-  Duration age_of(const Entry& entry, Time now) const;
-  void learn(Time now);
+  uint32_t tick_at(Time time) const;
 
   SlotTable<Entry> entries_;
-  std::array<absl::btree_set<std::pair<Time, SlotId>>, protocol::kReuseClasses> oldest_first_;
-  size_t ranked_ = 0;
-  protocol::ReuseWeights weights_;
-  Duration lifetime_ = 2s;  // How long a value of worth one has lately been kept unread.
+  absl::btree_map<ReuseClass, absl::btree_set<std::pair<Time, SlotId>>> oldest_first_;
 
-  ReuseLearner learner_;
-  uint32_t slots_ = 0;
-  uint32_t next_sample_ = 0;
-  size_t uses_since_fit_ = 0;
+  std::array<double, protocol::kReuseClasses> retention_seconds_{};
+  Duration lifetime_ = 2s;
+  Duration clock_offset_{};  // From this owner's clock to the root's.
+
+  absl::btree_map<ReuseClass, uint32_t> entered_kib_;
+  absl::btree_map<std::pair<ReuseClass, uint8_t>, uint32_t> reused_kib_;
 };
 
 }  // namespace poolkv::owner

@@ -1,93 +1,94 @@
 #include "owner/space/placement/placer.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "owner/space/tuning.h"
 
 namespace poolkv::owner {
-namespace {
 
-// In seconds. Both must exceed the age of the loads, or the writers would stampede to and fro.
-constexpr double kLookAhead = 1.5;
-constexpr double kTimeToEvenOut = 1;
+std::vector<Incarnation> Placer::probes_for(uint64_t bytes, std::span<const Incarnation> live,
+                                            Incarnation self) {
+  const uint64_t bytes_per_probe = std::min(pool_bytes_ / kPoolPerProbe + 1, kMostBytesPerProbe);
+  bytes_since_probe_ += bytes;
+  const size_t others = live.size() - (std::ranges::binary_search(live, self) ? 1 : 0);
+  const size_t count = std::min({bytes_since_probe_ / bytes_per_probe, kPlacementChoices, others});
+  bytes_since_probe_ %= bytes_per_probe;
 
-// The share of its pool by which a writer may get ahead before it stops holding its own puts.
-constexpr double kTolerance = 0.025;
-
-// Times an owner's fair share. More would bury a new owner under the whole fleet's puts.
-constexpr double kMostShare = 3;
-constexpr double kLeastShare = 0.1;
-
-double size_of(const Candidate& candidate) {
-  return static_cast<double>(candidate.pool_bytes);
-}
-
-struct MeanLoad {
-  explicit MeanLoad(std::span<const Candidate> candidates) {
-    double pools = 1;
-    for (const Candidate& candidate : candidates) {
-      spare += candidate.load.spare * size_of(candidate);
-      turnover += candidate.load.turnover * size_of(candidate);
-      pools += size_of(candidate);
-    }
-    spare /= pools;
-    turnover /= pools;
-  }
-
-  // How much more of its pool than the mean an owner will have spare, if all go on as they do.
-  double slack(const Candidate& candidate) const {
-    return candidate.load.spare - spare - (candidate.load.turnover - turnover) * kLookAhead;
-  }
-
-  double spare = 0;
-  double turnover = 0;
-};
-
-}  // namespace
-
-bool should_hold_locally(const Candidate& self, double writing,
-                         std::span<const Candidate> candidates) {
-  const MeanLoad mean(candidates);
-  const bool has_room_for_now = self.load.spare > 0.5;
-  // Then it is enough that the others send it less, which costs nothing.
-  const bool writes_within_its_share = writing < mean.turnover * size_of(self);
-  return has_room_for_now || writes_within_its_share || mean.slack(self) > -kTolerance;
-}
-
-std::optional<size_t> choose_holder(std::span<const Candidate> candidates,
-                                    const std::function<bool(size_t)>& allowed, Random& random) {
-  const MeanLoad mean(candidates);
-  // In a slow fleet, slack too small to matter must not decide everything.
-  const double intake = std::max(mean.turnover * kTimeToEvenOut, kTolerance);
-  std::optional<size_t> chosen;
-  double earliest = 0;
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const Candidate& candidate = candidates[index];
-    const double share = std::clamp(1 + mean.slack(candidate) / intake, kLeastShare, kMostShare);
-    // A race of exponential times, which each wins in proportion to its weight.
-    const double time = -std::log(1 - random.fraction()) / (share * size_of(candidate));
-    if ((!chosen || time < earliest) && allowed(index)) {
-      chosen = index;
-      earliest = time;
+  // In turn, so that a small fleet is known in full.
+  std::vector<Incarnation> probes;
+  size_t next = std::ranges::upper_bound(live, probed_.empty() ? self : probed_.back().owner) -
+                live.begin();
+  while (probes.size() < count) {
+    const Incarnation owner = live[next++ % live.size()];
+    if (owner != self) {
+      const Probed* before = find(owner);
+      const Probed probed = before != nullptr ? *before : Probed{owner};
+      std::erase_if(probed_, [&](const Probed& each) { return each.owner == owner; });
+      probed_.push_back(probed);
+      probes.push_back(owner);
     }
   }
-  return chosen;
+  while (probed_.size() > kPlacementChoices) {
+    probed_.pop_front();
+  }
+  return probes;
 }
 
-protocol::ReuseWeights agreed_weights(std::span<const Candidate> candidates) {
-  std::array<double, protocol::kReuseClasses> logs{};
-  double votes = 1;  // Of bytes a second, as an owner learns from what it takes in.
-  for (const Candidate& candidate : candidates) {
-    const double vote = candidate.load.turnover * size_of(candidate);
-    for (size_t kind = 0; vote > 0 && kind < logs.size(); ++kind) {
-      logs[kind] += vote * std::log(candidate.load.weights[kind]);
+void Placer::on_answer(Incarnation owner, protocol::Room room) {
+  if (Probed* probed = find(owner)) {
+    probed->appetite = appetite(room);
+  }
+}
+
+bool Placer::should_hold_locally(uint64_t own_bytes, protocol::Room own_room) const {
+  return static_cast<double>(own_bytes) < kMostOwnShare * static_cast<double>(pool_bytes_) ||
+         std::ranges::none_of(probed_, [&](const Probed& probed) {
+           return probed.appetite > appetite(own_room);
+         });
+}
+
+std::optional<Incarnation> Placer::choose(std::span<const Incarnation> live,
+                                          const std::function<bool(Incarnation)>& allowed) {
+  const Probed* best = nullptr;
+  for (const Probed& probed : probed_) {
+    if (probed.appetite && (best == nullptr || probed.appetite > best->appetite) &&
+        std::ranges::binary_search(live, probed.owner) && allowed(probed.owner)) {
+      best = &probed;
     }
-    votes += vote;
   }
-  protocol::ReuseWeights weights;
-  for (size_t kind = 0; kind < logs.size(); ++kind) {
-    weights[kind] = static_cast<float>(std::exp(logs[kind] / votes));
+  if (best != nullptr) {
+    return best->owner;
   }
-  return weights;
+  const size_t first = random_.next();
+  for (size_t step = 0; step < live.size(); ++step) {
+    if (const Incarnation owner = live[(first + step) % live.size()]; allowed(owner)) {
+      return owner;
+    }
+  }
+  return std::nullopt;
+}
+
+void Placer::note_sent(Incarnation owner, uint64_t bytes) {
+  if (Probed* probed = find(owner); probed != nullptr && probed->appetite) {
+    *probed->appetite -= static_cast<double>(bytes);
+  }
+}
+
+uint64_t Placer::run_bytes() const {
+  return std::min(pool_bytes_ / kPoolPerRun, kLongestRun);
+}
+
+double Placer::appetite(protocol::Room room) const {
+  // One answer draws no more than two runs, or the whole fleet would bury a new owner.
+  const auto most = static_cast<double>(2 * run_bytes());
+  const double age = room.victim_age > 0.1 ? std::min<double>(room.victim_age, 10) : 0.1;
+  const double surplus = static_cast<double>(room.surplus_bytes);
+  return surplus >= most ? 2 * most : std::min(2 * most, surplus + kAgeWeight * most * std::log(age));
+}
+
+Placer::Probed* Placer::find(Incarnation owner) {
+  const auto found = std::ranges::find(probed_, owner, &Probed::owner);
+  return found != probed_.end() ? &*found : nullptr;
 }
 
 }  // namespace poolkv::owner

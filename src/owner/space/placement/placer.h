@@ -1,36 +1,55 @@
-// What an owner decides from the whole fleet's loads. `candidates` are the live owners, this one
-// among them.
-//
-// Placement evens out the age at which owners evict. An eviction frees a value on all its holders,
-// so an owner that takes in too little shows it as spare room, and one that takes in too much shows
-// it, sooner, in its turnover.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <span>
+#include <vector>
 
+#include "base/ids.h"
 #include "base/random.h"
-#include "protocol/fleet.h"
+#include "protocol/reuse.h"
 
 namespace poolkv::owner {
 
-struct Candidate {
-  protocol::OwnerLoad load;  // Up to a second old.
-  uint64_t pool_bytes = 0;
+// Chooses the owners for a put's other copies: those that have just said that they have the most
+// room. An eviction frees a value on all its holders, so room keeps appearing where nobody asked
+// for it. Filling that first keeps the pools full, and makes all evict at about the same age.
+//
+// Room comes and goes with every long restore, so the writer asks as it writes. `live` is always
+// the live owners, in order.
+class Placer {
+ public:
+  Placer(uint64_t pool_bytes, Random& random) : pool_bytes_(pool_bytes), random_(random) {}
+
+  // Whom to ask for their room, now that workers have begun to write this many bytes more.
+  std::vector<Incarnation> probes_for(uint64_t bytes, std::span<const Incarnation> live,
+                                      Incarnation self);
+  void on_answer(Incarnation owner, protocol::Room room);
+
+  // Whether this owner should be a holder of its workers' next put, which saves a transfer.
+  bool should_hold_locally(uint64_t own_bytes, protocol::Room own_room) const;
+  // `allowed` rules out those that cannot take the copy.
+  std::optional<Incarnation> choose(std::span<const Incarnation> live,
+                                    const std::function<bool(Incarnation)>& allowed);
+  void note_sent(Incarnation owner, uint64_t bytes);
+
+  // How much of one save should go to the same holders.
+  uint64_t run_bytes() const;
+
+ private:
+  struct Probed {
+    Incarnation owner{};
+    std::optional<double> appetite;  // In bytes. Empty until it has answered.
+  };
+
+  double appetite(protocol::Room room) const;
+  Probed* find(Incarnation owner);
+
+  uint64_t pool_bytes_;
+  Random& random_;
+  std::deque<Probed> probed_;  // Oldest first.
+  uint64_t bytes_since_probe_ = 0;
 };
-
-// Whether a put's own owner should be one of its holders, which saves one transfer.
-// `writing` is the bytes a second that its own workers put.
-bool should_hold_locally(const Candidate& self, double writing,
-                         std::span<const Candidate> candidates);
-
-// The index of an owner for one more copy. `allowed(index)` rules out those that cannot take it.
-std::optional<size_t> choose_holder(std::span<const Candidate> candidates,
-                                    const std::function<bool(size_t)>& allowed, Random& random);
-
-// The mean of what the owners have learned. All must go by the same weights, since a chain lasts
-// only as long as the owner that thinks least of it allows.
-protocol::ReuseWeights agreed_weights(std::span<const Candidate> candidates);
 
 }  // namespace poolkv::owner

@@ -1,0 +1,63 @@
+// What eviction goes by. Owners count how soon values of each class are used again, the root adds
+// up the counts, and every owner gets the same plan back. All of it is a hint: see docs/space.md.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace poolkv::protocol {
+
+// Values that are alike in all that is known of them. Owners give the numbers their meaning.
+using ReuseClass = uint8_t;
+inline constexpr size_t kReuseClasses = 96;
+
+// Times since a value's last use are counted in buckets, two to a doubling, from 26 ms to 18 hours.
+inline constexpr size_t kAgeBuckets = 40;
+inline constexpr double kAgeUnitSeconds = 1.0 / 16;
+
+inline size_t age_bucket(Duration age) {
+  const double units = std::max(0.0, in_seconds(age)) / kAgeUnitSeconds;
+  return std::min(kAgeBuckets - 1, static_cast<size_t>(2 * std::log2(1 + units)));
+}
+
+inline double age_bucket_start_seconds(size_t bucket) {
+  return (std::exp2(static_cast<double>(bucket) / 2) - 1) * kAgeUnitSeconds;
+}
+
+// What a shard remembers of an evicted key, for its next put. Owners pack it.
+enum class LastUse : uint32_t { kUnknown = 0 };
+
+// An owner's counts since its last heartbeat, in KiB.
+struct ReuseCounts {
+  struct Entered {
+    ReuseClass reuse_class = 0;
+    uint32_t kib = 0;
+  };
+  struct Reused {
+    ReuseClass reuse_class = 0;
+    uint8_t age_bucket = 0;
+    uint32_t kib = 0;
+  };
+
+  std::vector<Entered> entered;  // A put or a read has put values in the class.
+  std::vector<Reused> reused;    // Values of the class were wanted again, even if too late.
+};
+
+// How long a value of each class should be kept unread. Only the ratios matter for the order.
+struct RetentionPlan {
+  Time clock;             // The root's. Owners share no other, and last uses are stamped with it.
+  float lru_seconds = 0;  // How long LRU would keep every value. Zero while there is no plan.
+  std::array<float, kReuseClasses> seconds{};
+};
+
+// How well an owner could take in new values.
+struct Room {
+  int64_t surplus_bytes = 0;  // Without evicting.
+  float victim_age = 0;       // The share of its retention that the next victim has had.
+};
+
+}  // namespace poolkv::protocol
