@@ -232,7 +232,9 @@ void ModelFleet::choose_holders(Put& put) {
     save.run_bytes = 0;
   }
   save.run_bytes += put.block.size;
-  if (owners_.size() == replicas_ || writer.placer().should_hold_locally(writer.space().own_bytes(), writer.space().room(agenda_.now()))) {
+  if (owners_.size() == replicas_ ||
+      writer.placer().should_hold_locally(writer.space().own_bytes(),
+                                          writer.space().room(agenda_.now()))) {
     put.holders.push_back(save.writer);
   }
   const auto is_allowed = [&](Incarnation owner) {
@@ -266,7 +268,8 @@ void ModelFleet::commit(const Put& put) {
       record.granted.push_back(index);
     }
     if (applies && std::ranges::count(put.holders, index) > 0) {
-      const owner::Origin origin{put.position, is_remembered ? record.last_use : protocol::LastUse{},
+      const owner::Origin origin{put.position,
+                                 is_remembered ? record.last_use : protocol::LastUse{},
                                  index == put.save->writer, request.pin};
       owners_[index].space().save(slot, origin, agenda_.now());
     }
@@ -279,7 +282,8 @@ void ModelFleet::commit(const Put& put) {
 }
 
 void ModelFleet::evict(uint32_t asker, KeyNumber key, protocol::LastUse last_use, bool is_cold) {
-  const bool is_spared = is_cold && agenda_.now() - records_[key].touched < protocol::kTouchUnderWay;
+  const bool is_spared =
+      is_cold && agenda_.now() - records_[key].touched < protocol::kTouchUnderWay;
   agenda_.after(kCommitTime, [=, this, version = records_[key].version] {
     Record& record = records_[key];
     if (is_spared) {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "bench/space/model_owner.h"
-#include "master/core/membership/retention_planner.h"
+#include "master/core/retention/retention_planner.h"
 
 namespace poolkv::bench {
 

@@ -167,7 +167,6 @@ void ModelOwner::ask_for_evictions() {
     }
     copies_[*victim].evicting = true;
     const owner::EvictionPolicy& policy = space_.policy();
-    static const bool A = getenv("AGES"); if (A) printf("AGE %p %.3f %.3f %d\n", this, in_seconds(agenda_.now().time_since_epoch()), in_seconds(agenda_.now() - policy.last_used(*victim)), (raw(policy.pack_last_use(*victim)) >> 24) - 1);
     const bool is_cold = agenda_.now() - policy.last_used(*victim) > 2 * protocol::kTouchUnderWay;
     unsent_evictions_.emplace_back(
         std::bind_front(evict_, copies_[*victim].key, policy.pack_last_use(*victim), is_cold));

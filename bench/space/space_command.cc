@@ -3,9 +3,9 @@
 #include "bench/common/command.h"
 #include "bench/space/model_fleet.h"
 #include "bench/workload/flood.h"
-#include "bench/workload/workloads.h"
 #include "bench/workload/ideal_lru.h"
 #include "bench/workload/trace_file.h"
+#include "bench/workload/workloads.h"
 
 namespace poolkv::bench {
 namespace {

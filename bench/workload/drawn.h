@@ -1,5 +1,6 @@
-// Conversations whose whole shape is drawn from the seed, so that a policy meets traffic that nobody
-// had in mind: chains of a few blocks or of hundreds, heavy-tailed pauses, forks, and any sizes.
+// Conversations whose whole shape is drawn from the seed, so that a policy meets traffic that
+// nobody had in mind: chains of a few blocks or of hundreds, heavy-tailed pauses, forks, and any
+// sizes.
 #pragma once
 
 #include <string>

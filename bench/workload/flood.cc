@@ -106,7 +106,8 @@ std::vector<Flood> floods_of(uint64_t seed) {
   const size_t first = random.below(kCount);
   std::vector<Flood> floods;
   for (const Duration begin : kFloodBegins) {
-    const double place = (static_cast<double>((first + floods.size()) % kCount) + random.fraction());
+    const double place =
+        (static_cast<double>((first + floods.size()) % kCount) + random.fraction());
     const double size = kSmallestBlock * std::pow(kLargestBlock / kSmallestBlock, place / kCount);
     floods.push_back({begin, begin + kFloodLength, static_cast<uint32_t>(size)});
   }
@@ -120,8 +121,9 @@ Trace without_floods(Trace trace) {
 
 Trace one_flood(Trace trace, const Flood& flood) {
   const Duration from = flood.begin - kFloodLength / 3;  // Then the flood is not in the warm-up.
-  std::erase_if(trace.requests,
-                [&](const Request& request) { return request.due < from || request.due >= flood.end; });
+  std::erase_if(trace.requests, [&](const Request& request) {
+    return request.due < from || request.due >= flood.end;
+  });
   for (Request& request : trace.requests) {
     request.due -= from;
   }

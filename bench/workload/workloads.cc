@@ -65,8 +65,9 @@ void Variation::apply(Trace& trace, uint64_t capacity, uint64_t seed) const {
   }
   const Duration end = trace.length();
   const size_t early = std::max<size_t>(
-      1, std::ranges::lower_bound(trace.requests, trace.warm_up() - kTimeToSave, {}, &Request::due) -
-             trace.requests.begin());
+      1,
+      std::ranges::lower_bound(trace.requests, trace.warm_up() - kTimeToSave, {}, &Request::due) -
+          trace.requests.begin());
   for (double left = pinned * static_cast<double>(capacity); left > 0;) {
     Request put = scattered(trace, early, random);
     put.op = Op::kPut;

@@ -14,7 +14,8 @@ Trace generate(const std::string& name, const Recipe& recipe);
 
 struct Variation {
   std::string sizes = "own";
-  // Shares of the capacity, taken up during the warm-up by blocks that lie scattered among the rest.
+  // Shares of the capacity, taken up during the warm-up by blocks that lie scattered among the
+  // rest.
   double pinned = 0;
   double held = 0;  // By readers, until the end.
 

@@ -117,7 +117,7 @@ struct FleetUpdate {
   LogIndex version{};
   Settings settings;
   std::vector<MasterInfo> masters;
-  std::vector<Member> changed;   // Since the heartbeat's version.
+  std::vector<Member> changed;  // Since the heartbeat's version.
   RetentionPlan retention;
 };
 

@@ -5,15 +5,21 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numbers>
 #include <vector>
 
 #include "base/clock.h"
 
 namespace poolkv::protocol {
 
-// Values that are alike in all that is known of them. Owners give the numbers their meaning.
+// Values that are alike in all that is known of them. First come the classes of new keys. Keys in
+// their second use follow, and then those in a later one, each by the pause before it, shortest
+// first.
 using ReuseClass = uint8_t;
-inline constexpr size_t kReuseClasses = 96;
+inline constexpr size_t kPauseClasses = 16;
+inline constexpr size_t kFirstOfSecondUse = 64;
+inline constexpr size_t kFirstOfLaterUse = kFirstOfSecondUse + kPauseClasses;
+inline constexpr size_t kReuseClasses = kFirstOfLaterUse + kPauseClasses;
 
 // Times since a value's last use are counted in buckets, two to a doubling, from 26 ms to 18 hours.
 inline constexpr size_t kAgeBuckets = 40;
@@ -25,7 +31,8 @@ inline size_t age_bucket(Duration age) {
 }
 
 inline double age_bucket_start_seconds(size_t bucket) {
-  return (std::exp2(static_cast<double>(bucket) / 2) - 1) * kAgeUnitSeconds;
+  const double doublings = 1U << bucket / 2;
+  return (doublings * (bucket % 2 == 0 ? 1 : std::numbers::sqrt2) - 1) * kAgeUnitSeconds;
 }
 
 // What a shard remembers of an evicted key, for its next put. Owners pack it.

@@ -71,7 +71,7 @@ struct Abort {
 struct Evict {
   Digest key;
   WriteId value;
-  LastUse last_use{};      // Remembered for the key's next put.
+  LastUse last_use{};    // Remembered for the key's next put.
   Incarnation asker{};   // Hears of the eviction at once, since it needs the room.
   bool is_cold = false;  // The asker has heard of no read for twice kTouchUnderWay.
 };

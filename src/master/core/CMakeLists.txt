@@ -10,7 +10,9 @@ add_library(poolkv_master_core STATIC
   shard_state/record_table.cc
   shard_leader/repairer.cc
   membership/owner_links.cc
-  membership/retention_planner.cc
+  retention/memory_market.cc
+  retention/retention_planner.cc
+  retention/reuse_evidence.cc
   membership/root.cc
   membership/roster.cc
   shard_leader/serving_leases.cc

@@ -192,7 +192,8 @@ void Owner::on_probe(const protocol::Probe& probe) {
     prober_.on_answer(probe.sender);
     placer_.on_answer(probe.sender, probe.room);
   } else {
-    fleet_.post(probe.sender, protocol::Probe{context_.self, true, copies_.space().room(context_.now)});
+    fleet_.post(probe.sender,
+                protocol::Probe{context_.self, true, copies_.space().room(context_.now)});
   }
 }
 

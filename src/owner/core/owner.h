@@ -86,7 +86,8 @@ class Owner {
   WriteWindow window_{context_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
   Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_};
-  Puts puts_{context_, fleet_, placer_, copies_, lookups_, reservations_, window_, writes_, auditor_};
+  Puts puts_{context_,      fleet_,  placer_, copies_, lookups_,
+             reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_,  links_,   copies_,  fetcher_, writes_,

@@ -43,30 +43,15 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
   return std::nullopt;
 }
 
-// The tightest fit. Cached copies are spared while that costs nothing: while there is plenty of
-// empty space, or if the new block will soon be spare itself.
+// The tightest fit. Cached copies are spared while there is plenty of empty space.
 std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) const {
   const RangeSet& holes = blocks_.layout().holes();
   if (state == BlockState::kPending && would_starve_fetches(size)) {
     return std::nullopt;
   }
-  static const int CH = env("CH", 0);
-  if ((CH && state == BlockState::kCached) || holes.bytes() > 2 * headroom_.bytes()) {
+  if (holes.bytes() > 2 * headroom_.bytes()) {
     if (const auto hole = holes.best_fit(size, window_)) {
       return hole->begin;
-    }
-  }
-  if (CH == 2 && state == BlockState::kCached) {
-    auto spare = blocks_.front(Queue::kSpare);
-    for (int tries = 0; spare && tries < 8; ++tries) {
-      const uint64_t offset = blocks_[*spare].offset;
-      const Range room = *free_ranges().containing(offset);
-      if (room.size() >= size && !room.overlaps(window_)) {
-        const auto hole_below = holes.containing(offset - 1);
-        const uint64_t begin = hole_below ? hole_below->begin : offset;
-        return std::clamp(begin, room.begin, room.end - size);
-      }
-      spare = blocks_.behind(*spare);
     }
   }
   const auto free = free_ranges().best_fit(size, window_);
@@ -75,10 +60,9 @@ std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) con
 
 // Half of the headroom is for fetches alone, as long as evictions can give a put other room.
 bool Space::would_starve_fetches(uint64_t size) const {
-  static const double share = env("RSV", 0.5);
   const bool can_evict = !policy_.empty() || blocks_.front(Queue::kAsked);
   const uint64_t for_fetches = free_ranges().bytes() + blocks_.total(Queue::kFetched).bytes;
-  return can_evict && for_fetches < size + headroom_.bytes() * share;
+  return can_evict && for_fetches < size + headroom_.bytes() / 2;
 }
 
 bool Space::make_hole(Range range, Time now) {
@@ -218,10 +202,11 @@ protocol::Room Space::room(Time now) const {
 int64_t Space::surplus() const {
   const uint64_t unusable = std::min(fragment_bytes(), pool_bytes() / kMostFragments);
   // Fetched blocks are the headroom at work, and will be back in a moment.
-  static const double lentf = env("LENT", 0.5);
-  const uint64_t lent = std::min<uint64_t>(blocks_.total(Queue::kFetched).bytes, headroom_.bytes() * lentf);
-  const uint64_t coming = free_ranges().bytes() - unusable + lent + blocks_.total(Queue::kAsked).bytes;
-  const uint64_t wanted = headroom_.bytes() + std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
+  const uint64_t lent = std::min(blocks_.total(Queue::kFetched).bytes, headroom_.bytes() / 2);
+  const uint64_t coming =
+      free_ranges().bytes() - unusable + lent + blocks_.total(Queue::kAsked).bytes;
+  const uint64_t wanted =
+      headroom_.bytes() + std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
   return static_cast<int64_t>(coming - wanted);
 }
 
@@ -231,11 +216,12 @@ bool Space::is_short() const {
   }
   const uint64_t asked = blocks_.total(Queue::kAsked).bytes;
   if (demand_.bytes > 0) {
-    const bool is_stuck = lacks_destinations_ || would_starve_fetches(footprint(demand_.first_size));
+    const bool is_stuck =
+        lacks_destinations_ || would_starve_fetches(footprint(demand_.first_size));
     return is_stuck && asked < std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
   }
-  static const double shape = env("SHAPE", 8);
-  return lacks_destinations_ && asked == 0 && free_ranges().bytes() < pool_bytes() / shape;
+  return lacks_destinations_ && asked == 0 &&
+         free_ranges().bytes() < pool_bytes() / kMostEvictedAhead;
 }
 
 uint64_t Space::fragment_bytes() const {
@@ -294,14 +280,12 @@ std::optional<uint64_t> Space::lacking_size() const {
   uint64_t size = footprint(demand_.first_size);
   uint64_t count = demand_.bytes / size;
   if (demand_.bytes == 0 || free_ranges().largest() >= size) {
-    static const double lazy = env("LAZY", 16);
-    static const uint64_t rooms = env("ROOMS", 2);
     size = headroom_.large_size();
     // Those that readers hold will come back.
-    if (size == 0 || blocks_.total(Queue::kFetched).bytes >= headroom_.bytes() / lazy) {
+    if (size == 0 || blocks_.total(Queue::kFetched).bytes >= size / 4) {
       return std::nullopt;
     }
-    count = std::clamp<uint64_t>(headroom_.bytes() / 2 / size, 1, rooms);
+    count = 1;
   }
   auto asked = blocks_.front(Queue::kAsked);
   for (size_t seen = 0; asked && count > 0 && seen < kMostTries; ++seen) {

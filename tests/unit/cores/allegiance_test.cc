@@ -85,7 +85,8 @@ TEST(Allegiance, AnOwnerStopsServingAtOnceWhenItsMasterFoundsAnotherFleet) {
 TEST(Allegiance, AMasterServesNoOwnerOfAnotherFleet) {
   Rig rig;
   Bytes batch = encode(protocol::ToMaster{protocol::CheckIn{kTheirs}});
-  encode(protocol::ToMaster{protocol::Heartbeat{.report = {.incarnation = Incarnation{1}, .puts = 77}}},
+  encode(protocol::ToMaster{protocol::Heartbeat{
+             .report = {.incarnation = Incarnation{1}, .puts = 77}}},
          batch);
   ASSERT_TRUE(rig.frontend().on_batch(LinkId{1}, batch, rig.now()));
   rig.master().poll(rig.now());

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/random.h"
-#include "master/core/membership/retention_planner.h"
+#include "master/core/retention/retention_planner.h"
 #include "master/core/shard_state/record_table.h"
 
 namespace poolkv::owner {

@@ -4,8 +4,8 @@
 
 #include "base/ticker.h"
 #include "master/core/context.h"
-#include "master/core/membership/retention_planner.h"
 #include "master/core/proposals.h"
+#include "master/core/retention/retention_planner.h"
 
 namespace poolkv::master {
 

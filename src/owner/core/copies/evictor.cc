@@ -20,9 +20,11 @@ void Evictor::poll() {
     ++context_.counters.evictions;
     const GroupId shard = context_.shard_of(copy->value.key);
     unhurried_[copy->value.id] = shard;
-    const bool is_cold = context_.now - space.policy().last_used(*victim) > 2 * protocol::kTouchUnderWay;
-    links_.send_lazily(shard, protocol::Evict{copy->value.key, copy->value.id, space.policy().pack_last_use(*victim),
-                                              context_.self, is_cold});
+    const bool is_cold =
+        context_.now - space.policy().last_used(*victim) > 2 * protocol::kTouchUnderWay;
+    links_.send_lazily(
+        shard, protocol::Evict{copy->value.key, copy->value.id,
+                               space.policy().pack_last_use(*victim), context_.self, is_cold});
   }
   if (space.is_pressed()) {
     for (const auto& [value, shard] : std::exchange(unhurried_, {})) {

@@ -89,7 +89,8 @@ void Puts::place(Put& put, Run& run) {
     run = {};
   }
   run.bytes += footprint(put.commit.value.size);
-  if (placer_.should_hold_locally(copies_.space().own_bytes(), copies_.space().room(context_.now))) {
+  if (placer_.should_hold_locally(copies_.space().own_bytes(),
+                                  copies_.space().room(context_.now))) {
     hold_locally(put);
   }
   join(run, put);
@@ -105,7 +106,7 @@ void Puts::join(Run& run, Put& put) {
       }
       run.holders.push_back(put.targets.back().owner);
     } else if (can_hold(put, run.holders[index]) && fleet_.is_live(run.holders[index]) &&
- !fleet_.is_doubtful(run.holders[index])) {
+               !fleet_.is_doubtful(run.holders[index])) {
       ask(put, run.holders[index]);
     }
   }
@@ -212,7 +213,8 @@ void Puts::ask(Put& put, Incarnation owner) {
 }
 
 void Puts::send_store(const Put& put, Incarnation target) {
-  fleet_.post(target, protocol::Store{put.commit.value, put.copy->position.value_or(protocol::ChainPosition{})});
+  fleet_.post(target, protocol::Store{put.commit.value,
+                                      put.copy->position.value_or(protocol::ChainPosition{})});
 }
 
 void Puts::remind_later(Put& put) {

@@ -11,10 +11,11 @@ namespace poolkv::owner {
 // The writer's side of a put: have R machines hold the bytes, then commit their names.
 class Puts {
  public:
-  Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, Lookups& lookups, Reservations& reservations,
-       WriteWindow& window, ShardWrites& writes, Auditor& auditor)
+  Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, Lookups& lookups,
+       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor)
       : context_(context),
-        fleet_(fleet), placer_(placer),
+        fleet_(fleet),
+        placer_(placer),
         copies_(copies),
         lookups_(lookups),
         reservations_(reservations),

@@ -3,17 +3,23 @@
 #include <map>
 
 #include "owner/core/cluster/fleet.h"
-#include "owner/space/placement/placer.h"
 #include "owner/core/copies/allocation_queue.h"
 #include "owner/core/write/write_window.h"
+#include "owner/space/placement/placer.h"
 
 namespace poolkv::owner {
 
 // Slots that workers are writing. No clock ends one: a stopped writer could still write to it.
 class Reservations {
  public:
-  Reservations(Context& context, Fleet& fleet, Placer& placer, Copies& copies, AllocationQueue& room, WriteWindow& window)
-      : context_(context), fleet_(fleet), placer_(placer), copies_(copies), allocations_(room), window_(window) {}
+  Reservations(Context& context, Fleet& fleet, Placer& placer, Copies& copies,
+               AllocationQueue& room, WriteWindow& window)
+      : context_(context),
+        fleet_(fleet),
+        placer_(placer),
+        copies_(copies),
+        allocations_(room),
+        window_(window) {}
 
   void reserve(WorkerId worker, const protocol::Reserve& message);
   // Ends the reservation. Empty if the worker has no such slot.

@@ -17,7 +17,9 @@ struct Range {
 
   uint64_t size() const { return end - begin; }
   bool overlaps(Range other) const { return begin < other.end && other.begin < end; }
-  Range spanning(Range other) const { return {std::min(begin, other.begin), std::max(end, other.end)}; }
+  Range spanning(Range other) const {
+    return {std::min(begin, other.begin), std::max(end, other.end)};
+  }
 };
 
 // Disjoint ranges, to be found by place or by size. Neighbours merge, except across segments.

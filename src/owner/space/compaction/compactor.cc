@@ -117,7 +117,8 @@ Compactor::Window Compactor::survey(Range core) {
   const Range segment = layout.segment_at(core.begin);
   uint64_t usable_before = 0;
   for (const uint64_t beside : {window.range.begin - 1, window.range.end}) {
-    if (const auto free = layout.free_ranges().containing(beside); free && free->overlaps(segment)) {
+    if (const auto free = layout.free_ranges().containing(beside);
+        free && free->overlaps(segment)) {
       window.range = window.range.spanning(*free);
       usable_before += usable(free->size());
     }

@@ -7,8 +7,8 @@
 
 namespace poolkv::owner {
 
-// Joins fragments into one free range. It finds a *window* of the pool whose blocks can all be moved
-// elsewhere, and that wins the most usable room for each byte moved. It never evicts.
+// Joins fragments into one free range. It finds a *window* of the pool whose blocks can all be
+// moved elsewhere, and that wins the most usable room for each byte moved. It never evicts.
 class Compactor {
  public:
   struct Relocation {

@@ -30,14 +30,11 @@ void EvictionPolicy::touch(SlotId slot, Time now) {
   Entry& entry = entries_[slot];
   const bool was_listed = entry.is_listed;
   unlist(slot);
-  const Time expiry = entry.ages_from + duration_cast<Duration>(retention_seconds_[entry.reuse_class] * 1s);
   if (now - entry.used >= std::min(kSameUse, lifetime_ / kUsesPerLifetime)) {
     count_reuse(entry, now - entry.used);
     entered_kib_[entry.reuse_class] += entry.kib;
   }
   restart_age(entry, now);
-  static const int MAXR = env("MAXR", 0);
-  if (MAXR) entry.ages_from = std::max(entry.ages_from, expiry - duration_cast<Duration>(retention_seconds_[entry.reuse_class] * 1s));
   if (was_listed) {
     list(slot);
   }
@@ -100,7 +97,6 @@ void EvictionPolicy::follow(const protocol::RetentionPlan& plan, Time now) {
   const auto is_sane = [](float seconds) { return seconds > 0 && seconds < 1e6; };
   if (is_sane(plan.lru_seconds) && std::ranges::all_of(plan.seconds, is_sane)) {
     lifetime_ = duration_cast<Duration>(plan.lru_seconds * 1s);
-    static const int NOPLAN = env("NOPLAN", 0); if (!NOPLAN)
     std::ranges::copy(plan.seconds, retention_seconds_.begin());
   }
 }
@@ -113,9 +109,8 @@ void EvictionPolicy::count_reuse(Entry& entry, Duration pause) {
 void EvictionPolicy::restart_age(Entry& entry, Time now) const {
   const auto [index, length] = entry.position;
   const double depth = std::min(index, length) / (length + 1.0);
-  static const double TL = env("TL", 0), NP = env("NOPLAN", 0);
   entry.used = now;
-  entry.ages_from = now - duration_cast<Duration>(depth * (kTailHandicap + TL * (NP ? lifetime_ : duration_cast<Duration>(retention_seconds_[entry.reuse_class] * 1s))));
+  entry.ages_from = now - duration_cast<Duration>(depth * kTailHandicap);
 }
 
 uint32_t EvictionPolicy::tick_at(Time time) const {

@@ -1,6 +1,7 @@
 #include "owner/space/placement/placer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "owner/space/tuning.h"
 
@@ -16,8 +17,8 @@ std::vector<Incarnation> Placer::probes_for(uint64_t bytes, std::span<const Inca
 
   // In turn, so that a small fleet is known in full.
   std::vector<Incarnation> probes;
-  size_t next = std::ranges::upper_bound(live, probed_.empty() ? self : probed_.back().owner) -
-                live.begin();
+  size_t next =
+      std::ranges::upper_bound(live, probed_.empty() ? self : probed_.back().owner) - live.begin();
   while (probes.size() < count) {
     const Incarnation owner = live[next++ % live.size()];
     if (owner != self) {
@@ -42,9 +43,8 @@ void Placer::on_answer(Incarnation owner, protocol::Room room) {
 
 bool Placer::should_hold_locally(uint64_t own_bytes, protocol::Room own_room) const {
   return static_cast<double>(own_bytes) < kMostOwnShare * static_cast<double>(pool_bytes_) ||
-         std::ranges::none_of(probed_, [&](const Probed& probed) {
-           return probed.appetite > appetite(own_room);
-         });
+         std::ranges::none_of(
+             probed_, [&](const Probed& probed) { return probed.appetite > appetite(own_room); });
 }
 
 std::optional<Incarnation> Placer::choose(std::span<const Incarnation> live,
@@ -79,11 +79,12 @@ uint64_t Placer::run_bytes() const {
 }
 
 double Placer::appetite(protocol::Room room) const {
-  // One answer draws no more than two runs, or the whole fleet would bury a new owner.
-  const auto most = static_cast<double>(2 * run_bytes());
+  const auto run = static_cast<double>(run_bytes());
+  const auto surplus = static_cast<double>(room.surplus_bytes);
   const double age = room.victim_age > 0.1 ? std::min<double>(room.victim_age, 10) : 0.1;
-  const double surplus = static_cast<double>(room.surplus_bytes);
-  return surplus >= most ? 2 * most : std::min(2 * most, surplus + kAgeWeight * most * std::log(age));
+  // An owner that is still filling has only young values. And one answer draws no more than a few
+  // runs, or the whole fleet would bury it.
+  return surplus >= 2 * run ? 3 * run : surplus + kRunsPerAge * run * std::log(age);
 }
 
 Placer::Probed* Placer::find(Incarnation owner) {
