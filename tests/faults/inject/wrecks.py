@@ -90,12 +90,20 @@ def wipe_all_disks(rig: Rig):
 
 
 def lose_most_hosts(rig: Rig):
-    """They stay away until the rest has been reset, and then come back on empty disks."""
-    with rig.alone() as daemons, dead(gone := a_shards_masters(rig)[1:]):
-        reset(rig, rig.store(avoiding=[]), "--without", ",".join(master.name for master in gone))
+    """They stay away until the rest has been reset, and come back on empty disks. Then the same
+    hosts go again."""
+    with rig.alone() as daemons:
+        # The first in the list stays. It leads the root, and does so from one reset to the next.
+        gone = sorted(a_shards_masters(rig), key=rig.cluster.masters.index)[1:]
+        for _ in range(2):
+            with dead(gone):
+                names = ",".join(master.name for master in gone)
+                reset(rig, rig.store(avoiding=[]), "--without", names)
+                rig.pause(0, 2)
+                for master in gone:
+                    master.disk.wipe(rig.random)
+            rig.await_recovery()
         yield daemons
-        for master in gone:
-            master.disk.wipe(rig.random)
 
 
 def format_most_disks(rig: Rig):
