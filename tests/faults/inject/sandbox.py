@@ -28,7 +28,7 @@ def shell(*command, stdin: str | None = None) -> str:
 def enter():
     """Starts this program again inside new namespaces, if that is permitted."""
     if INSIDE in os.environ:
-        shell("mount", "-t", "tmpfs", "scratch", "/run")
+        shell("mount", "-t", "tmpfs", "-o", "mode=755", "scratch", "/run")
         return
     try:
         shell(*UNSHARE, "true")

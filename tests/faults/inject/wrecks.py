@@ -1,6 +1,7 @@
 """More disks go than the masters can spare. Values may then be lost, but only on an order."""
 
 import contextlib
+import re
 import signal
 import time
 
@@ -34,6 +35,22 @@ def with_sleeper(rig: Rig):
         owner.signal(signal.SIGCONT)
 
 
+def restart_owners_left_behind(rig: Rig):
+    """The guide asks for this after `reset --without`, and only of those that the status names."""
+
+    def complaint():
+        status = rig.cluster.tool.status() or {"problems": [], "owners": []}
+        named = re.findall(r"owners of another fleet: (.*)", "\n".join(status["problems"]))
+        names = re.findall(r"\w+", " ".join(named))
+        with dead([owner for owner in rig.cluster.owners if owner.name in names]):
+            live = sum(owner["state"] == "live" for owner in status["owners"])
+        if names:
+            rig.pause(2, 2)
+        return live < len(rig.cluster.owners) and str(status["problems"])
+
+    wait_for("every owner to join", complaint)
+
+
 def reset(rig: Rig, store: RecordedStore, *flags: str):
     """The fleet must stay stopped and say so, until the order. Only what had stopped may go."""
     tool = rig.cluster.tool
@@ -57,6 +74,8 @@ def reset(rig: Rig, store: RecordedStore, *flags: str):
         tool.order("reset", *flags, seconds=rig.random.uniform(0.01, 0.2))  # Cut short by Ctrl-C.
     wait_for("the reset", lambda: tool.order("reset", *flags) and is_stopped())
     tool.order("reset", *flags)  # The first seemed slow.
+    if flags:
+        restart_owners_left_behind(rig)
     audit.await_service(store)
     tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.
     if store.client.digest(COLD[0]) != digest:  # The root was among them.
