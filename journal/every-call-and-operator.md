@@ -30,18 +30,20 @@ No answer was wrong in any run. Two things stopped that should have gone on:
 
 | | Found by | Outcome |
 |---|---|---|
-| **A second process displaced a running master.** One peer's loss of its link to that master was enough: a reset connection let a clone on an empty disk take over, and a partition let a replaced host do so. The running master ended with status 3, and the winner had an address that no owner knew | `operator-storm-5`, seed 23, and `twins`, seeds 1 and 24 | open |
-| **A second `reset --without` left groups dead for good.** If the root's leader survived both incidents, the groups that it had led since the first reset never served again, though it counted them as led | `lost-fleet`, in 5 runs of 5 once the same hosts were lost twice | open |
+| **A second process displaced a running master.** One peer's loss of its link to that master was enough: a reset connection let a clone on an empty disk take over, and a partition let a replaced host do so. The running master ended with status 3, and the winner had an address that no owner knew | `operator-storm-5`, seed 23, and `twins`, seeds 1 and 24 | fixed (f497129), and those seeds hold |
+| **A second `reset --without` left groups dead for good.** If the root's leader survived both incidents, the groups that it had led since the first reset never served again, though it counted them as led | `lost-fleet`, in 5 runs of 5 once the same hosts were lost twice | gone at f497129, and `lost-fleet` now always does it |
 
 Every master also logged a stalled disk as it started, which is fixed.
 
-Three failures were the harness's own:
+Four failures were the harness's own:
 
 - It wiped a disk without syncing, so a power cut just afterwards brought the files back.
 - It expected that a replaced host which boots while its successor is down must lose. The guide
   promises only that one of them counts, so now exactly one must end with status 3.
 - It did not write down a fault that got stuck half-way, and so had no excuse for an `if_absent` that
   replaced a value during that fault's partition.
+- It did not restart an owner that `reset --without` had left behind, as the guide says to, though the
+  status named it (`wreck-storm`, seed 96).
 
 ## The runs
 
@@ -51,8 +53,10 @@ All were on one machine of 32 cores, whose load average was between 30 and 140 f
 |---|---|---|---|
 | The new scenarios and their storms, just after the fixes (up to d5ee290), for up to 200 s each | 14 | 4,950,668 | 311 |
 | Those and some older ones, with quorum reads and then with several threads in each master (d5ee290 to 4a4b018) | 24 | 6,314,061 | 1,080 |
+| With streamed restores, 13 of them after the two fixes (2c34046 to 31a8a9b) | 15 | 2,274,101 | 286 |
 
-One run of `calls` had the C++ worker and its library built with AddressSanitizer.
+The new scenarios of `make test-faults` took 78 s side by side on that machine, and take about a minute
+each. One run of `calls` had the C++ worker and its library built with AddressSanitizer.
 
 ## Choices
 
