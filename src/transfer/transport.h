@@ -36,6 +36,7 @@ enum class PullResult : uint8_t {
   kDeclined,  // The source has no such copy.
   kCorrupt,
   kUnreachable,  // The connection failed, or the patience ran out.
+  kWithdrawn,
 };
 
 // What a source is asked for. No offset leaves a machine.
@@ -60,6 +61,9 @@ class Transport {
 
   // Ends in exactly one `on_pulled`. After that, `into` is never written.
   virtual void pull(const Pull& pull) = 0;
+  // Ends the pull if its source has sent nothing at all since it was asked, though it has had four
+  // round trips to. Otherwise it does nothing.
+  virtual void withdraw_if_unheard(PullId id) = 0;
 
   // Each `on_asked` gets one of these two, at once or later. `serve` ends in exactly one
   // `on_served`, within a bounded time, after which no receiver can believe bytes read from `from`.

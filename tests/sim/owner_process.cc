@@ -218,6 +218,13 @@ void OwnerProcess::pull(const transfer::Pull& pull) {
   after(pull.patience + 1ms, [this, id = pull.id] { end_pull(id, PullResult::kUnreachable); });
 }
 
+// A source that is only waiting for the bytes may have said so.
+void OwnerProcess::withdraw_if_unheard(PullId id) {
+  if (world_.chance(0.8)) {
+    after(10us, [this, id] { end_pull(id, PullResult::kWithdrawn); });
+  }
+}
+
 void OwnerProcess::serve(ServeId id, Extent from) {
   const Asked asked = asks_.extract(id).mapped();
   const auto is_leased = std::make_shared<bool>(true);

@@ -62,6 +62,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_fleet_replaced() override;
 
   void pull(const transfer::Pull& pull) override;
+  void withdraw_if_unheard(transfer::PullId id) override;
   void serve(transfer::ServeId id, Extent from) override;
   void decline(transfer::ServeId id) override;
   void post(const transfer::Peer& to, ByteSpan note) override;

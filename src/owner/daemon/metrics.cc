@@ -14,7 +14,7 @@ void add_waits(const std::string& name, const std::string& help, const pool::Wai
 }  // namespace
 
 void add_metrics(const PullCounts& pulls, service::Metrics& out) {
-  constexpr std::array kResults = {"complete", "declined", "corrupt", "unreachable"};
+  constexpr std::array kResults = {"complete", "declined", "corrupt", "unreachable", "withdrawn"};
   for (size_t i = 0; i < pulls.size(); ++i) {
     out.counter("owner_pulls_total", "Values asked of other owners, by what came of it.", pulls[i],
                 {{"result", kResults.at(i)}});

@@ -8,7 +8,7 @@
 namespace poolkv::owner {
 
 // For each transfer::PullResult.
-using PullCounts = std::array<uint64_t, 4>;
+using PullCounts = std::array<uint64_t, 5>;
 
 void add_metrics(const PullCounts& pulls, service::Metrics& out);
 void add_metrics(const pool::Pool& pool, service::Metrics& out);

@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kSilenceThatFreesRation = 10ms;
 
+constexpr int kRoundTripsToAnswer = 4;
+
 constexpr Duration kLatenessThatDoublesPatience = 3ms;
 constexpr Duration kMostLateness = 30ms;
 constexpr Duration kLongestStretch = 1s;
@@ -179,6 +181,20 @@ void Puller::carry_out(const Post& post) {
   source.last_note = Clock::now();
   to_flush_.push_back(source.lane(Urgency::kSave).front());
   to_flush_.back()->send(post.note);
+}
+
+void Puller::carry_out(const Withdrawal& withdrawal) {
+  const auto found = pulls_.find(withdrawal.pull);
+  if (found == pulls_.end() || found->second.links.empty()) {
+    return;
+  }
+  Progress& progress = found->second;
+  PullLink& link = *progress.links.front();
+  if (progress.source->last_heard() <= progress.started && !link.is_connecting() &&
+      Clock::now() - progress.started >= kRoundTripsToAnswer * link.round_trip() &&
+      !progress.source->is_receiver_behind()) {
+    abandon(progress, PullResult::kWithdrawn);
+  }
 }
 
 void Puller::ask_more() {

@@ -20,7 +20,11 @@ struct Warm {
   Urgency lane{};
 };
 
-using Order = std::variant<Warm, Pull, Post>;
+struct Withdrawal {
+  PullId pull{};
+};
+
+using Order = std::variant<Warm, Pull, Post, Withdrawal>;
 
 // Thread-safe. Only its links' turns call the events.
 class Puller : private PullLink::Listener {
@@ -69,6 +73,7 @@ class Puller : private PullLink::Listener {
   void carry_out(const Warm& warm);
   void carry_out(const Pull& pull);
   void carry_out(const Post& post);
+  void carry_out(const Withdrawal& withdrawal);
   void account_for(const Piece& piece, Urgency urgency, bool has_arrived);
   void ask_more();
   void ask_next_piece(Progress& progress, Time now);

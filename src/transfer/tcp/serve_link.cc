@@ -43,10 +43,15 @@ bool ServeLink::prepare() {
 }
 
 Link::Next ServeLink::exchange() {
+  const size_t waiting = unanswered_.size();
   is_reading_ = true;
   const Next after_reading = read_requests();
   is_reading_ = false;
+  const bool was_asked = unanswered_.size() > waiting;
   take_answers();
+  if (was_asked && !unanswered_.empty()) {
+    handle(Ping{});  // A relay that still waits for the bytes is not to be taken for stopped.
+  }
   set_busy(is_sending());
   const Next next =
       after_reading == Next::kClose ? Next::kClose : std::max(after_reading, write_chunks());

@@ -23,6 +23,7 @@ class Source {
   bool has_links() const;
   size_t stripes() const;
   Time last_heard() const;
+  bool is_receiver_behind() const;
 
   // Whether to send a ping now, for a pull that has waited since `since`.
   bool should_ping(Time since, Duration patience, Time now);
@@ -46,7 +47,6 @@ class Source {
 
   void measure_silence(Duration counted);
   void measure_pace(uint64_t bytes_from_all, size_t sources, Duration counted);
-  bool is_receiver_behind() const;
   bool awaits_pong() const { return pinged_at_ > last_heard(); }
 
   const Peer peer_;

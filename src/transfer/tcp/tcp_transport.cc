@@ -25,6 +25,8 @@ class Tcp : public TcpTransport {
     has_new_pulls_ = true;
   }
 
+  void withdraw_if_unheard(PullId id) override { puller_.order(Withdrawal{id}); }
+
   void serve(ServeId id, Extent from) override { server_->answer(id, from); }
   void decline(ServeId id) override { server_->answer(id, std::nullopt); }
 

@@ -14,7 +14,8 @@ std::string course_of(std::initializer_list<uint32_t> sources, uint32_t refuser 
   std::string course;
   while (!attempts.are_over()) {
     const uint32_t source = raw(attempts.source().incarnation);
-    course += std::to_string(source) + ":" + std::to_string(attempts.patience() / 1ms) + " ";
+    const Duration wait = attempts.hedge().value_or(attempts.patience());
+    course += std::to_string(source) + ":" + std::to_string(wait / 1ms) + " ";
     if (source == refuser) {
       attempts.on_refusal();
     } else {
@@ -25,15 +26,15 @@ std::string course_of(std::initializer_list<uint32_t> sources, uint32_t refuser 
 }
 
 TEST(AttemptsTest, ASourceThatWasPassedOverGetsALastChance) {
-  EXPECT_EQ(course_of({2, 1, 1, 2}), "2:25 1:1000 2:1000 ");
+  EXPECT_EQ(course_of({2, 1, 1, 2}), "2:2 1:8 2:32 1:400 2:1000 ");
 }
 
 TEST(AttemptsTest, TwoSilentRelaysAreAskedAgainBeforeTheHolders) {
-  EXPECT_EQ(course_of({3, 4, 1, 2}), "3:25 4:25 3:400 4:400 1:25 2:1000 3:1000 4:1000 1:1000 ");
+  EXPECT_EQ(course_of({3, 4, 1, 2}), "3:2 4:8 3:32 4:400 3:400 1:400 2:1000 ");
 }
 
-TEST(AttemptsTest, ARefusalLeadsToTheHoldersAtOnce) {
-  EXPECT_EQ(course_of({3, 4, 1, 2}, 4), "3:25 4:25 1:25 2:1000 3:1000 1:1000 ");
+TEST(AttemptsTest, AHolderTakesThePlaceOfARelayThatRefuses) {
+  EXPECT_EQ(course_of({3, 4, 1, 2}, 4), "3:2 4:8 3:8 1:32 3:400 1:400 2:1000 ");
 }
 
 }  // namespace

@@ -99,6 +99,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     later([this, id] { core.on_served(id, rig.now_); });
     end_pull(id, transfer::PullResult::kComplete);
   }
+  void withdraw_if_unheard(transfer::PullId /*id*/) override {}
   void decline(transfer::ServeId id) override { end_pull(id, transfer::PullResult::kDeclined); }
   void post(const transfer::Peer& /*to*/, ByteSpan note) override {
     later([this, bytes = Bytes(note.begin(), note.end())] {

@@ -63,6 +63,25 @@ TEST_F(BadSourceTest, DiesOneByteShortAndThenComesBack) {
   EXPECT_EQ(receiver_.result_of(whole), PullResult::kComplete);
 }
 
+TEST_F(BadSourceTest, IsStoppedAndAPullThatItHasNotBegunIsWithdrawn) {
+  const Pull begun = pull();
+  RawPeer source = accept();
+  begin_chunk(source, content_.size());
+  source.write(ByteSpan(content_).subspan(1));
+  while (receiver_.counters().bytes_received + 1 < content_.size()) {
+    std::this_thread::yield();
+  }
+  const Pull unheard = pull();
+  while (!receiver_.state().results.contains(unheard.id)) {
+    receiver_.withdraw_if_unheard(begun);
+    receiver_.withdraw_if_unheard(unheard);
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(receiver_.result_of(unheard), PullResult::kWithdrawn);
+  source.write(ByteSpan(content_).first(1));
+  EXPECT_EQ(receiver_.result_of(begun), PullResult::kComplete);
+}
+
 TEST_F(BadSourceTest, IsStoppedAndOnlyImpatientPullsGiveUp) {
   const Pull patient = pull();
   EXPECT_EQ(receiver_.result_of(pull(25ms)), PullResult::kUnreachable);

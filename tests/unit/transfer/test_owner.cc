@@ -99,6 +99,10 @@ void TestOwner::warm(const Peer& source, Urgency urgency) {
   locked([&] { transport_->warm(source, urgency); });
 }
 
+void TestOwner::withdraw_if_unheard(const Pull& pull) {
+  locked([&] { transport_->withdraw_if_unheard(pull.id); });
+}
+
 void TestOwner::post(const Peer& to, ByteSpan note) {
   locked([&] { transport_->post(to, note); });
 }

@@ -42,6 +42,7 @@ class TestOwner : private TransportEvents {
 
   Pull pull(const Peer& source, const protocol::Value& value, Urgency urgency = Urgency::kSmallRead,
             Duration patience = 60s);
+  void withdraw_if_unheard(const Pull& pull);
   void post(const Peer& to, ByteSpan note);
   void warm(const Peer& source, Urgency urgency);
 

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "protocol/timing.h"
 
 namespace poolkv::owner {
 
@@ -59,9 +58,10 @@ bool Fleet::is_live(Incarnation owner) const {
   return member != nullptr && member->state == OwnerState::kLive;
 }
 
-void Fleet::suspect(Incarnation owner) {
+void Fleet::suspect(Incarnation owner, Duration span) {
   if (find(owner) != nullptr) {
-    suspects_[owner] = context_.now + protocol::kSilentAfter + 2 * protocol::kRenewalInterval;
+    Time& until = suspects_[owner];
+ until = std::max(until, context_.now + span);
   }
 }
 

@@ -1,59 +1,57 @@
 #include "owner/core/read/attempts.h"
 
 #include <algorithm>
-#include <ranges>
+#include <array>
 
 namespace poolkv::owner {
 
 namespace {
 
-constexpr Duration kPatienceWithAlternative = 25ms;
-constexpr Duration kPatienceWithBusyRelay = 400ms;
-constexpr Duration kPatienceAtLastResort = 1s;
+// A source that shares its link among several readers looks stalled for less than this. And two
+// relays that are silent at once are more likely short of cores than stopped: the holders would be
+// too, if every reader turned to them sooner.
+constexpr Duration kLongWait = 400ms;
+// The first is well under a restore's p99. A false alarm costs no bytes, since a source that was not
+// running finds the ask withdrawn.
+constexpr std::array<Duration, 4> kWaits{2ms, 8ms, 32ms, kLongWait};
+constexpr Duration kWaitAtLastResort = 1s;
+// To leave a source that has begun wastes what it has sent.
+constexpr Duration kLeastPatience = 25ms;
 
 }  // namespace
 
 void Attempts::add(transfer::Peer source, bool is_relay) {
-  const auto is_same = [&](const Attempt& attempt) {
-    return attempt.source.incarnation == source.incarnation;
+  const auto is_same = [&](const Source& known) {
+    return known.peer.incarnation == source.incarnation;
   };
-  if (std::ranges::none_of(attempts_, is_same)) {
-    attempts_.push_back({std::move(source), is_relay});
+  if (std::ranges::none_of(sources_, is_same)) {
+    sources_.push_back({std::move(source), is_relay});
   }
+}
+
+std::optional<Duration> Attempts::hedge() const {
+  return wait() < kLeastPatience ? std::optional(wait()) : std::nullopt;
 }
 
 Duration Attempts::patience() const {
-  if (!has_untried_source()) {
-    return kPatienceAtLastResort;
-  }
-  return attempts_[next_].round == Round::kFirst ? kPatienceWithAlternative
-                                                 : kPatienceWithBusyRelay;
+  return std::max(wait(), kLeastPatience);
 }
 
-// In a fan-out every link is full, and the other relay is no faster.
 Duration Attempts::patience_once_heard() const {
-  return attempts_[next_].is_relay ? kPatienceWithBusyRelay : Duration{};
+  return sources_.front().is_relay ? kLongWait : Duration{};
 }
 
 void Attempts::on_silence() {
-  const Attempt silent = attempts_[next_];
-  const bool is_passed_over = silent.round == Round::kFirst && has_untried_source();
-  ++next_;
-  if (!is_passed_over) {
-    return;
-  }
-  attempts_.push_back({silent.source, silent.is_relay, Round::kLast});  // It may only be slow.
-  // Two that fall silent at once are more likely short of cores, or of network, than stopped. The
-  // holders would be too, if every reader then turned to them.
-  if (silent.is_relay && ++silent_relays_ == 2) {
-    attempts_.insert(attempts_.begin() + 2, {{attempts_[0].source, true, Round::kBeforeHolders},
-                                             {silent.source, true, Round::kBeforeHolders}});
+  if (wait() >= kLongWait) {
+    on_refusal();
+  } else {
+    std::swap(sources_[0], sources_[1]);
+    ++silences_;
   }
 }
 
-bool Attempts::has_untried_source() const {
-  return std::ranges::count(attempts_ | std::views::drop(next_ + 1), Round::kFirst,
-                            &Attempt::round) > 0;
+Duration Attempts::wait() const {
+  return sources_.size() > 1 ? kWaits.at(silences_) : kWaitAtLastResort;
 }
 
 }  // namespace poolkv::owner

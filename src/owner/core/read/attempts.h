@@ -1,40 +1,41 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "transfer/transport.h"
 
 namespace poolkv::owner {
 
-// Whom one fetch asks, in what order, and how long it waits for each: see journal/fan-out.md.
+// Whom one fetch asks, and how long it waits for each. It goes back and forth between the first two
+// sources, waiting longer each time, and turns to a third only when one of them is out. See
+// journal/slow-sources.md.
 class Attempts {
  public:
   // In the order in which to try them. A relay is a source that is not a holder.
   void add(transfer::Peer source, bool is_relay);
 
-  bool are_over() const { return next_ == attempts_.size(); }
-  const transfer::Peer& source() const { return attempts_[next_].source; }
+  bool are_over() const { return sources_.empty(); }
+  const transfer::Peer& source() const { return sources_.front().peer; }
+  // When to ask the other source, if this one has sent nothing at all. Empty if patience decides.
+  std::optional<Duration> hedge() const;
   Duration patience() const;
   Duration patience_once_heard() const;
 
   // Either of these ends an attempt.
   void on_silence();
-  void on_refusal() { ++next_; }
+  void on_refusal() { sources_.erase(sources_.begin()); }
 
  private:
-  enum class Round : uint8_t { kFirst, kBeforeHolders, kLast };
-
-  struct Attempt {
-    transfer::Peer source;
+  struct Source {
+    transfer::Peer peer;
     bool is_relay = false;
-    Round round = Round::kFirst;
   };
 
-  bool has_untried_source() const;
+  Duration wait() const;
 
-  std::vector<Attempt> attempts_;
-  size_t next_ = 0;
-  size_t silent_relays_ = 0;
+  std::vector<Source> sources_;
+  size_t silences_ = 0;
 };
 
 }  // namespace poolkv::owner

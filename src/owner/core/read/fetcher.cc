@@ -1,5 +1,7 @@
 #include "owner/core/read/fetcher.h"
 
+#include "protocol/timing.h"
+
 namespace poolkv::owner {
 
 using transfer::Peer;
@@ -9,6 +11,8 @@ using transfer::Urgency;
 namespace {
 
 constexpr Duration kLongestWaitForRoom = 2s;
+// It may only have been waiting for a core. If not, the leaders name it last before this is over.
+constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
 
 }  // namespace
 
@@ -53,6 +57,9 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   }
   if (result == PullResult::kUnreachable) {
     fleet_.suspect(source);
+    fetch.attempts.on_silence();
+  } else if (result == PullResult::kWithdrawn) {
+    fleet_.suspect(source, kDoubtAfterHedge);
     fetch.attempts.on_silence();
   } else {
     fetch.attempts.on_refusal();
@@ -114,6 +121,12 @@ void Fetcher::pull_next(Fetch& fetch) {
                            fetch.urgency, fetch.attempts.patience(),
                            fetch.attempts.patience_once_heard(),
                            fetch.is_from_quorum ? context_.self : Incarnation{}});
+  fetch.hedge = {};
+  if (const auto delay = fetch.attempts.hedge(); delay && fetch.urgency <= Urgency::kLargeRead) {
+    fetch.hedge = context_.alarms.set(context_.now + *delay, [this, id = last_pull_] {
+      context_.transport.withdraw_if_unheard(id);
+    });
+  }
 }
 
 void Fetcher::finish(SlotId slot, FetchResult result) {

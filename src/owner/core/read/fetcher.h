@@ -31,6 +31,7 @@ class Fetcher {
     transfer::Urgency urgency{};
     Attempts attempts;
     bool is_from_quorum = false;
+    Alarms::Handle hedge;
     std::vector<Done> waiters;
   };
 
