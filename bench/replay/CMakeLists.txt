@@ -11,7 +11,7 @@ add_library(poolkv_bench_replayer STATIC
   stores/mooncake.cc stores/mooncake_session.cc
   stores/deafen.cc stores/node_faults.cc stores/poolkv.cc stores/poolkv_session.cc
   stores/memcached.cc stores/pipeline.cc stores/redis.cc stores/sharded.cc
-  stores/yuanrong.cc)
+  stores/throttle.cc stores/yuanrong.cc)
 target_include_directories(poolkv_bench_replayer PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(poolkv_bench_replayer PUBLIC poolkv_bench_common poolkv_bench_workload
                                             PRIVATE poolkv_local ${CMAKE_DL_LIBS})

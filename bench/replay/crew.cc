@@ -97,7 +97,7 @@ size_t Crew::inflict(const Fault& fault) {
     child.reset();
   } else if (child) {
     // A worker has no network to lose, so stopping it is the only way to cut it off.
-    const bool stops = fault.what == Mishap::kPause || fault.what == Mishap::kIsolate;
+    const bool stops = fault.what != Mishap::kResume && fault.what != Mishap::kHeal;
     child->signal(stops ? SIGSTOP : SIGCONT);
   }
   return worker;

@@ -108,6 +108,7 @@ class Director {
       meter_->read();  // A victim's CPU time goes with it.
     }
     InflictedFault& record = recording_.faults.emplace_back();
+    fault.due = trace_time();  // Beforehand, so that none of its effects counts as calm.
     if (fault.role == Role::kWorker) {
       const size_t worker = crew_.inflict(fault);
       record.host = worker / layout_.workers;
@@ -118,7 +119,6 @@ class Director {
     } else {
       record.error = victim.error().message;
     }
-    fault.due = trace_time();
     record.fault = fault;
     note_processes();
   }

@@ -132,6 +132,8 @@ void Experiment::declare(Flags& flags) {
             "quarter has filled the pools");
   flags.add("--requests", &requests, "Stop after this many. 0: no limit");
   flags.add("--faults", &faults, "More faults, as in '10 pause owner 2,15 resume owner'");
+  flags.add_choice("--lookups", &lookups, {"never", "with-faults", "always"},
+                   "When each restore on poolkv begins with a match, as an engine's does");
   flags.add("--seed", &seed, "Of the traffic. Keys and bytes are new in every run");
   flags.add("--workers", &workers, "Processes on each host. 0: as the trace has them, or 4");
   flags.add("--busy-hosts", &busy_hosts, "Run every request on this many of the hosts. 0: on all");
@@ -194,6 +196,12 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   const uint32_t hosts = seat.is_taken() ? 1 : busy_hosts > 0 ? busy_hosts : shape.hosts;
   const Layout layout = layout_for(*trace, std::min(hosts, shape.hosts), workers);
   trace->fold_into(layout);
+  if (store_name == "poolkv" && lookups != "never" &&
+      (lookups == "always" || !trace->faults.empty())) {
+    for (Request& request : trace->requests) {
+      request.looks_up_first = request.op == Op::kRestore;
+    }
+  }
   if (const Result<> ready = seat.is_taken() ? seat.await_start() : Result<>(); !ready) {
     return ready.error();
   }

@@ -23,6 +23,7 @@ struct Experiment {
   uint64_t requests = 0;
   uint64_t seed = 1;
   std::vector<std::string> faults;
+  std::string lookups = "with-faults";
   uint32_t workers = 0;
   uint32_t busy_hosts = 0;
   uint32_t threads = 4;

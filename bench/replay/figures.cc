@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kAftermath = 10s;
 constexpr int kTimelineSteps = 40;
+constexpr size_t kSlowestListed = 40;
 constexpr uint64_t kPrefixClasses[] = {0, kMiB, 4 * kMiB, 16 * kMiB, 64 * kMiB, UINT64_MAX};
 
 struct Played {
@@ -60,6 +61,14 @@ class Sample {
     }
     return waits;
   }
+  // Those that waited longest for their bytes, in order of time.
+  std::vector<Played> slowest(size_t count) const {
+    std::vector<Played> some(std::min(count, played_.size()));
+    const auto wait = [](Played one) { return one.outcome->read; };
+    std::ranges::partial_sort_copy(played_, some, std::greater(), wait, wait);
+    std::ranges::sort(some, {}, &Played::request);
+    return some;
+  }
   uint64_t bytes_named() const {
     uint64_t total = 0;
     for (const Played one : played_) {
@@ -88,7 +97,17 @@ Sample saves_of(const Sample& sample) {
   return saves.size() > 0 ? saves : sample.of(Op::kPut);
 }
 
+Histogram lookups_of(const Sample& sample) {
+  return sample.where([](auto& request, auto&) { return request.looks_up_first; })
+      .waits(&Outcome::looked_up);
+}
+
+double byte_hit_ratio(const Sample& restores) {
+  return ratio(restores.sum(&Outcome::hit_bytes), restores.bytes_named());
+}
+
 void add_waits(const Sample& timed, Report& report) {
+  report.set("lookup_us", lookups_of(timed));
   report.set("restore_us", restores_of(timed).waits(&Outcome::read));
   report.set("restore_and_verify_us", restores_of(timed).waits(&Outcome::verified));
   report.set("save_us", saves_of(timed).waits(&Outcome::write));
@@ -191,6 +210,8 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
   }
   const Sample calm = restores.due(0s, recording.faults.front().fault.due);
   report.set("calm_restore_us", calm.waits(&Outcome::read));
+  report.set("calm_lookup_us", lookups_of(calm));
+  report.set("calm_byte_hit_ratio", byte_hit_ratio(calm));
   for (const auto& [fault, node, host, error] : recording.faults) {
     const Sample others =
         restores.due(fault.due, fault.due + kAftermath).where([host = host](auto& request, auto&) {
@@ -202,7 +223,19 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
     row.set("role", kRoleNames[static_cast<size_t>(fault.role)]);
     row.set("node", node);
     row.set("other_hosts_restore_us", others.waits(&Outcome::read));
+    row.set("other_hosts_lookup_us", lookups_of(others));
+    row.set("other_hosts_byte_hit_ratio", byte_hit_ratio(others));
     row.set("error", error);
+    for (const auto [request, outcome] : others.slowest(kSlowestListed)) {
+      Report slow;
+      slow.set("after_ms", in_seconds(request->due - fault.due) * 1e3);
+      slow.set("host", request->host);
+      slow.set("started_ms", in_seconds(outcome->started) * 1e3);
+      slow.set("lookup_ms", in_seconds(outcome->looked_up) * 1e3);
+      slow.set("restore_ms", in_seconds(outcome->read) * 1e3);
+      slow.set("bytes", outcome->verified_bytes);
+      row.add_row("slowest", slow);
+    }
     report.add_row("faults", row);
   }
 }
@@ -234,7 +267,7 @@ void add_timeline(const Trace& trace, const Sample& restores, Report& report) {
       row.set("at_s", in_seconds(from));
       row.set("p50_us", waits.percentile_us(0.5));
       row.set("p99_us", waits.percentile_us(0.99));
-      row.set("byte_hit_ratio", ratio(some.sum(&Outcome::hit_bytes), some.bytes_named()));
+      row.set("byte_hit_ratio", byte_hit_ratio(some));
       report.add_row("timeline", row);
     }
   }

@@ -46,6 +46,10 @@ class Ledger {
   // Looks at every byte.
   Verdict judge_value(KeyNumber key, Before before, ByteSpan value);
   Verdict judge_miss(KeyNumber key, Before before) const;
+  // Knows only that a key cannot be there before any put of it has begun.
+  Verdict judge_presence(KeyNumber key) const {
+    return is_shared_ || histories_[key].last != 0 ? Verdict::kRight : Verdict::kCorrupt;
+  }
 
  private:
   struct Write {

@@ -19,10 +19,11 @@ struct Outcome {
   std::atomic<State> state;
 
   // From when the request was due.
-  Duration queued;    // Until a thread of its worker was free.
-  Duration started;   // Beyond `queued`, this is the replayer's own lateness.
-  Duration read;      // Until the bytes were in hand.
-  Duration verified;  // Until the last of them had been checked.
+  Duration queued;     // Until a thread of its worker was free.
+  Duration started;    // Beyond `queued`, this is the replayer's own lateness.
+  Duration looked_up;  // Until the prefix's length was known, if that was asked first.
+  Duration read;       // Until the bytes were in hand.
+  Duration verified;   // Until the last of them had been checked.
   Duration ended;
   // Until the last write was acknowledged: from `verified` in a restore, else from when it was due.
   Duration write;

@@ -49,6 +49,15 @@ Outcome::State Player::play(const Request& request, Time due, Outcome& outcome) 
   return answered ? Outcome::State::kServed : Outcome::State::kFailed;
 }
 
+bool Player::look_up(const Request& request, const Batch& batch, Time due, Outcome& outcome) {
+  const std::optional<size_t> length = session_.look_up(batch.keys);
+  outcome.looked_up = Clock::now() - due;
+  for (const Block& block : std::span(request.blocks).first(length.value_or(0))) {
+    count(ledger_.judge_presence(block.key), outcome);
+  }
+  return length.has_value();
+}
+
 bool Player::read(const Request& request, Time due, Outcome& outcome) {
   const Batch batch(request.blocks, ledger_);
   std::vector<Ledger::Before> before;
@@ -56,6 +65,7 @@ bool Player::read(const Request& request, Time due, Outcome& outcome) {
     before.push_back(ledger_.begin_read(block.key));
   }
   const bool prefix = request.op == Op::kRestore;
+  const bool has_looked_up = !request.looks_up_first || look_up(request, batch, due, outcome);
   Reading reading = session_.read(batch.keys, batch.largest_sizes, prefix);
   outcome.read = Clock::now() - due;
   outcome.phases = reading.phases;
@@ -75,7 +85,7 @@ bool Player::read(const Request& request, Time due, Outcome& outcome) {
   }
   outcome.verified = Clock::now() - due;
 
-  const bool answered = !reading.failed;
+  const bool answered = has_looked_up && !reading.failed;
   if (request.hold > 0s) {
     holder_.hold(std::move(reading), due + outcome.read + request.hold, outcome);
   }

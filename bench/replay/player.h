@@ -26,6 +26,7 @@ class Player {
   };
 
   // Each is false if some key had no answer.
+  bool look_up(const Request& request, const Batch& batch, Time due, Outcome& outcome);
   bool read(const Request& request, Time due, Outcome& outcome);
   bool put(std::span<const Block> blocks, PutOptions options, Outcome& outcome);
   bool erase(std::span<const Block> blocks);

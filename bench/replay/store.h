@@ -39,6 +39,9 @@ class Session {
  public:
   virtual ~Session() = default;
 
+  // What an engine asks before it restores: how long a prefix there is. Empty if there is no
+  // answer.
+  virtual std::optional<size_t> look_up(Keys /*keys*/) { return std::nullopt; }
   // No value can be larger than its entry in `sizes`.
   virtual Reading read(Keys keys, std::span<const size_t> sizes, bool prefix) = 0;
   virtual std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,

@@ -34,6 +34,7 @@ std::string waits_text(const Report& report) {
       table.push_back(wait_cells(name, report, path));
     }
   };
+  add("lookup before a restore", "lookup_us");
   add("restore", "restore_us");
   for (const Report& row : report.rows("by_prefix_size")) {
     table.push_back(wait_cells("  prefix: " + row.word("prefix"), row, "restore_us"));
@@ -84,13 +85,23 @@ std::string facts_text(const Report& report) {
   return text;
 }
 
+Cells aftermath_cells(Cells cells, const Report& report, const std::string& prefix) {
+  for (const char* figure :
+       {"restore_us.p99", "restore_us.p999", "lookup_us.p99", "lookup_us.p999"}) {
+    cells.push_back(wait_text(report.number(prefix + figure)));
+  }
+  cells.push_back(fmt::format("{:.1f}%", 100 * report.number(prefix + "byte_hit_ratio")));
+  return cells;
+}
+
 std::string faults_text(const Report& report) {
-  std::vector<Cells> table{{"Fault", "at", "restore p99 on other hosts, next 10 s"}};
+  std::vector<Cells> table{{"Other hosts, 10 s after a fault", "at", "restore p99", "p99.9",
+                            "lookup p99", "p99.9", "byte hits"}};
   std::string errors;
   for (const Report& row : report.rows("faults")) {
     const std::string name = row.word("what") + " " + row.word("role") + " " + row.word("node");
-    table.push_back({name, fmt::format("{:.2f} s", row.number("at_s")),
-                     wait_text(row.number("other_hosts_restore_us.p99"))});
+    table.push_back(
+        aftermath_cells({name, fmt::format("{:.2f} s", row.number("at_s"))}, row, "other_hosts_"));
     if (!row.word("error").empty()) {
       errors += fmt::format("  NOT CARRIED OUT: {}: {}\n", name, row.word("error"));
     }
@@ -98,7 +109,7 @@ std::string faults_text(const Report& report) {
   if (table.size() == 1) {
     return "";
   }
-  table.push_back({"(before the first)", "", wait_text(report.number("calm_restore_us.p99"))});
+  table.push_back(aftermath_cells({"(all hosts, before the first)", ""}, report, "calm_"));
   return "\n" + table_text(table) + errors;
 }
 

@@ -8,11 +8,12 @@
 namespace poolkv::bench {
 namespace {
 
-// How many of a worker's lines there are up to the last that named a key, and the last that wrote
-// it.
+// How many of a worker's lines there are up to the last that named a key, the last that put or
+// deleted it, and the restore that first saved it.
 struct LastUses {
   size_t named = 0;
   size_t written = 0;
+  size_t saved = 0;
 };
 
 // The threads of one worker. Each takes the next line as soon as it is free and sleeps until that
@@ -46,7 +47,8 @@ class Performance {
     }
     outcome.started = Clock::now() - due;
     if (outcome.started > kRequestTimeout) {
-      outcome.read = outcome.verified = outcome.write = outcome.ended = outcome.started;
+      outcome.looked_up = outcome.read = outcome.verified = outcome.write = outcome.ended =
+          outcome.started;
       outcome.state = Outcome::State::kAbandoned;
     } else {
       outcome.state = player_.play(request, due, outcome);
@@ -92,13 +94,18 @@ std::vector<Script> write_scripts(const Trace& trace, Layout layout, uint32_t th
     size_t after = 0;
     size_t bytes = 0;
     for (const Block& block : request.blocks) {
-      const bool writes =
-          request.op == Op::kRestore ? !restored[block.key] : request.op != Op::kGet;
+      const bool writes = request.op == Op::kPut || request.op == Op::kDelete;
+      const bool saves = request.op == Op::kRestore && !restored[block.key];
       restored[block.key] = restored[block.key] || request.op == Op::kRestore;
       LastUses& last = uses[worker][block.key];
+      const size_t awaited = writes                   ? last.named
+                             : request.op == Op::kGet ? std::max(last.written, last.saved)
+                                                      : last.written;
       // A request may name a key twice, and must not wait for itself.
-      after = std::max(after, std::min(writes ? last.named : last.written, earlier_lines));
-      last = {earlier_lines + 1, writes ? earlier_lines + 1 : last.written};
+      after = std::max(after, std::min(awaited, earlier_lines));
+      last.named = earlier_lines + 1;
+      last.written = writes ? last.named : last.written;
+      last.saved = saves ? last.named : last.saved;
       bytes += largest_sizes[block.key];
     }
     script.lines.push_back({index, after});

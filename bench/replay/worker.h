@@ -19,7 +19,9 @@ struct Script {
 };
 
 // One for each worker of the layout, host by host. A worker overlaps its requests, as an engine
-// does, but keeps the order of two that name one key unless both are likely only to read it.
+// does, but keeps the order of two that name one key unless each is a get or a restore. A get also
+// waits for the restore that first saves its key. A restore does not, since no engine holds a
+// prompt back for a save.
 std::vector<Script> write_scripts(const Trace& trace, Layout layout, uint32_t threads);
 
 // What the workers share with the process that directs them.

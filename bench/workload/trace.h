@@ -32,16 +32,26 @@ struct Request {
   uint32_t worker = 0;
   Op op{};
   bool pin = false;
-  Duration hold{};  // How long what was read stays leased.
+  bool looks_up_first = false;  // A restore, as engines do.
+  Duration hold{};              // How long what was read stays leased.
   std::vector<Block> blocks;
 };
 
-enum class Mishap : uint8_t { kKill, kRestart, kRestartEmpty, kPause, kResume, kIsolate, kHeal };
+enum class Mishap : uint8_t {
+  kKill,
+  kRestart,
+  kRestartEmpty,
+  kPause,
+  kResume,
+  kIsolate,
+  kHeal,
+  kStarve
+};
 enum class Role : uint8_t { kOwner, kWorker, kMasterLeader, kMasterFollower };
 
 inline constexpr const char* kOpNames[] = {"restore", "get", "put", "delete"};
 inline constexpr const char* kMishapNames[] = {"kill",   "restart", "restart_empty", "pause",
-                                               "resume", "isolate", "heal"};
+                                               "resume", "isolate", "heal",          "starve"};
 inline constexpr const char* kRoleNames[] = {"owner", "worker", "master_leader", "master_follower"};
 
 struct Fault {

@@ -5,6 +5,7 @@
 
 #include "admin/status.h"
 #include "bench/replay/stores/deafen.h"
+#include "bench/replay/stores/throttle.h"
 
 namespace poolkv::bench {
 namespace {
@@ -61,7 +62,16 @@ Result<> NodeFaults::apply(Mishap what, local::Node& node) {
       kill(node.pid, number);
     }
   };
+  if (what != Mishap::kIsolate && what != Mishap::kHeal) {
+    throttles_.erase(node.name);
+  }
   switch (what) {
+    case Mishap::kStarve:
+      if (!killed_.contains(node.name) && node.pid > 0) {
+        throttles_.emplace(node.name, throttle(node.pid));
+        paused_.insert(node.name);
+      }
+      return {};
     case Mishap::kKill:
       signal(SIGKILL);
       killed_.insert(node.name);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "bench/common/process.h"
 #include "bench/replay/store.h"
 #include "bench/replay/victims.h"
 #include "cli/local/process.h"
@@ -34,6 +35,7 @@ class NodeFaults {
   std::set<std::string> killed_;  // By name.
   std::set<std::string> paused_;
   std::set<std::string> isolated_;
+  std::map<std::string, Child> throttles_;  // Those nodes count as paused.
 };
 
 }  // namespace poolkv::bench

@@ -30,6 +30,11 @@ class PoolkvSession : public Session {
   PoolkvSession(Client client, size_t budget_bytes)
       : client_(std::move(client)), window_bytes_(budget_bytes / 2) {}
 
+  std::optional<size_t> look_up(Keys keys) override {
+    const Result<size_t> length = client_.match(keys, kRequestTimeout, {.exact = false});
+    return length ? std::optional(*length) : std::nullopt;
+  }
+
   Reading read(Keys keys, std::span<const size_t> /*sizes*/, bool prefix) override {
     Reading reading;
     auto views = std::make_shared<std::vector<View>>();

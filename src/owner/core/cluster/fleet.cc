@@ -2,7 +2,6 @@
 
 #include <set>
 
-
 namespace poolkv::owner {
 
 using protocol::Member;
@@ -61,7 +60,7 @@ bool Fleet::is_live(Incarnation owner) const {
 void Fleet::suspect(Incarnation owner, Duration span) {
   if (find(owner) != nullptr) {
     Time& until = suspects_[owner];
- until = std::max(until, context_.now + span);
+    until = std::max(until, context_.now + span);
   }
 }
 

@@ -39,7 +39,8 @@ class Fleet {
   std::span<const Incarnation> live_owners() const { return live_owners_; }
 
   // An owner that has just failed to answer is tried last, well before the root calls it silent.
-  void suspect(Incarnation owner, Duration span = protocol::kSilentAfter + 2 * protocol::kRenewalInterval);
+  void suspect(Incarnation owner,
+               Duration span = protocol::kSilentAfter + 2 * protocol::kRenewalInterval);
   void trust(Incarnation owner) { suspects_.erase(owner); }
   bool is_doubtful(Incarnation owner) const;
 

@@ -11,8 +11,8 @@ namespace {
 // relays that are silent at once are more likely short of cores than stopped: the holders would be
 // too, if every reader turned to them sooner.
 constexpr Duration kLongWait = 400ms;
-// The first is well under a restore's p99. A false alarm costs no bytes, since a source that was not
-// running finds the ask withdrawn.
+// The first is well under a restore's p99. A false alarm costs no bytes, since a source that was
+// not running finds the ask withdrawn.
 constexpr std::array<Duration, 4> kWaits{2ms, 8ms, 32ms, kLongWait};
 constexpr Duration kWaitAtLastResort = 1s;
 // To leave a source that has begun wastes what it has sent.
