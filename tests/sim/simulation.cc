@@ -104,6 +104,8 @@ void Simulation::found_masters(size_t count) {
 
 void Simulation::add_owners(size_t count) {
   const size_t machines = world_.chance(0.3) ? count - 1 : count;
+  // The other workers are soon all waiting for writes when a leader fails.
+  const bool has_readers = world_.chance(0.5);
   for (size_t index = 0; index < count; ++index) {
     OwnerProcess& owner = owners_.emplace_back(cluster_, "o" + std::to_string(index),
                                                std::to_string(index % machines),
@@ -112,6 +114,9 @@ void Simulation::add_owners(size_t count) {
     owner.start();
     workers_.emplace_back(cluster_, owner, keys_);
     workers_.emplace_back(cluster_, owner, keys_);
+    if (has_readers) {
+      workers_.emplace_back(cluster_, owner, keys_).only_read();
+    }
   }
 }
 

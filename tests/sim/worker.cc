@@ -45,7 +45,7 @@ void Worker::make_random_call() {
   const std::vector<Digest>& keys = is_hot ? keys_.hot : keys_.cold;
   const Duration timeout =
       world_.between(5ms, world_.chance(0.3) ? (world_.chance(0.3) ? 8s : 3s) : 300ms);
-  const double kind = world_.random.fraction();
+  const double kind = only_reads_ ? 0.5 : world_.random.fraction();
   if (kind < (is_hot ? 0.2 : 0.5)) {
     const bool pin = is_hot && world_.chance(0.3);
     const bool if_absent = world_.chance(0.3);

@@ -20,6 +20,7 @@ class Worker {
   void rush_for(Duration span) { rush_ends_ = world_.now() + span; }
   void stop_traffic() { mean_pause_.reset(); }
   // Its leases and reservations are left for the owner to take back. Another takes its place.
+  void only_read() { only_reads_ = true; }
   void die();
 
   bool is_idle() const { return !on_reply_ && views_ == 0; }
@@ -54,6 +55,7 @@ class Worker {
   OwnerProcess& owner_;
   const Keys& keys_;
   std::optional<Duration> mean_pause_;
+  bool only_reads_ = false;
   Duration rush_ends_{};
 
   WorkerId id_{};
