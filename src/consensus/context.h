@@ -7,6 +7,7 @@
 #include "consensus/options.h"
 #include "consensus/peers.h"
 #include "consensus/storage/log.h"
+#include "consensus/timing.h"
 
 namespace poolkv::consensus {
 
@@ -32,6 +33,10 @@ struct Context {
         runs(log),
         peers(options.self, runs, network) {}
 
+  bool is_starved() const { return starvation > kStarvedDebt; }
+  // A starved master knows that it answers nobody promptly, seconds before its callers say so.
+  uint32_t own_reach() const { return is_starved() ? 0 : reach; }
+
   const Options options;
   Random random;
   Log log;
@@ -44,6 +49,7 @@ struct Context {
   uint32_t reach = 0;                   // See election/reach.h.
   bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
   Time awake_since;                     // See kOwnStall.
+  Duration starvation{};                // See kStarvedTick.
   Duration patience{};                  // See kMostPatience.
   Duration unrest{};                    // See kMostUnrest.
   Time next_rebalance;

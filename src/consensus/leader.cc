@@ -278,7 +278,7 @@ void Leader::move_toward_placement(Time now) {
 }
 
 void Leader::compare_reach(Time now) {
-  uint32_t best = context_.would_lead ? context_.reach : 0;
+  uint32_t best = context_.would_lead ? context_.own_reach() : 0;
   for (const auto& [master, follower] : followers_) {
     best = std::max(best, would_lead(master, {}, now) ? follower.reach : 0);
   }
@@ -287,7 +287,7 @@ void Leader::compare_reach(Time now) {
       follower.lacked_reach_at = now;
     }
   }
-  if (!is_poor_reach(context_.reach, best)) {
+  if (!is_poor_reach(context_.own_reach(), best)) {
     poor_reach_since_.reset();
   } else if (!poor_reach_since_) {
     poor_reach_since_ = now;
@@ -295,7 +295,7 @@ void Leader::compare_reach(Time now) {
 }
 
 bool Leader::is_unreached(Time now) const {
-  return poor_reach_since_ && now >= *poor_reach_since_ + kPoorReachFor;
+  return poor_reach_since_ && (context_.is_starved() || now >= *poor_reach_since_ + kPoorReachFor);
 }
 
 std::optional<MasterId> Leader::choose_successor(Time now) const {

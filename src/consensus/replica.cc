@@ -227,7 +227,7 @@ void Replica::handle(RaftOutput output, Time now) {
   }
   // Quorum reads need this before anything is sent. Otherwise followers could vouch for a value
   // that their leader still denies, or for voters that are two changes out of date.
-  if (enforced(Safeguard::kApplyFirst) || output.once_durable.empty()) {
+  if (enforced(Safeguard::kApplyFirst) || !leader_ || output.messages.empty()) {
     apply(output.committed, now);
   }
   update_seat();
@@ -296,7 +296,7 @@ void Replica::answer_beat(Time now) {
                                              .refills_to = state_.refills_to(),
                                              .keeps_up = caught_up_ && applied >= beat.expected,
                                              .would_lead = context_.would_lead,
-                                             .reach = context_.reach}});
+                                             .reach = context_.own_reach()}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

@@ -16,7 +16,7 @@ add_library(poolkv_owner_core STATIC
   owner.cc
   write/puts.cc
   read/ballots.cc
-  read/lateness.cc
+  cluster/lateness.cc
   read/quorum_reads.cc
   read/reader_cap.cc
   read/reads.cc

@@ -222,6 +222,7 @@ Time Owner::poll(Time now) {
   if (fleet_.take_wants_news()) {
     send_heartbeat();
   }
+  lookups_.quorum().poll();
   repairs_.poll();
   scrubber_.poll();
   window_.poll();
@@ -242,6 +243,7 @@ Time Owner::poll(Time now) {
       links_.send_lazily(context_.shard_of(forget.key), forget);
     }
   }
+  // Again, since the reads have gone on to other keys meanwhile.
   const Time next_quorum_read = lookups_.quorum().poll();
   links_.flush();
   const Time next = std::min({chores_.next(), next_quorum_read, context_.alarms.next()});

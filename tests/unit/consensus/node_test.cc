@@ -143,6 +143,19 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, AStarvedLeaderGivesWayBeforeItsCallersComplain) {
+  machine(0).reach = machine(1).reach = machine(2).reach = 1;
+  fleet_->run(1s);
+  for (int period = 0; period < 8; ++period) {
+    machine(1).is_paused = true;
+    fleet_->run(95ms);
+    machine(1).is_paused = false;
+    fleet_->run(5ms);
+  }
+  EXPECT_NE(fleet_->sure_leader(kShard).value_or(1), 1);
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, ALeaderThatCallersCannotReachGivesWayUntilTheyCan) {
   machine(0).reach = 1;
   EXPECT_LT(time_to_new_leader(), 2s);

@@ -136,6 +136,18 @@ TEST_F(QuorumReadsTest, AKeyIsNotAbsentWhileOneOfTheMajorityHasItsTombstone) {
   EXPECT_TRUE(is_decided<Ending>());
 }
 
+TEST_F(QuorumReadsTest, VotersThatCannotAgreeAreWaitedForOnlyUntilTheLeaderHasFailed) {
+  start_round();
+  for (const uint32_t master : {2, 3, 4, 5}) {
+    answer(master, Abstains{});
+  }
+  pass(40ms);
+  EXPECT_FALSE(verdict_);
+  EXPECT_FALSE(links_.is_prompt(kShard));
+  pass(10ms);
+  EXPECT_TRUE(is_decided<Ending>());
+}
+
 TEST_F(QuorumReadsTest, OnlyVotersOfOneMembershipCount) {
   start_round();
   answer(2, Absent{});

@@ -16,12 +16,14 @@ void MasterLinks::on_link_up(LinkId link) {
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
   links_.erase(link);
+  lateness_.on_link_down(link);
   slow_masters_.on_link_down(link);
   allegiance_.on_link_down(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
     if (groups_[id].link == link) {
       groups_[id].link = LinkId{};
+      groups_[id].cut_off_at = state_.now;
       hooks_.cut_off(static_cast<GroupId>(id));
     }
   }
@@ -57,6 +59,7 @@ bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) con
 void MasterLinks::on_renewed(GroupId shard, Time sent) {
   Group& group = groups_[raw(shard)];
   const bool was_serving = can_ask(shard);
+  lateness_.on_sign_of_life(group.link);
   group.deadline = std::max(group.deadline, std::min(sent, state_.now) + protocol::kServingLease);
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {
@@ -97,6 +100,16 @@ std::vector<GroupId> MasterLinks::unleased_shards(Time now) const {
 
 bool MasterLinks::can_ask(GroupId shard) const {
   return group(shard).link != LinkId{} && has_lease(shard, state_.now);
+}
+
+bool MasterLinks::is_prompt(GroupId shard) const {
+  // Above a busy machine's hiccups, and a small part of what a pool's headroom lasts.
+  constexpr Duration kLongWait = 10ms;
+  return can_ask(shard) && state_.now - leaderless_since(shard).value_or(state_.now) < kLongWait;
+}
+
+std::optional<Time> MasterLinks::leaderless_since(GroupId shard) const {
+  return can_ask(shard) ? lateness_.overdue_since(group(shard).link) : group(shard).cut_off_at;
 }
 
 std::vector<LinkId> MasterLinks::all() const {
@@ -176,6 +189,7 @@ void MasterLinks::start_epoch(GroupId shard) {
   Group& group = groups_[raw(shard)];
   group.epoch = successor(group.epoch);
   group.revocations = 0;
+  group.cut_off_at = state_.now;
   // Before the leader hears of the new epoch, since it takes that as proof that the old is void.
   if (std::exchange(group.deadline, Time{}) != Time{}) {
     hooks_.show_lease(shard, group.epoch, group.deadline);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "owner/core/cluster/allegiance.h"
+#include "owner/core/cluster/lateness.h"
 #include "owner/core/cluster/slow_masters.h"
 #include "owner/core/local_state.h"
 #include "protocol/control.h"
@@ -32,6 +33,7 @@ class MasterLinks {
   void on_link_down(LinkId link);
   Allegiance& allegiance() { return allegiance_; }
   const Allegiance& allegiance() const { return allegiance_; }
+  Lateness& lateness() { return lateness_; }
   void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
   void on_leading(LinkId link, const protocol::Leading& leading);
   // False if the reply is from an older epoch, and so void.
@@ -51,6 +53,10 @@ class MasterLinks {
   bool can_ask(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.
   LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
+  // Whether that leader has also kept no lookup waiting for long.
+  bool is_prompt(GroupId shard) const;
+  // Since when the shard has had no leader that answers. Empty if it has one.
+  std::optional<Time> leaderless_since(GroupId shard) const;
   std::vector<LinkId> all() const;
 
   void send(GroupId shard, const Request& request);
@@ -72,6 +78,7 @@ class MasterLinks {
     LinkId link{};
     Epoch epoch{};
     Time deadline;
+    Time cut_off_at;
     uint64_t revocations = 0;  // In this epoch.
     bool owes_confirmation = false;
   };
@@ -85,6 +92,7 @@ class MasterLinks {
   Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
   std::set<LinkId> links_;
+  Lateness lateness_;
   SlowMasters slow_masters_;
   Allegiance allegiance_;
   std::vector<Group> groups_;

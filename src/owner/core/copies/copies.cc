@@ -220,8 +220,8 @@ std::vector<protocol::Forget> Copies::take_forgotten() {
 bool Copies::is_busy(SlotId slot) const {
   const Copy& copy = copies_[raw(slot)];
   // While one shard fails over, eviction goes on in the others.
-  const bool cannot_evict =
-      copy.block_state == BlockState::kSaved && !links_.can_ask(context_.shard_of(copy.value.key));
+  const bool cannot_evict = copy.block_state == BlockState::kSaved &&
+                            !links_.is_prompt(context_.shard_of(copy.value.key));
   return copy.holds > 0 || cannot_evict || is_leased(slot);
 }
 

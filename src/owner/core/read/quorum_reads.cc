@@ -10,6 +10,9 @@ namespace {
 // a heartbeat otherwise, and only after an election if the leader is gone.
 constexpr Duration kFirstPause = 2ms;
 constexpr Duration kLongestPause = 100ms;
+// Followers hear of a commit with the next heartbeat at the latest. A leader that has been silent
+// for as long has probably failed, and left them unsure of its last entries until an election.
+constexpr Duration kLeaderFailedAfter = 50ms;
 
 }  // namespace
 
@@ -70,39 +73,47 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
   }
 }
 
-void QuorumReads::on_link_down(LinkId link) {
-  lateness_.on_link_down(link);
-  masters_.erase(link);
-}
-
 Time QuorumReads::poll() {
-  for (; !agenda_.empty(); agenda_.pop()) {
+  while (!agenda_.empty()) {
     const auto [due, key] = agenda_.top();
     const auto found = watches_.find(key);
-    if (found == watches_.end() || found->second.due != due) {
-      continue;
-    }
-    if (due > state_.now) {
+    const bool is_current = found != watches_.end() && found->second.due == due;
+    if (is_current && due > state_.now) {
       return due;
     }
-    Watch& watch = found->second;
-    if (watch.round) {
-      ask_voters(*watch.round, rounds_.at(*watch.round), /*except=*/LinkId{});
-    } else {
-      begin_round(key, watch);
+    agenda_.pop();
+    if (is_current) {
+      go_on(key, found->second);
     }
-    Duration& pause = rounds_.at(*watch.round).pause;
-    pause = std::min(2 * pause, kLongestPause);
-    watch.due = state_.now + std::max(pause, lateness_.usual_allowance());
-    agenda_.emplace(watch.due, key);  // Later than the top, which is popped next.
   }
   return Time::max();
+}
+
+void QuorumReads::go_on(const Digest& key, Watch& watch) {
+  const Time failed_at =
+      links_.leaderless_since(state_.shard_of(key)).value_or(state_.now) + kLeaderFailedAfter;
+  if (!watch.round) {
+    begin_round(key, watch);
+  } else if (Round& round = rounds_.at(*watch.round);
+             state_.now < failed_at || !round.ballots.has_heard_majority()) {
+    ask_voters(*watch.round, round, /*except=*/LinkId{});
+  } else {
+    const QuorumReadId id = *watch.round;
+    unwatch(key);
+    decided_(key, id, protocol::Ending{});
+    return;
+  }
+  Duration& pause = rounds_.at(*watch.round).pause;
+  pause = std::min(2 * pause, kLongestPause);
+  watch.due = state_.now + std::max(pause, lateness_.usual_allowance());
+  watch.due = failed_at > state_.now ? std::min(watch.due, failed_at) : watch.due;
+  agenda_.emplace(watch.due, key);
 }
 
 void QuorumReads::begin_round(const Digest& key, Watch& watch) {
   const LinkId leader = links_.leader(state_.shard_of(key));
   if (leader != LinkId{}) {
-    lateness_.on_overdue(leader);
+    lateness_.on_overdue(leader, state_.now);
   }
   watch.round = std::exchange(next_id_, successor(next_id_));
   Round& round = rounds_[*watch.round] = {.key = key, .pause = kFirstPause / 2};

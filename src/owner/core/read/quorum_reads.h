@@ -6,7 +6,6 @@
 
 #include "owner/core/cluster/master_links.h"
 #include "owner/core/read/ballots.h"
-#include "owner/core/read/lateness.h"
 
 namespace poolkv::owner {
 
@@ -15,12 +14,13 @@ namespace poolkv::owner {
 class QuorumReads {
  public:
   // Ends the key's watch. The verdict is never Abstains. It was true at some moment after
-  // `next_id()` last gave `id`, so it serves only the reads that had begun by then.
+  // `next_id()` last gave `id`, so it serves only the reads that had begun by then. Ending says
+  // nothing of the key. It also comes when only a new leader can bring the voters to agree.
   using Decided =
       std::function<void(const Digest& key, protocol::QuorumReadId id, const protocol::Vote&)>;
 
   QuorumReads(const LocalState& state, MasterLinks& links, Decided decided)
-      : state_(state), links_(links), decided_(std::move(decided)) {}
+      : state_(state), links_(links), decided_(std::move(decided)), lateness_(links.lateness()) {}
 
   // A read waits for the key, whose leader has been asked if it can be.
   void watch(const Digest& key);
@@ -32,7 +32,7 @@ class QuorumReads {
   // The shard's leader has replied to a lookup that was sent at `sent`.
   void on_leader_replied(GroupId shard, Time sent);
   void on_answer(LinkId link, const protocol::QuorumAnswer& answer);
-  void on_link_down(LinkId link);
+  void on_link_down(LinkId link) { masters_.erase(link); }
 
   // Asks what is due, and returns when more will be. Flush the links afterwards.
   Time poll();
@@ -59,6 +59,7 @@ class QuorumReads {
   using Due = std::pair<Time, Digest>;
 
   void schedule(const Digest& key, Time due);
+  void go_on(const Digest& key, Watch& watch);
   void begin_round(const Digest& key, Watch& watch);
   void ask_voters(protocol::QuorumReadId id, Round& round, LinkId except);
   bool may_be_voter(LinkId link, GroupId shard);
@@ -66,7 +67,7 @@ class QuorumReads {
   const LocalState& state_;
   MasterLinks& links_;
   Decided decided_;
-  Lateness lateness_;
+  Lateness& lateness_;
 
   absl::flat_hash_map<Digest, Watch> watches_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> agenda_;  // With outdated entries.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/ids.h"
@@ -15,15 +16,17 @@ class Lateness {
   Duration allowance(LinkId master);
   // The same for a master that is well.
   Duration usual_allowance();
+  std::optional<Time> overdue_since(LinkId master) const;
 
   void on_answer(LinkId master, Duration round_trip);
-  void on_overdue(LinkId master) { masters_[master].is_overdue = true; }
+  void on_overdue(LinkId master, Time now);
+  void on_sign_of_life(LinkId master) { masters_[master].overdue_since.reset(); }
   void on_link_down(LinkId master) { masters_.erase(master); }
 
  private:
   struct Master {
     Duration round_trip{};  // Smoothed. Zero until it has answered.
-    bool is_overdue = false;
+    std::optional<Time> overdue_since;
   };
 
   std::map<LinkId, Master> masters_;

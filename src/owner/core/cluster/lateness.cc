@@ -1,4 +1,4 @@
-#include "owner/core/read/lateness.h"
+#include "owner/core/cluster/lateness.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -16,8 +16,17 @@ constexpr int kSmoothing = 8;
 }  // namespace
 
 Duration Lateness::allowance(LinkId master) {
+  return overdue_since(master) ? Duration{} : usual_allowance();
+}
+
+std::optional<Time> Lateness::overdue_since(LinkId master) const {
   const auto found = masters_.find(master);
-  return found != masters_.end() && found->second.is_overdue ? Duration{} : usual_allowance();
+  return found != masters_.end() ? found->second.overdue_since : std::nullopt;
+}
+
+void Lateness::on_overdue(LinkId master, Time now) {
+  std::optional<Time>& since = masters_[master].overdue_since;
+  since = since.value_or(now);
 }
 
 // From the median, which no minority of slow masters can move.
@@ -38,9 +47,9 @@ Duration Lateness::usual_allowance() {
 }
 
 void Lateness::on_answer(LinkId master, Duration round_trip) {
-  auto& [smoothed, is_overdue] = masters_[master];
+  auto& [smoothed, overdue_since] = masters_[master];
   smoothed += smoothed == Duration{} ? round_trip : (round_trip - smoothed) / kSmoothing;
-  is_overdue = false;
+  overdue_since.reset();
   usual_ = {};
 }
 
