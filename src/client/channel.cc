@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/codec.h"
+#include "base/poll_budget.h"
 #include "pool/handover.h"
 
 namespace poolkv::client {
@@ -27,6 +28,12 @@ std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {
            !(arrived = channel_->mailboxes_.take_arrivals(mailbox_)).empty();
   });
   return arrived;
+}
+
+void Call::poll() {
+  static PollBudget budget;  // Of the whole process, whose cores these are.
+  budget.poll([this] { return channel_->mailboxes_.wait(mailbox_, 0s); },
+              Clock::now() + PollBudget::kLongestPoll);
 }
 
 std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {

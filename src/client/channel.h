@@ -31,6 +31,9 @@ class Call {
     return reply != nullptr ? std::optional(std::move(*reply)) : std::nullopt;
   }
 
+  // Before `wait`, if the answer should come within a moment.
+  void poll();
+
   // The positions of the keys that have arrived since the last time. Empty once `wait` would not.
   std::vector<uint16_t> await_arrivals(Deadline& deadline);
 

@@ -137,6 +137,9 @@ bool Inquiry::finish() {
   if (asked_.empty()) {
     return true;
   }
+  if (call_ && (is_probe(mode_for(want_)) || asked_.size() == 1)) {
+    call_->poll();
+  }
   const auto reply = call_ ? call_->wait<protocol::ReadDone>(deadline_) : std::nullopt;
   deadline_.stopwatch().note_request(sent_, reply ? &*reply : nullptr);
   if (reply) {

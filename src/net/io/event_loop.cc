@@ -3,15 +3,12 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/check.h"
 #include "base/scheduling.h"
 
 namespace poolkv::net {
 namespace {
-
-constexpr int kEventsPerRound = 128;
 
 void control(int epoll, int operation, int fd, uint32_t events) {
   epoll_event event{.events = events, .data = {.fd = fd}};
@@ -68,25 +65,30 @@ void EventLoop::run() {
 }
 
 void EventLoop::run_once(Time deadline) {
-  const auto has_run_some = [&] { return run_handlers(0) > 0; };
-  if (!spin_until(has_run_some, std::min(spin_, deadline - Clock::now()))) {
-    run_handlers(milliseconds_until(deadline));
+  Events events;
+  int count = 0;
+  const auto has_some = [&] { return (count = take_events(events, 0)) > 0; };
+  if (!poll_budget_.poll(has_some, std::min(poll_until_, deadline)) &&
+      !spin_until(has_some, std::min(spin_, deadline - Clock::now()))) {
+    count = take_events(events, milliseconds_until(deadline));
   }
+  run_handlers(std::span(events).first(std::max(count, 0)));
   if (after_round_) {
     after_round_();
   }
 }
 
-int EventLoop::run_handlers(int timeout_ms) {
-  std::array<epoll_event, kEventsPerRound> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
-  for (int i = 0; i < count; ++i) {
-    if (const auto found = handlers_.find(events[i].data.fd); found != handlers_.end()) {
+int EventLoop::take_events(Events& events, int timeout_ms) {
+  return epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()), timeout_ms);
+}
+
+void EventLoop::run_handlers(std::span<const epoll_event> events) {
+  for (const epoll_event& event : events) {
+    if (const auto found = handlers_.find(event.data.fd); found != handlers_.end()) {
       const std::shared_ptr<Handler> outlives_unwatch = found->second;
-      (*outlives_unwatch)(events[i].events);
+      (*outlives_unwatch)(event.events);
     }
   }
-  return count;
 }
 
 bool EventLoop::run_until(const std::function<bool()>& done, Time deadline) {

@@ -2,14 +2,17 @@
 
 #include <sys/epoll.h>
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
 #include "base/clock.h"
+#include "base/poll_budget.h"
 #include "base/system.h"
 
 namespace poolkv::net {
@@ -34,6 +37,8 @@ class EventLoop {
 
   // The thread polls for this long before it sleeps.
   void set_spin(Duration spin) { spin_ = spin; }
+  // An answer is due, so the thread polls until then, as far as its budget goes.
+  void poll_until(Time time) { poll_until_ = time; }
 
   void post(Task task);  // Any thread. Tasks run in order.
   void stop();           // Any thread. For good.
@@ -47,7 +52,10 @@ class EventLoop {
   bool run_until(const std::function<bool()>& done, Time deadline);
 
  private:
-  int run_handlers(int timeout_ms);
+  using Events = std::array<epoll_event, 128>;  // As many as one round takes.
+
+  int take_events(Events& events, int timeout_ms);
+  void run_handlers(std::span<const epoll_event> events);
   void run_posted();
 
   Fd epoll_;
@@ -55,6 +63,8 @@ class EventLoop {
   std::unordered_map<int, std::shared_ptr<Handler>> handlers_;
   Task after_round_;
   Duration spin_{};
+  Time poll_until_;
+  PollBudget poll_budget_;
   std::atomic<bool> stopped_ = false;
 
   std::mutex mutex_;

@@ -29,9 +29,22 @@ Timer::~Timer() {
 
 void Timer::ring_by(Time time) {
   const std::lock_guard lock(mutex_);
-  if (time >= due_) {
-    return;
+  if (time < due_) {
+    arm(time);
   }
+}
+
+void Timer::ring_at(Time time, uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  if (version > version_) {
+    version_ = version;
+    if (time != due_) {
+      arm(time);
+    }
+  }
+}
+
+void Timer::arm(Time time) {
   due_ = time;
   const Duration since_boot = std::max(time.time_since_epoch(), 1ns);  // Zero would disarm it.
   const itimerspec setting{.it_value = {since_boot / 1s, (since_boot % 1s).count()}};

@@ -15,8 +15,12 @@ class Timer {
   // Any thread. Rings once, at the earliest of the times asked for since it last rang. Costs a
   // system call only if that time moves forward, and never wakes the loop before it.
   void ring_by(Time time);
+  // Any thread. Also puts it off, which costs less than a needless ring. Of calls that race, the
+  // one with the highest `version` holds.
+  void ring_at(Time time, uint64_t version);
 
  private:
+  void arm(Time time);
   void ring();
 
   EventLoop& loop_;
@@ -24,6 +28,7 @@ class Timer {
   Fd fd_;
   std::mutex mutex_;
   Time due_ = Time::max();
+  uint64_t version_ = 0;
 };
 
 }  // namespace poolkv::net

@@ -53,6 +53,8 @@ class Owner {
   void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);
   // Whether it has a serving lease on every shard.
   bool is_ready(Time now) const;
+  // Whether some worker's read waits for a master's answer.
+  bool awaits_lookup() const { return lookups_.quorum().is_watching(); }
   protocol::OwnerReport report(Time now) const;
   std::vector<LinkId> foreign_links() const { return links_.allegiance().foreign_links(); }
   const Copies& copies() const { return copies_; }

@@ -66,6 +66,8 @@ void Daemon::tell(Event event) {
 void Daemon::act() {
   std::unique_lock lock(mutex_);
   const Time next = core_.poll(Clock::now());
+  const uint64_t poll = ++polls_;
+  awaits_lookup_ = core_.awaits_lookup();
   const auto replies = std::exchange(replies_, {});
   lock.unlock();
 
@@ -74,14 +76,17 @@ void Daemon::act() {
   }
   transport_->flush();
   outbox_.flush();
-  core_timer_.ring_by(next);
+  core_timer_.ring_at(next, poll);
 }
 
 Daemon::Ending Daemon::run() {
   const service::StopSignals signals(loop_, [this] { on_stop_signal(); });
   const net::Timer chores(loop_, kChoreInterval, [this] { do_chores(); });
   links_.dial(parts_.masters);
-  loop_.after_each_round([this] { act(); });
+  loop_.after_each_round([this] {
+    act();
+    loop_.poll_until(awaits_lookup_ ? last_read_ + PollBudget::kLongestPoll : Time{});
+  });
   set_time_slice(kBriefSlice);
   loop_.run();
   return ending_;
@@ -244,7 +249,10 @@ void Daemon::on_link_down(LinkId link) {
 }
 
 void Daemon::on_request(WorkerId worker, const protocol::WorkerRequest& request) {
-  tell([&](Time now) { core_.on_request(worker, request, now); });
+  tell([&](Time now) {
+    last_read_ = std::holds_alternative<protocol::Read>(request) ? now : last_read_;
+    core_.on_request(worker, request, now);
+  });
 }
 
 void Daemon::on_worker_gone(WorkerId worker) {

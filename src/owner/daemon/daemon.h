@@ -82,6 +82,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   Outbox outbox_;
   net::Timer core_timer_;
   std::optional<Time> leave_by_;
+  Time last_read_;
+  std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.
   std::atomic<uint32_t> master_links_ = 0;
   std::atomic<Ending> ending_ = Ending::kStopped;
@@ -90,6 +92,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   std::mutex mutex_;
   Owner core_;
+  uint64_t polls_ = 0;
   PullCounts pulls_{};
   std::vector<std::pair<WorkerId, protocol::WorkerReply>> replies_;
 

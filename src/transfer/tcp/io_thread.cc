@@ -56,6 +56,13 @@ void IoThread::schedule(std::shared_ptr<Task> task) {
   eventfd_write(doorbell_.get(), 1);
 }
 
+void IoThread::expect_input() {
+  const Time now = Clock::now();
+  if (poll_budget_.has_some(now) && poll_until_.exchange(now + PollBudget::kLongestPoll) < now) {
+    eventfd_write(doorbell_.get(), 1);
+  }
+}
+
 void IoThread::stop() {
   std::unique_lock lock(mutex_);
   stopping_ = true;
@@ -82,7 +89,12 @@ void IoThread::work() {
     const auto take_event = [&](int timeout_ms) {
       return epoll_wait(epoll_.get(), &event, 1, timeout_ms) == 1;
     };
-    if (!spin_until([&] { return take_event(0); }, scheduling_.spin) && !take_event(-1)) {
+    const auto has_event = [&] { return take_event(0); };
+    if (busy_links == 0) {
+      poll_until_ = Time{};
+    }
+    if (!poll_budget_.poll(has_event, poll_until_) && !spin_until(has_event, scheduling_.spin) &&
+        !take_event(-1)) {
       continue;
     }
     std::unique_lock lock(mutex_);

@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/scheduling.h"
+#include "base/poll_budget.h"
 #include "base/system.h"
 
 namespace poolkv::transfer {
@@ -42,6 +42,9 @@ class IoThread {
 
   void schedule(std::shared_ptr<Task> task);
 
+  // Wakes the thread while the bytes are still on their way, and has it poll for them.
+  void expect_input();
+
   // Joins the thread. No task runs afterwards.
   void stop();
 
@@ -56,6 +59,8 @@ class IoThread {
   const SchedulingOptions scheduling_;
   const Fd epoll_;
   const Fd doorbell_;
+  std::atomic<Time> poll_until_{};
+  PollBudget poll_budget_;
 
   std::mutex mutex_;
   absl::flat_hash_map<int, std::shared_ptr<Task>> watched_;

@@ -16,6 +16,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
 
   // These may be called from any thread.
   void wake();
+  void expect_input() { thread_.load()->expect_input(); }
   void wake_if_due(Time now);
   // Whether it is this process, and not the peer, that the link is waiting for.
   bool is_behind();

@@ -237,6 +237,9 @@ void Puller::ask_next_piece(Progress& progress, Time now) {
              lane.limiter.take(counted, now)});
   progress.unasked -= size;
   progress.links.push_back(link);
+  if (pull.urgency == Urgency::kSmallRead) {
+    to_poll_ = link;
+  }
   to_flush_.push_back(link);
 }
 
@@ -290,12 +293,16 @@ void Puller::abandon(Progress& progress, PullResult why) {
 
 void Puller::unlock_and_flush(std::unique_lock<std::mutex> lock) {
   const PullLinks links = std::exchange(to_flush_, {});
+  const std::shared_ptr<PullLink> to_poll = std::exchange(to_poll_, nullptr);
   lock.unlock();
   absl::flat_hash_set<const PullLink*> flushed;
   for (const auto& link : links) {
     if (flushed.insert(link.get()).second) {
       link->flush();
     }
+  }
+  if (to_poll) {
+    to_poll->expect_input();
   }
 }
 

@@ -94,6 +94,7 @@ class Puller : private PullLink::Listener {
   std::array<Lane, kLanes> lanes_;
   Duration recent_lateness_{};
   PullLinks to_flush_;
+  std::shared_ptr<PullLink> to_poll_;  // The last that was asked for a small read.
   std::deque<OwedDone> owed_dones_;
 };
 

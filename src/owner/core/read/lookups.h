@@ -45,6 +45,7 @@ class Lookups {
   void drop_expired();
 
   QuorumReads& quorum() { return quorum_; }
+  const QuorumReads& quorum() const { return quorum_; }
 
  private:
   struct Waiter {

@@ -27,6 +27,7 @@ class QuorumReads {
   // For a read that the verdict Ending did not serve, since to ask at once would only repeat it.
   void watch_after_pause(const Digest& key);
   void unwatch(const Digest& key);
+  bool is_watching() const { return !watches_.empty(); }
   protocol::QuorumReadId next_id() const { return next_id_; }
 
   // The shard's leader has replied to a lookup that was sent at `sent`.
