@@ -32,14 +32,21 @@ std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {
 
 void Call::poll() {
   static PollBudget budget;  // Of the whole process, whose cores these are.
-  budget.poll([this] { return channel_->mailboxes_.wait(mailbox_, 0s); },
-              Clock::now() + PollBudget::kLongestPoll);
+  polled_at_ = Clock::now();
+  if (channel_->answers_soon_) {
+    budget.poll([this] { return channel_->mailboxes_.wait(mailbox_, 0s); },
+                *polled_at_ + PollBudget::kLongestPoll);
+  }
 }
 
 std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
   const pool::Mailboxes& mailboxes = channel_->mailboxes_;
   if (!deadline.wait([&](Duration longest) { return mailboxes.wait(mailbox_, longest); })) {
     return std::nullopt;
+  }
+  if (polled_at_) {
+    // If it slept, the answer was there a wake-up earlier.
+    channel_->answers_soon_ = Clock::now() - *polled_at_ < PollBudget::kLongestPoll * 4 / 3;
   }
   std::optional<WorkerReply> reply = mailboxes.read(mailbox_);
   std::exchange(channel_, nullptr)->give_back(mailbox_);

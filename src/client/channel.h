@@ -31,7 +31,7 @@ class Call {
     return reply != nullptr ? std::optional(std::move(*reply)) : std::nullopt;
   }
 
-  // Before `wait`, if the answer should come within a moment.
+  // Before `wait`, for a small request. It polls only if the last such request was answered soon.
   void poll();
 
   // The positions of the keys that have arrived since the last time. Empty once `wait` would not.
@@ -42,6 +42,7 @@ class Call {
 
   Channel* channel_;
   uint32_t mailbox_;
+  std::optional<Time> polled_at_;
 };
 
 class Channel {
@@ -97,6 +98,7 @@ class Channel {
   const Fd socket_;
   pool::Mailboxes mailboxes_;
   const std::shared_ptr<const EventFd> chores_;
+  std::atomic<bool> answers_soon_ = false;
   std::atomic<bool> closed_ = false;
   std::atomic<uint32_t> mailboxes_in_use_ = 0;
 

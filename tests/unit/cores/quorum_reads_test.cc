@@ -192,9 +192,23 @@ TEST_F(QuorumReadsTest, MastersThatAreKnownNotToVoteAreAskedOnlyIfTheVotersAreGo
 TEST(LatenessTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
   Lateness lateness;
   for (uint64_t link = 1; link <= 5; ++link) {
-    lateness.on_answer(LinkId{link}, link <= 2 ? 50ms : 2ms);
+    lateness.on_answer(LinkId{link}, Time{}, Time{link <= 2 ? 50ms : 2ms});
   }
   EXPECT_EQ(lateness.allowance(LinkId{1}), 8ms);
+}
+
+TEST(LatenessTest, AMasterThatAnswersInBurstsGetsNoFreshStartFromEach) {
+  Lateness lateness;
+  const LinkId master{1};
+  const auto silence_at = [&](Time now) {
+    lateness.on_overdue(master, now);
+    return now - lateness.overdue_since(master).value();
+  };
+  EXPECT_EQ(silence_at(Time{1s}), 0s);
+  lateness.on_sign_of_life(master, Time{1090ms});
+  EXPECT_EQ(silence_at(Time{1100ms}), Lateness::kFailedAfter);
+  lateness.on_sign_of_life(master, Time{1101ms});
+  EXPECT_EQ(silence_at(Time{2s}), 0s);
 }
 
 TEST(ReaderCapTest, AValueHasOnlyAFewReadersInEachWindow) {

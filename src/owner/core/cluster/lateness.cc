@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace poolkv::owner {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kLeastAllowance = 500us;
 constexpr int kRoundTripsAllowed = 4;
 // The weight of the past in a smoothed round trip, as in TCP.
 constexpr int kSmoothing = 8;
+// A starved master answers in bursts. Its next silence within this time counts as a failure at once.
+constexpr Duration kDistrustAfterFailure = 250ms;
 
 }  // namespace
 
@@ -21,12 +24,25 @@ Duration Lateness::allowance(LinkId master) {
 
 std::optional<Time> Lateness::overdue_since(LinkId master) const {
   const auto found = masters_.find(master);
-  return found != masters_.end() ? found->second.overdue_since : std::nullopt;
+  if (found == masters_.end() || !found->second.silent_since) {
+    return std::nullopt;
+  }
+  const Time since = *found->second.silent_since;
+  return since < found->second.distrusted_until ? since - kFailedAfter : since;
 }
 
 void Lateness::on_overdue(LinkId master, Time now) {
-  std::optional<Time>& since = masters_[master].overdue_since;
-  since = since.value_or(now);
+  Master& known = masters_[master];
+  if (!known.silent_since) {
+    known.silent_since = now;
+  }
+}
+
+void Lateness::on_sign_of_life(LinkId master, Time now) {
+  Master& known = masters_[master];
+  if (now - std::exchange(known.silent_since, std::nullopt).value_or(now) >= kFailedAfter) {
+    known.distrusted_until = now + kDistrustAfterFailure;
+  }
 }
 
 // From the median, which no minority of slow masters can move.
@@ -46,10 +62,11 @@ Duration Lateness::usual_allowance() {
   return usual_;
 }
 
-void Lateness::on_answer(LinkId master, Duration round_trip) {
-  auto& [smoothed, overdue_since] = masters_[master];
+void Lateness::on_answer(LinkId master, Time asked, Time now) {
+  on_sign_of_life(master, now);
+  const Duration round_trip = now - asked;
+  Duration& smoothed = masters_[master].round_trip;
   smoothed += smoothed == Duration{} ? round_trip : (round_trip - smoothed) / kSmoothing;
-  overdue_since.reset();
   usual_ = {};
 }
 

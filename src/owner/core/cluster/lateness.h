@@ -12,21 +12,26 @@ namespace poolkv::owner {
 // an even overload, which a quorum read would only make worse, starts none.
 class Lateness {
  public:
+  // Followers hear of a commit with the next heartbeat at the latest. A leader that has been silent
+  // for as long has probably failed, and left them unsure of its last entries until an election.
+  static constexpr Duration kFailedAfter = 50ms;
+
   // How long to wait for this master alone. Zero while it has a lookup overdue.
   Duration allowance(LinkId master);
   // The same for a master that is well.
   Duration usual_allowance();
   std::optional<Time> overdue_since(LinkId master) const;
 
-  void on_answer(LinkId master, Duration round_trip);
+  void on_answer(LinkId master, Time asked, Time now);
   void on_overdue(LinkId master, Time now);
-  void on_sign_of_life(LinkId master) { masters_[master].overdue_since.reset(); }
+  void on_sign_of_life(LinkId master, Time now);
   void on_link_down(LinkId master) { masters_.erase(master); }
 
  private:
   struct Master {
     Duration round_trip{};  // Smoothed. Zero until it has answered.
-    std::optional<Time> overdue_since;
+    std::optional<Time> silent_since;  // When a lookup became overdue.
+    Time distrusted_until;
   };
 
   std::map<LinkId, Master> masters_;

@@ -59,7 +59,7 @@ bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) con
 void MasterLinks::on_renewed(GroupId shard, Time sent) {
   Group& group = groups_[raw(shard)];
   const bool was_serving = can_ask(shard);
-  lateness_.on_sign_of_life(group.link);
+  lateness_.on_sign_of_life(group.link, state_.now);
   group.deadline = std::max(group.deadline, std::min(sent, state_.now) + protocol::kServingLease);
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {

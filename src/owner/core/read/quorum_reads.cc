@@ -10,9 +10,6 @@ namespace {
 // a heartbeat otherwise, and only after an election if the leader is gone.
 constexpr Duration kFirstPause = 2ms;
 constexpr Duration kLongestPause = 100ms;
-// Followers hear of a commit with the next heartbeat at the latest. A leader that has been silent
-// for as long has probably failed, and left them unsure of its last entries until an election.
-constexpr Duration kLeaderFailedAfter = 50ms;
 
 }  // namespace
 
@@ -41,7 +38,7 @@ void QuorumReads::unwatch(const Digest& key) {
 
 void QuorumReads::on_leader_replied(GroupId shard, Time sent) {
   if (const LinkId leader = links_.leader(shard); leader != LinkId{}) {
-    lateness_.on_answer(leader, state_.now - sent);
+    lateness_.on_answer(leader, sent, state_.now);
   }
 }
 
@@ -56,7 +53,7 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
   if (asked == round.awaited.end()) {
     return;
   }
-  lateness_.on_answer(link, state_.now - asked->second);
+  lateness_.on_answer(link, asked->second, state_.now);
   round.awaited.erase(asked);
   round.ballots.add(answer);
 
@@ -91,7 +88,7 @@ Time QuorumReads::poll() {
 
 void QuorumReads::go_on(const Digest& key, Watch& watch) {
   const Time failed_at =
-      links_.leaderless_since(state_.shard_of(key)).value_or(state_.now) + kLeaderFailedAfter;
+      links_.leaderless_since(state_.shard_of(key)).value_or(state_.now) + Lateness::kFailedAfter;
   if (!watch.round) {
     begin_round(key, watch);
   } else if (Round& round = rounds_.at(*watch.round);
