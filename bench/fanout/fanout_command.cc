@@ -2,13 +2,18 @@
 #include <bit>
 #include <thread>
 
+#include "admin/status.h"
 #include "bench/common/command.h"
 #include "bench/common/process.h"
 #include "bench/common/scratch_cluster.h"
 #include "bench/fanout/host.h"
+#include "bench/replay/stores/node_faults.h"
 
 namespace poolkv::bench {
 namespace {
+
+// Masters hand shards to each other until they are even, and a new leader starts new trees.
+constexpr Duration kTimeToEvenOut = 3s;
 
 void add_rows(const Plan& plan, const std::vector<HostOutcome>& outcomes, Report& report) {
   std::vector<Hop> hops;
@@ -38,6 +43,27 @@ void add_rows(const Plan& plan, const std::vector<HostOutcome>& outcomes, Report
   report.add_row("relay", trees);
 }
 
+// Shows how far the readers really met the failover.
+Result<> add_quorum_reads(const local::Cluster& cluster, uint32_t hosts, Report& report) {
+  const Result<admin::Access> access = cluster.access();
+  const auto status = access ? admin::fetch_status(*access, 5s) : access.error();
+  if (!status) {
+    return status.error();
+  }
+  uint64_t quorum_reads = 0;
+  uint64_t capped_pulls = 0;
+  for (const protocol::OwnerStatus& owner : status->owners) {
+    quorum_reads += owner.report.quorum_reads;
+    capped_pulls += owner.report.capped_pulls;
+  }
+  Report row;
+  row.set("hosts", hosts);
+  row.set("quorum_reads", quorum_reads);
+  row.set("capped_pulls", capped_pulls);
+  report.add_row("failover", row);
+  return {};
+}
+
 class FanoutCommand : public Command {
  public:
   void declare(Flags& flags) override {
@@ -46,6 +72,8 @@ class FanoutCommand : public Command {
     flags.add("--rounds", &plan_.rounds, "each with a new prefix");
     flags.add("--blocks", &plan_.blocks, "in the prefix");
     flags.add_size("--block-size", &plan_.block_bytes, "of each block");
+    flags.add("--masters", &masters_, "in the benchmark's own cluster");
+    flags.add_choice("--fault", &fault_, {"none", "kill", "pause"}, "for the busiest master, just before each round");
     flags.add("--socket", &socket_, "play one host of a running fleet: run this on each of them");
     flags.add("--host", &host_, "with --socket: this host's number; host 0 reports");
     flags.add("--owner-log", &owner_log_, "with --socket: its owner's log, at --log-level debug");
@@ -60,13 +88,16 @@ class FanoutCommand : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--socket needs one --hosts, and a --host below it"};
     }
+    if (fault_ != "none" && (!socket_.empty() || masters_ < 3)) {
+      return Error{ErrorCode::kInvalidArgument, "--fault needs three --masters, and no --socket"};
+    }
     Report report;
     report.set("readers", plan_.readers);
     report.set("prefix", size_text(plan_.blocks * plan_.block_bytes));
     for (const uint32_t hosts : hosts_) {
       plan_.hosts = hosts;
       const auto outcomes =
-          socket_.empty() ? play_all_hosts() : play_host(plan_, host_, socket_, owner_log_);
+          socket_.empty() ? play_all_hosts(report) : play_host(plan_, host_, socket_, owner_log_);
       if (!outcomes) {
         return outcomes.error();
       }
@@ -78,19 +109,21 @@ class FanoutCommand : public Command {
   }
 
  private:
-  Result<std::vector<HostOutcome>> play_all_hosts() const {
+  Result<std::vector<HostOutcome>> play_all_hosts(Report& report) const {
     // A client may hold a third of its pool.
     const uint64_t pool_bytes = std::max(64 * kMiB, 8 * plan_.blocks * plan_.block_bytes);
     const auto cluster = ScratchCluster::launch(
-        {.owners = plan_.hosts, .pools = {pool_bytes}, .owner_flags = {"--log-level", "debug"}});
+        {.masters = masters_, .owners = plan_.hosts, .pools = {pool_bytes}, .owner_flags = {"--log-level", "debug"}});
     if (!cluster) {
       return cluster.error();
     }
-    // New masters hand shards to each other until they are even, and a new leader starts new trees.
-    std::this_thread::sleep_for(3s);
+    std::this_thread::sleep_for(kTimeToEvenOut);
+    local::Cluster nodes = (*cluster)->nodes();
+    NodeFaults faults(nodes, local::Lifetime::kWithCaller);
+    const Plan plan = fault_ == "none" ? plan_ : with_faults(faults);
     const auto play = [&](uint32_t host) {
       const local::Node& owner = (*cluster)->nodes().owners[host];
-      return play_host(plan_, host, owner.socket, owner.log);
+      return play_host(plan, host, owner.socket, owner.log);
     };
     std::vector<Child> others;
     for (uint32_t host = 1; host < plan_.hosts; ++host) {
@@ -99,11 +132,32 @@ class FanoutCommand : public Command {
         return played ? Result<>() : played.error();
       }));
     }
-    return play(0);
+    auto outcomes = play(0);
+    const Result<> added = outcomes && plan.begin_fault ? add_quorum_reads(nodes, plan.hosts, report) : Result<>();
+    faults.end();
+    return added ? outcomes : added.error();
+  }
+
+  Plan with_faults(NodeFaults& faults) const {
+    const auto inflict = [&faults](Mishap what) {
+      const Result<Victim> victim = faults.inflict({.what = what, .role = Role::kMasterLeader});
+      return victim ? Result<>() : victim.error();
+    };
+    const bool kills = fault_ == "kill";
+    Plan plan = plan_;
+    plan.begin_fault = [=] { return inflict(kills ? Mishap::kKill : Mishap::kPause); };
+    plan.end_fault = [=] {
+      Result<> undone = inflict(kills ? Mishap::kRestart : Mishap::kResume);
+      std::this_thread::sleep_for(kTimeToEvenOut);
+      return undone;
+    };
+    return plan;
   }
 
   Plan plan_{.name = "fanout-" + std::to_string(entropy()), .block_bytes = kMiB};
   std::vector<uint32_t> hosts_{8, 32, 128};
+  uint32_t masters_ = 3;
+  std::string fault_ = "none";
   std::string socket_;
   uint32_t host_ = 0;
   std::string owner_log_;

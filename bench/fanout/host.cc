@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "bench/common/payload.h"
+#include "bench/common/process.h"
 
 namespace poolkv::bench {
 namespace {
@@ -15,6 +16,9 @@ constexpr Duration kPatience = 120s;
 // The hosts start a round within this of each other, and a lookup.
 constexpr Duration kPollForStart = 2ms;
 constexpr Duration kPollOtherwise = 50ms;
+// A fault comes once every host has seen the start, and the readers early in the failover.
+constexpr Duration kFaultAfter = 200ms;
+constexpr Duration kReadersAfter = 250ms;
 
 // The readers of one host, asleep until `start`.
 class Readers {
@@ -88,6 +92,7 @@ class Host {
     Readers readers(client_, prefix, (plan_.readers + host_) / plan_.hosts);
     Result<> done = host_ == 0 ? write(keys) : Result<>();
     done = done ? meet(name + "/start", kPollForStart) : done;
+    done = done && plan_.begin_fault ? await_fault() : done;
     if (!done) {
       return done;
     }
@@ -96,6 +101,7 @@ class Host {
     readers.verify(plan_, keys, outcome_);
     if (host_ == 0) {
       client_.delete_many(prefix);
+      done = done && plan_.end_fault ? plan_.end_fault() : done;
     }
     return done;
   }
@@ -121,6 +127,14 @@ class Host {
   }
 
  private:
+  Result<> await_fault() const {
+    const Time start = Clock::now();
+    sleep_until(start + kFaultAfter);
+    Result<> inflicted = host_ == 0 ? plan_.begin_fault() : Result<>();
+    sleep_until(start + kReadersAfter);
+    return inflicted;
+  }
+
   std::vector<std::string> keys_for(const std::string& what, uint32_t count) const {
     std::vector<std::string> keys;
     while (keys.size() < count) {

@@ -2,6 +2,10 @@
 // processes on one machine or lie on many, with no clock in common.
 #pragma once
 
+#include <poolkv/result.h>
+
+#include <functional>
+
 #include "base/clock.h"
 #include "bench/fanout/relay_trees.h"
 
@@ -15,6 +19,9 @@ struct Plan {
   uint32_t rounds = 5;
   uint32_t blocks = 16;
   uint64_t block_bytes = 0;
+  // If given, host 0 calls these just before the readers of each round start, and after they end.
+  std::function<Result<>()> begin_fault;
+  std::function<Result<>()> end_fault;
 };
 
 struct HostOutcome {
