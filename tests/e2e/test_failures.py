@@ -8,6 +8,8 @@ import pytest
 import poolkv
 from harness import KIB, MIB, PATIENCE, payload, put_eventually, read, wait_until, worker
 
+QUORUM_READS = "poolkv_owner_quorum_reads_total"
+
 
 def put_pinned(stores, count=48):
     values = {f"pinned/{index}": payload(index, 200 * KIB + index) for index in range(count)}
@@ -33,6 +35,25 @@ def test_an_owner_and_a_master_are_killed(start_cluster, owner, master):
     del stores[owner]
 
     assert_serves(stores, values)
+
+
+def test_a_quorum_answers_for_a_leader_that_is_stopped(start_cluster):
+    cluster = start_cluster()
+    stores = cluster.connect_to_all()
+    values = put_pinned(stores[:1], count=96)
+    absent = [f"absent/{index}" for index in range(200)]
+    leads = {master["name"]: master["leads"] for master in cluster.status()["masters"]}
+    busiest = max(cluster.masters, key=lambda master: leads[master.name])
+
+    def quorum_reads() -> float:
+        lines = cluster.owners[3].fetch("/metrics").splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(QUORUM_READS))
+
+    before = quorum_reads()
+    with busiest.paused():
+        assert stores[3].contains_many(absent, timeout=PATIENCE) == [False] * len(absent)
+        assert [key for key, value in values.items() if read(stores[3], key) != value] == []
+    assert quorum_reads() > before
 
 
 def test_three_copies_and_five_masters_outlast_two_of_each(start_cluster):

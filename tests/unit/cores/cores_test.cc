@@ -107,6 +107,28 @@ TEST(Eviction, SparesAColdValueThatWasReadMeanwhile) {
   }
 }
 
+TEST(Reads, OnlyAnExactOneWaitsForAHolderThatIsSlowToLetGo) {
+  using protocol::ReadMode;
+  using protocol::ReadStatus;
+  Rig rig;
+  const Digest key{5, 5};
+  ASSERT_TRUE(rig.put_and_get(key));
+  rig.set_latency(1, 600ms);
+  rig.request(protocol::Erase{.deadline = rig.now() + 100ms, .keys = {key}});
+  rig.pass(200ms);
+  const auto status_after = [&](ReadMode mode, bool is_exact, Duration wait) {
+    rig.request(protocol::Read{{}, rig.now() + 5s, mode, kMiB, {key}, is_exact});
+    rig.pass(wait);
+    return rig.reply() ? std::get<protocol::ReadDone>(*rig.reply()).results[0].status
+                       : ReadStatus::kNoQuorum;
+  };
+  for (const ReadMode mode : {ReadMode::kPrefix, ReadMode::kProbePrefix, ReadMode::kProbe}) {
+    EXPECT_EQ(status_after(mode, /*is_exact=*/false, 30ms), ReadStatus::kUnsettled);
+  }
+  EXPECT_EQ(status_after(ReadMode::kEach, /*is_exact=*/true, 100ms), ReadStatus::kNoQuorum);
+  EXPECT_EQ(status_after(ReadMode::kEach, /*is_exact=*/true, 1s), ReadStatus::kMissing);
+}
+
 TEST(Auditor, AShardThatKeepsFailingDoesNotStarveTheOthers) {
   Rig rig;
   Random random(1);

@@ -235,6 +235,15 @@ void Rig::start_put(const Digest& key) {
   }
 }
 
+void Rig::request(const protocol::WorkerRequest& request) {
+  nodes_[0]->last_reply.reset();
+  owner(0).on_request(kHonest, request, now_);
+}
+
+const std::optional<protocol::WorkerReply>& Rig::reply() const {
+  return nodes_[0]->last_reply;
+}
+
 bool Rig::put_and_get(const Digest& key) {
   const auto commit = nodes_[0]->reserve(key);
   const auto* put = commit ? nodes_[0]->await<protocol::WriteDone>(*commit) : nullptr;

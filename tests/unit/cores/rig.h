@@ -36,6 +36,9 @@ class Rig : private master::Host, private consensus::Groups {
   void fail_checks(size_t host, size_t count);         // Its next checksums do not match.
   uint64_t pulls() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
+  // From a worker on the first owner. The reply is the latest since the latest request.
+  void request(const protocol::WorkerRequest& request);
+  const std::optional<protocol::WorkerReply>& reply() const;
   // On the first owner. Returns what would commit the slot.
   std::optional<protocol::Commit> reserve(const Digest& key, uint32_t size = 4);
   void commit(const protocol::Commit& request);
