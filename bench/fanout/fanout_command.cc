@@ -73,7 +73,8 @@ class FanoutCommand : public Command {
     flags.add("--blocks", &plan_.blocks, "in the prefix");
     flags.add_size("--block-size", &plan_.block_bytes, "of each block");
     flags.add("--masters", &masters_, "in the benchmark's own cluster");
-    flags.add_choice("--fault", &fault_, {"none", "kill", "pause"}, "for the busiest master, just before each round");
+    flags.add_choice("--fault", &fault_, {"none", "kill", "pause"},
+                     "for the busiest master, just before each round");
     flags.add("--socket", &socket_, "play one host of a running fleet: run this on each of them");
     flags.add("--host", &host_, "with --socket: this host's number; host 0 reports");
     flags.add("--owner-log", &owner_log_, "with --socket: its owner's log, at --log-level debug");
@@ -112,8 +113,10 @@ class FanoutCommand : public Command {
   Result<std::vector<HostOutcome>> play_all_hosts(Report& report) const {
     // A client may hold a third of its pool.
     const uint64_t pool_bytes = std::max(64 * kMiB, 8 * plan_.blocks * plan_.block_bytes);
-    const auto cluster = ScratchCluster::launch(
-        {.masters = masters_, .owners = plan_.hosts, .pools = {pool_bytes}, .owner_flags = {"--log-level", "debug"}});
+    const auto cluster = ScratchCluster::launch({.masters = masters_,
+                                                 .owners = plan_.hosts,
+                                                 .pools = {pool_bytes},
+                                                 .owner_flags = {"--log-level", "debug"}});
     if (!cluster) {
       return cluster.error();
     }
@@ -133,7 +136,8 @@ class FanoutCommand : public Command {
       }));
     }
     auto outcomes = play(0);
-    const Result<> added = outcomes && plan.begin_fault ? add_quorum_reads(nodes, plan.hosts, report) : Result<>();
+    const Result<> added =
+        outcomes && plan.begin_fault ? add_quorum_reads(nodes, plan.hosts, report) : Result<>();
     faults.end();
     return added ? outcomes : added.error();
   }

@@ -1,5 +1,6 @@
 #include "sim/master_process.h"
 
+#include "base/sabotage.h"
 #include "master/core/membership/bootstrap.h"
 
 namespace poolkv::sim {
@@ -45,7 +46,13 @@ class MasterProcess::Witness : public consensus::StateMachine {
   void truncated(LogIndex index) override { real().truncated(index); }
   void seated(const consensus::Seat& seat) override { real().seated(seat); }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
-    process_.cluster_.oracle.on_applied(group_, index, entry);
+    Oracle& oracle = process_.cluster_.oracle;
+    // A quorum could have answered from the entry while this leader still denied it.
+    process_.world_.require(!oracle.was_applied(group_, index) ||
+                                !process_.node_->is_sure_leader(group_, now) ||
+                                !enforced(Safeguard::kLeaderLease),
+                            "a follower applied an entry before its leader");
+    oracle.on_applied(group_, index, entry);
     real().apply(index, entry, now);
   }
   void lead(Term term, Time now) override {

@@ -33,6 +33,9 @@ class Oracle {
 
   // Every replica reports every entry that it applies.
   void on_applied(GroupId group, LogIndex index, ByteSpan entry);
+  bool was_applied(GroupId group, LogIndex index) {
+    return groups_[group].checksums.contains(index);
+  }
   void for_each_record(const std::function<void(const protocol::Record&)>& visit) const;
 
   // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.

@@ -7,3 +7,10 @@ poolkv_test(cores_test SOURCES allegiance_test.cc attempts_test.cc quorum_reads_
 
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)
 poolkv_test(link_warmer_test SOURCES link_warmer_test.cc LIBRARIES poolkv_owner_core)
+
+# The simulator's operator resets only shards whose old majority is gone, so this rule is shown here.
+if(POOLKV_SABOTAGE)
+  add_test(NAME cores_without_quorum-term COMMAND cores_test --gtest_filter=QuorumReadsTest.AnswersFromBefore*)
+  set_tests_properties(cores_without_quorum-term PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=quorum-term)
+endif()

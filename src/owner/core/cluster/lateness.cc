@@ -13,7 +13,8 @@ constexpr Duration kLeastAllowance = 500us;
 constexpr int kRoundTripsAllowed = 4;
 // The weight of the past in a smoothed round trip, as in TCP.
 constexpr int kSmoothing = 8;
-// A starved master answers in bursts. Its next silence within this time counts as a failure at once.
+// A starved master answers in bursts. Its next silence within this time counts as a failure at
+// once.
 constexpr Duration kDistrustAfterFailure = 250ms;
 
 }  // namespace

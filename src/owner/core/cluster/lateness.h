@@ -29,7 +29,7 @@ class Lateness {
 
  private:
   struct Master {
-    Duration round_trip{};  // Smoothed. Zero until it has answered.
+    Duration round_trip{};             // Smoothed. Zero until it has answered.
     std::optional<Time> silent_since;  // When a lookup became overdue.
     Time distrusted_until;
   };
