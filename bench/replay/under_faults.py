@@ -53,7 +53,15 @@ def hits(report: dict[str, Any]) -> tuple[str, bool]:
 def run(bench: str, name: str, more_flags: list[str]) -> bool:
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "report.json")
-        command = [bench, *REPLAY.split(), "--faults", FAULTS[name], "--json", path, *more_flags]
+        command = [
+            bench,
+            *REPLAY.split(),
+            "--faults",
+            FAULTS[name],
+            "--json",
+            str(path),
+            *more_flags,
+        ]
         ended = subprocess.run(command, capture_output=True, text=True, check=False)
         if not path.exists():
             print(f"{name}: {ended.stderr.strip()[-200:]}", flush=True)
