@@ -76,7 +76,9 @@ void Nemesis::strike() {
   for (const MasterProcess* master : cluster_.masters) {
     const bool has_twin = cluster_.twin != nullptr && cluster_.twin->is_running() &&
                           cluster_.twin->name() == master->name();
-    if (master->is_caught_up() && !has_twin && !given_up_.contains(master->name())) {
+    // One that is going has caught up as soon as the map leaves it out, but may still have votes.
+    if (master->is_caught_up() && !operator_.is_going(*master) && !has_twin &&
+        !given_up_.contains(master->name())) {
       spoiled_.erase(master->name());
     }
   }

@@ -11,6 +11,7 @@ class Operator {
 
   void keep_as_spare(const MasterProcess& master) { spare_ = master.name(); }
   bool is_spare(const MasterProcess& master) const { return master.name() == spare_; }
+  bool is_going(const MasterProcess& master) const { return is_busy() && master.name() == going_; }
   bool is_busy() const { return step_.has_value(); }
 
   // Adds the spare, removes the master, waits for its replicas to move, and forgets it. That one is
