@@ -86,4 +86,23 @@ double CpuMeter::seconds_of(pid_t process) {
   return readings.last - readings.first;
 }
 
+std::vector<unsigned> list_cores() {
+  const cpu_set_t allowed = allowed_cores();
+  std::vector<unsigned> cores;
+  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) {
+      cores.push_back(core);
+    }
+  }
+  return cores;
+}
+
+void confine_this_thread(std::span<const unsigned> cores) {
+  cpu_set_t set{};
+  for (const unsigned core : cores) {
+    CPU_SET(core, &set);
+  }
+  sched_setaffinity(0, sizeof set, &set);
+}
+
 }  // namespace poolkv::bench

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "base/system.h"
@@ -40,5 +41,10 @@ class CpuMeter {
   std::map<pid_t, Readings> processes_;
   CpuUse machine_at_start_;
 };
+
+// Those that this thread may run on.
+std::vector<unsigned> list_cores();
+// Keeps it on these cores, with the threads and processes that it starts.
+void confine_this_thread(std::span<const unsigned> cores);
 
 }  // namespace poolkv::bench

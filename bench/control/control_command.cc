@@ -27,6 +27,8 @@ class ControlCommand final : public Command {
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
+    flags.add("--share-cores", &shares_cores_,
+              "Let those threads and the masters use the same cores");
     flags.add("--masters", &master_count_, "Masters to start");
     flags.add("--shard-replicas", &shard_replicas_, "Masters in each shard, if there are so many");
     flags.add("--master-flag", &master_flags_, "A word for their command lines");
@@ -54,7 +56,12 @@ class ControlCommand final : public Command {
     }
     std::vector<std::jthread> threads;
     for (Pod& pod : pods_) {
-      threads.emplace_back([&] { pod.run(cue_); });
+      threads.emplace_back([&, index = threads.size()] {
+        if (!owners_cores_.empty()) {
+          confine_this_thread(std::span(owners_cores_).subspan(index % owners_cores_.size(), 1));
+        }
+        pod.run(cue_);
+      });
     }
     Report report;
     report.set("measures", std::string("the control plane only"));
@@ -106,6 +113,17 @@ class ControlCommand final : public Command {
     return {};
   }
 
+  // On one machine a thread that is woken often lands on its waker's core, and each then waits for
+  // the other while other cores idle. No real owner shares a core with a master.
+  std::vector<unsigned> share_out_cores() {
+    std::vector<unsigned> cores = list_cores();
+    if (!shares_cores_ && 2 * threads_ <= cores.size()) {
+      owners_cores_.assign(cores.end() - threads_, cores.end());
+      cores.resize(cores.size() - threads_);
+    }
+    return cores;
+  }
+
   Result<> start_masters() {
     // Two real owners come with a cluster. Their pools are too small to be chosen for anything.
     auto started =
@@ -116,7 +134,8 @@ class ControlCommand final : public Command {
                                      .shards = static_cast<uint16_t>(shards_)},
                         .tls = !no_tls_,
                         .master_flags = master_flags_,
-                        .programs = programs_});
+                        .programs = programs_},
+                       share_out_cores());
     if (!started) {
       return started.error();
     }
@@ -165,6 +184,9 @@ class ControlCommand final : public Command {
     while (!std::ranges::all_of(pods_, [&](const Pod& pod) { return pod.has_finished(phase); })) {
       if (Clock::now() - start > kLongestPhase) {
         return Error{ErrorCode::kSystem, "the masters stopped answering, at " + figure};
+      }
+      if (Result<> running = masters_ ? masters_->check_running() : Result<>(); !running) {
+        return running;
       }
       std::this_thread::sleep_for(20ms);
     }
@@ -230,6 +252,9 @@ class ControlCommand final : public Command {
       if (!hit) {
         return hit.error();
       }
+      if (Mishap(what) == Mishap::kKill) {
+        masters_->note_killed(hit->name);
+      }
     }
     sleep_until(fault_began_ + span);
     faults.end();
@@ -288,7 +313,8 @@ class ControlCommand final : public Command {
   std::vector<double> loads_{1};
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
-  uint32_t threads_ = std::max(1U, usable_cores() / 3);
+  uint32_t threads_ = std::max(1U, usable_cores() * 3 / 8);
+  bool shares_cores_ = false;
   uint32_t master_count_ = 3;
   uint32_t shard_replicas_ = protocol::Settings{}.shard_replicas;
   std::vector<std::string> master_flags_;
@@ -307,7 +333,8 @@ class ControlCommand final : public Command {
   std::string name_ = "s";
   uint64_t start_at_ = 0;
 
-  std::optional<Masters> masters_;  // Unless they run elsewhere.
+  std::optional<Masters> masters_;      // Unless they run elsewhere.
+  std::vector<unsigned> owners_cores_;  // Empty if they may use any.
   std::unique_ptr<EchoServer> echo_server_;
   std::atomic<Cue> cue_;
   std::deque<Pod> pods_;

@@ -18,8 +18,9 @@ void Step::merge(const Step& other) {
   renewals.merge(other.renewals);
   lateness.merge(other.lateness);
   for (const auto count :
-       {&Step::keys_looked_up, &Step::refused_lookups, &Step::refused_writes, &Step::leases_lost,
-        &Step::epochs_lost, &Step::elections, &Step::frames_sent, &Step::frames_received}) {
+       {&Step::keys_looked_up, &Step::quorum_reads, &Step::stops_at_ending, &Step::refused_lookups,
+        &Step::refused_writes, &Step::leases_lost, &Step::epochs_lost, &Step::elections,
+        &Step::frames_sent, &Step::frames_received}) {
     this->*count += other.*count;
   }
 }
@@ -46,6 +47,8 @@ void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds,
   const Waits& waits = step.waits;
   report.set("per_second.lookups", ratio(step.keys_looked_up, seconds));
   report.set("per_second.chains", ratio(waits[kLookup].count(), seconds));
+  report.set("per_second.quorum_reads", ratio(step.quorum_reads, seconds));
+  report.set("per_second.stops_at_ending", ratio(step.stops_at_ending, seconds));
   report.set("per_second.puts", ratio(waits[kPut].count(), seconds));
   report.set("per_second.evictions", ratio(waits[kEviction].count(), seconds));
   report.set("per_second.refused_lookups", ratio(step.refused_lookups, seconds));

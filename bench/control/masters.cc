@@ -9,6 +9,7 @@
 
 #include "admin/order.h"
 #include "admin/status.h"
+#include "bench/common/cpu.h"
 
 namespace poolkv::bench::control {
 namespace {
@@ -18,6 +19,16 @@ using protocol::Action;
 
 constexpr Duration kOrderPatience = 20s;
 constexpr Duration kMovePatience = 600s;
+
+// While it lives, the processes that this thread starts are kept to some cores.
+class ConfinedChildren {
+ public:
+  explicit ConfinedChildren(std::span<const unsigned> cores) { confine_this_thread(cores); }
+  ~ConfinedChildren() { confine_this_thread(before_); }
+
+ private:
+  std::vector<unsigned> before_ = list_cores();
+};
 
 bool has_moved(const admin::Access& access) {
   const auto status = admin::fetch_status(access);
@@ -39,7 +50,8 @@ Result<> order_each(const admin::Access& access, Action action,
 
 }  // namespace
 
-Result<Masters> Masters::start(local::LaunchOptions options) {
+Result<Masters> Masters::start(local::LaunchOptions options, std::vector<unsigned> cores) {
+  const ConfinedChildren confined(cores);
   auto launched = ScratchCluster::launch(options);
   if (!launched) {
     return launched.error();
@@ -47,6 +59,7 @@ Result<Masters> Masters::start(local::LaunchOptions options) {
   Masters masters;
   masters.scratch_ = std::move(*launched);
   masters.cluster_ = masters.scratch_->nodes();
+  masters.cores_ = std::move(cores);
   masters.options_ = std::move(options);
   masters.options_.dir = masters.cluster_.dir;
   return masters;
@@ -85,6 +98,17 @@ std::map<std::string, double> Masters::seconds_by_thread() const {
   return seconds;
 }
 
+Result<> Masters::check_running() const {
+  for (const local::Node& master : cluster_.masters) {
+    if (Result<> running =
+            killed_.contains(master.name) ? Result<>() : local::check_running(master);
+        !running) {
+      return running;
+    }
+  }
+  return {};
+}
+
 Result<std::vector<std::string>> Masters::kill_busiest(size_t count) {
   const Result<admin::Access> access = cluster_.access();
   auto status = access ? admin::fetch_status(*access) : access.error();
@@ -98,6 +122,7 @@ Result<std::vector<std::string>> Masters::kill_busiest(size_t count) {
   std::vector<std::string> names;
   for (const admin::MasterSummary& master : std::span(status->masters).first(count)) {
     names.push_back(master.info.name);
+    killed_.insert(master.info.name);
     kill(std::ranges::find(cluster_.masters, names.back(), &local::Node::name)->pid, SIGKILL);
   }
   return names;
@@ -121,6 +146,7 @@ Result<> Masters::replace(const std::vector<std::string>& lost) {
 }
 
 Result<> Masters::add_one(local::PortPicker& ports) {
+  const ConfinedChildren confined(cores_);
   ++options_.masters;
   local::Node& added =
       cluster_.masters.emplace_back(local::plan_cluster(options_, ports).masters.back());

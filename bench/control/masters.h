@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "bench/common/scratch_cluster.h"
 
@@ -14,12 +15,17 @@ class Masters {
     uint64_t disk_bytes = 0;
   };
 
-  static Result<Masters> start(local::LaunchOptions options);
+  static Result<Masters> start(local::LaunchOptions options, std::vector<unsigned> cores);
 
   local::Cluster& cluster() { return cluster_; }
   Footprint footprint() const;
   // The CPU time that they have used so far, by the name of the thread.
   std::map<std::string, double> seconds_by_thread() const;
+
+  // An error if one has stopped by itself, as it does at a broken invariant.
+  Result<> check_running() const;
+
+  void note_killed(const std::string& name) { killed_.insert(name); }
 
   // Kills those that lead most, at the same moment, and returns their names.
   Result<std::vector<std::string>> kill_busiest(size_t count);
@@ -31,8 +37,10 @@ class Masters {
   Result<> add_one(local::PortPicker& ports);
 
   local::LaunchOptions options_;
+  std::vector<unsigned> cores_;
   std::unique_ptr<ScratchCluster> scratch_;
   local::Cluster cluster_;
+  std::set<std::string> killed_;
 };
 
 }  // namespace poolkv::bench::control

@@ -214,10 +214,20 @@ void Pod::tick_owners(Time now) {
 }
 
 void Pod::flush() {
+  const Time now = Clock::now();
+  for (const auto& [due, owner] : commons_.alarms) {
+    if (due > now) {
+      break;
+    }
+    owner->wake();
+  }
   for (SyntheticOwner* owner : commons_.busy) {
     owner->flush();
   }
   commons_.busy.clear();
+  if (!commons_.alarms.empty()) {
+    alarm_.ring_by(commons_.alarms.begin()->first);
+  }
 }
 
 }  // namespace poolkv::bench::control

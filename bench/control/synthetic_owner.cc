@@ -33,6 +33,7 @@ SyntheticOwner::SyntheticOwner(Commons& commons, const Options& options)
 
 SyntheticOwner::~SyntheticOwner() {
   std::erase(commons_.busy, this);
+  set_alarm(Time::max());
   ledger_.on_owner_gone(state_.self);
   for (const uint64_t key : writing_) {
     ledger_.set(key, State::kDoubtful);
@@ -57,9 +58,12 @@ void SyntheticOwner::look_up(std::span<const uint64_t> keys, Time due) {
     if (lookups_.size() >= kMostLookups) {
       count_refusal(&Step::refused_lookups);
     } else if (const auto [entry, is_new] = lookups_.try_emplace(digest); is_new) {
-      entry->second = {key, due, ledger_.entry(key), false, chain};
+      entry->second = {key, due, ledger_.entry(key), false, {}, chain};
       ++chain->unanswered;
       send_lookup(digest, entry->second);
+      if (commons_.phase != Phase::kSweeping) {
+        quorum_.watch(digest);
+      }
     }
   }
 }
@@ -126,7 +130,18 @@ void SyntheticOwner::tick() {
 
 void SyntheticOwner::flush() {
   is_busy_ = false;
+  set_alarm(quorum_.poll());
   masters_.flush();
+}
+
+void SyntheticOwner::set_alarm(Time due) {
+  if (due == alarm_) {
+    return;
+  }
+  commons_.alarms.erase({std::exchange(alarm_, due), this});
+  if (due != Time::max()) {
+    commons_.alarms.emplace(due, this);
+  }
 }
 
 void SyntheticOwner::on_link_up(LinkId link, const net::Peer& /*peer*/) {
@@ -149,6 +164,7 @@ bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
         commons_.step->elections += masters_.epoch(leading.group) != before ? 1 : 0;
       },
       [&](const protocol::Affiliation& affiliation) { masters_.on_affiliation(link, affiliation); },
+      [&](const protocol::QuorumAnswer& answer) { quorum_.on_answer(link, answer); },
       [&](const protocol::FleetUpdate& update) { on_update(update); },
       [&](const auto& /*meant for the tool*/) {},
   };
@@ -159,6 +175,7 @@ bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
 void SyntheticOwner::on_link_down(LinkId link) {
   wake();
   masters_.on_link_down(link);
+  quorum_.on_link_down(link);
 }
 
 void SyntheticOwner::transmit(LinkId link, ByteSpan batch) {
@@ -206,6 +223,7 @@ void SyntheticOwner::send_lookup(const Digest& digest, Asked& asked) {
   const GroupId shard = state_.shard_of(digest);
   if (!asked.is_sent && masters_.can_ask(shard)) {
     asked.is_sent = true;
+    asked.sent = state_.now;
     const bool is_use = commons_.phase != Phase::kSweeping;
     masters_.send(shard, protocol::Lookup{digest, is_use, is_use});
   }

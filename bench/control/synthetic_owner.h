@@ -6,6 +6,7 @@
 #include "bench/control/key_ledger.h"
 #include "bench/control/tally.h"
 #include "net/links/links.h"
+#include "owner/core/read/quorum_reads.h"
 #include "owner/core/write/shard_writes.h"
 
 namespace poolkv::bench::control {
@@ -19,11 +20,13 @@ struct Commons {
   Tally tally;
   Phase phase = Phase::kJoining;
   Step unmeasured;
-  Step* step = &unmeasured;           // One of the tally's while calm.
-  std::vector<SyntheticOwner*> busy;  // They have something to send.
+  Step* step = &unmeasured;                           // One of the tally's while calm.
+  std::vector<SyntheticOwner*> busy;                  // They have something to send.
+  std::set<std::pair<Time, SyntheticOwner*>> alarms;  // When each wants to be woken.
 };
 
-// An owner with no pool and no workers. Its links, leases and writes are the real owner's code.
+// An owner with no pool and no workers. Its links, leases, quorum reads and writes are the real
+// owner's code.
 class SyntheticOwner : private net::LinkEvents {
  public:
   struct Options {
@@ -48,6 +51,7 @@ class SyntheticOwner : private net::LinkEvents {
   void evict(uint64_t key, Time due);
 
   void tick();
+  void wake();  // It will be flushed in this round.
   void flush();
 
  private:
@@ -61,7 +65,8 @@ class SyntheticOwner : private net::LinkEvents {
     Time due;
     KeyLedger::Entry then;
     bool is_sent = false;
-    std::shared_ptr<Chain> chain;  // Of a lookup.
+    Time sent;
+    std::shared_ptr<Chain> chain;  // Of a lookup, until it has its first answer.
   };
 
   void on_link_up(LinkId link, const net::Peer& peer) override;
@@ -69,11 +74,15 @@ class SyntheticOwner : private net::LinkEvents {
   void on_link_down(LinkId link) override;
   void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
 
-  void wake();  // It will be flushed in this round.
   void transmit(LinkId link, ByteSpan batch);
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);
   void on_answer(const Digest& digest, const protocol::Found* found);
+  void on_verdict(const Digest& digest, const protocol::Vote& verdict);
+  void on_unsettled(const Digest& digest);
+  void check(const Digest& digest, const Asked& asked, const protocol::Value* value);
+  void end_wait(const Digest& digest, Asked& asked);
+  void set_alarm(Time due);
   void on_busy(const Digest& digest);
   void on_evicted(WriteId value);
   void on_cut_off(GroupId shard);
@@ -92,12 +101,17 @@ class SyntheticOwner : private net::LinkEvents {
   owner::LocalState state_;
   owner::MasterLinks masters_;
   owner::ShardWrites writes_{state_, masters_};
+  owner::QuorumReads quorum_{
+      state_, masters_, [this](const Digest& digest, auto /*id*/, const protocol::Vote& verdict) {
+        on_verdict(digest, verdict);
+      }};
   net::Links links_;
 
   LogIndex fleet_version_{};
   Incarnation predecessor_{};
   Ticker renewals_;
   bool is_busy_ = false;
+  Time alarm_ = Time::max();
   absl::flat_hash_set<GroupId> affected_;
 
   absl::flat_hash_map<Digest, Asked> lookups_;

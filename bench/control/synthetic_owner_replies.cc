@@ -45,6 +45,7 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       },
       [&](const protocol::Found& found) { on_answer(found.record.value.key, &found); },
       [&](const protocol::Missing& missing) { on_answer(missing.key, nullptr); },
+      [&](const protocol::Unsettled& unsettled) { on_unsettled(unsettled.key); },
       [&](const protocol::Busy& busy) { on_busy(busy.key); },
       [&](const protocol::Released& released) { on_evicted(released.value); },
       [&](const protocol::Revoke& revoke) {
@@ -68,38 +69,77 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
 }
 
 void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* found) {
-  const auto entry = lookups_.extract(digest);
-  Tally& tally = commons_.tally;
+  auto entry = lookups_.extract(digest);
   if (!entry) {
-    ++tally.wrong_answers;
+    ++commons_.tally.wrong_answers;
     return;
   }
-  const auto& [key, due, then, is_sent, chain] = entry.mapped();
-  ++commons_.step->keys_looked_up;
-  chain->is_affected |= is_affected(digest);
-  if (--chain->unanswered == 0) {
-    record(kLookup, chain->is_affected, due);
+  Asked& asked = entry.mapped();
+  if (asked.sent != Time{}) {
+    quorum_.on_leader_replied(state_.shard_of(digest), asked.sent);
   }
-  const WriteId value = found != nullptr ? found->record.value.id : WriteId{};
-  bool is_right = !found || found->record.value.checksum == KeyLedger::checksum(digest, value);
-  const KeyLedger::Entry now = ledger_.entry(key);
-  if (then.state == State::kAbsent ||
-      (then.state == State::kSaved && now.state == State::kSaved && then.value == now.value)) {
-    ++tally.checked_answers;
-    is_right = is_right && value == (then.state == State::kSaved ? then.value : WriteId{});
-  }
-  tally.wrong_answers += is_right ? 0 : 1;
+  check(digest, asked, found != nullptr ? &found->record.value : nullptr);
+  end_wait(digest, asked);
   if (found == nullptr || !found->granted) {
     return;
   }
-  cache_.push_back({digest, value});
+  cache_.push_back({digest, found->record.value.id});
   if (cache_.size() > cached_copies_) {
     masters_.send_lazily(state_.shard_of(cache_.front().key), cache_.front());
     cache_.pop_front();
   }
 }
 
+// The lookup stays in flight, and brings the grant later.
+void SyntheticOwner::on_verdict(const Digest& digest, const protocol::Vote& verdict) {
+  Asked& asked = lookups_.at(digest);
+  ++commons_.step->quorum_reads;
+  if (std::holds_alternative<protocol::Ending>(verdict)) {
+    ++commons_.step->stops_at_ending;
+  } else {
+    const auto* present = std::get_if<protocol::Present>(&verdict);
+    check(digest, asked, present != nullptr ? &present->value : nullptr);
+  }
+  end_wait(digest, asked);
+}
+
+// A restore stops at a key whose value is ending. The answer is still checked when it comes.
+void SyntheticOwner::on_unsettled(const Digest& digest) {
+  if (const auto found = lookups_.find(digest); found != lookups_.end()) {
+    found->second.sent = {};  // Its answer will say nothing of the leader's speed.
+    ++commons_.step->stops_at_ending;
+    end_wait(digest, found->second);
+  }
+}
+
+void SyntheticOwner::check(const Digest& digest, const Asked& asked, const protocol::Value* value) {
+  const WriteId id = value != nullptr ? value->id : WriteId{};
+  bool is_right = value == nullptr || value->checksum == KeyLedger::checksum(digest, id);
+  const KeyLedger::Entry& then = asked.then;
+  const KeyLedger::Entry now = ledger_.entry(asked.key);
+  if (then.state == State::kAbsent ||
+      (then.state == State::kSaved && now.state == State::kSaved && then.value == now.value)) {
+    ++commons_.tally.checked_answers;
+    is_right = is_right && id == (then.state == State::kSaved ? then.value : WriteId{});
+  }
+  commons_.tally.wrong_answers += is_right ? 0 : 1;
+}
+
+void SyntheticOwner::end_wait(const Digest& digest, Asked& asked) {
+  const std::shared_ptr<Chain> chain = std::move(asked.chain);
+  if (!chain) {
+    return;
+  }
+  quorum_.unwatch(digest);
+  ++commons_.step->keys_looked_up;
+  chain->is_affected |= is_affected(digest);
+  if (--chain->unanswered == 0) {
+    record(kLookup, chain->is_affected, asked.due);
+  }
+}
+
 void SyntheticOwner::on_busy(const Digest& digest) {
+  quorum_.unwatch(digest);
   count_refusal(&Step::refused_lookups);
   if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
     look_up(std::array{entry.mapped().key}, entry.mapped().due);

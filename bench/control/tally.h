@@ -38,6 +38,9 @@ using Waits = std::array<Histogram, kKinds>;
 struct Step {
   Waits waits;
   uint64_t keys_looked_up = 0;
+  uint64_t quorum_reads = 0;  // Those of them that a quorum answered first.
+  uint64_t stops_at_ending =
+      0;  // Those that were answered with the news that their value is ending.
   uint64_t refused_lookups = 0;  // By an owner or a master that was overloaded.
   uint64_t refused_writes = 0;
   Histogram renewals;

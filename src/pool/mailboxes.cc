@@ -54,6 +54,8 @@ void Mailboxes::deliver(const protocol::WorkerReply& reply) {
   Mailbox& mailbox = at(std::visit([](const auto& any) { return mailbox_of(any.id); }, reply));
   const Bytes encoded = encode(reply);
   POOLKV_CHECK(encoded.size() <= mailbox.reply.size());
+  // Another thread wrote the last reply, and nothing but the worker has ordered that before this.
+  std::ignore = mailbox.state.load();
   copy_bytes(encoded, mailbox.reply.data());
   mailbox.state = encoded.size();
   wake(mailbox.state);

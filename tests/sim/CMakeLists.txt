@@ -1,4 +1,4 @@
-# The thread sanitizer cannot see into Go, and the cores have no threads.
+# It plays all threads on one, so the thread sanitizer would find nothing.
 if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()

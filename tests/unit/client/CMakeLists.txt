@@ -8,7 +8,7 @@ poolkv_test(client_test SOURCES calls_test.cc copies_test.cc lifetime_test.cc qu
 poolkv_test(client_cluster_test SOURCES cluster_test.cc LIBRARIES poolkv_client_harness poolkv_local)
 add_dependencies(client_cluster_test poolkv-master poolkv-owner)
 set_tests_properties(client_cluster_test PROPERTIES
-  LABELS go ENVIRONMENT POOLKV_BUILD=${PROJECT_BINARY_DIR})
+  ENVIRONMENT POOLKV_BUILD=${PROJECT_BINARY_DIR})
 
 add_test(NAME client_exports
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_exports.sh $<TARGET_FILE:poolkv_client>)

@@ -5,4 +5,3 @@ target_link_libraries(poolkv_memory_disk PUBLIC poolkv_base)
 poolkv_test(consensus_test
   SOURCES chaos_test.cc file_disk_test.cc fleet.cc history.cc name_guard_test.cc node_test.cc
   LIBRARIES poolkv_consensus poolkv_file_disk poolkv_memory_disk)
-set_tests_properties(consensus_test PROPERTIES LABELS go)
