@@ -1,4 +1,5 @@
-// What the master sees of consensus: many Raft groups in one process, on one thread.
+// What the master sees of consensus: many Raft groups in one process. All calls, both ways, are on
+// one thread.
 #pragma once
 
 #include <memory>
@@ -59,6 +60,9 @@ class StateMachine {
   // Each committed proposal, once and in order. A replica applies all that it knows to be committed
   // before it sends anything.
   virtual void apply(LogIndex index, ByteSpan entry, Time now) = 0;
+  // A state machine may carry entries out later, as long as it treats them as merely appended
+  // meanwhile. This waits for them. A leader calls it before it tells any follower of a commit.
+  virtual void finish_applying() {}
 
   // This replica leads, and has applied everything from earlier terms. No earlier leader can still
   // be sure of its place at `now`.

@@ -239,6 +239,9 @@ void Replica::handle(RaftOutput output, Time now) {
     if (drops_notices && message.type == RaftType::kAppend && message.entries.empty()) {
       continue;
     }
+    if (leader_) {
+      machine_.finish_applying();
+    }
     if (message.type != RaftType::kSnapshot) {
       context_.peers.send(to, {group_, std::move(message)});
     } else if (leader_) {

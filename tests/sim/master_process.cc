@@ -36,7 +36,7 @@ constexpr Duration kBriefStall = 2ms;
 }  // namespace
 
 // Shows the oracle each entry on its way to the real state machine. Each call takes the shard's
-// lock anew, so the link threads may get in ahead of it.
+// lock anew, so the other threads may get in ahead of it.
 class MasterProcess::Witness : public consensus::StateMachine {
  public:
   Witness(MasterProcess& process, GroupId group, StateMachine& real)
@@ -55,6 +55,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
     oracle.on_applied(group_, index, entry);
     real().apply(index, entry, now);
   }
+  void finish_applying() override { real().finish_applying(); }
   void lead(Term term, Time now) override {
     process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
                         " in term " + std::to_string(raw(term)));
@@ -88,9 +89,7 @@ void MasterProcess::stall_disk(bool stalled) {
 
 void MasterProcess::stall_a_thread(Duration span) {
   if (is_running()) {
-    const bool is_consensus = world_.chance(0.5);
-    (is_consensus ? *consensus_thread_ : link_threads_[world_.random.below(link_threads_.size())])
-        .stall(span);
+    threads_[world_.random.below(threads_.size())]->stall(span);
   }
 }
 
@@ -158,6 +157,10 @@ void MasterProcess::on_link_down(LinkId link) {
            [=, this](Time /*now*/) { master_->frontend(thread_of(link)).on_link_down(link); });
 }
 
+void MasterProcess::wake_apply_thread() {
+  add_step(*apply_thread_, [this](Time /*now*/) { master_->apply_waiting(); });
+}
+
 void MasterProcess::add_step(Thread& thread, Thread::Step step) {
   if (world_.chance(0.1)) {
     thread.stall(world_.between(0us, kBriefStall));
@@ -174,13 +177,18 @@ void MasterProcess::on_start() {
       .disk_log_bytes = 8 * kKiB << world_.random.below(6),
       .memory_log_bytes = kKiB << world_.random.below(6)};
   node_.emplace(options, static_cast<consensus::Network&>(*this), disk_);
-  const size_t link_threads = 1 + world_.random.below(3);
+  // Entries are small here, and most would never reach the apply thread.
+  const master::Threading threading{.link_threads = 1 + world_.random.below(3),
+                                    .largest_inline_entry = 64 * world_.random.below(3)};
   master_.emplace(name(), DigestSecret{world_.random.next(), 1}, *node_,
-                  static_cast<master::Host&>(*this), link_threads, world_.random.next());
+                  static_cast<master::Host&>(*this), threading, world_.random.next());
   consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
-  for (size_t thread = 0; thread < link_threads; ++thread) {
+  apply_thread_.emplace(*this, [](Time /*now*/) { return Time::max(); });
+  threads_ = {&*consensus_thread_, &*apply_thread_};
+  for (size_t thread = 0; thread < threading.link_threads; ++thread) {
     link_threads_.emplace_back(
         *this, [this, thread](Time now) { return master_->frontend(thread).poll(now); });
+    threads_.push_back(&link_threads_.back());
   }
   node_->start(*this, clock());
 }
@@ -189,7 +197,9 @@ void MasterProcess::on_kill() {
   for (const auto& [id, client] : std::exchange(clients_, {})) {
     client.link->break_off();
   }
+  threads_.clear();
   consensus_thread_.reset();
+  apply_thread_.reset();
   link_threads_.clear();
   node_.reset();
   witnesses_.clear();
@@ -200,9 +210,8 @@ void MasterProcess::on_kill() {
 }
 
 Time MasterProcess::poll() {
-  consensus_thread_->run();
-  for (Thread& thread : link_threads_) {
-    thread.run();
+  for (Thread* thread : threads_) {
+    thread->run();
   }
   if (node_->name_loss()) {
     after(0ms, [this] { give_up_name(); });
@@ -216,9 +225,9 @@ Time MasterProcess::poll() {
       consensus_thread_->wake();
     });
   }
-  Time next = consensus_thread_->due();
-  for (const Thread& thread : link_threads_) {
-    next = std::min(next, thread.due());
+  Time next = Time::max();
+  for (const Thread* thread : threads_) {
+    next = std::min(next, thread->due());
   }
   return std::max(next, clock());
 }
@@ -236,9 +245,9 @@ Time MasterProcess::poll_consensus(Time now) {
 
 // In the midst of a step of the consensus thread.
 void MasterProcess::interleave() {
-  for (Thread& thread : link_threads_) {
-    if (thread.due() <= clock() + kBriefStall && world_.chance(0.5)) {
-      thread.run(kBriefStall);
+  for (Thread* thread : std::span(threads_).subspan(1)) {
+    if (thread->due() <= clock() + kBriefStall && world_.chance(0.5)) {
+      thread->run(kBriefStall);
     }
   }
 }

@@ -7,6 +7,7 @@ add_library(poolkv_master_core STATIC
   frontend/link_queue.cc
   frontend/link_gate.cc
   master.cc
+  shard_state/record_page.cc
   shard_state/record_table.cc
   shard_leader/repairer.cc
   membership/owner_links.cc

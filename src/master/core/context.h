@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "consensus/groups.h"
+#include "master/core/apply_queue.h"
 #include "master/core/event_feed.h"
 #include "master/core/membership/fleet_state.h"
 #include "master/core/membership/owner_links.h"
@@ -9,18 +10,37 @@
 
 namespace poolkv::master {
 
-// What the groups of one master share. It is for the consensus thread alone, but for `needs_round`.
+struct Threading {
+  size_t link_threads = 1;
+  size_t apply_threads = 1;
+  // The consensus thread applies these itself. To wake another would take about as long.
+  size_t largest_inline_entry = kKiB;
+};
+
+// What the groups of one master share.
 struct Context {
+  Context(consensus::Groups& groups, uint64_t seed, const Threading& threading,
+          std::function<void()> wake_apply_thread)
+      : groups(groups),
+        random(seed),
+        largest_inline_entry(threading.largest_inline_entry),
+        apply_queue(threading.apply_threads, std::move(wake_apply_thread)) {}
+
+  // For the consensus thread, but for what FleetState offers to any.
   consensus::Groups& groups;
   Random random;
   FleetState fleet;  // The root's state, as far as it has reached this master.
   Outbox outbox;
   OwnerLinks owners{outbox};
+
+  // For any thread.
+  const size_t largest_inline_entry;
+  ApplyQueue apply_queue;
   EventFeed events;
   Signal needs_round;  // Some shard's leader has work that should not wait.
 
   void announce(GroupId group, Term term) { owners.announce({group, term}); }
-  void publish(const protocol::Event& event) { events.publish(event, outbox); }
+  void publish(const protocol::Event& event) { events.publish(event); }
 };
 
 }  // namespace poolkv::master

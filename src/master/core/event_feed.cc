@@ -8,28 +8,40 @@ constexpr size_t kKeptEvents = 65'536;
 
 }  // namespace
 
-void EventFeed::publish(const protocol::Event& event, Outbox& outbox) {
-  for (const LinkId link : subscribers_) {
-    outbox.send_lazily(link, event);
+void EventFeed::publish(const protocol::Event& event) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [link, queue] : subscribers_) {
+    queue->send_lazily(event);
   }
-  if (latest_.size() == kKeptEvents) {
-    latest_.pop_front();
+  if (latest_.size() < kKeptEvents) {
+    latest_.push_back(event);
+  } else {
+    latest_[oldest_] = event;
+    oldest_ = (oldest_ + 1) % kKeptEvents;
+    __builtin_prefetch(&latest_[(oldest_ + 4) % kKeptEvents]);
   }
-  latest_.push_back(event);
 }
 
-void EventFeed::subscribe(LinkId link, const protocol::Subscribe& request, Outbox& outbox) {
-  subscribers_.insert(link);
+void EventFeed::subscribe(LinkId link, std::shared_ptr<LinkQueue> queue,
+                          const protocol::Subscribe& request) {
   std::map<GroupId, uint64_t> seen;
   for (const protocol::EventCount& count : request.seen) {
     seen[count.group] = count.events;
   }
-  for (const protocol::Event& event : latest_) {
+  const std::lock_guard lock(mutex_);
+  for (size_t age = 0; age < latest_.size(); ++age) {
+    const protocol::Event& event = latest_[(oldest_ + age) % kKeptEvents];
     if (const auto found = seen.find(event.group);
         found != seen.end() && event.sequence > found->second) {
-      outbox.send(link, event);
+      queue->send(event);
     }
   }
+  subscribers_[link] = std::move(queue);
+}
+
+void EventFeed::unsubscribe(LinkId link) {
+  const std::lock_guard lock(mutex_);
+  subscribers_.erase(link);
 }
 
 }  // namespace poolkv::master

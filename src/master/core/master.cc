@@ -13,22 +13,30 @@ constexpr Duration kLongestBetweenRounds = 10ms;
 // An entry costs each of its replicas as much as dozens of commands do. So beyond a burst, rounds
 // are kept this far apart for each entry of the last, and the commands share fewer and larger ones.
 // A small fleet never waits for that.
-constexpr Duration kGapPerEntry = 250us;
+constexpr Duration kGapPerEntry = 500us;
 constexpr Duration kBurstOfEntries = 64 * kGapPerEntry;
-constexpr Duration kLongestGap = 5ms;
+constexpr Duration kLongestGap = 8ms;
 
 }  // namespace
 
 Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
-               size_t link_threads, uint64_t seed)
+               const Threading& threading, uint64_t seed)
     : name_(std::move(name)),
       fresh_secret_(fresh_secret),
-      context_{groups, Random(seed)},
-      shared_(host, master_id(name_), context_.fleet, context_.needs_round, link_threads),
+      context_(groups, seed, threading, [&host] { host.wake_apply_thread(); }),
+      shared_(host, master_id(name_), context_.fleet, context_.needs_round, threading.link_threads),
       root_(std::in_place, context_, fresh_secret) {
-  for (size_t thread = 0; thread < link_threads; ++thread) {
+  for (size_t thread = 0; thread < threading.link_threads; ++thread) {
     frontends_.emplace_back(shared_, thread);
   }
+}
+
+void Master::apply_waiting() {
+  while (Shard* shard = context_.apply_queue.take()) {
+    shard->finish_applying();
+  }
+  shared_.wake_link_threads();
+  shared_.wake_consensus_thread();
 }
 
 Time Master::poll(Time now) {
@@ -160,11 +168,6 @@ protocol::MasterStatus Master::status(Time now) const {
   return status;
 }
 
-const Shard* Master::shard(GroupId id) const {
-  const auto found = shards_.find(id);
-  return found != shards_.end() ? &found->second : nullptr;
-}
-
 consensus::StateMachine& Master::open(GroupId group) {
   close(group);
   if (group == kRootGroup) {
@@ -209,7 +212,7 @@ void Master::greet(LinkId link) {
 }
 
 void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
-  context_.events.subscribe(link, request, context_.outbox);
+  context_.events.subscribe(link, context_.outbox.queue(link), request);
   context_.outbox.send(link, protocol::EventCount{kRootGroup, context_.fleet.facts().events});
   for (const auto& [id, shard] : shards_) {
     context_.outbox.send(link, protocol::EventCount{id, shard.state().events()});

@@ -14,9 +14,12 @@ class Master : public consensus::Application {
  public:
   // The fleet's secret comes from `fresh_secret` if this master is the root's first leader.
   Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
-         size_t link_threads, uint64_t seed);
+         const Threading& threading, uint64_t seed);
 
   Frontend& frontend(size_t link_thread) { return frontends_.at(link_thread); }
+
+  // For an apply thread that has been woken.
+  void apply_waiting();
 
   // Reads the inbox, runs timers, and proposes. Call it after each round of events, and at the time
   // that it returns.
@@ -25,8 +28,6 @@ class Master : public consensus::Application {
   void flush() { shared_.wake_link_threads(); }
 
   protocol::MasterStatus status(Time now) const;
-  // Null unless this master has a replica of the shard.
-  const Shard* shard(GroupId id) const;
 
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;

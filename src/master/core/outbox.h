@@ -14,15 +14,11 @@ class Outbox {
   void open(LinkId link, std::shared_ptr<LinkQueue> queue) { queues_[link] = std::move(queue); }
   void close(LinkId link) { queues_.erase(link); }
 
+  std::shared_ptr<LinkQueue> queue(LinkId link) const { return queues_.at(link); }
+
   void send(LinkId link, const protocol::FromMaster& message) {
     if (const auto found = queues_.find(link); found != queues_.end()) {
       found->second->send(message);
-    }
-  }
-
-  void send_lazily(LinkId link, const protocol::FromMaster& message) {
-    if (const auto found = queues_.find(link); found != queues_.end()) {
-      found->second->send_lazily(message);
     }
   }
 

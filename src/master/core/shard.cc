@@ -7,21 +7,32 @@
 
 namespace poolkv::master {
 
+namespace {
+
+// With more than this to apply, the consensus thread does it itself, and so takes in no more.
+constexpr size_t kMostCommittedBytes = 256 * kKiB;
+
+}  // namespace
+
 void Shard::prefetch(const protocol::ShardRequest& request, int step) const {
   const Digest* key = key_of(request.body);
-  const bool reads_record = !std::holds_alternative<protocol::Put>(request.body) &&
-                            !std::holds_alternative<protocol::Forget>(request.body);
-  if (key == nullptr || (step > 0 && !reads_record)) {
+  if (key == nullptr || std::holds_alternative<protocol::Put>(request.body)) {
     return;
   }
-  const std::lock_guard lock(mutex_);
-  if (reads_record) {
-    state_.records().prefetch(*key, step);
+  const bool reads_record = !std::holds_alternative<protocol::Forget>(request.body);
+  MemoryRange range;
+  if (step == 0 || reads_record) {
+    const std::lock_guard lock(mutex_);
+    if (leader_ && step == 0) {
+      leader_->prefetch(*key);
+    }
+    if (reads_record) {
+      range = state_.records().to_prefetch(*key, step);
+    }
   }
-  if (leader_ && step == 0) {
-    leader_->prefetch(*key);
-    leader_->prefetch(request.owner);
-  }
+  // Outside the lock, since a prefetch itself waits for the page tables. It does no harm if the
+  // memory has been freed meanwhile.
+  poolkv::prefetch(range);
 }
 
 void Shard::serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
@@ -61,12 +72,19 @@ protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {
   return protocol::Present{record->value, record->holders, roster.is_degraded(record->holders)};
 }
 
+const ShardState& Shard::state() {
+  finish_applying();
+  return state_;
+}
+
 std::optional<Term> Shard::leading_term() const {
   return leader_ ? std::optional(leader_->term()) : std::nullopt;
 }
 
 void Shard::poll(Round& round, Time now) {
   if (leader_) {
+    finish_applying();  // In the midst of an entry, it could settle tombstones that are yet to
+                        // come.
     const std::lock_guard lock(mutex_);
     leader_->poll(round, advance_to(now));
   }
@@ -97,6 +115,32 @@ void Shard::seated(const consensus::Seat& seat) {
 }
 
 void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
+  Committed committed{index, Bytes(entry.begin(), entry.end()), now};
+  std::unique_lock lock(committed_mutex_);
+  const bool is_queued = !committed_.empty();
+  committed_.push_back(std::move(committed));
+  const size_t bytes = committed_bytes_ += entry.size();
+  lock.unlock();
+  if (bytes <= context_.largest_inline_entry || bytes > kMostCommittedBytes) {
+    finish_applying();
+  } else if (!is_queued) {
+    context_.apply_queue.add(*this);
+  }
+}
+
+void Shard::finish_applying() {
+  const std::lock_guard applying(apply_mutex_);
+  std::unique_lock lock(committed_mutex_);
+  const std::vector<Committed> entries = std::exchange(committed_, {});
+  committed_bytes_ = 0;
+  lock.unlock();
+  for (const Committed& committed : entries) {
+    apply_entry(committed);
+  }
+}
+
+void Shard::apply_entry(const Committed& committed) {
+  const auto& [index, entry, now] = committed;
   commands_.clear();
   const auto keep = [&](ShardCommand& command) { commands_.push_back(std::move(command)); };
   // A replica that skipped what its peers applied would give wrong answers.
@@ -115,18 +159,15 @@ void Shard::apply(LogIndex index, ByteSpan entry, Time now) {
 
 // The waiting for memory comes first, outside the lock.
 void Shard::apply_few(LogIndex index, std::span<const ShardCommand> commands, Time now) {
-  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+  for (int step = 0; step < ShardState::kPrefetchSteps; ++step) {
     for (const ShardCommand& command : commands) {
-      if (const Digest* key = key_of(command)) {
-        state_.records().prefetch(*key, step);
-      }
       state_.prefetch(command, step);
     }
   }
   const std::lock_guard lock(mutex_);
   for (const ShardCommand& command : commands) {
-    if (const Digest* key = leader_ ? key_of(command) : nullptr) {
-      leader_->prefetch(*key);
+    if (leader_) {
+      leader_->prefetch(command);
     }
   }
   for (const ShardCommand& command : commands) {
@@ -141,7 +182,7 @@ void Shard::apply_few(LogIndex index, std::span<const ShardCommand> commands, Ti
 }
 
 void Shard::lead(Term term, Time now) {
-  auto leader = std::make_unique<ShardLeader>(id_, term, state_, context_, now);
+  auto leader = std::make_unique<ShardLeader>(id_, term, state(), context_, now);
   {
     const std::lock_guard lock(mutex_);
     leader_.swap(leader);
@@ -150,17 +191,20 @@ void Shard::lead(Term term, Time now) {
 }
 
 void Shard::follow() {
+  finish_applying();
   std::unique_ptr<ShardLeader> old;  // Freed after the lock is let go.
   const std::lock_guard lock(mutex_);
   leader_.swap(old);
 }
 
 std::unique_ptr<consensus::Snapshot> Shard::snapshot() {
+  finish_applying();
   return std::make_unique<ShardSnapshot>(state_);  // It changes nothing that link threads read.
 }
 
 std::unique_ptr<consensus::Restoration> Shard::restore() {
   return std::make_unique<ShardRestoration>([this](ShardState& restored) {
+    finish_applying();
     const std::lock_guard lock(mutex_);
     std::swap(state_, restored);
   });
@@ -177,8 +221,8 @@ void Shard::publish_event(LogIndex index, const Effect& effect) {
   if (effect.key) {
     event.value = (effect.ended ? *effect.ended : *state_.records().find(*effect.key)).value;
   }
-  if (const protocol::Member* member = context_.fleet.find(effect.asker)) {
-    event.owner = member->identity.name;
+  if (effect.asker != Incarnation{}) {
+    event.owner = context_.fleet.identity_of(effect.asker).value_or(protocol::OwnerIdentity()).name;
   }
   context_.publish(event);
 }

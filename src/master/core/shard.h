@@ -8,9 +8,10 @@ namespace poolkv::master {
 // One replica of a shard: its replicated state, and its leader for as long as it leads. This is
 // where a master's threads meet, under the shard's lock.
 //
-// Only the consensus thread changes the replicated state, or which leader there is, so it reads
-// those without the lock. It holds the lock for a few commands at a time, and never across Raft, a
-// disk, or anything as large as the shard.
+// The lock is held for a few commands at a time, and never across Raft, a disk, or anything as
+// large as the shard. Only a thread that is applying changes the replicated state, so that thread
+// may read it without the lock. So may the consensus thread after `finish_applying`, since only it
+// brings more entries. It alone changes which leader there is.
 class Shard : public consensus::StateMachine {
  public:
   Shard(GroupId id, Context& context) : id_(id), context_(context) {}
@@ -23,9 +24,13 @@ class Shard : public consensus::StateMachine {
   // This replica's part in a quorum read, but for the master's id. It asks nothing of consensus.
   protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup) const;
 
+  // For apply threads and the consensus thread.
+
+  void finish_applying() override;
+
   // For the consensus thread.
 
-  const ShardState& state() const { return state_; }
+  const ShardState& state();
   std::optional<Term> leading_term() const;
   void poll(Round& round, Time now);
   // Makes it as new. It is never destroyed instead, since a link thread may have just found it.
@@ -41,16 +46,29 @@ class Shard : public consensus::StateMachine {
   std::unique_ptr<consensus::Restoration> restore() override;
 
  private:
+  struct Committed {
+    LogIndex index{};
+    Bytes entry;
+    Time at;
+  };
+
   protocol::Vote vote(const protocol::QuorumLookup& lookup) const;
+  void apply_entry(const Committed& committed);
   void apply_few(LogIndex index, std::span<const ShardCommand> commands, Time now);
   Time advance_to(Time now);
   void publish_event(LogIndex index, const Effect& effect);
 
   const GroupId id_;
   Context& context_;
+
+  SpinningMutex committed_mutex_;
+  std::vector<Committed> committed_;  // And not yet taken to be applied.
+  size_t committed_bytes_ = 0;
+
+  SpinningMutex apply_mutex_;           // Taken before either of the others.
   std::vector<ShardCommand> commands_;  // Of the entry being applied.
 
-  alignas(64) mutable SpinningMutex mutex_;
+  alignas(64) mutable SpinningMutex mutex_;  // The shard's lock, for all that follows.
   Time latest_;
   alignas(64) ShardState state_;
   Unapplied unapplied_;

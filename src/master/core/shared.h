@@ -19,6 +19,8 @@ class Host {
   virtual void send(size_t link_thread, LinkId link, ByteSpan batch) = 0;
   // On the consensus thread.
   virtual void set_masters(const std::vector<protocol::MasterInfo>& masters) = 0;
+  // On the consensus thread. One more apply thread must soon call Master::apply_waiting.
+  virtual void wake_apply_thread() = 0;
 
   // On any thread. The one that is woken must soon call its core's `poll`.
   virtual void wake_consensus_thread() = 0;

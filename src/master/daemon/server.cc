@@ -15,12 +15,16 @@ namespace {
 // This many owners at the full rate keep one about a third busy.
 constexpr size_t kLinksPerThread = 150;
 
-size_t count_link_threads(const Options& options) {
-  return options.link_threads > 0 ? options.link_threads : std::clamp(usable_cores() / 2, 1U, 16U);
-}
-
 // Raft sends again what is lost, so nothing is gained by queueing for a master that does not read.
 constexpr size_t kMaxRaftBacklog = 32 * kMiB;
+
+// Those that are not needed sleep.
+Threading threading_for(const Options& options) {
+  const unsigned cores = usable_cores();
+  return {.link_threads =
+              options.link_threads > 0 ? options.link_threads : std::clamp(cores / 2, 1U, 16U),
+          .apply_threads = std::clamp(cores / 4, 1U, 4U)};
+}
 
 consensus::Options node_options(const Options& options) {
   const auto time_of_day = std::chrono::system_clock::now().time_since_epoch();
@@ -48,10 +52,11 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
       cluster_id_(read_cluster_id(data_dir_)),
       links_(loop, {net::Role::kMaster, options.daemon.name}, endpoints.credentials, *this),
       node_(node_options(options), *this, disk),
-      master_(options.daemon.name, {entropy(), entropy()}, node_, *this,
-              count_link_threads(options), entropy()),
+      master_(options.daemon.name, {entropy(), entropy()}, node_, *this, threading_for(options),
+              entropy()),
+      apply_threads_(master_, threading_for(options).apply_threads),
       links_per_thread_(options.link_threads > 0 ? 1 : kLinksPerThread) {
-  for (size_t thread = 0; thread < count_link_threads(options); ++thread) {
+  for (size_t thread = 0; thread < threading_for(options).link_threads; ++thread) {
     link_threads_.emplace_back(options, endpoints.credentials, master_.frontend(thread));
   }
   node_.start(master_, Clock::now());

@@ -72,7 +72,9 @@ TEST(Scrub, KeepsToItsRate) {
   rig.owner(1).set_scrub_rate(kRate);
   for (uint64_t key = 1; key <= 16; ++key) {
     const auto reserved = rig.reserve({key, key}, kBlock);
+    ASSERT_TRUE(reserved) << key;
     rig.commit(*reserved);
+    rig.pass(1ms);  // Or its reply would be taken for that of the next reservation.
   }
   rig.pass(100s);
   const uint64_t scrubbed = rig.owner(1).report(rig.now()).scrubbed_bytes;

@@ -155,7 +155,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig() : master_("m0", {1, 2}, *this, *this, 1, 0) {
+Rig::Rig() : master_("m0", {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding :
        master::bootstrap_groups(settings, {{master::master_id("m0"), "m0"}})) {
@@ -269,7 +269,7 @@ bool Rig::propose(GroupId group, ByteSpan entry) {
   }
   under_way_.emplace_back([this, group, bytes = Bytes(entry.begin(), entry.end())] {
     last_index_ = successor(last_index_);
-    machine(group).apply(last_index_, bytes, now_);
+    machine(group).apply(last_index_, bytes, now_ - clock_lag_);
   });
   return true;
 }

@@ -31,9 +31,12 @@ class Rig : private master::Host, private consensus::Groups {
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
   void set_full(bool is_full) { is_full_ = is_full; }  // Whether consensus takes no proposals.
-  void set_latency(size_t host, Duration latency);     // Of what the master sends it.
-  bool is_replaced(size_t host) const;                 // Whether that owner wants to start afresh.
-  void fail_checks(size_t host, size_t count);         // Its next checksums do not match.
+  void set_clock_lag(Duration lag) {
+    clock_lag_ = lag;
+  }                                                 // Of the time that entries are applied with.
+  void set_latency(size_t host, Duration latency);  // Of what the master sends it.
+  bool is_replaced(size_t host) const;              // Whether that owner wants to start afresh.
+  void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
   uint64_t pulls() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
   // From a worker on the first owner. The reply is the latest since the latest request.
@@ -52,6 +55,9 @@ class Rig : private master::Host, private consensus::Groups {
   void settle();
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
+  void wake_apply_thread() override {
+    under_way_.emplace_back([this] { master_.apply_waiting(); });
+  }
   void wake_consensus_thread() override {}
   void wake_link_thread(size_t /*link_thread*/) override {}
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
@@ -70,6 +76,7 @@ class Rig : private master::Host, private consensus::Groups {
   Time now_{1s};
   bool is_sure_ = true;
   bool is_full_ = false;
+  Duration clock_lag_{};
   uint64_t pulls_ = 0;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;

@@ -1,3 +1,3 @@
 poolkv_test(master_test
-  SOURCES grants_test.cc record_table_test.cc shard_map_test.cc shard_state_test.cc
+  SOURCES frontend_test.cc grants_test.cc record_table_test.cc shard_map_test.cc shard_state_test.cc
   LIBRARIES poolkv_master_core)

@@ -37,5 +37,15 @@ TEST(GrantsTest, NoOwnerSendsMoreThanFourCopiesAndNoWayIsLongerThanTheLogarithm)
   }
 }
 
+TEST(Grants, ForgettingAnEarlierValueLeavesTheGrantOnItsSuccessor) {
+  const protocol::Record record{.value = {.id = {Incarnation{1}, 2}}, .holders = {Incarnation{1}}};
+  Grants grants;
+  grants.grant(record, Incarnation{7});
+  grants.grant(record, Incarnation{8});
+  grants.forget(record.value.key, {Incarnation{1}, 1}, Incarnation{7});
+  grants.forget(record.value.key, record.value.id, Incarnation{8});
+  EXPECT_EQ(grants.take(record.value.key), Grants::Owners{Incarnation{7}});
+}
+
 }  // namespace
 }  // namespace poolkv::master

@@ -58,8 +58,8 @@ TEST(RecordTable, FrozenPagesNeverChange) {
   for (uint64_t key = 2; key < 1000; ++key) {
     table.put(record_for({key, key}, 3));
   }
-  ASSERT_EQ(frozen.at(0)->records.size(), 1);
-  EXPECT_EQ(frozen[0]->records[0].value.size, 1);
+  ASSERT_EQ(frozen.at(0)->records().size(), 1);
+  EXPECT_EQ(frozen[0]->records()[0].value.size, 1);
 }
 
 TEST(RecordTable, RemembersAnEvictedKeyThroughGrowth) {

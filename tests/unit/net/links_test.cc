@@ -36,6 +36,7 @@ struct End : LinkEvents {
     return bound;
   }
 
+  Links* home_for(const Peer&) override { return home; }
   void on_link_up(LinkId id, const Peer& whom) override {
     link = id;
     peer = whom;
@@ -49,6 +50,7 @@ struct End : LinkEvents {
   void on_trouble(const Peer&, const std::string& reason) override { trouble += reason + "\n"; }
 
   Links links;
+  Links* home = nullptr;
   LinkId link{};
   Peer peer;
   int ups = 0;
@@ -83,6 +85,23 @@ class LinksTest : public testing::Test {
   End master_{loop_, Role::kMaster, fleet_.of(Role::kMaster)};
   End owner_{loop_, Role::kOwner, fleet_.of(Role::kOwner)};
 };
+
+TEST_F(LinksTest, ALinkMovesToItsHomeWithTheFramesThatCameBehindItsGreeting) {
+  EventLoop other_loop;
+  End home(other_loop, Role::kMaster, fleet_.of(Role::kMaster));
+  master_.home = &home.links;
+  owner_.links.dial({master_.listen()});
+  ASSERT_TRUE(eventually([&] { return owner_.ups == 1; }));
+  owner_.links.send(owner_.link, as_bytes("early"));
+  ASSERT_TRUE(eventually([&] {
+    other_loop.run_once(Clock::now());
+    return home.frames.size() == 1;
+  }));
+  home.links.send(home.link, as_bytes("back"));
+  ASSERT_TRUE(eventually([&] { return owner_.frames.size() == 1; }));
+  EXPECT_EQ(home.ups, 1);
+  EXPECT_EQ(master_.ups, 0);
+}
 
 TEST_F(LinksTest, FramesFromManyThreadsArriveWholeAndInOrder) {
   constexpr uint32_t kThreads = 4;

@@ -4,6 +4,13 @@
 #include "master/core/shard.h"
 
 namespace poolkv::master {
+namespace {
+
+// With so many owners speaking in each lazy turn, frames are most of a thread's work, and the next
+// answer on any link is never far off. Renewals alone do not come near it.
+constexpr size_t kCrowd = 48;
+
+}  // namespace
 
 void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name) {
   const auto queue = std::make_shared<LinkQueue>(link, shared_.urgent_links[thread_]);
@@ -13,6 +20,7 @@ void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name) 
 
 bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
   Link& link = links_.at(id);
+  link.has_spoken = true;
   if (const LinkId last = std::exchange(last_read_, id); last != id) {
     flush(last);
     link.queue->attend();
@@ -41,9 +49,7 @@ Time Frontend::poll(Time now) {
   shared_.wake_consensus_thread();
   reads_.end_round(now);
   if (lazy_turn_.due(now)) {
-    for (const auto& [id, link] : links_) {
-      link.queue->end_lazy_turn();
-    }
+    end_lazy_turn();
   }
   shared_.urgent_links[thread_].take(due_);
   shared_.wake_link_threads();
@@ -112,6 +118,16 @@ void Frontend::answer(Link& link, const protocol::QuorumLookup& lookup) {
   }
   answer.master = shared_.self;
   link.queue->send(std::move(answer));
+}
+
+void Frontend::end_lazy_turn() {
+  size_t speakers = 0;
+  for (auto& [id, link] : links_) {
+    speakers += std::exchange(link.has_spoken, false) ? 1 : 0;
+  }
+  for (const auto& [id, link] : links_) {
+    link.queue->end_lazy_turn(speakers >= kCrowd);
+  }
 }
 
 void Frontend::flush(LinkId link) {

@@ -29,12 +29,14 @@ class Frontend {
     LinkGate gate;
     std::shared_ptr<LinkQueue> queue;
     protocol::FleetId fleet{};  // By its last check-in.
+    bool has_spoken = false;    // In this lazy turn.
   };
 
   void take(LinkId id, Link& link, protocol::ToMaster& message, Time now);
   void admit(Link& link, const protocol::ShardRequest& request, Time now);
   void serve_admitted(Link& link, Time now);
   void answer(Link& link, const protocol::QuorumLookup& lookup);
+  void end_lazy_turn();
   void flush(LinkId link);
 
   Shared& shared_;

@@ -23,6 +23,16 @@ void LinkQueue::send(const protocol::FromMaster& message) {
   }
 }
 
+void LinkQueue::send_soon(const protocol::FromMaster& message) {
+  const std::lock_guard lock(mutex_);
+  if (is_open_) {
+    batches_.add(message);
+    if (!is_crowded_) {
+      make_urgent();
+    }
+  }
+}
+
 void LinkQueue::send_lazily(const protocol::FromMaster& message) {
   const std::lock_guard lock(mutex_);
   if (is_open_) {
@@ -35,8 +45,9 @@ void LinkQueue::attend() {
   is_attended_ = true;
 }
 
-void LinkQueue::end_lazy_turn() {
+void LinkQueue::end_lazy_turn(bool is_crowded) {
   const std::lock_guard lock(mutex_);
+  is_crowded_ = is_crowded;
   if (std::exchange(has_waited_, !batches_.empty())) {
     make_urgent();
   }

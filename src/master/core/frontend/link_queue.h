@@ -28,6 +28,8 @@ class alignas(64) LinkQueue {
   LinkQueue(LinkId link, UrgentLinks& home) : link_(link), home_(home) {}
 
   void send(const protocol::FromMaster& message);
+  // For what no read is waiting for. Like `send`, but lazy while the link's thread is crowded.
+  void send_soon(const protocol::FromMaster& message);
   // For what nobody is waiting for. It rides with the next urgent message, and costs a send of its
   // own only if the link stays quiet for a whole turn.
   void send_lazily(const protocol::FromMaster& message);
@@ -37,7 +39,7 @@ class alignas(64) LinkQueue {
   // It will call `take` without being asked.
   void attend();
   // Makes urgent what has waited since the last turn.
-  void end_lazy_turn();
+  void end_lazy_turn(bool is_crowded);
   // Swaps all that waits for `batches`, which is empty, if any of it is urgent.
   void take(protocol::Batches& batches);
   // Later messages are dropped.
@@ -51,6 +53,7 @@ class alignas(64) LinkQueue {
   bool is_urgent_ = false;
   bool is_attended_ = false;
   bool has_waited_ = false;
+  bool is_crowded_ = false;
   protocol::Batches batches_;
   const LinkId link_;
   UrgentLinks& home_;

@@ -20,6 +20,13 @@ const Roster::Entry* Roster::find(Incarnation owner) const {
   return found->incarnation == owner ? found : nullptr;
 }
 
+void Roster::prefetch(Incarnation owner) const {
+  if (!entries.empty()) {
+    const size_t place = raw(owner) - raw(entries.front().incarnation);
+    __builtin_prefetch(&entries[std::min(place, entries.size() - 1)]);
+  }
+}
+
 bool Roster::is_fenced(Incarnation owner) const {
   return owner == protocol::kVacancy || (owner <= newest && find(owner) == nullptr);
 }

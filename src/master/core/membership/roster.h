@@ -21,6 +21,7 @@ struct Roster {
   std::vector<Entry> entries;  // Those that are not fenced, in order.
 
   const Entry* find(Incarnation owner) const;
+  void prefetch(Incarnation owner) const;
   bool is_fenced(Incarnation owner) const;  // So is a vacancy.
   bool is_away(Incarnation owner) const;    // Fenced or silent.
 

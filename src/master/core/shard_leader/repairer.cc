@@ -11,7 +11,7 @@ using protocol::Record;
 namespace {
 
 constexpr size_t kMostUnderWay = 4;
-constexpr int kPagesPerStep = 8;
+constexpr int kPagesPerStep = 16;
 constexpr Duration kRestBetweenSteps = 1ms;
 constexpr Duration kRestBetweenLaps = 200ms;  // What is left may be beyond repair for now.
 constexpr Duration kRepairTimeout = 3s;

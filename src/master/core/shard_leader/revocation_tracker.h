@@ -34,6 +34,7 @@ class RevocationTracker {
   // Keeps the question if its key is unsettled, and then returns the debtors to hurry.
   [[nodiscard]] std::optional<Grants::Owners> withhold(const Question& question);
 
+  void prefetch(const Digest& key) const { unsettled_.prefetch(key); }
   void on_renewed(Incarnation owner) { unheard_.erase(owner); }
   void on_fence(Time now);
   void end_inherited_doubt(Time now, std::vector<Question>& freed);

@@ -60,6 +60,12 @@ void ServingLeases::send(Incarnation owner, const Body& body) {
   }
 }
 
+void ServingLeases::send_soon(Incarnation owner, const Body& body) {
+  if (const Lease* lease = find_open(owner)) {
+    lease->link->send_soon(ShardReply{shard_, lease->epoch, body});
+  }
+}
+
 void ServingLeases::send_lazily(Incarnation owner, const Body& body) {
   if (const Lease* lease = find_open(owner)) {
     lease->link->send_lazily(ShardReply{shard_, lease->epoch, body});
@@ -74,7 +80,7 @@ bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool
   }
   const ShardReply revocation{shard_, lease->epoch, protocol::Revoke{value.id}};
   if (urgent) {
-    lease->link->send(revocation);
+    lease->link->send_soon(revocation);
   } else {
     lease->link->send_lazily(revocation);
   }

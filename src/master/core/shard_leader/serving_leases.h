@@ -31,6 +31,7 @@ class ServingLeases {
 
   // These do nothing unless the owner's lease is open. The owner audits its copies in the next.
   void send(Incarnation owner, const Body& body);
+  void send_soon(Incarnation owner, const Body& body);
   void send_lazily(Incarnation owner, const Body& body);
   // True if the owner now owes a confirmation. With `awaited`, that will clear the value's key.
   bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, bool urgent);

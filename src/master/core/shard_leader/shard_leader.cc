@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "base/sabotage.h"
+#include "master/core/prefetch.h"
 
 namespace poolkv::master {
 
@@ -21,6 +22,24 @@ ShardLeader::ShardLeader(GroupId shard, Term term, const ShardState& state, Cont
       leases_(shard),
       revocations_(state, now),
       repairer_(state, context, leases_, proposals_) {}
+
+void ShardLeader::prefetch(const ShardCommand& command) {
+  const Digest* key = key_of(command);
+  if (key == nullptr) {
+    return;
+  }
+  protocol::Holders holders{};
+  if (const auto* put = std::get_if<protocol::Put>(&command)) {
+    holders = put->holders;
+  } else if (const Record* record = state_.records().find(*key)) {
+    holders = record->holders;
+    grants_.prefetch(*key);
+  }
+  revocations_.prefetch(*key);
+  for (const Incarnation holder : named(holders)) {
+    leases_.prefetch(holder);
+  }
+}
 
 void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const ShardRequest& request,
                              Time now) {
@@ -290,7 +309,7 @@ void ShardLeader::tell_decision(const Question& question, const protocol::Decide
       pass_on_touch(*record, Incarnation{}, now);
     }
   }
-  leases_.send(question.asker, decided);
+  leases_.send_soon(question.asker, decided);
 }
 
 }  // namespace poolkv::master

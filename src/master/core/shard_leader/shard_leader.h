@@ -26,11 +26,13 @@ class ShardLeader {
   void on_request(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
                   Time now);
   void prefetch(const Digest& key) { grants_.prefetch(key); }
-  void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
 
-  // For the consensus thread.
+  // For a thread that is applying, and so likewise.
+  void prefetch(const ShardCommand& command);
   void on_applied(LogIndex index, const Effect& effect, Time now);
   void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
+
+  // For the consensus thread.
   void poll(Round& round, Time now);
 
  private:

@@ -4,7 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "protocol/value.h"
+#include "base/prefetch.h"
+#include "master/core/shard_state/record_page.h"
 
 namespace poolkv::master {
 
@@ -12,20 +13,7 @@ namespace poolkv::master {
 // grows by linear hashing, one page at a time, and a snapshot shares the pages until they change.
 class RecordTable {
  public:
-  // What is remembered of evicted keys: about two for each record.
-  struct Ghosts {
-    static constexpr size_t kCount = 256;
-
-    std::array<uint16_t, kCount> tags{};
-    std::array<protocol::LastUse, kCount> last_uses{};
-  };
-
-  struct Page {
-    uint64_t generation = 0;     // A page from before the last `freeze` is copied to be changed.
-    std::vector<uint16_t> tags;  // Of each record's key: a search reads these, then one record.
-    std::vector<protocol::Record> records;
-    Ghosts ghosts{};
-  };
+  using Ghosts = RecordPage::Ghosts;
 
   RecordTable() { append_page({}, {}); }
   // With no pages, for a restoration to append them.
@@ -38,12 +26,12 @@ class RecordTable {
   void put(const protocol::Record& record);
   void erase(const Digest& key);
 
-  // Finding a record takes three cache misses in a row. Taking each step for several keys before
-  // the next lets their misses overlap.
-  static constexpr int kPrefetchSteps = 3;
+  // Finding a record takes two cache misses in a row: its page's tags, and then itself. Prefetching
+  // each step for several keys before the next lets their misses overlap.
+  static constexpr int kPrefetchSteps = 2;
   static constexpr size_t kPrefetchKeys = 16;
-  void prefetch(const Digest& key, int step) const;
-  // What a change touches besides.
+  MemoryRange to_prefetch(const Digest& key, int step) const;
+  // With what a change touches besides.
   void prefetch_for_change(const Digest& key, int step) const;
 
   void remember_evicted(const Digest& key, protocol::LastUse last_use);
@@ -51,19 +39,19 @@ class RecordTable {
 
   // Growth moves records only to a later page, so a walk in order misses none.
   size_t page_count() const { return pages_.size(); }
-  std::span<const protocol::Record> page(size_t index) const { return pages_[index]->records; }
+  std::span<const protocol::Record> page(size_t index) const { return pages_[index]->records(); }
 
   // The pages as they are now, which will never change again.
-  std::vector<std::shared_ptr<const Page>> freeze();
-  void append_page(std::vector<protocol::Record> records, const Ghosts& ghosts);
+  std::vector<std::shared_ptr<const RecordPage>> freeze();
+  void append_page(std::span<const protocol::Record> records, const Ghosts& ghosts);
 
  private:
   size_t page_of(const Digest& key) const;
-  Page& writable(size_t index);
+  RecordPage& writable(size_t index);
   void split_next_page();
 
-  std::vector<std::shared_ptr<Page>> pages_;
-  uint64_t generation_ = 0;
+  std::vector<std::shared_ptr<RecordPage>> pages_;
+  uint64_t generation_ = 0;  // A page from before the last `freeze` is copied to be changed.
   size_t size_ = 0;
 };
 

@@ -58,7 +58,8 @@ bool ShardSnapshot::next(Bytes& chunk) {
   while (next_page_ < pages_.size() && chunk.size() < kChunkBytes) {
     // Let go of each page once it is written: the table may have replaced it with a copy.
     const auto page = std::move(pages_[next_page_++]);
-    encode(Piece{SavedPage{page->records, page->ghosts}}, chunk);
+    const std::span<const protocol::Record> records = page->records();
+    encode(Piece{SavedPage{{records.begin(), records.end()}, page->ghosts()}}, chunk);
   }
   return !chunk.empty();
 }
@@ -81,7 +82,7 @@ bool ShardRestoration::add(ByteSpan chunk) {
         for (const protocol::Record& record : page.records) {
           state_.count_copies(record.holders, +1);
         }
-        state_.records_.append_page(std::move(page.records), page.ghosts);
+        state_.records_.append_page(page.records, page.ghosts);
       },
   };
   return decode_each<Piece>(chunk, [&](Piece& piece) { std::visit(take, piece); });

@@ -16,7 +16,7 @@ class ShardSnapshot : public consensus::Snapshot {
  private:
   // All but the records, encoded at once: it is as large as the traffic in flight, not the shard.
   std::deque<Bytes> chunks_;
-  std::vector<std::shared_ptr<const RecordTable::Page>> pages_;
+  std::vector<std::shared_ptr<const RecordPage>> pages_;
   size_t next_page_ = 0;
 };
 

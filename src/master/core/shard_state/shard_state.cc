@@ -26,13 +26,29 @@ Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
 }
 
 void ShardState::prefetch(const ShardCommand& command, int step) const {
-  if (const Digest* key = key_of(command)) {
+  const Digest* key = key_of(command);
+  if (key == nullptr) {
+    return;
+  }
+  if (step < RecordTable::kPrefetchSteps) {
     records_.prefetch_for_change(*key, step);
   }
   if (const auto* put = std::get_if<protocol::Put>(&command)) {
     dedup_.prefetch(put->value.id.writer, step);
-  } else if (const auto* evict = std::get_if<protocol::Evict>(&command); evict && step == 0) {
-    last_tombstone_.prefetch(evict->key);
+    if (step == 0) {
+      prefetch_copies(put->holders);
+    }
+  } else if (step == 0) {
+    last_tombstone_.prefetch(*key);
+  } else if (const Record* record = step + 1 == kPrefetchSteps ? records_.find(*key) : nullptr) {
+    prefetch_copies(record->holders);
+  }
+}
+
+void ShardState::prefetch_copies(const protocol::Holders& holders) const {
+  for (const Incarnation holder : named(holders)) {
+    copies_.prefetch(holder);
+    roster_.prefetch(holder);
   }
 }
 

@@ -55,6 +55,7 @@ struct Tombstone {
 class ShardState {
  public:
   Effect apply(LogIndex index, const ShardCommand& command);
+  static constexpr int kPrefetchSteps = RecordTable::kPrefetchSteps + 1;
   void prefetch(const ShardCommand& command, int step) const;
 
   const RecordTable& records() const { return records_; }
@@ -96,6 +97,7 @@ class ShardState {
   void replace_holder(protocol::Record record, Incarnation from, Incarnation to, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
   void add_tombstone(const Tombstone& tombstone);
+  void prefetch_copies(const protocol::Holders& holders) const;
   void count_copies(const protocol::Holders& holders, int change);
 
   RecordTable records_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <map>
 #include <set>
 
@@ -59,7 +61,7 @@ class ShardWrites {
 
   const LocalState& state_;
   MasterLinks& links_;
-  std::map<GroupId, Shard> shards_;
+  absl::node_hash_map<GroupId, Shard> shards_;
   uint64_t last_sequence_ = 0;
 };
 

@@ -1,0 +1,49 @@
+// What the master's threads must get right between them, in orders that chance would seldom bring.
+#include <gtest/gtest.h>
+
+#include "protocol/timing.h"
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+constexpr GroupId kShard{1};
+
+class ThreadsTest : public testing::Test {
+ protected:
+  Rig rig_;
+  master::Shard& shard_ = static_cast<master::Shard&>(rig_.machine(kShard));
+};
+
+TEST_F(ThreadsTest, AFenceOutlastsARenewalThatWasGrantedAfterItsThreadReadTheClock) {
+  rig_.pass(2s);
+  rig_.set_clock_lag(1s);
+  const LinkId tool{100};
+  const protocol::ToMaster order = protocol::Order{protocol::Action::kRemoveOwner, "1"};
+  rig_.frontend().on_link_up(tool, protocol::Party::kOperator, "operator");
+  ASSERT_TRUE(rig_.frontend().on_batch(tool, encode(order), rig_.now()));
+  rig_.pass(protocol::kServingLease - protocol::kRenewalInterval);
+  EXPECT_NE(shard_.state().unsettled_fence(), LogIndex{});
+  rig_.pass(500ms);
+  EXPECT_EQ(shard_.state().unsettled_fence(), LogIndex{});
+}
+
+TEST_F(ThreadsTest, AReplicaAbstainsUntilAnApplyThreadHasCarriedOutWhatIsCommitted) {
+  shard_.follow();
+  shard_.seated({.voters = {MasterId{1}}});
+  const Incarnation writer = shard_.state().roster().entries.front().incarnation;
+  Bytes entry;
+  for (uint64_t key = 1; key <= 100; ++key) {
+    const protocol::Put put{.value = {{key, key}, {writer, 1000 + key}}, .holders = {writer}};
+    encode(master::ShardCommand(put), entry);
+  }
+  shard_.appended(LogIndex{1000}, entry);
+  shard_.apply(LogIndex{1000}, entry, rig_.now());
+  const protocol::QuorumLookup lookup{.owner = writer, .key = {1, 1}};
+  EXPECT_TRUE(std::holds_alternative<protocol::Abstains>(shard_.answer(lookup).vote));
+  rig_.pass(1ms);
+  EXPECT_TRUE(std::holds_alternative<protocol::Present>(shard_.answer(lookup).vote));
+}
+
+}  // namespace
+}  // namespace poolkv
