@@ -60,3 +60,23 @@ One master of three is left a tenth of a core, on one machine, with 300 owners a
 The first row was lucky: on separate machines a master without this took its shards back, and leases were lost in five
 steps of six. There, at 98e72b5, a master beside nine busy loops gave way after 4 s, and no lease was lost after the
 new epoch that this began.
+
+## One mechanism where there were three
+
+All of the above was replaced when masters got [threads](master-threads.md). The lag had three sources, two of which went with
+frame pacing and the lines of reads. Its own memory and its own way of choosing an heir stood beside those for
+[a leader that owners cannot reach](health.md).
+
+Doing without was weighed first, since quorum reads now go around a slow leader. But saves do not: nearly every saved chain
+has a key on each master, and grants come only from leaders. So a starved master must still give way.
+
+Every owner already checks in with every master five times a second. That round trip crosses the network, a link thread and
+the consensus thread, and it exists whether or not the master leads anything, which is what the three sources had been
+added to cover. An owner that finds one master far later than the others says so in its next check-in, and is then left
+out of that master's reach. The rest is the rule for reach, unchanged.
+
+The owner keeps one number for each master, a debt that late answers raise and prompt ones pay off. It gives all three
+behaviours that had needed rules of their own: one stall moves nothing, a master that is run in scraps stays slow between its
+prompt answers, and one that was slow for long is not tried again at once. The scenarios `slow-masters` and
+`starved-master` pass as they were. What is lost is the doubling: a master that is overloaded only when it leads is now
+tried again every 20 s or so, and not ever more seldom.

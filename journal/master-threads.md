@@ -1,0 +1,64 @@
+# A master's threads
+
+**The problem.** One thread did all of a master's work, so 600 hosts needed 48 masters, each shard on three of
+them. Two failures could then stop a shard, and a restore asked a third of the masters, each with a frame of its
+own. Five masters with every shard survive any two failures, but at a quarter of the target's rate their five
+threads were saturated, and a lookup took 48 ms at p50.
+
+Unless they say otherwise, figures are from `poolkv-bench control --owners 600 --masters 5` with 2 to 4 million
+keys, one run of 3 to 5 s each, on a VM with 32 virtual cores of an EPYC of the Milan generation. The masters and the
+synthetic owners share those cores. A lookup's time is that of its whole chain. [docs/scaling.md](../docs/scaling.md)
+has the final figures.
+
+## How to divide the work
+
+| | Why, or why not |
+|---|---|
+| A link from each owner to each thread, and no locks | It multiplies the frames, which are the largest cost. It is the 48 masters again. |
+| Link threads that pass each request to its shard's thread | Two more wake-ups for every lookup. |
+| Link threads that lock the shard, and several consensus nodes with a log each | The number of nodes would be part of the disk's format and of the wire between masters, and each would have its own syncs and frames. Not built. |
+| **Link threads that lock the shard, one consensus node, and apply threads** | Nothing outside the process knows how many threads it has. |
+
+**Wrong guess: that one thread could both run Raft and apply.** We allowed 0.6 µs for a command. It took 2 µs, all
+told, and the thread was saturated at three quarters of the target. Nearly all of that is applying, not Raft, so
+that is what moved. It was easy because quorum reads already made a replica track the keys that it has appended
+and not applied: an entry that waits for an apply thread is simply one of those. A leader must finish before it tells
+a follower of the commit, but it tells only with its next entry, some milliseconds later, so it seldom waits.
+
+**Time under a lock.** A thread reads the clock and then waits for the lock. Reading the code showed two ways in
+which an old time was unsafe: a postponed renewal could shorten a lease that a link thread had since extended, and
+a fence could be timed from before the last renewal. Each shard now keeps the latest time that it has been told.
+`ThreadsTest` fails without that.
+
+## Rounds
+
+An entry costs about 200 µs on its five replicas together, however few commands it has. With no limit, five masters
+took 4.4 cores for 10,000 puts a second. [An earlier trial](wake-ups.md) kept all rounds apart, and was dropped since a
+small fleet's saves paid for it. Now only the entries are rationed, to 2,000 a second on each master after a burst of
+64. A small fleet never reaches that, and a large one's rounds come 5 ms apart.
+
+| Entries a second allowed | Consensus threads' cores, all five masters |
+|---|---|
+| 4,000, at a twentieth of the rate | 4.1 |
+| 2,000, at half the rate, with applying moved out | 2.8 |
+
+## Wrong guess: 7 µs for a frame
+
+On this VM a frame costs about 35 µs, at its two ends together: 24 in the kernel, of which waking the reader is a
+fifth, and 10 in OpenSSL 3.0. A chain of 16 keys asks 4.35 of the five masters. So at half the rate the frames alone
+take half of the machine, and all our own code for lookups a fifth.
+
+Decisions and revocations were a third of the masters' frames. When at least 48 owners have spoken to a link thread within
+20 ms, it now lets those ride with the link's next answer. A small fleet is never that crowded.
+
+| Half the rate | Frames from the masters | Link threads' cores | Lookup p50, p99 | Put p50, p99 |
+|---|---|---|---|---|
+| Sent at once | 301,000 | 11.2 | 13.7, 69 ms | 23, 74 ms |
+| **Riding** | 198,000 | 10.5 | 10.8, 46 ms | 32, 71 ms |
+
+## Memory under the lock
+
+Past the knee, link threads spent a fifth of their time spinning for shard locks. The holders were prefetching, and in a VM a
+prefetch itself waits for two levels of page tables. So the address is now found under the lock and prefetched outside it.
+A page of records is one allocation, where it was three, and a grant is forgotten without looking for its record.
+
