@@ -8,7 +8,8 @@
 
 namespace poolkv::owner {
 
-// A handshake costs its two ends 1.2 ms together, so this is 0.8% of a core until all are done.
+// With 600 owners, all links are open after three minutes. Until then the handshakes take up to 3%
+// of a core: see journal/warm-links.md.
 inline constexpr Duration kWarmingInterval = 150ms;
 
 // Says which link to open, or keep open, before a read needs it.
