@@ -21,6 +21,10 @@ Call::~Call() {
   }
 }
 
+bool Call::is_answered() const {
+  return channel_->mailboxes_.is_answered(mailbox_);
+}
+
 std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {
   std::vector<uint16_t> arrived;
   deadline.wait([&](Duration longest) {

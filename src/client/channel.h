@@ -34,6 +34,7 @@ class Call {
   // Before `wait`, for a small request. It polls only if the last such request was answered soon.
   void poll();
 
+  bool is_answered() const;
   // The positions of the keys that have arrived since the last time. Empty once `wait` would not.
   std::vector<uint16_t> await_arrivals(Deadline& deadline);
 

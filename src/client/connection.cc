@@ -105,6 +105,23 @@ void Connection::keep_attached() {
   }
 }
 
+void Connection::start_tending(Tended& call) {
+  const std::lock_guard lock(tended_mutex_);
+  tended_.insert(&call);
+  event_->signal();
+}
+
+void Connection::stop_tending(Tended& call) {
+  const std::lock_guard lock(tended_mutex_);
+  tended_.erase(&call);
+}
+
+bool Connection::tend_calls() {
+  const std::lock_guard lock(tended_mutex_);
+  std::erase_if(tended_, [](Tended* call) { return !call->tend(); });
+  return !tended_.empty();
+}
+
 // Until the owner hangs up, or this side does.
 void Connection::watch(Attachment& attachment) {
   std::array<pollfd, 2> files{
@@ -114,7 +131,8 @@ void Connection::watch(Attachment& attachment) {
     if (closing_) {
       return;
     }
-    await_ready(files, attachment.do_chores() ? kChoreInterval : kForever);
+    const bool is_tending = tend_calls();
+    await_ready(files, attachment.do_chores() || is_tending ? kChoreInterval : kForever);
   } while (files[0].revents == 0);
 }
 

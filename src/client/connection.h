@@ -1,12 +1,22 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "client/attachment.h"
 #include "client/copy_threads.h"
 
 namespace poolkv::client {
+
+// A call that its caller may leave alone for a while.
+class Tended {
+ public:
+  virtual ~Tended() = default;
+
+  // On the connection's thread. Never waits. True if it wants to be called again soon.
+  virtual bool tend() = 0;
+};
 
 // The way to whichever owner listens on a socket now. Its thread is on no call's path: it attaches
 // again when the owner restarts, and cleans up after calls that gave up.
@@ -23,6 +33,9 @@ class Connection {
   // Waits for an owner.
   Result<AttachmentGuard> acquire(Deadline& deadline);
 
+  void start_tending(Tended& call);
+  void stop_tending(Tended& call);  // Once this returns, the thread has left it.
+
   CopyThreads& copy_threads() { return copy_threads_; }
 
  private:
@@ -31,6 +44,7 @@ class Connection {
   AttachmentGuard acquire_if_connected();
   Result<> attach(Deadline& deadline);
   void keep_attached();
+  bool tend_calls();
   void watch(Attachment& attachment);
 
   const ForkGuard fork_guard_;
@@ -44,6 +58,9 @@ class Connection {
   std::string why_detached_;
   // A call may just have read `current_`, so each stays. A retired one holds next to nothing.
   std::vector<std::shared_ptr<Attachment>> attachments_;
+
+  std::mutex tended_mutex_;
+  std::set<Tended*> tended_;
 
   std::thread thread_;
   CopyThreads copy_threads_;

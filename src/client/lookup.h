@@ -33,6 +33,7 @@ class Inquiry {
           std::span<Finding> findings);
 
   bool has_asked() const { return call_.has_value(); }
+  bool awaits_answer() const { return call_ && !call_->is_answered(); }
   // Waits for blocks to arrive ahead of the answer, and gives their findings views. Those may be
   // taken out. False once `finish` would not wait.
   bool await_arrivals();

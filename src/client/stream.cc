@@ -9,20 +9,24 @@ namespace client {
 using protocol::ReadStatus;
 
 // Reads in rounds, each of which is one request for as much as the budget has room for.
-class PrefixReader {
+class PrefixReader final : private Tended {
  public:
   PrefixReader(std::shared_ptr<Connection> connection, Keys keys, Timeout timeout)
       : connection_(std::move(connection)),
         names_(keys.begin(), keys.end()),
         keys_(names_.begin(), names_.end()),
         deadline_(timeout) {
+    const std::lock_guard lock(mutex_);
     start_round();
   }
+  ~PrefixReader() override { connection_->stop_tending(*this); }
 
   Result<std::optional<View>> next();
 
  private:
+  bool tend() override;
   void start_round();
+  void take_answer();
   // Null if it lies beyond this round.
   Finding* await_next();
   bool is_worth_another_round(const Finding& finding);
@@ -33,6 +37,7 @@ class PrefixReader {
   Deadline deadline_;
   const ReportAtEnd report_{*connection_, deadline_.stopwatch()};
 
+  std::mutex mutex_;  // The connection's thread only ever tries it.
   size_t given_ = 0;
   size_t round_start_ = 0;
   std::vector<Finding> findings_;  // For the keys from `round_start_` on.
@@ -41,6 +46,7 @@ class PrefixReader {
 };
 
 Result<std::optional<View>> PrefixReader::next() {
+  const std::lock_guard lock(mutex_);
   deadline_.stopwatch().note_copy(handed_over_);
   while (given_ < keys_.size()) {
     Finding* finding = await_next();
@@ -58,6 +64,17 @@ Result<std::optional<View>> PrefixReader::next() {
   return std::optional<View>();
 }
 
+// The leases in an answer count against the budget only once it has been taken. Streams that
+// nobody reads could otherwise hold the whole pool.
+bool PrefixReader::tend() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (lock && inquiry_ && !inquiry_->awaits_answer()) {
+    deadline_.stopwatch().note_copy(std::exchange(handed_over_, Clock::now()));
+    take_answer();
+  }
+  return !lock || inquiry_;
+}
+
 void PrefixReader::start_round() {
   inquiry_.reset();
   round_start_ = given_;
@@ -67,21 +84,29 @@ void PrefixReader::start_round() {
   if (owner) {
     inquiry_.emplace(*std::move(owner), keys, Want::kPrefix, /*wants_arrivals=*/true, deadline_,
                      findings_);
+    if (inquiry_->has_asked()) {
+      connection_->start_tending(*this);
+    }
   } else if (!keys.empty()) {
     findings_.front().error = owner.error();
   }
 }
 
+void PrefixReader::take_answer() {
+  inquiry_->finish();
+  inquiry_.reset();
+  // The answer leases anew the blocks that went ahead of it.
+  for (Finding& given : std::span(findings_).first(given_ - round_start_)) {
+    given.view.reset();
+  }
+}
+
 Finding* PrefixReader::await_next() {
   const size_t index = given_ - round_start_;
-  while (inquiry_ && (index == findings_.size() || !findings_[index].view)) {
+  while (inquiry_ &&
+         (index == findings_.size() || !findings_[index].view || !inquiry_->awaits_answer())) {
     if (!inquiry_->await_arrivals()) {
-      inquiry_->finish();
-      inquiry_.reset();
-      // The answer leases anew the blocks that went ahead of it.
-      for (Finding& given : std::span(findings_).first(index)) {
-        given.view.reset();
-      }
+      take_answer();
     }
   }
   return index < findings_.size() ? &findings_[index] : nullptr;

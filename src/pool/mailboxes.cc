@@ -88,6 +88,11 @@ void Mailboxes::hang_up(uint32_t mailbox) {
   }
 }
 
+bool Mailboxes::is_answered(uint32_t mailbox) const {
+  const uint32_t state = at(mailbox).state;
+  return state != kEmpty && state != kHasArrivals;
+}
+
 bool Mailboxes::wait(uint32_t mailbox, Duration longest) const {
   std::atomic<uint32_t>& state = at(mailbox).state;
   const Duration spin = std::min(spin_, longest);

@@ -33,7 +33,8 @@ class Mailboxes {
   void empty(uint32_t mailbox);
   // Ends the wait for a reply that will not come.
   void hang_up(uint32_t mailbox);
-  // True once delivered or hung up. A signal ends the wait early, and so do new arrivals.
+  bool is_answered(uint32_t mailbox) const;  // Or hung up.
+  // True once that is so. A signal ends the wait early, and so do new arrivals.
   bool wait(uint32_t mailbox, Duration longest) const;
   std::vector<uint16_t> take_arrivals(uint32_t mailbox);
   std::optional<protocol::WorkerReply> read(uint32_t mailbox) const;

@@ -103,6 +103,26 @@ TEST_F(Streams, GiveBackWhatTheyFetchedAheadWhenDestroyed) {
   EXPECT_TRUE(eventually([&] { return owner_->leased() == 0; }));
 }
 
+TEST_F(Streams, ThatNobodyReadsStayWithinTheBudget) {
+  const Chain first("first", kBlocksInBudget, kBlock);
+  const Chain second("second", kBlocksInBudget, kBlock);
+  for (const Chain* chain : {&first, &second}) {
+    ASSERT_THAT(client_.save(chain->keys, chain->blocks, kPatience), Each(IsOk()));
+  }
+  owner_->lose_serving_lease();
+  owner_->stall();
+  const size_t requests = owner_->requests();
+  std::optional<Stream> one = *client_.restore_stream(first.keys, kPatience);
+  Stream other = *client_.restore_stream(second.keys, kPatience);
+  ASSERT_TRUE(eventually([&] { return owner_->requests() == requests + 2; }));
+  owner_->resume();
+  EXPECT_TRUE(eventually([&] { return owner_->leased() == kBlocksInBudget; }));
+  one.reset();
+  for (const ByteSpan block : second.blocks) {
+    ASSERT_TRUE(holds(other.next(), block));
+  }
+}
+
 TEST_F(Streams, GoOnWithTheNextOwner) {
   const Chain chain("block", 2, 1000);
   ASSERT_TRUE(owner_->store(chain.keys[0], chain.blocks[0]));
