@@ -4,14 +4,12 @@
 #include "client/threads.h"
 #include "client/uncached_copy.h"
 
-#include <cstdlib>
-static long knob(const char* n,long d){auto v=getenv(n);return v?atol(v):d;}
 namespace poolkv::client {
 namespace {
 
 // The figures behind these are in journal/streaming-restores.md.
-const size_t kMostHelpers = knob("H",3);
-const size_t kBytesForEachThread = knob("B",1024)*1024;  // A wake-up costs about as much as copying this.
+constexpr size_t kMostHelpers = 3;
+constexpr size_t kBytesForEachThread = kMiB;  // A wake-up costs about as much as copying this.
 constexpr Duration kLongestChunk = 100us;
 
 size_t helpers_for(std::span<const Chunk> chunks) {
@@ -24,7 +22,7 @@ size_t helpers_for(std::span<const Chunk> chunks) {
 }
 
 void copy_chunk(Chunk& chunk) {
-  static const bool nt = knob("N",1); if (nt) copy_uncached(chunk.from, chunk.to); else copy_bytes(chunk.from, chunk.to);
+  copy_uncached(chunk.from, chunk.to);
   chunk.is_copied = true;
 }
 

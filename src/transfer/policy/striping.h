@@ -12,9 +12,8 @@ namespace poolkv::transfer {
 // wake-ups at both ends, so the best n grows as the square root of the bytes.
 inline uint64_t link_share(uint64_t value_bytes, uint64_t bytes_under_way, Urgency lane,
                            unsigned threads) {
-  static const uint64_t cost = getenv("C") ? atol(getenv("C")) : 128;
   // In bytes. For a save, cores are worth more than haste.
-  const double cost_of_a_link = lane <= Urgency::kLargeRead ? cost * kKiB : 2 * kMiB;
+  const double cost_of_a_link = lane <= Urgency::kLargeRead ? 128 * kKiB : 2 * kMiB;
   constexpr uint64_t kLeastShare = 384 * kKiB;
   const auto best = static_cast<uint64_t>(std::sqrt(cost_of_a_link * bytes_under_way));
   // A value in company has its parallel streams already.

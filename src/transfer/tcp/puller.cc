@@ -10,8 +10,6 @@
 #include "base/checksum.h"
 #include "transfer/policy/striping.h"
 
-#include <cstdlib>
-static long knob(const char* n,long d){auto v=getenv(n);return v?atol(v):d;}
 namespace poolkv::transfer {
 namespace {
 
@@ -227,10 +225,9 @@ void Puller::ask_next_piece(Progress& progress, Time now) {
                                     pull.urgency, context_.threads(pull.urgency).width());
   context_.rationed_pieces += limiter != InflightLimiter::kNoLimit ? 1 : 0;
   const uint32_t offset = pull.value.size - progress.unasked;
-  static const uint64_t cap = knob("P",1<<20)*1024;
   // Half of the limit at most, so that one piece travels while the next is asked for.
   const auto size =
-      std::min<uint64_t>({piece_size(pull.value.size, share), limiter / 2, progress.unasked, pull.urgency == Urgency::kLargeRead ? cap : kGiB});
+      std::min<uint64_t>({piece_size(pull.value.size, share), limiter / 2, progress.unasked});
   // Nothing will come from a source that has fallen silent, so it is kept from holding the limit.
   const uint64_t counted = source.is_silent(kSilenceThatFreesRation) ? 0 : size;
   const std::shared_ptr<PullLink> link =

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <cstdlib>
-static long knob(const char* n,long d){auto v=getenv(n);return v?atol(v):d;}
 namespace poolkv::transfer {
 namespace {
 
@@ -32,11 +30,10 @@ std::shared_ptr<Source> Sources::with_lane(const Peer& peer, Urgency lane) {
 // The first links are filled first: their windows are open, and the last can fall idle and close.
 std::shared_ptr<PullLink> Sources::choose_link(Source& source, Urgency lane, uint64_t full,
                                                PullLinks& to_flush) {
-  static const bool rr0 = knob("R",0); const bool rr = rr0 && lane == Urgency::kLargeRead;
   const PullLinks& links = source.lane(lane);
   const auto chosen = *std::ranges::min_element(links, {}, [&](const auto& link) {
     const uint64_t load = link->bytes_awaited();
-    return std::pair(link->is_connecting(), load < full && !rr ? 0 : load);
+    return std::pair(link->is_connecting(), load < full ? 0 : load);
   });
   // A new stripe is for later pulls: this one does not wait for a connection.
   if (chosen->bytes_awaited() >= full && !chosen->is_connecting() && stripes_ < kMaxStripes &&
