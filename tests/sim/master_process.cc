@@ -47,9 +47,10 @@ class MasterProcess::Witness : public consensus::StateMachine {
   void seated(const consensus::Seat& seat) override { real().seated(seat); }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
     Oracle& oracle = process_.cluster_.oracle;
-    // A quorum could have answered from the entry while this leader still denied it.
+    // A quorum could have answered from the entry while this leader still denied it. The clock is
+    // read afresh, since a thread that was stalled has an old `now`.
     process_.world_.require(!oracle.was_applied(group_, index) ||
-                                !process_.node_->is_sure_leader(group_, now) ||
+                                !process_.node_->is_sure_leader(group_, process_.clock()) ||
                                 !enforced(Safeguard::kLeaderLease),
                             "a follower applied an entry before its leader");
     oracle.on_applied(group_, index, entry);
