@@ -42,3 +42,19 @@ carried 300 bytes a second. A lone reader never got three seconds behind on it, 
 gets ran out of time. So a link is now also replaced when pulls were given up on it in three sweeps,
 without its having brought much in between. With four keys a get, the last `Retry` then came 3 and
 5 s after the healing, against 32 s before.
+
+## Asking the other after 2 ms
+
+25 ms is several times a calm restore's p99, and every host paid it for each restore that met a stopped holder
+before the first of them gave up. Two designs were weighed.
+
+- *Keep both pulls, and let the first that begins win.* Both would write to one extent, so the loser must be stopped
+  before a checksum can be believed. It gains only when the first source wakes within a round trip of the second ask.
+- *Withdraw the first.* This is safe as it is. It wastes no bytes either: a source that was not running reads the ask and
+  its withdrawal together, and sends nothing.
+
+The second was built (`3825e6f`). The core sets the alarm, so the simulator runs it, and the transport withdraws a pull only
+if the source has sent nothing at all since it was asked. A relay that waits for its own bytes now says so unasked. As false
+alarms are that cheap, the three rounds of patience became one rule: go back and forth between the first two sources, and
+wait 2, 8, 32 and then 400 ms. In a calm `chat` run the p99 was 11.1 ms with hedges and 11.0 without. With an owner stopped, the
+slowest of the other hosts' 6,860 restores took 37 ms, and the next slowest 18.

@@ -99,3 +99,28 @@ wake-up, and were not built:
 What is left is not to sleep. With `--spin`, the threads on that path poll for a while first. It
 costs up to five cores in an owner, so it is off unless asked for.
 [performance.md](../docs/performance.md#remote-gets) has the figures for both.
+
+## Polling only while an answer is due
+
+Three of the six threads wait for something that they have just asked for: the owner for the lookup, the receiver for
+the bytes, and the worker for its reply. Each now polls for up to 300 µs, within a tenth of a core (`dfd8c5f`). The
+receiver's thread is woken as the ask leaves, so its wake-up overlaps the source's. Having the owner's one thread take the
+small pulls as well would save that wake-up altogether, but a 2 MiB pull would then hold up lookups and renewals.
+
+`poolkv-bench remote --only wire --samples 120` on a VM with 32 AMD EPYC cores, as p50 / p99 in µs:
+
+| | 256 KiB | 1 MiB | The owners' CPU for a 1 MiB get, µs |
+|---|---|---|---|
+| No polling, two runs | 508 / 776, 519 / 907 | 792 / 1,167, 874 / 1,200 | 936, 1,012 |
+| All three poll, two runs | 453 / 931, 559 / 1,183 | 550 / 972, 677 / 976 | 795, 976 |
+| All but the worker | 455 / 894 | 686 / 1,216 | 1,056 |
+| All but the receiver | 538 / 903 | 690 / 1,167 | 910 |
+| `--spin 20ms` | 281 / 424 | 488 / 690 | 13,541 |
+
+So it takes about a quarter off a 1 MiB get at no cost in CPU, and nothing that can be told from noise off a small one. It does
+not do as well as `--spin`, which also keeps awake the three threads that wait for a *request*, so `--spin` stays. On `chat` it made no difference
+to restores, and cost the workers 0.13 of a core, since a chain's lookup takes longer than 300 µs on that machine. A worker
+therefore polls only if its last small request was answered that soon.
+
+Quorum reads and hedges set a timer for nearly every read, and nearly all are needless by the time that they ring. The owner now
+puts its timer off when it can, which costs a system call and saves a wake-up. On `chat` the difference was within the noise.
