@@ -265,7 +265,10 @@ void Simulation::serve_without_a_master() {
   world_.log("hiding " + master.name() + " from the owners");
   nemesis_.cut_off_from_owners(master);
   world_.run_for(kTimeToGiveWay);
-  const auto leads = [&] { return master.status().leads_root || !master.status().shards.empty(); };
+  // A spare's twin may yet win the name.
+  const auto leads = [&] {
+    return master.is_running() && (master.status().leads_root || !master.status().shards.empty());
+  };
   world_.require(!world_.run_until(leads, kTimeToGiveWay), master.name() + " leads, out of reach");
   await([this] { return what_is_unhealed(); });
   network_.heal();

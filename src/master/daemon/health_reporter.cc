@@ -22,8 +22,7 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
   } else if (node.lost > 0) {
     spdlog::error(
         "{} groups have stopped, because most of their masters have empty or replaced disks; put "
-        "those disks "
-        "back, or restart the groups empty with `poolkv reset`",
+        "the right disks back, or restart the groups empty with `poolkv reset`",
         node.lost);
   } else if (!names.empty()) {
     spdlog::warn(
