@@ -163,8 +163,9 @@ class SweepCommand final : public Command {
     }
     has_run_.insert(store);
     report_.add_row(table, *run);
-    report_.set("wrong_answers",
-                std::llround(report_.number("wrong_answers") + run->number("wrong_answers")));
+    // Not every peer promises fresh values. The table shows them, but they do not fail the sweep.
+    const double wrong = run->number(is_peer(store) ? "corrupt_values" : "wrong_answers");
+    report_.set("wrong_answers", std::llround(report_.number("wrong_answers") + wrong));
     return run->number("kept_up") > 0;
   }
 

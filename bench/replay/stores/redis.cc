@@ -38,7 +38,7 @@ Reply resp_reply(const std::string& line) {
   return {line.starts_with('-') ? Reply::kError : Reply::kYes};
 }
 
-constexpr int kValkeyThreads = 2;  // With the main one. All hosts share this machine's cores.
+constexpr int kValkeyThreads = 4;  // With the main one. All hosts share this machine's cores.
 constexpr const char* kAskMemory = "INFO memory\r\nQUIT\r\n";
 
 // Redis counts its connections' buffers against `maxmemory`, and with large values they can crowd

@@ -27,7 +27,7 @@ struct Views {
   std::vector<ds::ReadOnlyBuffer*> latched;
 };
 
-// It reads views and writes in place, a batch at a time, as poolkv's session does.
+// It reads views and writes in place, as poolkv's session does.
 class YuanrongSession final : public Session {
  public:
   explicit YuanrongSession(const ds::ConnectOptions& options) : client_(options) {}
@@ -71,14 +71,17 @@ class YuanrongSession final : public Session {
     if (client_.MCreate(names, {sizes.begin(), sizes.end()}, param, buffers).IsError()) {
       return std::vector(keys.size(), Written::kRefused);
     }
+    // One at a time: when two hosts publish the same keys as batches, they can wait for each other
+    // until the timeout.
+    std::vector results(keys.size(), Written::kDone);
     for (size_t index = 0; index < buffers.size(); ++index) {
       // A key that is already there gets an empty buffer.
       if (buffers[index]->GetSize() > 0) {
         fill(index, {static_cast<std::byte*>(buffers[index]->MutableData()), sizes[index]});
+        results[index] = client_.Set(buffers[index]).IsOk() ? Written::kDone : Written::kUnknown;
       }
     }
-    const bool done = client_.MSet(buffers).IsOk();
-    return std::vector(keys.size(), done ? Written::kDone : Written::kUnknown);
+    return results;
   }
 
   std::vector<Written> erase(Keys keys) override {
