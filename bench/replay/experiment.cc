@@ -196,7 +196,7 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   const uint32_t hosts = seat.is_taken() ? 1 : busy_hosts > 0 ? busy_hosts : shape.hosts;
   const Layout layout = layout_for(*trace, std::min(hosts, shape.hosts), workers);
   trace->fold_into(layout);
-  if (store_name == "poolkv" && lookups != "never" &&
+  if (!is_peer(store_name) && lookups != "never" &&
       (lookups == "always" || !trace->faults.empty())) {
     for (Request& request : trace->requests) {
       request.looks_up_first = request.op == Op::kRestore;

@@ -89,8 +89,9 @@ class SweepCommand final : public Command {
   std::string describe(const Report& report) const override {
     std::string text = "\n" + runs_text(report.rows("runs")) + "\n";
     for (const std::string& store : stores_) {
-      text += fmt::format("  The knee of {} is at load {:.3g}.\n", store,
-                          report.number("knees." + store));
+      text += fmt::format("  The knee of {} is at load {:.3g}{}.\n", store,
+                          report.number("knees." + store),
+                          fell_behind_.contains(store) ? "" : " or above");
     }
     for (const Report& run : report.rows("broken_runs")) {
       text += fmt::format("  A run of {} at load {:.3g} broke off: {}\n", run.word("store"),
@@ -144,6 +145,9 @@ class SweepCommand final : public Command {
         load = *ran ? load * step_ : load / step_;
       }
     }
+    if (fell_behind > 0) {
+      fell_behind_.insert(store);
+    }
     return kept_up;
   }
 
@@ -193,6 +197,7 @@ class SweepCommand final : public Command {
   uint32_t comparisons_ = 3;
   std::string html_path_;
   std::set<std::string> has_run_;
+  std::set<std::string> fell_behind_;
   Report report_;
 };
 
