@@ -63,4 +63,4 @@ It now also copies each leading block as soon as that is in the index, without w
 answer. Several smaller requests would have needed no looking, but each would pay for its own round
 of lookups. On 8 cores, 32 remote blocks took 5.8, 6.1 and 6.1 ms against 7.9, 7.1 and 6.8. On 32 cores
 they take as long as the fetch and the copy together, probably because all blocks arrive at about the
-same time.
+same time. [Streaming restores](streaming-restores.md) has what replaced the looking.
