@@ -30,6 +30,10 @@ which an old time was unsafe: a postponed renewal could shorten a lease that a l
 a fence could be timed from before the last renewal. Each shard now keeps the latest time that it has been told.
 `ThreadsTest` fails without that.
 
+Link threads go by the leader's lease as it stood at the last round, so a review asked when that lease can shrink. It
+found an older fault: a lone voter's lease has no end, and it kept that lease until the next beat after a second voter
+was added. A leader that stalled just then would have woken sure of its place. The lease is now worked out again whenever an entry is applied.
+
 ## Rounds
 
 An entry costs about 200 µs on its five replicas together, however few commands it has. With no limit, five masters

@@ -55,6 +55,12 @@ Refusing a run from another address would miss a successor that keeps the addres
 how far each replica that began empty had to catch up (`Refill`). A log of that name that ends earlier can only be
 on the replaced disk, and counts as empty. The two old hosts now stop the group, and it resumes once they make way for their successors.
 
+A second review found the mark too low where the newcomer's floor comes from the voters' logs. It was one entry past
+the best of them, but a leader that was cut off before it died has many more, so its disk passed for a good one and
+acknowledged entries were lost. The mark is now the start of the next term. Two cases remain, both of which also need
+a second disk to be lost: a replaced disk that had just won an election and replicated nothing, and a successor that
+comes back after its predecessor has taken the name again.
+
 ## Evidence
 
 The simulator pauses a master, starts a twin on an empty, cloned or old disk with an unrelated clock,

@@ -157,6 +157,7 @@ void Leader::forget(MasterId follower) {
 }
 
 void Leader::on_applied(Time now) {
+  renew_lease();  // The voters may have changed, and a lone voter's lease has no end.
   // The voters that elected this replica had all waited out their promises to the last leader.
   if (phase_ == Phase::kElected && state_.applied().term == term_) {
     phase_ = Phase::kServing;

@@ -127,9 +127,10 @@ void Replica::start_raft_if_allowed(Time now) {
     return;
   }
   if (!state_.is_intact()) {
-    // The disk that this one replaces may end at the best of the voters' logs, but not at a marker.
+    // The disk that this one replaces cannot have a marker. But it may go beyond the best of the
+    // voters' logs, by any number of entries that it appended as their leader.
     const auto& [term, last, is_from_all_voters] = *rejoin_.floor();
-    state_.refill_to({last.term, is_from_all_voters ? successor(last.index) : last.index});
+    state_.refill_to(is_from_all_voters ? EntryId{successor(last.term)} : last);
   }
   state_.raise_term(rejoin_.floor()->term);
   raft_.emplace(state_.raft_start(context_.options.self));

@@ -235,8 +235,6 @@ void Fleet::step(Machine& machine) {
     std::ignore = machine.node->propose(group, encode(random_.next()));
   }
   machine.node->set_reach(machine.reach);
-  if (machine.lag_reports.due(now)) {
-  }
   machine.node->poll(now);
 }
 

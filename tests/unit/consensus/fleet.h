@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "base/ticker.h"
 #include "consensus/node.h"
 #include "unit/consensus/history.h"
 #include "unit/consensus/memory_disk.h"
@@ -19,7 +18,6 @@ class Fleet {
     std::unique_ptr<Network> network;
     std::unique_ptr<Node> node;  // Null while it is down.
     double clock_rate = 1;
-    Ticker lag_reports{100ms};
     uint32_t reach = 0;
     bool is_paused = false;
     bool is_disk_stalled = false;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "consensus/timing.h"
 #include "unit/consensus/fleet.h"
 
 namespace poolkv::consensus {
@@ -156,6 +157,40 @@ TEST_F(NodeTest, AStarvedLeaderGivesWayBeforeItsCallersComplain) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, AMasterThatIsRunInScrapsLosesItsGroupsForGood) {
+  for (const Duration pause : {100ms, 200ms}) {
+    begin(3, 3);
+    machine(0).reach = machine(1).reach = machine(2).reach = 1;
+    const auto starve = [&](int rounds) {
+      for (int round = 0; round < rounds; ++round) {
+        machine(1).is_paused = true;
+        fleet_->run(pause);
+        machine(1).is_paused = false;
+        fleet_->run(pause / 20);
+      }
+    };
+    starve(40);
+    const uint64_t terms = fleet_->total(&Counters::terms_led);
+    starve(400);
+    EXPECT_EQ(machine(1).node->status().leads, 0);
+    EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+    EXPECT_EQ(fleet_->history().violation, "");
+  }
+}
+
+// Otherwise it could stall, and wake still sure of its place after the newcomers have replaced it.
+TEST_F(NodeTest, ALoneVotersEndlessLeaseEndsWhenTheGroupGrows) {
+  for (Duration delay{}; delay < 2 * kTick; delay += 2ms) {
+    begin(3, 1);
+    fleet_->run(delay);
+    fleet_->place(kShard, {1, 0, 2});
+    ASSERT_TRUE(fleet_->run_until([&] { return machine(1).node->voters(kShard).size() > 1; }));
+    machine(1).is_paused = true;
+    fleet_->run(kPromise);
+    ASSERT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  }
+}
+
 TEST_F(NodeTest, ALeaderThatCallersCannotReachGivesWayUntilTheyCan) {
   machine(0).reach = 1;
   EXPECT_LT(time_to_new_leader(), 2s);
@@ -304,6 +339,32 @@ TEST_F(NodeTest, DisksThatWereReplacedDoNotOutvoteTheirSuccessors) {
 
   swap_disks();
   EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AReplacedDiskCountsAsEmptyHoweverManyEntriesItHadAlone) {
+  fleet_->isolate(1);
+  fleet_->run(300ms);  // It appends what nobody else gets.
+  fleet_->crash(1);
+  MemoryDisk replaced = std::exchange(machine(1).disk, {});
+  fleet_->heal();
+  // The others need the newcomer's vote, so its floor comes from their logs and not from a marker.
+  fleet_->cut(0, 2);
+  fleet_->cut(2, 0);
+  ASSERT_TRUE(commits());
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  fleet_->run(1s);
+  fleet_->crash(0);
+  ASSERT_TRUE(commits());
+
+  fleet_->crash(1);
+  fleet_->crash(2);
+  machine(1).disk = std::move(replaced);
+  machine(2).disk = {};
+  fleet_->heal();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_EQ(machine(0).node->status().lost, 3);
 }
 
 TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack) {
