@@ -69,16 +69,14 @@ def test_the_first_read_from_each_owner_finds_its_link_ready(start_cluster):
     cluster = start_cluster(owners=4, replicas=1)
     reader = cluster.owners[0]
 
-    def connections():
-        return float(
-            re.search(r"(?m)^poolkv_transfer_connections (\S+)", reader.fetch("/metrics"))[1]
-        )
+    def figure(name):
+        return float(re.search(rf"(?m)^poolkv_transfer_{name} (\S+)", reader.fetch("/metrics"))[1])
 
-    # Two lanes to and from each peer, and the probes' links to and from two of them.
-    wait_until(lambda: connections() >= 2 * 2 * 3 + 2 * 2, "the links are warm")
-    cluster.tool("wait")
+    # To and from each peer: two lanes for reads, and one for probes or their answers.
+    wait_until(lambda: figure("connections") == 3 * 2 * 3, "the links are warm")
+    opened = figure("connections_opened_total")
     for index in (1, 2, 3):
         cluster.connect(index).put(f"key/{index}", b"value")
         assert read(cluster.connect(0), f"key/{index}") == b"value"
     assert phases(reader)["transfer"] > 0
-    assert phases(reader)["connecting"] == 0
+    assert figure("connections_opened_total") == opened
