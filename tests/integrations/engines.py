@@ -2,11 +2,14 @@
 
 import json
 import re
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from harness import ROOT, Node
+from harness import PATIENCE, ROOT, Node, accepts_connections, free_port, running, wait_until
+
+LMCACHE = [sys.executable, "-m", "lmcache.cli.main"]
 
 
 def documented_config(engine: str, socket: str, **settings: object) -> dict:
@@ -28,3 +31,15 @@ def frozen(owner: Node) -> Iterator[None]:
     with owner.paused():
         time.sleep(1.1)  # Until its serving lease ends, workers rightly go on hitting its copies.
         yield
+
+
+@contextmanager
+def lmcache_server(adapter: dict, gigabytes: float = 0.25) -> Iterator[int]:
+    """Gives its port."""
+    port, http_port = free_port(), free_port()
+    flags = ["--port", port, "--http-host", "127.0.0.1", "--http-port", http_port]
+    flags += ["--l1-size-gb", gigabytes, "--eviction-policy", "LRU", "--disable-observability"]
+    flags += ["--supported-transfer-mode", "auto", "--shm-name", ""]  # For an engine on the CPU.
+    with running(*LMCACHE, "server", *flags, "--l2-adapter", json.dumps(adapter)):
+        wait_until(lambda: accepts_connections(http_port), "LMCache's server listens", 5 * PATIENCE)
+        yield port

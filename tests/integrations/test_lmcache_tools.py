@@ -4,16 +4,17 @@ import json
 import re
 import subprocess
 import sys
-from contextlib import contextmanager
 
-from engines import PATIENT, documented_config
-from harness import accepts_connections, free_port, running, wait_until
+from engines import LMCACHE, PATIENT, documented_config, lmcache_server
+from harness import wait_until
 
-LMCACHE = [sys.executable, "-m", "lmcache.cli.main"]
+
+def adapter(owner):
+    return documented_config("lmcache", owner.socket, **PATIENT)
 
 
 def adapter_flag(owner):
-    return ["--l2-adapter", json.dumps(documented_config("lmcache", owner.socket, **PATIENT))]
+    return ["--l2-adapter", json.dumps(adapter(owner))]
 
 
 def output_of_tool(*command):
@@ -38,17 +39,6 @@ def test_its_benchmark_with_verification(cluster):
     assert "[Verify] All 32 keys data verified OK" in output
 
 
-@contextmanager
-def server(owner):
-    port, http_port = free_port(), free_port()
-    flags = ["--port", port, "--http-host", "127.0.0.1", "--http-port", http_port]
-    flags += ["--l1-size-gb", 0.25, "--eviction-policy", "LRU", "--disable-observability"]
-    flags += ["--supported-transfer-mode", "auto", "--shm-name", ""]  # For an engine on the CPU.
-    with running(*LMCACHE, "server", *flags, *adapter_flag(owner)):
-        wait_until(lambda: accepts_connections(http_port), "LMCache's server listens")
-        yield port
-
-
 def send_two_prompts(port):
     """With LMCache's stand-in for an engine. Gives its first lookups' hits, and its checksums."""
     flags = ["--rpc-url", f"tcp://127.0.0.1:{port}", "--mode", "cpu", "--end", "2"]
@@ -61,9 +51,9 @@ def send_two_prompts(port):
 
 def test_a_server_on_another_owner_has_the_first_ones_chunks(start_cluster):
     cluster = start_cluster()
-    with server(cluster.owners[0]) as port:
+    with lmcache_server(adapter(cluster.owners[0])) as port:
         hits, checksums = send_two_prompts(port)
         assert (hits, len(checksums)) == (["0/2", "0/2"], 2)
         wait_until(lambda: cluster.status()["values"] == 4, "the server has stored its chunks")
-    with server(cluster.owners[3]) as port:
+    with lmcache_server(adapter(cluster.owners[3])) as port:
         assert send_two_prompts(port) == (["2/2", "2/2"], checksums)

@@ -103,7 +103,7 @@ class Engine:
 @pytest.fixture
 def engine():
     def start(owner, settings=PATIENT, model="model", **options):
-        started = Engine(documented_config("vllm", owner.socket, **settings), model, **options)
+        started = Engine(documented_config("vllm-tier", owner.socket, **settings), model, **options)
         stack.callback(started.manager.shutdown)
         return started
 

@@ -1,0 +1,124 @@
+"""vLLM makes one of these in its scheduler, and one in each worker."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from vllm.distributed import get_tensor_model_parallel_rank
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorRole,
+    KVConnectorTransferResults,
+    SupportsHMA,
+)
+
+from poolkv.integrations._cache import BlockCache
+from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report
+from poolkv.integrations.vllm_connector._refusals import check_config, require
+from poolkv.integrations.vllm_connector._scheduler import SchedulerSide
+from poolkv.integrations.vllm_connector._worker import WorkerSide
+
+
+class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
+    def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
+        super().__init__(vllm_config, role, kv_cache_config)
+        check_config(vllm_config)
+        settings = dict(self._kv_transfer_config.kv_connector_extra_config)
+        threads = settings.pop("threads", 8)
+        chunk_tokens = settings.pop("chunk_tokens", None)
+        self._cache = BlockCache(**settings)
+        if role == KVConnectorRole.SCHEDULER:
+            named = bool(settings.get("namespace"))
+            self._scheduler = SchedulerSide(vllm_config, self._cache, threads, chunk_tokens, named)
+        else:
+            self._worker = WorkerSide(self._cache, threads, get_tensor_model_parallel_rank())
+
+    @property
+    def requires_kv_delivery(self) -> bool:
+        return False
+
+    def shutdown(self) -> None:
+        self._cache.close()
+        (self._scheduler if self.role == KVConnectorRole.SCHEDULER else self._worker).close()
+
+    # In the scheduler.
+
+    def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        self._scheduler.bind(kv_cache_manager)
+
+    def set_xfer_handshake_metadata(self, metadata: dict[int, Any]) -> None:
+        ranks = range(self._vllm_config.parallel_config.tensor_parallel_size)
+        require(
+            all(isinstance(metadata.get(rank), RankFormat) for rank in ranks),
+            "the workers' handshake is another connector's; list this one first in MultiConnector",
+        )
+        self._scheduler.start([metadata[rank] for rank in ranks])
+
+    def may_load_async(self, request: Any) -> bool:
+        return bool(self._kv_transfer_config.is_kv_consumer)
+
+    def get_num_new_matched_tokens(
+        self, request: Any, num_computed_tokens: int
+    ) -> tuple[int | None, bool]:
+        tokens = self._scheduler.loadable_tokens(request, num_computed_tokens)
+        return tokens, bool(tokens)
+
+    def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
+        self._scheduler.on_allocated(request, blocks.blocks, num_external_tokens)
+
+    def build_connector_meta(self, scheduler_output: Any) -> Orders:
+        return self._scheduler.take_orders(scheduler_output.num_scheduled_tokens)
+
+    def update_connector_output(self, connector_output: Any) -> None:
+        if connector_output.kv_connector_worker_meta is not None:
+            self._scheduler.on_report(connector_output.kv_connector_worker_meta)
+
+    def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, None]:
+        """Its pages need not wait: a save holds its own references."""
+        self._scheduler.forget(request)
+        return False, None
+
+    request_finished_all_groups = request_finished
+
+    def has_pending_push_work(self) -> bool:
+        """Keeps an idle engine stepping, for the workers' reports come only with steps."""
+        return self._scheduler.is_saving()
+
+    def has_pending_block_frees(self) -> bool:
+        """Otherwise vLLM would preempt one request after another, and gain no page from any."""
+        return self._scheduler.will_free_pages()
+
+    def reset_cache(self) -> bool:
+        self._scheduler.reset()
+        return True
+
+    # In a worker.
+
+    def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
+        self._worker.register(self._vllm_config, self._kv_cache_config, kv_caches)
+
+    def get_handshake_metadata(self) -> RankFormat:
+        return self._worker.format
+
+    def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
+        self._worker.start_loads(self._get_connector_metadata())
+
+    def wait_for_layer_load(self, layer_name: str) -> None:
+        """A request is not scheduled until its load has ended."""
+
+    def save_kv_layer(self, *args: Any, **kwargs: Any) -> None:
+        """A value has all its layers, so saves start after the forward pass."""
+
+    def wait_for_save(self) -> None:
+        self._worker.start_saves(self._get_connector_metadata())
+
+    def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
+        ended, failed = self._worker.take_loads()
+        return KVConnectorTransferResults(finished_recving=ended, failed_recving=failed)
+
+    def get_block_ids_with_load_errors(self) -> set[int]:
+        return self._worker.take_bad_pages()
+
+    def build_connector_worker_meta(self) -> Report | None:
+        return self._worker.take_report()

@@ -1,0 +1,56 @@
+"""What the connector's halves tell each other. vLLM carries it, with each step and its output."""
+
+from __future__ import annotations
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorHandshakeMetadata,
+    KVConnectorMetadata,
+    KVConnectorWorkerMetadata,
+)
+
+
+@dataclass
+class RankFormat(KVConnectorHandshakeMetadata):
+    """From each worker, at the start."""
+
+    fingerprint: str
+    page_bytes: list[int]  # For each group, over all its layers.
+
+
+@dataclass
+class Value:
+    """One group's pages of one chunk. Each rank has a key of its own for it."""
+
+    name: bytes
+    group: int
+    pages: list[int | None]  # A load drops the bytes for None.
+
+    def key(self, rank: int) -> bytes:
+        return key_of(self.name, rank)
+
+
+def key_of(name: bytes, rank: int) -> bytes:
+    return b"%b/%d" % (name, rank)
+
+
+@dataclass
+class Orders(KVConnectorMetadata):
+    """From the scheduler to every worker."""
+
+    loads: dict[str, list[Value]] = field(default_factory=dict)  # By request.
+    saves: dict[int, list[Value]] = field(default_factory=dict)  # By the save's number.
+    # Whether vLLM can go on from the pages before one that failed to load.
+    keeps_partial_loads: bool = False
+
+
+@dataclass
+class Report(KVConnectorWorkerMetadata):
+    """From a worker to the scheduler."""
+
+    ended_saves: Counter[int]  # On how many ranks each has ended.
+
+    def aggregate(self, other: Report) -> Report:
+        return Report(self.ended_saves + other.ended_saves)

@@ -1,0 +1,82 @@
+"""Small Llamas with seeded random weights, as folders that vLLM can load."""
+
+import json
+import random
+from pathlib import Path
+
+import numpy as np
+from safetensors.numpy import save_file
+
+LAYERS = 4
+HIDDEN = 256
+VOCABULARY = 1024
+_KV_WIDTH = HIDDEN // 2
+_RANK = 8
+
+
+def prompt(seed: object, length: int) -> list[int]:
+    return random.Random(str(seed)).choices(range(VOCABULARY), k=length)
+
+
+def _matrices(seed: int):
+    generator = np.random.default_rng(seed)
+    return lambda rows, columns, gain=1.0: (
+        generator.standard_normal((rows, columns)) * gain / columns**0.5
+    ).astype(np.float32)
+
+
+def write_model(folder: Path, seed: int = 0, window: int | None = None, **more: object) -> Path:
+    """With a `window`, every other layer attends only to that many tokens."""
+    config = {
+        "architectures": ["LlamaForCausalLM"],
+        "model_type": "llama",
+        "dtype": "float32",
+        "num_hidden_layers": LAYERS,
+        "hidden_size": HIDDEN,
+        "intermediate_size": 2 * HIDDEN,
+        "num_attention_heads": 4,
+        "num_key_value_heads": 2,
+        "vocab_size": VOCABULARY,
+        "max_position_embeddings": 2048,
+    }
+    if window:
+        config["sliding_window"] = window
+        config["layer_types"] = ["sliding_attention", "full_attention"] * (LAYERS // 2)
+    matrix, ones = _matrices(seed), np.ones(HIDDEN, np.float32)
+    weights = {
+        "model.embed_tokens.weight": matrix(VOCABULARY, HIDDEN),
+        "model.norm.weight": ones,
+        "lm_head.weight": matrix(VOCABULARY, HIDDEN, 4),
+    }
+    for layer in range(LAYERS):
+        # Attention is sharp and the MLP weak, so that the output depends on the whole prompt.
+        parts = {
+            "input_layernorm": ones,
+            "self_attn.q_proj": matrix(HIDDEN, HIDDEN, 3),
+            "self_attn.k_proj": matrix(_KV_WIDTH, HIDDEN),
+            "self_attn.v_proj": matrix(_KV_WIDTH, HIDDEN),
+            "self_attn.o_proj": matrix(HIDDEN, HIDDEN),
+            "post_attention_layernorm": ones,
+            "mlp.gate_proj": matrix(2 * HIDDEN, HIDDEN),
+            "mlp.up_proj": matrix(2 * HIDDEN, HIDDEN),
+            "mlp.down_proj": matrix(HIDDEN, 2 * HIDDEN, 0.2),
+        }
+        weights |= {f"model.layers.{layer}.{name}.weight": each for name, each in parts.items()}
+    folder.mkdir(exist_ok=True)
+    (folder / "config.json").write_text(json.dumps(config | more))
+    save_file(weights, folder / "model.safetensors")
+    return folder
+
+
+def write_adapter(folder: Path, seed: int) -> Path:
+    """A LoRA on the projection of values, so that it changes the KV cache."""
+    matrix, weights = _matrices(seed), {}
+    for layer in range(LAYERS):
+        name = f"base_model.model.model.layers.{layer}.self_attn.v_proj"
+        weights[f"{name}.lora_A.weight"] = matrix(_RANK, HIDDEN)
+        weights[f"{name}.lora_B.weight"] = matrix(_KV_WIDTH, _RANK)
+    config = {"peft_type": "LORA", "r": _RANK, "lora_alpha": _RANK, "target_modules": ["v_proj"]}
+    folder.mkdir(exist_ok=True)
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    save_file(weights, folder / "adapter_model.safetensors")
+    return folder

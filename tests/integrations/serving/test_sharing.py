@@ -1,0 +1,119 @@
+"""Two vLLM servers on two owners, beside one without poolkv."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from vllm.utils.hashing import sha256
+from vllm.v1.core import kv_cache_utils
+
+from engines import PATIENT
+from harness import PATIENCE, read
+from random_model import prompt, write_adapter, write_model
+from vllm_servers import Server, on_poolkv, serving
+
+pytestmark = pytest.mark.timeout(1800)
+
+
+@dataclass
+class Fleet:
+    folder: Path
+    plain: Server
+    first: Server
+    second: Server
+
+    def check_second_hits(self, tokens, cached_tokens, **options):
+        answer = self.second.complete(tokens, **options)
+        assert answer.cached_tokens == cached_tokens
+        answer.check_against(self.plain.complete(tokens, **options))
+        return answer
+
+    def save_on_first(self, tokens, **options):
+        answer = self.first.complete(tokens, **options)
+        self.first.finish_saves_and_forget()
+        return answer
+
+
+@pytest.fixture(scope="module")
+def fleet(cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("sharing")
+    lora = ["--enable-lora", "--lora-modules", f"tuned={write_adapter(folder / 'tuned', seed=1)}"]
+    first, second = (lora + on_poolkv(cluster.owners[i], **PATIENT) for i in (0, 3))
+    with serving(write_model(folder / "model"), lora, first, second) as servers:
+        yield Fleet(folder, *servers)
+
+
+def keys_of(server, tokens):
+    """Of each chunk, which is two of vLLM's blocks."""
+    prefix = re.search(r"poolkv's keys begin with (\S+)", server.log())[1].encode()
+    kv_cache_utils.init_none_hash(sha256)
+    hashes = [None]
+    for end in range(128, len(tokens) + 1, 128):
+        hashes.append(kv_cache_utils.hash_block_tokens(sha256, hashes[-1], tokens[end - 128 : end]))
+    return [b"\0%b/%b/0/0" % (prefix, each) for each in hashes[2::2]]
+
+
+def test_a_server_on_another_owner_has_the_prefix_and_gives_the_same_tokens(fleet):
+    tokens = prompt("shared", 1100)
+    assert fleet.save_on_first(tokens).cached_tokens == 0
+    fleet.check_second_hits(tokens, 1024)
+
+
+def test_one_wrong_block_would_be_noticed(fleet, store):
+    tokens = prompt("damaged", 1100)
+    fleet.save_on_first(tokens)
+    keys = keys_of(fleet.first, tokens)
+    store.put(keys[1], read(store, keys[2]), timeout=PATIENCE)
+    answer = fleet.second.complete(tokens)
+    assert answer.cached_tokens == 1024
+    assert answer.tokens != fleet.plain.complete(tokens).tokens
+
+
+def test_a_block_that_fails_to_load_is_recomputed(fleet, store):
+    tokens = prompt("truncated", 1100)
+    fleet.save_on_first(tokens)
+    store.put(keys_of(fleet.first, tokens)[2], b"found, but too short", timeout=PATIENCE)
+    fleet.check_second_hits(tokens, 1024)  # vLLM reports what the lookup found.
+
+
+def test_a_hit_goes_on_from_the_middle_of_a_chunk_that_vllm_has(fleet):
+    tokens = prompt("partly local", 1100)
+    fleet.save_on_first(tokens)
+    fleet.check_second_hits(tokens[:400], 256)
+    fleet.check_second_hits(tokens, 1024)
+
+
+def test_the_next_turn_hits_what_was_generated(fleet):
+    question = prompt("conversation", 500)
+    reply = fleet.save_on_first(question, max_tokens=20).tokens
+    fleet.check_second_hits(question + reply + prompt("next turn", 30), 512)
+
+
+@pytest.mark.parametrize("option", [{"cache_salt": "a tenant"}, {"model": "tuned"}], ids=str)
+def test_salts_and_adapters_have_blocks_of_their_own(fleet, option):
+    tokens = prompt(option, 600)
+    assert fleet.save_on_first(tokens).cached_tokens == 0
+    assert fleet.save_on_first(tokens, **option).cached_tokens == 0
+    fleet.check_second_hits(tokens, 512, **option)
+    fleet.check_second_hits(tokens, 512)
+
+
+def test_no_old_block_is_used_after_new_weights_and_a_reset(fleet):
+    """Last, since it changes the servers."""
+    old, new = prompt("before the update", 600), prompt("after the update", 600)
+    old_answer, new_on_old_weights = fleet.save_on_first(old), fleet.plain.complete(new)
+    weights = str(write_model(fleet.folder / "retrained", seed=1))
+    for server in (fleet.plain, fleet.second):
+        server.call("/pause?mode=wait&clear_cache=true", {})
+        server.call(
+            "/collective_rpc", {"method": "reload_weights", "kwargs": {"weights_path": weights}}
+        )
+        server.call("/resume", {})
+    assert fleet.check_second_hits(old, 0).tokens != old_answer.tokens
+
+    fleet.check_second_hits(new, 0)
+    fleet.second.finish_saves_and_forget()
+    fleet.check_second_hits(new, 512)
+    # The server that still has the old weights gets none of the new blocks.
+    fleet.first.complete(new).check_against(new_on_old_weights)

@@ -1,0 +1,316 @@
+"""The newest vLLM's own scheduler drives the connector. Every step checks every block it uses."""
+
+import itertools
+import random
+import threading
+import time
+from contextlib import ExitStack, closing, contextmanager
+from unittest import mock
+
+import pytest
+from vllm.lora.request import LoRARequest
+from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManager
+from vllm.v1.request import RequestStatus
+
+from engines import HASTY, PATIENT, documented_config, frozen
+from poolkv.integrations._cache import BlockCache
+from poolkv.integrations.vllm_connector import _pages, _worker
+from random_model import prompt, write_adapter, write_model
+from vllm_engine import FULL, SPEC, Engine, windowed
+
+CHUNK = 64
+TOKENS = prompt("any", 5 * CHUNK + 7)
+LAYERS = {
+    "full": (FULL, FULL),
+    "long window": (windowed(100), FULL) * 2,
+    "short window": (windowed(20), FULL),
+    "only windows": (windowed(100),) * 2,
+}
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    return write_model(tmp_path_factory.mktemp("model"))
+
+
+@pytest.fixture
+def start(cluster, model, key):
+    def start_engine(owner, model=model, settings=PATIENT, transfer=(), **options):
+        settings = {"namespace": key, "chunk_tokens": CHUNK, **settings}
+        config = documented_config("vllm", cluster.owners[owner].socket, **settings)
+        return stack.enter_context(closing(Engine(config | dict(transfer), model, **options)))
+
+    with ExitStack() as stack:
+        yield start_engine
+
+
+@contextmanager
+def held_up(call):
+    """The store's `call` does not begin until the end. Gives whether one is waiting."""
+    real, waiting, may_go = getattr(BlockCache, call), threading.Event(), threading.Event()
+
+    def late(*arguments):
+        waiting.set()
+        may_go.wait()
+        return real(*arguments)
+
+    with mock.patch.object(BlockCache, call, late):
+        try:
+            yield waiting.is_set
+        finally:
+            may_go.set()
+
+
+@pytest.mark.parametrize("layers", LAYERS.values(), ids=LAYERS)
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_another_engine_hits_at_each_chunk(start, layers, ranks):
+    assert start(0, layers=layers, ranks=ranks).run(TOKENS) == 0
+    second = start(3, layers=layers, ranks=ranks, pages=200)
+    # Each goes on from vLLM's own hit, in the middle of a chunk.
+    for chunks in (1, 2, 5):
+        assert second.run(TOKENS[: chunks * CHUNK + 20]) == chunks * CHUNK
+
+
+def test_the_last_token_is_always_computed(start):
+    start(0).run(TOKENS[: 2 * CHUNK])
+    assert start(3).run(TOKENS[: 2 * CHUNK]) == CHUNK
+    assert start(3).run(TOKENS) == 2 * CHUNK
+
+
+@pytest.mark.parametrize("layout", ["LBNHC", "BLHNC"])
+def test_other_layouts(start, layout):
+    start(0, layout=layout).run(TOKENS)
+    assert start(3, layout=layout).run(TOKENS) == 5 * CHUNK
+
+
+def test_staging_makes_and_reads_the_same_values(start):
+    """The path for a GPU, but on a CPU, whose streams and events do nothing."""
+    layers = LAYERS["long window"]
+    with mock.patch.object(_worker, "pages_of", _pages.StagedPages):
+        saver, loader = start(0, layers=layers), start(3, layers=layers)
+    saver.run(TOKENS)
+    assert loader.run(TOKENS[:90]) == CHUNK
+    assert loader.run(TOKENS) == start(3, layers=layers).run(TOKENS) == 5 * CHUNK
+
+
+@pytest.mark.parametrize(
+    "difference",
+    [
+        {"ranks": 2},
+        {"layout": "LBNHC"},
+        {"backend": "FLASHINFER"},
+        {"layers": (windowed(400),) * 2},
+        {"dtype": "float16"},
+        {"hf_overrides": {"rms_norm_eps": 0.5}},
+        {"settings": PATIENT | {"namespace": "another"}},
+        {"settings": PATIENT | {"chunk_tokens": 2 * CHUNK}},
+    ],
+    ids=lambda difference: next(iter(difference)),
+)
+def test_engines_whose_bytes_differ_share_nothing(start, difference):
+    start(0).run(TOKENS)
+    assert start(3, **difference).run(TOKENS) == 0
+    assert start(3, **difference).run(TOKENS) > 0
+
+
+def test_other_weights_under_the_same_name_share_nothing(start, tmp_path):
+    start(0, write_model(tmp_path, seed=1)).run(TOKENS)
+    assert start(3, write_model(tmp_path, seed=2)).run(TOKENS) == 0
+    assert start(3, write_model(tmp_path, seed=1)).run(TOKENS) == 5 * CHUNK
+
+
+def test_another_adapter_under_the_same_name_shares_nothing(start, tmp_path):
+    adapter = {"lora_request": LoRARequest("tuned", 1, str(write_adapter(tmp_path, seed=1)))}
+    first = start(0, enable_lora=True)
+    first.run(TOKENS, **adapter)
+    assert start(3, enable_lora=True).run(TOKENS, **adapter) == 5 * CHUNK
+    write_adapter(tmp_path, seed=2)
+    # This one may or may not have loaded the new files, so it must not save under their name.
+    first.scheduler.reset_prefix_cache()
+    assert first.run(TOKENS, **adapter) == 0
+    assert start(3, enable_lora=True).run(TOKENS, **adapter) == 0
+
+
+def test_a_hit_ends_before_another_image(start):
+    def with_image(owner, identifier):
+        engine = start(owner)
+        image = MultiModalFeatureSpec(None, "image", identifier, PlaceholderRange(150, 40))
+        # The stand-in has no encoder to schedule.
+        with mock.patch("vllm.v1.request.Request.has_encoder_inputs", False):
+            return engine.run(TOKENS, mm_features=[image])
+
+    assert [with_image(0, "cat"), with_image(3, "dog"), with_image(3, "cat")] == [0, 128, 320]
+
+
+def test_a_role_may_only_load_or_only_save(start):
+    start(0, transfer={"kv_role": "kv_consumer"}).run(TOKENS)
+    assert start(0).run(TOKENS) == 0
+    assert start(3, transfer={"kv_role": "kv_producer"}).run(TOKENS) == 0
+    assert start(3, transfer={"kv_role": "kv_consumer"}).run(TOKENS) == 5 * CHUNK
+
+
+@pytest.mark.parametrize("layers", LAYERS.values(), ids=LAYERS)
+def test_pages_are_not_reused_while_their_save_is_late(start, layers):
+    engine = start(0, layers=layers, pages=120)
+    with held_up("save"):
+        for tokens in (TOKENS, *(prompt(other, 300) for other in range(12))):
+            request = engine.add(tokens)
+            engine.step_until(request.is_finished, "the request ends without its save")
+    engine.drain()
+    assert start(3, layers=layers).run(TOKENS) == 5 * CHUNK
+
+
+@pytest.mark.parametrize("call", ["match", "load"])
+def test_other_requests_go_on_while_the_store_is_late(start, call):
+    start(0).run(TOKENS)
+    engine = start(3, pages=40)
+    with held_up(call) as is_waiting:
+        late = engine.add(TOKENS)
+        engine.step_until(is_waiting, "the call is made")
+        other = engine.add(prompt("short", 20), max_tokens=5)
+        engine.step_until(other.is_finished, "the other request ends")
+        assert not late.is_finished()
+    engine.drain()
+    assert engine.cached_tokens[late.request_id] == 5 * CHUNK
+
+
+def test_an_aborted_requests_load_overwrites_no_other(start):
+    start(0).run(TOKENS)
+    engine = start(3, pages=40)
+    with held_up("load") as is_waiting:
+        aborted = engine.add(TOKENS)
+        engine.step_until(is_waiting, "the load begins")
+        engine.scheduler.finish_requests(aborted.request_id, RequestStatus.FINISHED_ABORTED)
+        other = engine.add(prompt("other", 200), max_tokens=100)
+        engine.step_until(lambda: other.num_output_tokens, "the other request has its pages")
+    engine.drain()
+
+
+@contextmanager
+def failing_loads(fails):
+    real = BlockCache.load
+
+    def load(cache, names, blocks, deadline):
+        loaded = real(cache, names, blocks, deadline)
+        for index, (name, block) in enumerate(zip(names, blocks, strict=True)):
+            if fails(index, name):
+                block[0][:] = bytes(block[0].nbytes)
+                loaded[index] = False
+        return loaded
+
+    with mock.patch.object(BlockCache, "load", load):
+        yield
+
+
+def slow_saves():
+    real = BlockCache.save
+
+    def save(*arguments):
+        time.sleep(random.uniform(0, 0.03))
+        return real(*arguments)
+
+    return mock.patch.object(BlockCache, "save", save)
+
+
+@pytest.mark.parametrize(("layers", "kept"), [("full", 3), ("long window", 0), ("only windows", 0)])
+def test_what_one_rank_fails_to_load_is_recomputed(start, layers, kept):
+    shape = {"layers": LAYERS[layers], "ranks": 2}
+    start(0, **shape).run(TOKENS)
+    failing = 3 if layers == "full" else 1
+    with failing_loads(lambda index, name: index == failing and name.endswith(b"/1")):
+        assert start(3, **shape).run(TOKENS) == kept * CHUNK
+    with failing_loads(lambda index, name: True):
+        assert start(3, **shape).run(TOKENS) == 0
+
+
+@pytest.mark.parametrize("fails", [False, True])
+def test_loads_leave_the_pages_that_their_requests_will_need(start, fails):
+    """vLLM alone would admit four loads of 7 pages, and none of them could go on with the rest."""
+    layers, prompts = LAYERS["only windows"], [prompt(each, 420) for each in range(4)]
+    first, engine = start(0, layers=layers), start(3, layers=layers, pages=34)
+    for tokens in prompts:
+        first.run(tokens[:330])
+    with failing_loads(lambda index, name: fails):
+        with held_up("load") as is_waiting:
+            requests = [engine.add(tokens) for tokens in prompts]
+            engine.step_until(is_waiting, "a load begins")
+            for _ in range(20):
+                time.sleep(0.01)
+                engine.step()
+        time.sleep(0.5)  # The worst case is that they end in one step.
+        engine.drain()
+    assert {engine.cached_tokens[each.request_id] for each in requests} == {0 if fails else 320}
+
+
+@pytest.mark.parametrize("layers", LAYERS.values(), ids=LAYERS)
+@pytest.mark.parametrize("overlap_steps", [False, True])
+def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_steps):
+    chance = random.Random(0)
+    pages = 34 * len(set(layers))
+    shape = {"layers": layers, "ranks": 2, "pages": pages, "overlap_steps": overlap_steps}
+    engines = [start(0, **shape), start(3, **shape)]
+    requests = []
+    with failing_loads(lambda index, name: random.random() < 0.03), slow_saves():
+        for burst in itertools.count():
+            if burst >= 6 and any(request.num_preemptions for request in requests):
+                break
+            engine = engines[burst % 2]
+            for number in range(8):
+                shared = prompt(chance.randrange(4), 400)[: chance.randrange(100, 400)]
+                tokens = shared + prompt((burst, number), 9)
+                requests.append(engine.add(tokens, max_tokens=chance.randrange(1, 100)))
+            for _ in range(chance.randrange(1, 12)):
+                engine.step()
+            engine.scheduler.finish_requests(
+                requests[-chance.randrange(1, 9)].request_id, RequestStatus.FINISHED_ABORTED
+            )
+            engine.drain()
+    assert RequestStatus.FINISHED_ERROR not in {request.status for request in requests}
+
+
+def test_after_a_reset_old_and_new_weights_share_nothing(start):
+    updated, not_yet = start(0), start(3)
+    updated.run(TOKENS)
+    updated.weights += 1
+    assert updated.scheduler.reset_prefix_cache(reset_connector=True)
+    new = prompt("new", 200)
+    assert updated.run(TOKENS) == updated.run(new) == not_yet.run(new) == 0
+
+
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        ({"transfer": {"kv_load_failure_policy": "fail"}}, "kv_load_failure_policy"),
+        ({"enable_prefix_caching": False}, "prefix caching is off"),
+        (
+            {"change": lambda c: setattr(c.cache_config, "prefix_caching_hash_algo", "xxhash")},
+            "sha",
+        ),
+        ({"change": lambda c: setattr(c.parallel_config, "world_size", 2)}, "pipeline"),
+        ({"layout": "LHBNC"}, "not one run of bytes"),
+        ({"settings": {"chunk_tokens": 24}}, "multiple of 16"),
+        (
+            {"layers": [ChunkedLocalAttentionManager.layer_config(SPEC, attention_chunk_size=64)]},
+            "ChunkedLocalAttentionManager",
+        ),
+        (
+            {
+                "settings": {"namespace": ""},
+                "change": lambda c: setattr(c.model_config, "model_weights", "s3://bucket/model"),
+            },
+            "namespace",
+        ),
+    ],
+)
+def test_what_it_cannot_handle_is_refused_with_the_reason(start, options, reason):
+    with pytest.raises(ValueError, match=f"PoolKVConnector cannot serve.*{reason}"):
+        start(0, **options)
+
+
+def test_a_frozen_owner_costs_only_hits(start, cluster):
+    """Last, since the owner may lose its lease."""
+    start(0).run(TOKENS)
+    engine = start(3, settings=HASTY)
+    with frozen(cluster.owners[3]):
+        assert engine.run(TOKENS) == 0

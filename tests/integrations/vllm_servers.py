@@ -1,0 +1,172 @@
+"""Real `vllm serve` processes, on the CPU."""
+
+from __future__ import annotations
+
+import json
+import logging
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from engines import documented_config
+from harness import MIB, Node, wait_until
+
+# Seconds. Only a failing test waits this long.
+START_PATIENCE = 900
+REQUEST_PATIENCE = 240
+
+PROGRAMS = Path(sys.executable).parent
+ENVIRONMENT = {
+    "HF_HUB_OFFLINE": "1",
+    "TORCH_COMPILE_DISABLE": "1",
+    "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+    "VLLM_ENABLE_V1_MULTIPROCESSING": "0",  # A single rank then shares the scheduler's process.
+    "VLLM_NO_USAGE_STATS": "1",
+    "VLLM_SERVER_DEV_MODE": "1",  # For resetting the cache and reloading weights.
+    "VLLM_HOST_IP": "127.0.0.1",
+    "GLOO_SOCKET_IFNAME": "lo",
+    "LMCACHE_MP_TRANSFER_MODE": "engine_driven",
+}
+
+# Of a log-probability. Rounding moves one by much less, and a wrong block by much more.
+TOLERANCE = 0.002
+
+
+@dataclass(frozen=True)
+class Answer:
+    tokens: list[int]
+    logprobs: list[float]
+    margin: float  # By which the closest of those tokens beat the next best.
+    cached_tokens: int
+
+    def check_against(self, reference: Answer) -> None:
+        assert reference.margin > TOLERANCE, "rounding could decide this prompt: choose another"
+        assert self.tokens == reference.tokens
+        assert all(
+            abs(ours - theirs) < TOLERANCE
+            for ours, theirs in zip(self.logprobs, reference.logprobs, strict=True)
+        ), (self.logprobs, reference.logprobs)
+
+
+class Server:
+    """It chooses its own port, since another process could take ours during its long start."""
+
+    def __init__(self, model: Path, *flags: object, threads: int = 1) -> None:
+        self._log = tempfile.NamedTemporaryFile("a+", errors="replace")  # noqa: SIM115
+        command = [PROGRAMS / "vllm", "serve", model, "--served-model-name", "model"]
+        command += ["--host", "127.0.0.1", "--port", 0, "--disable-uvicorn-access-log"]
+        command += ["--skip-tokenizer-init", "--enforce-eager", "--enable-prompt-tokens-details"]
+        command += ["--kv-cache-memory-bytes", 64 * MIB, "--gpu-memory-utilization", 0.01]
+        # So that rounding, which varies with the batch, does not decide a token.
+        command += ["--dtype", "float32"]
+        command += ["--max-num-batched-tokens", 384, "--max-num-seqs", 8, *flags]
+        self._process = subprocess.Popen(
+            list(map(str, command)),
+            env=os.environ | ENVIRONMENT | {"OMP_NUM_THREADS": str(threads)},
+            stdout=self._log,
+            stderr=self._log,
+            start_new_session=True,
+        )
+        self.url = ""
+
+    def log(self) -> str:
+        return Path(self._log.name).read_text(errors="replace")
+
+    def wait_until_ready(self) -> None:
+        deadline = time.monotonic() + START_PATIENCE
+        while not self.is_healthy():
+            assert self._process.poll() is None, "the server ended"
+            assert time.monotonic() < deadline, "gave up waiting until the server is ready"
+            time.sleep(0.5)
+            for socket in psutil.Process(self._process.pid).net_connections("tcp"):
+                if socket.status == psutil.CONN_LISTEN:
+                    self.url = f"http://127.0.0.1:{socket.laddr.port}"
+
+    def is_healthy(self) -> bool:
+        with suppress(OSError, ValueError):
+            self.call("/health")
+            return True
+        return False
+
+    def call(self, path: str, body: dict | None = None) -> str:
+        data = None if body is None else json.dumps(body).encode()
+        request = urllib.request.Request(
+            self.url + path, data, {"Content-Type": "application/json"}
+        )
+        with urllib.request.urlopen(request, timeout=REQUEST_PATIENCE) as response:
+            return response.read().decode()
+
+    def complete(self, prompt: list[int], max_tokens: int = 8, **options: object) -> Answer:
+        body = {"model": "model", "prompt": prompt, "max_tokens": max_tokens, "temperature": 0}
+        body |= {"ignore_eos": True, "logprobs": 2, "return_token_ids": True}
+        body |= {"return_tokens_as_token_ids": True}
+        reply = json.loads(self.call("/v1/completions", body | options))
+        choice = reply["choices"][0]
+        assert len(choice["token_ids"]) == max_tokens
+        best_two = [sorted(top.values())[-2:] for top in choice["logprobs"]["top_logprobs"]]
+        return Answer(
+            choice["token_ids"],
+            choice["logprobs"]["token_logprobs"],
+            min(best - second for second, best in best_two),
+            (reply["usage"]["prompt_tokens_details"] or {}).get("cached_tokens", 0),
+        )
+
+    def finish_saves_and_forget(self) -> None:
+        """vLLM can empty its own cache only when no page is held, as each is by its save."""
+        wait_until(
+            lambda: json.loads(self.call("/reset_prefix_cache", {}))["success"],
+            "the server holds no page",
+        )
+
+    def metric(self, name: str) -> float:
+        samples = re.findall(rf"^vllm:{name}{{.*}} (\S+)$", self.call("/metrics"), re.MULTILINE)
+        return sum(map(float, samples))
+
+    def close(self) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self._process.pid, signal.SIGKILL)
+        self._process.wait()
+        # pytest shows this only for a test that failed.
+        logging.info("vllm serve:\n%s", self.log()[-30000:])
+        self._log.close()
+
+
+def on_lmcache(port: int) -> list[str]:
+    config = {
+        "kv_connector": "LMCacheMPConnector",
+        "kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector",
+        "kv_role": "kv_both",
+        "kv_connector_extra_config": {
+            "lmcache.mp.host": "tcp://127.0.0.1",
+            "lmcache.mp.port": port,
+        },
+    }
+    return ["--kv-transfer-config", json.dumps(config)]
+
+
+def on_poolkv(owner: Node, **settings: object) -> list[str]:
+    return ["--kv-transfer-config", json.dumps(documented_config("vllm", owner.socket, **settings))]
+
+
+@contextmanager
+def serving(model: Path, *flags_of_each: list, threads: int = 1) -> Iterator[list[Server]]:
+    """Starts the servers side by side."""
+    with ExitStack() as stack:
+        servers = [
+            stack.enter_context(closing(Server(model, *flags, threads=threads)))
+            for flags in flags_of_each
+        ]
+        for server in servers:
+            server.wait_until_ready()
+        yield servers
