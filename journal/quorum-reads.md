@@ -43,6 +43,10 @@ the runs of the voters, and must name the same. The simulator finds that stale r
 Answers carry the term of the last entry that was *applied*. With the current term, a replica that had merely heard of
 a shard's reset would have vouched for its old data under the new term.
 
+A review found another way across a reset. A shard that has been reset has no roster until its former leases are over, and so
+abstains. But a replica that missed the order, and learned of it from a snapshot, kept the last roster that it had appended, and
+would have said "absent" too soon. A snapshot now clears all that is unapplied.
+
 ## Getting the simulator there
 
 Random faults caught three of the switched-off rules within 40 seeds, and none of the others in a few hundred. A worker has one

@@ -207,6 +207,8 @@ std::unique_ptr<consensus::Restoration> Shard::restore() {
     finish_applying();
     const std::lock_guard lock(mutex_);
     std::swap(state_, restored);
+    // A roster from before a reset would have it vote while former leases may still be running.
+    unapplied_ = {};
   });
 }
 

@@ -1,6 +1,7 @@
 // What the master's threads must get right between them, in orders that chance would seldom bring.
 #include <gtest/gtest.h>
 
+#include "master/core/shard_state/shard_snapshot.h"
 #include "protocol/timing.h"
 #include "unit/cores/rig.h"
 
@@ -43,6 +44,22 @@ TEST_F(ThreadsTest, AReplicaAbstainsUntilAnApplyThreadHasCarriedOutWhatIsCommitt
   EXPECT_TRUE(std::holds_alternative<protocol::Abstains>(shard_.answer(lookup).vote));
   rig_.pass(1ms);
   EXPECT_TRUE(std::holds_alternative<protocol::Present>(shard_.answer(lookup).vote));
+}
+
+TEST_F(ThreadsTest, AReplicaThatLearnsOfAResetFromASnapshotForgetsItsOldRoster) {
+  shard_.follow();
+  shard_.seated({.voters = {MasterId{1}}});
+  const master::Roster roster = shard_.state().roster();
+  shard_.appended(LogIndex{1000}, encode(master::ShardCommand(roster)));
+  master::ShardState empty;
+  master::ShardSnapshot snapshot(empty);
+  const auto restoration = shard_.restore();
+  for (Bytes chunk; snapshot.next(chunk);) {
+    ASSERT_TRUE(restoration->add(chunk));
+  }
+  ASSERT_TRUE(restoration->finish());
+  const protocol::QuorumLookup lookup{.owner = roster.entries.front().incarnation, .key = {1, 1}};
+  EXPECT_TRUE(std::holds_alternative<protocol::Abstains>(shard_.answer(lookup).vote));
 }
 
 }  // namespace
