@@ -128,7 +128,11 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
     }
     succeeded_ = true;
     for (size_t index = 0; index < keys.size(); ++index) {
-      on_read(keys[index], floors[index], std::get<protocol::ReadDone>(reply).results.at(index));
+      const protocol::ReadResult& result = std::get<protocol::ReadDone>(reply).results.at(index);
+      // The client would pass that on as a not-found.
+      world_.require(!request.is_exact || result.status != ReadStatus::kUnsettled,
+                     "an exact read stopped at a key that was unsettled");
+      on_read(keys[index], floors[index], result);
     }
   });
 }
