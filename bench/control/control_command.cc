@@ -313,7 +313,7 @@ class ControlCommand final : public Command {
   std::vector<double> loads_{1};
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
-  uint32_t threads_ = std::max(1U, usable_cores() * 3 / 8);
+  uint32_t threads_ = std::max(1U, usable_cores() * 13 / 32);
   bool shares_cores_ = false;
   uint32_t master_count_ = 3;
   uint32_t shard_replicas_ = protocol::Settings{}.shard_replicas;

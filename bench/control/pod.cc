@@ -17,7 +17,8 @@ constexpr uint64_t kMeanPuts = 4;
 constexpr double kChangesPerRequest = 0.04;
 
 constexpr Duration kTickInterval = 25ms;
-constexpr size_t kBatchPerOwner = 128;  // While filling and sweeping.
+constexpr uint64_t kFramesInFullRound = 120;  // The loop may then have left some sockets unread.
+constexpr size_t kBatchPerOwner = 128;        // While filling and sweeping.
 
 }  // namespace
 
@@ -43,7 +44,7 @@ void Pod::run(const std::atomic<Cue>& cue) {
       finished_ = static_cast<int>(commons_.phase) + 1;
     }
     flush();
-    commons_.loop.run_once(next_tick_);
+    read_frames();
   }
   commons_.tally.saved_keys = commons_.ledger.count(State::kSaved);
   commons_.tally.doubtful_keys = commons_.ledger.count(State::kDoubtful);
@@ -213,10 +214,18 @@ void Pod::tick_owners(Time now) {
   }
 }
 
+void Pod::read_frames() {
+  const Time before = Clock::now();
+  commons_.frames_read = 0;
+  commons_.loop.run_once(next_tick_);
+  if (commons_.frames_read < kFramesInFullRound) {
+    commons_.read_through = before;
+  }
+}
+
 void Pod::flush() {
-  const Time now = Clock::now();
   for (const auto& [due, owner] : commons_.alarms) {
-    if (due > now) {
+    if (due > commons_.read_through) {
       break;
     }
     owner->wake();

@@ -44,6 +44,7 @@ class Pod {
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
   void tick_owners(Time now);
+  void read_frames();
   void flush();
 
   Options options_;

@@ -130,7 +130,10 @@ void SyntheticOwner::tick() {
 
 void SyntheticOwner::flush() {
   is_busy_ = false;
+  // An answer that lies unread, behind those of the pod's other owners, is not the master's fault.
+  const Time now = std::exchange(state_.now, std::min(state_.now, commons_.read_through));
   set_alarm(quorum_.poll());
+  state_.now = now;
   masters_.flush();
 }
 
@@ -152,6 +155,7 @@ void SyntheticOwner::on_link_up(LinkId link, const net::Peer& /*peer*/) {
 bool SyntheticOwner::on_frame(LinkId link, ByteSpan payload) {
   wake();
   ++commons_.step->frames_received;
+  ++commons_.frames_read;
   const Overloaded handle{
       [&](const protocol::ShardReply& reply) {
         if (masters_.is_current(link, reply)) {

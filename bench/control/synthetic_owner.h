@@ -19,6 +19,8 @@ struct Commons {
   KeyLedger ledger;
   Tally tally;
   Phase phase = Phase::kJoining;
+  Time read_through;  // All the frames that had come by then have been read.
+  uint64_t frames_read = 0;
   Step unmeasured;
   Step* step = &unmeasured;                           // One of the tally's while calm.
   std::vector<SyntheticOwner*> busy;                  // They have something to send.

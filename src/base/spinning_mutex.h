@@ -19,6 +19,7 @@ class SpinningMutex {
     mutex_.lock();
   }
 
+  bool try_lock() { return mutex_.try_lock(); }
   void unlock() { mutex_.unlock(); }
 
  private:

@@ -20,18 +20,19 @@ void Shard::prefetch(const protocol::ShardRequest& request, int step) const {
     return;
   }
   const bool reads_record = !std::holds_alternative<protocol::Forget>(request.body);
-  MemoryRange range;
-  if (step == 0 || reads_record) {
-    const std::lock_guard lock(mutex_);
-    if (leader_ && step == 0) {
-      leader_->prefetch(*key);
-    }
-    if (reads_record) {
-      range = state_.records().to_prefetch(*key, step);
-    }
+  if (step > 0 && !reads_record) {
+    return;
   }
-  // Outside the lock, since a prefetch itself waits for the page tables. It does no harm if the
-  // memory has been freed meanwhile.
+  std::unique_lock lock(mutex_, std::try_to_lock);  // It is not worth waiting for.
+  if (!lock || !leader_) {
+    return;
+  }
+  if (step == 0) {
+    leader_->prefetch(*key);
+  }
+  const MemoryRange range = reads_record ? state_.records().to_prefetch(*key, step) : MemoryRange{};
+  // A prefetch itself waits for the page tables. It does no harm if the memory is freed meanwhile.
+  lock.unlock();
   poolkv::prefetch(range);
 }
 

@@ -9,7 +9,7 @@ void add_flags(service::Flags& flags, Options& options) {
   service::add_daemon_flags(flags, options.daemon);
   flags.add("--data-dir", options.data_dir, "the folder for its log and snapshots").required();
   flags.add("--link-threads", options.link_threads,
-            "threads that share the owners' links; by default, one for each 150 owners, up to half "
+            "threads that share the owners' links; by default, one for each 200 owners, up to half "
             "the cores",
             0, 64);
   flags.add_size("--log-size", options.log_bytes,

@@ -12,8 +12,8 @@ namespace poolkv::master {
 namespace {
 
 // A thread with more frames is more often awake when the next comes, so links are not spread thin.
-// This many owners at the full rate keep one about a third busy.
-constexpr size_t kLinksPerThread = 150;
+// This many owners at the full rate keep one about half busy.
+constexpr size_t kLinksPerThread = 200;
 
 // Raft sends again what is lost, so nothing is gained by queueing for a master that does not read.
 constexpr size_t kMaxRaftBacklog = 32 * kMiB;

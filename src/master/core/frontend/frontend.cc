@@ -125,8 +125,9 @@ void Frontend::end_lazy_turn() {
   for (auto& [id, link] : links_) {
     speakers += std::exchange(link.has_spoken, false) ? 1 : 0;
   }
+  is_crowded_ = speakers >= kCrowd;
   for (const auto& [id, link] : links_) {
-    link.queue->end_lazy_turn(speakers >= kCrowd);
+    link.queue->end_lazy_turn(is_crowded_);
   }
 }
 

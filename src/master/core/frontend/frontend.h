@@ -23,6 +23,8 @@ class Frontend {
   void on_link_down(LinkId link);
   // Sends what is due. Call it after each round of events, and at the time that it returns.
   Time poll(Time now);
+  // Whether so many owners are speaking that the next frame is never far off.
+  bool is_crowded() const { return is_crowded_; }
 
  private:
   struct Link {
@@ -46,6 +48,7 @@ class Frontend {
                         // as one.
   ReadLimiter reads_;
   Ticker lazy_turn_{20ms};
+  bool is_crowded_ = false;
 
   // These are empty between calls, and kept for their memory.
   std::vector<protocol::ShardRequest> admitted_;
