@@ -35,6 +35,7 @@ class Cache {
   }
 
   bool has(uint64_t key) const { return slots_.contains(key); }
+  void idle(Duration span) { now_ += span; }
 
  private:
   void pass_time() {
@@ -115,6 +116,19 @@ TEST(EvictionPolicy, LearnsFromValuesThatItHasEvicted) {
     cache.hits(kUnread + round);
   }
   EXPECT_GT(hits, 9000);
+}
+
+TEST(EvictionPolicy, LearnsAsSoonAfterAQuietSpell) {
+  for (const Duration spell : {0h, 1h, 10h}) {
+    Cache cache(1000);
+    cache.idle(spell);
+    int hits = 0;
+    for (uint64_t round = 0; round < 4000; ++round) {
+      hits += cache.hits(round % 700) ? 1 : 0;
+      cache.hits(kUnread + round);
+    }
+    EXPECT_GT(hits, 1800) << in_seconds(spell);
+  }
 }
 
 TEST(EvictionPolicy, AReadThatIsReportedTwiceCountsOnce) {

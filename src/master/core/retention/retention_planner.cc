@@ -1,5 +1,7 @@
 #include "master/core/retention/retention_planner.h"
 
+#include <utility>
+
 #include "base/bytes.h"
 #include "master/core/retention/memory_market.h"
 #include "protocol/timing.h"
@@ -38,6 +40,9 @@ void keep_prefixes_longest(std::span<float> seconds, std::span<const Forecast> f
 void RetentionPlanner::add(const protocol::ReuseCounts& counts) {
   evidence_.add(counts);
   has_news_ |= !counts.entered.empty();
+  for (const auto [reuse_class, kib] : counts.entered) {
+    new_bytes_ += reuse_class < kFirstOfSecondUse ? 1.0 * kib * kKiB : 0;
+  }
 }
 
 bool RetentionPlanner::is_due(Time now) const {
@@ -60,7 +65,9 @@ void RetentionPlanner::replan(uint64_t evictable_bytes, Time now) {
   }
   keep_prefixes_longest(plan_.seconds, forecasts, kRareClass * memory_bytes / lifetime);
   plan_.lru_seconds = static_cast<float>(lifetime);
-  evidence_.fade(elapsed / lifetime);
+  // After a quiet spell the lifetime seems to be hours, and so would take hours to be corrected.
+  // But one has certainly passed once new keys have filled the memory.
+  evidence_.fade(std::max(elapsed / lifetime, std::exchange(new_bytes_, 0) / memory_bytes));
   has_news_ = false;
 }
 

@@ -20,6 +20,7 @@ class RetentionPlanner {
  private:
   ReuseEvidence evidence_;
   bool has_news_ = false;
+  double new_bytes_ = 0;  // Of keys in their first use, since the last plan.
   protocol::RetentionPlan plan_;
 };
 
