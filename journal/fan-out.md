@@ -19,6 +19,12 @@ An owner then has two children and two nephews, and a nephew's way is exactly as
 holder has one child, which leaves room for the put's copies at R ≤ 3, and costs no level when the
 hosts are a power of two. Both sources asked before the reader did, so there is no cycle.
 
+That last claim was wrong once owners dropped cached copies within milliseconds. A relay that drops its
+copy just as it is named, and then asks again, comes after its own reader, and each waits for the other.
+With three small, churning pools and R = 1, about one restore in 5,000 took from 0.7 to 2.9 s, where the
+p99 was 8 ms. A pull now names its reader, and a relay that lacks the bytes declines one of its own
+sources. A cycle of three or more still ends only by patience.
+
 Only if both fail does a reader turn to the holders: at once if one has declined or is dead, and
 after 400 ms more for each if both are silent. A stopped relay now costs 35 to 38 ms (five gets).
 

@@ -28,7 +28,8 @@ struct Pull {
   Urgency urgency{};
   Duration patience{};  // How long the source may be silent or trickle, beyond its round trip.
   Duration patience_once_heard{};  // If longer, it holds once the source has given a sign of life.
-  Incarnation quorum_reader{};     // See Route.
+  Incarnation reader{};            // This owner.
+  bool is_from_quorum = false;     // See Route.
 };
 
 enum class PullResult : uint8_t {
@@ -45,13 +46,13 @@ struct Route {
   Digest key;
   WriteId value;
   uint32_t size = 0;
-  // The asker, if a quorum read sent it here. Zero if a leader did, which sends only a few.
-  Incarnation quorum_reader{};
+  Incarnation reader{};
+  bool is_from_quorum = false;  // A quorum read sent it here, and not a leader, which sends few.
 };
 
 inline Route route_of(const Pull& pull) {
-  return {pull.source.incarnation, pull.value.key, pull.value.id, pull.value.size,
-          pull.quorum_reader};
+  return {pull.source.incarnation, pull.value.key, pull.value.id,
+          pull.value.size,         pull.reader,    pull.is_from_quorum};
 }
 
 // No call blocks, and none calls TransportEvents before it returns.

@@ -56,6 +56,31 @@ TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
   }
 }
 
+TEST(Relays, TwoThatAreSentToEachOtherDoNotWait) {
+  Rig rig;
+  const Digest key{1, 1};
+  ASSERT_TRUE(rig.put_and_get(key));
+  // Of the same shard, but not saved. The answers that a leader would give come from here.
+  const protocol::Value value{{1, 2}, {Incarnation{9}, 1}, 4};
+  const protocol::Read read{.deadline = rig.now() + 100ms, .budget_bytes = 4, .keys = {value.key}};
+  for (const size_t host : {0, 1}) {
+    owner::Owner& owner = rig.owner(host);
+    rig.set_latency(host, 1h);
+    host == 0 ? rig.request(read) : owner.on_request(WorkerId{100}, read, rig.now());
+    const auto known = std::ranges::find(owner.copies().by_slot(), key,
+                                         [](const owner::Copy& copy) { return copy.value.key; });
+    const protocol::Found found{.record = {value, {value.id.writer}},
+                                .granted = true,
+                                .sources = {rig.owner(1 - host).report(rig.now()).incarnation}};
+    const protocol::FromMaster reply = protocol::ShardReply{shard_of(key, 2), known->grant, found};
+    ASSERT_TRUE(owner.on_master_batch(LinkId{1}, encode(reply), rig.now()));
+  }
+  const uint64_t pulls_before = rig.pulls();
+  rig.pass(101ms);
+  EXPECT_EQ(rig.pulls(), pulls_before + 2);
+  EXPECT_LT(std::get<protocol::ReadDone>(rig.reply().value()).times.transfer, 10ms);
+}
+
 TEST(Scrub, OnlyAMismatchUnderAHoldEndsACopy) {
   for (const size_t mismatches : {1, 2}) {
     Rig rig;

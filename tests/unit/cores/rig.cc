@@ -89,9 +89,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     check_in_pool(pull.into);
     POOLKV_CHECK(pull.into.size == pull.value.size);
     later([this, pull] {
-      const auto& [key, id, size, checksum] = pull.value;
-      other().core.on_asked(transfer::ServeId{raw(pull.id)},
-                            {pull.source.incarnation, key, id, size}, rig.now_);
+      other().core.on_asked(transfer::ServeId{raw(pull.id)}, route_of(pull), rig.now_);
     });
   }
   void serve(transfer::ServeId id, Extent from) override {

@@ -7,15 +7,14 @@ namespace poolkv::owner {
 namespace {
 
 // The last blocks of a long prefix take seconds to come down a tree of slow links. The limit breaks
-// the rare cycle in which two owners are each told to fetch from the other.
+// the rare cycle of three or more owners that are each told to fetch from the next.
 constexpr Duration kLongestRelayWait = 4s;
 
 }  // namespace
 
 void Sender::on_asked(transfer::ServeId id, const transfer::Route& route) {
   const Ask ask{id, route, context_.now + kLongestRelayWait};
-  if (route.quorum_reader != Incarnation{} &&
-      !quorum_readers_.admits(route.value, route.quorum_reader, context_.now)) {
+  if (route.is_from_quorum && !quorum_readers_.admits(route.value, route.reader, context_.now)) {
     ++context_.counters.capped_pulls;
     context_.transport.decline(id);
   } else if (!answer(ask)) {
@@ -40,7 +39,9 @@ bool Sender::answer(const Ask& ask) {
   }
   // The leader may route a reader here before its answer to this owner has arrived.
   const bool is_coming = copy ? !copy->whole && copy->holds > 1 : lookups_.is_pending(route.key);
-  if (is_for_us && is_coming && context_.now < ask.deadline) {
+  // A relay that dropped its copy just as it was named, and asks again, comes after its own reader.
+  const bool is_cycle = copy && std::ranges::count(copy->sources, route.reader) > 0;
+  if (is_for_us && is_coming && !is_cycle && context_.now < ask.deadline) {
     return false;
   }
   context_.transport.decline(ask.id);
