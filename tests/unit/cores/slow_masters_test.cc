@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "consensus/election/reach.h"
 #include "protocol/timing.h"
 
@@ -60,6 +61,21 @@ TEST_F(SlowMastersTest, OneStallIsForgottenBeforeAnyGroupWouldMove) {
 TEST_F(SlowMastersTest, NoneIsSlowWhereAllAreLate) {
   answer_for(60s, 300ms, 100ms);
   EXPECT_FALSE(masters_.is_slow(kFirst));
+}
+
+// As on a machine with far more threads than cores, where each master is now prompt and now not.
+TEST_F(SlowMastersTest, NoneIsSlowWhereAllAreErratic) {
+  Random random(1);
+  int slow_rounds = 0;
+  for (int round = 0; round < 5000; ++round) {
+    for (const LinkId link : {kFirst, LinkId{2}, LinkId{3}}) {
+      masters_.on_answer(
+          link, 5ms + 1ms * static_cast<int>(random.below(3) == 0 ? random.below(400) : 0));
+    }
+    masters_.end_round();
+    slow_rounds += masters_.is_slow(kFirst) ? 1 : 0;
+  }
+  EXPECT_LT(slow_rounds, 100);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "owner/core/cluster/slow_masters.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace poolkv::owner {
@@ -10,6 +11,7 @@ namespace {
 // healthy master may leave a check-in lying for 10 ms.
 constexpr Duration kNeverLate = 20ms;
 constexpr int kTimesTheOthers = 3;
+constexpr int kSmoothing = 16;  // Rounds.
 
 constexpr Duration kTolerableDebt = 200ms;
 constexpr Duration kPaidByPromptAnswer = 20ms;
@@ -29,13 +31,16 @@ void SlowMasters::end_round() {
   for (auto& [link, master] : masters_) {
     if (const auto others = master.round_trip ? median_without(link) : std::nullopt) {
       const Duration lateness = *master.round_trip - kNeverLate - kTimesTheOthers * *others;
-      master.debt +=
-          lateness > 0s ? std::min(lateness, kMostOwedForOneAnswer) : -kPaidByPromptAnswer;
+      // Where all are erratic each is late now and then, and a prompt answer is worth more.
+      master.debt += lateness > 0s ? std::min(lateness, kMostOwedForOneAnswer)
+                                   : -std::max(kPaidByPromptAnswer, *others);
       master.debt = std::clamp<Duration>(master.debt, 0s, kMostDebt);
     }
   }
   for (auto& [link, master] : masters_) {
-    master.round_trip.reset();
+    if (const auto round_trip = std::exchange(master.round_trip, std::nullopt)) {
+      master.usual += (*round_trip - master.usual) / kSmoothing;
+    }
   }
 }
 
@@ -48,7 +53,7 @@ std::optional<Duration> SlowMasters::median_without(LinkId link) const {
   std::vector<Duration> round_trips;
   for (const auto& [other, master] : masters_) {
     if (other != link && master.round_trip) {
-      round_trips.push_back(*master.round_trip);
+      round_trips.push_back(std::max(*master.round_trip, master.usual));
     }
   }
   if (round_trips.empty()) {

@@ -24,6 +24,7 @@ class SlowMasters {
  private:
   struct Master {
     std::optional<Duration> round_trip;  // The longest in this round.
+    Duration usual{};                    // Smoothed over the rounds before.
     Duration debt{};                     // Late answers add to it, and prompt ones pay it off.
   };
 
