@@ -21,6 +21,8 @@ class Cache {
   bool hits(uint64_t key, protocol::ChainPosition position = {}) {
     if (position.index == 0) {
       pass_time();
+    } else {
+      now_ += 3ms;  // The order holds only for a save that takes less than kTailHandicap.
     }
     if (has(key)) {
       policy_.touch(slots_[key], now_);

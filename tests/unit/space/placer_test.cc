@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
 
 #include "base/bytes.h"
@@ -53,6 +54,29 @@ TEST(Placer, AmongFullOwnersItPrefersTheOneWithTheOldestValues) {
   Writer writer(8, kGiB);
   writer.rooms[Incarnation{4}] = {.victim_age = 1.5};
   EXPECT_EQ(writer.write(32 * kMiB), Incarnation{4});
+}
+
+// The pools are full, and each evicts its oldest value for a new one.
+TEST(Placer, SharesFollowThePoolsSizes) {
+  constexpr int kLifetime = 600;  // In puts, which is what the four pools hold together.
+  constexpr int kPuts = 50 * kLifetime;
+  constexpr Incarnation kLarge{2};
+  Writer writer(5, kGiB);
+  std::map<Incarnation, std::deque<int>> saved_at;
+  for (const Incarnation owner : std::span(writer.live).subspan(1)) {
+    saved_at[owner].resize(owner == kLarge ? 300 : 100);
+  }
+  double share = 0;
+  for (int put = 0; put < kPuts; ++put) {
+    for (const auto& [owner, times] : saved_at) {
+      writer.rooms[owner] = {.victim_age = static_cast<float>(put - times.front()) / kLifetime};
+    }
+    const Incarnation holder = writer.write(10 * kMiB);
+    saved_at[holder].pop_front();
+    saved_at[holder].push_back(put);
+    share += holder == kLarge ? 1.0 / kPuts : 0;
+  }
+  EXPECT_NEAR(share, 0.5, 0.02);
 }
 
 TEST(Placer, AnEmptyOwnerGetsMoreThanItsShareButIsNotBuried) {
