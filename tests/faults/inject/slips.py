@@ -56,6 +56,7 @@ def reboot_replaced_master(rig: Rig):
             old.start()
             rig.pause(2, 4)
         old.await_exit(FENCED)
+        (old.disk.data / "fenced").unlink()  # Or it would end before it had asked anybody.
         with dead([new]):
             old.start()
             rig.pause(1, 3)
@@ -66,6 +67,7 @@ def reboot_replaced_master(rig: Rig):
         else:
             new.await_exit(FENCED)
             old.kill()
+            (new.disk.data / "fenced").unlink(missing_ok=True)
             new.start()
 
 
