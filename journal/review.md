@@ -20,3 +20,31 @@ values apart by their bytes.
 The simulator's workers now also write and delete in batches and repeat keys, and a new fault fills a
 master's queue so that it answers `Busy`. That found nothing in 2,000 seeds. It does reach the path:
 an owner changed to take `Busy` for `Missing` failed 10 of 43 seeds.
+
+## The second design of eviction, and streamed restores
+
+Four fleets with 64 MiB pools (R = 1 to 3, up to 70% pinned, values from 2 KiB to a third of a pool) were
+churned while streams were dropped half-way, and every byte was compared. No byte was wrong, and no pin was
+lost. What turned up was about time and hits.
+
+- **A quiet spell spoiled the retention plan.** Evidence faded by lifetimes, and after an idle hour the
+  lifetime seemed to be 1,700 s where it was 10, so the error corrected itself only as slowly. In the
+  policy's test, a loop that is fully hit after 30 s had no hit after 80 s. Evidence now also fades by how
+  often new keys have filled the memory, and the idle hour makes no difference.
+- **Two relays could wait for each other** for seconds: see [fan-out](fan-out.md).
+
+These limits were found and left:
+
+- The compactor needs a hole for each block that it moves. Where pins take 64% of a small pool and are larger
+  than the holes between them, a put of 13% evicts every saved value and is still refused.
+- Owners of very different sizes evict at different ages. With even writers on three large and three small
+  pools, these shares were kept of each quarter of what the fleet could hold, newest first:
+
+  | Pools in MiB | First | Second | Third | Fourth |
+  |---|---|---|---|---|
+  | 256 and 256 | 1 | 1 | 1 | 0.95 |
+  | 256 and 64 | 1 | 1 | 0.89 | 0.51 |
+  | 256 and 16 | 0.95 | 0.60 | 0.64 | 0.67 |
+
+- A chain goes from its tail only if its save took less than `kTailHandicap`. The head of a slower one goes
+  first, and the rest follows within the time that the save took.
