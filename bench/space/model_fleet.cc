@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/workload/draw.h"
 #include "protocol/timing.h"
 
 namespace poolkv::bench {
@@ -9,11 +10,12 @@ namespace {
 
 using owner::BlockState;
 
-constexpr Duration kCommitTime = 1ms;
+// As measured with the masters' logs on a busy disk.
+constexpr Duration kShortestCommit = 2ms;
+constexpr Duration kMeanCommitDelay = 2ms;
 constexpr Duration kProbeTime = 200us;
 constexpr Duration kCopyPerMib = 150us;  // A worker reads what it restored, and fills its slots.
 // News of a read rides with other traffic to its master, and then from there.
-constexpr uint32_t kMasters = 3;
 constexpr Duration kTouchDelayPerMaster = 6ms;
 constexpr uint64_t kGhostsPerValue = 2;
 
@@ -197,7 +199,7 @@ void ModelFleet::replicate(const std::shared_ptr<Put>& put) {
   const auto finish_one = [=, this] {
     if (--put->missing == 0) {
       owners_[writer].leave_window(put->block.size);
-      agenda_.after(kCommitTime, [=, this] { commit(*put); });
+      agenda_.after(commit_time(put->block.key), [=, this] { commit(*put); });
     }
   };
   figures_.puts += 1;
@@ -248,6 +250,15 @@ void ModelFleet::choose_holders(Put& put) {
   }
 }
 
+// All that reaches a master before its next round is committed together.
+Duration ModelFleet::commit_time(KeyNumber key) {
+  Time& round = next_rounds_[key % kMasters];
+  if (round < agenda_.now()) {
+    round = agenda_.now() + duration_cast<Duration>(kMeanCommitDelay * exponential(random_));
+  }
+  return round - agenda_.now() + kShortestCommit;
+}
+
 void ModelFleet::commit(const Put& put) {
   const Request& request = put.save->request;
   Record& record = records_[put.block.key];
@@ -284,7 +295,7 @@ void ModelFleet::commit(const Put& put) {
 void ModelFleet::evict(uint32_t asker, KeyNumber key, protocol::LastUse last_use, bool is_cold) {
   const bool is_spared =
       is_cold && agenda_.now() - records_[key].touched < protocol::kTouchUnderWay;
-  agenda_.after(kCommitTime, [=, this, version = records_[key].version] {
+  agenda_.after(commit_time(key), [=, this, version = records_[key].version] {
     Record& record = records_[key];
     if (is_spared) {
       owners_[asker].spare(key);

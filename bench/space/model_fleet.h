@@ -42,6 +42,8 @@ class ModelFleet {
     protocol::LastUse last_use{};
     uint64_t evicted_as = 0;  // Which eviction left `last_use`.
   };
+  static constexpr uint32_t kMasters = 3;
+
   struct Save;
   struct Put;
 
@@ -52,6 +54,7 @@ class ModelFleet {
   void probe(uint32_t writer, uint64_t bytes);
   void replicate(const std::shared_ptr<Put>& put);
   void choose_holders(Put& put);
+  Duration commit_time(KeyNumber key);
   void commit(const Put& put);
   void evict(uint32_t asker, KeyNumber key, protocol::LastUse last_use, bool is_cold);
   void end(KeyNumber key);
@@ -64,6 +67,7 @@ class ModelFleet {
   std::deque<ModelOwner> owners_;
   std::vector<Incarnation> live_;  // An owner's incarnation is its index.
   master::RetentionPlanner planner_{Time{}};
+  std::array<Time, kMasters> next_rounds_;
   std::vector<Record> records_;
   uint64_t values_ = 0;
   uint64_t evictions_ = 0;

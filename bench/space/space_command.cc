@@ -2,6 +2,7 @@
 
 #include "bench/common/command.h"
 #include "bench/space/model_fleet.h"
+#include "bench/workload/drawn.h"
 #include "bench/workload/flood.h"
 #include "bench/workload/ideal_lru.h"
 #include "bench/workload/trace_file.h"
@@ -46,12 +47,42 @@ class SpaceCommand : public Command {
     flags.add("--joiners", &joiners_, "Owners without workers that join after the warm-up");
     flags.add("--replicas", &replicas_, "Copies of each value");
     flags.add("--seed", &seed_, "For the workload and for placement");
+    flags.add("--seeds", &seeds_, "Runs this many seeds, and lists them with the worst first");
   }
 
   Result<Report> run() override {
     if (replicas_ == 0 || owners_ < replicas_ || writers_ > owners_) {
       return Error{ErrorCode::kInvalidArgument, "--replicas and --writers must be 1 to --owners"};
     }
+    return seeds_ > 1 ? run_seeds() : run_one();
+  }
+
+ private:
+  Result<Report> run_seeds() {
+    std::multimap<double, Report> rows;
+    for (const uint64_t end = seed_ + seeds_; seed_ < end; ++seed_) {
+      const Result<Report> run = run_one();
+      if (!run) {
+        return run.error();
+      }
+      Report row;
+      row.set("seed", seed_);
+      for (const char* figure : {"hits_against_lru", "byte_hit_ratio", "saved_fill"}) {
+        row.set(figure, run->number(figure));
+      }
+      if (workload_ == "drawn") {
+        row.set("shape", describe_drawn(seed_));
+      }
+      rows.emplace(run->number("hits_against_lru"), std::move(row));
+    }
+    Report report;
+    for (const auto& [hits, row] : rows) {
+      report.add_row("seeds", row);
+    }
+    return report;
+  }
+
+  Result<Report> run_one() const {
     const uint64_t capacity = usable_capacity(pool_ * (owners_ + joiners_), replicas_);
     auto trace = make_trace(capacity);
     if (!trace) {
@@ -64,7 +95,6 @@ class SpaceCommand : public Command {
     return replay(*trace, ideal_lru_byte_hit_ratio(*trace, capacity));
   }
 
- private:
   Result<Trace> make_trace(uint64_t capacity) const {
     const Layout layout{.hosts = owners_};
     if (trace_path_.empty()) {
@@ -111,6 +141,7 @@ class SpaceCommand : public Command {
   uint32_t joiners_ = 0;
   uint32_t replicas_ = 2;
   uint64_t seed_ = 1;
+  uint32_t seeds_ = 1;
 };
 
 const Registration<SpaceCommand> kSpace("space", "Model allocation, eviction and placement");

@@ -8,6 +8,8 @@
 namespace poolkv::owner {
 namespace {
 
+using Obstacle = Compactor::Obstacle;
+
 bool can_be_victim(const Block& block) {
   return block.state == BlockState::kSaved && block.queue == Queue::kNone;
 }
@@ -27,7 +29,7 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
     if (offset && make_hole({*offset, *offset + needed}, now)) {
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
       blocks_.add(slot, {*offset, now, size, state, queue});
-      headroom_.note_allocated(needed);
+      headroom_.note_allocated(needed, now);
       has_changed_ = true;
       return Extent{*offset, size};
     }
@@ -81,7 +83,9 @@ Duration Space::longest_wait(uint32_t size) const {
   }
   const size_t can_end =
       count(BlockState::kSaved) + count(BlockState::kPending) + count(BlockState::kLeaving);
-  const bool is_blocked = compactor_.is_blocked(needed) || (lacks_destinations_ && can_end == 0);
+  const bool is_blocked =
+      compactor_.is_blocked(needed) ||
+      (obstacle_ == Obstacle::kPinned && (can_end == 0 || has_evicted_far_ahead()));
   return is_blocked ? kWaitWhileBlocked : kLongestWait;
 }
 
@@ -200,7 +204,8 @@ protocol::Room Space::room(Time now) const {
 }
 
 int64_t Space::surplus() const {
-  const uint64_t unusable = std::min(fragment_bytes(), pool_bytes() / kMostFragments);
+  // Once fragments are well beyond what is tolerable, it is for moves to make room of them.
+  const uint64_t unusable = std::min(fragment_bytes(), headroom_.tolerable_fragments() * 4 / 3);
   // Fetched blocks are the headroom at work, and will be back in a moment.
   const uint64_t lent = std::min(blocks_.total(Queue::kFetched).bytes, headroom_.bytes() / 2);
   const uint64_t coming =
@@ -214,14 +219,19 @@ bool Space::is_short() const {
   if (surplus() < 0) {
     return true;
   }
+  // There are bytes enough, but not where or how they are wanted.
   const uint64_t asked = blocks_.total(Queue::kAsked).bytes;
-  if (demand_.bytes > 0) {
-    const bool is_stuck =
-        lacks_destinations_ || would_starve_fetches(footprint(demand_.first_size));
-    return is_stuck && asked < std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
+  if (demand_.bytes == 0) {
+    return obstacle_ != Obstacle::kNone && asked == 0 && !has_evicted_far_ahead();
   }
-  return lacks_destinations_ && asked == 0 &&
-         free_ranges().bytes() < pool_bytes() / kMostEvictedAhead;
+  const bool needs_more = obstacle_ == Obstacle::kSaved ||
+                          (obstacle_ == Obstacle::kPinned && !has_evicted_far_ahead()) ||
+                          would_starve_fetches(footprint(demand_.first_size));
+  return needs_more && asked < std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
+}
+
+bool Space::has_evicted_far_ahead() const {
+  return free_ranges().bytes() >= demand_.first_size + pool_bytes() / kMostEvictedAhead;
 }
 
 uint64_t Space::fragment_bytes() const {
@@ -232,11 +242,11 @@ uint64_t Space::fragment_bytes() const {
 
 std::vector<Move> Space::plan_moves(Time now) {
   std::vector<Move> moves;
-  const std::optional<Compactor::Plan> plan = moves_under_way_ == 0 ? search(now) : std::nullopt;
-  if (!plan) {
+  if (moves_under_way_ > 0) {
     return moves;
   }
-  for (const auto [slot, to] : plan->relocations) {
+  const Compactor::Search found = search(now);
+  for (const auto [slot, to] : found.relocations) {
     const Block& block = blocks_[slot];
     if (!make_hole({to, to + footprint(block.size)}, now)) {
       break;
@@ -245,7 +255,7 @@ std::vector<Move> Space::plan_moves(Time now) {
     moves.push_back({.slot = slot, .from = block.extent(), .to = {to, block.size}});
   }
   moves_under_way_ = moves.size();
-  window_ = moves.empty() ? Range{} : plan->window;
+  window_ = moves.empty() ? Range{} : found.first_window;
   return moves;
 }
 
@@ -257,26 +267,26 @@ void Space::finish_move(const Move& move, bool moved) {
   }
 }
 
-std::optional<Compactor::Plan> Space::search(Time now) {
-  const std::optional<uint64_t> lacking = lacking_size();
-  lacks_destinations_ &= lacking.has_value();
+Compactor::Search Space::search(Time now) {
+  const std::optional<Compactor::Goal> lacking = lacking_ranges();
+  obstacle_ = lacking ? obstacle_ : Obstacle::kNone;
   if (now < next_search_ || !(has_changed_ || demand_.bytes > 0) ||
       !(lacking || is_worth_tidying())) {
-    return std::nullopt;
+    return {};
   }
   has_changed_ = false;
-  Compactor::Search search = lacking ? compactor_.search(*lacking, 0)
-                                     : compactor_.search(headroom_.fragment_size(), kLeastYield);
-  for (const SlotId slot : search.found_busy) {
+  const Compactor::Goal tidying{headroom_.fragment_size(), kWindowsToTry, kLeastYield};
+  Compactor::Search found = compactor_.search(lacking.value_or(tidying));
+  for (const SlotId slot : found.found_busy) {
     set_queue(slot, Queue::kBusy, now);
   }
-  lacks_destinations_ = lacking && !search.plan && search.lacks_destinations;
-  next_search_ = search.plan ? now : now + kSearchAgainAfter;
-  return std::move(search.plan);
+  obstacle_ = lacking ? found.obstacle : Obstacle::kNone;
+  next_search_ = found.relocations.empty() ? now + kSearchAgainAfter : now;
+  return found;
 }
 
-// The size of which there are too few free ranges, even with the evictions that are on their way.
-std::optional<uint64_t> Space::lacking_size() const {
+// For the first waiter, or else for the large blocks to come. Evictions on their way are counted.
+std::optional<Compactor::Goal> Space::lacking_ranges() const {
   uint64_t size = footprint(demand_.first_size);
   uint64_t count = demand_.bytes / size;
   if (demand_.bytes == 0 || free_ranges().largest() >= size) {
@@ -285,18 +295,19 @@ std::optional<uint64_t> Space::lacking_size() const {
     if (size == 0 || blocks_.total(Queue::kFetched).bytes >= size / 4) {
       return std::nullopt;
     }
-    count = 1;
+    count = std::clamp<uint64_t>(headroom_.bytes() / 2 / size, 1, kMostLargeRanges);
   }
   auto asked = blocks_.front(Queue::kAsked);
   for (size_t seen = 0; asked && count > 0 && seen < kMostTries; ++seen) {
     count -= std::min(count, footprint(blocks_[*asked].size) / size);
     asked = blocks_.behind(*asked);
   }
-  return free_ranges().fits(size, count) ? std::nullopt : std::optional(size);
+  return free_ranges().fits(size, count) ? std::nullopt
+                                         : std::optional(Compactor::Goal{size, count});
 }
 
 bool Space::is_worth_tidying() const {
-  return demand_.bytes == 0 && fragment_bytes() > pool_bytes() / kTolerableFragments &&
+  return demand_.bytes == 0 && fragment_bytes() > headroom_.tolerable_fragments() &&
          free_ranges().bytes() < 2 * pool_bytes() / kMostEvictedAhead;
 }
 

@@ -87,10 +87,11 @@ class Space {
   // The room that is there or on its way, beyond the headroom and the demand. May be negative.
   int64_t surplus() const;
   bool is_short() const;
+  bool has_evicted_far_ahead() const;
   uint64_t fragment_bytes() const;
-  std::optional<uint64_t> lacking_size() const;
+  std::optional<Compactor::Goal> lacking_ranges() const;
   bool is_worth_tidying() const;
-  std::optional<Compactor::Plan> search(Time now);
+  Compactor::Search search(Time now);
 
   uint64_t pool_bytes() const { return blocks_.layout().bytes(); }
   const RangeSet& free_ranges() const { return blocks_.layout().free_ranges(); }
@@ -105,8 +106,8 @@ class Space {
   Range window_;  // Being emptied, so that nothing is allocated in it.
   size_t moves_under_way_ = 0;
   Time next_search_;
-  bool has_changed_ = false;         // Since the last search.
-  bool lacks_destinations_ = false;  // So that only evictions can give the size that is lacking.
+  bool has_changed_ = false;        // Since the last search.
+  Compactor::Obstacle obstacle_{};  // To the free ranges that are lacking.
 };
 
 }  // namespace poolkv::owner

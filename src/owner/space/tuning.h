@@ -9,20 +9,21 @@ namespace poolkv::owner {
 
 // ---- Headroom. Shares of the pool are given as divisors.
 
-// It need only last while an eviction commits, so it is two of the largest blocks, within bounds.
-inline constexpr uint64_t kHeadroomBlocks = 2;
+// It must last while an eviction commits, which takes a few milliseconds, and through a burst. So
+// it is what was lately allocated in this time, within bounds.
+inline constexpr Duration kHeadroomLasts = 25ms;
+inline constexpr Duration kRateMemory = 500ms;
 inline constexpr uint64_t kLeastHeadroom = 128;
-inline constexpr uint64_t kMostHeadroom = 48;
+inline constexpr uint64_t kMostHeadroom = 24;
 // How many allocations back the sizes of blocks are remembered.
 inline constexpr uint64_t kSizeMemory = 512;
-// Fragments beyond the first share are worth moves. Beyond the second, no more is evicted in their
-// stead while moves can help.
+// Fragments beyond this share are worth moves, unless blocks come so fast that the cores are
+// scarcer.
 inline constexpr uint64_t kTolerableFragments = 32;
-inline constexpr uint64_t kMostFragments = 24;
 // The most that is evicted ahead, for waiters or for a shard that does not answer.
 inline constexpr uint64_t kMostEvictedAhead = 8;
 // The most that cached copies which are read again may take from saved values.
-inline constexpr uint64_t kMostHotCopies = 128;
+inline constexpr uint64_t kMostHotCopies = 64;
 
 // ---- Eviction.
 
@@ -38,6 +39,10 @@ inline constexpr Duration kTailHandicap = 150ms;
 
 // ---- Compaction.
 
+// Half of the headroom is kept in ranges for the largest blocks, but no more than this many.
+inline constexpr uint64_t kMostLargeRanges = 4;
+// A search costs more than moving a small block, so one search plans windows up to this sum.
+inline constexpr uint64_t kMostWonAtOnce = 4 * kMiB;
 // Moves that are not needed for a large block must win this many bytes for each byte moved.
 inline constexpr double kLeastYield = 0.1;
 // A search looks at windows beside this many fragments, and at as many again along the pool.
@@ -57,12 +62,15 @@ inline constexpr Duration kLongestWait = 3s;
 inline constexpr size_t kPlacementChoices = 8;
 inline constexpr uint64_t kPoolPerProbe = 256;
 inline constexpr uint64_t kMostBytesPerProbe = 16 * kMiB;
-// A save goes to the same holders in runs of this size, so that it is evicted as a whole.
-inline constexpr uint64_t kPoolPerRun = 16;
-inline constexpr uint64_t kLongestRun = 64 * kMiB;
-// An owner whose victims are e times as old as another's counts as having this many more runs of
+// A save goes to the same holders in runs of this size, so that it is evicted as a whole. Longer
+// runs gain no hits, and leave a save or a restore too few links.
+inline constexpr uint64_t kRunBytes = 16 * kMiB;
+// One answer draws no more than this from a writer, or the whole fleet would bury an empty owner.
+inline constexpr uint64_t kPoolPerAnswer = 8;
+inline constexpr uint64_t kMostBytesPerAnswer = 128 * kMiB;
+// An owner whose victims are e times as old as another's counts as having this share of that more
 // room. More would even out the ages sooner, but leave room unused.
-inline constexpr double kRunsPerAge = 0.6;
+inline constexpr double kWeightOfAge = 0.3;
 // With two copies and even traffic, a host's own puts are half of its pool. Beyond this share they
 // stay only if nobody has more room, or a busy writer would evict sooner than the rest.
 inline constexpr double kMostOwnShare = 0.6;

@@ -164,6 +164,42 @@ TEST(Space, ClearsAheadWhenSmallBlocksGiveWayToLarge) {
   EXPECT_LT(waits, 15);
 }
 
+TEST(Space, PutsLeaveRoomForAFetchWhileEvictionsAreSlow) {
+  TestPool pool(256 * kMiB);
+  fill(pool, 2000, 256 * kKiB, BlockState::kSaved);
+  pool.masters_answer = false;
+  while (pool.try_add(256 * kKiB, BlockState::kPending)) {
+  }
+  for (int fetch = 0; fetch < 4; ++fetch) {
+    EXPECT_TRUE(pool.try_add(256 * kKiB, BlockState::kCached));
+  }
+}
+
+// Values go in their turn wherever they lie, so a large block has to be given its range by moves.
+TEST(Space, LargeBlocksEvictNothingOutOfTurnAmongPinsAndLeases) {
+  TestPool pool(512 * kMiB);
+  Random random(9);
+  std::vector<SlotId> by_last_use;
+  for (int index = 0; index < 1900; ++index) {
+    const BlockState state = index % 10 == 0 ? BlockState::kPinned : BlockState::kSaved;
+    const SlotId slot = *pool.add(256 * kKiB, state);
+    pool.set_busy(slot, index % 100 == 1);
+    if (state == BlockState::kSaved && !pool.is_busy(slot)) {
+      by_last_use.insert(by_last_use.begin() + random.below(by_last_use.size() + 1), slot);
+    }
+  }
+  for (const SlotId slot : by_last_use) {
+    pool.idle(1ms);
+    pool.touch(slot);
+  }
+  fill(pool, 40, 6 * kMiB, BlockState::kSaved);
+  const auto is_gone = [&](SlotId slot) { return !pool.has(slot); };
+  // One that was being moved in its turn goes a moment later.
+  const auto gone = std::ranges::count_if(by_last_use, is_gone);
+  EXPECT_GT(gone, 800);
+  EXPECT_TRUE(std::ranges::none_of(std::span(by_last_use).subspan(gone + 24), is_gone));
+}
+
 TEST(Space, FetchesDoNotPushOutSavedValues) {
   TestPool pool(256 * kMiB);
   fill(pool, 1000, kMiB, BlockState::kSaved);
@@ -193,6 +229,17 @@ TEST(Space, MovesPinsOutOfTheWay) {
   }
   fill(pool, 100, 8 * kMiB, BlockState::kSaved);
   EXPECT_EQ(pool.space().bytes(BlockState::kPinned), 256 * kKiB * 300);
+}
+
+TEST(Space, APutThatPinsLeaveNoPlaceForDoesNotEmptyThePool) {
+  TestPool pool(256 * kMiB);
+  for (int index = 0; index < 40; ++index) {
+    fill(pool, 1, 4 * kMiB, BlockState::kPinned);
+    fill(pool, 9, 256 * kKiB, BlockState::kSaved);
+  }
+  EXPECT_FALSE(pool.add(16 * kMiB, BlockState::kSaved));
+  EXPECT_GT(pool.share(BlockState::kSaved), 0.1);
+  EXPECT_LT(pool.longest_wait(), 200ms);
 }
 
 TEST(Space, PinsThatFillThePoolRefuseAtOnceUntilOneGoes) {

@@ -19,31 +19,77 @@ bool is_on_its_way_out(const Block& block) {
 
 }  // namespace
 
-Compactor::Search Compactor::search(uint64_t size, double least_yield) {
-  size_ = size;
+Compactor::Search Compactor::search(Goal goal) {
+  size_ = goal.size;
   blocks_seen_ = 0;
   std::vector<Window> windows = find_windows();
   std::ranges::stable_sort(windows, std::greater(), &Window::best_yield);
 
   Search search;
-  const auto is_busy = [&](SlotId slot) { return blocks_.is_busy(slot); };
-  size_t blocks_tried = 0;
-  for (Window& window : windows) {
-    const double to_beat = search.plan ? search.plan->yield : least_yield;
-    if (window.best_yield() <= to_beat || blocks_tried >= 4 * kMostTries) {
+  std::vector<Range> withheld;
+  for (uint64_t found = 0; found < goal.count && found * size_ < kMostWonAtOnce; ++found) {
+    const std::optional<Plan> plan = best_plan(windows, goal.least_yield, search);
+    if (!plan) {
       break;
     }
-    blocks_tried += window.to_move.size();
+    search.first_window = found == 0 ? plan->window : search.first_window;
+    std::ranges::copy(plan->relocations, std::back_inserter(search.relocations));
+    std::ranges::copy(withhold(*plan), std::back_inserter(withheld));
+    std::erase_if(windows, [&](const Window& other) {
+      return other.range.overlaps(plan->window) ||
+             std::ranges::any_of(withheld, [&](Range each) { return each.overlaps(other.range); });
+    });
+  }
+  for (const Range range : withheld) {
+    blocks_.layout().offer(range);
+  }
+  search.obstacle = search.relocations.empty() ? search.obstacle : Obstacle::kNone;
+  return search;
+}
+
+// The windows are in order of the yield that they could have at best.
+std::optional<Compactor::Plan> Compactor::best_plan(std::vector<Window>& windows,
+                                                    double least_yield, Search& search) {
+  const auto is_busy = [&](SlotId slot) { return blocks_.is_busy(slot); };
+  const auto is_pinned = [&](SlotId slot) { return blocks_[slot].state == BlockState::kPinned; };
+  std::optional<Plan> best;
+  for (Window& window : windows) {
+    const double to_beat = best ? best->yield : least_yield;
+    if (window.best_yield() <= to_beat || (best && blocks_seen_ >= kMostBlocksPerCall)) {
+      break;
+    }
+    blocks_seen_ += window.to_move.size();
     std::optional<Plan> plan = find_destinations(window);
     if (!plan || plan->yield <= to_beat) {
-      search.lacks_destinations = true;
+      const bool has_pins = std::ranges::any_of(window.to_move, is_pinned);
+      search.obstacle = std::max(search.obstacle, has_pins ? Obstacle::kPinned : Obstacle::kSaved);
     } else if (std::ranges::none_of(window.to_move, is_busy)) {
-      search.plan = std::move(plan);
+      best = std::move(plan);
     } else {
       std::ranges::copy_if(window.to_move, std::back_inserter(search.found_busy), is_busy);
     }
   }
-  return search;
+  return best;
+}
+
+// Keeps the plan's window and destinations from the next plan. Gives what is to be offered again.
+std::vector<Range> Compactor::withhold(const Plan& plan) {
+  Layout& layout = blocks_.layout();
+  std::vector<Range> ranges;
+  for (uint64_t offset = plan.window.begin; offset < plan.window.end;) {
+    const std::optional<Range> free = layout.free_ranges().containing(offset);
+    offset = (free ? *free : layout.first_in({offset, offset + 1})->range).end;
+    if (free) {
+      ranges.push_back(*free);
+    }
+  }
+  for (const auto [slot, to] : plan.relocations) {
+    ranges.push_back({to, to + footprint(blocks_[slot].size)});
+  }
+  for (const Range range : ranges) {
+    layout.withhold(range);
+  }
+  return ranges;
 }
 
 bool Compactor::is_blocked(uint64_t size) const {
@@ -64,7 +110,7 @@ std::vector<Compactor::Window> Compactor::find_windows() {
     }
   });
   sweep(windows);
-  std::erase_if(windows, [](const Window& each) { return each.obstacle || each.to_move.empty(); });
+  std::erase_if(windows, [](const Window& each) { return each.immovable || each.to_move.empty(); });
   return windows;
 }
 
@@ -80,9 +126,9 @@ void Compactor::sweep(std::vector<Window>& windows) {
     bool is_blocked = true;
     if (sweep_at_ + size_ <= next) {
       Window window = survey({sweep_at_, sweep_at_ + size_});
-      next = window.obstacle.value_or(window.range).end;
+      next = window.immovable.value_or(window.range).end;
       is_blocked = window.has_lease;
-      if (!window.obstacle) {
+      if (!window.immovable) {
         windows.push_back(std::move(window));
         found += 1;
       }
@@ -107,7 +153,7 @@ Compactor::Window Compactor::survey(Range core) {
     window.range = window.range.spanning(occupant->range);
     if (block.is_moving || !(can_move(block) || is_on_its_way_out(block))) {
       const bool is_leased = blocks_.is_leased(occupant->slot);
-      window.obstacle = is_leased || !window.has_lease ? occupant->range : window.obstacle;
+      window.immovable = is_leased || !window.has_lease ? occupant->range : window.immovable;
       window.has_lease |= is_leased;
     } else if (can_move(block)) {
       window.to_move.push_back(occupant->slot);

@@ -15,21 +15,28 @@ class Compactor {
     SlotId slot{};
     uint64_t to = 0;
   };
-  struct Plan {
-    Range window;  // Will be free once the blocks have moved, and the evictions in it have come.
-    std::vector<Relocation> relocations;
-    double yield = 0;
+  struct Goal {
+    uint64_t size = 0;
+    uint64_t count = 0;  // Of free ranges of that size.
+    double least_yield = 0;
+  };
+  // Why windows were found, but none could be emptied: their blocks had nowhere to go.
+  enum class Obstacle : uint8_t {
+    kNone,
+    kPinned,  // All had pins, for which no amount of eviction may make a place.
+    kSaved,   // Some had none, so evictions will help sooner or later.
   };
   struct Search {
-    std::optional<Plan> plan;
+    std::vector<Relocation> relocations;
+    Range first_window;  // Free once its blocks have moved, and the evictions in it have come.
     std::vector<SlotId> found_busy;
-    bool lacks_destinations = false;  // There were windows, but too little room to empty any.
+    Obstacle obstacle = Obstacle::kNone;
   };
 
   explicit Compactor(Blocks& blocks) : blocks_(blocks) {}
 
-  // For a free range of at least `size`, with a bounded effort.
-  Search search(uint64_t size, double least_yield);
+  // With a bounded effort, so it may find fewer windows than there are.
+  Search search(Goal goal);
   // Whether searches have gone all round the pool, and found a lease in every window of this size.
   bool is_blocked(uint64_t size) const;
 
@@ -38,13 +45,21 @@ class Compactor {
     Range range;
     std::vector<SlotId> to_move;
     uint64_t bytes_to_move = 0;
-    std::optional<Range> obstacle;  // A leased one if there is any.
+    std::optional<Range> immovable;  // A block that cannot move now: a leased one if there is any.
     bool has_lease = false;
     double gain = 0;  // Before what its blocks take from their destinations.
 
     double best_yield() const { return gain / static_cast<double>(bytes_to_move); }
   };
 
+  struct Plan {
+    Range window;
+    std::vector<Relocation> relocations;
+    double yield = 0;
+  };
+
+  std::optional<Plan> best_plan(std::vector<Window>& windows, double least_yield, Search& search);
+  std::vector<Range> withhold(const Plan& plan);
   std::vector<Window> find_windows();
   void sweep(std::vector<Window>& windows);
   Window survey(Range core);

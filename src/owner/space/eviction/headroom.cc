@@ -1,13 +1,17 @@
 #include "owner/space/eviction/headroom.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "owner/space/tuning.h"
 
 namespace poolkv::owner {
 
-void Headroom::note_allocated(uint64_t size) {
+void Headroom::note_allocated(uint64_t size, Time now) {
+  const double memory = in_seconds(kRateMemory);
+  bytes_per_second_ *= std::exp(-in_seconds(now - std::exchange(last_allocated_, now)) / memory);
+  bytes_per_second_ += static_cast<double>(size) / memory;
   if (++allocations_ % kSizeMemory == 0) {
     last_round_ = std::exchange(this_round_, {});
   }
@@ -17,8 +21,12 @@ void Headroom::note_allocated(uint64_t size) {
 }
 
 uint64_t Headroom::bytes() const {
-  return std::clamp(kHeadroomBlocks * large_size(), pool_bytes_ / kLeastHeadroom,
-                    pool_bytes_ / kMostHeadroom);
+  const auto meanwhile = static_cast<uint64_t>(bytes_per_second_ * in_seconds(kHeadroomLasts));
+  return std::clamp(meanwhile, pool_bytes_ / kLeastHeadroom, pool_bytes_ / kMostHeadroom);
+}
+
+uint64_t Headroom::tolerable_fragments() const {
+  return std::max(pool_bytes_ / kTolerableFragments, 2 * bytes());
 }
 
 uint64_t Headroom::fragment_size() const {
@@ -27,7 +35,7 @@ uint64_t Headroom::fragment_size() const {
 }
 
 uint64_t Headroom::large_size() const {
-  return std::min(std::max(this_round_.largest, last_round_.largest), pool_bytes_ / kMostHeadroom);
+  return std::min(std::max(this_round_.largest, last_round_.largest), bytes());
 }
 
 }  // namespace poolkv::owner

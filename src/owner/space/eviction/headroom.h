@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "base/clock.h"
+
 namespace poolkv::owner {
 
 // How much room to keep ready, and in what shape, judging by the blocks that were allocated lately.
@@ -9,9 +11,11 @@ class Headroom {
  public:
   explicit Headroom(uint64_t pool_bytes) : pool_bytes_(pool_bytes) {}
 
-  void note_allocated(uint64_t size);
+  void note_allocated(uint64_t size, Time now);
 
   uint64_t bytes() const;
+  // The bytes of fragments that are not worth moves.
+  uint64_t tolerable_fragments() const;
   // A free range below this size is a *fragment*: too small for most blocks.
   uint64_t fragment_size() const;
   // The size for which free ranges are kept ready.
@@ -26,6 +30,8 @@ class Headroom {
   uint64_t pool_bytes_;
   uint64_t allocations_ = 0;
   double mean_size_ = 0;
+  double bytes_per_second_ = 0;
+  Time last_allocated_;
   Extremes this_round_;
   Extremes last_round_;
 };

@@ -75,16 +75,16 @@ void Placer::note_sent(Incarnation owner, uint64_t bytes) {
 }
 
 uint64_t Placer::run_bytes() const {
-  return std::min(pool_bytes_ / kPoolPerRun, kLongestRun);
+  return std::min(pool_bytes_ / kPoolPerAnswer / 4, kRunBytes);
 }
 
 double Placer::appetite(protocol::Room room) const {
-  const auto run = static_cast<double>(run_bytes());
+  const auto most =
+      static_cast<double>(std::min(pool_bytes_ / kPoolPerAnswer, kMostBytesPerAnswer));
   const auto surplus = static_cast<double>(room.surplus_bytes);
   const double age = room.victim_age > 0.1 ? std::min<double>(room.victim_age, 10) : 0.1;
-  // An owner that is still filling has only young values. And one answer draws no more than a few
-  // runs, or the whole fleet would bury it.
-  return surplus >= 2 * run ? 3 * run : surplus + kRunsPerAge * run * std::log(age);
+  // An owner that is still filling has only young values, which must not count against it.
+  return surplus >= most ? most : surplus + kWeightOfAge * most * std::log(age);
 }
 
 Placer::Probed* Placer::find(Incarnation owner) {
