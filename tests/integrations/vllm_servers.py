@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,7 +21,7 @@ from pathlib import Path
 import psutil
 
 from engines import documented_config
-from harness import MIB, Node, wait_until
+from harness import MIB, PATIENCE, Node, wait_until
 
 # Seconds. Only a failing test waits this long.
 START_PATIENCE = 900
@@ -63,7 +64,7 @@ class Server:
     """It chooses its own port, since another process could take ours during its long start."""
 
     def __init__(self, model: Path, *flags: object, threads: int = 1) -> None:
-        self._log = tempfile.NamedTemporaryFile("a+", errors="replace")  # noqa: SIM115
+        self._folder = Path(tempfile.mkdtemp(prefix="poolkv-vllm-"))
         command = [PROGRAMS / "vllm", "serve", model, "--served-model-name", "model"]
         command += ["--host", "127.0.0.1", "--port", 0, "--disable-uvicorn-access-log"]
         command += ["--skip-tokenizer-init", "--enforce-eager", "--enable-prompt-tokens-details"]
@@ -71,17 +72,19 @@ class Server:
         # So that rounding, which varies with the batch, does not decide a token.
         command += ["--dtype", "float32"]
         command += ["--max-num-batched-tokens", 384, "--max-num-seqs", 8, *flags]
-        self._process = subprocess.Popen(
-            list(map(str, command)),
-            env=os.environ | ENVIRONMENT | {"OMP_NUM_THREADS": str(threads)},
-            stdout=self._log,
-            stderr=self._log,
-            start_new_session=True,
-        )
+        own = {"OMP_NUM_THREADS": str(threads), "TMPDIR": str(self._folder)}
+        with (self._folder / "log").open("ab") as log:
+            self._process = subprocess.Popen(
+                list(map(str, command)),
+                env=os.environ | ENVIRONMENT | own,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
         self.url = ""
 
     def log(self) -> str:
-        return Path(self._log.name).read_text(errors="replace")
+        return (self._folder / "log").read_text(errors="replace")
 
     def wait_until_ready(self) -> None:
         deadline = time.monotonic() + START_PATIENCE
@@ -134,12 +137,23 @@ class Server:
         return sum(map(float, samples))
 
     def close(self) -> None:
+        """Asks first, since a server that is killed leaves its shared memory behind."""
+        shared = set()
+        with suppress(psutil.Error):
+            for process in psutil.Process(self._process.pid).children(recursive=True):
+                shared.update(each.path for each in process.memory_maps())
+        self._process.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            self._process.wait(PATIENCE)
         with suppress(ProcessLookupError):
             os.killpg(self._process.pid, signal.SIGKILL)
         self._process.wait()
+        for path in shared:
+            if path.startswith("/dev/shm/vllm_dist_"):  # Its ranks leave these in any case.
+                Path(path).unlink(missing_ok=True)
         # pytest shows this only for a test that failed.
         logging.info("vllm serve:\n%s", self.log()[-30000:])
-        self._log.close()
+        shutil.rmtree(self._folder)
 
 
 def on_lmcache(port: int) -> list[str]:
