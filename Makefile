@@ -5,6 +5,7 @@
 #   make test               unit tests, models, the simulator, and real clusters with faults
 #   make test-integrations  LMCache, SGLang, vLLM and transformers; downloads about 6 GB
 #   make compare            poolkv beside its peers, on chat and on each file in TRACES; takes long
+#   make bench-vllm         `vllm bench serve` on two servers, with poolkv and with other caches
 #   make fuzz               each fuzzer, for FUZZ_SECONDS
 #   make package            a Debian package, in build/
 #   make lint, make format
@@ -33,7 +34,7 @@ PYTEST = POOLKV_BUILD=$(CURDIR)/$(BUILD) $(1)/bin/pytest -q -ra
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 
 .PHONY: build demo test test-units test-e2e test-faults test-integrations lint format clean
-.PHONY: fuzz fuzzers package compare peers small-peers
+.PHONY: bench-vllm fuzz fuzzers package compare peers small-peers
 .PHONY: programs python everything engines packages tools-test tools-lint
 
 build:
@@ -61,6 +62,11 @@ test-integrations: programs engines
 	$(call PYTEST,$(ENGINES)) -n $(TEST_JOBS) --dist loadfile tests/integrations \
 	  --ignore tests/integrations/serving
 	$(call PYTEST,$(VLLM_CPU)) -n $(SERVING_JOBS) --dist loadfile tests/integrations/serving
+
+bench-vllm: export PYTHONDONTWRITEBYTECODE =
+bench-vllm: programs $(VLLM_CPU)/has-poolkv $(PEERS)/bin/redis-server
+	PATH="$(PEERS)/bin:$$PATH" PYTHONPATH=tests:tests/integrations POOLKV_BUILD=$(BUILD) \
+	  $(VLLM_CPU)/bin/python bench/python/vllm_serve.py $(BENCH_FLAGS)
 
 compare: peers
 	scripts/compare $(TRACES) -- $(COMPARE_FLAGS)

@@ -52,7 +52,7 @@ afresh. That is also less code.
 
 ## Loads that stop the engine
 
-The test of crowded engines hung, about once in thirty runs. A request holds pages from the start of
+The test of crowded engines hung now and then. A request holds pages from the start of
 its load and cannot be preempted until it runs, and vLLM serves such requests in order. One whose load
 had failed needed more pages than it gave back, and those behind it held them.
 
@@ -83,3 +83,18 @@ GPU are vLLM's own. Once the connector has run on a GPU and handles those models
   whose best two tokens are closer than that.
 - A server's first answer took 21 s, because log-probabilities go through `torch.compile` even in
   eager mode. The tests turn it off.
+
+## A first benchmark
+
+This is one run of `make bench-vllm` with 128 prompts, **on a machine that other work had overloaded**,
+with a load average that fell from over 1,000 to about 200 meanwhile. The rows ran one after another,
+under different loads, so it shows that the benchmark works, and the times should not be quoted.
+
+| Cache | First token: median | Mean | p99 | Requests a second | Cached |
+|---|---|---|---|---|---|
+| vLLM's own alone | 182 ms | 183 ms | 338 ms | 13.2 | 17% |
+| poolkv | 73 ms | 116 ms | 399 ms | 20.2 | 72% |
+| LMCache on Redis | 127 ms | 208 ms | 1,078 ms | 12.8 | 72% |
+| LMCache on poolkv | 137 ms | 196 ms | 1,132 ms | 13.4 | 72% |
+
+Every answer was the same in all four. The most that could have been cached is 72.4%.

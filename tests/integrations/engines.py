@@ -34,12 +34,12 @@ def frozen(owner: Node) -> Iterator[None]:
 
 
 @contextmanager
-def lmcache_server(adapter: dict, gigabytes: float = 0.25) -> Iterator[int]:
+def lmcache_server(adapter: dict, **options) -> Iterator[int]:
     """Gives its port."""
     port, http_port = free_port(), free_port()
     flags = ["--port", port, "--http-host", "127.0.0.1", "--http-port", http_port]
-    flags += ["--l1-size-gb", gigabytes, "--eviction-policy", "LRU", "--disable-observability"]
+    flags += ["--l1-size-gb", 0.25, "--eviction-policy", "LRU", "--disable-observability"]
     flags += ["--supported-transfer-mode", "auto", "--shm-name", ""]  # For an engine on the CPU.
-    with running(*LMCACHE, "server", *flags, "--l2-adapter", json.dumps(adapter)):
+    with running(*LMCACHE, "server", *flags, "--l2-adapter", json.dumps(adapter), **options):
         wait_until(lambda: accepts_connections(http_port), "LMCache's server listens", 5 * PATIENCE)
         yield port

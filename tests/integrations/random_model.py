@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 from safetensors.numpy import save_file
+from tokenizers import Tokenizer, models, pre_tokenizers
 
 LAYERS = 4
 HIDDEN = 256
@@ -65,6 +66,16 @@ def write_model(folder: Path, seed: int = 0, window: int | None = None, **more: 
     folder.mkdir(exist_ok=True)
     (folder / "config.json").write_text(json.dumps(config | more))
     save_file(weights, folder / "model.safetensors")
+    return folder
+
+
+def write_tokenizer(folder: Path) -> Path:
+    """Each token is a word."""
+    words = Tokenizer(models.WordLevel({f"w{token}": token for token in range(VOCABULARY)}, "w0"))
+    words.pre_tokenizer = pre_tokenizers.WhitespaceSplit()
+    words.save(str(folder / "tokenizer.json"))
+    config = {"tokenizer_class": "PreTrainedTokenizerFast"}
+    (folder / "tokenizer_config.json").write_text(json.dumps(config))
     return folder
 
 

@@ -1,0 +1,165 @@
+"""Runs `vllm bench serve` on prefixes that several servers share, with each cache in turn.
+
+make bench-vllm
+"""
+
+import argparse
+import asyncio
+import itertools
+import json
+import os
+import statistics
+import subprocess
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from engines import documented_config, lmcache_server
+from harness import Cluster, accepts_connections, free_port, running, wait_until
+from random_model import write_model, write_tokenizer
+from vllm_servers import ENVIRONMENT, PROGRAMS, Server, on_lmcache, on_poolkv, serving
+
+# A server's own cache holds about 17 of these prompts.
+PREFIXES = 32
+PREFIX_TOKENS = 1792
+SUFFIX_TOKENS = 64
+OUTPUT_TOKENS = 8
+CLIENTS_PER_SERVER = 2
+COLUMNS = {
+    "First token, median ms": "median_ttft_ms",
+    "Mean": "mean_ttft_ms",
+    "p99": "p99_ttft_ms",
+    "Requests a second": "request_throughput",
+    "Cached, %": "cached_percent",
+    "Same answers, %": "same_percent",
+}
+
+
+def no_cache(stack: ExitStack, servers: int) -> list[list]:
+    return [[]] * servers
+
+
+def poolkv(stack: ExitStack, servers: int) -> list[list]:
+    cluster = stack.enter_context(closing(Cluster(owners=servers + 2, pool_mib=512)))
+    return [on_poolkv(owner) for owner in cluster.owners[:servers]]
+
+
+def lmcache_on_redis(stack: ExitStack, servers: int) -> list[list]:
+    port = free_port()
+    flags = ["--bind", "127.0.0.1", "--port", port, "--save", ""]
+    stack.enter_context(running("redis-server", *flags, stdout=subprocess.DEVNULL))
+    wait_until(lambda: accepts_connections(port), "Redis listens")
+    return through_lmcache(stack, [{"type": "resp", "host": "127.0.0.1", "port": port}] * servers)
+
+
+def lmcache_on_poolkv(stack: ExitStack, servers: int) -> list[list]:
+    cluster = stack.enter_context(closing(Cluster(owners=servers + 2, pool_mib=512)))
+    owners = cluster.owners[:servers]
+    return through_lmcache(stack, [documented_config("lmcache", each.socket) for each in owners])
+
+
+def through_lmcache(stack: ExitStack, adapters: list[dict]) -> list[list]:
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    return [on_lmcache(stack.enter_context(lmcache_server(each, **quiet))) for each in adapters]
+
+
+CACHES = {
+    "vLLM's own alone": no_cache,
+    "poolkv": poolkv,
+    "LMCache on Redis": lmcache_on_redis,
+    "LMCache on poolkv": lmcache_on_poolkv,
+}
+
+
+@contextmanager
+def balancer(servers: list[Server]) -> Iterator[int]:
+    """Gives each connection to the next server, and knows nothing of prefixes. Gives its port."""
+    ports = itertools.cycle(urlsplit(server.url).port for server in servers)
+
+    async def pump(source, sink):
+        with closing(sink), suppress(ConnectionError):
+            while data := await source.read(1 << 16):
+                sink.write(data)
+
+    async def connect(from_client, to_client):
+        from_server, to_server = await asyncio.open_connection("127.0.0.1", next(ports))
+        await asyncio.gather(pump(from_client, to_server), pump(from_server, to_client))
+
+    with asyncio.Runner() as runner:
+        listener = runner.run(asyncio.start_server(connect, "127.0.0.1", 0))
+        loop = runner.get_loop()
+        thread = threading.Thread(target=loop.run_forever)
+        thread.start()
+        try:
+            yield listener.sockets[0].getsockname()[1]
+        finally:
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()
+            listener.close()
+
+
+def bench(model: Path, servers: list[Server], prompts: int, seed: int) -> dict:
+    def cached_tokens() -> float:
+        return sum(server.metric("prompt_tokens_cached_total") for server in servers)
+
+    before = cached_tokens()
+    with tempfile.TemporaryDirectory() as folder, balancer(servers) as port:
+        command = [PROGRAMS / "vllm", "bench", "serve", "--port", port, "--seed", seed]
+        command += ["--model", model, "--served-model-name", "model"]
+        command += ["--dataset-name", "prefix_repetition", "--num-prompts", prompts]
+        command += ["--prefix-repetition-num-prefixes", PREFIXES]
+        command += ["--prefix-repetition-prefix-len", PREFIX_TOKENS]
+        command += ["--prefix-repetition-suffix-len", SUFFIX_TOKENS]
+        command += ["--prefix-repetition-output-len", OUTPUT_TOKENS]
+        command += ["--max-concurrency", CLIENTS_PER_SERVER * len(servers)]
+        command += ["--ignore-eos", "--temperature", 0, "--save-result", "--save-detailed"]
+        command += ["--result-dir", folder, "--result-filename", "result.json"]
+        done = subprocess.run(
+            list(map(str, command)), env=os.environ | ENVIRONMENT, capture_output=True, text=True
+        )
+        assert done.returncode == 0, done.stderr
+        result = json.loads(Path(folder, "result.json").read_text())
+    assert result["failed"] == 0, result["errors"]
+    result["cached_percent"] = 100 * (cached_tokens() - before) / result["total_input_tokens"]
+    return result
+
+
+def describe(samples: list[float]) -> str:
+    return f"{statistics.median(samples):.1f} ({min(samples):.1f}-{max(samples):.1f})"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--servers", type=int, default=2)
+    parser.add_argument("--threads", type=int, default=2, help="of each server")
+    parser.add_argument("--prompts", type=int, default=256)
+    parser.add_argument("--runs", type=int, default=3, help="each has prefixes of its own")
+    options = parser.parse_args()
+
+    print("| Cache |", " | ".join(COLUMNS), "|")
+    print("|---" * (1 + len(COLUMNS)) + "|", flush=True)
+    references = []
+    with tempfile.TemporaryDirectory() as folder:
+        model = write_tokenizer(write_model(Path(folder)))
+        for name, start in CACHES.items():
+            with ExitStack() as stack:
+                flags = [["--no-skip-tokenizer-init", *f] for f in start(stack, options.servers)]
+                servers = stack.enter_context(serving(model, *flags, threads=options.threads))
+                for server in servers:
+                    server.complete([0] * PREFIX_TOKENS)
+                runs = [
+                    bench(model, servers, options.prompts, seed) for seed in range(options.runs)
+                ]
+            references = references or [run["generated_texts"] for run in runs]
+            for run, reference in zip(runs, references, strict=True):
+                same = [a == b for a, b in zip(run["generated_texts"], reference, strict=True)]
+                run["same_percent"] = 100 * statistics.mean(same)
+            cells = [describe([run[field] for run in runs]) for field in COLUMNS.values()]
+            print(f"| {name} |", " | ".join(cells), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main()
