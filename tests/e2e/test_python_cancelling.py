@@ -171,10 +171,11 @@ def test_ctrl_c_interrupts_a_copy(store, key):
     assert store.get(key) is not None
     buffers = np.zeros((256, 16 * MIB), np.uint8)
 
+    interrupts = [KeyboardInterrupt()]  # One only, though another signal may be pending by then.
+
     def once_it_has_begun(*_):
-        if buffers[0, 0]:
-            signal.setitimer(signal.ITIMER_VIRTUAL, 0)
-            raise KeyboardInterrupt
+        if buffers[0, 0] and interrupts:
+            raise interrupts.pop()
 
     previous = signal.signal(signal.SIGVTALRM, once_it_has_begun)
     signal.setitimer(signal.ITIMER_VIRTUAL, 0.001, 0.001)

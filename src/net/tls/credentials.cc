@@ -1,6 +1,7 @@
 #include "net/tls/credentials.h"
 
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <csignal>
 #include <ctime>
@@ -34,6 +35,18 @@ void restrict_to_mutual_tls13(SSL_CTX* context) {
   SSL_CTX_set_max_cert_list(context, 16384);
 }
 
+// OpenSSL parses a certificate's extensions when it first needs them, and publishes them to other
+// threads by atomics that ThreadSanitizer cannot see. So it is done before there are any.
+void parse_extensions(SSL_CTX* context) {
+  X509_check_purpose(SSL_CTX_get0_certificate(context), -1, 0);
+  const auto* authorities = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_OBJECT_num(authorities); ++index) {
+    if (X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(authorities, index))) {
+      X509_check_purpose(authority, -1, 0);
+    }
+  }
+}
+
 }  // namespace
 
 std::string_view name_of(Role role) {
@@ -61,6 +74,7 @@ Result<Credentials> Credentials::load(const std::string& folder) {
   if (SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1) {
     return unusable(key);
   }
+  parse_extensions(context);
   return credentials;
 }
 

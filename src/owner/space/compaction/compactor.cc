@@ -146,8 +146,8 @@ void Compactor::sweep(std::vector<Window>& windows) {
 Compactor::Window Compactor::survey(Range core) {
   const Layout& layout = blocks_.layout();
   Window window{.range = core};
-  for (Range rest = core; const auto occupant = layout.first_in(rest);
-       rest.begin = occupant->range.end) {
+  for (Range rest = core; const auto occupant = layout.first_in(rest);) {
+    rest.begin = occupant->range.end;
     const Block& block = blocks_[occupant->slot];
     blocks_seen_ += 1;
     window.range = window.range.spanning(occupant->range);
