@@ -1,5 +1,7 @@
 # Where a block goes in the pool
 
+This is the first design. [Full pools, again](space.md) tells what has replaced it, and why.
+
 Values are contiguous, of any size, and go in an order that has nothing to do with their addresses.
 The pool should stay 95% full, and a fetch should not wait for room.
 

@@ -1,5 +1,7 @@
 # Which value to evict
 
+This is the first design. [Full pools, again](space.md) tells what has replaced it, and why.
+
 A missed block is computed again on a GPU, so hits are worth as much as speed. The yardstick is an
 ideal global LRU with 95% of the memory. The aim was 1.1 times its byte hits on Mooncake's
 conversation trace, without losing where LRU is already right.

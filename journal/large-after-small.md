@@ -1,5 +1,7 @@
 # Large blocks after small ones
 
+This is the first design. [Full pools, again](space.md) tells what has replaced it, and why.
+
 **The problem.** Between 9bc6870 and b271bea the storm's p99 for 8 MiB puts rose from 14–18 to 30 ms,
 and in its burst from 24–64 to 182–258 ms. We suspected lazy evictions, and the 15 ms that a put
 waits rather than have a young value evicted ([out of turn](out-of-turn.md)).

@@ -1,5 +1,7 @@
 # Values that went out of turn
 
+This is the first design. [Full pools, again](space.md) tells what has replaced it, and why.
+
 **The problem.** `chat` got 0.93 of an ideal LRU's hits on 48 machines, and 0.86 in the demo. Our guess
 was that owners evict at different ages, so that a chain on more owners has a weaker weakest block,
 and that the cure was an age agreed by the fleet. That guess was wrong.

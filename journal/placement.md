@@ -1,5 +1,7 @@
 # Which owners hold a new value
 
+This is the first design. [Full pools, again](space.md) tells what has replaced it, and why.
+
 A writer that holds one copy saves a transfer, and gets a local hit at the next turn. But an eviction
 ends a value on all its holders, so an owner that takes in too much empties the others.
 

@@ -2,9 +2,11 @@
 
 #include <sstream>
 
-#include "bench/workload/generate.h"
+#include "bench/workload/drawn.h"
+#include "bench/workload/flood.h"
 #include "bench/workload/ideal_lru.h"
 #include "bench/workload/trace_file.h"
+#include "bench/workload/workloads.h"
 
 namespace poolkv::bench {
 namespace {
@@ -75,6 +77,33 @@ TEST(Generate, ChatHasTheShapeOfTheMainJob) {
 TEST(Generate, RecencyHitsAsItsDistancesPredict) {
   const Recipe recipe{.capacity = kGiB, .load = 10};
   EXPECT_NEAR(ideal_lru_byte_hit_ratio(generate_recency(recipe), kGiB), 0.9 * (1 - exp(-1)), 0.03);
+}
+
+TEST(Generate, DrawnShapesReachLongChainsAndLeaveLruSomethingToMiss) {
+  size_t longest = 0;
+  for (uint64_t seed = 1; seed <= 24; ++seed) {
+    const Recipe recipe{.layout = {8, 4}, .capacity = 4 * kGiB, .seed = seed};
+    const Trace trace = generate_drawn(recipe);
+    for (const Request& request : trace.requests) {
+      longest = std::max(longest, request.blocks.size());
+    }
+    const double hits = ideal_lru_byte_hit_ratio(trace, recipe.capacity);
+    EXPECT_TRUE(hits > 0.1 && hits < 0.97) << describe_drawn(seed) << ": " << hits;
+  }
+  EXPECT_GT(longest, 200);
+}
+
+TEST(Generate, FloodsCostLruItsHitsAndLeaveThePinsAlone) {
+  const Recipe recipe{.layout = {8, 4}, .capacity = kGiB};
+  Trace trace = generate_flood(recipe);
+  Variation{.pinned = 0.1}.apply(trace, recipe.capacity, recipe.seed);
+  const Trace calm = without_floods(trace);
+  EXPECT_LT(ideal_lru_byte_hit_ratio(trace, kGiB), 0.92 * ideal_lru_byte_hit_ratio(calm, kGiB));
+  double pinned = 0;
+  for (const Request& request : calm.requests) {
+    pinned += request.pin ? 1.0 * request.blocks[0].size : 0;
+  }
+  EXPECT_NEAR(pinned / kGiB, 0.1, 0.001);
 }
 
 }  // namespace
