@@ -1,6 +1,7 @@
 # Carrying 600 owners
 
-All figures are from `poolkv-bench control`. [docs/scaling.md](../docs/scaling.md) has the final ones.
+All figures are from `poolkv-bench control`. They are from before masters had [threads](master-threads.md), and
+[many-masters.md](many-masters.md) has the last ones of that time.
 
 ## The table of records
 

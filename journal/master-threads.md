@@ -66,3 +66,47 @@ Past the knee, link threads spent a fifth of their time spinning for shard locks
 prefetch itself waits for two levels of page tables. So the address is now found under the lock and prefetched outside it.
 A page of records is one allocation, where it was three, and a grant is forgotten without looking for its record.
 
+## Who takes whose core
+
+Past the knee, 15% of the machine stood idle while lookups waited for 300 ms. A thread that is woken often lands on its waker's
+core and takes it. If the waker holds one of the master's ten shard locks, every other link thread soon waits for it. Link threads had
+asked for short time slices, which makes that likelier. These runs have three link threads in each master, and no quorum reads:
+
+| | Half the rate: lookup p50, p99 | Full rate: lookups served, refused | Its p50 |
+|---|---|---|---|
+| Short slices, before the changes above | 7.0, 41 ms | 1,001,000, 209,000 (with five threads) | 320 ms |
+| Ordinary slices; the synthetic owners on cores of their own | 3.3, 27 ms | 1,148,000, 48,000 | 141 ms |
+| The same, and link threads never preempt (`SCHED_BATCH`) | 2.9, 17 ms | 1,194,000, 1,500 | 88 ms |
+| Never preempting, but all cores shared | 4.3, 19 ms | 1,145,000, 1,000 | 106 ms |
+| Ordinary slices, and both sides poll before they sleep | 2.8, 15 ms | 1,122,000, 69,000 | 152 ms |
+| Two link threads and more cores for the owners | 6.0, 16 ms | 1,130,000, 60,000 | 139 ms |
+
+So a crowded link thread never preempts, and polls for 100 µs. A quiet one keeps its short slices and sleeps at once, since a small
+fleet's lookup should not wait for a busy core. Polling cost 0.7 cores in all, and its gain is within the noise of single runs. We
+kept it because it spares a wake-up where a master has cores of its own, which this machine cannot show.
+
+## Tried and not taken: one master leads everything
+
+With all 48 leaders on one master a chain is one frame and not 4.35. At half the rate the frames fell from 430,000 a second to
+147,000, the whole machine's use from 26 cores to 18, and a lookup's p50 from 2.9 to 0.65 ms. But that run had elections, and at the full
+rate they never ended and only 39% of the puts were served. We suspect the one consensus thread, which finishes applying each shard
+that it leads before it proposes. A failure would also stop all writes and not a fifth. The trial was one line in the shard map, and was
+not committed. It is the most promising next step, perhaps with two leaders in five.
+
+## What was removed
+
+- **Frame pacing** (`LinkPace`, `Pace`, the outbox's gaps). An overloaded link thread reads several frames of a link at once and answers them as one,
+  so its own frames still fall by themselves: to 81,000 a second at the full rate, from 218,000 at half. The owners' frames do not,
+  which costs a saturated machine some throughput. We did not measure by how much.
+- **The two lines of requests and their turns.** Requests are served as they are read. What is left of admission is a count of reads in
+  each round, and the age of a shard's oldest unproposed write.
+- **The lag and the owners' delays.** See [slow masters](slow-masters.md).
+- **A second epoll that favoured Raft's links**, which now have a thread to themselves.
+
+The followers' longer patience on a starved machine and after late beats stays. It answers stalls of the machine and the network, which
+threads do not change, and `NodeTest.StarvedMastersKeepTheirLeaders` covers the first.
+
+## ThreadSanitizer
+
+We expected to need a stand-in for the Go archive. None is needed: built with `CGO_CFLAGS=-fsanitize=thread`, cgo tells the sanitizer
+about its calls. Only the consensus thread ever calls Go, so those calls order nothing between our threads, and hide no race.

@@ -80,3 +80,9 @@ behaviours that had needed rules of their own: one stall moves nothing, a master
 prompt answers, and one that was slow for long is not tried again at once. The scenarios `slow-masters` and
 `starved-master` pass as they were. What is lost is the doubling: a master that is overloaded only when it leads is now
 tried again every 20 s or so, and not ever more seldom.
+
+**A wrong guess:** that comparing each answer with the other masters' answers of the same round would be enough to ignore an even
+overload. With 500 runnable threads on 32 cores, every master was now prompt and now 400 ms late. Each came to be slow in turn, and
+three masters handed groups over 1,200 times in a few minutes. An answer is now compared with the others' smoothed round trips too,
+and a prompt one pays off more where the others are slow. In `SlowMastersTest.NoneIsSlowWhereAllAreErratic` a master was slow in 99.9%
+of the rounds before, and is in under 2% now.
