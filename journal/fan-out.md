@@ -72,6 +72,9 @@ handover can exceed both bounds: we saw six copies, and a way two owners too lon
 the benchmark because new masters even out their shards in their first two seconds, which it now waits
 for. Caches that are dropped in the middle of a fan-out shift the places in the same way.
 
+Quorum reads go to the holders and not into the tree, so each holder may send [four copies more](quorum-reads.md#the-cap-on-readers).
+The waits that this page gives for a silent source have since become [shorter](slow-sources.md#asking-the-other-after-2-ms).
+
 ## No cancelling
 
 The transport could cancel a pull, and nothing did. The only use would be a revoked value, but the gets

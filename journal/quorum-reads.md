@@ -91,4 +91,6 @@ engine does. [performance.md](../docs/performance.md#a-machine-fails) has the fi
 A quorum builds no tree, so in a stampede every host would go to the two holders. A limit on transfers *at once* would keep them
 saturated for the whole failover, as the others came back for more. A holder could refer later readers to earlier ones, but that
 is a second tree, with its own messages, for half a second. So a holder serves four such readers of a value in a second, and the
-others wait for the new leader, as all of them did before.
+others wait for the new leader, as all of them did before. With 5,000 readers on 64 hosts no owner then sent more than seven
+copies of a block, against six with no fault. The tree alone allows four. A cap of one would keep that bound, but would make a
+conversation that moves twice within a failover wait for it; that was not measured.
