@@ -94,3 +94,16 @@ is a second tree, with its own messages, for half a second. So a holder serves f
 others wait for the new leader, as all of them did before. With 5,000 readers on 64 hosts no owner then sent more than seven
 copies of a block, against six with no fault. The tree alone allows four. A cap of one would keep that bound, but would make a
 conversation that moves twice within a failover wait for it; that was not measured.
+
+**It has a price in a calm stampede.** With 64 owners and 5,000 threads on one busy machine, leaders are often late though none has
+failed. Readers then go to the holders, are turned away, and ask the leader again. One run of three rounds each:
+
+| | Last reader's wait, ms | Failed pulls, of 3,024 that succeeded | Most copies sent |
+|---|---|---|---|
+| Neither quorum reads nor hedges | 88 | 17 | 3 |
+| Hedges alone | 109 | 78 | 4 |
+| Quorum reads alone | 145 | 746 | 6 |
+| Both, as it is | 181 | 699 | 6 |
+
+Another pair of runs gave 113 ms against 86 at 649951d. This is not solved. The next thing to try is to let a fetch that a quorum began
+take the leader's sources as soon as they come, and to hold back the pulls of a key that several local readers wait for.
