@@ -16,7 +16,7 @@ class KeyLedger {
     kAbsent,
     kChanging,
     kSaved,
-    kDoubtful,  // Its writer or all its holders went away.
+    kDoubtful,  // Its writer or all its holders went away, or its eviction had no clear end.
   };
 
   struct Entry {

@@ -86,7 +86,7 @@ class SyntheticOwner : private net::LinkEvents {
   void end_wait(const Digest& digest, Asked& asked);
   void set_alarm(Time due);
   void on_busy(const Digest& digest);
-  void on_evicted(WriteId value);
+  void on_evicted(WriteId value, KeyLedger::State state);
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
 

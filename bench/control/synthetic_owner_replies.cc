@@ -47,9 +47,12 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Missing& missing) { on_answer(missing.key, nullptr); },
       [&](const protocol::Unsettled& unsettled) { on_unsettled(unsettled.key); },
       [&](const protocol::Busy& busy) { on_busy(busy.key); },
-      [&](const protocol::Released& released) { on_evicted(released.value); },
+      [&](const protocol::Released& released) {
+        // Either the value has ended, or a repair has given this copy to another owner.
+        on_evicted(released.value, State::kDoubtful);
+      },
       [&](const protocol::Revoke& revoke) {
-        on_evicted(revoke.value);
+        on_evicted(revoke.value, State::kAbsent);
         masters_.confirm_revocation(shard);
       },
       [&](const protocol::Hurry&) { masters_.confirm_now(shard); },
@@ -146,9 +149,9 @@ void SyntheticOwner::on_busy(const Digest& digest) {
   }
 }
 
-void SyntheticOwner::on_evicted(WriteId value) {
+void SyntheticOwner::on_evicted(WriteId value, State state) {
   if (const auto entry = evictions_.extract(value)) {
-    ledger_.set(entry.mapped().key, State::kAbsent);
+    ledger_.set(entry.mapped().key, state);
     record(kEviction, is_affected(ledger_.digest(entry.mapped().key)), entry.mapped().due);
   }
 }
