@@ -110,3 +110,10 @@ threads do not change, and `NodeTest.StarvedMastersKeepTheirLeaders` covers the 
 
 We expected to need a stand-in for the Go archive. None is needed: built with `CGO_CFLAGS=-fsanitize=thread`, cgo tells the sanitizer
 about its calls. Only the consensus thread ever calls Go, so those calls order nothing between our threads, and hide no race.
+
+## Wrong answers that were the benchmark's
+
+A starved run that lost two masters reported 58 wrong answers and 170 leaked keys. In a second run, all 234 that came from leaders were of
+values that the ledger took for evicted, with the right id and other holders, and exactly 234 keys had leaked. The starved owners had been
+called silent, and repairs had moved their copies. An old holder's `Evict` is then answered `Released`, which the ledger took for the end of the
+value. It now counts such a key as doubtful, and the same run, with 1,402 repairs, had no wrong answer and no leak.
