@@ -90,4 +90,7 @@ on time like any others.
   pools that turn over in a second or two, several per cent of the memory is always being written, read or evicted.
 - **Long chains of large blocks in small pools.** When one chain is a sixth of a pool and a pool is 350 blocks,
   saved values fill under 90%, and hits fall to 0.90. No constant that we tried gained more than 0.02 there.
+- **A flood's own puts.** With 25 ms and the full-length floods of `poolkv-bench flood`, their p99 is about 300 ms,
+  six to seven times that with room. The aim was five. The trial with 60 ms suggests more headroom at such rates.
+- **The conversation trace** gets 1.22 on real owners and 1.27 in the model. The difference is not explained.
 - The model has no limit on cores, so it says little about latency in a flood.
