@@ -189,6 +189,17 @@ TEST_F(QuorumReadsTest, MastersThatAreKnownNotToVoteAreAskedOnlyIfTheVotersAreGo
   EXPECT_EQ(pass(200ms), "") << "nothing piles up at a master that does not answer";
 }
 
+TEST_F(QuorumReadsTest, OnlySoManyAreAskedWhileTheVotersDoNotAnswer) {
+  for (uint64_t key = 0; key < 3 * QuorumReads::kMostUnheardRounds; ++key) {
+    reads_.watch({1, key});
+  }
+  const size_t asked = pass(1ms).size();
+  EXPECT_EQ(asked, 6 * QuorumReads::kMostUnheardRounds);
+
+  reads_.unwatch({1, 0});
+  EXPECT_EQ(pass(0ms).size(), 6);
+}
+
 TEST(LatenessTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
   Lateness lateness;
   for (uint64_t link = 1; link <= 5; ++link) {

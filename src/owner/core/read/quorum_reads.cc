@@ -33,7 +33,9 @@ void QuorumReads::schedule(const Digest& key, Time due) {
 void QuorumReads::unwatch(const Digest& key) {
   if (const auto watch = watches_.extract(key); watch && watch.mapped().round) {
     rounds_.erase(*watch.mapped().round);
+    unheard_.erase(*watch.mapped().round);
   }
+  held_back_.erase(key);
 }
 
 void QuorumReads::on_leader_replied(GroupId shard, Time sent) {
@@ -56,6 +58,9 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
   lateness_.on_answer(link, asked->second, state_.now);
   round.awaited.erase(asked);
   round.ballots.add(answer);
+  if (round.ballots.has_heard_majority()) {
+    unheard_.erase(answer.id);
+  }
 
   const Digest key = round.key;
   const GroupId shard = state_.shard_of(key);
@@ -71,6 +76,10 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
 }
 
 Time QuorumReads::poll() {
+  while (!held_back_.empty() && unheard_.size() < kMostUnheardRounds) {
+    const Digest key = held_back_.extract(held_back_.begin()).value();
+    go_on(key, watches_.at(key));
+  }
   while (!agenda_.empty()) {
     const auto [due, key] = agenda_.top();
     const auto found = watches_.find(key);
@@ -87,6 +96,10 @@ Time QuorumReads::poll() {
 }
 
 void QuorumReads::go_on(const Digest& key, Watch& watch) {
+  if (!watch.round && unheard_.size() >= kMostUnheardRounds) {
+    held_back_.insert(key);
+    return;
+  }
   const Time failed_at =
       links_.leaderless_since(state_.shard_of(key)).value_or(state_.now) + Lateness::kFailedAfter;
   if (!watch.round) {
@@ -113,6 +126,7 @@ void QuorumReads::begin_round(const Digest& key, Watch& watch) {
     lateness_.on_overdue(leader, state_.now);
   }
   watch.round = std::exchange(next_id_, successor(next_id_));
+  unheard_.insert(*watch.round);
   Round& round = rounds_[*watch.round] = {.key = key, .pause = kFirstPause / 2};
   ask_voters(*watch.round, round, /*except=*/leader);
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <queue>
 
@@ -18,6 +20,11 @@ class QuorumReads {
   // nothing of the key. It also comes when only a new leader can bring the voters to agree.
   using Decided =
       std::function<void(const Digest& key, protocol::QuorumReadId id, const protocol::Vote&)>;
+
+  // A quorum read costs several lookups. Where answers are slow because this owner or all the
+  // masters are overloaded, more of them would keep it so. Calm voters turn this many over in a
+  // round trip.
+  static constexpr size_t kMostUnheardRounds = 128;
 
   QuorumReads(const LocalState& state, MasterLinks& links, Decided decided)
       : state_(state), links_(links), decided_(std::move(decided)), lateness_(links.lateness()) {}
@@ -73,6 +80,8 @@ class QuorumReads {
   absl::flat_hash_map<Digest, Watch> watches_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> agenda_;  // With outdated entries.
   absl::flat_hash_map<protocol::QuorumReadId, Round> rounds_;
+  absl::flat_hash_set<protocol::QuorumReadId> unheard_;  // Rounds that no majority has answered.
+  absl::btree_set<Digest> held_back_;  // Due, and waiting for one of those to end.
   protocol::QuorumReadId next_id_{};
 
   absl::flat_hash_map<GroupId, ShardView> shards_;
