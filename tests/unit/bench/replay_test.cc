@@ -103,13 +103,15 @@ Report replay(const std::string& lines, Flaw flaw, uint32_t threads = 4) {
   return report;
 }
 
-// All due at once: only the order of a worker's requests on each key keeps them apart.
+// All due at once: only the order of a worker's requests on each key keeps them apart. A restore
+// does not wait for an earlier one's save, so the delete of "d" stands between the two.
 constexpr const char* kEveryOp = R"(
 {"t_us": 0, "op": "put", "keys": ["a"]}
 {"t_us": 0, "op": "get", "keys": ["a"], "hold_us": 60000000}
 {"t_us": 0, "op": "put", "keys": ["a"], "pin": true}
 {"t_us": 0, "op": "get", "keys": ["a"]}
 {"t_us": 0, "op": "restore", "keys": ["b", "c"]}
+{"t_us": 0, "op": "delete", "keys": ["d"]}
 {"t_us": 0, "op": "restore", "keys": ["b", "c", "d", "d"]}
 {"t_us": 0, "op": "delete", "keys": ["b"]}
 {"t_us": 0, "op": "get", "keys": ["b", "c"]}
