@@ -20,6 +20,7 @@ class Lateness {
   Duration allowance(LinkId master);
   // The same for a master that is well.
   Duration usual_allowance();
+  Duration usual_round_trip();
   std::optional<Time> overdue_since(LinkId master) const;
 
   void on_answer(LinkId master, Time asked, Time now);
@@ -35,7 +36,7 @@ class Lateness {
   };
 
   std::map<LinkId, Master> masters_;
-  Duration usual_{};  // Zero when it has to be worked out again.
+  std::optional<Duration> usual_;  // Empty when it has to be worked out again.
 };
 
 }  // namespace poolkv::owner

@@ -70,7 +70,8 @@ class MasterLinks {
   void give_up_leases();
   // Renews every lease if `all`, and otherwise those that have lapsed.
   void renew(bool all);
-  void flush();
+  // Returns when to call it again, if it has held something back.
+  Time flush();
 
  private:
   struct Group {
@@ -93,6 +94,7 @@ class MasterLinks {
   protocol::Outbox<protocol::ToMaster> outbox_;
   std::set<LinkId> links_;
   Lateness lateness_;
+  Time last_sent_;
   SlowMasters slow_masters_;
   Allegiance allegiance_;
   std::vector<Group> groups_;
