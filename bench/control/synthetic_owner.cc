@@ -132,9 +132,9 @@ void SyntheticOwner::flush() {
   is_busy_ = false;
   // An answer that lies unread, behind those of the pod's other owners, is not the master's fault.
   const Time now = std::exchange(state_.now, std::min(state_.now, commons_.read_through));
-  const Time next_quorum_read = quorum_.poll();
+  set_alarm(quorum_.poll());
   state_.now = now;
-  set_alarm(std::min(next_quorum_read, masters_.flush()));
+  masters_.flush();
 }
 
 void SyntheticOwner::set_alarm(Time due) {

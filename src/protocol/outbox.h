@@ -32,8 +32,6 @@ class Outbox {
     }
   }
 
-  bool has_urgent() const { return !urgent_.empty(); }
-
   // Calls `transmit(link, batch)` for all that is due.
   template <class Transmit>
   void flush(Time now, Transmit&& transmit) {

@@ -46,14 +46,10 @@ void Lateness::on_sign_of_life(LinkId master, Time now) {
   }
 }
 
+// From the median, which no minority of slow masters can move.
 Duration Lateness::usual_allowance() {
-  return std::max(kLeastAllowance, kRoundTripsAllowed * usual_round_trip());
-}
-
-// The median, which no minority of slow masters can move.
-Duration Lateness::usual_round_trip() {
-  if (usual_) {
-    return *usual_;
+  if (usual_ != Duration{}) {
+    return usual_;
   }
   absl::InlinedVector<Duration, 8> round_trips;
   for (const auto& [link, master] : masters_) {
@@ -62,8 +58,9 @@ Duration Lateness::usual_round_trip() {
     }
   }
   std::ranges::sort(round_trips);
-  usual_ = round_trips.empty() ? 0s : round_trips[(round_trips.size() - 1) / 2];
-  return *usual_;
+  const Duration median = round_trips.empty() ? 0s : round_trips[(round_trips.size() - 1) / 2];
+  usual_ = std::max(kLeastAllowance, kRoundTripsAllowed * median);
+  return usual_;
 }
 
 void Lateness::on_answer(LinkId master, Time asked, Time now) {
@@ -71,7 +68,7 @@ void Lateness::on_answer(LinkId master, Time asked, Time now) {
   const Duration round_trip = now - asked;
   Duration& smoothed = masters_[master].round_trip;
   smoothed += smoothed == Duration{} ? round_trip : (round_trip - smoothed) / kSmoothing;
-  usual_.reset();
+  usual_ = {};
 }
 
 }  // namespace poolkv::owner

@@ -20,7 +20,6 @@ class Lateness {
   Duration allowance(LinkId master);
   // The same for a master that is well.
   Duration usual_allowance();
-  Duration usual_round_trip();
   std::optional<Time> overdue_since(LinkId master) const;
 
   void on_answer(LinkId master, Time asked, Time now);
@@ -36,7 +35,7 @@ class Lateness {
   };
 
   std::map<LinkId, Master> masters_;
-  std::optional<Duration> usual_;  // Empty when it has to be worked out again.
+  Duration usual_{};  // Zero when it has to be worked out again.
 };
 
 }  // namespace poolkv::owner

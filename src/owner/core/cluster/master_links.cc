@@ -6,14 +6,6 @@ namespace poolkv::owner {
 
 using protocol::ShardRequest;
 
-namespace {
-
-// No calm fleet has a round trip of twice the first, and a renewal can spare the second.
-constexpr Duration kShortestGap = 2ms;
-constexpr Duration kLongestGap = 50ms;
-
-}  // namespace
-
 void MasterLinks::on_link_up(LinkId link) {
   outbox_.open(link);
   links_.insert(link);
@@ -178,24 +170,14 @@ void MasterLinks::renew(bool all) {
   }
 }
 
-// A frame costs a master as much as dozens of lookups. Where requests queue at the masters anyway,
-// they may as well wait here for half a round trip, and go as one.
-Time MasterLinks::flush() {
+void MasterLinks::flush() {
   for (const GroupId shard : owing_) {
     Group& group = groups_[raw(shard)];
     group.owes_confirmation = false;
     send_lazily(shard, protocol::Confirm{group.revocations});
   }
   owing_.clear();
-  if (outbox_.has_urgent()) {
-    const Duration gap = std::min(lateness_.usual_round_trip() / 2, kLongestGap);
-    if (gap >= kShortestGap && state_.now < last_sent_ + gap) {
-      return last_sent_ + gap;
-    }
-    last_sent_ = state_.now;
-  }
   outbox_.flush(state_.now, hooks_.transmit);
-  return Time::max();
 }
 
 const MasterLinks::Group& MasterLinks::group(GroupId id) const {

@@ -70,8 +70,7 @@ class MasterLinks {
   void give_up_leases();
   // Renews every lease if `all`, and otherwise those that have lapsed.
   void renew(bool all);
-  // Returns when to call it again, if it has held something back.
-  Time flush();
+  void flush();
 
  private:
   struct Group {
@@ -94,7 +93,6 @@ class MasterLinks {
   protocol::Outbox<protocol::ToMaster> outbox_;
   std::set<LinkId> links_;
   Lateness lateness_;
-  Time last_sent_;
   SlowMasters slow_masters_;
   Allegiance allegiance_;
   std::vector<Group> groups_;
