@@ -39,6 +39,10 @@ has seen no second process, for 2 s (`NameGuard`). That costs nothing, since a n
 catch up anyway. A vote among the masters would also cover one that has lost only the earlier process, for
 longer than that, but needs messages of its own.
 
+With that rule, a successor that restarted while the old host was waiting found two newcomers under its name, and
+both gave up. A process is now told to give up only while the run that has the name is being heard, and a run on
+that run's disk is admitted once it is not.
+
 The independent check also rebooted a fenced host while its successor was restarting, and it got the name
 back. A process that loses the name now notes that on its disk. What remains is a host that is switched off
 and on without ever hearing of its successor, at the very moment that this is down.

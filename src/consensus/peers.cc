@@ -102,6 +102,7 @@ bool Peers::accept(MasterId from, const FrameHeader& header) {
     peer.has_stranger = true;
     return false;
   }
+  guard_.on_heard(from);
   if (header.to != run_) {
     frame_for(from);  // Even an empty frame tells it which run this is.
   }
@@ -124,7 +125,7 @@ Bytes& Peers::frame_for(MasterId master) {
                        .sequence = ++sequence_,
                        .disk = runs_.own_disk(),
                        .has_taken_part = has_taken_part_,
-                       .refuses_twin = guard_.has_twins(master),
+                       .refuses_twin = guard_.is_defended(master),
                        .runs_version = runs_.version(),
                        .echoed_version = peer.their_version,
                        .runs = lacks_table ? runs_.all() : std::vector<Run>()},

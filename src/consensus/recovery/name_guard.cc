@@ -28,10 +28,24 @@ void NameGuard::trust_own_view() {
   trusted_until_ = now_ + kTimeToReconnect;
 }
 
+void NameGuard::on_heard(MasterId master) {
+  alive_until_[master] = now_ + kTimeToReconnect;
+}
+
+bool NameGuard::is_defended(MasterId master) const {
+  return lasts(alive_until_, master) && has_twins(master);
+}
+
 bool NameGuard::admits(MasterId master, bool is_on_same_disk) const {
-  const auto doubt = doubted_until_.find(master);
-  const bool is_in_doubt = doubt != doubted_until_.end() && now_ < doubt->second;
-  return !has_twins(master) && (is_on_same_disk || !is_in_doubt || now_ < trusted_until_);
+  if (is_on_same_disk) {
+    return !is_defended(master);
+  }
+  return !has_twins(master) && (!lasts(doubted_until_, master) || now_ < trusted_until_);
+}
+
+bool NameGuard::lasts(const std::map<MasterId, Time>& until, MasterId master) const {
+  const auto found = until.find(master);
+  return found != until.end() && now_ < found->second;
 }
 
 }  // namespace poolkv::consensus

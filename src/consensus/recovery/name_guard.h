@@ -21,17 +21,25 @@ class NameGuard {
   // An operator has said that the masters which are out of reach are gone.
   void trust_own_view();
 
+  // From the run that has the name.
+  void on_heard(MasterId master);
+
   bool is_connected(MasterId master) const { return network_.processes(master) > 0; }
   bool has_twins(MasterId master) const { return network_.processes(master) > 1; }
+  // Whether one of those is the run that has the name, so that any other should give up.
+  bool is_defended(MasterId master) const;
   // A run on the same disk as the last is an ordinary restart.
   bool admits(MasterId master, bool is_on_same_disk) const;
 
  private:
+  bool lasts(const std::map<MasterId, Time>& until, MasterId master) const;
+
   MasterId self_;
   const Network& network_;
   Time now_;
   Time trusted_until_;
   std::map<MasterId, Time> doubted_until_;
+  std::map<MasterId, Time> alive_until_;
 };
 
 }  // namespace poolkv::consensus

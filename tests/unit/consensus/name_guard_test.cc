@@ -36,6 +36,17 @@ TEST_F(NameGuardTest, AMasterKeepsItsNameThroughABrokenLink) {
   EXPECT_TRUE(admits_new_disk_after(2s));
 }
 
+TEST_F(NameGuardTest, AMasterThatRestartsWhileATwinWaitsGetsItsNameBack) {
+  admits_new_disk_after(1s);
+  guard_.on_heard(kClaimed);
+  connected_[kClaimed] = 2;
+  EXPECT_FALSE(guard_.admits(kClaimed, true));
+
+  EXPECT_FALSE(admits_new_disk_after(3s));
+  EXPECT_FALSE(guard_.is_defended(kClaimed));
+  EXPECT_TRUE(guard_.admits(kClaimed, true));
+}
+
 TEST_F(NameGuardTest, AMasterThatIsCutOffAdmitsOnlyRestartsUntilAnOperatorSaysOtherwise) {
   connected_[kOther] = 0;
   EXPECT_FALSE(admits_new_disk_after(1min));
