@@ -23,7 +23,7 @@ None of the losers was built, since each fails on a short counterexample.
   (`consensus/recovery/run_table.h`). The time of day is only the first guess at a number. A wrong guess
   costs one round of frames, or at the very worst one restart.
 
-A frame's header grew from 24 to 70 bytes. The table itself travels only until the receiver echoes it.
+A frame's header grew from 24 to 71 bytes. The table itself travels only until the receiver echoes it.
 
 ## Fenced for good
 
@@ -41,7 +41,8 @@ longer than that, but needs messages of its own.
 
 With that rule, a successor that restarted while the old host was waiting found two newcomers under its name, and
 both gave up. A process is now told to give up only while the run that has the name is being heard, and a run on
-that run's disk is admitted once it is not.
+that run's disk is admitted once it is not. The simulator then found two newcomers, both on new disks, that waited
+for ever. If nobody defends the name, one of them now gets it 2 s later.
 
 The independent check also rebooted a fenced host while its successor was restarting, and it got the name
 back. A process that loses the name now notes that on its disk. What remains is a host that is switched off

@@ -18,6 +18,7 @@ struct FrameHeader {
   uint64_t sequence = 0;
   DiskId disk{};
   bool has_taken_part = false;  // The sender has had a floor, so it may not change its number.
+  bool sees_twins = false;      // Under the receiver's name, so `to` should show that it is alive.
   bool refuses_twin = false;    // To any other run than `to`: that one is still connected.
   // The sender's RunTable comes with every frame, until the receiver has echoed its version.
   uint64_t runs_version = 0;

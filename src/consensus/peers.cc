@@ -57,8 +57,8 @@ void Peers::tick(const std::vector<MasterId>& root_voters, Time now) {
   std::vector<MasterId> masters;
   for (auto& [master, peer] : peers_) {
     masters.push_back(master);
-    // The table and the header tell the stranger that it is superseded or refused.
-    if (std::exchange(peer.has_stranger, false)) {
+    // The table and the header tell any other run of its name that it is superseded or refused.
+    if (std::exchange(peer.owes_frame, false)) {
       peer.echoed_version = 0;
       frame_for(master);
     }
@@ -99,10 +99,11 @@ void Peers::adopt(const std::vector<Run>& runs) {
 bool Peers::accept(MasterId from, const FrameHeader& header) {
   Peer& peer = peers_[from];
   if (header.from != runs_.latest(from)) {
-    peer.has_stranger = true;
+    peer.owes_frame = true;
     return false;
   }
   guard_.on_heard(from);
+  peer.owes_frame |= header.sees_twins;
   if (header.to != run_) {
     frame_for(from);  // Even an empty frame tells it which run this is.
   }
@@ -125,6 +126,7 @@ Bytes& Peers::frame_for(MasterId master) {
                        .sequence = ++sequence_,
                        .disk = runs_.own_disk(),
                        .has_taken_part = has_taken_part_,
+                       .sees_twins = guard_.has_twins(master),
                        .refuses_twin = guard_.is_defended(master),
                        .runs_version = runs_.version(),
                        .echoed_version = peer.their_version,

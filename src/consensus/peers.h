@@ -27,7 +27,7 @@ class Peers {
   void send(MasterId to, const Message& message);
   void broadcast(const Message& message);
   void flush();
-  // Tells the runs that were turned away since the last tick why.
+  // Tells the runs that were turned away why, and shows those who doubt it that this one is alive.
   void tick(const std::vector<MasterId>& root_voters, Time now);
   NameGuard& guard() { return guard_; }
   const NameGuard& guard() const { return guard_; }
@@ -44,7 +44,7 @@ class Peers {
     uint64_t last_received = 0;
     uint64_t their_version = 0;   // Of its RunTable, as far as that has been adopted here.
     uint64_t echoed_version = 0;  // Of ours, as far as it has adopted that.
-    bool has_stranger = false;    // Another run of its name has called.
+    bool owes_frame = false;      // At the next tick, even if there is no message for it.
     Bytes frame;
   };
 

@@ -18,7 +18,12 @@ void NameGuard::observe(const std::vector<MasterId>& masters,
     }
     // The master may be well on the other side of a partition, and no newcomer could catch up here.
     const bool is_cut_off = in_touch < std::min(others, root_voters.size() / 2 + 1);
-    if (is_cut_off || has_twins(master)) {
+    // Of two processes, the one that has the name is given time to speak up.
+    const bool has_new_twin = has_twins(master) && twinned_.insert(master).second;
+    if (!has_twins(master)) {
+      twinned_.erase(master);
+    }
+    if (is_cut_off || has_new_twin || is_defended(master)) {
       doubted_until_[master] = now + kTimeToReconnect;
     }
   }
@@ -37,10 +42,10 @@ bool NameGuard::is_defended(MasterId master) const {
 }
 
 bool NameGuard::admits(MasterId master, bool is_on_same_disk) const {
-  if (is_on_same_disk) {
-    return !is_defended(master);
+  if (is_defended(master) || (has_twins(master) && !twinned_.contains(master))) {
+    return false;
   }
-  return !has_twins(master) && (!lasts(doubted_until_, master) || now_ < trusted_until_);
+  return is_on_same_disk || !lasts(doubted_until_, master) || now_ < trusted_until_;
 }
 
 bool NameGuard::lasts(const std::map<MasterId, Time>& until, MasterId master) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/clock.h"
@@ -40,6 +41,7 @@ class NameGuard {
   Time trusted_until_;
   std::map<MasterId, Time> doubted_until_;
   std::map<MasterId, Time> alive_until_;
+  std::set<MasterId> twinned_;  // As of the last tick.
 };
 
 }  // namespace poolkv::consensus

@@ -47,6 +47,12 @@ TEST_F(NameGuardTest, AMasterThatRestartsWhileATwinWaitsGetsItsNameBack) {
   EXPECT_TRUE(guard_.admits(kClaimed, true));
 }
 
+TEST_F(NameGuardTest, OneOfTwoNewcomersGetsANameThatNobodyDefends) {
+  connected_[kClaimed] = 2;
+  EXPECT_FALSE(admits_new_disk_after(1s));
+  EXPECT_TRUE(admits_new_disk_after(3s));
+}
+
 TEST_F(NameGuardTest, AMasterThatIsCutOffAdmitsOnlyRestartsUntilAnOperatorSaysOtherwise) {
   connected_[kOther] = 0;
   EXPECT_FALSE(admits_new_disk_after(1min));
