@@ -107,3 +107,22 @@ failed. Readers then go to the holders, are turned away, and ask the leader agai
 
 Another pair of runs gave 113 ms against 86 at 649951d. This is not solved. The next thing to try is to let a fetch that a quorum began
 take the leader's sources as soon as they come, and to hold back the pulls of a key that several local readers wait for.
+
+## Under overload
+
+With 600 owners, the masters collapse past their knee and owners lose leases, which they did not at 649951d
+([scaling.md](../docs/scaling.md)). Two guesses at the cause were built, and each was run three times in turn with the version
+before it, by `poolkv-bench control --owners 600 --masters 5 --load 0.5 1 --duration 3`. The machines were noisy, and on them
+every version collapsed at half the rate already. These are the ranges at that rate.
+
+| Guess | Change | What it was meant to cut | Leases lost |
+|---|---|---|---|
+| Quorum reads feed the overload. | An owner has at most 128 that no majority has answered (`f990232`). | Quorum reads fell from 148,000–300,000 a second to 37,000–46,000. | From 15,000–36,000 to 400–24,000. |
+| The masters drown in small frames. | An owner gathers its frames while requests queue (`37e0efc`). | Frames fell from about 210,000 a second to 60,000–82,000. | From 8,000–33,000 to 10,000–25,000. |
+
+The bound stays, since it lost fewer leases, though it also completed fewer chains. The p99 was 0.7 to 2.4 s with it and without,
+and at the full rate both lost 29,000 to 47,000 leases. Gathering gained nothing and was taken out, so frames are not the bottleneck.
+The figures for failed machines were measured before the bound.
+
+**This is not solved.** Three suspects have not been measured: contention for the shards' locks, the linear search in
+`Unapplied::names`, and that quorum lookups pass by `ReadLimiter`. Renewals should not share a queue with any of them.
