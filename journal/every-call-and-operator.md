@@ -94,7 +94,7 @@ unused seeds from 7001, with a load average of 16 to 82. The daemons changed mea
 | With quorum reads bounded: all eleven storms, and nine other scenarios | 20 | 2 | 15,215,083 | 1,179 |
 | With an owner's frames gathered, which was then taken back | 7 | 0 | 11,992,951 | 324 |
 | With the fix below: `twins`, five storms, `stalls` and `lost-shards` | 10 | 0 | 2,705,912 | 419 |
-| After the last change to the daemons, which amends that fix: `twins` and the operator's storms | 5 | 2 | 1,231,180 | 136 |
+| After an amendment of that fix: `twins` and the operator's storms | 5 | 2 | 1,231,180 | 136 |
 
 No answer was wrong in any run. The first two failures (`twins`, seed 7013, and `operator-storm`, seed 7017) were one bug:
 **both twins ended with status 3**, and left the name to nobody. A replaced host booted again without its `fenced`
@@ -102,6 +102,6 @@ file, and its successor restarted within the 2 s in which no other disk is admit
 other to go. [twin-masters.md](twin-masters.md) has the fix. The last two rows repeat both seeds, and the logs
 show restarts within those 2 s after which exactly one twin ended.
 
-**The last two failures are open** (`twins`, seeds 7013 and 7039). A replaced host booted inside a partition and took
+**The last two failures came from the amendment** (`twins`, seeds 7013 and 7039). A replaced host booted inside a partition and took
 the name from its running successor, which ended with status 3. The status then showed that master as unreachable.
-The three runs of `twins` before the amendment did not show this, but a seed does not fix the timing.
+It took the successor's silence for absence, and [was replaced](twin-masters.md#fenced-for-good). Only its author has run the replacement.

@@ -42,7 +42,9 @@ longer than that, but needs messages of its own.
 With that rule, a successor that restarted while the old host was waiting found two newcomers under its name, and
 both gave up. A process is now told to give up only while the run that has the name is being heard, and a run on
 that run's disk is admitted once it is not. The simulator then found two newcomers, both on new disks, that waited
-for ever. If nobody defends the name, one of them now gets it 2 s later.
+for ever. Giving the name away after 2 s of its holder's silence (`fe48b63`) was wrong: a link across a partition stays up
+for longer, and a replaced host took the name from its running successor in three of four runs of `twins`. A master now
+waits until two runs that lack the name call in turn, which shows that the two processes are newcomers.
 
 The independent check also rebooted a fenced host while its successor was restarting, and it got the name
 back. A process that loses the name now notes that on its disk. What remains is a host that is switched off

@@ -100,6 +100,7 @@ bool Peers::accept(MasterId from, const FrameHeader& header) {
   Peer& peer = peers_[from];
   if (header.from != runs_.latest(from)) {
     peer.owes_frame = true;
+    guard_.on_stranger(from, header.from);
     return false;
   }
   guard_.on_heard(from);

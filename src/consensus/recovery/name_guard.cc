@@ -1,6 +1,7 @@
 #include "consensus/recovery/name_guard.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "consensus/timing.h"
 
@@ -18,12 +19,7 @@ void NameGuard::observe(const std::vector<MasterId>& masters,
     }
     // The master may be well on the other side of a partition, and no newcomer could catch up here.
     const bool is_cut_off = in_touch < std::min(others, root_voters.size() / 2 + 1);
-    // Of two processes, the one that has the name is given time to speak up.
-    const bool has_new_twin = has_twins(master) && twinned_.insert(master).second;
-    if (!has_twins(master)) {
-      twinned_.erase(master);
-    }
-    if (is_cut_off || has_new_twin || is_defended(master)) {
+    if (is_cut_off || may_hold_its_name(master)) {
       doubted_until_[master] = now + kTimeToReconnect;
     }
   }
@@ -37,15 +33,32 @@ void NameGuard::on_heard(MasterId master) {
   alive_until_[master] = now_ + kTimeToReconnect;
 }
 
+void NameGuard::on_stranger(MasterId master, RunId run) {
+  auto& [last, before] = strangers_[master];
+  if (run == last) {
+    return;
+  }
+  // Two runs that call in turn are both alive, unlike one that has restarted.
+  if (run == before) {
+    two_strangers_until_[master] = now_ + kTimeToReconnect;
+  }
+  before = std::exchange(last, run);
+}
+
 bool NameGuard::is_defended(MasterId master) const {
   return lasts(alive_until_, master) && has_twins(master);
 }
 
 bool NameGuard::admits(MasterId master, bool is_on_same_disk) const {
-  if (is_defended(master) || (has_twins(master) && !twinned_.contains(master))) {
-    return false;
+  if (is_on_same_disk) {
+    return !is_defended(master);
   }
-  return is_on_same_disk || !lasts(doubted_until_, master) || now_ < trusted_until_;
+  return !may_hold_its_name(master) && (!lasts(doubted_until_, master) || now_ < trusted_until_);
+}
+
+// Silence does not tell: a link across a partition stays up for seconds.
+bool NameGuard::may_hold_its_name(MasterId master) const {
+  return is_defended(master) || (has_twins(master) && !lasts(two_strangers_until_, master));
 }
 
 bool NameGuard::lasts(const std::map<MasterId, Time>& until, MasterId master) const {

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
 #include "consensus/network.h"
+#include "consensus/recovery/run.h"
 
 namespace poolkv::consensus {
 
@@ -24,6 +25,8 @@ class NameGuard {
 
   // From the run that has the name.
   void on_heard(MasterId master);
+  // A run that does not have the name has called under it.
+  void on_stranger(MasterId master, RunId run);
 
   bool is_connected(MasterId master) const { return network_.processes(master) > 0; }
   bool has_twins(MasterId master) const { return network_.processes(master) > 1; }
@@ -33,6 +36,7 @@ class NameGuard {
   bool admits(MasterId master, bool is_on_same_disk) const;
 
  private:
+  bool may_hold_its_name(MasterId master) const;
   bool lasts(const std::map<MasterId, Time>& until, MasterId master) const;
 
   MasterId self_;
@@ -41,7 +45,8 @@ class NameGuard {
   Time trusted_until_;
   std::map<MasterId, Time> doubted_until_;
   std::map<MasterId, Time> alive_until_;
-  std::set<MasterId> twinned_;  // As of the last tick.
+  std::map<MasterId, Time> two_strangers_until_;
+  std::map<MasterId, std::pair<RunId, RunId>> strangers_;  // The last to call, and the one before.
 };
 
 }  // namespace poolkv::consensus

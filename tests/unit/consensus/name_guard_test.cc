@@ -49,8 +49,25 @@ TEST_F(NameGuardTest, AMasterThatRestartsWhileATwinWaitsGetsItsNameBack) {
 
 TEST_F(NameGuardTest, OneOfTwoNewcomersGetsANameThatNobodyDefends) {
   connected_[kClaimed] = 2;
+  const auto admits_after_calls_in_turn = [&] {
+    for (const uint64_t run : {1U, 2U, 1U}) {
+      guard_.on_stranger(kClaimed, RunId{run});
+    }
+    return admits_new_disk_after(1s);
+  };
   EXPECT_FALSE(admits_new_disk_after(1s));
-  EXPECT_TRUE(admits_new_disk_after(3s));
+  EXPECT_FALSE(admits_after_calls_in_turn());
+  admits_after_calls_in_turn();
+  EXPECT_TRUE(admits_after_calls_in_turn());
+}
+
+TEST_F(NameGuardTest, ASilentMasterKeepsItsNameAgainstOneNewcomerThatRestarts) {
+  connected_[kClaimed] = 2;
+  for (uint64_t run = 1; run < 10; ++run) {
+    guard_.on_stranger(kClaimed, RunId{run});
+    guard_.on_stranger(kClaimed, RunId{run});
+    EXPECT_FALSE(admits_new_disk_after(1s));
+  }
 }
 
 TEST_F(NameGuardTest, AMasterThatIsCutOffAdmitsOnlyRestartsUntilAnOperatorSaysOtherwise) {
