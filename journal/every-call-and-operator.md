@@ -105,3 +105,5 @@ show restarts within those 2 s after which exactly one twin ended.
 **The last two failures came from the amendment** (`twins`, seeds 7013 and 7039). A replaced host booted inside a partition and took
 the name from its running successor, which ended with status 3. The status then showed that master as unreachable.
 It took the successor's silence for absence, and [was replaced](twin-masters.md#fenced-for-good). With the replacement, both seeds pass, and so do `twins` at 7041 and `operator-storm` at 7017.
+Another checker then ran `twins` twice, `operator-storm`, `disks` and `lost-shards` at new seeds, and every promise held over
+1,609,740 operations and 109 faults.
