@@ -46,19 +46,20 @@ and the tensor is left on recycled bytes, or on a slot that is then committed wi
 | Option | |
 |---|---|
 | Map each view apart, and unmap it at release | Also catches bare addresses, but puts two system calls and the page faults on every local hit. |
-| A weak reference to the memoryview | Reaches only those that we make, and not their slices or `memoryview(view)`. |
 | Keep the lease as long as the `View` object | The tensor does not keep that object either. |
-| **Keep it as long as CPython's managed buffer** | Chosen. |
+| Keep it as long as CPython's managed buffer | Built, and in use up to 832a25f. Taken out: see below. |
+| **A weak reference to the memoryview** | Chosen. It reaches only the one that we make, `slot.buffer`. |
 
 All memoryviews of one export refer to one managed buffer until they are destroyed. It gives the
-export back when its count reaches zero, or else in its destructor. The binding starts that count at
-one. This relies on a struct that Python's headers declare but do not promise, so it is confined to
-`python/binding/memoryviews.cc`, checks four fields before it writes one, and has a test that fails if
-a later Python changes. A test protects nobody who builds for another Python, so the import also tries
-the trick on an object of its own, and otherwise leaves memoryviews alone and warns. It does the same where
-Python was built with assertions, which would abort on that count. We had looked only for debug builds.
-The tests pass on 3.11, 3.12 and 3.13. A direct call of `view.__buffer__(flags)` is not covered. The price is that a released memoryview which a variable still names holds
-its lease, and makes a commit copy. Bare addresses remain unprotected, and the guide says so.
+export back when its count reaches zero, or else in its destructor, and the binding used to start that count at
+one. That covered every memoryview. But it found the count by reading in front of the `Py_buffer` that it was
+given, in a struct that Python does not promise. It needed a probe at import, did not work where Python
+was built with assertions, could break with any release, and ruled out the stable ABI, and so one wheel for all Pythons.
+
+What that gave up is one case: the caller makes a memoryview (with `memoryview()`, a slice or a cast), gives that very
+object to a consumer that keeps no export, and releases it. The tensor then holds no lease, like a bare address, and
+[the guide](../docs/python.md#what-the-client-cannot-protect) says so. The same code leaves a tensor on freed memory
+with a `bytearray` or an `mmap`. NumPy is not affected, since it keeps an export or the memoryview's `obj`.
 
 That copy used to be reserved within the budget, for all slots at once, so half a budget of slots
 with live arrays was the most that could be committed. The owner now admits such copies beyond it.

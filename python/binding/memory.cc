@@ -3,7 +3,6 @@
 #include <nanobind/ndarray.h>
 
 #include "binding/errors.h"
-#include "binding/memoryviews.h"
 
 namespace poolkv::python {
 namespace {
@@ -64,9 +63,12 @@ void Memory::lend(Py_buffer* buffer, int flags) {
   if ((flags & ~PyBUF_WRITABLE) == PyBUF_ANY_CONTIGUOUS) {
     kept_for_numpy_ = lease_;
   }
-  if (flags == PyBUF_FULL_RO) {
-    keep_while_memoryviews_exist(buffer);
-  }
+}
+
+nb::object Memory::to_memoryview() const {
+  // torch.frombuffer keeps a memoryview and no export of it, so `with` can release it under the
+  // tensor. Hence a second share, which lasts as long as the object.
+  return share().attr("_memoryview_that_keeps_this")();
 }
 
 nb::object Memory::to_dlpack(const nb::kwargs& options) const {
@@ -76,11 +78,13 @@ nb::object Memory::to_dlpack(const nb::kwargs& options) const {
 }
 
 void bind_memory(nb::module_& module) {
-  probe_memoryviews();
   nb::class_<Memory>(module, "Memory", "Bytes in the pool, for the buffer protocol and DLPack.",
                      nb::type_slots(kBufferSlots))
       .def("__len__", &Memory::size)
       .def("__bool__", [](const Memory&) { return true; })  // An empty value is still a hit.
+      .def(
+          "_memoryview_that_keeps_this", [](nb::handle self) { return nb::memoryview(self); },
+          nb::keep_alive<0, 1>())
       .def("__dlpack__", &Memory::to_dlpack)
       .def("__dlpack_device__",
            [](const Memory&) { return nb::make_tuple(nb::device::cpu::value, 0); });

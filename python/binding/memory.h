@@ -22,6 +22,7 @@ class Memory {
 
   // The buffer protocol, and DLPack.
   void lend(Py_buffer* buffer, int flags);
+  nb::object to_memoryview() const;
   nb::object to_dlpack(const nb::kwargs& options) const;
 
  protected:

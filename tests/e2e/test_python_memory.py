@@ -1,8 +1,6 @@
 """No array is copied, and none is ever left on recycled or published bytes."""
 
 import ctypes
-import subprocess
-import sys
 
 import numpy as np
 import pytest
@@ -11,12 +9,25 @@ import poolkv
 from arrays import assert_arrays_are_safe
 from harness import MIB, PATIENCE, payload, read
 
+
+def after_its_memoryview_is_released(as_array):
+    def make(memory):
+        with memoryview(memory) as lent:
+            return as_array(lent)
+
+    return make
+
+
 AS_ARRAY = {
     "asarray": np.asarray,
     "frombuffer": lambda memory: np.frombuffer(memory, np.uint8),
     "from_dlpack": np.from_dlpack,
     "ndarray": lambda memory: np.ndarray(len(memory), np.uint8, buffer=memory),
     "memoryview": lambda memory: np.ndarray(len(memory), np.uint8, buffer=memoryview(memory)),
+}
+AS_ARRAY |= {
+    f"{way}, released": after_its_memoryview_is_released(AS_ARRAY[way])
+    for way in ("asarray", "frombuffer", "ndarray")
 }
 
 
@@ -33,35 +44,29 @@ def test_arrays_outlive_their_views_and_slots(start_cluster):
     assert_arrays_are_safe(start_cluster(owners=2, pool_mib=64), AS_ARRAY)
 
 
-def keeping_only_a_released_memoryview(memory):
+def keeping_only(lent: memoryview):
     """As torch.frombuffer does."""
-    with memoryview(memory) as whole, whole[:] as lent:
-        address = np.frombuffer(lent, np.uint8).ctypes.data
-    at_address = (ctypes.c_uint8 * len(memory)).from_address(address)
+    address = np.frombuffer(lent, np.uint8).ctypes.data
+    at_address = (ctypes.c_uint8 * len(lent)).from_address(address)
     at_address.keeps = lent
     return np.frombuffer(at_address, np.uint8)
 
 
-def test_a_released_memoryview_keeps_its_bytes_until_it_is_gone(start_cluster):
-    cluster = start_cluster(owners=2, pool_mib=64)
-    assert_arrays_are_safe(cluster, {"released": keeping_only_a_released_memoryview})
+def test_a_released_buffer_of_a_slot_never_reaches_published_bytes(store, key):
+    with store.reserve(key, MIB) as slot:
+        with slot.buffer as lent:
+            array = keeping_only(lent)
+        array[:] = 1
+        slot.commit()
+    array[:] = 2
+    assert read(store, key) == b"\1" * MIB
 
 
-LEAVES_MEMORYVIEWS_ALONE = """
-import sys, sysconfig
-sysconfig.get_config_vars()["CFLAGS"] = "-O3"
-import poolkv
-with memoryview(poolkv.connect(sys.argv[1]).reserve("key", 1)) as lent:
-    share = lent.obj
-assert sys.getrefcount(share) == 2  # This name, and the argument.
-"""
-
-
-def test_a_python_with_assertions_is_left_alone(cluster):
-    command = [sys.executable, "-c", LEAVES_MEMORYVIEWS_ALONE, cluster.owners[0].socket]
-    child = subprocess.run(command, capture_output=True, text=True)
-    assert child.returncode == 0, child.stderr
-    assert "a released memoryview cannot keep" in child.stderr
+def test_a_buffer_that_is_gone_gives_its_slot_back(start_cluster):
+    store = start_cluster(owners=2, pool_mib=64).connect(0)
+    for _ in range(100):
+        with store.reserve("key", MIB, timeout=PATIENCE) as slot:
+            slot.buffer[0] = 1
 
 
 def test_a_whole_budget_of_slots_is_committed_under_live_arrays(start_cluster):

@@ -12,16 +12,16 @@ from arrays import assert_arrays_are_safe
 from harness import ROOT
 
 
-def through_a_released_memoryview(memory):
+def through_a_slice_of_a_released_memoryview(memory):
     with memoryview(memory) as lent:
-        return torch.frombuffer(lent, dtype=torch.uint8)
+        return torch.frombuffer(lent[:], dtype=torch.uint8)
 
 
 AS_TENSOR = {
     "from_dlpack": torch.from_dlpack,
     "frombuffer": lambda memory: torch.frombuffer(memory, dtype=torch.uint8),
     "memoryview": lambda memory: torch.frombuffer(memoryview(memory), dtype=torch.uint8),
-    "released": through_a_released_memoryview,
+    "slice": through_a_slice_of_a_released_memoryview,
 }
 
 pytestmark = pytest.mark.filterwarnings("ignore:The given buffer is not writable")
