@@ -24,6 +24,8 @@ class ControlCommand final : public Command {
     flags.add("--owners", &owners_, "Synthetic owners");
     flags.add("--load", &loads_,
               "Times 2,000 lookups and 500 puts a second on each; several are run in turn");
+    flags.add("--share", &share_,
+              "The part of each request's keys to send; 0.2 is what one master of five gets");
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
@@ -81,6 +83,9 @@ class ControlCommand final : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--owners must be at least 8, and twice those that restart or are lost"};
     }
+    if (!(share_ > 0 && share_ <= 1)) {
+      return Error{ErrorCode::kInvalidArgument, "--share must be above 0, and at most 1"};
+    }
     if (!addresses_.empty() && (fault_ != "none" || lost_masters_ > 0)) {
       return Error{ErrorCode::kInvalidArgument,
                    "--fault needs masters of its own; with --connect, give --fault-duration and "
@@ -99,16 +104,17 @@ class ControlCommand final : public Command {
     }
     const uint32_t pods = std::clamp(threads_, 1U, owners_ / kFewestOwnersInPod);
     for (uint32_t pod = 0; pod < pods; ++pod) {
-      const auto share = [&](uint64_t total) { return (total + pods - 1 - pod) / pods; };
+      const auto part = [&](uint64_t total) { return (total + pods - 1 - pod) / pods; };
       const auto cached = static_cast<size_t>(kCachedShareOfPool * 2 * ratio(keys_, owners_));
       pods_.emplace_back(Pod::Options{
           .owner = {name_ + std::to_string(pod) + "-", addresses_, *credentials, cached},
-          .owners = share(owners_),
-          .keys = share(keys_),
+          .owners = part(owners_),
+          .keys = part(keys_),
           .loads = loads_,
-          .restarting = share(restarting_),
-          .lost = share(lost_),
-          .burst = share(burst_)});
+          .share = share_,
+          .restarting = part(restarting_),
+          .lost = part(lost_),
+          .burst = part(burst_)});
     }
     return {};
   }
@@ -311,6 +317,7 @@ class ControlCommand final : public Command {
 
   uint32_t owners_ = 60;
   std::vector<double> loads_{1};
+  double share_ = 1;
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() * 13 / 32);

@@ -163,18 +163,28 @@ void Pod::make_request(Time due) {
   KeyLedger& ledger = commons_.ledger;
   SyntheticOwner& owner = *draw_owner();
   commons_.step->lateness.record(Clock::now() - due);
-  chain_.resize(1 + random_.below(2 * kMeanLookups - 1));
+  chain_.resize(draw_share_of(1 + random_.below(2 * kMeanLookups - 1)));
   std::ranges::generate(chain_, [&] { return ledger.draw(random_); });
   owner.look_up(chain_, due);
-  for (uint64_t count = random_.below(2 * kMeanPuts + 1); count > 0; --count) {
+  for (uint64_t count = draw_share_of(random_.below(2 * kMeanPuts + 1)); count > 0; --count) {
     put(owner, ledger.add(), due);
   }
   if (const uint64_t key = ledger.draw(random_);
-      random_.fraction() < kChangesPerRequest && ledger.entry(key).state == State::kSaved) {
+      random_.fraction() < options_.share * kChangesPerRequest &&
+      ledger.entry(key).state == State::kSaved) {
     random_.below(2) == 0 ? put(owner, key, due) : owner.erase(key, due);
   }
   // So that a pod that is behind does not batch more than a real host could.
   owner.flush();
+}
+
+// Keys fall on shards independently, so the masters still get most requests, each with fewer keys.
+uint64_t Pod::draw_share_of(uint64_t keys) {
+  uint64_t kept = 0;
+  for (uint64_t key = 0; key < keys; ++key) {
+    kept += random_.fraction() < options_.share ? 1 : 0;
+  }
+  return kept;
 }
 
 void Pod::put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst) {

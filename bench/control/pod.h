@@ -16,6 +16,7 @@ class Pod {
     size_t owners = 0;
     uint64_t keys = 0;
     std::vector<double> loads;  // Times the user's rate for each host.
+    double share = 1;           // Of each request's keys, those that these masters have.
     // When the fault phase begins:
     size_t restarting = 0;
     size_t lost = 0;
@@ -41,6 +42,7 @@ class Pod {
   bool sweep();
   void make_due_requests(Time now);
   void make_request(Time due);
+  uint64_t draw_share_of(uint64_t keys);
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
   void tick_owners(Time now);

@@ -26,3 +26,12 @@ def test_several_threads_give_no_wrong_answer_and_leak_no_key(tmp_path, trouble)
     assert report["wrong_answers"] == 0
     assert report["checked_answers"] > 20_000
     assert report["keys"]["leaked"] == 0
+
+
+def test_a_share_of_each_chain_reaches_the_masters(tmp_path):
+    """A chain has 16 keys on average. A fifth of those that keep any is 3.7."""
+    fleet = ["--owners", 8, "--threads", 1, "--masters", 1, "--keys", 20_000, "--duration", 1]
+    path = tmp_path / "report.json"
+    output_of("poolkv-bench", "control", "--json", path, *fleet, "--share", 0.2)
+    rates = json.loads(path.read_text())["step_1"]["per_second"]
+    assert 3 < rates["lookups"] / rates["chains"] < 4.5
