@@ -15,8 +15,8 @@ add_library(poolkv_owner_core STATIC
   cluster/slow_masters.cc
   owner.cc
   write/puts.cc
-  read/ballots.cc
-  cluster/lateness.cc
+  read/quorum_tally.cc
+  cluster/hedge_policy.cc
   read/quorum_reads.cc
   read/reader_cap.cc
   read/reads.cc

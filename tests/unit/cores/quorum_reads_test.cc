@@ -200,25 +200,25 @@ TEST_F(QuorumReadsTest, OnlySoManyAreAskedWhileTheVotersDoNotAnswer) {
   EXPECT_EQ(pass(0ms).size(), 6);
 }
 
-TEST(LatenessTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
-  Lateness lateness;
+TEST(HedgePolicyTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
+  HedgePolicy hedge_policy;
   for (uint64_t link = 1; link <= 5; ++link) {
-    lateness.on_answer(LinkId{link}, Time{}, Time{link <= 2 ? 50ms : 2ms});
+    hedge_policy.on_answer(LinkId{link}, Time{}, Time{link <= 2 ? 50ms : 2ms});
   }
-  EXPECT_EQ(lateness.allowance(LinkId{1}), 8ms);
+  EXPECT_EQ(hedge_policy.delay(LinkId{1}), 8ms);
 }
 
-TEST(LatenessTest, AMasterThatAnswersInBurstsGetsNoFreshStartFromEach) {
-  Lateness lateness;
+TEST(HedgePolicyTest, AMasterThatAnswersInBurstsGetsNoFreshStartFromEach) {
+  HedgePolicy hedge_policy;
   const LinkId master{1};
   const auto silence_at = [&](Time now) {
-    lateness.on_overdue(master, now);
-    return now - lateness.overdue_since(master).value();
+    hedge_policy.on_overdue(master, now);
+    return now - hedge_policy.overdue_since(master).value();
   };
   EXPECT_EQ(silence_at(Time{1s}), 0s);
-  lateness.on_sign_of_life(master, Time{1090ms});
-  EXPECT_EQ(silence_at(Time{1100ms}), Lateness::kFailedAfter);
-  lateness.on_sign_of_life(master, Time{1101ms});
+  hedge_policy.on_sign_of_life(master, Time{1090ms});
+  EXPECT_EQ(silence_at(Time{1100ms}), HedgePolicy::kFailedAfter);
+  hedge_policy.on_sign_of_life(master, Time{1101ms});
   EXPECT_EQ(silence_at(Time{2s}), 0s);
 }
 

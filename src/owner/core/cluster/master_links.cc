@@ -16,7 +16,7 @@ void MasterLinks::on_link_up(LinkId link) {
 void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
   links_.erase(link);
-  lateness_.on_link_down(link);
+  hedge_policy_.on_link_down(link);
   slow_masters_.on_link_down(link);
   allegiance_.on_link_down(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
@@ -59,7 +59,7 @@ bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) con
 void MasterLinks::on_renewed(GroupId shard, Time sent) {
   Group& group = groups_[raw(shard)];
   const bool was_serving = can_ask(shard);
-  lateness_.on_sign_of_life(group.link, state_.now);
+  hedge_policy_.on_sign_of_life(group.link, state_.now);
   group.deadline = std::max(group.deadline, std::min(sent, state_.now) + protocol::kServingLease);
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {
@@ -109,7 +109,7 @@ bool MasterLinks::is_prompt(GroupId shard) const {
 }
 
 std::optional<Time> MasterLinks::leaderless_since(GroupId shard) const {
-  return can_ask(shard) ? lateness_.overdue_since(group(shard).link) : group(shard).cut_off_at;
+  return can_ask(shard) ? hedge_policy_.overdue_since(group(shard).link) : group(shard).cut_off_at;
 }
 
 std::vector<LinkId> MasterLinks::all() const {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "owner/core/cluster/allegiance.h"
-#include "owner/core/cluster/lateness.h"
+#include "owner/core/cluster/hedge_policy.h"
 #include "owner/core/cluster/slow_masters.h"
 #include "owner/core/local_state.h"
 #include "protocol/control.h"
@@ -33,7 +33,7 @@ class MasterLinks {
   void on_link_down(LinkId link);
   Allegiance& allegiance() { return allegiance_; }
   const Allegiance& allegiance() const { return allegiance_; }
-  Lateness& lateness() { return lateness_; }
+  HedgePolicy& hedge_policy() { return hedge_policy_; }
   void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
   void on_leading(LinkId link, const protocol::Leading& leading);
   // False if the reply is from an older epoch, and so void.
@@ -92,7 +92,7 @@ class MasterLinks {
   Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
   std::set<LinkId> links_;
-  Lateness lateness_;
+  HedgePolicy hedge_policy_;
   SlowMasters slow_masters_;
   Allegiance allegiance_;
   std::vector<Group> groups_;

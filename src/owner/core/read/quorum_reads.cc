@@ -15,7 +15,7 @@ constexpr Duration kLongestPause = 100ms;
 
 void QuorumReads::watch(const Digest& key) {
   const LinkId leader = links_.leader(state_.shard_of(key));
-  schedule(key, state_.now + (leader != LinkId{} ? lateness_.allowance(leader) : 0s));
+  schedule(key, state_.now + (leader != LinkId{} ? hedge_policy_.delay(leader) : 0s));
 }
 
 void QuorumReads::watch_after_pause(const Digest& key) {
@@ -40,7 +40,7 @@ void QuorumReads::unwatch(const Digest& key) {
 
 void QuorumReads::on_leader_replied(GroupId shard, Time sent) {
   if (const LinkId leader = links_.leader(shard); leader != LinkId{}) {
-    lateness_.on_answer(leader, sent, state_.now);
+    hedge_policy_.on_answer(leader, sent, state_.now);
   }
 }
 
@@ -55,10 +55,10 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
   if (asked == round.awaited.end()) {
     return;
   }
-  lateness_.on_answer(link, asked->second, state_.now);
+  hedge_policy_.on_answer(link, asked->second, state_.now);
   round.awaited.erase(asked);
-  round.ballots.add(answer);
-  if (round.ballots.has_heard_majority()) {
+  round.tally.add(answer);
+  if (round.tally.has_heard_majority()) {
     unheard_.erase(answer.id);
   }
 
@@ -69,7 +69,7 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
   if (!answer.voters.empty() && answer.term == view.term) {
     view.voters = answer.voters;
   }
-  if (const std::optional<protocol::Vote> verdict = round.ballots.verdict(view.term)) {
+  if (const std::optional<protocol::Vote> verdict = round.tally.verdict(view.term)) {
     unwatch(key);
     decided_(key, answer.id, *verdict);
   }
@@ -100,12 +100,12 @@ void QuorumReads::go_on(const Digest& key, Watch& watch) {
     held_back_.insert(key);
     return;
   }
-  const Time failed_at =
-      links_.leaderless_since(state_.shard_of(key)).value_or(state_.now) + Lateness::kFailedAfter;
+  const Time failed_at = links_.leaderless_since(state_.shard_of(key)).value_or(state_.now) +
+                         HedgePolicy::kFailedAfter;
   if (!watch.round) {
     begin_round(key, watch);
   } else if (Round& round = rounds_.at(*watch.round);
-             state_.now < failed_at || !round.ballots.has_heard_majority()) {
+             state_.now < failed_at || !round.tally.has_heard_majority()) {
     ask_voters(*watch.round, round, /*except=*/LinkId{});
   } else {
     const QuorumReadId id = *watch.round;
@@ -115,7 +115,7 @@ void QuorumReads::go_on(const Digest& key, Watch& watch) {
   }
   Duration& pause = rounds_.at(*watch.round).pause;
   pause = std::min(2 * pause, kLongestPause);
-  watch.due = state_.now + std::max(pause, lateness_.usual_allowance());
+  watch.due = state_.now + std::max(pause, hedge_policy_.usual_delay());
   watch.due = failed_at > state_.now ? std::min(watch.due, failed_at) : watch.due;
   agenda_.emplace(watch.due, key);
 }
@@ -123,7 +123,7 @@ void QuorumReads::go_on(const Digest& key, Watch& watch) {
 void QuorumReads::begin_round(const Digest& key, Watch& watch) {
   const LinkId leader = links_.leader(state_.shard_of(key));
   if (leader != LinkId{}) {
-    lateness_.on_overdue(leader, state_.now);
+    hedge_policy_.on_overdue(leader, state_.now);
   }
   watch.round = std::exchange(next_id_, successor(next_id_));
   unheard_.insert(*watch.round);
@@ -135,7 +135,7 @@ void QuorumReads::begin_round(const Digest& key, Watch& watch) {
 void QuorumReads::ask_voters(QuorumReadId id, Round& round, LinkId except) {
   const GroupId shard = state_.shard_of(round.key);
   // The shard may have moved to other masters.
-  const bool asks_all = round.pause > kFirstPause && !round.ballots.has_heard_majority();
+  const bool asks_all = round.pause > kFirstPause && !round.tally.has_heard_majority();
   for (const LinkId link : links_.all()) {
     if (link != except && (asks_all || may_be_voter(link, shard)) &&
         std::ranges::count(round.awaited, link, &std::pair<LinkId, Time>::first) == 0) {

@@ -7,7 +7,7 @@
 #include <queue>
 
 #include "owner/core/cluster/master_links.h"
-#include "owner/core/read/ballots.h"
+#include "owner/core/read/quorum_tally.h"
 
 namespace poolkv::owner {
 
@@ -27,7 +27,10 @@ class QuorumReads {
   static constexpr size_t kMostUnheardRounds = 128;
 
   QuorumReads(const LocalState& state, MasterLinks& links, Decided decided)
-      : state_(state), links_(links), decided_(std::move(decided)), lateness_(links.lateness()) {}
+      : state_(state),
+        links_(links),
+        decided_(std::move(decided)),
+        hedge_policy_(links.hedge_policy()) {}
 
   // A read waits for the key, whose leader has been asked if it can be.
   void watch(const Digest& key);
@@ -55,7 +58,7 @@ class QuorumReads {
     Digest key;
     Duration pause{};  // Before those that have answered are asked again.
     std::vector<std::pair<LinkId, Time>> awaited;
-    Ballots ballots;
+    QuorumTally tally;
   };
 
   // What the answers so far have said of a shard.
@@ -75,7 +78,7 @@ class QuorumReads {
   const LocalState& state_;
   MasterLinks& links_;
   Decided decided_;
-  Lateness& lateness_;
+  HedgePolicy& hedge_policy_;
 
   absl::flat_hash_map<Digest, Watch> watches_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> agenda_;  // With outdated entries.

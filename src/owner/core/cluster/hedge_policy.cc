@@ -1,4 +1,4 @@
-#include "owner/core/cluster/lateness.h"
+#include "owner/core/cluster/hedge_policy.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -9,7 +9,7 @@ namespace poolkv::owner {
 namespace {
 
 // Half of the time that a whole remote get should take, and above a calm lookup's p99.
-constexpr Duration kLeastAllowance = 500us;
+constexpr Duration kLeastDelay = 500us;
 constexpr int kRoundTripsAllowed = 4;
 // The weight of the past in a smoothed round trip, as in TCP.
 constexpr int kSmoothing = 8;
@@ -19,11 +19,11 @@ constexpr Duration kDistrustAfterFailure = 250ms;
 
 }  // namespace
 
-Duration Lateness::allowance(LinkId master) {
-  return overdue_since(master) ? Duration{} : usual_allowance();
+Duration HedgePolicy::delay(LinkId master) {
+  return overdue_since(master) ? Duration{} : usual_delay();
 }
 
-std::optional<Time> Lateness::overdue_since(LinkId master) const {
+std::optional<Time> HedgePolicy::overdue_since(LinkId master) const {
   const auto found = masters_.find(master);
   if (found == masters_.end() || !found->second.silent_since) {
     return std::nullopt;
@@ -32,14 +32,14 @@ std::optional<Time> Lateness::overdue_since(LinkId master) const {
   return since < found->second.distrusted_until ? since - kFailedAfter : since;
 }
 
-void Lateness::on_overdue(LinkId master, Time now) {
+void HedgePolicy::on_overdue(LinkId master, Time now) {
   Master& known = masters_[master];
   if (!known.silent_since) {
     known.silent_since = now;
   }
 }
 
-void Lateness::on_sign_of_life(LinkId master, Time now) {
+void HedgePolicy::on_sign_of_life(LinkId master, Time now) {
   Master& known = masters_[master];
   if (now - std::exchange(known.silent_since, std::nullopt).value_or(now) >= kFailedAfter) {
     known.distrusted_until = now + kDistrustAfterFailure;
@@ -47,7 +47,7 @@ void Lateness::on_sign_of_life(LinkId master, Time now) {
 }
 
 // From the median, which no minority of slow masters can move.
-Duration Lateness::usual_allowance() {
+Duration HedgePolicy::usual_delay() {
   if (usual_ != Duration{}) {
     return usual_;
   }
@@ -59,11 +59,11 @@ Duration Lateness::usual_allowance() {
   }
   std::ranges::sort(round_trips);
   const Duration median = round_trips.empty() ? 0s : round_trips[(round_trips.size() - 1) / 2];
-  usual_ = std::max(kLeastAllowance, kRoundTripsAllowed * median);
+  usual_ = std::max(kLeastDelay, kRoundTripsAllowed * median);
   return usual_;
 }
 
-void Lateness::on_answer(LinkId master, Time asked, Time now) {
+void HedgePolicy::on_answer(LinkId master, Time asked, Time now) {
   on_sign_of_life(master, now);
   const Duration round_trip = now - asked;
   Duration& smoothed = masters_[master].round_trip;

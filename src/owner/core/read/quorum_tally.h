@@ -7,7 +7,7 @@
 namespace poolkv::owner {
 
 // The answers to one quorum read: the latest of each master.
-class Ballots {
+class QuorumTally {
  public:
   void add(const protocol::QuorumAnswer& answer);
 

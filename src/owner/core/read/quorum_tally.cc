@@ -1,4 +1,4 @@
-#include "owner/core/read/ballots.h"
+#include "owner/core/read/quorum_tally.h"
 
 #include "base/sabotage.h"
 
@@ -36,14 +36,14 @@ int rank(const Vote& verdict) {
 
 }  // namespace
 
-void Ballots::add(const QuorumAnswer& answer) {
+void QuorumTally::add(const QuorumAnswer& answer) {
   std::erase_if(answers_, [&](const QuorumAnswer& kept) { return kept.master == answer.master; });
   if (std::ranges::count(answer.voters, answer.master) > 0) {
     answers_.push_back(answer);
   }
 }
 
-std::optional<Vote> Ballots::verdict(Term least_term) const {
+std::optional<Vote> QuorumTally::verdict(Term least_term) const {
   const auto counts = [&](const QuorumAnswer& answer) {
     return !std::holds_alternative<protocol::Abstains>(answer.vote) &&
            (answer.term >= least_term || !enforced(Safeguard::kQuorumTerm));
@@ -64,7 +64,7 @@ std::optional<Vote> Ballots::verdict(Term least_term) const {
   return verdict;
 }
 
-bool Ballots::has_heard_majority() const {
+bool QuorumTally::has_heard_majority() const {
   return std::ranges::any_of(answers_, [&](const QuorumAnswer& answer) {
     return is_majority(std::ranges::count(answers_, answer.voters, &QuorumAnswer::voters), answer);
   });

@@ -10,16 +10,16 @@ namespace poolkv::owner {
 
 // When a master counts as late with a lookup. It is judged by the others, so that a long network or
 // an even overload, which a quorum read would only make worse, starts none.
-class Lateness {
+class HedgePolicy {
  public:
   // Followers hear of a commit with the next heartbeat at the latest. A leader that has been silent
   // for as long has probably failed, and left them unsure of its last entries until an election.
   static constexpr Duration kFailedAfter = 50ms;
 
   // How long to wait for this master alone. Zero while it has a lookup overdue.
-  Duration allowance(LinkId master);
+  Duration delay(LinkId master);
   // The same for a master that is well.
-  Duration usual_allowance();
+  Duration usual_delay();
   std::optional<Time> overdue_since(LinkId master) const;
 
   void on_answer(LinkId master, Time asked, Time now);
