@@ -35,3 +35,21 @@ thread could keep for 5 ms. Find, lease, read a word and release take p50 1.3 µ
 With nanobind's own guard for the GIL, a daemon thread that comes back from a call while Python is
 exiting aborts the process: Python 3.11 ends such a thread by unwinding it through a destructor.
 Ours parks it. `test_python_exits_cleanly_with_calls_under_way` gets SIGABRT with the other guard.
+
+## Streams on a queue
+
+**A stream stalled itself.** The generator behind `async for` kept each view in a variable while it awaited the
+next. With blocks of over half the budget, the next could never come: it gave 1 block of 3, and ended at its timeout.
+The view now leaves the generator as it is yielded.
+
+**Cancelled streams held up other calls.** One thread of a queue ends all the calls that are interrupted or overdue
+before they get a thread, on the assumption that a call with no time left does not wait. But a stream has one deadline
+for all its blocks, and so ignored the time that the queue gave it. A cancelled one waited 50 ms, until it first asked
+whether it was interrupted, and 40 of them made a `get(timeout=0.02)` take 2 s. In C++, a `next` that was submitted with
+a shorter timeout than its stream's could have kept that thread for all of the stream's time.
+
+| Option | |
+|---|---|
+| Ask about an interruption before each wait | On Python's main thread that takes the GIL in every remote call, and it does nothing for a call that is only overdue. |
+| Give `Stream::next` a timeout | Every caller must remember to pass it, and one that forgets holds up all the others. |
+| **The queue limits every wait on its thread** (`WaitLimit`) | Chosen, and the only one built. The assumption now holds for any call. |

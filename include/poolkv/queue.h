@@ -44,7 +44,8 @@ class POOLKV_API Queue {
   // Interrupts the calls and waits for them, so that their buffers may be freed afterwards.
   ~Queue();
 
-  // `call` is given what is left of `timeout`. All that it refers to must last until it completes.
+  // `call` is given what is left of `timeout`, and the client waits no longer than that in it, also
+  // in `Stream::next`. All that it refers to must last until it completes.
   template <class Call, class T = std::invoke_result_t<Call, Timeout>>
   Pending<T> submit(Timeout timeout, Call call) {
     auto task = std::make_shared<std::packaged_task<T(Timeout)>>(std::move(call));

@@ -96,7 +96,10 @@ async def blocks_of(opening: Pending[Stream]) -> AsyncGenerator[View, None]:
     """A cancellation ends it, since the block that was on its way is lost."""
     with await opening as stream:
         while (view := await stream._start_next(opening.queue)) is not None:
-            yield view
+            # A variable would keep the view, and its part of the budget, until the next had come.
+            passing = [view]
+            del view
+            yield passing.pop()
 
 
 def send(pending: Pending[Any]) -> Any:

@@ -15,6 +15,7 @@ constexpr Duration kLargestMargin = 100ms;
 constexpr Duration kLongestPause = 20ms;
 
 thread_local const std::function<bool()>* should_stop_thread = nullptr;
+thread_local Time wait_limit_of_thread = Time::max();
 
 }  // namespace
 
@@ -27,6 +28,12 @@ Interruptible::~Interruptible() {
 }
 
 namespace client {
+
+WaitLimit::WaitLimit(Time at) : outer_(std::exchange(wait_limit_of_thread, at)) {}
+
+WaitLimit::~WaitLimit() {
+  wait_limit_of_thread = outer_;
+}
 
 Deadline::Deadline(Timeout timeout) : Deadline(Clock::now(), timeout) {}
 
@@ -48,7 +55,8 @@ Time Deadline::for_owner() const {
 }
 
 Duration Deadline::slice() const {
-  return should_stop_thread != nullptr ? std::min(left(), kInterruptInterval) : left();
+  const Duration longest = std::max(std::min(at_, wait_limit_of_thread) - Clock::now(), Duration());
+  return should_stop_thread != nullptr ? std::min(longest, kInterruptInterval) : longest;
 }
 
 bool Deadline::may_copy(size_t bytes) {
@@ -69,14 +77,17 @@ void Deadline::expire() {
 }
 
 bool Deadline::should_give_up() {
-  if (!has_passed() && should_stop_thread != nullptr && (*should_stop_thread)()) {
+  const auto is_interrupted = [] {
+    return should_stop_thread != nullptr && (*should_stop_thread)();
+  };
+  if (!has_passed() && (Clock::now() >= wait_limit_of_thread || is_interrupted())) {
     expire();
   }
   return has_passed();
 }
 
 bool Deadline::pause() {
-  std::this_thread::sleep_for(std::min(next_pause_, left()));
+  std::this_thread::sleep_for(std::min(next_pause_, slice()));
   next_pause_ = std::min(2 * next_pause_, kLongestPause);
   return !should_give_up();
 }

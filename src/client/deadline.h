@@ -15,8 +15,20 @@ namespace poolkv::client {
 // small values that are at hand are never lost to the clock.
 inline constexpr size_t kCopyStepBytes = 4 * kMiB;
 
-// When a call must end. Every wait and every copy goes through here, so that an Interruptible can
-// bring it forward.
+// While this exists, no call on this thread waits beyond `at`, even one with a later deadline of
+// its own, as a stream has. It ends there as if its time had run out.
+class WaitLimit {
+ public:
+  explicit WaitLimit(Time at);
+  WaitLimit(const WaitLimit&) = delete;
+  ~WaitLimit();
+
+ private:
+  Time outer_;
+};
+
+// When a call must end. Every wait and every copy goes through here, so that an Interruptible or a
+// WaitLimit can bring it forward.
 class Deadline {
  public:
   explicit Deadline(Timeout timeout);

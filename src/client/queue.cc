@@ -165,6 +165,7 @@ void Runner::run(Ticket ticket, std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   const Interruptible interruptible([&] { return job.loan.is_revoked(); });
   const BufferLoan::Scope under_loan(&job.loan);
+  const WaitLimit wait_limit(job.due);
   std::exchange(job.call, nullptr)(std::max(job.due - Clock::now(), Duration()));
   lock.lock();
   jobs_.erase(ticket);

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 import poolkv
-from harness import MIB, payload
+from harness import MIB, PATIENCE, payload
 
 
 def save(store, keys, size=100_000):
@@ -34,6 +34,23 @@ def test_a_stream_from_a_queue(store, elsewhere, chain):
             return [bytes(view) async for view in queue.restore_stream([*chain, "missing"])]
 
     assert asyncio.run(restore()) == blocks
+
+
+def test_a_stream_from_a_queue_keeps_no_block_that_it_has_given(start_cluster):
+    store = start_cluster(masters=1, owners=2, pool_mib=64).connect(0)
+    keys = ["a", "b", "c"]
+    size = store.limits().budget_bytes // 2 + MIB  # So no two can be held at once.
+    save(store, keys, size)
+
+    async def restore():
+        sizes = []
+        with store.queue() as queue:
+            async for view in queue.restore_stream(keys, timeout=PATIENCE):
+                sizes.append(len(view))
+                del view
+        return sizes
+
+    assert asyncio.run(restore()) == [size] * len(keys)
 
 
 def test_a_block_is_handed_over_while_the_next_cannot_come(start_cluster):

@@ -45,6 +45,38 @@ TEST_F(QueueTest, ACallKeepsItsTimeoutBehindOneThatIsStuck) {
   EXPECT_EQ(code_of(stuck.result.get()), ErrorCode::kRetry);
 }
 
+// A stream has a timeout of its own. The calls that cannot get a thread end one after another, so
+// one that waited at all would hold up the rest.
+TEST_F(QueueTest, AStreamDoesNotWaitOnceItsCallIsInterruptedOrOverdue) {
+  owner_->stall();
+  auto stuck = get("key", 1000h);
+  const std::vector<Key> keys = {"key"};
+  for (const bool is_overdue : {false, true}) {
+    Stream stream = *client_.restore_stream(keys, 1000h);
+    auto has_waited = queue_->submit(is_overdue ? Timeout() : 1000h, [&stream](Timeout) {
+      bool was_asked = false;
+      const Interruptible after_a_wait([&] { return was_asked = true; });
+      std::ignore = stream.next();
+      return was_asked;
+    });
+    if (!is_overdue) {
+      queue_->interrupt(has_waited.ticket);
+    }
+    EXPECT_FALSE(has_waited.result.get());
+  }
+}
+
+TEST_F(QueueTest, AStreamEndsAtItsCallsTimeout) {
+  owner_->stall();
+  const std::vector<Key> keys = {"key"};
+  Stream stream = *client_.restore_stream(keys, 1000h);
+  auto next = queue_->submit(20ms, [&stream](Timeout) { return stream.next(); });
+  EXPECT_TRUE(is_readable(kPatience));
+  queue_.reset();
+  const auto block = next.result.get();
+  EXPECT_FALSE(block && *block);
+}
+
 TEST_F(QueueTest, ClosingEndsEveryCall) {
   owner_->stall();
   auto running = get("key", 1000h);
