@@ -21,6 +21,9 @@ struct Clock {
 using Time = Clock::time_point;
 using Duration = Clock::duration;
 
+// What this process has used so far, on all its threads.
+Duration process_cpu_time();
+
 // How long to wait until `span` has surely passed on another machine. Clocks are trusted to run
 // within 5% of each other's rate, and for nothing else.
 constexpr Duration with_drift(Duration span) {

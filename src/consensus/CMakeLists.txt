@@ -16,7 +16,7 @@ add_custom_target(poolkv_raft_binding DEPENDS ${binding})
 
 add_library(poolkv_consensus STATIC
   leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
-  election/election_timer.cc
+  election/election_timer.cc election/fitness.cc
   raft/raft.cc
   recovery/format.cc recovery/name_guard.cc recovery/rejoin.cc recovery/run_table.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc

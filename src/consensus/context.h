@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/random.h"
+#include "consensus/election/fitness.h"
 #include "consensus/groups.h"
 #include "consensus/options.h"
 #include "consensus/peers.h"
@@ -19,7 +20,7 @@ struct Counters {
   Duration last_silence{};
   uint64_t terms_led = 0;
   uint64_t handovers = 0;
-  uint64_t reliefs = 0;  // Those of them that were for its poor reach.
+  uint64_t reliefs = 0;  // Those of them that were because it could not serve.
   uint64_t snapshots_saved = 0;
   uint64_t snapshots_received = 0;
 };
@@ -33,10 +34,6 @@ struct Context {
         runs(log),
         peers(options.self, runs, network) {}
 
-  bool is_starved() const { return starvation > kStarvedDebt; }
-  // A starved master knows that it answers nobody promptly, seconds before its callers say so.
-  uint32_t own_reach() const { return is_starved() ? 0 : reach; }
-
   const Options options;
   Random random;
   Log log;
@@ -44,12 +41,12 @@ struct Context {
   Peers peers;
   std::map<GroupId, GroupPlacement> placements;
   Counters counters;
+  Fitness fitness;
 
   bool would_lead = true;
   uint32_t reach = 0;                   // See election/reach.h.
   bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
   Time awake_since;                     // See kOwnStall.
-  Duration starvation{};                // See kStarvedTick.
   Duration patience{};                  // See kMostPatience.
   Duration unrest{};                    // See kMostUnrest.
   Time next_rebalance;

@@ -125,7 +125,8 @@ class Groups {
   // Every master repeats this for every group whenever it learns of a change.
   virtual void place(GroupId group, const GroupPlacement& placement) = 0;
 
-  // How many callers this master answers promptly. If far fewer than others do, it leads nothing.
+  // How many callers hear this master and are heard by it. If far fewer than others do, it leads
+  // nothing.
   virtual void set_reach(uint32_t callers) = 0;
 
   // The operator's word that these masters are gone for good. It reaches the replicas that are

@@ -89,6 +89,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   }
   Follower& follower = followers_[from];
   follower.heard = now;
+  follower.is_steady = promise.is_steady;
   if (promise.sent == Time{}) {
     return;
   }
@@ -211,7 +212,10 @@ void Leader::tick(Time now) {
   }
   compare_reach(now);
   if (const auto successor = choose_successor(now)) {
-    context_.counters.reliefs += is_unreached(now) ? 1 : 0;
+    if (context_.fitness.is_starved() || is_unreached(now) || context_.log.is_stalled()) {
+      context_.fitness.on_relieved(now);
+      ++context_.counters.reliefs;
+    }
     hand_over(*successor, now);
   } else if (!state_.is_changing_members() && !record_a_refill()) {
     move_toward_placement(now);
@@ -279,7 +283,7 @@ void Leader::move_toward_placement(Time now) {
 }
 
 void Leader::compare_reach(Time now) {
-  uint32_t best = context_.would_lead ? context_.own_reach() : 0;
+  uint32_t best = context_.would_lead ? context_.reach : 0;
   for (const auto& [master, follower] : followers_) {
     best = std::max(best, would_lead(master, {}, now) ? follower.reach : 0);
   }
@@ -288,7 +292,7 @@ void Leader::compare_reach(Time now) {
       follower.lacked_reach_at = now;
     }
   }
-  if (!is_poor_reach(context_.own_reach(), best)) {
+  if (!is_poor_reach(context_.reach, best)) {
     poor_reach_since_.reset();
   } else if (!poor_reach_since_) {
     poor_reach_since_ = now;
@@ -296,32 +300,38 @@ void Leader::compare_reach(Time now) {
 }
 
 bool Leader::is_unreached(Time now) const {
-  return poor_reach_since_ && (context_.is_starved() || now >= *poor_reach_since_ + kPoorReachFor);
+  return poor_reach_since_ && now >= *poor_reach_since_ + kPoorReachFor;
 }
 
+// Only a leader that cannot serve at all takes an heir that is not steady, for want of another.
 std::optional<MasterId> Leader::choose_successor(Time now) const {
-  const bool must_go = !context_.would_lead || is_unreached(now);
+  const bool wants_to_go = must_go(now) || context_.fitness.is_starved();
   std::vector<MasterId> candidates;
   if (const auto placement = context_.placements.find(group_);
       placement != context_.placements.end() && context_.placements_are_current) {
     candidates = placement->second.voters;
   }
-  if (must_go) {
+  if (wants_to_go) {
     const std::vector<MasterId>& voters = state_.membership().voters;
     candidates.insert(candidates.end(), voters.begin(), voters.end());
   } else if (now < context_.next_rebalance || context_.patience > kLeaderLease) {
     return std::nullopt;
   }
+  std::optional<MasterId> last_resort;
   for (const MasterId candidate : candidates) {
-    if (candidate == context_.options.self && !must_go) {
+    if (candidate == context_.options.self && !wants_to_go) {
       break;
     }
     const Duration probation = candidate == candidates.front() ? kProbation : kStandInsProbation;
-    if (could_lead(candidate, must_go ? Duration{} : probation, now)) {
+    if (!could_lead(candidate, wants_to_go ? Duration{} : probation, now)) {
+      continue;
+    }
+    if (followers_.at(candidate).is_steady) {
       return candidate;
     }
+    last_resort = last_resort.value_or(candidate);
   }
-  return std::nullopt;
+  return must_go(now) ? last_resort : std::nullopt;
 }
 
 bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {

@@ -48,6 +48,7 @@ class Leader {
     bool keeps_up = false;
     Time sound_until;
     std::optional<Time> would_lead_since;
+    bool is_steady = false;
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
@@ -70,6 +71,7 @@ class Leader {
   void move_toward_placement(Time now);
   void compare_reach(Time now);
   bool is_unreached(Time now) const;
+  bool must_go(Time now) const { return !context_.would_lead || is_unreached(now); }
   std::optional<MasterId> choose_successor(Time now) const;
   bool would_lead(MasterId master, Duration proven_for, Time now) const;
   // And callers have reached it for as long.

@@ -44,6 +44,7 @@ struct Promise {
   EntryId refills_to;  // See Refill.
   bool keeps_up = false;
   bool would_lead = false;  // Its disk works, and it is not leaving.
+  bool is_steady = false;   // See election/fitness.h.
   uint32_t reach = 0;       // See election/reach.h.
 };
 

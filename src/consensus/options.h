@@ -1,6 +1,9 @@
 #pragma once
 
+#include <functional>
+
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/ids.h"
 
 namespace poolkv::consensus {
@@ -16,6 +19,9 @@ struct Options {
   uint64_t disk_log_bytes = 64 * kMiB;
   // How much applied log each replica keeps in memory, for followers that fall behind.
   uint64_t memory_log_bytes = 2 * kMiB;
+
+  // What the process has used so far, on all its threads. Work takes no time in a simulation.
+  std::function<Duration()> cpu_time = [] { return Duration{}; };
 };
 
 }  // namespace poolkv::consensus

@@ -300,7 +300,8 @@ void Replica::answer_beat(Time now) {
                                              .refills_to = state_.refills_to(),
                                              .keeps_up = caught_up_ && applied >= beat.expected,
                                              .would_lead = context_.would_lead,
-                                             .reach = context_.own_reach()}});
+                                             .is_steady = context_.fitness.is_steady(now),
+                                             .reach = context_.reach}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

@@ -23,13 +23,6 @@ inline constexpr Duration kOwnStall = 150ms;
 // over, before it campaigns or steps down, and gets back to normal within some seconds.
 inline constexpr Duration kMostPatience = 3s;
 
-// A master whose ticks keep coming this late is starved. Each adds its lateness to a debt, of which
-// a tick in time pays off half its length. No single stall is enough.
-inline constexpr Duration kStarvedTick = 2 * kTick;
-inline constexpr Duration kStarvedDebt = 200ms;
-inline constexpr Duration kMostDebtForOneTick = kStarvedDebt / 2;
-inline constexpr Duration kMostStarvedDebt = 1s;
-
 // Where beats have lately come late, a silence is more likely another stall than a failure. A
 // follower then waits longer, but only so long that a failover still takes under a second.
 inline constexpr Duration kMostUnrest = 200ms;

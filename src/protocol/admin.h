@@ -82,8 +82,7 @@ struct MasterStatus {
   std::vector<MasterId> sound_root_voters;  // If it leads the root.
   bool disk_stalled = false;
   FleetId fleet{};
-  uint32_t reach = 0;         // Owners whose links to it work both ways.
-  uint32_t kept_waiting = 0;  // Those of them that find it far slower than other masters.
+  uint32_t reach = 0;  // Owners whose links to it work both ways.
   std::vector<StrayOwner> strays;
   std::vector<ReplicaStatus> groups;
   std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.

@@ -15,8 +15,6 @@ namespace poolkv::protocol {
 struct CheckIn {
   FleetId fleet{};           // Zero until the owner has chosen one.
   bool is_answered = false;  // The master has lately answered one, so the link works both ways.
-  bool is_slow = false;      // Its answers have been far later than those of the other masters.
-  Time sent;                 // On the owner's clock; only echoed.
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
@@ -24,7 +22,6 @@ struct CheckIn {
 struct Affiliation {
   FleetId fleet{};  // Zero while the master does not know.
   bool leads_root = false;
-  Time asked;  // Zero if it comes unasked.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

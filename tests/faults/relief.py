@@ -12,7 +12,7 @@ RELIEFS = "poolkv_master_reliefs_total"
 SHARDS = "poolkv_master_shards_led"
 TERMS = "poolkv_master_terms_led_total"
 
-# In seconds. A master that has handed over is left with no group for up to 20 after it recovers.
+# In seconds. A master that has handed over is given no group for 5, then for 20, and up to 320.
 BEYOND_FIRST_RELIEF = 25
 BEYOND_LONGEST_RELIEF = 320 + PATIENCE
 LONGEST_ELECTION = 2

@@ -265,7 +265,7 @@ def late_storm(rig: Rig, seconds: float):
 
 
 def slow_masters(rig: Rig, seconds: float):
-    """Faults strike while a slow master hands its groups over, and while it gets them back."""
+    """Faults strike while a master is slow, while it hands over, and while it gets groups back."""
     faults = [process.kill_leader, process.stop_leader, process.stop_followers]
     faults += [process.stop_owner, process.kill_machine]
 
@@ -282,9 +282,12 @@ def slow_masters(rig: Rig, seconds: float):
             strike(master)
             rig.await_recovery()
         master = rig.random.choice(rig.cluster.masters)
+        with rig.inject(late.slow_master_link, master):
+            strike(master)
+        rig.await_recovery()
         relief.await_shards(master, HALF_A_SHARE)
         reliefs = master.metrics()[relief.RELIEFS]
-        fault = rig.random.choice([late.slow_master_link, late.starve_master])
+        fault = rig.random.choice([late.hide_master_from_owners, late.starve_master])
         with rig.inject(fault, master) as victims:
             if not victims:
                 return

@@ -1,7 +1,6 @@
-// A master's reach is the number of callers that it answers promptly. Raft sees only the links
-// between masters, and would keep for ever a leader that is starved, or that no caller can reach.
-// So each voter's reach is compared with the best of its group. With no callers, or an even split,
-// all are equal.
+// A master's reach is the number of callers that hear it and are heard by it. Raft sees only the
+// links between masters, and would keep for ever a leader that no caller can reach. So each voter's
+// reach is compared with the best of its group. With no callers, or an even split, all are equal.
 #pragma once
 
 #include <cstdint>

@@ -24,13 +24,15 @@ void Log::flush() {
   }
 }
 
+// While this master stands still, so does the thread that writes. That is not the disk's fault.
 void Log::observe(Time now) {
-  const Position durable = disk_.durable();
-  if (durable != durable_ || durable == end() || last_headway_ == Time{}) {
-    last_headway_ = now;
-  }
-  durable_ = durable;
-  is_stalled_ = now - last_headway_ > kDiskStall;
+  const Duration awake = std::min(now - std::exchange(last_observed_, now), kOwnStall);
+  const Position before = std::exchange(durable_, disk_.durable());
+  without_headway_ = durable_ != before || durable_ == end() ? 0s : without_headway_ + awake;
+}
+
+bool Log::is_stalled() const {
+  return without_headway_ > kDiskStall;
 }
 
 }  // namespace poolkv::consensus

@@ -33,7 +33,7 @@ class Log {
 
   Position end() const { return flushed_ + unflushed_.size(); }
   Position durable() const { return durable_; }
-  bool is_stalled() const { return is_stalled_; }
+  bool is_stalled() const;
   // So much waits for the disk that no more entries should be taken.
   bool is_backed_up() const { return end() - durable_ > 64 * kMiB; }
 
@@ -42,8 +42,8 @@ class Log {
   Bytes unflushed_;
   Position flushed_ = 0;
   Position durable_ = 0;
-  Time last_headway_;
-  bool is_stalled_ = false;
+  Time last_observed_;
+  Duration without_headway_{};
 };
 
 }  // namespace poolkv::consensus

@@ -61,7 +61,7 @@ Time Master::poll(Time now) {
     std::visit(handle, item.body);
   }
   if (reach_reports_.due(now)) {
-    context_.groups.set_reach(context_.owners.reach(now) - context_.owners.kept_waiting(now));
+    context_.groups.set_reach(context_.owners.reach(now));
   }
   root_->poll(now);
   if (now >= (is_round_unfinished_ ? earliest_round_ : next_round())) {
@@ -129,7 +129,6 @@ protocol::MasterStatus Master::status(Time now) const {
       .disk_stalled = context_.groups.is_disk_stalled(),
       .fleet = context_.owners.fleet(),
       .reach = context_.owners.reach(now),
-      .kept_waiting = context_.owners.kept_waiting(now),
       .strays = context_.owners.strays(),
   };
   status.settings.secret = {};
@@ -190,8 +189,7 @@ void Master::close(GroupId group) {
 
 void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now) {
   context_.outbox.send(
-      link, protocol::Affiliation{context_.owners.fleet(), root_->leading_term().has_value(),
-                                  check_in.sent});
+      link, protocol::Affiliation{context_.owners.fleet(), root_->leading_term().has_value()});
   if (context_.owners.on_check_in(link, link_names_.at(link), check_in, now)) {
     greet(link);
   }

@@ -107,8 +107,8 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
   }
   if (node.counters.reliefs != node_.counters.reliefs) {
     spdlog::warn(
-        "far fewer owners get prompt answers from this master than from others, so it hands its "
-        "groups over; check its cores, its firewall, and the address that they know it by");
+        "this master cannot serve its groups, so it hands them over; check its cores, its disk, "
+        "its firewall, and the address that owners know it by");
   }
   if (node.leads != node_.leads) {
     spdlog::info("leads {} groups", node.leads);
@@ -161,8 +161,6 @@ void HealthReporter::collect(service::Metrics& metrics) {
   gauge("groups_lost", "Groups that have stopped for want of most of their disks", node_.lost);
   gauge("disk_stalled", "1 while its log makes no headway", node_.disk_stalled ? 1 : 0);
   gauge("owners_reached", "Owners whose links to it work both ways", status_.reach);
-  gauge("owners_kept_waiting", "Those of them that find it far slower than other masters",
-        status_.kept_waiting);
   gauge("log_bytes", "The log that a restart would read", node_.log_bytes);
   gauge("leads_root", "1 while it leads the root, sure of its place", status_.leads_root ? 1 : 0);
   gauge("stray_owners", "Linked owners that are of another fleet, or of none yet",
@@ -175,8 +173,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
   counter("silences", "Times that a group's leader was that late", counters.silences);
   counter("terms_led", "Terms that it was elected for", counters.terms_led);
   counter("handovers", "Times that it passed a group to another master", counters.handovers);
-  counter("reliefs", "Those of them that were because it was slow, or out of reach",
-          counters.reliefs);
+  counter("reliefs", "Those of them that were because it could not serve", counters.reliefs);
   counter("snapshots_saved", "Snapshots written to disk", counters.snapshots_saved);
   counter("snapshots_received", "Snapshots taken from a leader", counters.snapshots_received);
 }

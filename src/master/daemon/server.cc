@@ -31,7 +31,8 @@ consensus::Options node_options(const Options& options) {
   return {.self = master_id(options.daemon.name),
           .seed = entropy(),
           .run_number = static_cast<uint64_t>(std::max<int64_t>(time_of_day / 1us, 0)),
-          .disk_log_bytes = options.log_bytes};
+          .disk_log_bytes = options.log_bytes,
+          .cpu_time = process_cpu_time};
 }
 
 // The first frame in each direction between two masters.

@@ -12,7 +12,6 @@ add_library(poolkv_owner_core STATIC
   read/lookups.cc
   cluster/master_links.cc
   cluster/prober.cc
-  cluster/slow_masters.cc
   owner.cc
   write/puts.cc
   read/quorum_tally.cc

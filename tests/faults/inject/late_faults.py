@@ -64,6 +64,10 @@ def slow_master_link(rig: Rig, master: Master):
     yield from late(rig, master, both_ways([master], others), rig.random.uniform(0.06, 0.15))
 
 
+def hide_master_from_owners(rig: Rig, master: Master):
+    yield from late(rig, master, both_ways([master], rig.cluster.owners), FOR_EVER)
+
+
 def starve_master(rig: Rig, master: Master):
     """The longer rest is so near to a leader's lease that it may be deposed instead."""
     moment, rest = rig.random.choice([(0.003, 0.1), (0.01, 0.2)])

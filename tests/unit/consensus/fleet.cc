@@ -66,7 +66,8 @@ void Fleet::start(int master) {
                         .seed = random_.next(),
                         .run_number = static_cast<uint64_t>(elapsed_ / 1us),
                         .disk_log_bytes = 8 * kKiB,
-                        .memory_log_bytes = 2 * kKiB};
+                        .memory_log_bytes = 2 * kKiB,
+                        .cpu_time = [&machine] { return machine.cpu_time; }};
   machine.lists = std::make_unique<Lists>(history_);
   machine.network = std::make_unique<Port>(*this, master);
   machine.node = std::make_unique<Node>(options, *machine.network, machine.disk);

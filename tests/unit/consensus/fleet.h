@@ -19,6 +19,7 @@ class Fleet {
     std::unique_ptr<Node> node;  // Null while it is down.
     double clock_rate = 1;
     uint32_t reach = 0;
+    Duration cpu_time{};
     bool is_paused = false;
     bool is_disk_stalled = false;
     std::vector<std::pair<MasterId, Bytes>> inbox;

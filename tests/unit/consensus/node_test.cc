@@ -38,6 +38,14 @@ class NodeTest : public testing::Test {
     return fleet_->elapsed() - start;
   }
 
+  // It gets 5 ms of 100, and so do the others that are paused.
+  void run_in_a_scrap(int master) {
+    machine(master).is_paused = true;
+    fleet_->run(95ms);
+    fleet_->heal();
+    fleet_->run(5ms);
+  }
+
   Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
 
   std::optional<Fleet> fleet_;
@@ -144,14 +152,11 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NodeTest, AStarvedLeaderGivesWayBeforeItsCallersComplain) {
+TEST_F(NodeTest, AStarvedLeaderGivesWayWithinASecond) {
   machine(0).reach = machine(1).reach = machine(2).reach = 1;
   fleet_->run(1s);
   for (int period = 0; period < 8; ++period) {
-    machine(1).is_paused = true;
-    fleet_->run(95ms);
-    machine(1).is_paused = false;
-    fleet_->run(5ms);
+    run_in_a_scrap(1);
   }
   EXPECT_NE(fleet_->sure_leader(kShard).value_or(1), 1);
   EXPECT_TRUE(settles());
@@ -176,6 +181,38 @@ TEST_F(NodeTest, AMasterThatIsRunInScrapsLosesItsGroupsForGood) {
     EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
     EXPECT_EQ(fleet_->history().violation, "");
   }
+}
+
+TEST_F(NodeTest, ALeaderThatIsLateForItsOwnWorkKeepsItsGroups) {
+  machine(0).reach = machine(1).reach = machine(2).reach = 1;
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int period = 0; period < 100; ++period) {
+    machine(1).cpu_time += 100ms;
+    run_in_a_scrap(1);
+  }
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
+TEST_F(NodeTest, AMasterThatStarvesOnlyWhileItLeadsIsTriedEverMoreSeldom) {
+  machine(0).reach = machine(1).reach = machine(2).reach = 1;
+  fleet_->set_writing(false);
+  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  for (int period = 0; period < 3000; ++period) {
+    machine(1).node->status().leads > 0 ? run_in_a_scrap(1) : fleet_->run(100ms);
+  }
+  EXPECT_EQ(machine(1).node->status().counters.terms_led - terms, 3);  // After 5, 20 and 80 s.
+}
+
+TEST_F(NodeTest, WhenAllWereStarvedTheFirstToRecoverIsGivenNothing) {
+  machine(0).reach = machine(1).reach = machine(2).reach = 1;
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int period = 0; period < 30; ++period) {
+    machine(0).is_paused = period < 20;
+    machine(2).is_paused = true;
+    run_in_a_scrap(1);
+  }
+  fleet_->run(5s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
 // Otherwise it could stall, and wake still sure of its place after the newcomers have replaced it.

@@ -22,8 +22,7 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
                              const protocol::CheckIn& check_in, Time now) {
   const bool is_served = fleet_ != FleetId{} && check_in.fleet == fleet_;
   const Time works_until = check_in.is_answered ? now + protocol::kCheckInTimeout : now;
-  const Link before =
-      std::exchange(links_[link], {name, check_in.fleet, is_served, works_until, check_in.is_slow});
+  const Link before = std::exchange(links_[link], {name, check_in.fleet, is_served, works_until});
   return is_served && !before.is_served;
 }
 
@@ -34,11 +33,6 @@ bool OwnerLinks::serves(LinkId link) const {
 
 uint32_t OwnerLinks::reach(Time now) const {
   return std::ranges::count_if(links_, [&](const auto& link) { return link.second.works(now); });
-}
-
-uint32_t OwnerLinks::kept_waiting(Time now) const {
-  return std::ranges::count_if(
-      links_, [&](const auto& link) { return link.second.works(now) && link.second.is_slow; });
 }
 
 void OwnerLinks::announce(const protocol::Leading& leading) {

@@ -25,7 +25,6 @@ class OwnerLinks {
   // How many owners hear this master and are heard by it. Those that have chosen no fleet count
   // too, since it may be the root's leader that they lack.
   uint32_t reach(Time now) const;
-  uint32_t kept_waiting(Time now) const;  // Those of them that find it slow.
   void announce(const protocol::Leading& leading);
   std::vector<protocol::StrayOwner> strays() const;
 
@@ -35,7 +34,6 @@ class OwnerLinks {
     protocol::FleetId fleet{};
     bool is_served = false;
     Time works_until;
-    bool is_slow = false;
 
     bool works(Time now) const {
       return now < works_until && (is_served || fleet == protocol::FleetId{});

@@ -17,7 +17,6 @@ void MasterLinks::on_link_down(LinkId link) {
   outbox_.close(link);
   links_.erase(link);
   hedge_policy_.on_link_down(link);
-  slow_masters_.on_link_down(link);
   allegiance_.on_link_down(link);
   // The leases stand until their deadlines or the next link, so local hits go on meanwhile.
   for (size_t id = 0; id < groups_.size(); ++id) {
@@ -31,9 +30,6 @@ void MasterLinks::on_link_down(LinkId link) {
 
 void MasterLinks::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
   allegiance_.on_affiliation(link, affiliation, state_.now);
-  if (affiliation.asked > Time{} && affiliation.asked <= state_.now) {
-    slow_masters_.on_answer(link, state_.now - affiliation.asked);
-  }
 }
 
 void MasterLinks::on_leading(LinkId link, const protocol::Leading& leading) {
@@ -135,17 +131,13 @@ void MasterLinks::send_to_root(const protocol::ToMaster& message) {
 }
 
 void MasterLinks::check_in() {
-  slow_masters_.end_round();
   for (const LinkId link : links_) {
     check_in(link);
   }
 }
 
 void MasterLinks::check_in(LinkId link) {
-  protocol::CheckIn check_in = allegiance_.check_in(link, state_.now);
-  check_in.is_slow = slow_masters_.is_slow(link);
-  check_in.sent = state_.now;
-  outbox_.send(link, check_in);
+  outbox_.send(link, allegiance_.check_in(link, state_.now));
 }
 
 void MasterLinks::give_up_leases() {

@@ -5,7 +5,6 @@
 
 #include "owner/core/cluster/allegiance.h"
 #include "owner/core/cluster/hedge_policy.h"
-#include "owner/core/cluster/slow_masters.h"
 #include "owner/core/local_state.h"
 #include "protocol/control.h"
 #include "protocol/outbox.h"
@@ -93,7 +92,6 @@ class MasterLinks {
   protocol::Outbox<protocol::ToMaster> outbox_;
   std::set<LinkId> links_;
   HedgePolicy hedge_policy_;
-  SlowMasters slow_masters_;
   Allegiance allegiance_;
   std::vector<Group> groups_;
   std::vector<GroupId> owing_;

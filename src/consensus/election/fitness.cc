@@ -1,0 +1,46 @@
+#include "consensus/election/fitness.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "consensus/timing.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr Duration kLateTick = 2 * kTick;
+constexpr Duration kStarvedDebt = 200ms;
+constexpr Duration kMostDebtForOneTick = kStarvedDebt / 2;  // So no single stall is enough.
+constexpr Duration kMostDebt = 1s;
+
+// A master that leads nothing may only look well, and the only test is to try it again.
+constexpr Duration kFirstHoldDown = 5s;
+constexpr int kHoldDownGrowth = 4;
+constexpr Duration kLongestHoldDown = 320s;
+constexpr Duration kForgivenAfter = 60s;  // Of being steady.
+
+}  // namespace
+
+// A tick is also late behind the master's own work, which would be as late on any other. Such a
+// master has had at least half a core meanwhile.
+void Fitness::on_tick(Duration lateness, Duration cpu_time) {
+  const Duration used = cpu_time - std::exchange(cpu_time_, cpu_time);
+  was_kept_waiting_ = lateness > kLateTick && 2 * used < kTick + lateness;
+  const Duration owed = was_kept_waiting_ ? std::min(lateness, kMostDebtForOneTick) : -kTick / 2;
+  debt_ = std::clamp<Duration>(debt_ + owed, 0s, kMostDebt);
+}
+
+void Fitness::on_relieved(Time now) {
+  if (hold_down_ == 0s || now >= held_down_until_ + kForgivenAfter) {
+    hold_down_ = kFirstHoldDown;
+  } else if (now >= held_down_until_) {
+    hold_down_ = std::min(kHoldDownGrowth * hold_down_, kLongestHoldDown);
+  }
+  held_down_until_ = now + hold_down_;
+}
+
+bool Fitness::is_starved() const {
+  return was_kept_waiting_ && debt_ > kStarvedDebt;
+}
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/clock.h"
+
+namespace poolkv::consensus {
+
+// What a master knows of its own fitness to lead. A new leader costs every owner its grants, and
+// takes on all of the old one's load. So a master that is merely busy keeps its groups, and one
+// that had to give them up waits longer each time before it gets any back.
+class Fitness {
+ public:
+  // `cpu_time` is what the process has used in all, on all its threads.
+  void on_tick(Duration lateness, Duration cpu_time);
+  // It has handed a group over because it could not serve it.
+  void on_relieved(Time now);
+
+  // Whether its machine keeps it waiting for a core, again and again, and has just done so.
+  bool is_starved() const;
+  // Whether it may be given a group whose leader could also keep it.
+  bool is_steady(Time now) const { return debt_ == 0s && now >= held_down_until_; }
+
+ private:
+  Duration cpu_time_{};
+  bool was_kept_waiting_ = false;  // At the last tick.
+  Duration debt_{};                // Such ticks add their lateness, and the others pay it off.
+  Duration hold_down_{};
+  Time held_down_until_;
+};
+
+}  // namespace poolkv::consensus
