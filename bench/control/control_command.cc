@@ -13,7 +13,7 @@ namespace poolkv::bench::control {
 namespace {
 
 constexpr Duration kLongestPhase = 900s;
-constexpr Duration kWarming = 3s;
+constexpr Duration kWarming = 2s;  // Before each load is measured.
 constexpr int kMemorySamples = 10;
 constexpr uint32_t kFewestOwnersInPod = 8;
 constexpr double kCachedShareOfPool = 0.08;
@@ -31,6 +31,7 @@ class ControlCommand final : public Command {
     flags.add("--threads", &threads_, "Threads that run the owners");
     flags.add("--share-cores", &shares_cores_,
               "Let those threads and the masters use the same cores");
+    flags.add("--master-cores", &master_cores_, "Keep the masters, together, to so many cores");
     flags.add("--masters", &master_count_, "Masters to start");
     flags.add("--shard-replicas", &shard_replicas_, "Masters in each shard, if there are so many");
     flags.add("--master-flag", &master_flags_, "A word for their command lines");
@@ -127,6 +128,7 @@ class ControlCommand final : public Command {
       owners_cores_.assign(cores.end() - threads_, cores.end());
       cores.resize(cores.size() - threads_);
     }
+    cores.resize(std::min<size_t>(cores.size(), master_cores_ > 0 ? master_cores_ : cores.size()));
     return cores;
   }
 
@@ -322,6 +324,7 @@ class ControlCommand final : public Command {
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() * 13 / 32);
   bool shares_cores_ = false;
+  uint32_t master_cores_ = 0;
   uint32_t master_count_ = 3;
   uint32_t shard_replicas_ = protocol::Settings{}.shard_replicas;
   std::vector<std::string> master_flags_;
