@@ -47,10 +47,29 @@ measured on one. A second, later check would catch more, at twice the cost.
 ## Wrong guesses
 
 - That the check of new values was enough. A worker that reads bad bytes and saves the right ones does so at
-  once, well within those 100 ms, and its `save` still changed nothing. Now `save` skips a key that its host serves only
-  after a recheck, which costs a checksum for each such block.
+  once, well within those 100 ms, and its `save` still changed nothing. So `save` was made to wait for a
+  recheck of each key that its host serves. That was a wrong guess too, and is undone below.
 - That the owner's 25 ms chores were often enough to pace the laps. With one batch for each, no rate could
   exceed 640 MiB/s, and the last row above read 350. The scrub now sets an alarm.
+
+## The recheck inside `save`
+
+Engines save blocks that are already there all the time. Each such block queued a checksum, ahead of all other
+checks, and the queue outlived the calls that had timed out. After ten seconds of such saves a damaged copy was
+served for two minutes, and after five a repair took 81 s.
+
+| Option | Why not, or why |
+|---|---|
+| Merge the rechecks of one copy, and cancel those of calls that have ended | It bounds the queue, but a prefix that is saved in a loop still keeps the queue from ever being empty. |
+| And give them the lowest priority, or a rate | Then `save` waits for them or goes on without a verdict, and its promise holds only on an idle host. |
+| The worker checks the bytes itself | It starves nobody, but needs the checksum in the shared index and a new request, and a save of what is there still reads every byte. |
+| **No recheck** | A `save` of the right bytes no longer mends a bad copy at once. A `put` does, and the check of new values, a failed pull and the scrub find the copy as before. |
+
+Only the last was built. An engine does not know that what it read was wrong, so it has no reason to save that
+block sooner than any other, and the recheck was a second scrub at a rate that the workers chose.
+
+With eight threads that save 256 MiB of present blocks in a loop, a write after a commit is now served for 0.13 s,
+and 99 values are back at R copies 3.8 s after their holder is killed. One such save takes 0.8 ms.
 
 ## The evidence
 

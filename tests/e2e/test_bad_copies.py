@@ -120,7 +120,7 @@ def test_a_failed_pull_has_the_source_recheck_its_copy(start_cluster):
     assert read(stores[bad], "key") == VALUE
 
 
-def test_a_save_of_the_right_bytes_mends_what_its_host_reads(start_cluster):
+def test_a_put_of_the_right_bytes_mends_what_its_host_reads(start_cluster):
     cluster = start_cluster(owners=2)
     restart_owners(cluster, scrub_rate="0")
     store = cluster.connect(0)
@@ -128,9 +128,49 @@ def test_a_save_of_the_right_bytes_mends_what_its_host_reads(start_cluster):
     spoil(store, "key")
     assert read(store, "key") != VALUE
 
-    store.save(["key"], [VALUE], timeout=PATIENCE)
+    store.put("key", VALUE, timeout=PATIENCE)
 
     assert read(store, "key") == VALUE
+
+
+def save_again_and_again(store):
+    """As engines do with a prefix that is there. Checks of it would delay all the others."""
+    keys = [f"block {number}" for number in range(8)]
+    for key in keys:
+        put_eventually(store, key, VALUE)
+    for _ in range(20):
+        assert not any(store.save(keys, [VALUE] * len(keys), timeout=PATIENCE))
+
+
+def test_saves_of_what_is_there_put_nothing_before_the_check_of_a_new_value(start_cluster):
+    cluster = start_cluster(owners=2)
+    restart_owners(cluster, scrub_rate="1B")
+    store, owner = cluster.connect(0), cluster.owners[0]
+    put_eventually(store, "stalls the lap", VALUE)
+    wait_until(lambda: metric(owner, "scrubbed_bytes_total") == 2 * MIB, "it stalls")
+
+    save_again_and_again(store)
+    store.put("new", b"new")
+
+    wait_until(lambda: metric(owner, "scrubbed_bytes_total") % MIB == len(b"new"), "its check")
+    assert metric(owner, "scrubbed_bytes_total") // MIB == 2 + 8
+
+
+def test_saves_of_what_is_there_put_nothing_before_a_repair(start_cluster):
+    cluster = start_cluster(owners=3)
+    restart_owners(cluster, scrub_rate="0")
+    stores = cluster.connect_to_all()
+    put_eventually(stores[0], "key", b"pinned", pin=True)
+    holders = holders_of(cluster, stores[0], "key")
+    (cache,) = set(range(3)) - set(holders)
+    assert read(stores[cache], "key") == b"pinned"
+
+    save_again_and_again(stores[cache])
+    stores[cache].delete_many([f"block {number}" for number in range(8)])
+    cluster.owners[holders[0]].kill()
+
+    wait_until(lambda: cache in holders_of(cluster, stores[cache], "key"), "it is repaired")
+    assert metric(cluster.owners[cache], "scrubbed_bytes_total") == len(b"pinned")
 
 
 def test_a_bad_cached_copy_is_dropped_and_the_record_is_left_alone(start_cluster):

@@ -119,9 +119,6 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);
     }
-    if (answer.copy && answer.copy->published) {
-      recheck(ticket, item, answer.copy);
-    }
   } else if (!answer.copy) {
     item.status = ReadStatus::kPoolFull;
   } else {
@@ -133,21 +130,6 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
       auditor_.audit(*item.copy);
     }
   }
-}
-
-// Only a save probes for a key that is served here, to learn whether it can skip it. Its worker may
-// be saving it again because what it read was wrong.
-void Reads::recheck(Ticket ticket, Item& item, const Hold& copy) {
-  item.stage = Stage::kRechecking;
-  scrubber_.recheck(copy, [this, ticket, copy] {
-    if (Read* read = touch_read(ticket.read)) {
-      Item& checked = read->items[ticket.item];
-      checked.stage = Stage::kDone;
-      if (copy->integrity == Integrity::kDamaged) {
-        checked.status = ReadStatus::kDegraded;
-      }
-    }
-  });
 }
 
 void Reads::on_fetched(Ticket ticket, FetchResult result) {

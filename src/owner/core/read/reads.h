@@ -3,7 +3,6 @@
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
 #include "owner/core/repair/auditor.h"
-#include "owner/core/repair/scrubber.h"
 
 namespace poolkv::owner {
 
@@ -11,13 +10,12 @@ namespace poolkv::owner {
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
-        Scrubber& scrubber, Auditor& auditor)
+        Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lookups_(lookups),
         fetcher_(fetcher),
-        scrubber_(scrubber),
         auditor_(auditor) {}
 
   void start(WorkerId worker, const protocol::Read& request);
@@ -28,7 +26,7 @@ class Reads {
   bool has_work() const { return !changed_.empty(); }
 
  private:
-  enum class Stage : uint8_t { kAsking, kFound, kFetching, kRechecking, kDone };
+  enum class Stage : uint8_t { kAsking, kFound, kFetching, kDone };
 
   struct Item {
     Stage stage = Stage::kAsking;
@@ -65,7 +63,6 @@ class Reads {
 
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
-  void recheck(Ticket ticket, Item& item, const Hold& copy);
   void on_fetched(Ticket ticket, FetchResult result);
   void retry_or_fail(Ticket ticket, Read& read, Item& item);
   // Null if the read is over.
@@ -84,7 +81,6 @@ class Reads {
   Copies& copies_;
   Lookups& lookups_;
   Fetcher& fetcher_;
-  Scrubber& scrubber_;
   Auditor& auditor_;
   std::map<uint64_t, Read> reads_;
   std::map<uint64_t, Alarms::Handle> locates_;
