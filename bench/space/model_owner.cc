@@ -95,6 +95,11 @@ bool ModelOwner::try_drop(SlotId slot) {
   return true;
 }
 
+bool ModelOwner::try_slide(SlotId slot, Extent to) {
+  figures_.moved_bytes += is_busy(slot) ? 0 : to.size;
+  return !is_busy(slot);
+}
+
 void ModelOwner::poll_soon() {
   if (!std::exchange(will_poll_, true)) {
     agenda_.after(0s, [this] { poll(); });

@@ -49,6 +49,7 @@ class ModelOwner : public owner::BlockUsage {
   bool is_busy(SlotId slot) const override { return copies_[slot].leases > 0; }
   bool is_leased(SlotId slot) const override { return is_busy(slot); }
   bool try_drop(SlotId slot) override;
+  bool try_slide(SlotId slot, Extent to) override;
 
  private:
   struct Copy {

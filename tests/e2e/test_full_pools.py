@@ -53,6 +53,51 @@ def test_pins_that_fill_the_pools_refuse_puts_until_one_goes(start_cluster):
     assert read(store, "8") == block(8, MIB)
 
 
+def scatter_pins(store):
+    """Leaves 14.5 MiB of a 32 MiB pool unpinned, in gaps that are smaller than a pin."""
+    pins = {f"pin {number}": block(number, 7 * MIB // 2) for number in range(5)}
+    for key, value in pins.items():
+        store.put(f"before {key}", block(0, 5 * MIB // 2), timeout=PATIENCE)
+        store.put(key, value, pin=True, timeout=PATIENCE)
+    return pins
+
+
+def test_a_put_gets_the_room_between_scattered_pins(start_cluster):
+    cluster = start_cluster(owners=2, pool_mib=32)
+    stores = cluster.connect_to_all()
+    pins = scatter_pins(stores[0])
+
+    put_eventually(stores[0], "large", block(9, 7 * MIB), pin=True)
+
+    for store in stores:
+        assert read(store, "large") == block(9, 7 * MIB)
+        assert all(read(store, key) == value for key, value in pins.items())
+
+
+@pytest.mark.parametrize("need", ["a get", "a repair"])
+def test_a_fetch_gets_the_room_between_scattered_pins(start_cluster, need):
+    cluster = start_cluster(owners=4, pool_mib=32)
+    crowded, empty = cluster.owners[:2], cluster.owners[2:]
+    for owner in empty:
+        owner.kill()
+    stores = [cluster.connect(0), cluster.connect(1)]
+    pins = scatter_pins(stores[0])
+    for owner in empty:
+        owner.restart()
+        wait_until(owner.is_ready, f"{owner.name} is back")
+    with crowded[0].paused(), crowded[1].paused():
+        put_eventually(cluster.connect(2), "large", block(9, 7 * MIB), pin=True)
+
+    if need == "a repair":
+        empty[0].kill()
+        wait_until(lambda: empty[0].name not in stores[0].where("large").owners, "its repair")
+        empty[1].kill()
+
+    for store in stores:
+        assert read(store, "large") == block(9, 7 * MIB)
+        assert all(read(store, key) == value for key, value in pins.items())
+
+
 def test_leases_that_fill_a_pool_refuse_puts_until_they_end(start_cluster):
     cluster = start_cluster(owners=2, pool_mib=32)
     writer = cluster.connect(0)

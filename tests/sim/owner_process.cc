@@ -155,6 +155,10 @@ void OwnerProcess::start_move(const owner::Move& move) {
   });
 }
 
+void OwnerProcess::slide(Extent from, Extent to) {
+  std::ranges::copy(pool_->bytes(from), pool_->bytes(to).begin());
+}
+
 // The bytes are read some time after this call, and the core hears of it later still.
 void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
   after(world_.between(10us, 5ms), [this, checks] {

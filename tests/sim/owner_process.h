@@ -55,6 +55,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   void start_move(const owner::Move& move) override;
+  void slide(Extent from, Extent to) override;
   void start_checks(const std::vector<owner::Check>& checks) override;
   void on_bad_copy(const protocol::Value& value, owner::BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;

@@ -35,6 +35,8 @@ class Host {
 
   // Copies the bytes, then calls Owner::on_moved.
   virtual void start_move(const Move& move) = 0;
+  // Copies the bytes before it returns. Here the two places may overlap.
+  virtual void slide(Extent from, Extent to) = 0;
   // Reads the bytes, then calls Owner::on_checked.
   virtual void start_checks(const std::vector<Check>& checks) = 0;
   // For the operator's log.

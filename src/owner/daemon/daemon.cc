@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
 #include "base/checksum.h"
 #include "base/scheduling.h"
 #include "service/units.h"
@@ -180,6 +182,10 @@ void Daemon::start_move(const Move& move) {
     tell([&](Time now) { core_.on_moved(move, now); });
     act();
   });
+}
+
+void Daemon::slide(Extent from, Extent to) {
+  std::memmove(parts_.pool->bytes(to).data(), parts_.pool->bytes(from).data(), from.size);
 }
 
 void Daemon::start_checks(const std::vector<Check>& checks) {

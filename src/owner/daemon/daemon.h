@@ -54,6 +54,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   void start_move(const Move& move) override;
+  void slide(Extent from, Extent to) override;
   void start_checks(const std::vector<Check>& checks) override;
   void on_bad_copy(const protocol::Value& value, BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;

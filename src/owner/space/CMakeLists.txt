@@ -1,6 +1,6 @@
 add_library(poolkv_owner_space STATIC
   allocator/blocks.cc allocator/layout.cc allocator/range_set.cc
-  compaction/compactor.cc
+  compaction/compactor.cc compaction/slider.cc
   eviction/eviction_policy.cc eviction/headroom.cc eviction/reuse_class.cc
   placement/placer.cc
   space.cc)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/bytes.h"
 #include "base/ids.h"
 
 namespace poolkv::owner {
@@ -24,6 +25,8 @@ class BlockUsage {
   virtual bool is_leased(SlotId slot) const = 0;
   // Drops a cached block unless it is busy. If true, Space forgets it without a `release`.
   virtual bool try_drop(SlotId slot) = 0;
+  // Shifts a block's bytes at once unless it is busy. `to` may overlap its place.
+  virtual bool try_slide(SlotId slot, Extent to) = 0;
 };
 
 }  // namespace poolkv::owner

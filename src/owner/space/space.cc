@@ -26,7 +26,7 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
   const uint64_t needed = footprint(size);
   for (size_t tries = 0; tries < kMostTries; ++tries) {
     const std::optional<uint64_t> offset = choose_place(needed, state);
-    if (offset && make_hole({*offset, *offset + needed}, now)) {
+    if (offset && blocks_.drop_spares({*offset, *offset + needed})) {
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
       blocks_.add(slot, {*offset, now, size, state, queue});
       headroom_.note_allocated(needed, now);
@@ -67,25 +67,13 @@ bool Space::would_starve_fetches(uint64_t size) const {
   return can_evict && for_fetches < size + headroom_.bytes() / 2;
 }
 
-bool Space::make_hole(Range range, Time now) {
-  const std::optional<SlotId> busy = blocks_.drop_spares(range);
-  if (busy) {
-    set_queue(*busy, Queue::kBusy, now);
-  }
-  return !busy;
-}
-
 Duration Space::longest_wait(uint32_t size) const {
   const uint64_t needed = footprint(size);
   const uint64_t pinned = blocks_.total(BlockState::kPinned).bytes;
   if (needed > blocks_.layout().segment_at(0).size() || pinned + needed > pool_bytes()) {
     return 0s;
   }
-  const size_t can_end =
-      count(BlockState::kSaved) + count(BlockState::kPending) + count(BlockState::kLeaving);
-  const bool is_blocked =
-      compactor_.is_blocked(needed) ||
-      (obstacle_ == Obstacle::kPinned && (can_end == 0 || has_evicted_far_ahead()));
+  const bool is_blocked = compactor_.is_blocked(needed) || is_blocked_by_pins(needed);
   return is_blocked ? kWaitWhileBlocked : kLongestWait;
 }
 
@@ -224,14 +212,23 @@ bool Space::is_short() const {
   if (demand_.bytes == 0) {
     return obstacle_ != Obstacle::kNone && asked == 0 && !has_evicted_far_ahead();
   }
-  const bool needs_more = obstacle_ == Obstacle::kSaved ||
-                          (obstacle_ == Obstacle::kPinned && !has_evicted_far_ahead()) ||
-                          would_starve_fetches(footprint(demand_.first_size));
+  const uint64_t size = footprint(demand_.first_size);
+  const bool needs_more =
+      (obstacle_ != Obstacle::kNone && !is_blocked_by_pins(size)) || would_starve_fetches(size);
   return needs_more && asked < std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
 }
 
 bool Space::has_evicted_far_ahead() const {
   return free_ranges().bytes() >= demand_.first_size + pool_bytes() / kMostEvictedAhead;
+}
+
+// Evictions have had their chance to make a place for the pins that are in the way.
+bool Space::must_slide() const {
+  return obstacle_ == Obstacle::kPinned && (policy_.empty() || has_evicted_far_ahead());
+}
+
+bool Space::is_blocked_by_pins(uint64_t size) const {
+  return must_slide() && slider_.is_blocked(size);
 }
 
 uint64_t Space::fragment_bytes() const {
@@ -248,7 +245,7 @@ std::vector<Move> Space::plan_moves(Time now) {
   const Compactor::Search found = search(now);
   for (const auto [slot, to] : found.relocations) {
     const Block& block = blocks_[slot];
-    if (!make_hole({to, to + footprint(block.size)}, now)) {
+    if (!blocks_.drop_spares({to, to + footprint(block.size)})) {
       break;
     }
     blocks_.begin_move(slot, to);
@@ -281,6 +278,9 @@ Compactor::Search Space::search(Time now) {
     set_queue(slot, Queue::kBusy, now);
   }
   obstacle_ = lacking ? found.obstacle : Obstacle::kNone;
+  if (demand_.bytes > 0 && must_slide() && slider_.advance(footprint(demand_.first_size))) {
+    obstacle_ = Obstacle::kNone;
+  }
   next_search_ = found.relocations.empty() ? now + kSearchAgainAfter : now;
   return found;
 }

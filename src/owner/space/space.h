@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "owner/space/allocator/blocks.h"
 #include "owner/space/compaction/compactor.h"
+#include "owner/space/compaction/slider.h"
 #include "owner/space/eviction/eviction_policy.h"
 #include "owner/space/eviction/headroom.h"
 
@@ -62,7 +63,8 @@ class Space {
   std::optional<SlotId> next_victim(Time now);
   // Whether room is wanted so soon that an eviction should not wait for other traffic.
   bool is_pressed() const;
-  // Until its move is finished, a block is not released, dropped or moved again.
+  // Until its move is finished, a block is not released, dropped or moved again. If no move will
+  // make room for the first waiter, this slides blocks instead.
   std::vector<Move> plan_moves(Time now);
   void finish_move(const Move& move, bool moved);
 
@@ -77,7 +79,6 @@ class Space {
  private:
   std::optional<uint64_t> choose_place(uint64_t size, BlockState state) const;
   bool would_starve_fetches(uint64_t size) const;
-  bool make_hole(Range range, Time now);
 
   void set_queue(SlotId slot, Queue queue, Time now);
   void set_state(SlotId slot, BlockState state, Queue queue, Time since);
@@ -88,6 +89,8 @@ class Space {
   int64_t surplus() const;
   bool is_short() const;
   bool has_evicted_far_ahead() const;
+  bool must_slide() const;
+  bool is_blocked_by_pins(uint64_t size) const;
   uint64_t fragment_bytes() const;
   std::optional<Compactor::Goal> lacking_ranges() const;
   bool is_worth_tidying() const;
@@ -100,6 +103,7 @@ class Space {
   EvictionPolicy policy_;
   Headroom headroom_;
   Compactor compactor_{blocks_};
+  Slider slider_{blocks_};
   Demand demand_;
   Time reviewed_at_;
 

@@ -79,5 +79,7 @@ inline constexpr double kMostOwnShare = 0.6;
 
 inline constexpr size_t kMostTries = 64;
 inline constexpr size_t kMostBlocksPerCall = 2048;
+// About half a millisecond of copying. A larger block slides by itself.
+inline constexpr uint64_t kMostSlidAtOnce = 4 * kMiB;
 
 }  // namespace poolkv::owner

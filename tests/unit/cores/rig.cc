@@ -47,6 +47,10 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     check_in_pool(move.to);
     later([this, move] { core.on_moved(move, rig.now_); });
   }
+  void slide(Extent from, Extent to) override {
+    check_in_pool(from);
+    check_in_pool(to);
+  }
   void start_checks(const std::vector<owner::Check>& checks) override {
     std::vector<size_t> mismatches;
     for (size_t index = 0; index < checks.size(); ++index) {

@@ -231,14 +231,114 @@ TEST(Space, MovesPinsOutOfTheWay) {
   EXPECT_EQ(pool.space().bytes(BlockState::kPinned), 256 * kKiB * 300);
 }
 
-TEST(Space, APutThatPinsLeaveNoPlaceForDoesNotEmptyThePool) {
+// No gap is as large as a pin, so no pin can be copied anywhere, however much is evicted.
+TEST(Space, PinsSlideWhenNoGapHoldsOne) {
   TestPool pool(256 * kMiB);
   for (int index = 0; index < 40; ++index) {
     fill(pool, 1, 4 * kMiB, BlockState::kPinned);
     fill(pool, 9, 256 * kKiB, BlockState::kSaved);
   }
-  EXPECT_FALSE(pool.add(16 * kMiB, BlockState::kSaved));
+  EXPECT_TRUE(pool.add(16 * kMiB, BlockState::kSaved));
+  EXPECT_GT(pool.share(BlockState::kSaved), 0.2);
+  EXPECT_LT(pool.longest_wait(), 200ms);
+  EXPECT_TRUE(pool.add(96 * kMiB, BlockState::kSaved)) << "it is all that is not pinned";
+}
+
+// Nobody announces a lease, so the copy counts as free until a pin is about to slide over it.
+TEST(Space, APinSlidesUpToACachedCopyThatIsLeasedAfterAll) {
+  TestPool pool(13 * kMiB);
+  const SlotId leased = pool.try_add(kMiB, BlockState::kCached).value();
+  for (const uint32_t gap : {kMiB, 3 * kMiB}) {
+    ASSERT_TRUE(pool.try_add(gap, BlockState::kCached));
+    ASSERT_TRUE(pool.try_add(4 * kMiB, BlockState::kPinned));
+  }
+  pool.poll();
+  pool.set_busy(leased, true);
+  EXPECT_TRUE(pool.add(4 * kMiB, BlockState::kCached));
+}
+
+// Between two leases lie a pin and 3.5 MiB, which is too little for another pin or for the put.
+TEST(Space, APutThatPinsAndLeasesLeaveNoPlaceForDoesNotEmptyThePool) {
+  TestPool pool(240 * kMiB);
+  for (int index = 0; index < 40; ++index) {
+    pool.set_busy(pool.try_add(4 * kMiB, BlockState::kPinned).value(), index % 2 == 1);
+    for (int count = 0; count < 7; ++count) {
+      ASSERT_TRUE(pool.try_add(256 * kKiB, BlockState::kSaved));
+    }
+  }
+  pool.set_busy(pool.try_add(10 * kMiB, BlockState::kCached).value(), true);
+  EXPECT_FALSE(pool.add(6 * kMiB, BlockState::kSaved));
   EXPECT_GT(pool.share(BlockState::kSaved), 0.1);
+  EXPECT_LT(pool.longest_wait(), 200ms);
+}
+
+// The most bytes besides pins that lie between two leased blocks.
+uint64_t widest_room(const TestPool& pool, uint64_t pool_bytes) {
+  std::map<uint64_t, TestPool::Entry> by_offset;
+  for (const auto& [slot, entry] : pool.entries()) {
+    by_offset[entry.extent.offset] = entry;
+  }
+  uint64_t widest = 0;
+  uint64_t begin = 0;  // Of the stretch, with its pins taken out.
+  for (const auto& [offset, entry] : by_offset) {
+    if (entry.busy) {
+      widest = std::max(widest, offset - begin);
+      begin = offset + footprint(entry.extent.size);
+    } else if (entry.state == BlockState::kPinned) {
+      begin += footprint(entry.extent.size);
+    }
+  }
+  return std::max(widest, pool_bytes - begin);
+}
+
+TEST(Space, ABlockGetsAllTheRoomThatPinsAndLeasesLeave) {
+  constexpr uint64_t kPool = 24 * kMiB;
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    TestPool pool(kPool);
+    Random random(seed);
+    const uint64_t percent_pinned = random.below(60);
+    const uint64_t percent_leased = random.below(3) * 4;
+    for (int count = 0; count < 150 && pool.share(BlockState::kPinned) < 0.8; ++count) {
+      const auto size = static_cast<uint32_t>(random.below(2 * kMiB >> random.below(5)));
+      const BlockState loose = random.below(4) == 0 ? BlockState::kCached : BlockState::kSaved;
+      ASSERT_TRUE(pool.add(size, random.below(100) < percent_pinned ? BlockState::kPinned : loose))
+          << "seed " << seed;
+    }
+    pool.settle();
+    for (const auto& [slot, entry] : pool.entries()) {
+      pool.set_busy(slot, random.below(100) < percent_leased);
+    }
+    const BlockState state = seed % 2 == 0 ? BlockState::kCached : BlockState::kSaved;
+    EXPECT_TRUE(pool.add(widest_room(pool, kPool), state)) << "seed " << seed;
+  }
+}
+
+// So that neighbours do not go together.
+void use_in_random_order(TestPool& pool, Random& random) {
+  std::vector<SlotId> slots;
+  for (const auto& [slot, entry] : pool.entries()) {
+    slots.push_back(slot);
+    std::swap(slots.back(), slots[random.below(slots.size())]);
+  }
+  for (const SlotId slot : slots) {
+    pool.idle(1ms);
+    pool.touch(slot);
+  }
+}
+
+// The large blocks soon lie in some windows themselves, where evictions alone would help at last.
+TEST(Space, LargeBlocksAmongScatteredPinsDoNotEmptyThePool) {
+  TestPool pool(4 * kGiB);
+  Random random(10);
+  for (int index = 0; index < 102; ++index) {
+    fill(pool, 1, 8 * kMiB, BlockState::kPinned);
+    fill(pool, 128, 256 * kKiB, BlockState::kSaved);
+  }
+  use_in_random_order(pool, random);
+  fill(pool, 2048, 256 * kKiB, BlockState::kSaved);
+  use_in_random_order(pool, random);
+  fill(pool, 8, 64 * kMiB, BlockState::kSaved);
+  EXPECT_GT(pool.share(BlockState::kSaved), 0.65);  // All but the pins and an eighth of the pool.
   EXPECT_LT(pool.longest_wait(), 200ms);
 }
 

@@ -33,6 +33,15 @@ class TestPool : public BlockUsage {
     return true;
   }
 
+  bool try_slide(SlotId slot, Extent to) override {
+    Entry& entry = entries_.at(slot);
+    EXPECT_FALSE(entry.busy);
+    EXPECT_LT(to.offset, entry.extent.offset);
+    end_by_offset_.erase(std::exchange(entry.extent, to).offset);
+    claim(to);
+    return true;
+  }
+
   std::optional<SlotId> try_add(uint32_t size, BlockState state) {
     const BlockState first = state == BlockState::kCached ? state : BlockState::kPending;
     const auto extent = space_.allocate(next_slot_, size, first, now_);
@@ -89,6 +98,13 @@ class TestPool : public BlockUsage {
       EXPECT_FALSE(entry.busy);
       entry.state = BlockState::kLeaving;
       asked_.insert(*victim);
+    }
+  }
+
+  // Lets the moves that are under way finish.
+  void settle() {
+    while (!planned_.empty()) {
+      move_one();
     }
   }
 

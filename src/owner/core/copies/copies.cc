@@ -243,6 +243,18 @@ bool Copies::try_drop(SlotId slot) {
   return true;
 }
 
+bool Copies::try_slide(SlotId slot, Extent to) {
+  Copy& copy = copies_[raw(slot)];
+  unpublish(copy);  // First, or a worker could take a lease on bytes that are about to change.
+  const bool is_idle = !is_busy(slot);
+  if (is_idle) {
+    context_.host.slide(*std::exchange(copy.extent, to), to);
+    context_.counters.moved_bytes += to.size;
+  }
+  refresh(copy);
+  return is_idle;
+}
+
 Hold Copies::add() {
   if (free_slots_.empty()) {
     if (copies_.size() == pool::slot_limit(context_.identity.pool_bytes)) {

@@ -62,6 +62,7 @@ class Copies : private BlockUsage {
   bool is_busy(SlotId slot) const override;
   bool is_leased(SlotId slot) const override;
   bool try_drop(SlotId slot) override;
+  bool try_slide(SlotId slot, Extent to) override;
 
   Hold add();
   void save(Copy& copy, const protocol::Record& record);

@@ -30,16 +30,17 @@ void Blocks::set_own(SlotId slot) {
   count(blocks_[slot], +1);
 }
 
-std::optional<SlotId> Blocks::drop_spares(Range range) {
+bool Blocks::drop_spares(Range range) {
   while (const auto occupant = layout_.first_in(range)) {
     const Block& block = blocks_[occupant->slot];
     POOLKV_CHECK(block.queue == Queue::kSpare);
     if (block.is_moving || !usage_.try_drop(occupant->slot)) {
-      return occupant->slot;
+      set_state(occupant->slot, block.state, Queue::kBusy, block.since);
+      return false;
     }
     remove(occupant->slot);
   }
-  return std::nullopt;
+  return true;
 }
 
 void Blocks::begin_move(SlotId slot, uint64_t to) {
@@ -61,6 +62,18 @@ void Blocks::end_move(SlotId slot, uint64_t to, bool moved) {
   layout_.vacate(block.range());
   block.offset = to;
   enter(slot);
+}
+
+bool Blocks::try_slide(SlotId slot, uint64_t to) {
+  Block& block = blocks_[slot];
+  const Range gained{to, std::min(to + footprint(block.size), block.offset)};
+  if (is_busy(slot) || !drop_spares(gained) || !usage_.try_slide(slot, {to, block.size})) {
+    return false;
+  }
+  layout_.vacate(block.range());
+  block.offset = to;
+  layout_.occupy(block.range(), slot);
+  return true;
 }
 
 void Blocks::enter(SlotId slot) {

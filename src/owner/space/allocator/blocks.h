@@ -33,6 +33,10 @@ struct Block {
 
   Range range() const { return {offset, offset + footprint(size)}; }
   Extent extent() const { return {offset, size}; }
+  // Only such a block is worth moving.
+  bool is_here_to_stay() const {
+    return state == BlockState::kSaved || state == BlockState::kPinned || queue == Queue::kHot;
+  }
 };
 
 // Every block of the pool: where it lies, its state, and its place in a queue.
@@ -52,12 +56,15 @@ class Blocks {
   void set_state(SlotId slot, BlockState state, Queue queue, Time since);
   void set_own(SlotId slot);
 
-  // Drops the spare blocks in a part of a free range. Stops at one that is busy after all.
-  std::optional<SlotId> drop_spares(Range range);
+  // Drops the spare blocks in a part of a free range. False if one is busy after all, which then
+  // no longer counts as spare.
+  [[nodiscard]] bool drop_spares(Range range);
 
   // In between, the block has both places.
   void begin_move(SlotId slot, uint64_t to);
   void end_move(SlotId slot, uint64_t to, bool moved);
+  // Down, into the free range that the block adjoins. False if it is busy, or a spare block is.
+  bool try_slide(SlotId slot, uint64_t to);
 
   const Block& operator[](SlotId slot) const { return blocks_[slot]; }
   bool is_busy(SlotId slot) const { return blocks_[slot].is_moving || usage_.is_busy(slot); }

@@ -8,9 +8,7 @@ namespace poolkv::owner {
 namespace {
 
 bool can_move(const Block& block) {
-  const bool is_here_to_stay = block.state == BlockState::kSaved ||
-                               block.state == BlockState::kPinned || block.queue == Queue::kHot;
-  return is_here_to_stay && block.queue != Queue::kBusy;
+  return block.is_here_to_stay() && block.queue != Queue::kBusy;
 }
 
 bool is_on_its_way_out(const Block& block) {

@@ -23,8 +23,8 @@ class Compactor {
   // Why windows were found, but none could be emptied: their blocks had nowhere to go.
   enum class Obstacle : uint8_t {
     kNone,
-    kPinned,  // All had pins, for which no amount of eviction may make a place.
-    kSaved,   // Some had none, so evictions will help sooner or later.
+    kSaved,   // None had pins, so evictions will help sooner or later.
+    kPinned,  // Some had pins, for which no amount of eviction may make a place.
   };
   struct Search {
     std::vector<Relocation> relocations;

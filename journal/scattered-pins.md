@@ -1,0 +1,53 @@
+# Scattered pins
+
+**The problem.** With 14% of a 256 MiB pool pinned, in values of 4 MiB among small ones, a put of 32 MiB was refused
+for ever. So were gets and repairs of large values. Every window of that size had a pin in it, a pin moves only into
+a free range that holds all of it, and small values that go in the order of their use leave no such range. After
+evicting an eighth of the pool the owner gave up. The fault scenario `overload` met the extreme case in 2 of 41 runs:
+only pins were left, on half of the pool, and a get of 1.5 MiB found no room.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Evict whatever lies in one window | The pins in it stay. It cannot help a pool that holds only pins, and it cuts chains, as [out of turn](out-of-turn.md) found. |
+| Keep pins at one end of the pool | A block has its place before it is known to be pinned, and deletes scatter pins again. |
+| Have the compactor first make a range for the pin | Built, and measured below. It cannot help when every gap is smaller than a pin. |
+| Slide a block over its own bytes, on the thread that moves | The copy would exist but be unreadable for a while. Every reader, sender, check and report of a missing copy would need that new state. |
+| **Slide it within one step of the owner** | Nobody can see it half done, so nothing else changes. The owner stalls for the copy, which makes it the last resort. |
+
+When all gaps are smaller than all pins, no copy that spares the old bytes is possible. So some form of sliding was
+needed in any case, and the question was only whether anything else is.
+
+## What it costs
+
+In the unit tests' pool, a fifth is pinned in blocks of 8 MiB, and the rest is blocks of 256 KiB that are used in random
+order. Eight blocks of 64 MiB are then added and leased. The cells give the share of the pool that holds unpinned values
+afterwards, which was 0.79 before, and the longest wait in that pool's own time.
+
+| | 1 GiB | 4 GiB | 32 GiB |
+|---|---|---|---|
+| Slide only if *every* window that was tried has a pin | 0.67, 45 ms | 0.43, 71 ms | 0.34, 228 ms |
+| **Slide if *any* has** | 0.68, 50 ms | 0.67, 85 ms | 0.68, 149 ms |
+| And before that, make a range for the pin by moves | 0.71, 84 ms | 0.75, 536 ms | 0.75, 136 ms |
+
+The last row evicts less. But its two searches can undo each other's work, and it never served 5 of 300 random pools
+that the second row serves. So a waiter that pins obstruct may still cost an eighth of the pool, as it did before when
+it was refused in the end.
+
+The model gives the same figures as before, to the last digit, on `chat`, on both traces, on 16 drawn workloads, and on
+floods with `--pinned` 0.1, 0.3 and 0.5. On `chat` in pools of 256 MiB with `--pinned 0.5`, hits went from 0.579 to 0.580.
+
+## Wrong guesses
+
+- That sliding could serve any waiter that evictions had not, pins or no pins. Without pins, more evictions are
+  quicker: the longest wait while sizes swing among leases went from under 20 ms to 71.
+- That one window without a pin shows that evictions will soon help. It may hold one large value instead, and then
+  most of the pool went before that value had a place. This is the first row above.
+- That the range below a block is free because it counts as free. A cached copy in it may have been leased
+  unannounced, and the same slide then failed in every lap. The random test found that, in 2 of 20,000 pools.
+
+## The evidence
+
+`Space.ABlockGetsAllTheRoomThatPinsAndLeasesLeave` builds pools with random pins, leases and cached copies, works out
+the widest room from a map of its own, and asks for exactly that. It passed on 20,000 pools, and runs 500.
