@@ -274,13 +274,6 @@ Compactor::Search Space::search(Time now) {
   has_changed_ = false;
   const Compactor::Goal tidying{headroom_.fragment_size(), kWindowsToTry, kLeastYield};
   Compactor::Search found = compactor_.search(lacking.value_or(tidying));
-  if (demand_.bytes > 0 && found.obstacle == Obstacle::kPinned && found.pin_size < lacking->size) {
-    // A range for the pin is far cheaper than the evictions that would leave one by chance.
-    if (Compactor::Search for_pin = compactor_.search({found.pin_size, 1});
-        !for_pin.relocations.empty()) {
-      found = std::move(for_pin);
-    }
-  }
   for (const SlotId slot : found.found_busy) {
     set_queue(slot, Queue::kBusy, now);
   }

@@ -59,11 +59,7 @@ std::optional<Compactor::Plan> Compactor::best_plan(std::vector<Window>& windows
     blocks_seen_ += window.to_move.size();
     std::optional<Plan> plan = find_destinations(window);
     if (!plan || plan->yield <= to_beat) {
-      const auto pin = std::ranges::find_if(window.to_move, is_pinned);
-      const bool has_pins = pin != window.to_move.end();
-      if (has_pins && search.pin_size == 0) {
-        search.pin_size = footprint(blocks_[*pin].size);
-      }
+      const bool has_pins = std::ranges::any_of(window.to_move, is_pinned);
       search.obstacle = std::max(search.obstacle, has_pins ? Obstacle::kPinned : Obstacle::kSaved);
     } else if (std::ranges::none_of(window.to_move, is_busy)) {
       best = std::move(plan);

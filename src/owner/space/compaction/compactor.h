@@ -31,7 +31,6 @@ class Compactor {
     Range first_window;  // Free once its blocks have moved, and the evictions in it have come.
     std::vector<SlotId> found_busy;
     Obstacle obstacle = Obstacle::kNone;
-    uint64_t pin_size = 0;  // Of the largest pin in the best window that could not be emptied.
   };
 
   explicit Compactor(Blocks& blocks) : blocks_(blocks) {}
