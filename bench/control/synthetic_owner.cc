@@ -206,6 +206,9 @@ void SyntheticOwner::on_cut_off(GroupId shard) {
   };
   for (auto& [digest, asked] : lookups_) {
     unsend(asked);
+    if (asked.chain && state_.shard_of(digest) == shard) {
+      quorum_.watch(digest);
+    }
   }
   for (auto& [value, asked] : evictions_) {
     unsend(asked);

@@ -36,6 +36,14 @@ void Shard::prefetch(const protocol::ShardRequest& request, int step) const {
   poolkv::prefetch(range);
 }
 
+void Shard::prefetch(const protocol::QuorumLookup& lookup, int step) const {
+  if (std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    const MemoryRange range = state_.records().to_prefetch(lookup.key, step);
+    lock.unlock();
+    poolkv::prefetch(range);
+  }
+}
+
 void Shard::serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
                   Time now) {
   const std::lock_guard lock(mutex_);

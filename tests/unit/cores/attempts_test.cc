@@ -6,10 +6,14 @@ namespace poolkv::owner {
 namespace {
 
 // Whom it asks, and for how many ms, if all are silent but `refuser`. Holders are 1 and 2.
-std::string course_of(std::initializer_list<uint32_t> sources, uint32_t refuser = 0) {
+std::string course_of(std::initializer_list<uint32_t> sources, uint32_t refuser = 0,
+                      bool is_slowed = false) {
   Attempts attempts;
   for (const uint32_t source : sources) {
     attempts.add({Incarnation{source}}, /*is_relay=*/source > 2);
+  }
+  if (is_slowed) {
+    attempts.slow_down();
   }
   std::string course;
   while (!attempts.are_over()) {
@@ -35,6 +39,10 @@ TEST(AttemptsTest, TwoSilentRelaysAreAskedAgainBeforeTheHolders) {
 
 TEST(AttemptsTest, AHolderTakesThePlaceOfARelayThatRefuses) {
   EXPECT_EQ(course_of({3, 4, 1, 2}, 4), "3:2 4:8 3:8 1:32 3:400 1:400 2:1000 ");
+}
+
+TEST(AttemptsTest, SlowedDownItLeavesEachSourceOnlyAfterALongWait) {
+  EXPECT_EQ(course_of({3, 4, 1, 2}, 0, /*is_slowed=*/true), "3:400 4:400 1:400 2:1000 ");
 }
 
 }  // namespace

@@ -81,6 +81,40 @@ TEST(Relays, TwoThatAreSentToEachOtherDoNotWait) {
   EXPECT_LT(std::get<protocol::ReadDone>(rig.reply().value()).times.transfer, 10ms);
 }
 
+TEST(Fetches, SlowDownWhileAllOfThemFail) {
+  Rig rig;
+  owner::Owner& owner = rig.owner(0);
+  const auto tell = [&](const protocol::FromMaster& message) {
+    ASSERT_TRUE(owner.on_master_batch(LinkId{1}, encode(message), rig.now()));
+  };
+  // From here on the test is the master. It names two holders, which decline every pull.
+  ASSERT_TRUE(rig.put_and_get({1, 0}));
+  const Epoch epoch = std::ranges::find(owner.copies().by_slot(), Digest{1, 0}, [](auto& copy) {
+                        return copy.value.key;
+                      })->grant;
+  rig.set_latency(0, 1h);
+  const protocol::Holders holders{Incarnation{8}, Incarnation{9}};
+  tell(protocol::FleetUpdate{.version = LogIndex{1000},
+                             .changed = {{{"x"}, holders[0]}, {{"y"}, holders[1]}}});
+  protocol::Read read{.deadline = rig.now() + 1s, .budget_bytes = kMiB};
+  while (read.keys.size() < 50) {
+    read.keys.push_back({1, 1 + read.keys.size()});
+  }
+  const uint64_t pulls_before = rig.pulls();
+  rig.request(read);
+  for (int turn = 0; turn < 30; ++turn) {
+    for (const Digest& key : read.keys) {
+      const protocol::Value value{key, {holders[0], key.low}, 4};
+      tell(protocol::ShardReply{shard_of(key, 2), epoch,
+                                protocol::Found{.record = {value, holders}, .granted = true}});
+    }
+    rig.pass(20ms);
+  }
+  // Each key is tried every 20 ms without the budget, which makes 1,600.
+  EXPECT_LE(rig.pulls() - pulls_before, 600);
+  EXPECT_GT(std::ranges::count(rig.pull_log(), 400ms, &transfer::Pull::patience), 0);
+}
+
 TEST(Scrub, OnlyAMismatchUnderAHoldEndsACopy) {
   for (const size_t mismatches : {1, 2}) {
     Rig rig;

@@ -17,6 +17,7 @@ using protocol::Vote;
 constexpr Digest kKey{1, 2};
 constexpr GroupId kShard{1};
 constexpr protocol::FleetId kFleet{7};
+constexpr Duration kDelay = HedgePolicy::kLeastDelay;
 
 std::vector<MasterId> masters(std::initializer_list<uint32_t> ids) {
   std::vector<MasterId> all;
@@ -48,6 +49,7 @@ class QuorumReadsTest : public testing::Test {
     state_.now += span;
     reads_.poll();
     links_.flush();
+    std::ranges::sort(asked_);
     return std::exchange(asked_, {});
   }
 
@@ -58,7 +60,19 @@ class QuorumReadsTest : public testing::Test {
 
   void start_round() {
     reads_.watch(kKey);
-    pass(1ms);
+    pass(kDelay);
+  }
+
+  // For so many new keys, none of which is answered. Returns how many went to a quorum.
+  size_t rounds_for(uint64_t keys, Duration span = kDelay) {
+    for (uint64_t key = 0; key < keys; ++key) {
+      reads_.watch({2, key});
+    }
+    const size_t rounds = std::ranges::count(pass(span), '2');
+    for (uint64_t key = 0; key < keys; ++key) {
+      reads_.unwatch({2, key});
+    }
+    return rounds;
   }
 
   template <class Kind>
@@ -70,7 +84,6 @@ class QuorumReadsTest : public testing::Test {
     EXPECT_TRUE(decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
       if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
         asked_ += std::to_string(raw(link));
-        std::ranges::sort(asked_);
         id_ = lookup->id;
       }
     }));
@@ -91,14 +104,14 @@ class QuorumReadsTest : public testing::Test {
 
 TEST_F(QuorumReadsTest, ALeaderThatAnswersInTimeIsTheOnlyOneAsked) {
   reads_.watch(kKey);
-  EXPECT_EQ(pass(400us), "");
+  EXPECT_EQ(pass(kDelay - 1us), "");
   reads_.unwatch(kKey);
   EXPECT_EQ(reads_.poll(), Time::max());
 }
 
 TEST_F(QuorumReadsTest, OnceALeaderIsOverdueItsKeysDoNotWaitUntilItReplies) {
   reads_.watch(kKey);
-  EXPECT_EQ(pass(500us), "234567");
+  EXPECT_EQ(pass(kDelay), "234567");
   reads_.watch({3, 4});
   EXPECT_EQ(pass(0s), "234567");
   reads_.on_leader_replied(kShard, state_.now - 100us);
@@ -183,29 +196,43 @@ TEST_F(QuorumReadsTest, MastersThatAreKnownNotToVoteAreAskedOnlyIfTheVotersAreGo
   answer(2, Absent{});
   reads_.unwatch(kKey);
   reads_.watch(kKey);
-  EXPECT_EQ(pass(1ms), "2345");
+  EXPECT_EQ(pass(kDelay), "2345");
   EXPECT_EQ(pass(10ms), "1");
   EXPECT_EQ(pass(10ms), "67");
   EXPECT_EQ(pass(200ms), "") << "nothing piles up at a master that does not answer";
 }
 
-TEST_F(QuorumReadsTest, OnlySoManyAreAskedWhileTheVotersDoNotAnswer) {
-  for (uint64_t key = 0; key < 3 * QuorumReads::kMostUnheardRounds; ++key) {
-    reads_.watch({1, key});
-  }
-  const size_t asked = pass(1ms).size();
-  EXPECT_EQ(asked, 6 * QuorumReads::kMostUnheardRounds);
+TEST_F(QuorumReadsTest, AfterABurstOnlyOneLateLookupInAHundredGoesToAQuorum) {
+  EXPECT_EQ(rounds_for(5000), QuorumReads::kBudget.burst);
+  EXPECT_EQ(rounds_for(5000), 50);
+}
 
-  reads_.unwatch({1, 0});
-  EXPECT_EQ(pass(0ms).size(), 6);
+TEST_F(QuorumReadsTest, ALeaseThatHasLapsedIsNoReasonToExceedTheBudget) {
+  links_.on_lapsed(kShard);
+  EXPECT_EQ(rounds_for(10, 0s), 0) << "a renewal takes only a round trip";
+  EXPECT_EQ(rounds_for(5000), QuorumReads::kBudget.burst);
+}
+
+TEST_F(QuorumReadsTest, TheKeysOfALeaderWhoseLinkIsDownCostNothing) {
+  links_.on_link_down(LinkId{1});
+  EXPECT_EQ(rounds_for(5000, 0s), 5000);
+  links_.on_leading(LinkId{3}, {kShard, Term{3}});
+  EXPECT_EQ(rounds_for(5000), QuorumReads::kBudget.burst);
+}
+
+TEST_F(QuorumReadsTest, VotersAreNotAskedAgainOnceTheBudgetIsSpent) {
+  start_round();
+  answer(2, Abstains{});
+  rounds_for(5000, 0s);
+  EXPECT_EQ(pass(2 * kDelay), "");
 }
 
 TEST(HedgePolicyTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
   HedgePolicy hedge_policy;
   for (uint64_t link = 1; link <= 5; ++link) {
-    hedge_policy.on_answer(LinkId{link}, Time{}, Time{link <= 2 ? 50ms : 2ms});
+    hedge_policy.on_answer(LinkId{link}, Time{}, Time{link <= 2 ? 500ms : 20ms});
   }
-  EXPECT_EQ(hedge_policy.delay(LinkId{1}), 8ms);
+  EXPECT_EQ(hedge_policy.delay(LinkId{1}), 80ms);
 }
 
 TEST(HedgePolicyTest, AMasterThatAnswersInBurstsGetsNoFreshStartFromEach) {

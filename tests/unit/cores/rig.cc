@@ -89,7 +89,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
 
   // A pull is served under its own id.
   void pull(const transfer::Pull& pull) override {
-    ++rig.pulls_;
+    rig.pulls_.push_back(pull);
     check_in_pool(pull.into);
     POOLKV_CHECK(pull.into.size == pull.value.size);
     later([this, pull] {

@@ -37,7 +37,8 @@ class Rig : private master::Host, private consensus::Groups {
   void set_latency(size_t host, Duration latency);  // Of what the master sends it.
   bool is_replaced(size_t host) const;              // Whether that owner wants to start afresh.
   void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
-  uint64_t pulls() const { return pulls_; }
+  uint64_t pulls() const { return pulls_.size(); }
+  const std::vector<transfer::Pull>& pull_log() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
   // From a worker on the first owner. The reply is the latest since the latest request.
   void request(const protocol::WorkerRequest& request);
@@ -77,7 +78,7 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_sure_ = true;
   bool is_full_ = false;
   Duration clock_lag_{};
-  uint64_t pulls_ = 0;
+  std::vector<transfer::Pull> pulls_;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;

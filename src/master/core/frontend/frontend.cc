@@ -10,6 +10,17 @@ namespace {
 // answer on any link is never far off. Renewals alone do not come near it.
 constexpr size_t kCrowd = 48;
 
+// The requests wait for memory together, and not one after another under their shards' locks.
+void prefetch_for(const auto& requests, Shared& shared) {
+  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+    for (const auto& request : requests) {
+      if (const Shard* shard = shared.shard(request.shard)) {
+        shard->prefetch(request, step);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name) {
@@ -35,6 +46,7 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
     }
   });
   serve_admitted(link, now);
+  answer_quorum_lookups(link);
   return is_sound && verdict != LinkGate::Verdict::kClose;
 }
 
@@ -70,7 +82,7 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
     }
   } else if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
     if (is_served) {
-      answer(link, *lookup);
+      quorum_lookups_.push_back(*lookup);
     }
   } else {
     if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
@@ -95,13 +107,7 @@ void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now
 }
 
 void Frontend::serve_admitted(Link& link, Time now) {
-  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
-    for (const protocol::ShardRequest& request : admitted_) {
-      if (const Shard* shard = shared_.shard(request.shard)) {
-        shard->prefetch(request, step);
-      }
-    }
-  }
+  prefetch_for(admitted_, shared_);
   for (const protocol::ShardRequest& request : admitted_) {
     if (Shard* shard = shared_.shard(request.shard)) {
       shard->serve(link.queue, request, now);
@@ -110,14 +116,22 @@ void Frontend::serve_admitted(Link& link, Time now) {
   admitted_.clear();
 }
 
-void Frontend::answer(Link& link, const protocol::QuorumLookup& lookup) {
-  const Shard* shard = shared_.shard(lookup.shard);
-  protocol::QuorumAnswer answer{.id = lookup.id};
-  if (shard != nullptr) {
-    answer = shard->answer(lookup);
+void Frontend::answer_quorum_lookups(Link& link) {
+  for (std::span rest(quorum_lookups_); !rest.empty();) {
+    const std::span few = rest.first(std::min(rest.size(), RecordTable::kPrefetchKeys));
+    prefetch_for(few, shared_);
+    for (const protocol::QuorumLookup& lookup : few) {
+      const Shard* shard = shared_.shard(lookup.shard);
+      protocol::QuorumAnswer answer{.id = lookup.id};
+      if (shard != nullptr) {
+        answer = shard->answer(lookup);
+      }
+      answer.master = shared_.self;
+      link.queue->send(std::move(answer));
+    }
+    rest = rest.subspan(few.size());
   }
-  answer.master = shared_.self;
-  link.queue->send(std::move(answer));
+  quorum_lookups_.clear();
 }
 
 void Frontend::end_lazy_turn() {

@@ -37,7 +37,7 @@ class Frontend {
   void take(LinkId id, Link& link, protocol::ToMaster& message, Time now);
   void admit(Link& link, const protocol::ShardRequest& request, Time now);
   void serve_admitted(Link& link, Time now);
-  void answer(Link& link, const protocol::QuorumLookup& lookup);
+  void answer_quorum_lookups(Link& link);
   void end_lazy_turn();
   void flush(LinkId link);
 
@@ -52,6 +52,7 @@ class Frontend {
 
   // These are empty between calls, and kept for their memory.
   std::vector<protocol::ShardRequest> admitted_;
+  std::vector<protocol::QuorumLookup> quorum_lookups_;
   std::vector<LinkId> due_;
   protocol::Batches batches_;
 };

@@ -4,11 +4,19 @@
 #include "master/core/prefetch.h"
 
 namespace poolkv::master {
+namespace {
+
+char tag_of(const Digest& key) {
+  return static_cast<char>(key.low);
+}
+
+}  // namespace
 
 void Unapplied::append(LogIndex index, ByteSpan entry) {
   const auto note = [&](const ShardCommand& command) {
     if (const Digest* key = key_of(command)) {
       changes_.push_back({index, *key});
+      tags_.push_back(tag_of(*key));
     } else if (const auto* roster = std::get_if<Roster>(&command)) {
       roster_ = newest_roster(*roster);
     }
@@ -21,16 +29,22 @@ void Unapplied::drop_from(LogIndex index) {
   while (!changes_.empty() && changes_.back().index >= index) {
     changes_.pop_back();
   }
+  tags_.resize(changes_.size());
 }
 
 void Unapplied::drop_through(LogIndex index) {
   while (!changes_.empty() && changes_.front().index <= index) {
     changes_.pop_front();
   }
+  tags_.erase(0, tags_.size() - changes_.size());
 }
 
 bool Unapplied::names(const Digest& key) const {
-  return std::ranges::find(changes_, key, &Change::key) != changes_.end();
+  size_t at = tags_.find(tag_of(key));
+  while (at != std::string::npos && changes_[at].key != key) {
+    at = tags_.find(tag_of(key), at + 1);
+  }
+  return at != std::string::npos;
 }
 
 const Roster& Unapplied::newest_roster(const Roster& applied) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 
 #include "master/core/shard_state/shard_state.h"
 
@@ -25,9 +26,10 @@ class Unapplied {
     Digest key;
   };
 
-  // Searched from end to end, which spares every commit a hash table. A leader keeps no more than
-  // about 2,000 commands uncommitted, and usually a few dozen.
   std::deque<Change> changes_;
+  // One byte of each change's key, for memchr. A hash table would make every commit pay for the
+  // rare quorum read, and a leader keeps no more than about 2,000 commands uncommitted.
+  std::string tags_;
   Roster roster_;
 };
 

@@ -8,8 +8,6 @@
 namespace poolkv::owner {
 namespace {
 
-// Half of the time that a whole remote get should take, and above a calm lookup's p99.
-constexpr Duration kLeastDelay = 500us;
 constexpr int kRoundTripsAllowed = 4;
 // The weight of the past in a smoothed round trip, as in TCP.
 constexpr int kSmoothing = 8;

@@ -12,6 +12,8 @@ namespace poolkv::owner {
 // an even overload, which a quorum read would only make worse, starts none.
 class HedgePolicy {
  public:
+  // Above a busy master's hiccups, which would keep the budget empty for when a master fails.
+  static constexpr Duration kLeastDelay = 3ms;
   // Followers hear of a commit with the next heartbeat at the latest. A leader that has been silent
   // for as long has probably failed, and left them unsure of its last entries until an election.
   static constexpr Duration kFailedAfter = 50ms;

@@ -52,7 +52,9 @@ class MasterLinks {
   bool can_ask(GroupId shard) const;
   // The link to the shard's leader if it can be asked, and otherwise zero.
   LinkId leader(GroupId shard) const { return can_ask(shard) ? group(shard).link : LinkId{}; }
-  // Whether that leader has also kept no lookup waiting for long.
+  // The same with or without a lease. Zero only if that link is down, or no leader is known.
+  LinkId last_leader(GroupId shard) const { return group(shard).link; }
+  // Whether the leader can be asked, and has kept no lookup waiting for long.
   bool is_prompt(GroupId shard) const;
   // Since when the shard has had no leader that answers. Empty if it has one.
   std::optional<Time> leaderless_since(GroupId shard) const;

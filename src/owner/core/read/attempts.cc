@@ -41,6 +41,10 @@ Duration Attempts::patience_once_heard() const {
   return sources_.front().is_relay ? kLongWait : Duration{};
 }
 
+void Attempts::slow_down() {
+  silences_ = kWaits.size() - 1;
+}
+
 void Attempts::on_silence() {
   if (wait() >= kLongWait) {
     on_refusal();

@@ -22,6 +22,9 @@ class Attempts {
   Duration patience() const;
   Duration patience_once_heard() const;
 
+  // From now on no source is left before the longest wait.
+  void slow_down();
+
   // Either of these ends an attempt.
   void on_silence();
   void on_refusal() { sources_.erase(sources_.begin()); }

@@ -64,6 +64,9 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   } else {
     fetch.attempts.on_refusal();
   }
+  if (!fetch.attempts.are_over()) {
+    budget_.on_retry();
+  }
   pull_next(fetch);
 }
 
@@ -96,6 +99,7 @@ Attempts Fetcher::plan(const Copy& copy) const {
 }
 
 void Fetcher::find_room(SlotId slot) {
+  budget_.on_first_attempt();
   allocations_.enter(fetches_.at(slot).copy, context_.now + kLongestWaitForRoom,
                      [this, slot](bool has_room) {
                        if (has_room) {
@@ -114,6 +118,9 @@ void Fetcher::pull_next(Fetch& fetch) {
   if (fetch.attempts.are_over() || copy.ended) {
     finish(copy.slot, FetchResult::kNoSource);
     return;
+  }
+  if (!budget_.allows_retry()) {
+    fetch.attempts.slow_down();
   }
   last_pull_ = successor(last_pull_);
   pulls_[last_pull_] = copy.slot;

@@ -5,6 +5,7 @@
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/allocation_queue.h"
 #include "owner/core/read/attempts.h"
+#include "owner/core/read/retry_budget.h"
 
 namespace poolkv::owner {
 
@@ -15,6 +16,9 @@ class Fetcher {
  public:
   using Done = std::function<void(FetchResult)>;
 
+  // The burst covers the pulls that a busy host has open at a source when that stops.
+  static constexpr RetryBudget::Limits kBudget{.burst = 200, .attempts_per_retry = 10};
+
   Fetcher(Context& context, Fleet& fleet, Copies& copies, AllocationQueue& room)
       : context_(context), fleet_(fleet), copies_(copies), allocations_(room) {}
 
@@ -24,6 +28,9 @@ class Fetcher {
   void fetch_from(const Hold& copy, transfer::Peer source, Done done);
 
   void on_pulled(transfer::PullId id, transfer::PullResult result, Duration connecting);
+
+  // Also for those who start a failed fetch anew.
+  RetryBudget& budget() { return budget_; }
 
  private:
   struct Fetch {
@@ -46,6 +53,7 @@ class Fetcher {
   Fleet& fleet_;
   Copies& copies_;
   AllocationQueue& allocations_;
+  RetryBudget budget_{kBudget};
   absl::node_hash_map<SlotId, Fetch> fetches_;
   absl::flat_hash_map<transfer::PullId, SlotId> pulls_;
   transfer::PullId last_pull_{};

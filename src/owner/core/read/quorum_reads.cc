@@ -14,7 +14,8 @@ constexpr Duration kLongestPause = 100ms;
 }  // namespace
 
 void QuorumReads::watch(const Digest& key) {
-  const LinkId leader = links_.leader(state_.shard_of(key));
+  budget_.on_first_attempt();
+  const LinkId leader = links_.last_leader(state_.shard_of(key));
   schedule(key, state_.now + (leader != LinkId{} ? hedge_policy_.delay(leader) : 0s));
 }
 
@@ -33,9 +34,7 @@ void QuorumReads::schedule(const Digest& key, Time due) {
 void QuorumReads::unwatch(const Digest& key) {
   if (const auto watch = watches_.extract(key); watch && watch.mapped().round) {
     rounds_.erase(*watch.mapped().round);
-    unheard_.erase(*watch.mapped().round);
   }
-  held_back_.erase(key);
 }
 
 void QuorumReads::on_leader_replied(GroupId shard, Time sent) {
@@ -58,28 +57,19 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
   hedge_policy_.on_answer(link, asked->second, state_.now);
   round.awaited.erase(asked);
   round.tally.add(answer);
-  if (round.tally.has_heard_majority()) {
-    unheard_.erase(answer.id);
-  }
 
-  const Digest key = round.key;
-  const GroupId shard = state_.shard_of(key);
+  const GroupId shard = state_.shard_of(round.key);
   ShardView& view = shards_[shard];
   view.term = std::max({view.term, answer.term, links_.term(shard)});
   if (!answer.voters.empty() && answer.term == view.term) {
     view.voters = answer.voters;
   }
   if (const std::optional<protocol::Vote> verdict = round.tally.verdict(view.term)) {
-    unwatch(key);
-    decided_(key, answer.id, *verdict);
+    decide(round.key, answer.id, *verdict);
   }
 }
 
 Time QuorumReads::poll() {
-  while (!held_back_.empty() && unheard_.size() < kMostUnheardRounds) {
-    const Digest key = held_back_.extract(held_back_.begin()).value();
-    go_on(key, watches_.at(key));
-  }
   while (!agenda_.empty()) {
     const auto [due, key] = agenda_.top();
     const auto found = watches_.find(key);
@@ -89,50 +79,69 @@ Time QuorumReads::poll() {
     }
     agenda_.pop();
     if (is_current) {
-      go_on(key, found->second);
+      Watch& watch = found->second;
+      watch.round ? continue_round(key, watch) : begin_round(key, watch);
     }
   }
   return Time::max();
 }
 
-void QuorumReads::go_on(const Digest& key, Watch& watch) {
-  if (!watch.round && unheard_.size() >= kMostUnheardRounds) {
-    held_back_.insert(key);
-    return;
-  }
-  const Time failed_at = links_.leaderless_since(state_.shard_of(key)).value_or(state_.now) +
-                         HedgePolicy::kFailedAfter;
-  if (!watch.round) {
-    begin_round(key, watch);
-  } else if (Round& round = rounds_.at(*watch.round);
-             state_.now < failed_at || !round.tally.has_heard_majority()) {
-    ask_voters(*watch.round, round, /*except=*/LinkId{});
-  } else {
-    const QuorumReadId id = *watch.round;
-    unwatch(key);
-    decided_(key, id, protocol::Ending{});
-    return;
-  }
-  Duration& pause = rounds_.at(*watch.round).pause;
-  pause = std::min(2 * pause, kLongestPause);
-  watch.due = state_.now + std::max(pause, hedge_policy_.usual_delay());
-  watch.due = failed_at > state_.now ? std::min(watch.due, failed_at) : watch.due;
-  agenda_.emplace(watch.due, key);
-}
-
 void QuorumReads::begin_round(const Digest& key, Watch& watch) {
-  const LinkId leader = links_.leader(state_.shard_of(key));
+  const GroupId shard = state_.shard_of(key);
+  const LinkId leader = links_.leader(shard);
   if (leader != LinkId{}) {
     hedge_policy_.on_overdue(leader, state_.now);
   }
+  // With the leader's link down this is the first attempt, and the leader cannot be merely busy.
+  if (links_.last_leader(shard) != LinkId{}) {
+    if (!budget_.allows_retry()) {
+      watch.due = Time::max();
+      return;
+    }
+    budget_.on_retry();
+  }
   watch.round = std::exchange(next_id_, successor(next_id_));
-  unheard_.insert(*watch.round);
-  Round& round = rounds_[*watch.round] = {.key = key, .pause = kFirstPause / 2};
+  Round& round = rounds_[*watch.round] = {.key = key};
   ask_voters(*watch.round, round, /*except=*/leader);
+  back_off(key, watch);
+}
+
+void QuorumReads::continue_round(const Digest& key, Watch& watch) {
+  Round& round = rounds_.at(*watch.round);
+  if (state_.now >= give_up_time(key) && round.tally.has_heard_majority()) {
+    decide(key, *watch.round, protocol::Ending{});
+    return;
+  }
+  if (budget_.allows_retry() && ask_voters(*watch.round, round, /*except=*/LinkId{})) {
+    budget_.on_retry();
+  }
+  back_off(key, watch);
+}
+
+void QuorumReads::back_off(const Digest& key, Watch& watch) {
+  Duration& pause = rounds_.at(*watch.round).pause;
+  pause = std::clamp(2 * pause, kFirstPause, kLongestPause);
+  watch.due = state_.now + std::max(pause, hedge_policy_.usual_delay());
+  if (const Time give_up = give_up_time(key); give_up > state_.now) {
+    watch.due = std::min(watch.due, give_up);
+  }
+  agenda_.emplace(watch.due, key);
+}
+
+// From then on, voters that disagree are taken to be waiting for an election.
+Time QuorumReads::give_up_time(const Digest& key) const {
+  const std::optional<Time> since = links_.leaderless_since(state_.shard_of(key));
+  return since.value_or(state_.now) + HedgePolicy::kFailedAfter;
+}
+
+void QuorumReads::decide(Digest key, QuorumReadId id, const protocol::Vote& verdict) {
+  unwatch(key);
+  decided_(key, id, verdict);
 }
 
 // A master is asked again only once it has answered, so nothing piles up at one that has stopped.
-void QuorumReads::ask_voters(QuorumReadId id, Round& round, LinkId except) {
+bool QuorumReads::ask_voters(QuorumReadId id, Round& round, LinkId except) {
+  const size_t awaited_before = round.awaited.size();
   const GroupId shard = state_.shard_of(round.key);
   // The shard may have moved to other masters.
   const bool asks_all = round.pause > kFirstPause && !round.tally.has_heard_majority();
@@ -143,6 +152,7 @@ void QuorumReads::ask_voters(QuorumReadId id, Round& round, LinkId except) {
       links_.send_to(link, protocol::QuorumLookup{id, state_.self, shard, round.key});
     }
   }
+  return round.awaited.size() > awaited_before;
 }
 
 bool QuorumReads::may_be_voter(LinkId link, GroupId shard) {

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <queue>
 
 #include "owner/core/cluster/master_links.h"
 #include "owner/core/read/quorum_tally.h"
+#include "owner/core/read/retry_budget.h"
 
 namespace poolkv::owner {
 
@@ -21,10 +20,9 @@ class QuorumReads {
   using Decided =
       std::function<void(const Digest& key, protocol::QuorumReadId id, const protocol::Vote&)>;
 
-  // A quorum read costs several lookups. Where answers are slow because this owner or all the
-  // masters are overloaded, more of them would keep it so. Calm voters turn this many over in a
-  // round trip.
-  static constexpr size_t kMostUnheardRounds = 128;
+  // A quorum read is four lookups more. The burst covers a busy host's keys on two masters that
+  // have stopped, until the election.
+  static constexpr RetryBudget::Limits kBudget{.burst = 1000, .attempts_per_retry = 100};
 
   QuorumReads(const LocalState& state, MasterLinks& links, Decided decided)
       : state_(state),
@@ -50,7 +48,7 @@ class QuorumReads {
 
  private:
   struct Watch {
-    Time due;
+    Time due;                                     // Never, if the budget has refused its round.
     std::optional<protocol::QuorumReadId> round;  // Once the voters have been asked.
   };
 
@@ -70,21 +68,24 @@ class QuorumReads {
   using Due = std::pair<Time, Digest>;
 
   void schedule(const Digest& key, Time due);
-  void go_on(const Digest& key, Watch& watch);
   void begin_round(const Digest& key, Watch& watch);
-  void ask_voters(protocol::QuorumReadId id, Round& round, LinkId except);
+  void continue_round(const Digest& key, Watch& watch);
+  void back_off(const Digest& key, Watch& watch);
+  Time give_up_time(const Digest& key) const;
+  void decide(Digest key, protocol::QuorumReadId id, const protocol::Vote& verdict);
+  // False if there was nobody to ask.
+  bool ask_voters(protocol::QuorumReadId id, Round& round, LinkId except);
   bool may_be_voter(LinkId link, GroupId shard);
 
   const LocalState& state_;
   MasterLinks& links_;
   Decided decided_;
   HedgePolicy& hedge_policy_;
+  RetryBudget budget_{kBudget};
 
   absl::flat_hash_map<Digest, Watch> watches_;
   std::priority_queue<Due, std::vector<Due>, std::greater<>> agenda_;  // With outdated entries.
   absl::flat_hash_map<protocol::QuorumReadId, Round> rounds_;
-  absl::flat_hash_set<protocol::QuorumReadId> unheard_;  // Rounds that no majority has answered.
-  absl::btree_set<Digest> held_back_;  // Due, and waiting for one of those to end.
   protocol::QuorumReadId next_id_{};
 
   absl::flat_hash_map<GroupId, ShardView> shards_;

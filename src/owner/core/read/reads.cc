@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kSmallReadBytes = 2 * kMiB;
 constexpr Duration kRetryPause = 20ms;
+constexpr Duration kRetryPauseOverBudget = 400ms;
 // A restore can use a shorter prefix, while a get has nothing to show without its one value.
 constexpr Duration kPrefixGivesUpAfter = 50ms;
 constexpr Duration kGetGivesUpAfter = 2s;
@@ -159,12 +160,16 @@ void Reads::retry_or_fail(Ticket ticket, Read& read, Item& item) {
     ask(ticket);
     return;
   }
-  const Duration patience = is_prefix(read.request.mode) ? kPrefixGivesUpAfter : kGetGivesUpAfter;
-  if (context_.now - item.failing_since >= patience) {
+  const bool is_a_prefix = is_prefix(read.request.mode);
+  const bool is_in_budget = fetcher_.budget().allows_retry();
+  const Duration timeout = is_a_prefix ? kPrefixGivesUpAfter : kGetGivesUpAfter;
+  if (context_.now - item.failing_since >= timeout || (is_a_prefix && !is_in_budget)) {
     item.stage = Stage::kDone;
     return;
   }
-  item.retry = context_.alarms.set(context_.now + kRetryPause, [this, ticket] { ask(ticket); });
+  fetcher_.budget().on_retry();
+  const Duration pause = is_in_budget ? kRetryPause : kRetryPauseOverBudget;
+  item.retry = context_.alarms.set(context_.now + pause, [this, ticket] { ask(ticket); });
 }
 
 Reads::Read* Reads::touch_read(uint64_t id) {

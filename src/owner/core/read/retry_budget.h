@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+namespace poolkv::owner {
+
+// A token bucket for hedges and retries, which first attempts fill. Asking again helps when one
+// server is slow. When all are, it is what keeps them so, and the bucket then runs dry and holds
+// the extra load to a small share. gRPC throttles its retries in the same way.
+class RetryBudget {
+ public:
+  struct Limits {
+    int burst = 0;  // Retries that a full bucket pays for. It starts full.
+    int attempts_per_retry = 0;
+  };
+
+  explicit RetryBudget(Limits limits)
+      : price_(limits.attempts_per_retry), capacity_(limits.burst * price_) {}
+
+  void on_first_attempt() { tokens_ = std::min(tokens_ + 1, capacity_); }
+  bool allows_retry() const { return tokens_ >= price_; }
+  // Several attempts may fail at once that were each allowed a retry. They leave no debt.
+  void on_retry() { tokens_ = std::max(tokens_ - price_, 0); }
+
+ private:
+  const int price_;
+  const int capacity_;
+  int tokens_ = capacity_;
+};
+
+}  // namespace poolkv::owner
