@@ -47,6 +47,14 @@ Json describe(const protocol::OwnerStatus& owner) {
           {"oldest_lease_seconds", report.oldest_lease_seconds}};
 }
 
+Json describe(const std::map<GroupId, uint64_t>& sequences) {
+  Json by_group = Json::object();
+  for (const auto& [group, sequence] : sequences) {
+    by_group[std::to_string(raw(group))] = sequence;
+  }
+  return by_group;
+}
+
 template <class T>
 Json describe(const std::vector<T>& nodes) {
   Json list = Json::array();
@@ -87,6 +95,7 @@ std::string to_json(const FleetStatus& status) {
                      {"leaderless_shards", status.leaderless_shards},
                      {"spare_masters", status.spare_masters},
                      {"lost_groups", status.lost_groups},
+                     {"latest_events", describe(status.latest_events)},
                      {"masters", describe(status.masters)},
                      {"owners", describe(status.owners)}};
   return text_of(json, 2);

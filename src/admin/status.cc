@@ -190,6 +190,7 @@ FleetStatus combine(std::vector<MasterStatus> answers) {
   for (const auto& [id, led] : shards) {
     status.values += led.first.values;
     status.under_replicated += led.first.under_replicated;
+    status.latest_events[id] = led.first.events;
     status.lagging_shards += led.first.roster_version < newest.version ? 1 : 0;
     ++leads[led.second];
     votes.insert(led.first.voters.begin(), led.first.voters.end());

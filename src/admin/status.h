@@ -30,8 +30,9 @@ struct FleetStatus {
   uint32_t lagging_shards = 0;           // Have yet to hear of the latest change of members.
   uint32_t leaderless_shards = 0;
   std::vector<GroupId> lost_groups;  // See Diagnosis.
-  uint64_t values = 0;               // These two leave the leaderless shards out.
+  uint64_t values = 0;               // These three leave the leaderless shards out.
   uint64_t under_replicated = 0;
+  std::map<GroupId, uint64_t> latest_events;  // Each shard's sequence number.
   // How many more masters may fail, whichever they are, before some group stops.
   uint32_t spare_masters = 0;
 

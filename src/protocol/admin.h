@@ -52,6 +52,7 @@ struct ShardStatus {
   LogIndex roster_version{};      // How much it has heard of the root's state.
   std::vector<MasterId> voters;
   std::vector<MasterId> sound_voters;  // Those of them that keep up, on disks that work.
+  uint64_t events = 0;                 // The sequence number of its latest Event.
 };
 
 struct OwnerStatus {

@@ -155,3 +155,18 @@ def test_events_are_complete_for_a_reader_that_was_cut_off(start_cluster):
         wait_until(lambda: gone <= {each.get("digest") for each in events()}, "all are told")
         digests = [each["digest"] for each in events()]
         assert len(digests) == len(set(digests))
+
+
+def test_the_status_says_how_far_each_shards_events_go(start_cluster):
+    cluster = start_cluster(owners=2, pool_mib=16)
+    store = cluster.connect(0)
+    with cluster.following_events() as events:
+        for index in range(200):
+            store.put(f"key {index}", bytes(256 * KIB), timeout=PATIENCE)
+
+        def agree():
+            told = {str(each["group"]): each["sequence"] for each in events() if "digest" in each}
+            latest = cluster.status()["latest_events"]
+            return told and told == {shard: last for shard, last in latest.items() if last}
+
+        wait_until(agree, "the status names the last event of each shard")

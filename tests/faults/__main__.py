@@ -13,7 +13,7 @@ from faults.check.history import History
 from faults.record import audit, clock
 from faults.record.log import Log
 from faults.record.store import RecordedStore
-from faults.record.tool import Stuck, Tool
+from faults.record.tool import Tool, noting_if_stuck
 from faults.record.worker import CPP_WORKLOAD, WORKLOADS, become_cpp_worker, work
 from faults.run import run
 from faults.scenarios import FAULTS, SCENARIOS, storm
@@ -76,12 +76,9 @@ def watch_command(options):
     tool = Tool(str(options.build / "bin" / "poolkv"), options.tool_flags.split())
     store = RecordedStore(options.socket, log, timeout=1)
     audit.write_setup(store, options.replicas)
-    with tool.following_events(log):
+    with noting_if_stuck(log), tool.following_events(log), noting_if_stuck(log):
         stop.wait()
-        try:
-            audit.audit([store], tool, options.replicas)
-        except Stuck as stuck:
-            log.write("violation", promise="recovery", text=str(stuck))
+        audit.audit([store], tool, options.replicas)
 
 
 def note_command(options):

@@ -11,7 +11,7 @@ from faults.inject.rig import Rig
 from faults.record import audit, sentry
 from faults.record.log import Log
 from faults.record.store import RecordedStore
-from faults.record.tool import Stuck, wait_for
+from faults.record.tool import noting_if_stuck, wait_for
 from faults.record.workloads import ALL_KEYS, USUAL_KEYS
 from faults.scenarios import Scenario
 
@@ -66,14 +66,13 @@ def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seco
 def run(scenario: Scenario, programs: Path, record: Path, seed: int, seconds: float):
     sandbox.enter()
     log = Log(record, "operator")
-    with sandbox.scratch() as scratch:
+    with sandbox.scratch() as scratch, noting_if_stuck(log), contextlib.ExitStack() as at_end:
         cluster = Cluster(scenario.shape, programs, record, scratch)
-        try:
+        at_end.callback(cluster.kill)
+        with noting_if_stuck(log):
             cluster.start()
-            with cluster.tool.following_events(log):
-                exercise(cluster, scenario, record, seed, seconds)
-        except Stuck as stuck:
-            log.write("violation", promise="recovery", text=str(stuck))
-        finally:
-            keep_evidence(cluster, record)
-            cluster.kill()
+            at_end.enter_context(cluster.tool.following_events(log))
+            # Also in a run that is cut short, or its last not-founds would lack their evictions.
+            at_end.callback(cluster.kill_workers)
+            exercise(cluster, scenario, record, seed, seconds)
+        keep_evidence(cluster, record)

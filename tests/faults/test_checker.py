@@ -63,6 +63,7 @@ FRAME = [
     call("put", 0, 1, "ok", key="other", values=["z:1"]),
     call("get", 2, 3, "z:1", key="other"),
     note("audited", 0),
+    note("caught_up", 0, since=30_000 * SECOND),
 ]
 FIRST = put(1, 2, A)
 PINNED = put(1, 2, A, pin=True)
@@ -204,6 +205,7 @@ BAD = {
         "completeness",
         [note("offered", 1, calls=["get", "put"]), note("drove", 2, call="get")],
     ),
+    "a call after the last event": ("completeness", [get(30_001, 30_002, "absent")]),
     "a cancelled put of reused buffers": (
         "exact bytes",
         [put(1, 2, A, "unknown"), get(3, 4, "x:10")],
@@ -244,6 +246,10 @@ def test_rejects(check, name):
 
 def test_rejects_a_record_that_shows_nothing(check):
     assert len(check([], frame=FRAME[:1])["completeness"]) == 2
+
+
+def test_missing_events_excuse_nothing(check):
+    assert check([FIRST, get(3, 4, "absent")], frame=FRAME[:-1]).keys() == {ORDER, "completeness"}
 
 
 def test_finds_one_stale_read_among_thousands_that_overlap(check):

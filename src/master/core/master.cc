@@ -155,7 +155,8 @@ protocol::MasterStatus Master::status(Time now) const {
     const ShardState& state = shard.state();
     status.shards.push_back({id, *shard.leading_term(), state.records().size(),
                              state.under_replicated(), state.roster().version,
-                             context_.groups.voters(id), context_.groups.sound_voters(id, now)});
+                             context_.groups.voters(id), context_.groups.sound_voters(id, now),
+                             state.events()});
     for (const auto& [owner, count] : state.copies()) {
       copies[owner] += count;
     }

@@ -113,6 +113,9 @@ def completeness(history: History):
     for note in history.notes["event"]:
         if note["event"]["event"] == "gap":
             yield f"the operator missed events: {note['event']}"
+    caught_up = max((note["since"] for note in history.notes["caught_up"]), default=0)
+    if any(call.returned > caught_up for call in history.calls):
+        yield "the events may end before the calls do, so a not-found may lack its eviction"
     offered = {call for note in history.notes["offered"] for call in note["calls"]}
     for call in sorted(offered - {note["call"] for note in history.notes["drove"]}):
         yield f"no workload made the public call {call}"

@@ -163,6 +163,10 @@ class Cluster:
         leads = {master["name"]: master["leads"] for master in status["masters"]}
         return sorted(self.masters, key=lambda master: -leads.get(master.name, 0))
 
+    def kill_workers(self):
+        for worker in self.workers:
+            worker.kill()
+
     def kill(self):
         for process in self.workers + self.daemons + self._spares:
             process.kill()

@@ -17,6 +17,14 @@ class Stuck(Exception):
     """The cluster did not do by itself what it must."""
 
 
+@contextlib.contextmanager
+def noting_if_stuck(log: Log):
+    try:
+        yield
+    except Stuck as stuck:
+        log.write("violation", promise="recovery", text=str(stuck))
+
+
 def wait_for(what: str, complaint, seconds: float = PATIENCE):
     """Waits until `complaint()` has nothing to say."""
     deadline = time.monotonic() + seconds
@@ -31,6 +39,8 @@ class Tool:
         self._program = program
         self.arguments = arguments
         self._follower: Follower | None = None
+        self._heard: dict[int, set[int]] = defaultdict(set)  # Each group's sequence numbers.
+        self._start: dict[int, int] = {}  # Where each shard's were when the following began.
         self.retired: set[str] = set()  # Nodes that are meant to stay removed.
         self.told: dict[str, set] = defaultdict(set)  # The digests in each kind of event so far.
 
@@ -68,47 +78,103 @@ class Tool:
 
     @contextlib.contextmanager
     def following_events(self, log: Log):
+        """Enter it before the first call, and leave it after the last. If the record then has every
+        shard's every event in between, it says so."""
         self._log = log
-        self.follow_again(wait=False)
         try:
+            self.follow_new_fleet()
             yield
+            asked = log.clock.earliest()
+            self._catch_up()
+            log.write("caught_up", since=asked)
         finally:
             self._follower.stop()
 
-    def follow_again(self, wait: bool = True):
-        """With the addresses and credentials as they are now. If it waits, it misses no event."""
+    def follow_new_fleet(self, wait: bool = True):
+        """It numbers its events afresh. If this waits, it misses no event from then on."""
+        if self._follower:
+            self._follower.stop()
+        self._heard.clear()
+        self._follower = Follower(self.command("events"), self._take)
+        if wait:
+            self._follower.await_start()
+            self._start = self._latest_events()
+
+    def follow_again(self):
+        """With the addresses and credentials as they are now. It misses no event."""
         earlier, self._follower = self._follower, Follower(self.command("events"), self._take)
-        if wait and not self._follower.is_following.wait(PATIENCE):
-            raise Stuck("`poolkv events` does not come to follow every shard")
-        if earlier:
+        try:
+            self._follower.await_start()
+            self._catch_up()
+        finally:
             earlier.stop()
+
+    def _latest_events(self) -> dict[int, int]:
+        latest = {}
+
+        def complaint():
+            status = self.status()
+            if status is None or status["leaderless_shards"]:
+                return "not every shard has a leader"
+            latest.update({int(shard): n for shard, n in status["latest_events"].items()})
+            return None
+
+        wait_for("the number of events", complaint)
+        return latest
+
+    def _catch_up(self):
+        latest = self._latest_events()
+
+        def complaint():
+            for shard, last in latest.items():
+                for sequence in range(self._start[shard] + 1, last + 1):
+                    if sequence not in self._heard[shard]:
+                        return f"shard {shard} has had {last}, and number {sequence} was not told"
+            return None
+
+        wait_for("every event", complaint)
 
     def _take(self, event: dict):
         self._log.write("event", event=event)
         self.told[event["event"]].add(event.get("digest"))
+        self._heard[event["group"]].add(event.get("sequence"))
+        if event["event"] == "reset":  # It ends every value, and the numbers jump.
+            self._start[event["group"]] = event["sequence"]
 
 
 class Follower:
     """One run of `poolkv events`."""
 
     def __init__(self, command: list[str], take):
-        self.is_following = threading.Event()
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+        self._is_following = threading.Event()
+        # Two pipes, or a notice could land in the middle of an event's line.
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         self._process = subprocess.Popen(command, **pipes)
 
-        def copy():
+        def copy_events():
             for line in self._process.stdout:
-                if line.startswith("{"):
+                if line.endswith("\n"):  # `stop` may cut the last one short.
                     take(json.loads(line))
-                elif "following" in line:
-                    self.is_following.set()
+
+        def copy_notices():
+            for line in self._process.stderr:
+                if "following" in line:
+                    self._is_following.set()
                 else:
                     print(line, end="", file=sys.stderr)
 
-        self._copier = threading.Thread(target=copy, daemon=True)
-        self._copier.start()
+        self._copiers = [
+            threading.Thread(target=copy, daemon=True) for copy in (copy_events, copy_notices)
+        ]
+        for copier in self._copiers:
+            copier.start()
+
+    def await_start(self):
+        if not self._is_following.wait(PATIENCE):
+            raise Stuck("`poolkv events` does not come to follow every shard")
 
     def stop(self):
         self._process.terminate()
-        self._copier.join()
+        for copier in self._copiers:
+            copier.join()
         self._process.wait()
