@@ -190,3 +190,4 @@ one way, and given lost, repeated and reordered packets.
   not needed: by their logs, none of the 21 starved masters led again once it had led nothing.
 - **A run that is cut short can raise a false alarm.** It stops following events before it stops its
   workers, so their last not-founds lack their evictions. Such a run has failed already.
+  [missed-evictions.md](missed-evictions.md) has the proof, and the fix.
