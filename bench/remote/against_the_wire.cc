@@ -3,7 +3,7 @@
 
 #include "bench/common/cpu.h"
 #include "bench/remote/scenarios.h"
-#include "client/stopwatch.h"
+#include "client/read/stopwatch.h"
 
 namespace poolkv::bench {
 namespace {

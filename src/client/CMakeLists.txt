@@ -1,6 +1,8 @@
-set(sources attachment.cc channel.cc client.cc commits.cc connection.cc copier.cc
-            copy_threads.cc deadline.cc errors.cc filling.cc fork_guard.cc handshake.cc lease.cc
-            local_hit.cc lookup.cc queue.cc reads.cc stopwatch.cc stream.cc threads.cc writes.cc)
+set(sources client.cc deadline.cc errors.cc fork_guard.cc lease.cc queue.cc threads.cc
+            attach/attachment.cc attach/channel.cc attach/connection.cc attach/handshake.cc
+            copy/copier.cc copy/copy_threads.cc
+            read/local_hit.cc read/lookup.cc read/reads.cc read/stopwatch.cc read/stream.cc
+            write/commits.cc write/filling.cc write/writes.cc)
 
 add_library(poolkv_client_objects OBJECT ${sources})
 target_link_libraries(poolkv_client_objects PRIVATE poolkv_pool)

@@ -1,9 +1,9 @@
 // Client's calls that move no bytes. The others are in reads.cc and writes.cc.
 #include <poolkv/client.h>
 
-#include "client/commits.h"
 #include "client/errors.h"
-#include "client/lookup.h"
+#include "client/read/lookup.h"
+#include "client/write/commits.h"
 
 namespace poolkv {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
-#include "client/buffer_loan.h"
-#include "client/stopwatch.h"
+#include "client/copy/buffer_loan.h"
+#include "client/read/stopwatch.h"
 
 namespace poolkv::client {
 

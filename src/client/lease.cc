@@ -1,7 +1,7 @@
 #include <poolkv/lease.h>
 
-#include "client/attachment.h"
-#include "client/commits.h"
+#include "client/attach/attachment.h"
+#include "client/write/commits.h"
 
 namespace poolkv {
 

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <set>
 
-#include "client/buffer_loan.h"
+#include "client/copy/buffer_loan.h"
 #include "client/deadline.h"
 #include "client/fork_guard.h"
 #include "client/threads.h"

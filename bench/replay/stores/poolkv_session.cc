@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/replay/stores/buffers.h"
-#include "client/stopwatch.h"
+#include "client/read/stopwatch.h"
 
 namespace poolkv::bench {
 namespace {

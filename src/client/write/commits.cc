@@ -1,10 +1,10 @@
-#include "client/commits.h"
+#include "client/write/commits.h"
 
 #include <algorithm>
 
 #include "base/checksum.h"
 #include "client/errors.h"
-#include "client/filling.h"
+#include "client/write/filling.h"
 
 namespace poolkv::client {
 namespace {

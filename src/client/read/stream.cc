@@ -1,7 +1,7 @@
 #include <poolkv/client.h>
 
 #include "client/errors.h"
-#include "client/lookup.h"
+#include "client/read/lookup.h"
 
 namespace poolkv {
 namespace client {

@@ -1,8 +1,8 @@
-#include "client/copy_threads.h"
+#include "client/copy/copy_threads.h"
 
 #include "base/scheduling.h"
+#include "client/copy/uncached_copy.h"
 #include "client/threads.h"
-#include "client/uncached_copy.h"
 
 namespace poolkv::client {
 namespace {

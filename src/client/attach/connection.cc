@@ -1,4 +1,4 @@
-#include "client/connection.h"
+#include "client/attach/connection.h"
 
 #include <poolkv/client.h>
 

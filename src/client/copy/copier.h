@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/lookup.h"
+#include "client/read/lookup.h"
 
 namespace poolkv::client {
 

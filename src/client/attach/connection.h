@@ -4,8 +4,8 @@
 #include <set>
 #include <string>
 
-#include "client/attachment.h"
-#include "client/copy_threads.h"
+#include "client/attach/attachment.h"
+#include "client/copy/copy_threads.h"
 
 namespace poolkv::client {
 

@@ -1,6 +1,6 @@
-#include "client/stopwatch.h"
+#include "client/read/stopwatch.h"
 
-#include "client/connection.h"
+#include "client/attach/connection.h"
 
 namespace poolkv::client {
 namespace {

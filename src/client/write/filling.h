@@ -1,7 +1,7 @@
 // The first two steps of a write: getting room in the pool, and copying the caller's bytes there.
 #pragma once
 
-#include "client/attachment.h"
+#include "client/attach/attachment.h"
 
 namespace poolkv::client {
 

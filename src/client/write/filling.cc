@@ -1,4 +1,4 @@
-#include "client/filling.h"
+#include "client/write/filling.h"
 
 #include "base/checksum.h"
 #include "client/errors.h"

@@ -1,4 +1,4 @@
-#include "client/attachment.h"
+#include "client/attach/attachment.h"
 
 #include <algorithm>
 

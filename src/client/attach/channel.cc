@@ -1,4 +1,4 @@
-#include "client/channel.h"
+#include "client/attach/channel.h"
 
 #include <sys/socket.h>
 

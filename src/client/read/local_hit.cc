@@ -4,7 +4,7 @@
 // its misses cost, one after the other. Hence it is one run of code, on few lines of data.
 #include <poolkv/client.h>
 
-#include "client/connection.h"
+#include "client/attach/connection.h"
 #include "client/errors.h"
 #include "pool/read_lease.h"
 

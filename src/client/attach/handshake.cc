@@ -1,4 +1,4 @@
-#include "client/handshake.h"
+#include "client/attach/handshake.h"
 
 #include <algorithm>
 #include <cerrno>

@@ -5,10 +5,10 @@
 #include <memory>
 #include <optional>
 
-#include "client/channel.h"
-#include "client/closable_ref_count.h"
+#include "client/attach/channel.h"
+#include "client/attach/closable_ref_count.h"
+#include "client/attach/handshake.h"
 #include "client/fork_guard.h"
-#include "client/handshake.h"
 
 namespace poolkv::client {
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "client/copier.h"
+#include "client/copy/copier.h"
 #include "client/errors.h"
 
 namespace poolkv {

@@ -1,4 +1,4 @@
-#include "client/lookup.h"
+#include "client/read/lookup.h"
 
 #include "client/errors.h"
 

@@ -1,7 +1,7 @@
 // The step that all reads share: local hits first, then one request to the owner for the rest.
 #pragma once
 
-#include "client/connection.h"
+#include "client/attach/connection.h"
 
 namespace poolkv::client {
 

@@ -3,10 +3,10 @@
 
 #include <algorithm>
 
-#include "client/commits.h"
 #include "client/errors.h"
-#include "client/filling.h"
-#include "client/lookup.h"
+#include "client/read/lookup.h"
+#include "client/write/commits.h"
+#include "client/write/filling.h"
 
 namespace poolkv {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/copier.h"
+#include "client/copy/copier.h"
 
 #include <algorithm>
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "client/attachment.h"
+#include "client/attach/attachment.h"
 
 namespace poolkv::client {
 
