@@ -41,7 +41,8 @@ the configuration but a listed few. Two things are in no configuration.
   and one layout's name. So each worker sends a fingerprint of its tensors, backend and device in vLLM's
   handshake, and the scheduler's keys cover all of them.
 - **The weights.** A path says nothing once a checkpoint has been overwritten. Hashing whole files
-  would add minutes to a start, and modification times differ between hosts, so we sample each file.
+  would add minutes to a start, and modification times differ between hosts, so we sampled each file.
+  That gave wrong blocks, and [a digest of the memory](naming-weights.md) has replaced it.
 
 ## A failed load
 
@@ -66,7 +67,8 @@ be computed afresh while the others keep their pages. That covers both, and touc
 poolkv cannot drop a model's blocks. Reporting failure would be honest, but it breaks vLLM's pause and
 sleep, and a caller that ignored it would go on with stale blocks. Counting resets in the key would let
 updated servers share again, but two servers with the same count need not have the same weights. So a
-reset draws a random part for the keys. That is always safe, and costs that server its sharing.
+reset drew a random part for the keys. That cost the server its sharing, and was safe only if someone
+asked for the reset. It went with the [digest of the weights](naming-weights.md).
 
 ## The tier stays
 

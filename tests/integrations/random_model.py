@@ -2,10 +2,11 @@
 
 import json
 import random
+import shutil
 from pathlib import Path
 
 import numpy as np
-from safetensors.numpy import save_file
+from safetensors.numpy import load_file, save_file
 from tokenizers import Tokenizer, models, pre_tokenizers
 
 LAYERS = 4
@@ -67,6 +68,25 @@ def write_model(folder: Path, seed: int = 0, window: int | None = None, **more: 
     (folder / "config.json").write_text(json.dumps(config | more))
     save_file(weights, folder / "model.safetensors")
     return folder
+
+
+def write_shard(model: Path, folder: Path) -> str:
+    """The model as vLLM's `sharded_state` loader reads it. Gives the pattern of its files."""
+    weights = load_file(model / "model.safetensors")
+    for layer in (f"model.layers.{index}" for index in range(LAYERS)):
+        for block, fused, parts in (
+            ("self_attn", "qkv", "qkv"),
+            ("mlp", "gate_up", ("gate", "up")),
+        ):
+            matrices = [weights.pop(f"{layer}.{block}.{part}_proj.weight") for part in parts]
+            weights[f"{layer}.{block}.{fused}_proj.weight"] = np.concatenate(matrices)
+        for scale in ("k", "v", "q", "prob"):
+            weights[f"{layer}.self_attn.attn._{scale}_scale"] = np.ones((), np.float32)
+    folder.mkdir(exist_ok=True)
+    shutil.copy(model / "config.json", folder)
+    pattern = model.name + "-{rank}-{part}.safetensors"
+    save_file(weights, folder / pattern.format(rank=0, part=0))
+    return pattern
 
 
 def write_tokenizer(folder: Path) -> Path:

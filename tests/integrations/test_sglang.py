@@ -1,22 +1,36 @@
 """SGLang's own HiCacheController, with its threads and pools on the CPU, loads the backend."""
 
 import threading
+import uuid
 from array import array
 from contextlib import ExitStack
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
 from sglang.srt.managers.cache_controller import HiCacheController
+from sglang.srt.managers.io_struct import (
+    BeginWeightUpdateReqInput,
+    EndWeightUpdateReqInput,
+    FlushCacheReqInput,
+    RpcReqInput,
+)
+from sglang.srt.managers.scheduler import Scheduler
+from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import TokenToKVPoolAllocator
 from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolName, PoolTransfer
 from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
+from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import get_context, get_parallel
+from transformers import LlamaConfig
 
 from engines import HASTY, PATIENT, documented_config, frozen
 from harness import PATIENCE
+from poolkv.integrations import sglang_weights
 from poolkv.integrations.sglang import PoolKVStorage
 
 PAGE = 16
@@ -43,13 +57,55 @@ def host_pool(layout, dtype=torch.bfloat16, heads=2):
     return device, host
 
 
+class ModelAlone:
+    """In place of the methods of SGLang's scheduler that poolkv's plugin hooks."""
+
+    def __init__(self, weights, path="here", **config):
+        layer = torch.nn.Module()
+        layer.weight = torch.nn.Parameter(torch.tensor(list(weights.encode())), False)
+        hf_config = LlamaConfig(name_or_path=path, **config)
+        self.runner = mock.Mock(model=layer, model_config=SimpleNamespace(hf_config=hf_config))
+        self.runner.weight_updater.load_rejection.return_value = None
+        self.runner.weight_updater.end_weight_update.return_value = None
+        self.weight_updater = SchedulerWeightUpdaterManager(
+            tp_worker=SimpleNamespace(weight_update_runners=lambda: [("target", self.runner)]),
+            draft_worker=None,
+            memory_saver_adapter=None,
+            flush_cache=self.flush_cache,
+            is_fully_idle=None,
+            scheduler=mock.Mock(),
+        )
+        self.flush_cache()
+
+    def _process_input_request(self, request):
+        {
+            BeginWeightUpdateReqInput: self.weight_updater.begin_weight_update,
+            EndWeightUpdateReqInput: self.weight_updater.end_weight_update,
+            FlushCacheReqInput: lambda _: self.flush_cache(),
+            RpcReqInput: lambda _: self.runner.model.weight.data.add_(request.parameters["add"]),
+        }[type(request)](request)
+
+    def flush_cache(self):
+        return True
+
+    def run_batch(self):
+        pass
+
+
+def add_to_weights(amount):
+    return RpcReqInput(method="add", parameters={"add": amount})
+
+
 class Rank:
     """Does to a controller what SGLang's scheduler does."""
 
-    def __init__(self, config, model, layout="page_first", tp_rank=0):
+    def __init__(self, config, layout="page_first", tp_rank=0):
         device, self.pool = host_pool(layout)
         ranks = {"tp_rank": tp_rank, "attn_tp_rank": tp_rank, "pp_rank": 0, "attn_dcp_rank": 0}
-        with get_parallel().override(tp_size=2, attn_tp_size=2, moe_tp_size=2, **ranks):
+        group = SimpleNamespace(world_size=2)
+        with get_parallel().override(
+            tp_group=group, tp_size=2, attn_tp_size=2, moe_tp_size=2, **ranks
+        ):
             self.controller = HiCacheController(
                 TokenToKVPoolAllocator(CAPACITY, torch.bfloat16, "cpu", device, False),
                 self.pool,
@@ -57,7 +113,7 @@ class Rank:
                 torch.distributed.group.WORLD,
                 threading.Event(),
                 storage_backend="dynamic",
-                model_name=model,
+                model_name="model",
                 storage_backend_extra_config=config,
             )
         self.backend = self.controller.storage_backend
@@ -90,15 +146,27 @@ class Rank:
 def sglang_process():
     store = torch.distributed.HashStore()
     torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
-    with get_context().override_server_args():
+    methods = {name: each for name, each in vars(ModelAlone).items() if callable(each)}
+    group = SimpleNamespace(world_size=1, cpu_group=None)
+    with (
+        get_context().override_server_args(),
+        get_parallel().override(tp_group=group),
+        mock.patch.multiple(Scheduler, **methods),
+    ):
+        load_plugins()
         yield
     torch.distributed.destroy_process_group()
 
 
 @pytest.fixture
 def rank(key):
-    def start(owner, settings=PATIENT, model=key, **options):
-        started = Rank(documented_config("sglang", owner.socket, **settings), model, **options)
+    """The ranks of one test share a process, and so the weights of the last to start."""
+
+    def start(owner, settings=PATIENT, model=(), **options):
+        sglang_weights.watcher.is_wanted = True  # A real scheduler makes its backend as it starts.
+        scheduler = Scheduler(**{"weights": key, **dict(model)})
+        started = Rank(documented_config("sglang", owner.socket, **settings), **options)
+        started.scheduler = scheduler
         stack.callback(started.controller.detach_storage_backend)
         return started
 
@@ -123,17 +191,63 @@ def test_pages_backed_up_on_one_owner_are_prefetched_on_another(
 def test_models_ranks_and_layouts_are_kept_apart(cluster, rank):
     owner = cluster.owners[0]
     assert len(rank(owner).back_up()) == PAGES
-    for difference in ({"model": "other"}, {"tp_rank": 1}, {"layout": "layer_first"}):
+    assert len(rank(owner, model={"path": "elsewhere"}).prefetch()) == PAGES
+    for difference in (
+        {"model": {"weights": "other"}},
+        {"model": {"rms_norm_eps": 0.5}},
+        {"tp_rank": 1},
+        {"layout": "layer_first"},
+    ):
         assert rank(owner, **difference).prefetch() == []
 
 
+def test_a_rank_misses_if_only_anothers_weights_differ(cluster, rank):
+    def start_beside(other):
+        gather = "control_request_all_gather_object"
+        with mock.patch.object(sglang_weights, gather, lambda own: [own, other]):
+            return rank(cluster.owners[0])
+
+    assert len(start_beside("old").back_up()) == len(start_beside("old").prefetch()) == PAGES
+    assert start_beside("new").prefetch() == []
+
+
+def test_after_an_update_it_stays_out_of_the_pool_until_a_flush(cluster, rank):
+    updated = rank(cluster.owners[0])
+    updated.scheduler.run_batch()
+    updated.scheduler._process_input_request(add_to_weights(1))
+    assert updated.back_up() == []
+    updated.scheduler._process_input_request(FlushCacheReqInput())
+    saved = updated.back_up()
+
+    peer = rank(cluster.owners[3])
+    assert peer.prefetch() == []
+    peer.scheduler._process_input_request(BeginWeightUpdateReqInput())
+    peer.scheduler._process_input_request(add_to_weights(1))
+    peer.scheduler._process_input_request(FlushCacheReqInput())
+    assert peer.prefetch() == [], "the update has not ended"
+    peer.scheduler._process_input_request(EndWeightUpdateReqInput())
+    loaded = peer.prefetch()
+    assert len(saved) == len(loaded) == PAGES
+    assert all(map(torch.equal, saved, loaded))
+
+
+@pytest.mark.parametrize("argument", [{"enable_lora": True}, {"enable_eplb": True}], ids=str)
+def test_weights_that_it_cannot_name_are_refused(cluster, rank, argument):
+    config = rank(cluster.owners[0]).controller.storage_config
+    with get_context().override_server_args(**argument), pytest.raises(ValueError, match="name"):
+        PoolKVStorage(config)
+
+
 def finds_what_another_saved(config, pool_name, pool=None, arguments=None, **differences):
+    weights = str(uuid.uuid4())
     page = [PoolTransfer(pool_name, torch.arange(PAGE), keys=["page"])]
+    Scheduler(weights)
     writer = PoolKVStorage(config)
     writer.register_mem_host_pool_v2(host_pool("page_first")[1], pool_name)
     assert writer.batch_set_v2(page) == {pool_name: [True]}
     pool = host_pool("page_first", **(pool or {}))[1]
     with get_context().override_server_args(**(arguments or {})):
+        Scheduler(weights)
         reader = PoolKVStorage(replace(config, **differences))
         reader.register_mem_host_pool_v2(pool, pool_name)
     return reader.batch_get_v2(page) == {pool_name: [True]}
@@ -154,8 +268,8 @@ def test_all_that_decides_a_pages_bytes_is_in_its_key(cluster, rank):
     for difference in (
         {"pool": {"dtype": torch.float16}},
         {"pool": {"heads": 1}},
-        {"arguments": {"speculative_draft_model_path": "other"}},
-        {"arguments": {"revision": "other"}},
+        {"arguments": {"speculative_draft_model_quantization": "fp8"}},
+        {"arguments": {"kv_cache_dtype": "fp8_e5m2"}},
         {"arguments": {"quantization": "fp8"}},
         {"pp_rank": 1, "pp_size": 2},
     ):

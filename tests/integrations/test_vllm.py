@@ -4,9 +4,12 @@ import os
 import uuid
 from contextlib import ExitStack
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
+from vllm.config import OffloadConfig, ParallelConfig
 from vllm.v1.kv_offload import config as offloading
 from vllm.v1.kv_offload.base import (
     LookupResult,
@@ -19,6 +22,8 @@ from vllm.v1.kv_offload.factory import OffloadingSpecFactory
 
 from engines import HASTY, PATIENT, documented_config
 from harness import KIB, wait_until
+from poolkv.integrations.vllm_weights import watcher
+from vllm_worker import Executor
 
 CHUNK_BYTES = 256 * KIB
 
@@ -48,19 +53,47 @@ def offloading_config(extra_config, model, tp_size):
     )
 
 
+def plain_server(engine_id):
+    return SimpleNamespace(
+        kv_transfer_config=SimpleNamespace(engine_id=engine_id),
+        model_config=SimpleNamespace(is_moe=False),
+        parallel_config=ParallelConfig(),
+        offload_config=OffloadConfig(),
+        ec_transfer_config=None,
+        lora_config=None,
+    )
+
+
 class Engine:
     """Does to the manager what vLLM's scheduler does, and to the CPU tier what its workers do."""
 
-    def __init__(self, config, model, tp_size=1, change=lambda offloading: offloading):
+    def __init__(self, config, model, weights=0, tp_size=1, change=lambda config: config):
         plain = offloading_config(config["kv_connector_extra_config"], model, tp_size)
+        self.executor = Executor(plain_server(plain.engine_id), weights, tp_size)
+        watching = watcher.Watcher(self.executor)
         spec = OffloadingSpecFactory.create_spec(change(plain))
         self.manager = spec.get_manager()
         self.manager.on_workers_ready()
+        self.scheduler = SimpleNamespace(
+            schedule=lambda: None,
+            has_unfinished_requests=lambda: True,
+            reset_prefix_cache=self._reset,
+            encoder_cache_manager=SimpleNamespace(cached={}),
+        )
+        with mock.patch.object(watcher, "server_facts", return_value=None):
+            watching.attach(self.scheduler)
+
+    def _reset(self, reset_running_requests, reset_connector):
+        if reset_connector:
+            self.manager.reset_cache()
+            self.manager.on_reset_flushed()
+        return True
 
     def chunks(self):
         return np.asarray(self.manager.primary_tier.get_kv_memoryview()).view(np.uint8)
 
     def new_request(self):
+        self.scheduler.schedule()
         request = ReqContext(str(uuid.uuid4()))
         self.manager.on_new_request(request)
         return request
@@ -121,13 +154,29 @@ def test_chunks_stored_on_one_owner_load_on_another(cluster, engine, keys):
     assert np.array_equal(engine(cluster.owners[3]).load(keys), stored)
 
 
-def test_models_ranks_and_namespaces_are_kept_apart(cluster, engine, keys):
+def test_weights_ranks_and_namespaces_are_kept_apart(cluster, engine, keys):
     owner = cluster.owners[0]
     engine(owner).store(keys)
-    assert len(engine(owner).load(keys)) == len(keys)
-    assert len(engine(owner, model="other").load(keys)) == 0
+    assert len(engine(owner, model="another path").load(keys)) == len(keys)
+    assert len(engine(owner, weights=1).load(keys)) == 0
     assert len(engine(owner, tp_size=2).load(keys)) == 0
     assert len(engine(owner, {**PATIENT, "namespace": "other"}).load(keys)) == 0
+
+
+def test_after_an_update_it_stays_out_of_the_pool_until_all_caches_are_reset(cluster, engine, keys):
+    owner = cluster.owners[0]
+    updated = engine(owner)
+    updated.store(keys[:4])
+    new = engine(owner, weights=1).store(keys[4:8])
+    updated.executor.add_to_weights(1)
+    assert updated.scheduler.reset_prefix_cache()
+    updated.store(keys[8:])
+    assert len(updated.load(keys[4:6])) == 0
+    assert [len(engine(owner, weights=each).load(keys[8:])) for each in (0, 1)] == [0, 0]
+
+    assert updated.scheduler.reset_prefix_cache(reset_connector=True)
+    assert len(updated.load(keys[:4])) == 0
+    assert np.array_equal(updated.load(keys[6:8]), new[2:])
 
 
 def with_field(path, value):

@@ -8,7 +8,6 @@ from contextlib import ExitStack, closing, contextmanager
 from unittest import mock
 
 import pytest
-from vllm.lora.request import LoRARequest
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManager
 from vllm.v1.request import RequestStatus
@@ -16,7 +15,7 @@ from vllm.v1.request import RequestStatus
 from engines import HASTY, PATIENT, documented_config, frozen
 from poolkv.integrations._cache import BlockCache
 from poolkv.integrations.vllm_connector import _pages, _worker
-from random_model import prompt, write_adapter, write_model
+from random_model import prompt, write_model
 from vllm_engine import FULL, SPEC, Engine, windowed
 
 CHUNK = 64
@@ -112,24 +111,6 @@ def test_engines_whose_bytes_differ_share_nothing(start, difference):
     start(0).run(TOKENS)
     assert start(3, **difference).run(TOKENS) == 0
     assert start(3, **difference).run(TOKENS) > 0
-
-
-def test_other_weights_under_the_same_name_share_nothing(start, tmp_path):
-    start(0, write_model(tmp_path, seed=1)).run(TOKENS)
-    assert start(3, write_model(tmp_path, seed=2)).run(TOKENS) == 0
-    assert start(3, write_model(tmp_path, seed=1)).run(TOKENS) == 5 * CHUNK
-
-
-def test_another_adapter_under_the_same_name_shares_nothing(start, tmp_path):
-    adapter = {"lora_request": LoRARequest("tuned", 1, str(write_adapter(tmp_path, seed=1)))}
-    first = start(0, enable_lora=True)
-    first.run(TOKENS, **adapter)
-    assert start(3, enable_lora=True).run(TOKENS, **adapter) == 5 * CHUNK
-    write_adapter(tmp_path, seed=2)
-    # This one may or may not have loaded the new files, so it must not save under their name.
-    first.scheduler.reset_prefix_cache()
-    assert first.run(TOKENS, **adapter) == 0
-    assert start(3, enable_lora=True).run(TOKENS, **adapter) == 0
 
 
 def test_a_hit_ends_before_another_image(start):
@@ -269,15 +250,6 @@ def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_st
     assert RequestStatus.FINISHED_ERROR not in {request.status for request in requests}
 
 
-def test_after_a_reset_old_and_new_weights_share_nothing(start):
-    updated, not_yet = start(0), start(3)
-    updated.run(TOKENS)
-    updated.weights += 1
-    assert updated.scheduler.reset_prefix_cache(reset_connector=True)
-    new = prompt("new", 200)
-    assert updated.run(TOKENS) == updated.run(new) == not_yet.run(new) == 0
-
-
 @pytest.mark.parametrize(
     ("options", "reason"),
     [
@@ -294,17 +266,13 @@ def test_after_a_reset_old_and_new_weights_share_nothing(start):
             {"layers": [ChunkedLocalAttentionManager.layer_config(SPEC, attention_chunk_size=64)]},
             "ChunkedLocalAttentionManager",
         ),
-        (
-            {
-                "settings": {"namespace": ""},
-                "change": lambda c: setattr(c.model_config, "model_weights", "s3://bucket/model"),
-            },
-            "namespace",
-        ),
+        ({"change": lambda c: setattr(c.parallel_config, "enable_eplb", True)}, "moves experts"),
     ],
 )
 def test_what_it_cannot_handle_is_refused_with_the_reason(start, options, reason):
-    with pytest.raises(ValueError, match=f"PoolKVConnector cannot serve.*{reason}"):
+    with pytest.raises(
+        ValueError, match=f"(PoolKVConnector cannot serve|poolkv cannot name).*{reason}"
+    ):
         start(0, **options)
 
 

@@ -9,8 +9,7 @@ from __future__ import annotations
 import itertools
 import pickle
 import zlib
-from collections import deque
-from pathlib import Path
+from collections import defaultdict, deque
 from types import SimpleNamespace
 from unittest import mock
 
@@ -26,6 +25,7 @@ from vllm.platforms import current_platform
 from vllm.utils.hashing import sha256
 from vllm.v1.core import kv_cache_utils
 from vllm.v1.core.kv_cache_planning import get_global_kv_cache_groups, plan_kv_cache
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager, SlidingWindowManager
 from vllm.v1.kv_cache_interface import AttentionSpec
 from vllm.v1.outputs import KVConnectorOutput, ModelRunnerOutput
@@ -34,7 +34,9 @@ from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.worker.utils import allocate_kv_cache
 
 from harness import PATIENCE, wait_until
+from poolkv.integrations.vllm_weights.watcher import Watcher
 from random_model import VOCABULARY
+from vllm_worker import Executor, number_in
 
 PAGE_TOKENS = 16
 SPEC = AttentionSpec(block_size=PAGE_TOKENS, num_kv_heads=2, head_size=8, dtype=torch.float32)
@@ -63,7 +65,7 @@ class Rank:
         self._groups = kv_cache_config.kv_cache_groups
         self._slots = {name: cache.view(torch.int32).numpy() for name, cache in caches.items()}
 
-    def compute(self, states, start, tables):
+    def compute(self, states, start, tables, is_mixed):
         for group, table in zip(self._groups, tables, strict=True):
             window = getattr(group.manager_config.params, "sliding_window", len(states))
             tokens = np.arange(max(0, start - window + 1), len(states))
@@ -74,8 +76,9 @@ class Rank:
                 inside = np.arange(slots[0, :, 0].size).reshape(slots[0, :, 0].shape)
                 salt = zlib.crc32(f"{name}/{self._rank}".encode())
                 right = ((states[tokens] ^ salt)[:, None, None] + inside).astype(np.int32)
-                slots[pages[new], :, offsets[new]] = right[new]
-                assert (slots[pages, :, offsets] == right).all(), f"a wrong block in {name}"
+                slots[pages[new], :, offsets[new]] = 0 if is_mixed else right[new]
+                is_right = (slots[pages, :, offsets] == right).all()
+                assert is_right or is_mixed, f"a wrong block in {name}"
 
     def end_step(self, orders, finished_ids):
         """The calls that vLLM's model runner makes after a forward pass."""
@@ -130,6 +133,8 @@ class Engine:
         plan, ranks_plans = plan_kv_cache(config, each_rank, [1 << 30] * ranks, groups)
         config.cache_config.num_gpu_blocks = plan.num_blocks
         self.ranks = [Rank(config, each, rank, backend) for rank, each in enumerate(ranks_plans)]
+        self.executor = Executor(config, number_in(model, "model.safetensors"), ranks)
+        Watcher(self.executor)
         self.scheduler = config.scheduler_config.get_scheduler_cls()(
             config, plan, StructuredOutputManager(config), PAGE_TOKENS, PAGE_TOKENS
         )
@@ -137,11 +142,11 @@ class Engine:
             {(0, i): rank.connector.get_handshake_metadata() for i, rank in enumerate(self.ranks)}
         )
         kv_cache_utils.init_none_hash(sha256)
-        self.weights = zlib.crc32((model / "model.safetensors").read_bytes())
         self.cached_tokens = {}  # By request: where its first computation began.
         self._aggregator = KVOutputAggregator(ranks)
         self._ids = itertools.count()
         self._tokens = {}
+        self._ran_on = defaultdict(set)  # The weights, for each request since it last started.
         self._in_flight = deque()
         self._depth = 2 if overlap_steps else 1
 
@@ -172,6 +177,11 @@ class Engine:
 
         wait_until(has_happened, what, 3 * PATIENCE)
 
+    def pause(self):
+        """As `/pause?mode=keep&clear_cache=false`."""
+        self.scheduler.set_pause_state(PauseState.PAUSED_ALL)
+        self.step_until(lambda: not (self.scheduler.has_requests() or self._in_flight), "it pauses")
+
     def drain(self):
         self.step_until(lambda: not (self.scheduler.has_requests() or self._in_flight), "it idles")
         pool = self.scheduler.kv_cache_manager.block_pool
@@ -188,13 +198,15 @@ class Engine:
         for connector in (self.scheduler.connector, *(rank.connector for rank in self.ranks)):
             connector.shutdown()
 
-    def _states(self, request, length):
+    def _weights_for(self, request):
         lora = request.lora_request
-        adapter = lora and (
-            lora.lora_name,
-            Path(lora.lora_path, "adapter_model.safetensors").read_bytes(),
+        return tuple(
+            (int(worker.model.weight), lora and worker.add_lora(lora))
+            for worker in self.executor.workers
         )
-        state = zlib.crc32(repr((request.cache_salt, adapter)).encode(), self.weights)
+
+    def _states(self, request, weights, length):
+        state = zlib.crc32(repr(weights).encode())
         images = {each.mm_position.offset: each.identifier for each in request.mm_features}
         states = []
         for position, token in enumerate(self._tokens[request.request_id][:length]):
@@ -207,12 +219,15 @@ class Engine:
         for name, count in plan.num_scheduled_tokens.items():
             request, tokens = self.scheduler.requests[name], self._tokens[name]
             end = request.num_computed_tokens
-            states = self._states(request, end)
+            weights = self._weights_for(request)
+            states = self._states(request, weights, end)
+            # vLLM lets a request go on from its own pages after an update. No other may use them.
+            ran_on = self._ran_on[name, request.num_preemptions]
+            ran_on.add(weights)
             self.cached_tokens.setdefault(name, end - count)
             for rank in self.ranks:
-                rank.compute(
-                    states, end - count, self.scheduler.kv_cache_manager.get_block_ids(name)
-                )
+                tables = self.scheduler.kv_cache_manager.get_block_ids(name)
+                rank.compute(states, end - count, tables, len(ran_on) > 1)
             sampled.append([] if request.is_prefill_chunk else [int(states[-1]) % VOCABULARY])
             tokens[end : end + len(sampled[-1])] = sampled[-1]
         outputs = [

@@ -16,30 +16,12 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolTransferResult,
 )
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKOnlyPoolHost, MHATokenToKVPoolHost
-from sglang.srt.runtime_context import get_context
 
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
+from poolkv.integrations.sglang_weights import watcher
 
 _SETTINGS = ("socket", "namespace", "lookup_timeout", "timeout")
 
-# What decides a page's bytes, besides the ranks and the `model_name` that a backend is given. That
-# is only the name under which the model is served, with the dtype of its KV cache.
-_MODEL_ARGUMENTS = (
-    "model_path",
-    "revision",
-    "dtype",
-    "quantization",
-    "quantization_param_path",
-    "json_model_override_args",
-)
-# A draft model's layers may lie in the target's own pool, so these count for every pool.
-_DRAFT_ARGUMENTS = (
-    "speculative_algorithm",
-    "speculative_draft_model_path",
-    "speculative_draft_model_revision",
-    "speculative_draft_model_quantization",
-    "speculative_draft_kv_cache_dtype",
-)
 # Each kind of host pool has some of these.
 _POOL_ATTRIBUTES = (
     "layout",
@@ -64,11 +46,12 @@ class PoolKVStorage(HiCacheStorage):
     rank_keyed_mha_drafts = True
 
     def __init__(self, config: HiCacheStorageConfig, _unused: Any = None) -> None:
+        watcher.start_watching()
         extra = config.extra_config or {}
         self._config = config
         self._cache = BlockCache(**{name: extra[name] for name in _SETTINGS if name in extra})
         self.registered_pools: dict[str, Any] = {}
-        self._prefixes: dict[str, str] = {}
+        self._formats: dict[str, str] = {}
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
@@ -77,7 +60,7 @@ class PoolKVStorage(HiCacheStorage):
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
         super().register_mem_host_pool_v2(host_pool, host_pool_name)
         facts = _page_format(self._config, host_pool, host_pool_name)
-        self._prefixes[host_pool_name] = f"sglang/{fingerprint(facts)}/"
+        self._formats[host_pool_name] = fingerprint(facts)[:16]
 
     @property
     def clear(self) -> NoReturn:
@@ -163,7 +146,9 @@ class PoolKVStorage(HiCacheStorage):
         return all(self._move_flat(keys, [page.contiguous() for page in values], self._cache.save))
 
     def _names(self, keys: list[str], pool_name: str = PoolName.KV) -> list[str]:
-        return [self._prefixes[pool_name] + key for key in keys]
+        """Empty while the backend must stay out of the pool."""
+        weights = watcher.name_for_transfer()
+        return [f"sglang/{weights}/{self._formats[pool_name]}/{key}" for key in keys if weights]
 
     def _move(self, transfers: list[PoolTransfer], move: _Move) -> dict[str, list[bool]]:
         deadline = Deadline(self._cache.timeout)
@@ -171,19 +156,18 @@ class PoolKVStorage(HiCacheStorage):
         for transfer in transfers:
             keys = transfer.keys or []
             pages = _pages(self.registered_pools[transfer.name], transfer.host_indices, len(keys))
-            results[transfer.name] = move(self._names(keys, transfer.name), pages, deadline)
+            names = self._names(keys, transfer.name)
+            results[transfer.name] = move(names, pages, deadline) if names else [False] * len(keys)
         return results
 
     def _move_flat(self, keys: list[str], pages: list[torch.Tensor], move: _Move) -> list[bool]:
         blocks: list[Block] = [[page] for page in pages]
-        return move(self._names(keys), blocks, Deadline(self._cache.timeout))
+        names = self._names(keys)
+        return move(names, blocks, Deadline(self._cache.timeout)) if names else [False] * len(keys)
 
 
 def _page_format(config: HiCacheStorageConfig, pool: Any, pool_name: str) -> dict[str, Any]:
     return {
-        "name": config.model_name,
-        "model": _server_arguments("model", _MODEL_ARGUMENTS),
-        "draft": _server_arguments("spec", _DRAFT_ARGUMENTS),
         "tp": None if _is_shared(config, pool, pool_name) else [config.tp_rank, config.tp_size],
         "pp": [config.pp_rank, config.pp_size],
         "cp": [config.attn_cp_rank, config.attn_cp_size],
@@ -192,14 +176,6 @@ def _page_format(config: HiCacheStorageConfig, pool: Any, pool_name: str) -> dic
         "page": [getattr(pool, name, None) for name in _POOL_ATTRIBUTES],
         "in_pieces": bool((config.extra_config or {}).get("interface_v1")),
     }
-
-
-def _server_arguments(group: str, names: tuple[str, ...]) -> list[Any]:
-    """Empty where the backend is used without a server."""
-    context = get_context()
-    if not context.is_config_namespace_published(group):
-        return []
-    return [getattr(context.config_bag(group), name) for name in names]
 
 
 def _is_shared(config: HiCacheStorageConfig, pool: Any, pool_name: str) -> bool:

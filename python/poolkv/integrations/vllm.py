@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import logging
 import time
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -14,25 +15,24 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, Tra
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
 from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
+from poolkv.integrations.vllm_weights.watcher import watcher_of
 
 # A key covers all of vLLM's offloading config but for what is listed here, so that a field which a
 # later vLLM adds costs hits until it is listed, and never gives a wrong chunk.
 _NOT_IN_KEYS = ("enable_kv_cache_events", "extra_config", "engine_id", "default_num_blocks")
 _REPLICA_FIELDS = ("data_parallel_index", "data_parallel_size", "data_parallel_rank_local")
 
+_log = logging.getLogger("vllm.poolkv")
+
 
 def _chunk_format(config: Any) -> dict[str, Any]:
-    """All that vLLM tells a tier about a chunk's bytes: model, dtype, layers, layout and ranks."""
+    """All that vLLM tells a tier about a chunk's bytes: dtype, layers, layout and ranks."""
     facts = dataclasses.asdict(dataclasses.replace(config, extra_config={}))
     for name in _NOT_IN_KEYS:
         del facts[name]
     for name in _REPLICA_FIELDS:
         del facts["parallel"][name]
-    # vLLM has found these chunks to be the same however the model is split.
-    if config.parallel.is_parallelism_agnostic or config.replicated_layout:
-        del facts["parallel"]
-    if config.parallel.is_parallelism_agnostic:
-        del facts["worker_kv_bytes_per_block"]
+    del facts["model"]["name"]
     return facts
 
 
@@ -61,8 +61,14 @@ class PoolKVTier(SecondaryTierManager):
         **settings: Any,
     ) -> None:
         super().__init__(offloading_spec, parent_ctx, tier_type, backpressure_detector, access_mode)
-        facts = [_chunk_format(offloading_spec.config), self.block_size_bytes]
-        self._prefix = f"vllm/{fingerprint(facts)}/".encode()
+        self._format = fingerprint([_chunk_format(offloading_spec.config), self.block_size_bytes])
+        self._watcher = watcher_of(offloading_spec.config.engine_id)
+        if self._watcher.config.lora_config:
+            raise ValueError(
+                "vLLM does not tell PoolKVTier which adapter computed a chunk: "
+                "use PoolKVConnector with --enable-lora"
+            )
+        self._watcher.after_check = self._warn_if_out
         self._cache = BlockCache(**settings)
         self._lookups = _Lookups(tier_type, self._contains)
         self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads)
@@ -100,10 +106,22 @@ class PoolKVTier(SecondaryTierManager):
         self._lookups.shutdown()
         self._jobs.close()
 
+    def _is_in_pool(self) -> bool:
+        """Only while all in vLLM's caches is from one set of weights: we cannot tell it apart."""
+        watcher = self._watcher
+        return bool(watcher.name) and not (watcher.is_mixed or watcher.stale_inputs)
+
+    def _warn_if_out(self) -> None:
+        if not self._is_in_pool():
+            _log.warning("going on without poolkv until /pause?clear_cache=true: weights changed")
+
     def _names(self, keys: list[OffloadKey]) -> list[bytes]:
-        return [self._prefix + key for key in keys]
+        prefix = f"vllm/{self._watcher.name}/{self._format[:16]}/".encode()
+        return [prefix + key for key in keys]
 
     def _contains(self, keys: list[OffloadKey]) -> list[bool]:
+        if not self._is_in_pool():
+            return [False] * len(keys)
         return self._cache.contains(self._names(keys), Deadline(self._cache.lookup_timeout))
 
     def _submit(
@@ -115,11 +133,12 @@ class PoolKVTier(SecondaryTierManager):
             return
         keys = list(job.keys)
         chunks = [int(chunk) for chunk in job.chunk_ids]
+        names, is_in_pool = self._names(keys), self._is_in_pool()
         deadline = Deadline(self._cache.timeout)
 
         def transfer() -> list[bool]:
             blocks: list[Block] = [[self._primary_kv_view[chunk : chunk + 1]] for chunk in chunks]
-            return move(self._names(keys), blocks, deadline)
+            return move(names, blocks, deadline) if is_in_pool else [False] * len(keys)
 
         self._jobs.submit((job, keys), len(keys), transfer)
 

@@ -2,7 +2,6 @@
 
 import re
 from dataclasses import dataclass
-from pathlib import Path
 
 import pytest
 from vllm.utils.hashing import sha256
@@ -18,7 +17,6 @@ pytestmark = pytest.mark.timeout(1800)
 
 @dataclass
 class Fleet:
-    folder: Path
     plain: Server
     first: Server
     second: Server
@@ -41,7 +39,7 @@ def fleet(cluster, tmp_path_factory):
     lora = ["--enable-lora", "--lora-modules", f"tuned={write_adapter(folder / 'tuned', seed=1)}"]
     first, second = (lora + on_poolkv(cluster.owners[i], **PATIENT) for i in (0, 3))
     with serving(write_model(folder / "model"), lora, first, second) as servers:
-        yield Fleet(folder, *servers)
+        yield Fleet(*servers)
 
 
 def keys_of(server, tokens):
@@ -97,23 +95,3 @@ def test_salts_and_adapters_have_blocks_of_their_own(fleet, option):
     assert fleet.save_on_first(tokens, **option).cached_tokens == 0
     fleet.check_second_hits(tokens, 512, **option)
     fleet.check_second_hits(tokens, 512)
-
-
-def test_no_old_block_is_used_after_new_weights_and_a_reset(fleet):
-    """Last, since it changes the servers."""
-    old, new = prompt("before the update", 600), prompt("after the update", 600)
-    old_answer, new_on_old_weights = fleet.save_on_first(old), fleet.plain.complete(new)
-    weights = str(write_model(fleet.folder / "retrained", seed=1))
-    for server in (fleet.plain, fleet.second):
-        server.call("/pause?mode=wait&clear_cache=true", {})
-        server.call(
-            "/collective_rpc", {"method": "reload_weights", "kwargs": {"weights_path": weights}}
-        )
-        server.call("/resume", {})
-    assert fleet.check_second_hits(old, 0).tokens != old_answer.tokens
-
-    fleet.check_second_hits(new, 0)
-    fleet.second.finish_saves_and_forget()
-    fleet.check_second_hits(new, 512)
-    # The server that still has the old weights gets none of the new blocks.
-    fleet.first.complete(new).check_against(new_on_old_weights)

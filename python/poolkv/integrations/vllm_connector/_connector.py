@@ -28,8 +28,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         chunk_tokens = settings.pop("chunk_tokens", None)
         self._cache = BlockCache(**settings)
         if role == KVConnectorRole.SCHEDULER:
-            named = bool(settings.get("namespace"))
-            self._scheduler = SchedulerSide(vllm_config, self._cache, threads, chunk_tokens, named)
+            self._scheduler = SchedulerSide(vllm_config, self._cache, threads, chunk_tokens)
         else:
             self._worker = WorkerSide(self._cache, threads, get_tensor_model_parallel_rank())
 
@@ -71,6 +70,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         return self._scheduler.take_orders(scheduler_output.num_scheduled_tokens)
 
     def update_connector_output(self, connector_output: Any) -> None:
+        self._scheduler.provenance.on_loaded(connector_output.finished_recving or ())
         if connector_output.kv_connector_worker_meta is not None:
             self._scheduler.on_report(connector_output.kv_connector_worker_meta)
 
@@ -82,15 +82,15 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     request_finished_all_groups = request_finished
 
     def has_pending_push_work(self) -> bool:
-        """Keeps an idle engine stepping, for the workers' reports come only with steps."""
-        return self._scheduler.is_saving()
+        """Keeps an idle or pausing engine stepping, for workers report only with steps."""
+        return self._scheduler.is_saving() or self._scheduler.provenance.is_loading()
 
     def has_pending_block_frees(self) -> bool:
         """Otherwise vLLM would preempt one request after another, and gain no page from any."""
         return self._scheduler.will_free_pages()
 
     def reset_cache(self) -> bool:
-        self._scheduler.reset()
+        """Nothing in the pool can be stale, since each key names the weights behind it."""
         return True
 
     # In a worker.

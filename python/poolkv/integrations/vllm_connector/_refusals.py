@@ -4,8 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-# These propose tokens without a model, and so keep no attention state of their own.
-_STATELESS_SPECULATION = ("ngram", "ngram_gpu", "suffix")
+from poolkv.integrations.vllm_weights.facts import STATELESS_DRAFTS
 
 
 def require(condition: object, otherwise: str) -> None:
@@ -34,12 +33,12 @@ def check_config(config: Any) -> None:
         "pipeline and context parallelism are not supported",
     )
     require(
-        parallel.distributed_executor_backend != "external_launcher",
-        "with an external launcher each rank has a scheduler, and their lookups could disagree",
+        not (config.lora_config and config.lora_config.enable_tower_connector_lora),
+        "vLLM's cache of encoded images knows an adapter only by its name",
     )
     speculation = config.speculative_config
     require(
-        speculation is None or speculation.method in _STATELESS_SPECULATION,
+        speculation is None or speculation.method in STATELESS_DRAFTS,
         "a draft model's attention state is not supported; speculate with ngram or suffix",
     )
     require(not config.model_config.is_diffusion, "a diffusion model rewrites blocks that are full")

@@ -11,10 +11,10 @@ from typing import Any
 import torch
 
 from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
-from poolkv.integrations.vllm_connector import _identity
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report, Value
 from poolkv.integrations.vllm_connector._pages import as_pages, pages_of
 from poolkv.integrations.vllm_connector._refusals import require
+from poolkv.integrations.vllm_weights.facts import device_facts, plain
 
 # Each batch has a timeout of its own, so a long prefix is not cut short while a silent store is
 # soon given up. This also bounds what a thread stages.
@@ -54,10 +54,10 @@ class WorkerSide:
                 facts.append([index, name, spec, backend, inside])
             groups.append(list(distinct.values()))
         require(groups, "the model keeps no KV cache")
-        facts.append(_identity.device_facts(groups[0][0].device))
+        facts.append(device_facts(groups[0][0].device))
         self._pages = pages_of(groups)
         page_bytes = [sum(layer.shape[1] for layer in group) for group in groups]
-        self.format = RankFormat(fingerprint(_identity.plain(facts)), page_bytes)
+        self.format = RankFormat(fingerprint(plain(facts)), page_bytes)
 
     def start_loads(self, orders: Orders) -> None:
         self._keeps_partial_loads = orders.keeps_partial_loads

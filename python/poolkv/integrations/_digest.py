@@ -1,0 +1,157 @@
+"""Names a model by the bytes of its tensors, as they are in memory.
+
+The name is a SHA-256, which takes seconds, since the bytes must come to the host. So each call
+first takes a checksum where the tensors lie, and hashes only what it has not seen before.
+"""
+
+from __future__ import annotations
+
+import hashlib
+import os
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+from typing import Any
+
+import torch
+
+Tensors = Iterable[tuple[str, torch.Tensor]]
+
+# A checksum takes twice this much of a device's memory, of which an engine leaves little.
+_PIECE_BYTES = 32 << 20
+_ROW_WORDS = 4096
+_HASHING_THREADS = 8
+_MAX_REMEMBERED = 4096
+# Buffers that a forward pass writes. One that is missing here costs hits, and gives no wrong block.
+_SCRATCH = ("_buffer", "_hidden_states", "counters", "counts")
+# A layer's attribute: the digest of each parameter that it has given up, and None for its matrices.
+_PACKED = "poolkv_packed_weights"
+_FACTORS = torch.frombuffer(bytearray(os.urandom(8 * 4 * _ROW_WORDS)), dtype=torch.int64)
+
+_by_checksum: dict[bytes, str] = {}
+
+
+def digest_model(model: torch.nn.Module) -> list[object]:
+    """Covers parameters and buffers, and so quantization's scales, and what was packed away."""
+    tensors: list[tuple[str, torch.Tensor]] = [*model.named_parameters()]
+    packed = []
+    for path, layer in model.named_modules():
+        for name, buffer in layer.named_buffers(path, recurse=False):
+            is_saved = name.rpartition(".")[2] not in layer._non_persistent_buffers_set
+            if is_saved or not name.endswith(_SCRATCH):
+                tensors.append((name, buffer))
+        digests = vars(layer).get(_PACKED, {})
+        for name in sorted(digests.keys() - _parameters_of(layer).keys()):
+            if digests[name] is None:
+                raise RuntimeError(f"{path}.{name} has been moved out of sight")
+            packed.append(digests[name])
+    return [digest(tensors), packed]
+
+
+def watch_packing() -> Any:
+    """Has each layer that is built from now on keep a digest of the parameters that it gives up.
+
+    Some kernels move a layer's weights to memory of their own, and leave an empty parameter. vLLM
+    and SGLang both do that in `quant_method.process_weights_after_loading`, at each load. Gives a
+    context manager, at whose end new layers are left alone again.
+    """
+
+    def on_new_layer(_parent: Any, _name: str, layer: Any) -> None:
+        if layer is not None:
+            matrices = [name for name, each in _parameters_of(layer).items() if each.dim() > 1]
+            vars(layer).setdefault(_PACKED, dict.fromkeys(matrices))
+        method: Any = getattr(layer, "quant_method", None)
+        pack = getattr(method, "process_weights_after_loading", None)
+        if pack is not None and not isinstance(pack, _WatchedPacking):
+            method.process_weights_after_loading = _WatchedPacking(pack)
+
+    return torch.nn.modules.module.register_module_module_registration_hook(on_new_layer)
+
+
+class _WatchedPacking:
+    def __init__(self, pack: Callable[..., None]) -> None:
+        self._pack = pack
+
+    def __call__(self, layer: torch.nn.Module, *args: Any, **kwargs: Any) -> None:
+        before = {name: each.data for name, each in _parameters_of(layer).items()}
+        self._pack(layer, *args, **kwargs)
+        for name in sorted(before.keys() - _parameters_of(layer).keys()):
+            vars(layer).setdefault(_PACKED, {})[name] = digest([(name, before[name])])
+
+
+def _parameters_of(layer: torch.nn.Module) -> dict[str, torch.Tensor]:
+    return {name: each for name, each in layer.named_parameters(recurse=False) if each.numel()}
+
+
+def digest(tensors: Tensors) -> str:
+    parts = dict(
+        part for name, tensor in sorted(dict(tensors).items()) for part in _parts(name, tensor)
+    )
+    if not all(each.is_cpu for each in parts.values()):
+        torch.accelerator.synchronize()  # Another stream may still be writing them.
+    shapes = repr([(name, each.dtype, each.shape, each.stride()) for name, each in parts.items()])
+    checksum = _checksum(shapes, parts.values())
+    if checksum not in _by_checksum:
+        name = _sha256(shapes, parts.values())
+        if _checksum(shapes, parts.values()) != checksum:
+            raise RuntimeError("the weights changed while they were being read")
+        if len(_by_checksum) == _MAX_REMEMBERED:
+            _by_checksum.clear()
+        _by_checksum[checksum] = name
+    return _by_checksum[checksum]
+
+
+def _parts(name: str, tensor: Any) -> Iterator[tuple[str, torch.Tensor]]:
+    """TorchAO's tensors, and vLLM's shared ones, keep their bytes in others."""
+    if hasattr(tensor, "__tensor_flatten__"):
+        inner = {part: getattr(tensor, part) for part in tensor.__tensor_flatten__()[0]}
+    elif hasattr(tensor, "partitions"):
+        inner = tensor.partitions
+    else:
+        yield name, tensor.detach().as_subclass(torch.Tensor)
+        return
+    for part, each in inner.items():
+        yield from _parts(f"{name}.{part}", each)
+
+
+def _pieces(tensor: torch.Tensor) -> list[torch.Tensor]:
+    """Its bytes, in the order in which they lie, so that a transposed matrix needs no copy."""
+    if tensor.numel() == 0:
+        return []
+    order = sorted(range(tensor.dim()), key=tensor.stride, reverse=True)
+    flat = tensor.permute(order).contiguous().as_strided((tensor.numel(),), (1,)).view(torch.uint8)
+    return [*(flat.clone() if flat.storage_offset() % 4 else flat).split(_PIECE_BYTES)]
+
+
+def _sha256(shapes: str, tensors: Iterable[torch.Tensor]) -> str:
+    hashes = []
+    with ThreadPoolExecutor(_HASHING_THREADS) as threads:
+        for piece in (piece for tensor in tensors for piece in _pieces(tensor)):
+            hashes.append(threads.submit(hashlib.sha256, piece.cpu().numpy().data))
+            if len(hashes) > _HASHING_THREADS:
+                hashes[-1 - _HASHING_THREADS].result()  # Bounds the copies in the host's memory.
+    whole = hashlib.sha256(shapes.encode())
+    for each in hashes:
+        whole.update(each.result().digest())
+    return whole.hexdigest()
+
+
+def _checksum(shapes: str, tensors: Iterable[torch.Tensor]) -> bytes:
+    """A universal hash: each row of words, times secret random numbers, summed modulo 2**64.
+
+    Whatever the change to a row, its sum stays the same with a chance of at most 2**-33.
+    """
+    factors_on = cache(_FACTORS.to)  # Anew, since an engine's sleep can discard a device's memory.
+    sums: dict[torch.device, list[torch.Tensor]] = {}
+    for piece in (piece for tensor in tensors for piece in _pieces(tensor)):
+        factors = factors_on(piece.device)
+        end = len(piece) - len(piece) % (4 * _ROW_WORDS)
+        rows, rest = piece[:end].view(torch.int32).view(-1, _ROW_WORDS), piece[end:]
+        for words in (rows, rest[None]):
+            if words.numel():
+                row_sums = (words * factors[: words.shape[1]]).sum(1)
+                sums.setdefault(piece.device, []).append(row_sums)
+    whole = hashlib.sha256(shapes.encode())
+    for each in sums.values():
+        whole.update(torch.cat(each).cpu().numpy().data)
+    return whole.digest()

@@ -1,0 +1,48 @@
+"""A plugin, which vLLM runs in each of its processes. See docs/weights.md.
+
+vLLM shows a connector or a tier neither the model nor the calls that can change it. This puts a
+`Watcher` beside each scheduler that uses poolkv, and changes nothing for any other server.
+"""
+
+from __future__ import annotations
+
+import functools
+from contextlib import nullcontext
+from typing import Any
+
+
+@functools.cache
+def register() -> None:
+    from vllm.v1.core.sched.scheduler import Scheduler
+    from vllm.v1.executor.abstract import Executor
+    from vllm.v1.worker.worker_base import WorkerWrapperBase
+
+    from poolkv.integrations._digest import watch_packing
+    from poolkv.integrations.vllm_weights.watcher import Watcher, watcher_of
+
+    start_executor, start_scheduler = Executor.__init__, Scheduler.__init__
+
+    @functools.wraps(start_executor)
+    def watch_executor(executor: Any, *args: Any, **kwargs: Any) -> None:
+        start_executor(executor, *args, **kwargs)
+        if _uses_poolkv(executor.vllm_config):
+            Watcher(executor)
+
+    @functools.wraps(start_scheduler)
+    def watch_scheduler(scheduler: Any, *args: Any, **kwargs: Any) -> None:
+        start_scheduler(scheduler, *args, **kwargs)
+        if _uses_poolkv(scheduler.vllm_config):
+            watcher_of(scheduler.vllm_config.kv_transfer_config.engine_id).attach(scheduler)
+
+    def load_model(wrapper: Any, *args: Any, **kwargs: Any) -> None:
+        with watch_packing() if _uses_poolkv(wrapper.vllm_config) else nullcontext():
+            wrapper.worker.load_model(*args, **kwargs)
+
+    Executor.__init__ = watch_executor
+    Scheduler.__init__ = watch_scheduler
+    WorkerWrapperBase.load_model = load_model
+
+
+def _uses_poolkv(config: Any) -> bool:
+    """Through the connector or the tier, wherever in the configuration it is named."""
+    return "poolkv.integrations.vllm" in repr(config.kv_transfer_config)

@@ -1,0 +1,64 @@
+"""The digest that names weights."""
+
+import random
+
+import pytest
+import torch
+
+from poolkv.integrations import _digest
+from poolkv.integrations._digest import digest, digest_model, watch_packing
+
+
+@pytest.mark.parametrize("size", [1, 3, 16384, 16385, 100_001])
+@pytest.mark.parametrize("offset", [0, 1])
+def test_any_one_bit_changes_it(monkeypatch, size, offset):
+    monkeypatch.setattr(_digest, "_PIECE_BYTES", 32768)
+    tensor = torch.zeros(offset + size, dtype=torch.uint8)[offset:]
+    names = [digest([("w", tensor)])]
+    for index in {0, size - 1, *random.Random(0).choices(range(size), k=8)}:
+        for bit in (1, 128):
+            tensor[index] = bit
+            names.append(digest([("w", tensor)]))
+        tensor[index] = 0
+    assert len(set(names)) == len(names)
+    _digest._by_checksum.clear()
+    assert digest([("w", tensor.clone())]) == names[0]
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float8_e4m3fn, torch.int32], ids=str)
+def test_the_order_of_values_counts(dtype):
+    matrix = torch.arange(128 * 128).reshape(128, 128).remainder(251).float()
+    forms = [matrix, matrix.t(), matrix.flip(0), matrix.flip(1), matrix.flatten(), matrix[:, :1]]
+    assert len({digest([("w", each.to(dtype))]) for each in forms}) == len(forms)
+
+
+class Packing:
+    def process_weights_after_loading(self, layer):
+        layer.weight = torch.nn.Parameter(torch.empty(0))
+
+
+def model_of(value):
+    layer = torch.nn.Linear(2, 2, bias=False).requires_grad_(False)
+    layer.weight.fill_(value)
+    layer.register_buffer("scale", torch.tensor(1.0), persistent=False)
+    layer.register_buffer("topk_indices_buffer", torch.rand(4), persistent=False)
+    layer.quant_method = Packing()
+    with watch_packing():
+        return torch.nn.Sequential(layer), layer
+
+
+def test_it_covers_buffers_and_weights_that_a_kernel_has_taken():
+    def name(value, scale):
+        model, layer = model_of(value)
+        layer.quant_method.process_weights_after_loading(layer)
+        layer.scale.fill_(scale)
+        return digest_model(model)
+
+    assert name(2, 1) != name(1, 1) == name(1, 1) != name(1, 2)
+
+
+def test_a_model_whose_weights_went_unseen_has_no_name():
+    model, layer = model_of(1)
+    del layer.weight
+    with pytest.raises(RuntimeError, match="weight has been moved out of sight"):
+        digest_model(model)
