@@ -3,8 +3,7 @@
 **The problem.** With 14% of a 256 MiB pool pinned, in values of 4 MiB among small ones, a put of 32 MiB was refused
 for ever. So were gets and repairs of large values. Every window of that size had a pin in it, a pin moves only into
 a free range that holds all of it, and small values that go in the order of their use leave no such range. After
-evicting an eighth of the pool the owner gave up. The fault scenario `overload` met the extreme case in 2 of 41 runs:
-only pins were left, on half of the pool, and a get of 1.5 MiB found no room.
+evicting an eighth of the pool the owner gave up.
 
 ## The options
 
@@ -29,7 +28,7 @@ afterwards, which was 0.79 before, and the longest wait in that pool's own time.
 |---|---|---|---|
 | Slide only if *every* window that was tried has a pin | 0.67, 45 ms | 0.43, 71 ms | 0.34, 228 ms |
 | **Slide if *any* has** | 0.68, 50 ms | 0.67, 85 ms | 0.68, 149 ms |
-| And before that, make a range for the pin by moves | 0.71, 84 ms | 0.75, 536 ms | 0.75, 136 ms |
+| And before that, make a range for the pin by moves (5fbe766) | 0.71, 84 ms | 0.75, 536 ms | 0.75, 136 ms |
 
 The last row evicts less. But its two searches can undo each other's work, and it never served 5 of 300 random pools
 that the second row serves. So a waiter that pins obstruct may still cost an eighth of the pool, as it did before when
@@ -46,6 +45,24 @@ floods with `--pinned` 0.1, 0.3 and 0.5. On `chat` in pools of 256 MiB with `--p
   most of the pool went before that value had a place. This is the first row above.
 - That the range below a block is free because it counts as free. A cached copy in it may have been leased
   unannounced, and the same slide then failed in every lap. The random test found that, in 2 of 20,000 pools.
+
+## The pool that only looked half pinned
+
+The fault scenario `overload` had failed 2 of 41 runs, with gets that found no room while pins took 50 to 60% of the
+reader's pool. We put that down to scattered pins, and with sliding it passed 100 runs. But then it failed 2 of the next 150,
+against 1 of 100 without sliding.
+
+In all three, the pool was really full. Beside its large pins it held about 3,000 pinned values of under 1 KiB, each padded
+to 4 KiB, which is half of a 24 MiB pool. The status counted bare sizes, and so called the fleet healthy.
+
+| Option | Why not, or why |
+|---|---|
+| Keep a part of each pool from pins | With that padding, the scenario pins up to 95% of the whole fleet. Repairs would lack room instead of gets. |
+| Pad less in every pool | The index and each worker's lease table would grow in proportion, and a large pool never holds that many values. |
+| **Pad less in small pools, and report pins with their padding** | The padding is there to bound the number of slots, and 64,000 of them cost next to nothing. |
+
+Only the last was built. `overload` then passed on 400 new seeds, and `small-pools` on 100. A pool can still be filled
+with pins, and its gets then fail, but the status now says so.
 
 ## The evidence
 

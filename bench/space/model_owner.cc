@@ -155,7 +155,7 @@ void ModelOwner::admit_waiters() {
       waiter.placed(std::nullopt);
     } else {
       smallest_failed = std::min(smallest_failed, size);
-      demand.add(size);
+      demand.add(space_.footprint(size));
       waiters_.push_back(std::move(waiter));
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "base/bytes.h"
@@ -12,9 +14,18 @@ namespace poolkv::pool {
 // The pool comes in segments of this size, the last one shorter. No extent crosses two.
 inline constexpr uint64_t kSegmentBytes = kGiB;
 
+// Blocks start at multiples of this, as DLPack asks.
+inline constexpr uint64_t kAlignment = 256;
+
+// The least that a value takes up, so that a pool runs out of bytes before it runs out of slots.
+// It is a page, but a small pool can afford more slots than it has pages.
+constexpr uint64_t smallest_block(uint64_t pool_bytes) {
+  return std::clamp(std::bit_ceil(pool_bytes / 65536), kAlignment, 4 * kKiB);
+}
+
 // How many copies a pool can hold at once. Every SlotId is below this.
 constexpr uint32_t slot_limit(uint64_t pool_bytes) {
-  return static_cast<uint32_t>(pool_bytes / (4 * kKiB)) + 16384;
+  return static_cast<uint32_t>(pool_bytes / smallest_block(pool_bytes)) + 16384;
 }
 
 struct IndexEntry {

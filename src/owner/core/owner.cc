@@ -317,8 +317,8 @@ protocol::OwnerReport Owner::report(Time now) const {
   report.unleased_shards = links_.unleased_shards(now);
   report.unreachable_peers = prober_.unreachable_peers(now);
   report.leaving = fleet_.is_leaving();
-  report.pinned_bytes = space.bytes(BlockState::kPinned);
-  report.saved_bytes = space.bytes(BlockState::kSaved) + report.pinned_bytes;
+  report.pinned_bytes = space.pinned_footprint();
+  report.saved_bytes = space.bytes(BlockState::kSaved) + space.bytes(BlockState::kPinned);
   report.cached_bytes = space.bytes(BlockState::kCached);
   report.passing_bytes = space.bytes(BlockState::kPending) + space.bytes(BlockState::kLeaving);
   return report;

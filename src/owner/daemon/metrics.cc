@@ -38,7 +38,8 @@ void add_metrics(const pool::Pool& pool, service::Metrics& out) {
 
 void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.gauge("owner_saved_bytes", "Copies that count towards R.", report.saved_bytes);
-  out.gauge("owner_pinned_bytes", "Those of them that are never evicted.", report.pinned_bytes);
+  out.gauge("owner_pinned_bytes", "The room that pinned values take up, with their padding.",
+            report.pinned_bytes);
   out.gauge("owner_cached_bytes", "Copies kept only for this host's reads.", report.cached_bytes);
   out.gauge("owner_passing_bytes", "Reserved, undecided, or on their way out.",
             report.passing_bytes);

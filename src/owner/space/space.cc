@@ -23,12 +23,12 @@ Space::Space(uint64_t pool_bytes, BlockUsage& usage)
 
 std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now) {
   POOLKV_CHECK(state == BlockState::kCached || state == BlockState::kPending);
-  const uint64_t needed = footprint(size);
+  const uint32_t needed = footprint(size);
   for (size_t tries = 0; tries < kMostTries; ++tries) {
     const std::optional<uint64_t> offset = choose_place(needed, state);
     if (offset && blocks_.drop_spares({*offset, *offset + needed})) {
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
-      blocks_.add(slot, {*offset, now, size, state, queue});
+      blocks_.add(slot, {*offset, now, size, needed, state, queue});
       headroom_.note_allocated(needed, now);
       has_changed_ = true;
       return Extent{*offset, size};
@@ -69,8 +69,8 @@ bool Space::would_starve_fetches(uint64_t size) const {
 
 Duration Space::longest_wait(uint32_t size) const {
   const uint64_t needed = footprint(size);
-  const uint64_t pinned = blocks_.total(BlockState::kPinned).bytes;
-  if (needed > blocks_.layout().segment_at(0).size() || pinned + needed > pool_bytes()) {
+  if (needed > blocks_.layout().segment_at(0).size() ||
+      pinned_footprint() + needed > pool_bytes()) {
     return 0s;
   }
   const bool is_blocked = compactor_.is_blocked(needed) || is_blocked_by_pins(needed);
@@ -212,9 +212,9 @@ bool Space::is_short() const {
   if (demand_.bytes == 0) {
     return obstacle_ != Obstacle::kNone && asked == 0 && !has_evicted_far_ahead();
   }
-  const uint64_t size = footprint(demand_.first_size);
   const bool needs_more =
-      (obstacle_ != Obstacle::kNone && !is_blocked_by_pins(size)) || would_starve_fetches(size);
+      (obstacle_ != Obstacle::kNone && !is_blocked_by_pins(demand_.first_size)) ||
+      would_starve_fetches(demand_.first_size);
   return needs_more && asked < std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
 }
 
@@ -245,7 +245,7 @@ std::vector<Move> Space::plan_moves(Time now) {
   const Compactor::Search found = search(now);
   for (const auto [slot, to] : found.relocations) {
     const Block& block = blocks_[slot];
-    if (!blocks_.drop_spares({to, to + footprint(block.size)})) {
+    if (!blocks_.drop_spares({to, to + block.footprint})) {
       break;
     }
     blocks_.begin_move(slot, to);
@@ -278,7 +278,7 @@ Compactor::Search Space::search(Time now) {
     set_queue(slot, Queue::kBusy, now);
   }
   obstacle_ = lacking ? found.obstacle : Obstacle::kNone;
-  if (demand_.bytes > 0 && must_slide() && slider_.advance(footprint(demand_.first_size))) {
+  if (demand_.bytes > 0 && must_slide() && slider_.advance(demand_.first_size)) {
     obstacle_ = Obstacle::kNone;
   }
   next_search_ = found.relocations.empty() ? now + kSearchAgainAfter : now;
@@ -287,8 +287,8 @@ Compactor::Search Space::search(Time now) {
 
 // For the first waiter, or else for the large blocks to come. Evictions on their way are counted.
 std::optional<Compactor::Goal> Space::lacking_ranges() const {
-  uint64_t size = footprint(demand_.first_size);
-  uint64_t count = demand_.bytes / size;
+  uint64_t size = demand_.first_size;
+  uint64_t count = size == 0 ? 0 : demand_.bytes / size;
   if (demand_.bytes == 0 || free_ranges().largest() >= size) {
     size = headroom_.large_size();
     // Those that readers hold will come back.
@@ -299,7 +299,7 @@ std::optional<Compactor::Goal> Space::lacking_ranges() const {
   }
   auto asked = blocks_.front(Queue::kAsked);
   for (size_t seen = 0; asked && count > 0 && seen < kMostTries; ++seen) {
-    count -= std::min(count, footprint(blocks_[*asked].size) / size);
+    count -= std::min(count, blocks_[*asked].footprint / size);
     asked = blocks_.behind(*asked);
   }
   return free_ranges().fits(size, count) ? std::nullopt

@@ -26,14 +26,14 @@ struct Origin {
   bool is_pinned = false;
 };
 
-// The allocations that are waiting for room.
+// The allocations that are waiting for room, by their footprints.
 struct Demand {
   uint64_t bytes = 0;
   uint32_t first_size = 0;  // Of the one to be served first.
 
-  void add(uint32_t size) {
-    first_size = bytes == 0 ? size : first_size;
-    bytes += footprint(size);
+  void add(uint32_t footprint) {
+    first_size = bytes == 0 ? footprint : first_size;
+    bytes += footprint;
   }
 };
 
@@ -43,6 +43,7 @@ class Space {
  public:
   Space(uint64_t pool_bytes, BlockUsage& usage);
 
+  uint32_t footprint(uint32_t size) const { return blocks_.layout().footprint(size); }
   // For a kCached or kPending block. May drop cached ones. Empty if there is no room now.
   std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now);
   // For how long, in all, an allocation that has failed is worth trying again.
@@ -74,6 +75,8 @@ class Space {
 
   size_t count(BlockState state) const { return blocks_.total(state).count; }
   uint64_t bytes(BlockState state) const { return blocks_.total(state).value_bytes; }
+  // With their padding, which is most of what tiny values take up.
+  uint64_t pinned_footprint() const { return blocks_.total(BlockState::kPinned).bytes; }
   EvictionPolicy& policy() { return policy_; }
 
  private:

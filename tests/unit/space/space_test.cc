@@ -283,9 +283,9 @@ uint64_t widest_room(const TestPool& pool, uint64_t pool_bytes) {
   for (const auto& [offset, entry] : by_offset) {
     if (entry.busy) {
       widest = std::max(widest, offset - begin);
-      begin = offset + footprint(entry.extent.size);
+      begin = offset + pool.footprint(entry.extent.size);
     } else if (entry.state == BlockState::kPinned) {
-      begin += footprint(entry.extent.size);
+      begin += pool.footprint(entry.extent.size);
     }
   }
   return std::max(widest, pool_bytes - begin);

@@ -63,7 +63,7 @@ class TestPool : public BlockUsage {
     const Time start = now_;
     auto slot = try_add(size, state);
     while (!slot && now_ - start < space_.longest_wait(size)) {
-      space_.set_demand({footprint(size), size});
+      space_.set_demand({footprint(size), footprint(size)});
       poll();
       slot = try_add(size, state);
     }
@@ -115,6 +115,7 @@ class TestPool : public BlockUsage {
   double share(BlockState state) const { return 1.0 * space_.bytes(state) / pool_bytes_; }
   Duration longest_wait() const { return longest_wait_; }
   const std::map<SlotId, Entry>& entries() const { return entries_; }
+  uint32_t footprint(uint32_t size) const { return space_.footprint(size); }
   Space& space() { return space_; }
 
   bool masters_answer = true;

@@ -27,7 +27,7 @@ void AllocationQueue::poll() {
       leaving.emplace_back(std::move(waiter), false);
     } else {
       smallest_failed = std::min(smallest_failed, size);
-      demand.add(size);
+      demand.add(copies_.space().footprint(size));
       line_.push_back(std::move(waiter));
     }
   }

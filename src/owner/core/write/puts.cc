@@ -88,7 +88,7 @@ void Puts::place(Put& put, Run& run) {
   if (run.bytes >= placer_.run_bytes()) {
     run = {};
   }
-  run.bytes += footprint(put.commit.value.size);
+  run.bytes += charge_for(put.commit.value.size);
   if (placer_.should_hold_locally(copies_.space().own_bytes(),
                                   copies_.space().room(context_.now))) {
     hold_locally(put);
@@ -208,7 +208,7 @@ bool Puts::ask_another(Put& put) {
 
 void Puts::ask(Put& put, Incarnation owner) {
   put.targets.push_back({owner, fleet_.find(owner)->identity.machine, Standing::kAsked});
-  placer_.note_sent(owner, footprint(put.commit.value.size));
+  placer_.note_sent(owner, charge_for(put.commit.value.size));
   send_store(put, owner);
 }
 

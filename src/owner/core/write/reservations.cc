@@ -9,11 +9,6 @@ namespace {
 // A worker that keeps a slot for longer no longer holds the other writers back.
 constexpr Duration kTimeToFill = 20ms;
 
-// So that empty values, too, count against the budget.
-uint64_t charge_for(uint32_t size) {
-  return std::max<uint64_t>(size, 4 * kKiB);
-}
-
 }  // namespace
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
@@ -39,7 +34,7 @@ void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
 void Reservations::probe_holders(const protocol::Reserve& message) {
   uint64_t bytes = 0;
   for (const uint32_t size : message.sizes) {
-    bytes += footprint(size);
+    bytes += charge_for(size);
   }
   for (const Incarnation owner : placer_.probes_for(bytes, fleet_.live_owners(), context_.self)) {
     fleet_.post(owner, protocol::Probe{context_.self});

@@ -1,7 +1,5 @@
 #include "owner/core/write/write_window.h"
 
-#include "owner/space/allocator/layout.h"
-
 namespace poolkv::owner {
 
 namespace {
@@ -23,9 +21,9 @@ void WriteWindow::enter(Time deadline, Done done) {
 }
 
 WriteWindow::Share WriteWindow::take(uint32_t size) {
-  // By the room that it takes, or a flood of tiny values would fill whole pools with puts that then
-  // wait for each other.
-  const uint64_t bytes = footprint(size);
+  // Not by its bare size, or a flood of tiny values would fill whole pools with puts that then wait
+  // for each other.
+  const uint64_t bytes = charge_for(size);
   taken_ += bytes;
   return {this, bytes};
 }

@@ -6,6 +6,11 @@
 
 namespace poolkv::owner {
 
+// What a put counts for in windows and budgets. An empty value, too, takes a slot and messages.
+constexpr uint64_t charge_for(uint32_t size) {
+  return std::max<uint64_t>(size, 4 * kKiB);
+}
+
 // Bounds the bytes that this owner's workers have begun to save and that are not yet on R machines.
 // Further writes wait here, where they take no room. Otherwise a burst fills every pool with
 // reservations, each of which waits for room in another pool: see journal/overload.md.

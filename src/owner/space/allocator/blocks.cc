@@ -47,7 +47,7 @@ void Blocks::begin_move(SlotId slot, uint64_t to) {
   Block& block = blocks_[slot];
   POOLKV_CHECK(!block.is_moving);
   block.is_moving = true;
-  layout_.occupy({to, to + footprint(block.size)}, slot);
+  layout_.occupy({to, to + block.footprint}, slot);
 }
 
 void Blocks::end_move(SlotId slot, uint64_t to, bool moved) {
@@ -55,7 +55,7 @@ void Blocks::end_move(SlotId slot, uint64_t to, bool moved) {
   POOLKV_CHECK(block.is_moving);
   block.is_moving = false;
   if (!moved) {
-    layout_.vacate({to, to + footprint(block.size)});
+    layout_.vacate({to, to + block.footprint});
     return;
   }
   leave(slot);
@@ -66,7 +66,7 @@ void Blocks::end_move(SlotId slot, uint64_t to, bool moved) {
 
 bool Blocks::try_slide(SlotId slot, uint64_t to) {
   Block& block = blocks_[slot];
-  const Range gained{to, std::min(to + footprint(block.size), block.offset)};
+  const Range gained{to, std::min(to + block.footprint, block.offset)};
   if (is_busy(slot) || !drop_spares(gained) || !usage_.try_slide(slot, {to, block.size})) {
     return false;
   }
@@ -95,7 +95,7 @@ void Blocks::leave(SlotId slot) {
 }
 
 void Blocks::count(const Block& block, int64_t sign) {
-  const uint64_t bytes = sign * footprint(block.size);
+  const uint64_t bytes = sign * block.footprint;
   for (Total* total : {&by_state_[raw(block.state)], &by_queue_[raw(block.queue)]}) {
     total->count += sign;
     total->value_bytes += sign * block.size;

@@ -26,12 +26,13 @@ struct Block {
   uint64_t offset = 0;
   Time since;  // When it joined its queue.
   uint32_t size = 0;
+  uint32_t footprint = 0;
   BlockState state = BlockState::kPending;
   Queue queue = Queue::kNone;
   bool is_moving = false;
   bool is_own = false;  // Put by this owner's workers.
 
-  Range range() const { return {offset, offset + footprint(size)}; }
+  Range range() const { return {offset, offset + footprint}; }
   Extent extent() const { return {offset, size}; }
   // Only such a block is worth moving.
   bool is_here_to_stay() const {

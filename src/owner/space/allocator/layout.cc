@@ -6,22 +6,21 @@
 #include "pool/shared_index_writer.h"
 
 namespace poolkv::owner {
-namespace {
 
-constexpr uint64_t kAlignment = 256;
-constexpr uint64_t kSmallestBlock = 4 * kKiB;
+using pool::kAlignment;
 
-}  // namespace
-
-uint64_t footprint(uint32_t size) {
-  return std::max(kSmallestBlock, (size + kAlignment - 1) / kAlignment * kAlignment);
-}
-
-Layout::Layout(uint64_t pool_bytes) : bytes_(pool_bytes / kAlignment * kAlignment) {
+Layout::Layout(uint64_t pool_bytes)
+    : bytes_(pool_bytes / kAlignment * kAlignment),
+      smallest_block_(pool::smallest_block(pool_bytes)) {
   for (uint64_t offset = 0; offset < bytes_; offset += pool::kSegmentBytes) {
     holes_.add(segment_at(offset));
     free_ranges_.add(segment_at(offset));
   }
+}
+
+uint32_t Layout::footprint(uint32_t size) const {
+  const uint64_t aligned = (size + kAlignment - 1) / kAlignment * kAlignment;
+  return static_cast<uint32_t>(std::clamp<uint64_t>(aligned, smallest_block_, UINT32_MAX));
 }
 
 void Layout::occupy(Range range, SlotId slot) {

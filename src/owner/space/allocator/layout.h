@@ -7,10 +7,6 @@
 
 namespace poolkv::owner {
 
-// The bytes that a value of `size` takes up. Starts are aligned as DLPack asks, and nothing is
-// smaller than a page, so that a pool runs out of bytes before it runs out of slots.
-uint64_t footprint(uint32_t size);
-
 // The map of the pool. A *hole* is a stretch with nothing in it. A *free range* is one that can be
 // had at once: holes, and the spare cached blocks between them.
 class Layout {
@@ -21,6 +17,9 @@ class Layout {
   };
 
   explicit Layout(uint64_t pool_bytes);
+
+  // The bytes that a value of `size` takes up.
+  uint32_t footprint(uint32_t size) const;
 
   void occupy(Range range, SlotId slot);  // Within a hole.
   void vacate(Range range);               // Of a block that is not spare.
@@ -43,6 +42,7 @@ class Layout {
   };
 
   uint64_t bytes_;
+  uint64_t smallest_block_;
   absl::btree_map<uint64_t, Entry> by_end_;
   RangeSet holes_;
   RangeSet free_ranges_;

@@ -82,7 +82,7 @@ std::vector<Range> Compactor::withhold(const Plan& plan) {
     }
   }
   for (const auto [slot, to] : plan.relocations) {
-    ranges.push_back({to, to + footprint(blocks_[slot].size)});
+    ranges.push_back({to, to + blocks_[slot].footprint});
   }
   for (const Range range : ranges) {
     layout.withhold(range);
@@ -179,7 +179,7 @@ std::optional<Compactor::Plan> Compactor::find_destinations(Window& window) {
   Plan plan{.window = window.range};
   double gain = window.gain;
   for (const SlotId slot : window.to_move) {
-    const uint64_t size = footprint(blocks_[slot].size);
+    const uint64_t size = blocks_[slot].footprint;
     const auto free = layout.free_ranges().best_fit(size, window.range);
     if (!free) {
       break;
@@ -189,7 +189,7 @@ std::optional<Compactor::Plan> Compactor::find_destinations(Window& window) {
     layout.withhold({free->begin, free->begin + size});
   }
   for (const auto [slot, to] : plan.relocations) {
-    layout.offer({to, to + footprint(blocks_[slot].size)});
+    layout.offer({to, to + blocks_[slot].footprint});
   }
   plan.yield = gain / static_cast<double>(window.bytes_to_move);
   return plan.relocations.size() == window.to_move.size() ? std::optional(plan) : std::nullopt;
