@@ -1,5 +1,6 @@
 /* Three replicas of one Raft group restart at any moment, again and again. The disk of replica 0
- * may come back with any part of its log and term gone. No committed entry may ever be replaced.
+ * may come back as an old copy, with any part of its log and term gone, even all of it. No
+ * committed entry may ever be replaced. An empty disk is another replica: see succession.pml.
  *
  * Votes and acknowledgements are counted some steps after they were given, so they can outlive the
  * run that gave them. The members do not change, and a leader syncs before it sends: the code's
@@ -138,7 +139,7 @@ end:
   ALONE(0) ALONE(1) ALONE(2)
   TOGETHER(0, 1) TOGETHER(0, 2) TOGETHER(1, 0) TOGETHER(1, 2) TOGETHER(2, 0) TOGETHER(2, 1)
 
-  /* Replica 0 comes back with an empty disk, or with an old one. */
+  /* Replica 0 comes back with a copy from before the first entry, or from just after it. */
   :: d_step { restarts < RESTARTS -> r[0].log = 0; r[0].term = 0; restart(0) }
   :: d_step { restarts < RESTARTS && r[0].log != 0 ->
        r[0].log = PREFIX(r[0].log, 1); r[0].term = r[0].log; restart(0) }
