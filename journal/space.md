@@ -84,6 +84,38 @@ between the floods. In the model 60 ms costs the agent trace three points and 15
 25 ms. Doubling the headroom only while victims are worthless did nothing: once a flood is recognised, its blocks go
 on time like any others.
 
+## Three tests that were loosened
+
+The redesign loosened three tests without saying why. Each was tried again in the model, by changing the constant that
+the second column names. The cells are hits against the ideal LRU's. The traces run with blocks of 256 KiB in pools of
+512 MiB at `--load 20`, and with blocks of 1 MiB in pools of 2 GiB at `--load 5`. `drawn` is the worst and the mean of
+24 seeds, in pools of 1 GiB at `--load 5`. Each cell is one run, and differences of 0.01 are noise.
+
+| | Change | `chat` | Agents | Conversations | `drawn` |
+|---|---|---|---|---|---|
+| 1 | None | 0.995 | 0.997, 0.959 | 1.267, 1.272 | 0.889, 0.985 |
+| 2 | **`kMostBytesPerAnswer` from 128 to 64 MiB** | 0.995 | 0.997, 0.955 | 1.267, 1.273 | 0.904, 0.986 |
+| 3 | Row 2, with the model's `kGhostsPerValue` from 2 to 1 | 0.995 | 0.982, 0.954 | 1.216, 1.207 | 0.901, 0.984 |
+| 4 | Row 2, with `kGhostsPerValue` 4 | 0.995 | 0.982, 0.945 | 1.278, 1.273 | 0.906, 0.985 |
+| 5 | Row 1, with `kTailHandicap` from 150 to 450 ms | 0.992 | 0.985, 0.958 | 1.273, 1.273 | 0.864, 0.981 |
+| 6 | Row 1, with a handicap of at least a 16th of LRU's lifetime | 0.995 | 0.997, 0.969 | 1.277, 1.271 | 0.894, 0.985 |
+
+**An empty owner's share** was allowed to go from 5 to 9 times the mean. It was really 8: a writer probes once for each
+16 MiB, and one answer drew 128. Half of that costs no hits (row 2), so the share is now 4 and the test allows 5 again.
+
+**Ghosts.** The test wanted the latest 128 evictions remembered, and then only 64. Both are one for each record of a
+page, since pages were halved at the same time. The test now builds a table of 128 records, and wants 128 again. But
+ghosts for each record did go from four to two. Of as many latest evictions as a large table has records, it now
+forgets between 0.07% and 1.3%, and with four it would forget under 0.01%. A second test holds that below 1.5%. Four would
+cost a master about 12 more bytes for each key, of 100, and gain nothing in the model (row 4), while one is too few (row 3).
+The model forgets in exact order, so it does not show what that 1.3% costs.
+
+**A chain's tail.** The test saved a chain in 400 ms, and then in 120. This one is a real limit, and stays. The handicap
+was a quarter of a value's lifetime and is now 150 ms, so a save that takes longer goes from its head, unless it has been
+read since. The orphans then last less long than the save took, which a new test checks on the old timing. A longer fixed
+handicap loses a little (row 5). One that grows with the lifetime is level or slightly better (row 6), and is the thing to
+try on real processes if saves that take seconds turn out to matter.
+
 ## Still open
 
 - **The agent trace** stays short of 1.05 and of a fill of 95%. It passes 1.05 only where nothing takes time. With

@@ -66,8 +66,9 @@ inline constexpr uint64_t kMostBytesPerProbe = 16 * kMiB;
 // runs gain no hits, and leave a save or a restore too few links.
 inline constexpr uint64_t kRunBytes = 16 * kMiB;
 // One answer draws no more than this from a writer, or the whole fleet would bury an empty owner.
+// That owner then gets four times its share: the bytes of an answer, over those of a probe.
 inline constexpr uint64_t kPoolPerAnswer = 8;
-inline constexpr uint64_t kMostBytesPerAnswer = 128 * kMiB;
+inline constexpr uint64_t kMostBytesPerAnswer = 64 * kMiB;
 // An owner whose victims are e times as old as another's counts as having this share of that more
 // room. More would even out the ages sooner, but leave room unused.
 inline constexpr double kWeightOfAge = 0.3;

@@ -109,6 +109,29 @@ TEST(EvictionPolicy, AChainGoesFromItsTail) {
   }
 }
 
+// Its head is older than its tail even with the handicap, and so goes first.
+TEST(EvictionPolicy, AChainThatWasSavedSlowlyLeavesOrphansForLessLongThanItsSaveTook) {
+  constexpr uint16_t kLength = 40;
+  Cache cache(1000);
+  for (uint64_t key = 0; key < 5000; ++key) {
+    cache.hits(kUnread + key);
+  }
+  for (uint16_t index = 0; index < kLength; ++index) {
+    cache.hits(index, {index, kLength});
+    cache.idle(7ms);  // With the put's own 3 ms, the time of one other put.
+  }
+  uint64_t key = 5000;
+  while (cache.has(0)) {
+    cache.hits(kUnread + key++);
+  }
+  for (int puts = 0; puts < kLength; ++puts) {
+    cache.hits(kUnread + key++);
+  }
+  for (uint64_t index = 0; index < kLength; ++index) {
+    EXPECT_FALSE(cache.has(index)) << "an orphan at " << index;
+  }
+}
+
 // Under LRU no value is ever hit, so only the uses that come too late can show what is wanted.
 TEST(EvictionPolicy, LearnsFromValuesThatItHasEvicted) {
   Cache cache(1000);
@@ -173,19 +196,34 @@ TEST(EvictionPolicy, NonsenseFromAnOwnerOrTheRootLeavesLru) {
   EXPECT_EQ(policy.next_victim(start + 2s), SlotId{1});
 }
 
-// One forgotten block would be kept for less long than the rest of its chain, and so break it.
-TEST(Ghosts, NoRecentEvictionIsForgotten) {
+// In a table of this many records, how many of as many latest evictions have left no ghost.
+int64_t forgotten_evictions(size_t records) {
   master::RecordTable table;
   Random random(1);
+  while (table.size() < records) {
+    table.put({.value = {.key = {random.next(), random.next()}}});
+  }
   std::vector<Digest> keys;
-  for (int count = 0; count < 2000; ++count) {
+  while (keys.size() < 16 * records) {
     keys.push_back({random.next(), random.next()});
     table.remember_evicted(keys.back(), protocol::LastUse{3});
   }
-  for (const Digest& key : std::span(keys).last(64)) {
-    EXPECT_EQ(table.last_use_of_evicted(key), protocol::LastUse{3});
-  }
   EXPECT_EQ(table.last_use_of_evicted(keys.front()), protocol::LastUse::kUnknown);
+  return std::ranges::count_if(std::span(keys).last(records), [&](const Digest& key) {
+    return table.last_use_of_evicted(key) != protocol::LastUse{3};
+  });
+}
+
+// One forgotten block would be kept for less long than the rest of its chain, and so break it.
+TEST(Ghosts, NoRecentEvictionIsForgotten) {
+  EXPECT_EQ(forgotten_evictions(128), 0);
+}
+
+// Some queues get more than their share by chance. It is worst at this size, when the pages that
+// have yet to split are fullest. journal/space.md says why that is enough.
+TEST(Ghosts, ALargeTableForgetsHardlyAnyRecentEvictions) {
+  constexpr int64_t kRecords = 114'688;
+  EXPECT_LT(forgotten_evictions(kRecords), kRecords * 15 / 1000);
 }
 
 }  // namespace

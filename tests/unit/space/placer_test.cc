@@ -88,7 +88,7 @@ TEST(Placer, AnEmptyOwnerGetsMoreThanItsShareButIsNotBuried) {
     received += writer.write(kMiB) == Incarnation{300} ? 1 : 0;
   }
   EXPECT_GT(received, 2 * kPuts / 600);
-  EXPECT_LT(received, 9 * kPuts / 600);
+  EXPECT_LT(received, 5 * kPuts / 600);
   EXPECT_LT(writer.probes, kPuts / 10);
 }
 
