@@ -92,15 +92,22 @@ TEST(EvictionPolicy, OldFavouritesMakeWayForNewOnes) {
   EXPECT_FALSE(cache.has(1000));
 }
 
-TEST(EvictionPolicy, AChainGoesFromItsTail) {
-  constexpr uint16_t kLength = 40;
-  Cache cache(1000);
+constexpr uint16_t kLength = 40;
+
+// Fills the cache with 5,000 unread keys, and then saves the keys from 0 as a chain.
+void save_chain(Cache& cache, Duration pause_after_each) {
   for (uint64_t key = 0; key < 5000; ++key) {
     cache.hits(kUnread + key);
   }
   for (uint16_t index = 0; index < kLength; ++index) {
     cache.hits(index, {index, kLength});
+    cache.idle(pause_after_each);
   }
+}
+
+TEST(EvictionPolicy, AChainGoesFromItsTail) {
+  Cache cache(1000);
+  save_chain(cache, 0ms);
   for (uint64_t key = 5000; cache.has(0); ++key) {
     cache.hits(kUnread + key);
     for (uint64_t index = 1; index < kLength; ++index) {
@@ -111,15 +118,8 @@ TEST(EvictionPolicy, AChainGoesFromItsTail) {
 
 // Its head is older than its tail even with the handicap, and so goes first.
 TEST(EvictionPolicy, AChainThatWasSavedSlowlyLeavesOrphansForLessLongThanItsSaveTook) {
-  constexpr uint16_t kLength = 40;
   Cache cache(1000);
-  for (uint64_t key = 0; key < 5000; ++key) {
-    cache.hits(kUnread + key);
-  }
-  for (uint16_t index = 0; index < kLength; ++index) {
-    cache.hits(index, {index, kLength});
-    cache.idle(7ms);  // With the put's own 3 ms, the time of one other put.
-  }
+  save_chain(cache, 7ms);  // With a block's own 3 ms, that is the time of one other put.
   uint64_t key = 5000;
   while (cache.has(0)) {
     cache.hits(kUnread + key++);
