@@ -166,6 +166,20 @@ void Leader::on_applied(Time now) {
   }
 }
 
+// Raft's own heartbeat finds what a follower lacks, and tells it of commits and of who leads. It
+// has nothing to do once all have answered the last beat with the whole log applied.
+bool Leader::is_at_rest() const {
+  const Membership& members = state_.membership();
+  const auto has_everything = [&](MasterId master) {
+    const auto found = followers_.find(master);
+    return master == context_.options.self ||
+           (found != followers_.end() && found->second.promised == last_beat_ &&
+            found->second.keeps_up && found->second.needs_from > state_.last().index);
+  };
+  return phase_ == Phase::kServing && std::ranges::all_of(members.voters, has_everything) &&
+         std::ranges::all_of(members.learners, has_everything);
+}
+
 void Leader::beat(Time now) {
   const Membership& members = state_.membership();
   std::erase_if(followers_, [&](const auto& follower) {
@@ -174,9 +188,10 @@ void Leader::beat(Time now) {
   renew_lease();
   const Time heard = std::max({quorum_time(&Follower::heard, now), elected_, context_.awake_since});
   const bool is_deaf = now - heard > kDeafAfter + context_.patience;
-  if (!is_deaf) {
+  if (!is_deaf && !is_at_rest()) {
     raft_.heartbeat();
   }
+  last_beat_ = now;
   const Beat beat{term_, is_deaf ? Time{} : now,
                   std::exchange(applied_at_last_beat_, state_.applied().index)};
   if (phase_ == Phase::kHandingOver) {

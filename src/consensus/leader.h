@@ -65,6 +65,7 @@ class Leader {
   // The latest time that a quorum has reached, this replica being at `own`.
   Time quorum_time(Time Follower::*which, Time own);
   void renew_lease();
+  bool is_at_rest() const;
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
   bool record_a_refill();
@@ -90,6 +91,7 @@ class Leader {
   Time lease_end_;
   Time give_up_at_;
   std::optional<Time> poor_reach_since_;
+  Time last_beat_;
   LogIndex applied_at_last_beat_;
 };
 
