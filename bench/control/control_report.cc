@@ -36,10 +36,11 @@ void Tally::merge(const Tally& other) {
   }
   for (const auto count :
        {&Tally::wrong_answers, &Tally::checked_answers, &Tally::fault_refusals, &Tally::asked_again,
-        &Tally::repairs, &Tally::burst_sent, &Tally::burst_committed, &Tally::burst_aborted,
+        &Tally::repairs, &Tally::burst_undecided, &Tally::burst_committed, &Tally::burst_aborted,
         &Tally::saved_keys, &Tally::doubtful_keys}) {
     this->*count += other.*count;
   }
+  longest_without_save = std::max(longest_without_save, other.longest_without_save);
   burst_ended = std::max(burst_ended, other.burst_ended);
 }
 
@@ -76,11 +77,12 @@ void report_fault(const Tally& tally, Time began, Report& report) {
   report.set("other_shards.lookup_p99_over_calm",
              ratio(tally.others[kLookup].percentile_us(0.99),
                    tally.steps.back().waits[kLookup].percentile_us(0.99)));
+  report.set("longest_without_a_save_seconds", in_seconds(tally.longest_without_save));
   report.set("refused_after_fault", tally.fault_refusals);
   report.set("asked_again", tally.asked_again);
   report.set("repairs", tally.repairs);
   if (tally.burst_committed + tally.burst_aborted > 0) {
-    report.set("burst.sent_at_once", tally.burst_sent);
+    report.set("burst.undecided_at_once", tally.burst_undecided);
     report.set("burst.committed", tally.burst_committed);
     report.set("burst.aborted", tally.burst_aborted);
     report.set("burst.seconds", in_seconds(tally.burst_ended - began));

@@ -19,6 +19,7 @@ constexpr double kChangesPerRequest = 0.04;
 constexpr Duration kTickInterval = 25ms;
 constexpr uint64_t kFramesInFullRound = 120;  // The loop may then have left some sockets unread.
 constexpr size_t kBatchPerOwner = 128;        // While filling and sweeping.
+constexpr size_t kBurstPerRound = 16384;
 
 }  // namespace
 
@@ -93,12 +94,7 @@ void Pod::enter(Cue cue) {
       start_owner(index);
     }
   }
-  for (uint64_t count = 0; count < options_.burst; ++count) {
-    put(*draw_owner(), commons_.ledger.add(), Clock::now(), true);
-  }
-  for (const auto& [incarnation, owner] : registered_) {
-    commons_.tally.burst_sent += options_.burst > 0 ? owner->writes_in_flight() : 0;
-  }
+  unmade_burst_ = options_.burst;
 }
 
 bool Pod::work(Time now) {
@@ -115,6 +111,7 @@ bool Pod::work(Time now) {
       return true;
     default:
       make_due_requests(now);
+      make_some_of_burst(now);
       evict_surplus(now);
       return true;
   }
@@ -185,6 +182,21 @@ uint64_t Pod::draw_share_of(uint64_t keys) {
     kept += random_.fraction() < options_.share ? 1 : 0;
   }
   return kept;
+}
+
+// Real hosts would all make their parts at once. A pod that did would keep its owners from their
+// lookups and leases for a second, so it goes on with those in between.
+void Pod::make_some_of_burst(Time now) {
+  if (unmade_burst_ == 0) {
+    return;
+  }
+  for (size_t made = 0; made < kBurstPerRound && unmade_burst_ > 0; ++made, --unmade_burst_) {
+    put(*draw_owner(), commons_.ledger.add(), now, true);
+  }
+  Tally& tally = commons_.tally;
+  const uint64_t decided = tally.burst_committed + tally.burst_aborted;
+  tally.burst_undecided = std::max(tally.burst_undecided, options_.burst - unmade_burst_ - decided);
+  alarm_.ring_by(now);
 }
 
 void Pod::put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst) {

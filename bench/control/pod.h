@@ -43,6 +43,7 @@ class Pod {
   void make_due_requests(Time now);
   void make_request(Time due);
   uint64_t draw_share_of(uint64_t keys);
+  void make_some_of_burst(Time now);
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
   void tick_owners(Time now);
@@ -63,6 +64,7 @@ class Pod {
   Time next_tick_;
   size_t next_to_tick_ = 0;
   uint64_t next_to_sweep_ = 0;
+  uint64_t unmade_burst_ = 0;
 };
 
 }  // namespace poolkv::bench::control

@@ -19,6 +19,7 @@ struct Commons {
   KeyLedger ledger;
   Tally tally;
   Phase phase = Phase::kJoining;
+  absl::flat_hash_map<GroupId, Time> last_saves;
   Time read_through;  // All the frames that had come by then have been read.
   uint64_t frames_read = 0;
   Step unmeasured;
@@ -44,7 +45,6 @@ class SyntheticOwner : private net::LinkEvents {
   Incarnation incarnation() const { return state_.self; }
   bool is_ready() const;
   size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
-  size_t writes_in_flight() const { return writes_.in_flight(); }
 
   void look_up(std::span<const uint64_t> keys, Time due);
   // `key` is new, or saved and to be overwritten.
@@ -94,6 +94,7 @@ class SyntheticOwner : private net::LinkEvents {
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
   void count_refusal(uint64_t Step::*kind);
+  void note_save(GroupId shard);
   bool is_affected(const Digest& digest) const;
   void record(Kind kind, bool is_affected, Time due);
 

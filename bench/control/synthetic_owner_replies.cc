@@ -37,7 +37,7 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
   const Overloaded handle{
       [&](const protocol::Renewed& renewed) {
         commons_.step->renewals.record(Clock::now() - renewed.sent);
-        masters_.on_renewed(shard, renewed.sent);
+        masters_.on_renewed(shard, renewed);
       },
       [&](const protocol::Lapsed&) {
         ++commons_.step->epochs_lost;
@@ -57,7 +57,6 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       },
       [&](const protocol::Hurry&) { masters_.confirm_now(shard); },
       [&](const protocol::Decided& decided) { writes_.on_decided(shard, decided); },
-      [&](const protocol::Delayed& delayed) { writes_.on_delayed(shard, delayed.id); },
       [&](const protocol::Repair& repair) {
         const protocol::Value& value = repair.record.value;
         const WriteId id = writes_.begin(value.key);

@@ -58,6 +58,7 @@ struct Tally {
   std::vector<Step> steps;
   Waits affected;  // After the fault, of what went to a shard whose leader changed.
   Waits others;    // After the fault, on the rest.
+  Duration longest_without_save{};  // After the fault, for any one pod on any one shard.
 
   uint64_t wrong_answers = 0;
   uint64_t checked_answers = 0;  // Those for which only one answer was right.
@@ -65,7 +66,7 @@ struct Tally {
   uint64_t asked_again = 0;  // Lookups and evictions that had to be repeated in a new epoch.
   uint64_t repairs = 0;
 
-  uint64_t burst_sent = 0;  // Of the burst, those that had left their owner when the fault came.
+  uint64_t burst_undecided = 0;  // The most of the burst that were so at once.
   uint64_t burst_committed = 0;
   uint64_t burst_aborted = 0;
   Time burst_ended;

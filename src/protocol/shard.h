@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/clock.h"
+#include "base/percent.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -109,6 +110,9 @@ struct ShardRequest {
 
 struct Renewed {
   Time sent;
+  // An overloaded leader decides all that it is sent, but wants only this part of the owner's new
+  // writes until the next renewal. The rest are refused before their bytes have moved.
+  Percent admitted_saves = kAll;
 };
 
 // The leader does not know this epoch, or counts it as over.
@@ -134,11 +138,6 @@ struct Unsettled {
 // The master is overloaded, and has dropped the lookup.
 struct Busy {
   Digest key;
-};
-
-// The master is overloaded. It will decide this write, and wants no new ones until it has.
-struct Delayed {
-  WriteId id;
 };
 
 // The record names this owner. It is also a grant.
@@ -178,7 +177,7 @@ struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Delayed, Spared, Unsettled>
+               Repair, Touch, Spared, Unsettled>
       body;
 };
 

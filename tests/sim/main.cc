@@ -19,6 +19,7 @@ struct Options {
   uint64_t seeds = 1;
   unsigned jobs = std::thread::hardware_concurrency();
   bool verbose = false;
+  bool overload = false;
   // With a safeguard switched off, the run succeeds only if that is caught.
   bool expect_failure = sabotaged() != Safeguard::kNone;
 };
@@ -55,7 +56,7 @@ class Campaign {
                 " while one rejoined\n",
                 total_.quorum_reads, total_.quorum_reads_in_moves, total_.quorum_reads_in_rejoins);
     std::printf("%" PRIu64 " blocks were streamed\n", total_.streamed);
-    if (finished_ >= kSeedsToCoverAll && failures_ == 0 &&
+    if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
          total_.streamed == 0)) {
       std::printf("so many seeds should have had some of each\n");
@@ -73,14 +74,18 @@ class Campaign {
     }
   }
 
+  const World& play(Simulation& simulation) const {
+    return options_.overload ? simulation.run_overloaded() : simulation.run();
+  }
+
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
     Simulation simulation(seed, options_.verbose);
-    const World& world = simulation.run();
+    const World& world = play(simulation);
     std::string failure = world.failure();
-    if (failure.empty() && seed % kReplayEvery == 0 &&
-        Simulation(seed, false).run().fingerprint() != world.fingerprint()) {
-      failure = "the replay differs";
+    if (failure.empty() && seed % kReplayEvery == 0) {
+      Simulation replay(seed, false);
+      failure = play(replay).fingerprint() != world.fingerprint() ? "the replay differs" : "";
     }
     const std::lock_guard lock(mutex_);
     ++finished_;
@@ -109,6 +114,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many to run");
   app.add_option("--jobs", options.jobs, "How many to run at once");
+  app.add_flag("--overload", options.overload, "Overload the masters, in place of any fault");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, poolkv::sim::name_the_seed);

@@ -1,5 +1,7 @@
 #include "sim/master_process.h"
 
+#include <ranges>
+
 #include "base/sabotage.h"
 #include "master/core/membership/bootstrap.h"
 
@@ -7,28 +9,34 @@ namespace poolkv::sim {
 
 namespace {
 
-// The sender of the batch, if it has a lookup.
-std::optional<Incarnation> reader_of(ByteSpan batch) {
-  std::optional<Incarnation> reader;
+struct Contents {
+  int messages = 0;
+  int lookups = 0;  // Of a leader or of a quorum.
+};
+
+Contents contents_of(ByteSpan batch) {
+  Contents contents;
   std::ignore = decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
     const auto* request = std::get_if<protocol::ShardRequest>(&message);
-    if (request != nullptr && std::holds_alternative<protocol::Lookup>(request->body)) {
-      reader = request->owner;
-    }
+    const bool is_lookup = request != nullptr
+                               ? std::holds_alternative<protocol::Lookup>(request->body)
+                               : std::holds_alternative<protocol::QuorumLookup>(message);
+    ++contents.messages;
+    contents.lookups += is_lookup ? 1 : 0;
   });
-  return reader;
+  return contents;
 }
 
-// Enough requests to overload a link thread. They are for no shard, so they change nothing.
-ByteSpan flood_from(Incarnation owner) {
-  thread_local std::map<Incarnation, Bytes> floods;
-  const auto [flood, is_new] = floods.try_emplace(owner);
-  const protocol::ToMaster touch{protocol::ShardRequest{.owner = owner, .body = protocol::Touch{}}};
-  for (size_t count = 0; is_new && count < master::ReadLimiter::kMostInBurst; ++count) {
-    encode(touch, flood->second);
+// Empty frames that seem to have kept the thread busy until now. They change nothing else.
+void make_lap_long(master::Frontend& frontend, LinkId link, Time now) {
+  using master::LoadShedder;
+  for (Duration ago = 2 * LoadShedder::kLongestLap; ago > 0s; ago -= LoadShedder::kLongestFrame) {
+    std::ignore = frontend.on_batch(link, {}, now - ago);
   }
-  return flood->second;
 }
+
+// To read a message, and so to refuse one, takes this part of what a lookup does.
+constexpr int kMessagesPerLookup = 20;
 
 // How long a thread may be off its core with no fault in force.
 constexpr Duration kBriefStall = 2ms;
@@ -141,16 +149,39 @@ void MasterProcess::on_link_up(LinkId link, protocol::Party party, const std::st
 }
 
 void MasterProcess::on_batch(LinkId link, ByteSpan batch) {
-  const auto step = [this, link, bytes = Bytes(batch.begin(), batch.end())](Time now) {
-    master::Frontend& frontend = master_->frontend(thread_of(link));
-    if (const auto reader = batches_to_swamp_ > 0 ? reader_of(bytes) : std::nullopt) {
-      --batches_to_swamp_;
-      world_.require(frontend.on_batch(link, flood_from(*reader), now),
-                     "a master could not read a flood");
-    }
-    world_.require(frontend.on_batch(link, bytes, now), "a master could not read a batch");
-  };
-  add_step(link_threads_[thread_of(link)], step);
+  Thread& thread = link_threads_[thread_of(link)];
+  Bytes bytes(batch.begin(), batch.end());
+  if (lookup_cost_ == 0s) {
+    add_step(thread, [=, this](Time now) { read_batch(link, bytes, now); });
+    return;
+  }
+  if (unread_[link].empty()) {
+    add_step(thread, [=, this](Time /*now*/) { read_socket(link); });
+  }
+  unread_[link].push_back(std::move(bytes));
+}
+
+// A thread that has fallen behind finds many frames in each socket.
+void MasterProcess::read_socket(LinkId link) {
+  for (const Bytes& batch : std::views::reverse(std::exchange(unread_[link], {}))) {
+    link_threads_[thread_of(link)].add_next([=, this](Time now) { read_batch(link, batch, now); });
+  }
+}
+
+void MasterProcess::read_batch(LinkId link, ByteSpan batch, Time now) {
+  master::Frontend& frontend = master_->frontend(thread_of(link));
+  const auto [messages, lookups] = contents_of(batch);
+  if (batches_to_swamp_ > 0 && lookups > 0) {
+    --batches_to_swamp_;
+    make_lap_long(frontend, link, now);
+  }
+  const uint64_t refused = frontend.refused_reads();
+  world_.require(frontend.on_batch(link, batch, now), "a master could not read a batch");
+  if (lookup_cost_ > 0s) {
+    const int served = frontend.refused_reads() > refused ? 0 : lookups;
+    const Duration cost = lookup_cost_ * served + lookup_cost_ * messages / kMessagesPerLookup;
+    link_threads_[thread_of(link)].occupy(cost * static_cast<int>(link_threads_.size()));
+  }
 }
 
 void MasterProcess::on_link_down(LinkId link) {
@@ -198,6 +229,7 @@ void MasterProcess::on_kill() {
   for (const auto& [id, client] : std::exchange(clients_, {})) {
     client.link->break_off();
   }
+  unread_.clear();
   threads_.clear();
   consensus_thread_.reset();
   apply_thread_.reset();

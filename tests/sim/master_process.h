@@ -24,6 +24,8 @@ class MasterProcess : public Process,
   void stall_a_thread(Duration span);
   // The next `batches` that have a lookup find their link thread overloaded.
   void swamp(int batches) { batches_to_swamp_ = batches; }
+  // From now on the link threads take time, this much for a lookup between them all.
+  void set_lookup_cost(Duration cost) { lookup_cost_ = cost; }
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
@@ -55,6 +57,8 @@ class MasterProcess : public Process,
   void add_step(Thread& thread, Thread::Step step);
   size_t thread_of(LinkId link) const { return raw(link) % link_threads_.size(); }
   void on_link_up(LinkId link, protocol::Party party, const std::string& name);
+  void read_socket(LinkId link);
+  void read_batch(LinkId link, ByteSpan batch, Time now);
   void on_link_down(LinkId link);
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
@@ -74,6 +78,8 @@ class MasterProcess : public Process,
   bool is_syncing_ = false;
   bool is_stopping_ = false;
   int batches_to_swamp_ = 0;
+  Duration lookup_cost_{};
+  std::map<LinkId, std::vector<Bytes>> unread_;  // Only while messages have a cost.
   std::optional<consensus::Node> node_;
   std::optional<master::Master> master_;
   std::optional<Thread> consensus_thread_;

@@ -11,6 +11,8 @@ class Simulation {
 
   // The world then tells what happened.
   const World& run();
+  // Instead of that: no faults, but messages that take time to serve, and too many of them.
+  const World& run_overloaded();
 
  private:
   void found_masters(size_t count);
@@ -29,6 +31,11 @@ class Simulation {
   void drain_all_but_one();
   void use_and_empty_the_store();
 
+  void add_readers(double overload);
+  void keep_reading(Worker& reader, Duration until);
+  std::map<GroupId, Term> terms_now() const;
+  void watch_leases_and_leaders(const std::map<GroupId, Term>& terms);
+
   World world_;
   Network network_{world_};
   protocol::Settings settings_;
@@ -38,6 +45,7 @@ class Simulation {
   std::deque<OwnerProcess> owners_;
   Worker::Keys keys_;
   std::deque<Worker> workers_;
+  std::deque<Worker> readers_;  // Those that make an overload.
   Operator operator_{cluster_};
   std::map<Incarnation, uint64_t> counted_quorum_reads_;
   Nemesis nemesis_{cluster_, workers_, operator_};

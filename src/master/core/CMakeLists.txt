@@ -6,6 +6,7 @@ add_library(poolkv_master_core STATIC
   frontend/frontend.cc
   frontend/link_queue.cc
   frontend/link_gate.cc
+  frontend/load_shedder.cc
   master.cc
   shard_state/record_page.cc
   shard_state/record_table.cc

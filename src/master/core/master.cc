@@ -8,7 +8,10 @@ namespace poolkv::master {
 
 namespace {
 
+// Evictions wait for the next round. Where nothing has been proposed for a while there are none to
+// expect, and rounds come only as often as consensus wakes the thread anyway.
 constexpr Duration kLongestBetweenRounds = 10ms;
+constexpr Duration kIdleAfter = 1s;
 
 // An entry costs each of its replicas as much as dozens of commands do. So beyond a burst, rounds
 // are kept this far apart for each entry of the last, and the commands share fewer and larger ones.
@@ -67,7 +70,8 @@ Time Master::poll(Time now) {
   if (now >= (is_round_unfinished_ ? earliest_round_ : next_round())) {
     make_round(now);
   }
-  return next_round();
+  const bool is_idle = now > last_entry_ + kIdleAfter && !context_.needs_round.is_raised();
+  return is_idle ? Time::max() : next_round();
 }
 
 void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
@@ -110,6 +114,7 @@ void Master::make_round(Time now) {
   }
   is_round_unfinished_ = round.is_unfinished;
   last_round_ = now;
+  last_entry_ = round.entries > 0 || round.is_unfinished ? now : last_entry_;
   const Duration gap = kGapPerEntry * static_cast<int64_t>(round.entries);
   earliest_round_ = std::clamp(earliest_round_ + gap, now - kBurstOfEntries, now + kLongestGap);
 }
@@ -166,6 +171,14 @@ protocol::MasterStatus Master::status(Time now) const {
         {member, root_->report_of(member.incarnation), copies[member.incarnation]});
   }
   return status;
+}
+
+uint64_t Master::refused_reads() const {
+  uint64_t count = 0;
+  for (const Frontend& frontend : frontends_) {
+    count += frontend.refused_reads();
+  }
+  return count;
 }
 
 consensus::StateMachine& Master::open(GroupId group) {

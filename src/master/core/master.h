@@ -28,6 +28,7 @@ class Master : public consensus::Application {
   void flush() { shared_.wake_link_threads(); }
 
   protocol::MasterStatus status(Time now) const;
+  uint64_t refused_reads() const;
 
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
@@ -55,6 +56,7 @@ class Master : public consensus::Application {
   absl::flat_hash_map<LinkId, std::string> link_names_;
   Ticker reach_reports_{100ms};
   Time last_round_;
+  Time last_entry_;
   Time earliest_round_;
   bool is_round_unfinished_ = false;
 };

@@ -45,10 +45,10 @@ void Shard::prefetch(const protocol::QuorumLookup& lookup, int step) const {
 }
 
 void Shard::serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
-                  Time now) {
+                  Percent admitted_saves, Time now) {
   const std::lock_guard lock(mutex_);
   if (leader_) {
-    leader_->on_request(link, request, advance_to(now));
+    leader_->on_request(link, request, admitted_saves, advance_to(now));
   }
 }
 

@@ -21,7 +21,7 @@ class Shard : public consensus::StateMachine {
   void prefetch(const protocol::ShardRequest& request, int step) const;
   void prefetch(const protocol::QuorumLookup& lookup, int step) const;
   void serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
-             Time now);
+             Percent admitted_saves, Time now);
   // This replica's part in a quorum read, but for the master's id. It asks nothing of consensus.
   protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup) const;
 

@@ -88,6 +88,7 @@ void HealthReporter::update(Server& server, Time now) {
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
   node_ = std::move(node);
+  refused_reads_ = server.master().refused_reads();
 }
 
 void HealthReporter::log_changes(const Server& server, const consensus::NodeStatus& node,
@@ -167,6 +168,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
         status_.strays.size());
   count_owners(status_, metrics);
   count_spare_masters(status_, metrics);
+  counter("refused_reads", "Reads that it was too busy for", refused_reads_);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);
   counter("stalls", "Times that it was not run for 150 ms", counters.stalls);

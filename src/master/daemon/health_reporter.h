@@ -25,6 +25,7 @@ class HealthReporter {
   std::mutex mutex_;
   protocol::MasterStatus status_;
   consensus::NodeStatus node_;
+  uint64_t refused_reads_ = 0;
 };
 
 }  // namespace poolkv::master

@@ -13,7 +13,7 @@ namespace {
 
 // A thread with more frames is more often awake when the next comes, so links are not spread thin.
 // This many owners at the full rate keep one about half busy.
-constexpr size_t kLinksPerThread = 200;
+constexpr size_t kLinksPerThread = 100;
 
 // Raft sends again what is lost, so nothing is gained by queueing for a master that does not read.
 constexpr size_t kMaxRaftBacklog = 32 * kMiB;
@@ -22,7 +22,7 @@ constexpr size_t kMaxRaftBacklog = 32 * kMiB;
 Threading threading_for(const Options& options) {
   const unsigned cores = usable_cores();
   return {.link_threads =
-              options.link_threads > 0 ? options.link_threads : std::clamp(cores / 2, 1U, 16U),
+              options.link_threads > 0 ? options.link_threads : std::clamp(cores * 3 / 4, 1U, 24U),
           .apply_threads = std::clamp(cores / 4, 1U, 4U)};
 }
 

@@ -60,7 +60,7 @@ bool Owner::on_master_batch(LinkId link, ByteSpan batch, Time now) {
 void Owner::on_shard_reply(const protocol::ShardReply& reply) {
   const GroupId shard = reply.shard;
   const Overloaded handle{
-      [&](const protocol::Renewed& renewed) { links_.on_renewed(shard, renewed.sent); },
+      [&](const protocol::Renewed& renewed) { links_.on_renewed(shard, renewed); },
       [&](const protocol::Lapsed&) { links_.on_lapsed(shard); },
       [&](const protocol::Found& found) {
         lookups_.on_found(found);
@@ -88,7 +88,6 @@ void Owner::on_shard_reply(const protocol::ShardReply& reply) {
           scrubber_.check_soon(decided.id);  // If it was a put, this names its value.
         }
       },
-      [&](const protocol::Delayed& delayed) { writes_.on_delayed(shard, delayed.id); },
       [&](const protocol::Repair& repair) { repairs_.on_repair(repair); },
       [&](const protocol::Touch& touch) {
         if (const Hold copy = copies_.granted(touch.key)) {

@@ -1,6 +1,7 @@
 // Cases that the simulator's checks would let pass, since no promise is broken.
 #include <gtest/gtest.h>
 
+#include "protocol/timing.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv {
@@ -273,18 +274,18 @@ TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
   EXPECT_EQ(rig.master().status(rig.now()).reach, 1);
 }
 
-TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileOneIsDelayed) {
+TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileTheLogIsBehind) {
   Rig rig;
   rig.set_full(true);
   rig.start_put({1, 3});
-  rig.pass(600ms);
   for (const uint64_t refused : {0, 1}) {
+    rig.pass(700ms);
     rig.start_put({1, refused});
     rig.pass(1ms);
     EXPECT_EQ(rig.owner(0).report(rig.now()).refused_puts, refused);
   }
   rig.set_full(false);
-  rig.pass(50ms);
+  rig.pass(50ms + protocol::kRenewalInterval);
   EXPECT_TRUE(rig.put_and_get({1, 2}));
 }
 

@@ -41,7 +41,7 @@ class QuorumReadsTest : public testing::Test {
     }
     EXPECT_TRUE(links_.allegiance().choose(state_.now));
     links_.on_leading(LinkId{1}, {kShard, Term{2}});
-    links_.on_renewed(kShard, state_.now);
+    links_.on_renewed(kShard, {state_.now});
   }
 
   // Returns the masters that are asked meanwhile, as digits.

@@ -1,30 +1,74 @@
 #include <gtest/gtest.h>
 
 #include "master/core/frontend/link_queue.h"
-#include "master/core/frontend/read_limiter.h"
+#include "master/core/frontend/load_shedder.h"
 
 namespace poolkv::master {
 namespace {
 
-size_t admitted_of(size_t reads, ReadLimiter& limiter, Time now) {
-  size_t admitted = 0;
-  for (; reads > 0; --reads) {
-    admitted += limiter.admit() ? 1 : 0;
+class LoadShedderTest : public testing::Test {
+ protected:
+  static constexpr size_t kLinks = 100;
+
+  // Each link has ten frames of reads, which take `work` in all to serve and no time to refuse.
+  // Returns how many frames were served on each.
+  std::vector<int> lap(Duration work) {
+    std::vector<int> served(kLinks);
+    for (size_t link = 0; link < kLinks; ++link) {
+      shedder_.begin_visit(last_laps_[link], kLinks, now_);
+      for (int frame = 0; frame < 10; ++frame) {
+        shedder_.begin_frame(now_);
+        served[link] += shedder_.admits_reads() ? 1 : 0;
+        now_ += shedder_.admits_reads() ? work / (10 * int{kLinks}) : 0s;
+      }
+    }
+    shedder_.end_round(now_);
+    return served;
   }
-  limiter.end_round(now);
-  return admitted;
+
+  bool serves_every_read(Duration work) { return std::ranges::min(lap(work)) == 10; }
+
+  Percent saves_after_laps_of(Duration work) {
+    for (int count = 0; count < 4; ++count) {
+      EXPECT_TRUE(serves_every_read(work));
+    }
+    return shedder_.admitted_saves();
+  }
+
+  LoadShedder shedder_;
+  std::array<uint64_t, kLinks> last_laps_{};
+  Time now_{1s};
+};
+
+TEST_F(LoadShedderTest, ShedsSavesByDegreesAndAllOfThemBeforeAnyRead) {
+  EXPECT_EQ(saves_after_laps_of(40ms), kAll);
+  EXPECT_EQ(saves_after_laps_of(75ms), 50);
+  EXPECT_EQ(saves_after_laps_of(200ms), 0);
 }
 
-TEST(ReadLimiter, ServesABurstAndKeepsRoundsShortInAnOverload) {
-  ReadLimiter limiter;
-  Time now{1s};
-  EXPECT_EQ(admitted_of(0, limiter, now), 0);
-  for (int round = 0; round < 4; ++round) {
-    EXPECT_EQ(admitted_of(50'000, limiter, now += 90ms), 50'000);
+TEST_F(LoadShedderTest, NoLapIsLongAndEveryLinkHasAShareOfIt) {
+  const Time start = now_;
+  EXPECT_GT(std::ranges::min(lap(1s)), 0);
+  EXPECT_LE(now_ - start, LoadShedder::kLongestLap + 1ms);
+}
+
+TEST_F(LoadShedderTest, OneShortLapEndsAnOverload) {
+  for (int count = 0; count < 10; ++count) {
+    lap(1s);
   }
-  EXPECT_LT(admitted_of(50'000, limiter, now += 90ms), 10'000);
-  EXPECT_EQ(admitted_of(1000, limiter, now += 1ms), 1000);
-  EXPECT_EQ(admitted_of(100'000, limiter, now += 90ms), ReadLimiter::kMostInBurst);
+  EXPECT_TRUE(serves_every_read(1ms));
+  EXPECT_TRUE(serves_every_read(1ms));
+  EXPECT_EQ(shedder_.admitted_saves(), kAll);
+}
+
+TEST_F(LoadShedderTest, NeitherSleepNorAStallIsLoad) {
+  for (int count = 0; count < 10; ++count) {
+    now_ += 1s;
+    shedder_.begin_frame(now_);
+    now_ += 1s;
+    EXPECT_TRUE(serves_every_read(10ms));
+    EXPECT_EQ(shedder_.admitted_saves(), kAll);
+  }
 }
 
 class LinkQueueTest : public testing::Test {

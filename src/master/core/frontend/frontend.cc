@@ -35,7 +35,9 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
   if (const LinkId last = std::exchange(last_read_, id); last != id) {
     flush(last);
     link.queue->attend();
+    shedder_.begin_visit(link.last_lap, links_.size(), now);
   }
+  shedder_.begin_frame(now);
   auto verdict = LinkGate::Verdict::kAdmit;
   const bool is_sound = decode_each<protocol::ToMaster>(batch, [&](protocol::ToMaster& message) {
     if (verdict != LinkGate::Verdict::kClose) {
@@ -59,7 +61,7 @@ void Frontend::on_link_down(LinkId link) {
 Time Frontend::poll(Time now) {
   flush(std::exchange(last_read_, LinkId{}));
   shared_.wake_consensus_thread();
-  reads_.end_round(now);
+  shedder_.end_round(now);
   if (lazy_turn_.due(now)) {
     end_lazy_turn();
   }
@@ -81,8 +83,10 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
       admit(link, *request, now);
     }
   } else if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
-    if (is_served) {
+    if (is_served && admit_read()) {
       quorum_lookups_.push_back(*lookup);
+    } else if (is_served) {
+      link.queue->send(protocol::QuorumAnswer{.id = lookup->id, .master = shared_.self});
     }
   } else {
     if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
@@ -95,7 +99,7 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
 void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now) {
   const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
   const bool is_read = lookup != nullptr || std::holds_alternative<protocol::Touch>(request.body);
-  if (!is_read || reads_.admit()) {
+  if (!is_read || admit_read()) {
     admitted_.push_back(request);
   } else if (lookup != nullptr) {
     link.queue->send(
@@ -106,11 +110,18 @@ void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now
   }
 }
 
+bool Frontend::admit_read() {
+  if (!shedder_.admits_reads()) {
+    refused_reads_.fetch_add(1, std::memory_order_relaxed);
+  }
+  return shedder_.admits_reads();
+}
+
 void Frontend::serve_admitted(Link& link, Time now) {
   prefetch_for(admitted_, shared_);
   for (const protocol::ShardRequest& request : admitted_) {
     if (Shard* shard = shared_.shard(request.shard)) {
-      shard->serve(link.queue, request, now);
+      shard->serve(link.queue, request, shedder_.admitted_saves(), now);
     }
   }
   admitted_.clear();

@@ -4,7 +4,7 @@
 
 #include "base/ticker.h"
 #include "master/core/frontend/link_gate.h"
-#include "master/core/frontend/read_limiter.h"
+#include "master/core/frontend/load_shedder.h"
 #include "master/core/shared.h"
 
 namespace poolkv::master {
@@ -25,17 +25,21 @@ class Frontend {
   Time poll(Time now);
   // Whether so many owners are speaking that the next frame is never far off.
   bool is_crowded() const { return is_crowded_; }
+  // For any thread.
+  uint64_t refused_reads() const { return refused_reads_; }
 
  private:
   struct Link {
     LinkGate gate;
     std::shared_ptr<LinkQueue> queue;
     protocol::FleetId fleet{};  // By its last check-in.
-    bool has_spoken = false;    // In this lazy turn.
+    uint64_t last_lap = 0;
+    bool has_spoken = false;  // In this lazy turn.
   };
 
   void take(LinkId id, Link& link, protocol::ToMaster& message, Time now);
   void admit(Link& link, const protocol::ShardRequest& request, Time now);
+  bool admit_read();
   void serve_admitted(Link& link, Time now);
   void answer_quorum_lookups(Link& link);
   void end_lazy_turn();
@@ -46,7 +50,8 @@ class Frontend {
   absl::flat_hash_map<LinkId, Link> links_;
   LinkId last_read_{};  // It is answered when the thread moves on, so frames that came together go
                         // as one.
-  ReadLimiter reads_;
+  LoadShedder shedder_;
+  std::atomic<uint64_t> refused_reads_ = 0;
   Ticker lazy_turn_{20ms};
   bool is_crowded_ = false;
 

@@ -42,14 +42,14 @@ void ShardLeader::prefetch(const ShardCommand& command) {
 }
 
 void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const ShardRequest& request,
-                             Time now) {
+                             Percent admitted_saves, Time now) {
   const Incarnation owner = request.owner;
   if (!std::holds_alternative<protocol::Renew>(request.body) &&
       !leases_.is_open(owner, request.epoch)) {
     return;  // The owner's next renewal will tell it so, and it will ask again.
   }
   const Overloaded handle{
-      [&](const protocol::Renew& body) { renew(link, request, body, now); },
+      [&](const protocol::Renew& body) { renew(link, request, body, admitted_saves, now); },
       [&](const protocol::Lookup& lookup) {
         ask({.key = lookup.key, .asker = owner, .epoch = request.epoch, .about = lookup}, now);
       },
@@ -66,15 +66,13 @@ void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const Shard
         }
       },
       [&](const protocol::Hurry&) { context_.needs_round.raise(); },
-      [&](const protocol::Put& put) { propose_write(put.value.id, put); },
-      [&](const protocol::Delete& erase) { propose_write(erase.id, erase); },
       [&](const auto& write) { propose_now(write); },
   };
   std::visit(handle, request.body);
 }
 
 void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardRequest& request,
-                        const protocol::Renew& renew, Time now) {
+                        const protocol::Renew& renew, Percent admitted_saves, Time now) {
   const Incarnation owner = request.owner;
   // Only an owner in the replicated roster gets a lease, so that a successor knows whom to wait
   // for.
@@ -84,28 +82,30 @@ void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardReque
   leases_.open(owner, request.epoch, link, now, cleared_);
   revocations_.on_renewed(owner);
   clear_debts(now);
+  const protocol::Renewed answer{renew.sent,
+                                 proposals_.is_overloaded() ? Percent{0} : admitted_saves};
   if (!leases_.is_open(owner, request.epoch)) {
     link->send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
-  } else if (!answer_renewal(owner, renew.sent, now)) {
-    postponed_[owner] = {request.epoch, renew.sent};
+  } else if (!answer_renewal(owner, answer, now)) {
+    postponed_[owner] = {request.epoch, answer};
   }
 }
 
 // The lease is extended even if the owner cannot be told yet, so that a pause ends no epoch.
-bool ShardLeader::answer_renewal(Incarnation owner, Time sent, Time now) {
+bool ShardLeader::answer_renewal(Incarnation owner, const protocol::Renewed& answer, Time now) {
   leases_.extend(owner, now);
   if (!is_sure(now)) {
     return false;
   }
-  leases_.send(owner, protocol::Renewed{sent});
+  leases_.send(owner, answer);
   return true;
 }
 
 // After a stall the next renewal could come too late.
 void ShardLeader::answer_postponed_renewals(Time now) {
   for (const Incarnation owner : owners_in_order(postponed_, [](auto&&...) { return true; })) {
-    const auto [epoch, sent] = postponed_.at(owner);
-    if (!leases_.is_open(owner, epoch) || answer_renewal(owner, sent, now)) {
+    const auto [epoch, answer] = postponed_.at(owner);
+    if (!leases_.is_open(owner, epoch) || answer_renewal(owner, answer, now)) {
       postponed_.erase(owner);
     }
   }
@@ -123,13 +123,6 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
     leases_.send(owner, protocol::Spared{evict.value});
   } else {
     proposals_.add(evict);  // It rides with the next round.
-  }
-}
-
-void ShardLeader::propose_write(WriteId id, const ShardCommand& command) {
-  propose_now(command);
-  if (proposals_.is_overloaded()) {
-    leases_.send(id.writer, protocol::Delayed{id});
   }
 }
 

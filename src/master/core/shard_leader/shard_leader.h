@@ -24,7 +24,7 @@ class ShardLeader {
 
   // For link threads, so these touch nothing of the context but its signal.
   void on_request(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
-                  Time now);
+                  Percent admitted_saves, Time now);
   void prefetch(const Digest& key) { grants_.prefetch(key); }
 
   // For a thread that is applying, and so likewise.
@@ -38,16 +38,15 @@ class ShardLeader {
  private:
   struct Renewal {
     Epoch epoch{};
-    Time sent;
+    protocol::Renewed answer;
   };
 
   bool is_sure(Time now) const { return now < sure_until_; }
   void renew(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
-             const protocol::Renew& renew, Time now);
-  bool answer_renewal(Incarnation owner, Time sent, Time now);
+             const protocol::Renew& renew, Percent admitted_saves, Time now);
+  bool answer_renewal(Incarnation owner, const protocol::Renewed& answer, Time now);
   void answer_postponed_renewals(Time now);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
-  void propose_write(WriteId id, const ShardCommand& command);
   void propose_now(const ShardCommand& command);
   void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 

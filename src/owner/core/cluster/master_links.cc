@@ -52,11 +52,13 @@ bool MasterLinks::is_current(LinkId link, const protocol::ShardReply& reply) con
          state_.self != Incarnation{} && link == shard.link && reply.epoch == shard.epoch;
 }
 
-void MasterLinks::on_renewed(GroupId shard, Time sent) {
+void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   Group& group = groups_[raw(shard)];
   const bool was_serving = can_ask(shard);
   hedge_policy_.on_sign_of_life(group.link, state_.now);
-  group.deadline = std::max(group.deadline, std::min(sent, state_.now) + protocol::kServingLease);
+  group.deadline =
+      std::max(group.deadline, std::min(renewed.sent, state_.now) + protocol::kServingLease);
+  group.admitted_saves = renewed.admitted_saves;
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {
     hooks_.serving(shard);
@@ -181,6 +183,7 @@ void MasterLinks::start_epoch(GroupId shard) {
   Group& group = groups_[raw(shard)];
   group.epoch = successor(group.epoch);
   group.revocations = 0;
+  group.admitted_saves = kAll;
   group.cut_off_at = state_.now;
   // Before the leader hears of the new epoch, since it takes that as proof that the old is void.
   if (std::exchange(group.deadline, Time{}) != Time{}) {

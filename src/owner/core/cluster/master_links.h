@@ -37,7 +37,7 @@ class MasterLinks {
   void on_leading(LinkId link, const protocol::Leading& leading);
   // False if the reply is from an older epoch, and so void.
   bool is_current(LinkId link, const protocol::ShardReply& reply) const;
-  void on_renewed(GroupId shard, Time sent);
+  void on_renewed(GroupId shard, const protocol::Renewed& renewed);
   void on_lapsed(GroupId shard);
   // Call it once the value is unpublished.
   void confirm_revocation(GroupId shard);
@@ -45,6 +45,7 @@ class MasterLinks {
 
   Term term(GroupId shard) const { return group(shard).term; }
   Epoch epoch(GroupId shard) const { return group(shard).epoch; }
+  Percent admitted_saves(GroupId shard) const { return group(shard).admitted_saves; }
   bool has_lease(GroupId shard, Time now) const { return now < group(shard).deadline; }
   bool has_root() const { return group(kRootGroup).link != LinkId{}; }
   std::vector<GroupId> unleased_shards(Time now) const;
@@ -80,6 +81,7 @@ class MasterLinks {
     Epoch epoch{};
     Time deadline;
     Time cut_off_at;
+    Percent admitted_saves = kAll;
     uint64_t revocations = 0;  // In this epoch.
     bool owes_confirmation = false;
   };

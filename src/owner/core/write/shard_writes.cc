@@ -1,6 +1,7 @@
 #include "owner/core/write/shard_writes.h"
 
 #include "base/sabotage.h"
+#include "protocol/timing.h"
 
 namespace poolkv::owner {
 
@@ -52,16 +53,14 @@ bool ShardWrites::is_overloaded(const Digest& key) {
       state_.now -
               std::max(shard.serving_since, shard.undecided.at(*shard.queued.begin()).submitted) >
           kLongestQueueing;
-  return is_falling_behind || shard.undecided.contains(shard.delayed) ||
-         shard.undecided.size() >= kBacklog;
+  return is_falling_behind || is_shed(id) || shard.undecided.size() >= kBacklog;
 }
 
-size_t ShardWrites::in_flight() const {
-  size_t count = 0;
-  for (const auto& [id, shard] : shards_) {
-    count += shard.in_flight;
-  }
-  return count;
+// For a part of each period and not by lot, so that a chain's blocks, which come together, are
+// mostly all saved or all refused. Owners are at different points of the period.
+bool ShardWrites::is_shed(GroupId id) const {
+  const uint64_t step = state_.now.time_since_epoch() / (protocol::kRenewalInterval / kAll);
+  return (step + state_.identity.nonce) % kAll >= links_.admitted_saves(id);
 }
 
 void ShardWrites::on_decided(GroupId id, const protocol::Decided& decided) {
@@ -82,7 +81,6 @@ void ShardWrites::on_cut_off(GroupId id) {
   abort_if_reset(id);
   Shard& shard = shards_[id];
   shard.in_flight = 0;
-  shard.delayed = {};
   for (auto& [write, entry] : shard.undecided) {
     if (std::exchange(entry.in_flight, false)) {
       shard.queued.insert(write);

@@ -27,12 +27,10 @@ class ShardWrites {
   // True if the write was never sent, and so never will happen. Otherwise it goes on to a decision,
   // which from the next epoch on is asked to go against it.
   [[nodiscard]] bool withdraw(const Digest& key, WriteId id);
-  // Whether so many wait for the key's shard that a new write should be refused.
+  // Whether a new write should be refused: its leader is shedding them, or too many wait here.
   bool is_overloaded(const Digest& key);
-  size_t in_flight() const;
 
   void on_decided(GroupId id, const protocol::Decided& decided);
-  void on_delayed(GroupId id, WriteId write) { shards_[id].delayed = write; }
   void on_cut_off(GroupId id);
   void on_serving(GroupId id);
 
@@ -53,9 +51,9 @@ class ShardWrites {
     size_t in_flight = 0;
     Time serving_since;
     protocol::Generation generation{};
-    WriteId delayed;  // See protocol::Delayed.
   };
 
+  bool is_shed(GroupId id) const;
   void abort_if_reset(GroupId id);
   void send_queued(GroupId id);
 

@@ -1,0 +1,49 @@
+#include "master/core/frontend/load_shedder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace poolkv::master {
+namespace {
+
+// A longer lap finds more in each socket and answers it with one frame, so a thread gets more done
+// as it falls behind. Saves are shed only where that gain has run out, and then by degrees.
+constexpr Duration kAllSavesUpTo = 50ms;
+constexpr Duration kNoSavesFrom = 100ms;
+
+// Whoever comes first may use this much of a lap. The links have equal shares of the rest.
+constexpr Duration kAllReadsUpTo = 150ms;
+
+static_assert(kNoSavesFrom < kAllReadsUpTo && kAllReadsUpTo < LoadShedder::kLongestLap);
+
+}  // namespace
+
+void LoadShedder::begin_visit(uint64_t& last_lap, size_t links, Time now) {
+  begin_frame(now);
+  if (last_lap == lap_) {
+    end_lap();
+  }
+  last_lap = lap_;
+  visits_ = std::min(visits_ + 1, links);
+  reads_until_ = kAllReadsUpTo + (kLongestLap - kAllReadsUpTo) * visits_ / links;
+}
+
+void LoadShedder::begin_frame(Time now) {
+  end_round(now);
+  frame_began_ = now;
+}
+
+void LoadShedder::end_round(Time now) {
+  const Time began = std::exchange(frame_began_, std::nullopt).value_or(now);
+  length_ += std::clamp<Duration>(now - began, 0s, kLongestFrame);
+}
+
+// The shortest of the last laps counts, since the burst after a failover is no overload.
+void LoadShedder::end_lap() {
+  last_lengths_[lap_++ % last_lengths_.size()] = std::exchange(length_, 0s);
+  visits_ = 0;
+  const Duration lap = std::clamp(std::ranges::min(last_lengths_), kAllSavesUpTo, kNoSavesFrom);
+  admitted_saves_ = kAll * (kNoSavesFrom - lap) / (kNoSavesFrom - kAllSavesUpTo);
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/clock.h"
+#include "base/percent.h"
+
+namespace poolkv::master {
+
+// Decides what one link thread turns away. Its only queue is its sockets, where a request waits for
+// one *lap*: the time that the thread takes to come back to a link. Renewals wait there too, so
+// laps must stay short. Long ones shed saves, and very long ones are cut short by refusing reads.
+// Only the last few laps are remembered, so an overload ends with the first short one.
+class LoadShedder {
+ public:
+  // No lap serves reads for longer. A renewal may wait for two, and has 800 ms to spare.
+  static constexpr Duration kLongestLap = 250ms;
+  // Any more between two frames is a stall and not work, so shedding would not cure it.
+  static constexpr Duration kLongestFrame = 25ms;
+
+  // The thread turns to one of its `links`. `last_lap` is kept for each, and starts at zero.
+  void begin_visit(uint64_t& last_lap, size_t links, Time now);
+  void begin_frame(Time now);
+  // The thread may now sleep, which is no part of a lap.
+  void end_round(Time now);
+
+  // Those of the current frame.
+  bool admits_reads() const { return length_ <= reads_until_; }
+  // How many of their saves owners should still make.
+  Percent admitted_saves() const { return admitted_saves_; }
+
+ private:
+  void end_lap();
+
+  uint64_t lap_ = 1;
+  size_t visits_ = 0;  // In this lap.
+  Duration length_{};  // Of this lap, up to the current frame.
+  std::optional<Time> frame_began_;
+  Duration reads_until_{};  // A length, for this visit.
+  std::array<Duration, 3> last_lengths_{};
+  Percent admitted_saves_ = kAll;
+};
+
+}  // namespace poolkv::master
