@@ -1,5 +1,7 @@
 # Two processes under one master's name
 
+Of all this, only the numbered runs are left. [disk-identity.md](disk-identity.md) says what replaced the rest, and why.
+
 **The problem.** The guide said to replace a master by starting one of the same name on an empty disk.
 If the old one had only hung, it woke with its floor and its memory. The others took whichever run had
 spoken last for the current one, so both counted. After one partition each side had two of three names,

@@ -4,8 +4,7 @@
  *
  * No committed entry may ever be replaced: only the latest leader commits, and each has all that
  * was committed before it. And whenever two names have disks that have caught up, a leader can be
- * elected, whichever of the other disks are lost. That second property does not hold once two
- * names have been replaced at the same time, since both disks of one name may then vote.
+ * elected, whichever of the other disks are lost.
  *
  * A change takes effect when it is applied, and that is written down only with the next entry. So
  * whenever a replica acts, it may or may not have restarted and forgotten that its last change is
@@ -70,7 +69,6 @@ byte formatted = 3;        /* how many disks the root has seen */
 byte newest = FOUNDERS;    /* the last disk of each name */
 byte placed = FOUNDERS;    /* the disks that the root wants as voters */
 byte caught_up = FOUNDERS; /* those of the newest that have been seen without a predecessor */
-bool have_overlapped;      /* the replacements of two names */
 
 byte last_term = 1;
 byte committed = LOG(1, 0);
@@ -169,7 +167,7 @@ inline propose(is_voter, is_learner) {
 #define IS_READY(set) ((set) & placed & (MEMBERS >> N) & KEEPING_UP)
 #define KEEPS_UP(m) ((TERM_OF(d[m].log) == d[n].term) << m)
 #define KEEPING_UP (KEEPS_UP(0) | KEEPS_UP(1) | KEEPS_UP(2) | KEEPS_UP(3) | KEEPS_UP(4))
-#define ONE_HAS_TO_MAKE_WAY (RULE(3) && COUNT(MEMBERS) > 2)
+#define ONE_HAS_TO_MAKE_WAY RULE(3)
 #define SUCCESSOR_VOTES(m) (NAMESAKES(m) & placed & MEMBERS)
 
 /* What leader n does about disk m. */
@@ -181,7 +179,8 @@ inline move() {
        propose(true, false)
   :: !MISSING && !HAS(placed, m) && HAS(EVERYONE(MEMBERS), m) && SUCCESSOR_VOTES(m) ->
        propose(false, false)
-  :: !MISSING && HAS(MEMBERS, m) && ONE_HAS_TO_MAKE_WAY && IS_READY(NAMESAKES(m)) ->
+  :: !MISSING && HAS(MEMBERS, m) && ONE_HAS_TO_MAKE_WAY && COUNT(MEMBERS) > 2 &&
+     IS_READY(NAMESAKES(m)) ->
        if :: RULE(4) -> propose(false, true) :: else -> propose(false, false) fi
   :: !MISSING && !HAS(placed, m) && HAS(MEMBERS, m) && COUNT(MEMBERS) > 3 -> propose(false, false)
   :: else
@@ -220,7 +219,6 @@ inline give_name() {
   formatted++;
   newest = (newest & ~NAMESAKES(m)) | BIT(m);
   caught_up = caught_up & newest;
-  have_overlapped = COUNT(caught_up) < 2;
   if
   :: RULE(1) -> placed = newest; propose(false, true)
   :: else
@@ -273,7 +271,7 @@ end:
        CLEAR
      }
   /* This only looks. It knows disks by their own ids, so BREAK=1 has to lose an entry. */
-  :: atomic { RULE(1) && !have_overlapped ->
+  :: atomic { RULE(1) ->
        if :: m = 0 :: m = 1 :: m = 2 fi;
        present = caught_up & ~DISKS_OF(m);
        if

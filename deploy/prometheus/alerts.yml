@@ -56,7 +56,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "Some shards have stopped, because most of their masters have empty or replaced disks."
+          summary: "Some shards have stopped, because most of their masters have empty disks."
 
       - alert: PoolkvNodeDown
         expr: up{job="poolkv"} == 0

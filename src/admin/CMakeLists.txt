@@ -11,4 +11,4 @@ add_library(poolkv_admin STATIC
   event_stream.cc json.cc order.cc problems.cc recovery.cc session.cc status.cc status_page.cc)
 target_include_directories(poolkv_admin PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(poolkv_admin PUBLIC poolkv_protocol poolkv_service
-                                   PRIVATE nlohmann_json::nlohmann_json)
+                                   PRIVATE poolkv_census nlohmann_json::nlohmann_json)

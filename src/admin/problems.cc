@@ -33,12 +33,11 @@ bool is_present(const OwnerStatus& owner) {
 void check_groups(const FleetStatus& status, Problems& found) {
   if (const std::vector<GroupId>& lost = status.lost_groups; !lost.empty()) {
     const bool has_root = lost.front() == kRootGroup;
-    found.push_back(
-        fmt::format("{} shards{} have stopped, because most of their masters have empty or "
-                    "replaced disks; put the right disks "
-                    "back, or restart {} empty with `poolkv reset`",
-                    lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : "",
-                    has_root ? "the whole fleet" : "those shards"));
+    found.push_back(fmt::format(
+        "{} shards{} have stopped, because most of their masters have empty disks; put the right "
+        "disks back, or restart {} empty with `poolkv reset`",
+        lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : "",
+        has_root ? "the whole fleet" : "those shards"));
   }
   if (!status.root_has_leader) {
     found.emplace_back("the root group has no leader, so no owner can join");
@@ -63,6 +62,10 @@ void check_groups(const FleetStatus& status, Problems& found) {
 std::string ailment_of(const MasterSummary& master, size_t owners) {
   if (master.state == MasterState::kUnreachable) {
     return "is unreachable";
+  }
+  if (master.state == MasterState::kRetired) {
+    return "runs on a retired disk; bring its successor back, or start it on an empty disk once no "
+           "other master is being replaced";
   }
   if (master.disk_stalled) {
     return "has a disk that is stalled or full";

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admin/status.h"
+#include "consensus/recovery/census.h"
 
 namespace poolkv::admin {
 namespace {
@@ -24,11 +25,6 @@ const MasterStatus& newest(const std::vector<MasterStatus>& answers) {
   return *std::ranges::max_element(answers, {}, &MasterStatus::version);
 }
 
-const MasterStatus* answer_of(const std::vector<MasterStatus>& answers, const MasterInfo& master) {
-  const auto found = std::ranges::find(answers, master.name, &MasterStatus::name);
-  return found != answers.end() ? &*found : nullptr;
-}
-
 const ReplicaStatus* replica_in(const MasterStatus& answer, GroupId group) {
   const auto found = std::ranges::find(answer.groups, group, &ReplicaStatus::group);
   return found != answer.groups.end() ? &*found : nullptr;
@@ -41,40 +37,40 @@ bool has_leader(const std::vector<MasterStatus>& answers, GroupId group) {
   });
 }
 
-bool can_vouch(MasterId master, const ReplicaStatus* replica, const ReplicaStatus& best) {
-  return replica != nullptr && replica->is_intact &&
-         std::ranges::none_of(best.least_logs, [&](const protocol::LeastLog& least) {
-           return least.master == master && replica->last < least.end;
-         });
-}
-
-// The rule of consensus::Rejoin, applied from outside, since a master with no replica says nothing.
+// The masters' own rule, applied from outside, since a master with no replica says nothing.
 bool is_lost(const std::vector<MasterStatus>& answers, const std::set<MasterId>& gone,
              GroupId group) {
-  ReplicaStatus best;
+  consensus::Logs logs;
   for (const MasterStatus& answer : answers) {
-    if (const ReplicaStatus* replica = replica_in(answer, group);
-        replica && replica->last > best.last) {
-      best = *replica;
+    consensus::LogSummary& log = logs[answer.id];
+    if (const ReplicaStatus* replica = replica_in(answer, group)) {
+      log = {.last = {replica->last.term, replica->last.index},
+             .applied = {replica->applied.term, replica->applied.index},
+             .voters = replica->voters,
+             .next_voters = replica->next_voters,
+             .is_intact = replica->is_intact};
     }
   }
-  std::set<MasterId> forgetful = gone;
+  // A name that is no master's counts too: a replica that was down may not know of its removal.
   const std::vector<MasterInfo>& masters = newest(answers).masters;
-  for (const MasterInfo& master : masters) {
-    const MasterStatus* answer = answer_of(answers, master);
-    if (answer != nullptr && !can_vouch(master.id, replica_in(*answer, group), best)) {
-      forgetful.insert(master.id);
-    }
+  const auto is_gone = [&](MasterId disk) {
+    return std::ranges::none_of(masters, [&](const MasterInfo& master) {
+      return have_same_name(master.id, disk) && !gone.contains(master.id) &&
+             answer_of(answers, master) == nullptr;
+    });
+  };
+  const consensus::Census census = take_census(logs, is_gone);
+  return census.knows_voters ? census.is_lost
+                             : std::ranges::all_of(masters, is_gone, &MasterInfo::id);
+}
+
+std::vector<protocol::SeenMaster> as_seen(const std::vector<MasterStatus>& answers) {
+  std::vector<protocol::SeenMaster> seen;
+  seen.reserve(answers.size());
+  for (const MasterStatus& answer : answers) {
+    seen.push_back({answer.id, answer.known_runs, answer.groups});
   }
-  // A replica that was down may still count on a master that has been removed since.
-  const auto has_forgotten = [&](MasterId id) {
-    return forgetful.contains(id) || std::ranges::count(masters, id, &MasterInfo::id) == 0;
-  };
-  const auto has_quorum_forgotten = [&](const std::vector<MasterId>& voters) {
-    return 2 * std::ranges::count_if(voters, has_forgotten) > std::ssize(voters);
-  };
-  return forgetful.size() == masters.size() || has_quorum_forgotten(best.voters) ||
-         has_quorum_forgotten(best.next_voters);
+  return seen;
 }
 
 Result<std::set<MasterId>> given_up(const std::vector<MasterStatus>& answers,
@@ -100,18 +96,26 @@ Result<std::set<MasterId>> given_up(const std::vector<MasterStatus>& answers,
   return ids;
 }
 
-// Those that the shard map names, as far as they answer, and others in the place of the rest.
+// The surviving voters come first, since the group cannot go on without one of them, and a reset
+// must not count without theirs. Then those that the shard map names, and others for the rest.
 std::vector<MasterId> choose_voters(const std::vector<MasterStatus>& answers, GroupId group) {
   const MasterStatus& known = newest(answers);
   const std::vector<MasterId>& placed = known.shard_map.at(raw(group));
+  const auto rank = [&](const MasterInfo& master) {
+    const MasterStatus* answer = answer_of(answers, master);
+    const ReplicaStatus* replica = answer != nullptr ? replica_in(*answer, group) : nullptr;
+    const bool survives = replica != nullptr && consensus::contains(replica->voters, answer->id);
+    return std::pair(!survives, std::ranges::find(placed, master.id));
+  };
+  std::vector<MasterInfo> masters = known.masters;
+  std::ranges::stable_sort(masters, {}, rank);
   std::vector<MasterId> voters;
-  for (const MasterInfo& master : known.masters) {
-    if (answer_of(answers, master) != nullptr) {
-      voters.push_back(master.id);
+  for (const MasterInfo& master : masters) {
+    if (const MasterStatus* answer = answer_of(answers, master);
+        answer != nullptr && voters.size() < placed.size()) {
+      voters.push_back(answer->id);
     }
   }
-  std::ranges::stable_sort(voters, {}, [&](MasterId id) { return std::ranges::find(placed, id); });
-  voters.resize(std::min(voters.size(), placed.size()));
   return voters;
 }
 
@@ -120,11 +124,15 @@ Result<> insist(const Access& access, const protocol::ToMaster& order,
                 const std::vector<GroupId>& groups, Term from_term, Duration patience) {
   Session session(access);
   std::set<GroupId> waiting(groups.begin(), groups.end());
+  std::optional<GroupId> recovered;
   session.on_message = [&](LinkId, const protocol::FromMaster& message) {
     if (const auto* status = std::get_if<MasterStatus>(&message)) {
       for (const ReplicaStatus& replica : status->groups) {
         if (replica.has_leader && replica.term >= from_term) {
           waiting.erase(replica.group);
+        } else if (replica.has_leader && waiting.contains(replica.group) &&
+                   (replica.group == kRootGroup || groups.front() != kRootGroup)) {
+          recovered = replica.group;
         }
       }
     }
@@ -132,11 +140,17 @@ Result<> insist(const Access& access, const protocol::ToMaster& order,
   session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
   const Time deadline = Clock::now() + patience;
   while (!session.run_until([&] { return waiting.empty(); }, Clock::now() + kRepeatInterval)) {
+    if (recovered) {
+      return refused(fmt::format(
+          "group {} has recovered meanwhile, and was not reset; see `poolkv status` for the rest",
+          raw(*recovered)));
+    }
     if (Clock::now() >= deadline) {
-      return Error{ErrorCode::kOutcomeUnknown,
-                   fmt::format("the order was given, but {} groups still have no leader; see "
-                               "`poolkv status` and the masters' logs",
-                               waiting.size())};
+      return Error{
+          ErrorCode::kOutcomeUnknown,
+          fmt::format("the order was given, but {} groups still have no leader; if a master "
+                      "started meanwhile, run this again. Otherwise see `poolkv status`",
+                      waiting.size())};
     }
     session.send_to_all(order);
     session.send_to_all(protocol::AskStatus{});
@@ -184,7 +198,7 @@ Result<protocol::Recover> plan_recovery(const std::vector<MasterStatus>& answers
         "writes; bring a master back, or restart the groups empty with `poolkv reset`",
         diagnosis.lost.size()));
   }
-  return protocol::Recover{newest(answers).fleet, {gone->begin(), gone->end()}};
+  return protocol::Recover{{gone->begin(), gone->end()}, as_seen(answers)};
 }
 
 Result<protocol::Reset> plan_reset(const std::vector<MasterStatus>& answers,
@@ -203,12 +217,19 @@ Result<protocol::Reset> plan_reset(const std::vector<MasterStatus>& answers,
           master.name));
     }
   }
-  std::vector<GroupId> lost = diagnose(answers, *gone).lost;
+  const std::vector<GroupId> lost = diagnose(answers, *gone).lost;
   if (lost.empty()) {
     return refused("no group has lost most of its disks, so nothing was reset");
   }
 
-  protocol::Reset reset{known.fleet, earliest, {}, known.settings, known.masters};
+  protocol::Reset reset{earliest,      {},           as_seen(answers), known.settings,
+                        known.masters, known.retired};
+  for (MasterInfo& master : reset.masters) {
+    if (const MasterStatus* answer = answer_of(answers, master);
+        answer && answer->id != master.id) {
+      reset.retired.push_back(std::exchange(master.id, answer->id));
+    }
+  }
   for (const MasterStatus& answer : answers) {
     for (const ReplicaStatus& replica : answer.groups) {
       reset.generation =

@@ -9,7 +9,7 @@ namespace poolkv::admin {
 
 struct Diagnosis {
   std::vector<GroupId> stopped;  // They have no leader.
-  // Those of them in which a whole quorum has forgotten, so that nobody can vouch for the last
+  // Those of them that lack a majority of their disks, so that nobody can vouch for the last
   // writes. Only a reset starts them again.
   std::vector<GroupId> lost;
 };

@@ -46,7 +46,7 @@ void Session::on_link_up(LinkId link, const net::Peer& peer) {
 bool Session::on_frame(LinkId link, ByteSpan payload) {
   return receive_as(protocol::Party::kOperator, payload, [&](const protocol::FromMaster& message) {
     if (const auto* status = std::get_if<protocol::MasterStatus>(&message)) {
-      discover(status->masters);
+      discover(link, *status);
     }
     on_message(link, message);
   });
@@ -60,9 +60,17 @@ void Session::on_trouble(const net::Peer& peer, const std::string& reason) {
   failures_[peer.address] = reason;
 }
 
-void Session::discover(const std::vector<protocol::MasterInfo>& masters) {
-  for (const protocol::MasterInfo& master : masters) {
-    const auto is_it = [&](const auto& link) { return link.second.name == master.name; };
+// The address that the operator gave may be that of a master's predecessor.
+void Session::discover(LinkId from, const protocol::MasterStatus& status) {
+  disks_[from] = status.id;
+  std::ranges::copy_if(status.masters, std::back_inserter(masters_), [&](const auto& master) {
+    return std::ranges::count(masters_, master) == 0;
+  });
+  for (const protocol::MasterInfo& master : masters_) {
+    const auto is_it = [&](const auto& link) {
+      const auto disk = disks_.find(link.first);
+      return disk != disks_.end() ? disk->second == master.id : link.second.name == master.name;
+    };
     if (std::ranges::none_of(up_, is_it) && std::ranges::count(addresses_, master.address) == 0) {
       addresses_.push_back(master.address);
       links_.dial(addresses_);

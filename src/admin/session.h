@@ -36,10 +36,12 @@ class Session : private net::LinkEvents {
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
   void on_trouble(const net::Peer& peer, const std::string& reason) override;
-  void discover(const std::vector<protocol::MasterInfo>& masters);
+  void discover(LinkId from, const protocol::MasterStatus& status);
 
   std::vector<std::string> addresses_;
   std::map<LinkId, net::Peer> up_;
+  std::map<LinkId, MasterId> disks_;           // Of those that have answered.
+  std::vector<protocol::MasterInfo> masters_;  // All that any answer has named.
   std::map<std::string, std::string> failures_;
   net::EventLoop loop_;
   net::Links links_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/recovery.h"
+#include "base/master_id.h"
 
 namespace poolkv::admin {
 namespace {
@@ -33,12 +34,15 @@ std::map<GroupId, std::pair<protocol::ShardStatus, std::string>> shards_with_lea
 
 MasterSummary summarize(const protocol::MasterInfo& info,
                         const std::vector<MasterStatus>& answers) {
-  const auto answer = std::ranges::find(answers, info.name, &MasterStatus::name);
-  if (answer == answers.end()) {
-    return {.info = info};
+  const MasterStatus* answer = answer_of(answers, info);
+  if (answer == nullptr) {
+    const bool has_namesake = std::ranges::count(answers, info.name, &MasterStatus::name) > 0;
+    return {.info = info,
+            .state = has_namesake ? MasterState::kRetired : MasterState::kUnreachable};
   }
   return {.info = info,
-          .state = answer->caught_up ? MasterState::kLive : MasterState::kCatchingUp,
+          .state = answer->caught_up && answer->id == info.id ? MasterState::kLive
+                                                              : MasterState::kCatchingUp,
           .replicas = answer->replicas,
           .leads_root = answer->leads_root,
           .disk_stalled = answer->disk_stalled,
@@ -107,7 +111,7 @@ Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duratio
     if (const auto* answer = std::get_if<MasterStatus>(&message)) {
       std::erase_if(answers, [&](const MasterStatus& old) {
         const bool may_be_kin = old.fleet == answer->fleet || old.fleet == protocol::FleetId{};
-        return old.name == answer->name && may_be_kin;
+        return old.id == answer->id && may_be_kin;
       });
       answers.push_back(*answer);
       answered.insert(link);
@@ -139,6 +143,8 @@ std::string_view name_of(MasterState state) {
       return "live";
     case MasterState::kCatchingUp:
       return "catching_up";
+    case MasterState::kRetired:
+      return "retired";
     case MasterState::kForeign:
       return "foreign";
     default:
@@ -157,6 +163,21 @@ std::string_view name_of(OwnerState state) {
     default:
       return "removed";
   }
+}
+
+const MasterStatus* answer_of(const std::vector<MasterStatus>& answers,
+                              const protocol::MasterInfo& master) {
+  const MasterStatus* found = nullptr;
+  for (const MasterStatus& answer : answers) {
+    const auto has_retired_it = [&](const MasterStatus& any) {
+      return std::ranges::count(any.retired, answer.id) > 0;
+    };
+    if (answer.name == master.name && (found == nullptr || answer.id == master.id) &&
+        std::ranges::none_of(answers, has_retired_it)) {
+      found = &answer;
+    }
+  }
+  return found;
 }
 
 uint32_t spare_voters(size_t voters, size_t sound_voters) {
@@ -204,7 +225,8 @@ FleetStatus combine(std::vector<MasterStatus> answers) {
       status.masters.back().state = MasterState::kForeign;
     }
     status.masters.back().leads = leads[info.name];
-    status.masters.back().votes = static_cast<uint32_t>(votes.count(info.id));
+    status.masters.back().votes = static_cast<uint32_t>(std::ranges::count_if(
+        votes, [&](MasterId voter) { return have_same_name(voter, info.id); }));
   }
   std::ranges::sort(status.masters, {}, [](const auto& master) { return master.info.name; });
 

@@ -5,7 +5,7 @@
 
 namespace poolkv::admin {
 
-enum class MasterState : uint8_t { kLive, kCatchingUp, kUnreachable, kForeign };
+enum class MasterState : uint8_t { kLive, kCatchingUp, kUnreachable, kRetired, kForeign };
 
 struct MasterSummary {
   protocol::MasterInfo info;
@@ -46,6 +46,11 @@ struct FleetStatus {
 
 std::string_view name_of(MasterState state);
 std::string_view name_of(protocol::OwnerState state);
+
+// That of the disk which has the master's name, or else of one that could take it. Null if none
+// does.
+const protocol::MasterStatus* answer_of(const std::vector<protocol::MasterStatus>& answers,
+                                        const protocol::MasterInfo& master);
 
 // How many of a group's sound voters it could lose and still have a majority.
 uint32_t spare_voters(size_t voters, size_t sound_voters);

@@ -7,7 +7,7 @@
 
 namespace poolkv {
 
-enum class MasterId : uint32_t {};     // A master, across its restarts.
+enum class MasterId : uint64_t {};     // A master's disk, across restarts. See master_id.h.
 enum class GroupId : uint16_t {};      // A Raft group: the root, or a shard.
 enum class Term : uint64_t {};         // A Raft term of one group.
 enum class LogIndex : uint64_t {};     // A position in one group's log.

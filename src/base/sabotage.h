@@ -20,9 +20,16 @@ enum class Safeguard {
   kWithholdVote,      // A restarted master does not vote until it has caught up.
   kScrub,             // Every copy is checked against its checksum now and then.
   kDisown,            // A holder without a good copy comes off the record.
-  kFenceOldRuns,      // Only the latest process under a master's name is heeded.
-  kCountEmptyDisks,   // A group stops if a whole quorum of its voters has forgotten.
-  kAbortAfterReset,   // A write is not sent again to a shard that was restarted empty.
+  // Which disk is a master.
+  kNewDiskNewId,      // An empty disk never stands for the one that it replaces.
+  kRetireForGood,     // A disk that has been succeeded never gets its name back.
+  kPredecessorFirst,  // A group never has two voters of one name.
+  kFenceOldRuns,      // Of two copies of one disk, only the later process is heeded.
+  // Lost groups.
+  kCountEmptyDisks,  // A group stops unless a majority of its voters can vouch for their logs.
+  kResetAsSeen,      // A master obeys a reset only while its log is as the operator saw it,
+  kConfirmReset,     // and a reset counts only once all of the new voters have obeyed it.
+  kAbortAfterReset,  // A write is not sent again to a shard that was restarted empty.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

@@ -14,17 +14,21 @@ add_custom_command(
   COMMENT "Building the binding to etcd's raft")
 add_custom_target(poolkv_raft_binding DEPENDS ${binding})
 
+# Apart from the rest, so that the tool needs no Go.
+add_library(poolkv_census STATIC recovery/census.cc)
+target_link_libraries(poolkv_census PUBLIC poolkv_base)
+
 add_library(poolkv_consensus STATIC
   leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
   election/election_timer.cc election/fitness.cc
   raft/raft.cc
-  recovery/format.cc recovery/name_guard.cc recovery/rejoin.cc recovery/run_table.cc
+  recovery/format.cc recovery/rejoin.cc recovery/run_table.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
   storage/log.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)
-target_link_libraries(poolkv_consensus PUBLIC poolkv_base PRIVATE ${binding})
+target_link_libraries(poolkv_consensus PUBLIC poolkv_census PRIVATE ${binding})
 
 add_library(poolkv_file_disk STATIC
-  storage/file_disk.cc storage/file_log.cc storage/record_file.cc storage/segment_stock.cc
-  storage/snapshot_files.cc)
+  storage/file_disk.cc storage/file_log.cc storage/manifest.cc storage/record_file.cc
+  storage/segment_stock.cc storage/snapshot_files.cc)
 target_link_libraries(poolkv_file_disk PUBLIC poolkv_base)

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/random.h"
+#include "base/sabotage.h"
 #include "consensus/election/fitness.h"
 #include "consensus/groups.h"
 #include "consensus/options.h"
@@ -29,17 +31,26 @@ struct Counters {
 struct Context {
   Context(Options given, Network& network, Disk& disk)
       : options(std::move(given)),
+        network(network),
         random(options.seed),
         log(disk),
         runs(log),
         peers(options.self, runs, network) {}
 
+  std::optional<MasterId> successor_of(MasterId master) const {
+    const std::optional<MasterId> found = network.disk_at_address_of(master);
+    const bool is_barred = found && retired.contains(*found) && enforced(Safeguard::kRetireForGood);
+    return found == master || is_barred ? std::nullopt : found;
+  }
+
   const Options options;
+  const Network& network;
   Random random;
   Log log;
   RunTable runs;
   Peers peers;
   std::map<GroupId, GroupPlacement> placements;
+  std::set<MasterId> retired;  // As far as this master has heard. It only grows.
   Counters counters;
   Fitness fitness;
 

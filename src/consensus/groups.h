@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -38,8 +39,8 @@ class Restoration {
 struct Seat {
   Term applied_term{};
   std::vector<MasterId> voters;  // Empty unless this replica is one, and has applied its floor.
-  // Stands for the process that this replica knows under each of their names. One that has been
-  // replaced, and has not heard so, may be missing what its successor acknowledged.
+  // Stands for the run that this replica knows of each of them. One that has been superseded by a
+  // copy of its disk, and has not heard so, may be missing what its successor acknowledged.
   uint64_t runs = 0;
 
   friend bool operator==(const Seat&, const Seat&) = default;
@@ -97,6 +98,13 @@ struct Foundation {
   Bytes entry;
 };
 
+// What the operator saw at one master, before giving the order to reset a group.
+struct Seen {
+  uint64_t runs = 0;
+  GroupId lost{};  // The group itself, or another whose loss takes it along.
+  EntryId last;
+};
+
 struct ReplicaReport {
   GroupId group{};
   bool has_leader = false;
@@ -129,15 +137,30 @@ class Groups {
   // nothing.
   virtual void set_reach(uint32_t callers) = 0;
 
-  // The operator's word that these masters are gone for good. It reaches the replicas that are
-  // rejoining now, and no later ones.
-  virtual void recover_without(const std::vector<MasterId>& masters) = 0;
-  // At the next poll, gives up all that this master knows of the group from before the foundation.
-  // Every master must be given the same.
-  virtual void reset(GroupId group, Foundation foundation) = 0;
+  // The root has committed that other disks succeed these.
+  virtual void retire(const std::vector<MasterId>& disks) = 0;
+  // All that this master has heard of, itself included.
+  virtual std::vector<MasterId> retired() const = 0;
+  // The disk that should have this master's name instead: another one answers at the name's
+  // address, and is not retired.
+  virtual std::optional<MasterId> successor_of(MasterId master) const = 0;
+
+  // Stands for the runs of all the masters that this one has heard of, and so changes when any
+  // starts.
+  virtual uint64_t known_runs() const = 0;
+
+  // An operator's orders. Each does nothing if `known_runs` is no longer what the operator saw.
+  //
+  // The masters of these names are gone for good, so the replicas that are rejoining now need not
+  // hear from them.
+  virtual void recover_without(uint64_t seen_runs, const std::vector<MasterId>& masters) = 0;
+  // At the next poll, gives up all that this master knows of the group, unless the lost
+  // group's log has changed. The foundation counts only once all its voters have done so.
+  virtual void reset(GroupId group, const Seen& seen, Foundation foundation) = 0;
   virtual std::vector<ReplicaReport> replicas(Time now) const = 0;
 
-  // Whether every replica here has been brought up to date since the process started.
+  // Whether every replica here has been brought up to date since the process started, and has taken
+  // the place of any earlier disk of this name.
   virtual bool caught_up() const = 0;
 
   // Whether the log here has stopped making headway.

@@ -104,7 +104,6 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   }
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;
-  follower.refills_to = promise.refills_to;
   follower.reach = promise.reach;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
@@ -232,7 +231,7 @@ void Leader::tick(Time now) {
       ++context_.counters.reliefs;
     }
     hand_over(*successor, now);
-  } else if (!state_.is_changing_members() && !record_a_refill()) {
+  } else if (!state_.is_changing_members()) {
     move_toward_placement(now);
   }
 }
@@ -263,20 +262,6 @@ void Leader::send_snapshot(MasterId master, Follower& follower, Time now) {
     follower.sender =
         std::make_unique<SnapshotSender>(context_, group_, term_, master, state_.snapshot(), now);
   }
-}
-
-bool Leader::record_a_refill() {
-  const Membership& members = state_.membership();
-  for (const MasterId voter : members.voters) {
-    const EntryId goal =
-        voter == context_.options.self ? state_.refills_to() : followers_[voter].refills_to;
-    if (goal > refilled_to(members.refills, voter)) {
-      const MemberChange change{Role::kVoter, voter, goal};
-      raft_.propose({.changes_members = true, .data = encode(change)});
-      return true;
-    }
-  }
-  return false;
 }
 
 void Leader::move_toward_placement(Time now) {

@@ -52,7 +52,6 @@ class Leader {
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
-    EntryId refills_to;
 
     std::optional<LifeId> rejoining;
     LogIndex marker_after{};  // Any later entry was made after it asked.
@@ -68,7 +67,6 @@ class Leader {
   bool is_at_rest() const;
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
-  bool record_a_refill();
   void move_toward_placement(Time now);
   void compare_reach(Time now);
   bool is_unreached(Time now) const;

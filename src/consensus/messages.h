@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "consensus/raft/raft.h"
+#include "consensus/recovery/census.h"
 #include "consensus/recovery/run.h"
 
 namespace poolkv::consensus {
@@ -16,10 +17,6 @@ struct FrameHeader {
   RunId from;
   RunId to;
   uint64_t sequence = 0;
-  DiskId disk{};
-  bool has_taken_part = false;  // The sender has had a floor, so it may not change its number.
-  bool sees_twins = false;      // Under the receiver's name, so `to` should show that it is alive.
-  bool refuses_twin = false;    // To any other run than `to`: that one is still connected.
   // The sender's RunTable comes with every frame, until the receiver has echoed its version.
   uint64_t runs_version = 0;
   uint64_t echoed_version = 0;
@@ -41,7 +38,6 @@ struct Promise {
   Term term{};
   Time sent;
   LogIndex applied{};
-  EntryId refills_to;  // See Refill.
   bool keeps_up = false;
   bool would_lead = false;  // Its disk works, and it is not leaving.
   bool is_steady = false;   // See election/fitness.h.
@@ -63,19 +59,6 @@ struct Admit {
   EntryId marker;
 };
 
-// What one master knows of a group. All zero if it knows nothing.
-struct LogSummary {
-  Term term{};
-  EntryId last;
-  EntryId applied;
-  std::vector<MasterId> voters;       // As far as it has applied.
-  std::vector<MasterId> next_voters;  // Once it has applied the rest.
-  std::vector<Refill> refills;
-  bool can_campaign = false;  // It is one of `voters`.
-  // False if it is known to have forgotten: it began empty, and has yet to catch up.
-  bool is_intact = false;
-};
-
 // From anyone but a leader.
 struct Answer {
   LifeId life{};
@@ -88,6 +71,9 @@ struct Dismiss {
   LifeId life{};
   LogSummary summary;
 };
+
+// From any master that knows: the root has committed that another disk succeeds the receiver.
+struct Retired {};
 
 // ---- Snapshots.
 
@@ -106,7 +92,9 @@ struct ChunkTaken {
 
 struct Message {
   GroupId group{};
-  std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Chunk, ChunkTaken> body;
+  std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
+               ChunkTaken>
+      body;
 };
 
 }  // namespace poolkv::consensus

@@ -2,6 +2,8 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/overloaded.h"
+#include "base/sabotage.h"
 #include "consensus/replica.h"
 #include "consensus/timing.h"
 
@@ -28,7 +30,7 @@ void Node::start(Application& application, Time now) {
   for (const GroupId group : disk_.groups_with_snapshots()) {
     load_snapshot(group, now);
   }
-  RunRecord table{.own_disk = DiskId{context_.random.next()}};
+  RunRecord table;
   context_.log.replay([&](Position position, LogItem& item) {
     if (auto* record = std::get_if<LogRecord>(&item); !record) {
       table = std::move(std::get<RunRecord>(item));
@@ -36,14 +38,12 @@ void Node::start(Application& application, Time now) {
       replica->state().replay(position, *record, now);
     }
   });
-  context_.runs.set_own_disk(table.own_disk);
   context_.peers.adopt(table.runs);
   const uint64_t last_number = context_.runs.latest(context_.options.self).number;
   context_.peers.run_as(
       {std::max(context_.options.run_number, last_number + 1), context_.random.next()});
   next_tick_ = now;
   context_.awake_since = now;
-  context_.peers.tick(voters(kRootGroup), now);
 }
 
 void Node::load_snapshot(GroupId group, Time now) {
@@ -65,7 +65,6 @@ void Node::load_snapshot(GroupId group, Time now) {
     farewells_[group] = {farewell->term, farewell->last, farewell->last,
                          farewell->membership.voters};
   } else if (intake && is_whole && find(group)->state().install(*intake)) {
-    find(group)->state().refill_to(intake->header()->refills_to);
     checkpoints_.on_loaded(group, bytes);
   } else if (intake) {
     intake.reset();
@@ -79,13 +78,13 @@ bool Node::on_frame(MasterId from, ByteSpan frame, Time now) {
   if (from == context_.options.self || from == MasterId{} || !decoder.read(header)) {
     return false;
   }
-  if (!name_loss_) {
+  if (!is_superseded_) {
     if (const std::vector<Run> runs = context_.peers.new_runs(from, header); !runs.empty()) {
       on_new_runs(runs, now);
     }
-    keep_name(header, now);
+    check_own_run();
   }
-  if (name_loss_) {
+  if (is_superseded_) {
     return true;
   }
   const bool is_for_us = context_.peers.accept(from, header);
@@ -118,40 +117,49 @@ void Node::on_new_runs(const std::vector<Run>& runs, Time now) {
 }
 
 // Until it has taken part, a run that hears of a greater one takes that for a predecessor whose
-// clock was ahead, and outbids it.
-void Node::keep_name(const FrameHeader& header, Time now) {
+// clock was ahead, and outbids it. One that bids again is alive, and wins.
+void Node::check_own_run() {
   Peers& peers = context_.peers;
   const RunId known = context_.runs.latest(context_.options.self);
-  if (peers.has_taken_part()) {
-    if (known > peers.run()) {
-      lose_name(NameLoss::kSuperseded);
+  if (known <= peers.run()) {
+    return;
+  }
+  if (peers.has_taken_part() || !outbid_.insert(known.nonce).second) {
+    is_superseded_ = true;
+    while (!replicas_.empty()) {
+      close(replicas_.begin()->first);
     }
     return;
   }
-  if (known > peers.run()) {
-    peers.run_as({known.number + 1, peers.run().nonce});
-    for (const auto& [group, replica] : replicas_) {
-      replica->rejoin().start_over();
+  peers.run_as({known.number + 1, peers.run().nonce});
+  for (const auto& [group, replica] : replicas_) {
+    replica->rejoin().start_over();
+  }
+}
+
+// A retired disk goes on voting until each of its groups can do without it.
+std::optional<Exit> Node::exit() const {
+  if (is_superseded_) {
+    return Exit::kSuperseded;
+  }
+  const bool is_done = replicas_.empty() && context_.retired.contains(context_.options.self);
+  return is_done ? std::optional(Exit::kRetired) : std::nullopt;
+}
+
+void Node::tell_the_retired() {
+  for (const MasterId master : context_.network.connected()) {
+    if (context_.retired.contains(master)) {
+      context_.peers.send(master, {kRootGroup, Retired{}});
     }
   }
-  if (header.to == peers.run()) {
-    refused_since_.reset();
-  } else if (header.refuses_twin && !refused_since_) {
-    refused_since_ = now;
-  } else if (header.refuses_twin && now - *refused_since_ > kLongestRefusal) {
-    lose_name(NameLoss::kRefused);
-  }
 }
 
-void Node::lose_name(NameLoss loss) {
-  name_loss_ = loss;
-  while (!replicas_.empty()) {
-    close(replicas_.begin()->first);
-  }
-}
-
-void Node::deliver(MasterId from, Message& message, Time now) {
+void Node::deliver(MasterId from, const Message& message, Time now) {
   const GroupId group = message.group;
+  if (std::holds_alternative<Retired>(message.body)) {
+    retire({context_.options.self});
+    return;
+  }
   Replica* replica = find(group);
   if (!replica) {
     const auto* query = std::get_if<Query>(&message.body);
@@ -163,19 +171,26 @@ void Node::deliver(MasterId from, Message& message, Time now) {
     return;
   }
   stirred_.insert(group);
-  std::visit(
-      [&]<class Body>(Body& body) {
-        if constexpr (!std::is_same_v<Body, Dismiss>) {
-          replica->on(from, body, now);
-        } else if (replica->is_dismissed_by(body)) {
-          dismiss(group, body.summary);
+  const Overloaded handle{
+      [&](const Dismiss& dismissal) {
+        if (replica->is_dismissed_by(dismissal)) {
+          dismiss(group, dismissal.summary);
         }
       },
-      message.body);
+      [&](const Admit& admit) {
+        replica->is_voided_by(admit) ? dismiss(group, {}) : replica->on(from, admit, now);
+      },
+      [&](const Answer& answer) {
+        replica->is_outlived_by(answer) ? dismiss(group, {}) : replica->on(from, answer, now);
+      },
+      [](const Retired&) {},
+      [&]<class Body>(const Body& body) { replica->on(from, body, now); },
+  };
+  std::visit(handle, message.body);
 }
 
 Time Node::poll(Time now) {
-  if (name_loss_) {
+  if (is_superseded_) {
     return now + kTick;
   }
   carry_out_resets(now);
@@ -219,7 +234,8 @@ void Node::tick(Time now) {
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
   context_.placements_are_current = root && root->caught_up();
 
-  context_.peers.tick(voters(kRootGroup), now);
+  context_.peers.tick();
+  tell_the_retired();
   checkpoints_.tick(now);
   const bool is_beat = ++ticks_ % 2 == 0;
   for (const auto& [group, replica] : replicas_) {
@@ -255,36 +271,57 @@ std::vector<MasterId> Node::sound_voters(GroupId group, Time now) const {
 void Node::place(GroupId group, const GroupPlacement& placement) {
   POOLKV_CHECK(!placement.voters.empty());
   context_.placements[group] = placement;
-  for (const MasterId voter : placement.voters) {
-    context_.peers.meet(voter);
-  }
 }
 
-void Node::recover_without(const std::vector<MasterId>& masters) {
-  context_.peers.guard().trust_own_view();
+void Node::retire(const std::vector<MasterId>& disks) {
+  context_.retired.insert(disks.begin(), disks.end());
+}
+
+std::vector<MasterId> Node::retired() const {
+  return {context_.retired.begin(), context_.retired.end()};
+}
+
+std::optional<MasterId> Node::successor_of(MasterId master) const {
+  return context_.successor_of(master);
+}
+
+uint64_t Node::known_runs() const {
+  uint64_t sum = context_.peers.run().nonce;
+  for (const Run& run : context_.runs.all()) {
+    sum += run.master != context_.options.self ? run.id.nonce : 0;
+  }
+  return sum;
+}
+
+void Node::recover_without(uint64_t seen_runs, const std::vector<MasterId>& masters) {
   for (const auto& [group, replica] : replicas_) {
-    if (!replica->caught_up()) {
-      replica->rejoin().do_without(masters);
+    if (seen_runs == known_runs()) {
+      replica->do_without(masters);
     }
   }
 }
 
-void Node::reset(GroupId group, Foundation foundation) {
-  context_.peers.guard().trust_own_view();
-  resets_[group] = std::move(foundation);
+void Node::reset(GroupId group, const Seen& seen, Foundation foundation) {
+  resets_[group] = {seen, std::move(foundation)};
 }
 
 void Node::carry_out_resets(Time now) {
-  for (const auto& [group, foundation] : std::exchange(resets_, {})) {
-    const Replica* replica = find(group);
-    if ((replica ? replica->summary() : farewell_of(group)).last >= foundation.id) {
+  const auto last_of = [&](GroupId group) {
+    return find(group) ? find(group)->summary().last : EntryId{};
+  };
+  for (const auto& [group, order] : std::exchange(resets_, {})) {
+    const auto& [seen, foundation] = order;
+    const EntryId lost = last_of(seen.lost);
+    const bool is_as_seen =
+        known_runs() == seen.runs && (lost == seen.last || lost == foundation.id);
+    if ((!is_as_seen && enforced(Safeguard::kResetAsSeen)) ||
+        std::max(last_of(group), farewell_of(group).last) >= foundation.id) {
       continue;
     }
-    if (contains(foundation.voters, context_.options.self)) {
+    // One that is no voter of the new generation is dismissed by its leader.
+    if (find(group) || contains(foundation.voters, context_.options.self)) {
       close(group);
       open(group, now).start_from(foundation, now);
-    } else {
-      dismiss(group, {foundation.id.term, foundation.id, foundation.id, foundation.voters});
     }
   }
 }
@@ -299,13 +336,16 @@ std::vector<ReplicaReport> Node::replicas(Time now) const {
 }
 
 bool Node::caught_up() const {
+  const MasterId self = context_.options.self;
   for (const auto& [group, placement] : context_.placements) {
-    if (contains(placement.voters, context_.options.self) && !find(group)) {
+    if (contains(placement.voters, self) && !find(group)) {
       return false;
     }
   }
-  return find(kRootGroup) &&
-         std::ranges::all_of(replicas_, [](const auto& item) { return item.second->caught_up(); });
+  return find(kRootGroup) && !context_.retired.contains(self) &&
+         std::ranges::all_of(replicas_, [&](const auto& item) {
+           return item.second->caught_up() && !item.second->state().membership().namesake_of(self);
+         });
 }
 
 bool Node::can_hand_over(Time now) const {
@@ -315,17 +355,21 @@ bool Node::can_hand_over(Time now) const {
   });
 }
 
-NodeStatus Node::status() const {
+NodeStatus Node::status(Time now) const {
   NodeStatus status{.replicas = static_cast<uint32_t>(replicas_.size()),
+                    .is_retired = context_.retired.contains(context_.options.self),
                     .disk_stalled = context_.log.is_stalled(),
                     .log_bytes = checkpoints_.log_bytes(),
                     .counters = context_.counters};
   for (const auto& [group, replica] : replicas_) {
     status.leads += replica->leader() ? 1 : 0;
     status.rejoining += replica->caught_up() ? 0 : 1;
-    status.lost += !replica->caught_up() && replica->rejoin().is_lost() ? 1 : 0;
+    if (replica->has_leader(now)) {
+      continue;
+    }
+    status.lost += replica->rejoin().is_lost() ? 1 : 0;
     for (const MasterId master : replica->rejoin().awaited()) {
-      if (!replica->rejoin().floor() && !context_.peers.guard().is_connected(master) &&
+      if (!replica->rejoin().floor() && !contains(context_.network.connected(), master) &&
           !contains(status.awaited, master)) {
         status.awaited.push_back(master);
       }

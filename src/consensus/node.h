@@ -28,18 +28,19 @@ struct NodeStatus {
   uint32_t replicas = 0;
   uint32_t rejoining = 0;
   uint32_t leads = 0;
+  bool is_retired = false;
   bool disk_stalled = false;
   uint64_t log_bytes = 0;
   Counters counters;
   // Those that must answer before some group can recover from the restart of its majority.
   std::vector<MasterId> awaited;
-  uint32_t lost = 0;  // Groups that have stopped, because a whole quorum has forgotten them.
+  uint32_t lost = 0;  // Groups that have stopped, for want of a majority of their disks.
 };
 
-// A process that has lost its master's name does nothing more, and should end.
-enum class NameLoss : uint8_t {
-  kSuperseded,  // A later process has taken the name over.
-  kRefused,     // An earlier one still runs under it.
+// Why a process has no more part to play, and should end.
+enum class Exit : uint8_t {
+  kRetired,     // Another disk has succeeded this one, in every group.
+  kSuperseded,  // A later process runs on a copy of this disk.
 };
 
 class Node final : public Groups {
@@ -62,8 +63,8 @@ class Node final : public Groups {
   // Whether it still leads a group that another master could take.
   bool can_hand_over(Time now) const;
 
-  NodeStatus status() const;
-  std::optional<NameLoss> name_loss() const { return name_loss_; }
+  NodeStatus status(Time now) const;
+  std::optional<Exit> exit() const;
 
   bool propose(GroupId group, ByteSpan entry) override;
   Time sure_until(GroupId group) const override;
@@ -71,8 +72,12 @@ class Node final : public Groups {
   std::vector<MasterId> sound_voters(GroupId group, Time now) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
   void set_reach(uint32_t callers) override { context_.reach = callers; }
-  void recover_without(const std::vector<MasterId>& masters) override;
-  void reset(GroupId group, Foundation foundation) override;
+  void retire(const std::vector<MasterId>& disks) override;
+  std::vector<MasterId> retired() const override;
+  std::optional<MasterId> successor_of(MasterId master) const override;
+  uint64_t known_runs() const override;
+  void recover_without(uint64_t seen_runs, const std::vector<MasterId>& masters) override;
+  void reset(GroupId group, const Seen& seen, Foundation foundation) override;
   std::vector<ReplicaReport> replicas(Time now) const override;
   bool caught_up() const override;
   bool is_disk_stalled() const override { return context_.log.is_stalled(); }
@@ -82,12 +87,12 @@ class Node final : public Groups {
   Replica& open(GroupId group, Time now);
   void close(GroupId group);
   void load_snapshot(GroupId group, Time now);
-  void deliver(MasterId from, Message& message, Time now);
+  void deliver(MasterId from, const Message& message, Time now);
   void dismiss(GroupId group, const LogSummary& farewell);
   LogSummary farewell_of(GroupId group) const;
   void on_new_runs(const std::vector<Run>& runs, Time now);
-  void keep_name(const FrameHeader& header, Time now);
-  void lose_name(NameLoss loss);
+  void check_own_run();
+  void tell_the_retired();
   void carry_out_resets(Time now);
   void tick(Time now);
   void run_stirred(Time now);
@@ -101,9 +106,9 @@ class Node final : public Groups {
   // What was known of each group when its replica here was dismissed. A master with an old disk
   // may still count this one as a member, and must be told where the group went.
   std::map<GroupId, LogSummary> farewells_;
-  std::map<GroupId, Foundation> resets_;
-  std::optional<Time> refused_since_;
-  std::optional<NameLoss> name_loss_;
+  std::map<GroupId, std::pair<Seen, Foundation>> resets_;
+  std::set<uint64_t> outbid_;  // The nonces of those runs.
+  bool is_superseded_ = false;
   Time next_tick_;
   uint64_t ticks_ = 0;
   bool leaving_ = false;

@@ -13,18 +13,12 @@ constexpr size_t kFullFrame = kMiB;
 }  // namespace
 
 Peers::Peers(MasterId self, RunTable& runs, Network& network)
-    : self_(self), runs_(runs), network_(network), guard_(self, network) {}
+    : self_(self), runs_(runs), network_(network) {}
 
 void Peers::run_as(RunId run) {
   run_ = run;
   for (auto& [master, peer] : peers_) {
     peer = {};
-  }
-}
-
-void Peers::meet(MasterId master) {
-  if (master != self_) {
-    peers_.try_emplace(master);
   }
 }
 
@@ -38,7 +32,7 @@ void Peers::send(MasterId to, const Message& message) {
 }
 
 void Peers::broadcast(const Message& message) {
-  for (const auto& [master, peer] : peers_) {
+  for (const MasterId master : network_.connected()) {
     send(master, message);
   }
 }
@@ -52,18 +46,15 @@ void Peers::flush() {
   }
 }
 
-void Peers::tick(const std::vector<MasterId>& root_voters, Time now) {
+void Peers::tick() {
   flush();
-  std::vector<MasterId> masters;
   for (auto& [master, peer] : peers_) {
-    masters.push_back(master);
-    // The table and the header tell any other run of its name that it is superseded or refused.
+    // The table tells any earlier run of that master that it is superseded.
     if (std::exchange(peer.owes_frame, false)) {
       peer.echoed_version = 0;
       frame_for(master);
     }
   }
-  guard_.observe(masters, root_voters, now);
 }
 
 std::vector<Run> Peers::new_runs(MasterId from, const FrameHeader& header) const {
@@ -76,11 +67,9 @@ std::vector<Run> Peers::new_runs(MasterId from, const FrameHeader& header) const
       runs.push_back(run);
     }
   }
-  const Run last = runs_.find(from);
-  if (header.from > last.id && (header.has_taken_part || last.id == RunId{} ||
-                                guard_.admits(from, header.disk == last.disk))) {
+  if (header.from > runs_.latest(from)) {
     std::erase_if(runs, [&](const Run& run) { return run.master == from && run.id < header.from; });
-    runs.insert(runs.begin(), {from, header.from, header.disk});
+    runs.insert(runs.begin(), {from, header.from});
   }
   return runs;
 }
@@ -100,11 +89,8 @@ bool Peers::accept(MasterId from, const FrameHeader& header) {
   Peer& peer = peers_[from];
   if (header.from != runs_.latest(from)) {
     peer.owes_frame = true;
-    guard_.on_stranger(from, header.from);
     return false;
   }
-  guard_.on_heard(from);
-  peer.owes_frame |= header.sees_twins;
   if (header.to != run_) {
     frame_for(from);  // Even an empty frame tells it which run this is.
   }
@@ -125,10 +111,6 @@ Bytes& Peers::frame_for(MasterId master) {
     encode(FrameHeader{.from = run_,
                        .to = runs_.latest(master),
                        .sequence = ++sequence_,
-                       .disk = runs_.own_disk(),
-                       .has_taken_part = has_taken_part_,
-                       .sees_twins = guard_.has_twins(master),
-                       .refuses_twin = guard_.is_defended(master),
                        .runs_version = runs_.version(),
                        .echoed_version = peer.their_version,
                        .runs = lacks_table ? runs_.all() : std::vector<Run>()},

@@ -4,13 +4,12 @@
 
 #include "consensus/messages.h"
 #include "consensus/network.h"
-#include "consensus/recovery/name_guard.h"
 #include "consensus/recovery/run_table.h"
 
 namespace poolkv::consensus {
 
 // The other masters. All groups' messages to one of them travel in one frame, which only the latest
-// run under its name acts on, and only if it comes from the latest run under this one's.
+// run of that master acts on, and only if it comes from the latest run of this one.
 class Peers {
  public:
   Peers(MasterId self, RunTable& runs, Network& network);
@@ -23,14 +22,11 @@ class Peers {
   void take_part() { has_taken_part_ = true; }
   bool has_taken_part() const { return has_taken_part_; }
 
-  void meet(MasterId master);
   void send(MasterId to, const Message& message);
-  void broadcast(const Message& message);
+  void broadcast(const Message& message);  // To all that are connected.
   void flush();
-  // Tells the runs that were turned away why, and shows those who doubt it that this one is alive.
-  void tick(const std::vector<MasterId>& root_voters, Time now);
-  NameGuard& guard() { return guard_; }
-  const NameGuard& guard() const { return guard_; }
+  // Tells the runs that were turned away why.
+  void tick();
 
   // The runs that the frame tells of, its sender's included, that are later than those known. Each
   // may have lost anything. Pass them to `adopt`, and then the header to `accept`.
@@ -55,7 +51,6 @@ class Peers {
   bool has_taken_part_ = false;
   RunTable& runs_;
   Network& network_;
-  NameGuard guard_;
   std::map<MasterId, Peer> peers_;
   uint64_t sequence_ = 0;
 };

@@ -65,7 +65,8 @@ void Replica::on(MasterId from, const Query& query, Time now) {
   update_seat();
   if (leader_) {
     leader_->on_query(from, query);
-  } else if (!context_.runs.awaits_disk()) {
+  } else if (!context_.runs.awaits_disk() &&
+             !(awaits_save_ && is_reset_foundation(state_.last()))) {
     context_.peers.send(from, {group_, Answer{query.life, query.round, summary()}});
   }
 }
@@ -75,12 +76,8 @@ void Replica::on(MasterId /*from*/, const Admit& admit, Time now) {
   start_raft_if_allowed(now);
 }
 
-void Replica::on(MasterId from, Answer& answer, Time /*now*/) {
-  // The group may have moved on without this replica, to a leader that it has never heard from.
-  for (const MasterId voter : answer.summary.voters) {
-    context_.peers.meet(voter);
-  }
-  rejoin_.on_answer(from, std::move(answer));
+void Replica::on(MasterId from, const Answer& answer, Time /*now*/) {
+  rejoin_.on_answer(from, answer);
 }
 
 void Replica::on(MasterId from, const Chunk& chunk, Time now) {
@@ -108,7 +105,22 @@ void Replica::on(MasterId from, const ChunkTaken& taken, Time now) {
 }
 
 bool Replica::is_dismissed_by(const Dismiss& dismiss) const {
-  return dismiss.life == rejoin_.life() && dismiss.summary.term >= state_.term() && !leader_;
+  const bool is_unconfirmed = !rejoin_.floor() && is_reset_foundation(state_.last());
+  return dismiss.life == rejoin_.life() && !leader_ &&
+         (dismiss.summary.term >= state_.term() || is_unconfirmed);
+}
+
+bool Replica::is_outlived_by(const Answer& answer) const {
+  const MasterId self = context_.options.self;
+  const LogSummary& log = answer.summary;
+  return context_.retired.contains(self) && log.applied > state_.last() &&
+         !is_reset_foundation(log.last) && !contains(log.voters, self) &&
+         !contains(log.next_voters, self);
+}
+
+bool Replica::is_voided_by(const Admit& admit) const {
+  return admit.life == rejoin_.life() && !rejoin_.floor() && is_reset_foundation(state_.last()) &&
+         admit.marker < state_.last() && enforced(Safeguard::kConfirmReset);
 }
 
 LogSummary Replica::summary() const {
@@ -125,12 +137,6 @@ void Replica::start_raft_if_allowed(Time now) {
   context_.peers.take_part();
   if (raft_ || awaits_save_) {
     return;
-  }
-  if (!state_.is_intact()) {
-    // The disk that this one replaces cannot have a marker. But it may go beyond the best of the
-    // voters' logs, by any number of entries that it appended as their leader.
-    const auto& [term, last, is_from_all_voters] = *rejoin_.floor();
-    state_.refill_to(is_from_all_voters ? EntryId{successor(last.term)} : last);
   }
   state_.raise_term(rejoin_.floor()->term);
   raft_.emplace(state_.raft_start(context_.options.self));
@@ -170,15 +176,18 @@ void Replica::tick(bool is_beat, Time now) {
   }
 }
 
+// A new disk at a voter's address is as good as an operator's word that the voter's own is gone.
+bool Replica::is_gone(MasterId voter) const {
+  const auto is_named = [&](MasterId master) { return have_same_name(master, voter); };
+  return (!caught_up_ && std::ranges::any_of(given_up_, is_named)) ||
+         (context_.successor_of(voter) && !contains(context_.network.connected(), voter));
+}
+
 void Replica::query(Time now) {
   if (rejoin_.floor() && !timer_.is_leaderless(now)) {
     return;
   }
-  if (!has_reached_floor()) {
-    for (const MasterId voter : rejoin_.tally(summary())) {
-      context_.peers.meet(voter);
-    }
-  }
+  rejoin_.tally(summary(), has_reached_floor(), [this](MasterId voter) { return is_gone(voter); });
   context_.peers.broadcast({group_, rejoin_.query()});
 }
 
@@ -257,7 +266,8 @@ void Replica::handle(RaftOutput output, Time now) {
 void Replica::update_seat() {
   const MasterId self = context_.options.self;
   const std::vector<MasterId>& voters = state_.membership().voters;
-  Seat seat{state_.applied().term};
+  // An owner that has heard a term ignores all lower ones, and a reset may yet turn out void.
+  Seat seat{is_reset_foundation(state_.applied()) ? Term{} : state_.applied().term};
   if (contains(voters, self) && (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor))) {
     seat.voters = voters;
   }
@@ -294,14 +304,18 @@ void Replica::answer_beat(Time now) {
     timer_.on_beat(from, now);
   }
   const LogIndex applied = state_.applied().index;
-  context_.peers.send(from, {group_, Promise{.term = beat.term,
-                                             .sent = beat.sent,
-                                             .applied = applied,
-                                             .refills_to = state_.refills_to(),
-                                             .keeps_up = caught_up_ && applied >= beat.expected,
-                                             .would_lead = context_.would_lead,
-                                             .is_steady = context_.fitness.is_steady(now),
-                                             .reach = context_.reach}});
+  // A leader that has yet to hear of the succession must not give a retired disk its vote back.
+  const MasterId self = context_.options.self;
+  const bool may_count =
+      !context_.retired.contains(self) || contains(state_.membership().voters, self);
+  context_.peers.send(
+      from, {group_, Promise{.term = beat.term,
+                             .sent = beat.sent,
+                             .applied = applied,
+                             .keeps_up = may_count && caught_up_ && applied >= beat.expected,
+                             .would_lead = context_.would_lead,
+                             .is_steady = context_.fitness.is_steady(now),
+                             .reach = context_.reach}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

@@ -36,10 +36,18 @@ class Replica {
   void on(MasterId from, const Promise& promise, Time now);
   void on(MasterId from, const Query& query, Time now);
   void on(MasterId from, const Admit& admit, Time now);
-  void on(MasterId from, Answer& answer, Time now);
+  void on(MasterId from, const Answer& answer, Time now);
   void on(MasterId from, const Chunk& chunk, Time now);
   void on(MasterId from, const ChunkTaken& taken, Time now);
   bool is_dismissed_by(const Dismiss& dismiss) const;
+  // This disk is retired, and the group has gone on without it. Its leader may be at an address
+  // that the disk never heard of.
+  bool is_outlived_by(const Answer& answer) const;
+  // It has obeyed a reset, and the group has recovered after all.
+  bool is_voided_by(const Admit& admit) const;
+
+  // Until it has caught up, the masters of these names count as gone, unless they answer.
+  void do_without(const std::vector<MasterId>& masters) { given_up_ = masters; }
 
   void tick(bool is_beat, Time now);
   // Does all that events, ticks and proposals have made due.
@@ -63,6 +71,7 @@ class Replica {
   void start_raft_if_allowed(Time now);
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;
+  bool is_gone(MasterId voter) const;
   void query(Time now);
   void release_durable();
   void handle(RaftOutput output, Time now);
@@ -83,6 +92,7 @@ class Replica {
   std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
   std::optional<Leader> leader_;
   MasterId known_leader_{};
+  std::vector<MasterId> given_up_;
   Seat seat_;
   std::deque<Held> held_;
   std::optional<Unanswered> unanswered_;

@@ -24,9 +24,8 @@ LogSummary ReplicaState::summary(MasterId self) const {
           .applied = applied_,
           .voters = membership_.voters,
           .next_voters = next.voters,
-          .refills = next.refills,
           .can_campaign = contains(membership_.voters, self),
-          .is_intact = is_intact()};
+          .is_intact = applied_ != EntryId{} && !predates_reset()};
 }
 
 RaftStart ReplicaState::raft_start(MasterId self) const {
@@ -86,9 +85,8 @@ size_t ReplicaState::apply_next(Time now) {
 }
 
 std::unique_ptr<Snapshot> ReplicaState::snapshot() {
-  return with_header(
-      {.term = term_, .last = applied_, .membership = membership_, .refills_to = refills_to_},
-      applied_ == kFoundation ? nullptr : machine_.snapshot());
+  return with_header({.term = term_, .last = applied_, .membership = membership_},
+                     applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
 bool ReplicaState::install(SnapshotIntake& intake) {

@@ -30,12 +30,6 @@ class ReplicaState {
   bool is_changing_members() const;
   // It has heard a term from after a reset, and its log is from before.
   bool predates_reset() const { return raw(term_) > raw(last().term) + kLeastResetLeap; }
-  // False while it is as good as empty, or has not got back all that it may have had before it was.
-  bool is_intact() const {
-    return applied_ != EntryId{} && !predates_reset() && last() >= refills_to_;
-  }
-  EntryId refills_to() const { return refills_to_; }
-  void refill_to(EntryId goal) { refills_to_ = goal; }
   LogSummary summary(MasterId self) const;
   RaftStart raft_start(MasterId self) const;
 
@@ -70,7 +64,6 @@ class ReplicaState {
   Log& log_;
   Term term_{};
   EntryId applied_;
-  EntryId refills_to_;
   Membership membership_;
   std::deque<Entry> unapplied_;
   uint64_t unapplied_bytes_ = 0;

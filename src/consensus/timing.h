@@ -30,13 +30,6 @@ inline constexpr Duration kMostUnrest = 200ms;
 // A disk that has made no headway for this long is stalled.
 inline constexpr Duration kDiskStall = 1s;
 
-// A master whose link broke, or that a partition hid, is back in touch within this time.
-inline constexpr Duration kTimeToReconnect = 2s;
-
-// A process that is still refused its master's name after this long gives up. By then the links of
-// an earlier one that hangs, or whose host is gone, have timed out.
-inline constexpr Duration kLongestRefusal = 10s;
-
 // A group that has had no leader for this long is not about to elect one in the ordinary way.
 inline constexpr Duration kLeaderless = 1s;
 

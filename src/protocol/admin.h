@@ -71,6 +71,7 @@ struct StrayOwner {
 
 struct MasterStatus {
   std::string name;
+  MasterId id{};
   bool caught_up = false;
   bool leads_root = false;
   std::vector<MasterId> root_voters;
@@ -85,6 +86,8 @@ struct MasterStatus {
   FleetId fleet{};
   uint32_t reach = 0;  // Owners whose links to it work both ways.
   std::vector<StrayOwner> strays;
+  std::vector<MasterId> retired;  // The disks that it knows to have been succeeded.
+  uint64_t known_runs = 0;        // Changes whenever it hears that a master has started.
   std::vector<ReplicaStatus> groups;
   std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.
 };

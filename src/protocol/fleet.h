@@ -62,7 +62,7 @@ struct Member {
 };
 
 struct MasterInfo {
-  MasterId id{};
+  MasterId id{};  // The disk that has the name now.
   std::string name;
   std::string address;
   bool leaving = false;  // Its replicas are moving to the others.

@@ -44,7 +44,7 @@ struct QuorumAnswer {
   Term term{};
   // The shard's, as far as the replica has applied. Empty if it may not vote at all.
   std::vector<MasterId> voters;
-  uint64_t runs = 0;  // Stands for the process that it knows under each of those names.
+  uint64_t runs = 0;  // Stands for the run that it knows of each of those.
   Vote vote;
 };
 

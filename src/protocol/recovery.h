@@ -1,6 +1,7 @@
 // An operator's orders for groups that cannot elect a leader. No log can carry them, so each goes
 // to every master. They have no answer: the tool repeats them until the status shows their effect.
-// A master of another fleet ignores them.
+// Each names what the operator saw, and a master for which that has changed since ignores it. So an
+// order that is late, or repeated, does nothing.
 #pragma once
 
 #include "protocol/fleet.h"
@@ -15,28 +16,29 @@ struct LogEnd {
   friend auto operator<=>(const LogEnd&, const LogEnd&) = default;
 };
 
-// A log of this master that ends earlier is on a disk that has been replaced since.
-struct LeastLog {
-  MasterId master{};
-  LogEnd end;
-};
-
 // One master's replica of a group, for telling why the group has no leader.
 struct ReplicaStatus {
   GroupId group{};
   bool has_leader = false;
-  bool is_intact = false;  // False if it began empty, and has yet to catch up.
+  bool is_intact = false;  // False if it has no state, or one from before a reset.
   Term term{};
   LogEnd last;
+  LogEnd applied;
   std::vector<MasterId> voters;
   std::vector<MasterId> next_voters;  // Once it has applied its whole log.
-  std::vector<LeastLog> least_logs;
+};
+
+// What one master said when the operator looked.
+struct SeenMaster {
+  MasterId id{};
+  uint64_t known_runs = 0;
+  std::vector<ReplicaStatus> groups;
 };
 
 // These masters are gone for good, so the replicas that are recovering now need not hear from them.
 struct Recover {
-  FleetId fleet{};
   std::vector<MasterId> without;
+  std::vector<SeenMaster> seen;
 };
 
 // A group begins a new generation when it is reset. The generation is the high part of its terms,
@@ -54,18 +56,19 @@ constexpr Generation generation_of(auto number) {
 }
 
 // These groups start again, empty. If the root is among them, so are all the shards, and the last
-// three fields found a new fleet.
+// four fields found a new fleet.
 struct Reset {
   struct Group {
     GroupId id{};
     std::vector<MasterId> voters;
   };
 
-  FleetId fleet{};
   Generation generation{};
   std::vector<Group> groups;
+  std::vector<SeenMaster> seen;
   Settings settings;
   std::vector<MasterInfo> masters;
+  std::vector<MasterId> retired;
   Incarnation newest{};  // The new fleet's incarnations come after this one.
 };
 

@@ -1,5 +1,7 @@
 """What an operator does when masters or their disks are gone, and the slips on the way."""
 
+import os
+import re
 import shutil
 
 import pytest
@@ -43,22 +45,31 @@ def twin_of(cluster, node):
     return twin
 
 
-def test_a_hung_master_that_was_replaced_is_fenced_for_good(start_cluster):
+def replace(cluster, old):
+    """By the guide: another host, at another address."""
+    successor = twin_of(cluster, old)
+    successor.restart()
+    cluster.tool("add-master", old.name, successor.address)
+    wait_until(successor.is_ready, "the successor has caught up")
+    return successor
+
+
+def test_a_hung_master_that_was_replaced_is_retired_for_good(start_cluster):
     cluster = start_cluster()
     old = cluster.masters[2]
     old.restart()
     wait_until(old.is_ready, "the master is back")
-    successor = twin_of(cluster, old)
     with old.paused():
-        successor.restart()
-        cluster.tool("add-master", old.name, successor.address)
-        wait_until(successor.is_ready, "the successor has caught up")
+        successor = replace(cluster, old)
         put_all(cluster.connect(0), b"new")
 
     assert old.exit_status() == EXIT_FENCED
     successor.kill()
-    old.restart()  # Its host reboots, while nobody has the name.
+    cluster.tool("add-master", old.name, old.address)
+    old.restart()  # Its host reboots, at the name's address, while the successor is down.
     assert old.exit_status() == EXIT_FENCED
+    assert "retired" in (cluster.dir / "m2.restarted.log").read_text()
+    cluster.tool("add-master", old.name, successor.address)
     successor.restart()
     wait_until(successor.is_ready, "the successor is back")
 
@@ -66,16 +77,75 @@ def test_a_hung_master_that_was_replaced_is_fenced_for_good(start_cluster):
     assert values(cluster.connect(1)) == {b"new"}
 
 
-def test_a_second_process_cannot_take_the_name_of_a_running_master(start_cluster):
+@pytest.mark.parametrize("place", [0, 2], ids=["the root's leader", "a follower"])
+def test_a_master_that_is_well_can_be_replaced(start_cluster, place):
     cluster = start_cluster()
-    twin = twin_of(cluster, cluster.masters[2])
+    old = cluster.masters[place]
+    old.restart()
+    cluster.tool("wait")
+    put_all(cluster.connect(0), b"kept")
+
+    replace(cluster, old)
+
+    assert old.exit_status() == EXIT_FENCED
+    cluster.tool("wait")
+    assert values(cluster.connect(1)) == {b"kept"}
+
+
+def test_replaced_hosts_that_boot_together_end_and_their_successors_go_on(start_cluster):
+    cluster = start_cluster()
+    old, successors = cluster.masters[1:], []
+    for node in old:
+        node.kill()
+        successors.append(replace(cluster, node))
+    put_all(cluster.connect(0), b"new")
+
+    for node in old:
+        node.restart()
+
+    assert [node.exit_status() for node in old] == [EXIT_FENCED] * 2
+    cluster.masters[0].kill()
+    assert values(cluster.connect(1)) == {b"new"}
+
+
+@pytest.mark.parametrize("disk", ["empty", "copied"])
+def test_a_second_process_cannot_take_the_name_of_a_running_master(start_cluster, disk):
+    cluster = start_cluster()
+    master = cluster.masters[2]
+    twin = twin_of(cluster, master)
+    if disk == "copied":
+        with master.paused():
+            shutil.copytree(master.data_dir, cluster.dir / twin.name)
 
     twin.restart()
 
-    assert twin.exit_status() == EXIT_FENCED
-    cluster.masters[2].kill()
-    twin.restart()
-    wait_until(twin.is_ready, "it has taken the free name")
+    log = cluster.dir / f"{twin.name}.restarted.log"
+    wait_until(
+        lambda: re.search("catching up|add-master", log.read_text()), "it has waited in vain"
+    )
+    assert not twin.is_ready()
+    cluster.masters[0].kill()
+    put_all(cluster.connect(0), b"needs the master")
+
+
+def test_a_damaged_log_is_reported_and_vouches_for_nothing(start_cluster):
+    cluster = start_cluster()
+    wiped, damaged, behind = cluster.masters
+    put_all(cluster.connect(0), b"old")
+    behind.kill()
+    put_all(cluster.connect(0), b"new")
+    damaged.kill()
+    wipe(wiped)
+    segment = max(damaged.data_dir.glob("log-[0-9]*"), key=lambda path: int(path.name[4:]))
+    with segment.open("r+b") as file:
+        middle = len(file.read().rstrip(b"\0")) // 2
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, middle)[0] ^ 1]), middle)
+
+    for node in cluster.masters:
+        node.restart()
+
+    wait_until(lambda: len(cluster.status()["lost_groups"]) == 49, "the status tells of the loss")
+    assert "is missing or damaged" in (cluster.dir / "m1.restarted.log").read_text()
 
 
 def test_an_order_to_recover_is_for_one_incident(start_cluster):
@@ -88,7 +158,7 @@ def test_an_order_to_recover_is_for_one_incident(start_cluster):
         node.kill()
     shutil.copytree(m1.data_dir, backup)
     for node in (m0, m1):
-        node.restart([*node.argv, "--recover-without", "m2"])  # As an old guide had it.
+        node.restart()
     assert "no master named 'm9'" in refusal(cluster, "recover", "--without", "m9")
 
     cluster.tool("recover", "--without", "m2")
@@ -104,7 +174,7 @@ def test_an_order_to_recover_is_for_one_incident(start_cluster):
         wipe(m1)
         shutil.copytree(backup, m1.data_dir)
         for node in (m0, m1):
-            node.restart([*node.argv, "--recover-without", "m2"])
+            node.restart()
         with pytest.raises(poolkv.Retry):
             cluster.connect(2).get("key/never-put", timeout=5)
     assert values(cluster.connect(2)) == {b"second"}
@@ -184,7 +254,7 @@ def test_masters_that_are_gone_for_good_are_left_out_of_a_reset(start_cluster):
     assert values(store) == {None}
 
 
-@pytest.mark.parametrize("name", ["label", "cluster-id"])
+@pytest.mark.parametrize("name", ["label", "manifest", "cluster-id"])
 def test_data_that_nothing_identifies_is_set_aside(start_cluster, name):
     cluster = start_cluster()
     node = cluster.masters[0]

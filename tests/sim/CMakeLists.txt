@@ -13,6 +13,7 @@ if(POOLKV_SABOTAGE)
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
+                    new-disk-new-id retire-for-good predecessor-first reset-as-seen
                     abort-after-reset abstain-unapplied abstain-unsettled abstain-below-floor
                     apply-first quorum-majority quorum-members quorum-runs fresh-quorum)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/sabotage.h"
-#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::sim {
 
@@ -86,11 +85,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
 };
 
 MasterProcess::MasterProcess(Cluster& cluster, const std::string& name)
-    : Process(cluster.world, name), cluster_(cluster), id_(master::master_id(name)) {}
-
-protocol::MasterInfo MasterProcess::info() const {
-  return {id_, name(), name()};
-}
+    : Process(cluster.world, name), cluster_(cluster) {}
 
 void MasterProcess::stall_disk(bool stalled) {
   is_disk_stalled_ = stalled;
@@ -119,15 +114,25 @@ void MasterProcess::stop() {
   });
 }
 
-// The operator sees to it that one of the two goes on.
-void MasterProcess::give_up_name() {
-  world_.log(name() + " has lost its name");
-  world_.require(has_twin(), name() + " lost its name, though no other host has it");
+// The operator sees to it that some host goes on under the name.
+void MasterProcess::end_for_good(consensus::Exit reason) {
+  const bool is_retired = reason == consensus::Exit::kRetired;
+  world_.log(name() + (is_retired ? " ends, retired" : " ends, superseded"));
+  world_.require(is_retired ? cluster_.oracle.was_retired(id_) : has_twin(),
+                 name() + " ends, though nothing has taken its place");
   kill();
-  if (const auto place = std::ranges::find(cluster_.masters, this);
-      place != cluster_.masters.end()) {
-    cluster_.twin->is_running() ? std::swap(*place, cluster_.twin) : start();
+  const auto place = std::ranges::find(cluster_.masters, this);
+  if (place == cluster_.masters.end()) {
+    return;
   }
+  if (has_twin() && cluster_.twin->is_running()) {
+    std::swap(*place, cluster_.twin);
+    return;
+  }
+  if (is_retired) {
+    disk_ = {};
+  }
+  start();
 }
 
 std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive receive) {
@@ -201,6 +206,7 @@ void MasterProcess::add_step(Thread& thread, Thread::Step step) {
 }
 
 void MasterProcess::on_start() {
+  id_ = disk_.id(name(), world_.random);
   // Small logs, so that snapshots are taken and sent in every run.
   const consensus::Options options{
       .self = id_,
@@ -212,7 +218,7 @@ void MasterProcess::on_start() {
   // Entries are small here, and most would never reach the apply thread.
   const master::Threading threading{.link_threads = 1 + world_.random.below(3),
                                     .largest_inline_entry = 64 * world_.random.below(3)};
-  master_.emplace(name(), DigestSecret{world_.random.next(), 1}, *node_,
+  master_.emplace(name(), id_, DigestSecret{world_.random.next(), 1}, *node_,
                   static_cast<master::Host&>(*this), threading, world_.random.next());
   consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
   apply_thread_.emplace(*this, [](Time /*now*/) { return Time::max(); });
@@ -246,8 +252,8 @@ Time MasterProcess::poll() {
   for (Thread* thread : threads_) {
     thread->run();
   }
-  if (node_->name_loss()) {
-    after(0ms, [this] { give_up_name(); });
+  if (const std::optional<consensus::Exit> reason = node_->exit()) {
+    after(0ms, [this, reason] { end_for_good(*reason); });
   } else if (is_stopping_ && !node_->can_hand_over(clock())) {
     after(0ms, [this] { kill(); });
   }
@@ -297,8 +303,9 @@ void MasterProcess::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
 void MasterProcess::send(MasterId to, ByteSpan frame) {
   for (MasterProcess* peer : cluster_.master_hosts()) {
     if (peer->id_ == to) {
-      const auto step = [peer, from = id_, bytes = Bytes(frame.begin(), frame.end())](Time now) {
-        peer->world_.require(peer->node_->on_frame(from, bytes, now),
+      const auto step = [peer, from = id_, to,
+                         bytes = Bytes(frame.begin(), frame.end())](Time now) {
+        peer->world_.require(peer->id_ != to || peer->node_->on_frame(from, bytes, now),
                              "a master could not read a frame");
       };
       cluster_.network.send(*this, *peer,
@@ -307,13 +314,25 @@ void MasterProcess::send(MasterId to, ByteSpan frame) {
   }
 }
 
-size_t MasterProcess::processes(MasterId master) const {
-  const auto is_connected = [&](const MasterProcess* host) {
-    return host->id_ == master && host->is_running() && !host->is_paused() &&
-           !cluster_.network.is_cut(*host, *this);
-  };
-  return std::ranges::count_if(cluster_.masters, is_connected) +
-         (cluster_.twin != nullptr && is_connected(cluster_.twin) ? 1 : 0);
+std::vector<MasterId> MasterProcess::connected() const {
+  std::vector<MasterId> masters;
+  for (const MasterProcess* host : cluster_.master_hosts()) {
+    if (host->id_ != id_ && host->is_running() && !consensus::contains(masters, host->id_) &&
+        !cluster_.network.is_cut(*this, *host)) {
+      masters.push_back(host->id_);
+    }
+  }
+  return masters;
+}
+
+// The host that is in service has the name's address. While it is down, its twin may take that.
+std::optional<MasterId> MasterProcess::disk_at_address_of(MasterId master) const {
+  for (const MasterProcess* host : cluster_.master_hosts()) {
+    if (have_same_name(host->id_, master) && host->is_running()) {
+      return cluster_.network.is_cut(*host, *this) ? std::nullopt : std::optional(host->id_);
+    }
+  }
+  return std::nullopt;
 }
 
 consensus::StateMachine& MasterProcess::open(GroupId group) {

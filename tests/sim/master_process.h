@@ -18,7 +18,7 @@ class MasterProcess : public Process,
 
   MasterProcess(Cluster& cluster, const std::string& name);
 
-  protocol::MasterInfo info() const;
+  MasterId id() const { return id_; }  // Of the disk that it last started on.
   consensus::MemoryDisk& disk() { return disk_; }
   void stall_disk(bool stalled);
   void stall_a_thread(Duration span);
@@ -27,6 +27,7 @@ class MasterProcess : public Process,
   // From now on the link threads take time, this much for a lookup between them all.
   void set_lookup_cost(Duration cost) { lookup_cost_ = cost; }
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
+  bool is_retired() const { return is_running() && node_->status(clock()).is_retired; }
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
   void give(const protocol::ToMaster& order);
@@ -45,8 +46,8 @@ class MasterProcess : public Process,
     Receive receive;
   };
 
-  bool has_twin() const { return cluster_.twin != nullptr && cluster_.twin->id_ == id_; }
-  void give_up_name();
+  bool has_twin() const { return cluster_.twin != nullptr && cluster_.twin->name() == name(); }
+  void end_for_good(consensus::Exit reason);
 
   void on_start() override;
   void on_kill() override;
@@ -67,12 +68,13 @@ class MasterProcess : public Process,
   void wake_link_thread(size_t link_thread) override { link_threads_[link_thread].wake(); }
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void send(MasterId to, ByteSpan frame) override;
-  size_t processes(MasterId master) const override;
+  std::vector<MasterId> connected() const override;
+  std::optional<MasterId> disk_at_address_of(MasterId master) const override;
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
 
   Cluster& cluster_;
-  MasterId id_;
+  MasterId id_{};
   consensus::MemoryDisk disk_;
   bool is_disk_stalled_ = false;
   bool is_syncing_ = false;

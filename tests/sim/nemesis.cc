@@ -60,8 +60,10 @@ void Nemesis::strike() {
       &Nemesis::upgrade_master,
       &Nemesis::replace_hung_host,
       &Nemesis::replace_hung_host,
+      &Nemesis::boot_replaced_host,
       &Nemesis::order_about_owner,
       &Nemesis::recover_without_one,
+      &Nemesis::reset_too_late,
       &Nemesis::lose_most_disks,
       &Nemesis::strand_masters,
       &Nemesis::strand_masters,
@@ -98,6 +100,14 @@ void Nemesis::undo_later(const std::string& fault, Action undo) {
     if (const auto due = undos_.extract(id)) {
       world_.log("over:  " + fault);
       due.mapped()();
+    }
+  });
+}
+
+void Nemesis::go_on_after(Duration longest, Action step) {
+  world_.after(world_.between(longest / 2, longest), [this, step = std::move(step)] {
+    if (mean_gap_) {
+      step();
     }
   });
 }
@@ -327,7 +337,7 @@ void Nemesis::replace_master() {
 // The old host is not switched off first. When it wakes, each of the two may reach only some of the
 // others.
 void Nemesis::replace_hung_host() {
-  if (cluster_.twin == nullptr || cluster_.twin->is_running()) {
+  if (cluster_.twin == nullptr || cluster_.twin->is_running() || is_twin_busy_) {
     return;
   }
   MasterProcess*& place =
@@ -350,6 +360,61 @@ void Nemesis::replace_hung_host() {
     if (mean_gap_ && world_.chance(0.7)) {
       split({&old}, {&fresh});
     }
+  });
+}
+
+// A host dies and is replaced. Much later it boots again, while its successor is down.
+void Nemesis::boot_replaced_host() {
+  if (cluster_.twin == nullptr || cluster_.twin->is_running() || is_twin_busy_) {
+    return;
+  }
+  MasterProcess*& place =
+      *std::ranges::find(cluster_.masters, cluster_.twin->name(), &MasterProcess::name);
+  if (!place->is_caught_up() || !may_spoil(*place)) {
+    return;
+  }
+  is_twin_busy_ = true;
+  std::swap(place, cluster_.twin);
+  MasterProcess& old = *cluster_.twin;
+  MasterProcess& successor = *place;
+  old.kill();
+  successor.disk() = {};
+  successor.start();
+  undo_later("replace the dead host of " + old.name(), [] {});
+  go_on_after(2s, [this, &old, &successor] {
+    is_twin_busy_ = !in_disaster_ && !operator_.is_busy() && are_masters_whole() &&
+                    old.disk().id(old.name(), world_.random) == old.id() &&
+                    !operator_.is_spare(successor) && !given_up_.contains(old.name());
+    if (is_twin_busy_) {
+      spoiled_.erase(old.name());
+      give_name_back(old, successor);
+    }
+  });
+}
+
+// Whatever the old host and one more master commit meanwhile would be on that one's disk alone.
+void Nemesis::give_name_back(MasterProcess& old, MasterProcess& successor) {
+  world_.log("fault: the replaced host of " + old.name() + " boots");
+  const auto end = [this, &old] {
+    old.kill();
+    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { start_if_dead(*master); });
+    is_twin_busy_ = false;
+  };
+  const uint64_t fault = ++world_.tally.faults;
+  undos_[fault] = end;
+  successor.kill();
+  old.start();
+  go_on_after(1500ms, [=, this] {
+    any_master().kill();
+    go_on_after(1s, [=, this] {
+      if (MasterProcess& victim = any_master(); may_spoil(victim)) {
+        world_.log("fault: empty disk on " + victim.name());
+        victim.kill();
+        victim.disk() = {};
+      }
+      undos_.erase(fault);
+      end();
+    });
   });
 }
 
@@ -407,6 +472,35 @@ void Nemesis::recover_without_one() {
   undo_later("recover without " + late.name(), [this, &late] { start_if_in_service(late); });
 }
 
+// The operator gives all masters but one up. They come back while the tool is held up.
+void Nemesis::reset_too_late() {
+  const MasterProcess* survivor = &any_master();
+  std::vector<std::string> without;
+  for (MasterProcess* master : cluster_.masters) {
+    if (master != survivor) {
+      master->kill();
+      if (!operator_.is_spare(*master)) {
+        without.push_back(master->name());
+      }
+    }
+  }
+  const auto restart = [this] {
+    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { start_if_dead(*master); });
+  };
+  world_.log("fault: all masters are down but " + survivor->name());
+  undos_[++world_.tally.faults] = restart;
+  go_on_after(2500ms, [=, this] {
+    const std::optional<protocol::Reset> order = operator_.plan_reset(without);
+    restart();
+    go_on_after(2s, [=, this] {
+      if (order && are_masters_whole()) {
+        world_.log("fault: the order to reset arrives");
+        operator_.tell_every_master(*order);
+      }
+    });
+  });
+}
+
 void Nemesis::lose_most_disks() {
   if (in_disaster_ || !spoiled_.empty() || operator_.is_busy() || !are_masters_whole()) {
     return;
@@ -426,9 +520,11 @@ void Nemesis::lose_most_disks() {
     const double share = world_.chance(0.5) ? 1 : 0.6;
     const auto shard = static_cast<GroupId>(1 + world_.random.below(cluster_.settings.shards));
     const bool spares_root = world_.chance(0.5);
+    Disks disks;
     for (MasterProcess* master : cluster_.masters) {
       if (master != survivor && world_.chance(share)) {
         master->kill();
+        disks.emplace_back(master, master->disk());
         if (spares_root) {
           master->disk().lose_snapshot(shard);
         } else {
@@ -441,7 +537,36 @@ void Nemesis::lose_most_disks() {
     backups_.clear();
     ++world_.tally.faults;
     world_.log("fault: most disks are emptied, but not that of " + survivor->name());
-    world_.after(world_.between(0s, 3s), [this] { see_disaster_through(); });
+    world_.after(world_.between(0s, 3s), [this, disks, spares_root] {
+      // A disk that has gone on in its other groups would come back as an old one.
+      !spares_root&& world_.chance(0.5) ? put_disks_back(disks) : see_disaster_through();
+    });
+  });
+}
+
+// The disks turn up after the tool has looked, and its order comes late, or reaches only some.
+void Nemesis::put_disks_back(const Disks& disks) {
+  const std::optional<protocol::Reset> order = operator_.plan_reset();
+  if (!order) {
+    see_disaster_through();
+    return;
+  }
+  if (world_.chance(0.5)) {
+    any_master().give(*order);
+  }
+  world_.after(world_.between(1ms, 100ms), [this, disks] {
+    world_.log("fault: the disks are put back");
+    for (const auto& [master, disk] : disks) {
+      master->kill();
+      master->disk() = disk;
+      master->disk().set_full(false);
+      start_if_in_service(*master);
+    }
+  });
+  world_.after(world_.between(100ms, 4s), [this, order] {
+    world_.log("fault: the order to reset arrives");
+    operator_.tell_every_master(*order);
+    world_.after(2s, [this] { see_disaster_through(); });
   });
 }
 

@@ -23,8 +23,12 @@ class Nemesis {
   void cut_off_from_owners(const MasterProcess& master);
 
  private:
+  using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
+
   void strike();
   void undo_later(const std::string& fault, Action undo);
+  // Unless the faults have stopped by then.
+  void go_on_after(Duration longest, Action step);
 
   Process& any_process();
   MasterProcess& any_master();
@@ -48,10 +52,14 @@ class Nemesis {
   void upgrade_master();
   void replace_master();
   void replace_hung_host();
+  void boot_replaced_host();
+  void give_name_back(MasterProcess& old, MasterProcess& successor);
   void order_about_owner();
   void recover_without_one();
+  void reset_too_late();
   void lose_most_disks();
   void deafen_owner();
+  void put_disks_back(const Disks& disks);
   void see_disaster_through();
   bool may_spoil(const MasterProcess& master);
   bool are_masters_whole() const;
@@ -70,6 +78,7 @@ class Nemesis {
   std::map<std::string, consensus::MemoryDisk> backups_;
   std::set<std::string> spoiled_;   // And not yet caught up.
   std::set<std::string> given_up_;  // By an order to recover, until every master has caught up.
+  bool is_twin_busy_ = false;       // With a fault of several steps.
   bool in_disaster_ = false;        // Most disks were emptied.
 };
 

@@ -47,19 +47,54 @@ bool Operator::recover_without(const MasterProcess& master) {
 }
 
 bool Operator::reset() {
-  const std::vector<protocol::MasterStatus> all = answers();
-  if (all.empty()) {
-    return false;
-  }
-  const protocol::Generation by_the_clock{static_cast<uint64_t>(world_.now() / 1ms)};
-  const auto order = admin::plan_reset(all, {}, by_the_clock);
+  const std::optional<protocol::Reset> order = plan_reset();
   if (order) {
-    world_.log("reset: " + std::to_string(order->groups.size()) + " groups, from " +
-               std::to_string(raw(order->groups.front().id)));
-    cluster_.oracle.on_reset(*order);
     tell_every_master(*order);
   }
-  return static_cast<bool>(order);
+  return order.has_value();
+}
+
+std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> without) {
+  const std::vector<protocol::MasterStatus> all = answers();
+  if (all.empty()) {
+    return std::nullopt;
+  }
+  const protocol::Generation by_the_clock{static_cast<uint64_t>(world_.now() / 1ms)};
+  // The successor of a retired disk that is in service has been wiped, or swapped out.
+  for (const MasterProcess* master : cluster_.masters) {
+    if (master->is_retired() && !is_spare(*master)) {
+      without.push_back(master->name());
+    }
+  }
+  const auto order = admin::plan_reset(all, without, by_the_clock);
+  if (!order) {
+    return std::nullopt;
+  }
+  world_.log("reset: " + std::to_string(order->groups.size()) + " groups, from " +
+             std::to_string(raw(order->groups.front().id)));
+  cluster_.oracle.on_reset(*order);
+  return *order;
+}
+
+void Operator::wipe_retired_disks() {
+  const auto is_in_place = [&](const MasterProcess* master) {
+    if (is_spare(*master) || master->is_caught_up() || master->is_retired()) {
+      return true;
+    }
+    const auto votes = [&](const protocol::ReplicaStatus& replica) {
+      return consensus::contains(replica.voters, master->id());
+    };
+    return master->is_running() && master->status().replicas > 0 &&
+           std::ranges::all_of(master->status().groups, votes);
+  };
+  const auto retired = std::ranges::find_if(cluster_.masters, &MasterProcess::is_retired);
+  if (retired != cluster_.masters.end() && std::ranges::all_of(cluster_.masters, is_in_place)) {
+    world_.log("wiping the retired disk of " + (*retired)->name());
+    (*retired)->kill();
+    (*retired)->disk() = {};
+    (*retired)->start();
+  }
+  world_.after(world_.between(500ms, 2s), [this] { wipe_retired_disks(); });
 }
 
 std::vector<protocol::MasterStatus> Operator::answers() const {

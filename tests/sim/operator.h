@@ -22,10 +22,15 @@ class Operator {
   // These do nothing if the tool would refuse.
   bool recover_without(const MasterProcess& master);
   bool reset();
+  // The two halves of that, for a tool that is held up between them.
+  std::optional<protocol::Reset> plan_reset(std::vector<std::string> without = {});
+  void tell_every_master(const protocol::ToMaster& order);
+
+  // As the status asks, and from now on.
+  void wipe_retired_disks();
 
  private:
   std::vector<protocol::MasterStatus> answers() const;
-  void tell_every_master(const protocol::ToMaster& order);
   MasterProcess& master_named(const std::string& name) const;
   void go_on();
   void take_step(MasterProcess& root_leader, const protocol::MasterStatus& status);

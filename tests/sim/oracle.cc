@@ -27,7 +27,7 @@ void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
   Group& group = groups_[id];
   // A reset takes effect only once its group has gone on to commit something.
   if (const auto reset = group.resets.find(index); reset != group.resets.end()) {
-    reset->second.assign(entry.begin(), entry.end());
+    reset->second.entry.assign(entry.begin(), entry.end());
     return;
   }
   if (const auto reset = group.resets.lower_bound(index);
@@ -53,8 +53,13 @@ void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
 
 void Oracle::on_reset(const protocol::Reset& order) {
   ++world_.tally.resets;
+  retired_.insert(order.retired.begin(), order.retired.end());
   for (const protocol::Reset::Group& group : order.groups) {
-    groups_[group.id].resets.try_emplace(LogIndex{first_number_of(order.generation)});
+    Group& known = groups_[group.id];
+    known.resets.try_emplace(
+        LogIndex{first_number_of(order.generation)},
+        Reset{.goes_with_root = group.id != kRootGroup && order.groups.front().id == kRootGroup,
+              .entries_before = known.checksums.size()});
   }
 }
 
@@ -67,6 +72,12 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
       }
     }
     const master::RootEffect effect = fleet_.apply(index, command);
+    const master::FleetState::Facts& facts = fleet_.facts();
+    retired_.insert(facts.retired.begin(), facts.retired.end());
+    for (const protocol::MasterInfo& master : facts.masters) {
+      world_.require(std::ranges::count(facts.retired, master.id) == 0,
+                     "a retired disk has the name " + master.name + " again");
+    }
     const auto* order = std::get_if<protocol::Order>(&command);
     if (effect.fenced && order != nullptr && order->action == protocol::Action::kRemoveOwner) {
       removed_incarnations_.insert(effect.fenced->incarnation);
@@ -78,8 +89,11 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
 void Oracle::start_empty(GroupId id, LogIndex foundation) {
   Group& group = groups_[id];
   group.foundation = foundation;
+  const Reset& reset = group.resets.at(foundation);
+  world_.require(reset.goes_with_root || reset.entries_before == group.checksums.size(),
+                 "a group was reset that had gone on since the operator looked");
   if (id == kRootGroup) {
-    apply_to_root(foundation, group.resets.at(foundation));
+    apply_to_root(foundation, reset.entry);
     return;
   }
   const master::RecordTable& records = group.state.records();

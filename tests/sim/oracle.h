@@ -47,6 +47,7 @@ class Oracle {
   // An operator has ordered this.
   void on_reset(const protocol::Reset& order);
   // Whether an order accounts for the end of this incarnation, or of a run that has none yet.
+  bool was_retired(MasterId disk) const { return retired_.contains(disk); }
   bool was_removed(Incarnation owner) const { return removed_incarnations_.contains(owner); }
   bool was_replaced(Incarnation owner) const {
     return replaced_through_ && owner <= *replaced_through_;
@@ -79,10 +80,16 @@ class Oracle {
     std::vector<Tag> puts;
   };
 
+  struct Reset {
+    bool goes_with_root = false;  // Then the shard itself need not have stopped.
+    size_t entries_before = 0;    // How many the group had committed when the operator looked.
+    Bytes entry;
+  };
+
   struct Group {
     std::map<LogIndex, uint32_t> checksums;
     master::ShardState state;
-    std::map<LogIndex, Bytes> resets;  // The foundations that have been ordered.
+    std::map<LogIndex, Reset> resets;  // The foundations that have been ordered.
     LogIndex foundation{};             // The latest of them that has taken effect.
   };
 
@@ -106,6 +113,7 @@ class Oracle {
   std::set<uint32_t> damaged_checksums_;
   master::FleetState fleet_;
   std::set<Incarnation> removed_incarnations_;
+  std::set<MasterId> retired_;
   std::optional<Incarnation> replaced_through_;  // By the last reset of the root to take effect.
 };
 

@@ -48,6 +48,7 @@ Simulation::Simulation(uint64_t seed, bool verbose)
 const World& Simulation::run() {
   watch_saved_copies();
   count_quorum_reads();
+  operator_.wipe_retired_disks();
   for (Worker& worker : workers_) {
     worker.start_traffic(world_.between(5ms, 60ms));
   }
@@ -79,11 +80,13 @@ void Simulation::found_masters(size_t count) {
   std::vector<protocol::MasterInfo> founders;
   for (size_t index = 0; index < count; ++index) {
     cluster_.masters.push_back(&masters_.emplace_back(cluster_, "m" + std::to_string(index)));
-    founders.push_back(masters_.back().info());
+    const std::string& name = masters_.back().name();
+    founders.push_back({founder_id(name), name, name});
+    masters_.back().disk().make_founder(name);
   }
   for (MasterProcess& master : masters_) {
     for (const master::BootstrapGroup& group : master::bootstrap_groups(settings_, founders)) {
-      if (std::ranges::count(group.placement.voters, master.info().id) > 0) {
+      if (std::ranges::count(group.placement.voters, founder_id(master.name())) > 0) {
         consensus::bootstrap_group(master.disk(), group.group, group.placement, group.first_entry);
       }
     }
@@ -188,9 +191,11 @@ std::string Simulation::what_is_unhealed() {
   if (operator_.is_busy()) {
     return "a master is still being replaced";
   }
-  if (cluster_.twin != nullptr && cluster_.twin->is_running() &&
-      !operator_.is_spare(*cluster_.twin)) {
-    return "two hosts still go by the name " + cluster_.twin->name();
+  // One that the fleet never took for the master waits in vain, and has no replica.
+  if (const MasterProcess* twin = cluster_.twin;
+      twin != nullptr && twin->is_running() && !operator_.is_spare(*twin) &&
+      (twin->is_retired() || !twin->status().groups.empty())) {
+    return "two hosts still go by the name " + twin->name();
   }
   for (const MasterProcess* in_service : cluster_.masters) {
     const MasterProcess& master = *in_service;

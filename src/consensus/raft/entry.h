@@ -2,10 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/ids.h"
+#include "base/master_id.h"
 
 namespace poolkv::consensus {
 
@@ -25,6 +26,11 @@ inline constexpr EntryId kFoundation{Term{1}, LogIndex{1}};
 // candidate first needs a quorum's consent, and then tries only a few times a second.
 inline constexpr uint64_t kLeastResetLeap = 1 << 19;
 
+// A reset founds a group again, at a term and an index that are the same multiple of this.
+constexpr bool is_reset_foundation(EntryId id) {
+  return id != EntryId{} && raw(id.term) == raw(id.index) && raw(id.term) % kLeastResetLeap == 0;
+}
+
 struct Entry {
   EntryId id;
   bool changes_members = false;  // Then the data is a MemberChange.
@@ -37,20 +43,7 @@ enum class Role : uint8_t { kVoter = 0, kNone = 1, kLearner = 3 };
 struct MemberChange {
   Role role{};
   MasterId master{};
-  EntryId refilled_to;  // See Refill. Zero says nothing.
 };
-
-// This member once began with an empty disk, and had to catch up to here. A log of its name that
-// ends earlier is on a disk that was replaced, and lacks whatever the member acknowledged since.
-struct Refill {
-  MasterId master{};
-  EntryId to;
-};
-
-inline EntryId refilled_to(const std::vector<Refill>& refills, MasterId master) {
-  const auto found = std::ranges::find(refills, master, &Refill::master);
-  return found != refills.end() ? found->to : EntryId{};
-}
 
 inline bool contains(const std::vector<MasterId>& masters, MasterId master) {
   return std::ranges::find(masters, master) != masters.end();
@@ -59,7 +52,6 @@ inline bool contains(const std::vector<MasterId>& masters, MasterId master) {
 struct Membership {
   std::vector<MasterId> voters;
   std::vector<MasterId> learners;
-  std::vector<Refill> refills;
 
   Role role_of(MasterId master) const {
     if (contains(voters, master)) {
@@ -68,14 +60,19 @@ struct Membership {
     return contains(learners, master) ? Role::kLearner : Role::kNone;
   }
 
+  // Another disk of that master's name, if one is a member. A voter comes first.
+  std::optional<MasterId> namesake_of(MasterId master) const {
+    for (const std::vector<MasterId>* members : {&voters, &learners}) {
+      for (const MasterId member : *members) {
+        if (member != master && have_same_name(member, master)) {
+          return member;
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
   void apply(const MemberChange& change) {
-    if (change.role == Role::kNone || change.refilled_to != EntryId{}) {
-      std::erase_if(refills, [&](const Refill& refill) { return refill.master == change.master; });
-    }
-    if (change.refilled_to != EntryId{}) {
-      refills.push_back({change.master, change.refilled_to});
-      return;
-    }
     std::erase(voters, change.master);
     std::erase(learners, change.master);
     if (change.role != Role::kNone) {

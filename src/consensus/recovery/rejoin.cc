@@ -1,6 +1,5 @@
 #include "consensus/recovery/rejoin.h"
 
-#include <tuple>
 #include <utility>
 
 #include "base/sabotage.h"
@@ -19,9 +18,9 @@ void Rejoin::on_admit(const Admit& admit) {
   }
 }
 
-void Rejoin::on_answer(MasterId from, Answer answer) {
+void Rejoin::on_answer(MasterId from, const Answer& answer) {
   if (answer.life == life_ && answer.round == round_) {
-    answers_[from] = std::move(answer.summary);
+    answers_[from] = answer.summary;
   }
 }
 
@@ -31,47 +30,23 @@ void Rejoin::start_over() {
   answers_.clear();
 }
 
-const std::vector<MasterId>& Rejoin::tally(LogSummary own) {
-  const LogSummary* best = &(answers_[self_] = std::move(own));
-  Floor floor{.is_from_all_voters = true};
-  for (const auto& [master, summary] : answers_) {
-    floor.term = std::max(floor.term, summary.term);
-    // What only a learner has is not committed, and nobody could ever be elected with it.
-    floor.last = std::max(floor.last, summary.can_campaign ? summary.last : summary.applied);
-    if (std::tie(summary.last, summary.applied) > std::tie(best->last, best->applied)) {
-      best = &summary;
-    }
+void Rejoin::tally(LogSummary own, bool has_reached_floor,
+                   const std::function<bool(MasterId)>& is_gone) {
+  answers_[self_] = std::move(own);
+  const Census census = take_census(answers_, is_gone);
+  awaited_ = census.awaited;
+  is_lost_ = census.is_lost && awaited_.empty();
+  if (!awaited_.empty() || !census.knows_voters) {
+    return;
   }
-  // The voters are those of the best log. Had the group moved on since, one of them would know.
-  awaited_ = best->voters;
-  std::ranges::copy_if(best->next_voters, std::back_inserter(awaited_),
-                       [&](MasterId voter) { return !contains(best->voters, voter); });
-  std::erase_if(awaited_, [&](MasterId voter) {
-    return answers_.contains(voter) || contains(given_up_, voter);
-  });
-  if (!awaited_.empty() || best->voters.empty()) {
-    return awaited_;
-  }
-  is_lost_ = has_quorum_forgotten(best->voters, best->refills) ||
-             has_quorum_forgotten(best->next_voters, best->refills);
   // The first round only shows that no leader is left that could still use a forgotten promise.
   // Later floors replace earlier ones, since the best log may end in entries that are lost again.
-  if (!std::exchange(is_first_round_, is_lost_) && !is_lost_) {
-    floor_ = floor;
+  const bool is_void = is_lost_ || contains(census.unconfirmed, self_);
+  if (!std::exchange(is_first_round_, is_void) && !is_void && !has_reached_floor) {
+    floor_ = Floor{census.term, census.last, true};
   }
   ++round_;
   answers_.clear();
-  return awaited_;
-}
-
-bool Rejoin::has_quorum_forgotten(const std::vector<MasterId>& voters,
-                                  const std::vector<Refill>& refills) const {
-  const auto forgetful = std::ranges::count_if(voters, [&](MasterId voter) {
-    const auto answer = answers_.find(voter);
-    return answer == answers_.end() || !answer->second.is_intact ||
-           answer->second.last < refilled_to(refills, voter);
-  });
-  return 2 * forgetful > std::ssize(voters) && enforced(Safeguard::kCountEmptyDisks);
 }
 
 }  // namespace poolkv::consensus

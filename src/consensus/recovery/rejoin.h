@@ -3,14 +3,13 @@
 // position at least as high as all that it may have promised. There are two ways to get one:
 //
 // - A leader commits a marker, after the replica asked and without its help. That is the floor.
-// - Failing that, every voter says where it stands, and the best of them is the floor. If a whole
-//   quorum of them has forgotten, a committed entry may be on none: the group is *lost*, and stops.
+// - Failing that, every voter that is not gone says where it stands, and the best of them is the
+//   floor. If the census finds the group *lost*, there is none, and the group stops.
 //
 // From then on it follows like any other, but helps elect nobody whose log is below the floor.
 // spec/rejoin.pml checks this.
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "consensus/messages.h"
@@ -32,27 +31,22 @@ class Rejoin {
   Query query() const { return {life_, round_, floor_.has_value()}; }
 
   void on_admit(const Admit& admit);
-  void on_answer(MasterId from, Answer answer);
+  void on_answer(MasterId from, const Answer& answer);
   // The answers so far were given to a run that has since changed its number.
   void start_over();
-  // Counts these as voters that have forgotten everything, unless they answer after all.
-  void do_without(const std::vector<MasterId>& masters) { given_up_ = masters; }
 
-  // Ends the round if all have answered. Returns the voters that have not.
-  const std::vector<MasterId>& tally(LogSummary own);
+  // Ends the round if all have answered. Once the replica has reached its floor, that only tells
+  // whom the group waits for, and whether it is lost.
+  void tally(LogSummary own, bool has_reached_floor, const std::function<bool(MasterId)>& is_gone);
   const std::vector<MasterId>& awaited() const { return awaited_; }
   bool is_lost() const { return is_lost_; }
 
  private:
-  bool has_quorum_forgotten(const std::vector<MasterId>& voters,
-                            const std::vector<Refill>& refills) const;
-
   MasterId self_;
   LifeId life_;
-  std::vector<MasterId> given_up_;
   uint64_t round_ = 0;
   bool is_first_round_ = true;
-  std::map<MasterId, LogSummary> answers_;
+  Logs answers_;
   std::vector<MasterId> awaited_;
   bool is_lost_ = false;
   std::optional<Floor> floor_;

@@ -7,7 +7,7 @@
 
 namespace poolkv::consensus {
 
-// One run of one master's process. Of two runs under one name, the greater supersedes the other.
+// One run of one master's process. Of two runs with one id, the greater supersedes the other.
 struct RunId {
   uint64_t number = 0;  // Zero is none.
   uint64_t nonce = 0;   // Tells apart two that chose the same number.
@@ -15,18 +15,13 @@ struct RunId {
   friend auto operator<=>(const RunId&, const RunId&) = default;
 };
 
-// Drawn by the first run on an empty disk, and kept by the later ones.
-enum class DiskId : uint64_t {};
-
 struct Run {
   MasterId master{};
   RunId id;
-  DiskId disk{};
 };
 
 // A copy of the RunTable, as the log has it.
 struct RunRecord {
-  DiskId own_disk{};
   std::vector<Run> runs;
 };
 

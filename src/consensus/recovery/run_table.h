@@ -1,6 +1,6 @@
-// Raft counts each name once, so two processes under one name could each complete a quorum. That
-// happens when a hung master is replaced and then wakes. Masters therefore heed only the latest run
-// of each name, and three rules make sure that every quorum has a member that knows of it:
+// A copy of a master's disk has the master's id. Raft counts each id once, so if both run, each
+// could complete a quorum. Masters therefore heed only the latest run of each id, and three rules
+// make sure that every quorum has a member that knows of it:
 //
 // - What a master knows goes ahead of every message that it sends afterwards (see Peers).
 // - It also goes into the log, ahead of every later vote and acknowledgement.
@@ -22,11 +22,7 @@ class RunTable {
  public:
   explicit RunTable(Log& log) : log_(log) {}
 
-  DiskId own_disk() const { return own_disk_; }
-  void set_own_disk(DiskId disk) { own_disk_ = disk; }
-
-  RunId latest(MasterId master) const { return find(master).id; }
-  Run find(MasterId master) const;  // All zero if none is known.
+  RunId latest(MasterId master) const;  // Zero if none is known.
   std::vector<Run> all() const;
   uint64_t version() const { return version_; }  // Rises with every change.
 
@@ -44,8 +40,7 @@ class RunTable {
   bool is_durable() const { return log_.durable() >= written_; }
 
   Log& log_;
-  DiskId own_disk_{};
-  std::map<MasterId, Run> runs_;
+  std::map<MasterId, RunId> runs_;
   uint64_t version_ = 0;
   Position durable_copy_ = 0;
   Position latest_copy_ = 0;

@@ -12,7 +12,6 @@ struct SnapshotHeader {
   Term term{};
   EntryId last;
   Membership membership;
-  EntryId refills_to;        // The writer's own: see Refill. Means nothing to another replica.
   bool is_farewell = false;  // The replica was dismissed, and only this header is left of it.
 };
 

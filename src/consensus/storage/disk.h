@@ -18,7 +18,7 @@ struct SaveResult {
 };
 
 // One log for all groups, and one snapshot for each. Nothing that writes ever blocks. What is read
-// back may be old or incomplete, but it is never damaged.
+// back may be old, as from a backup, but it is never damaged.
 class Disk {
  public:
   virtual ~Disk() = default;

@@ -2,19 +2,22 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include "base/codec.h"
+#include "base/master_id.h"
 
 namespace poolkv::consensus {
 namespace {
 
 // Raise it with every change to what is on disk: records, log entries or snapshots.
-constexpr uint32_t kFormatVersion = 3;
+constexpr uint32_t kFormatVersion = 4;
 constexpr const char* kLabelFile = "label";
 
 struct Label {
   uint32_t version = 0;
   std::string master_name;
+  MasterId id{};
 };
 
 Error invalid(std::string message) {
@@ -39,7 +42,7 @@ Result<Fd> lock_folder(const Path& folder) {
   return lock;
 }
 
-Result<> check_label(const Path& folder, ByteSpan bytes, const std::string& master_name) {
+Result<MasterId> check_label(const Path& folder, ByteSpan bytes, const std::string& master_name) {
   uint32_t version = 0;  // It comes first in every format.
   std::ignore = Decoder(bytes).read(version);
   const std::optional<Label> label = decode<Label>(bytes);
@@ -52,61 +55,111 @@ Result<> check_label(const Path& folder, ByteSpan bytes, const std::string& mast
     return invalid(folder.string() + " belongs to the master '" + label->master_name +
                    "'; give this one a data folder of its own");
   }
-  return {};
+  return label->id;
 }
 
-// The unreadable file goes after the data, so after a crash on the way the rest is moved too.
-Result<> set_aside(const Path& folder, const std::vector<std::string>& id_files) {
-  const Path aside = folder / "set-aside";
-  std::error_code seen_by_rename;
-  std::filesystem::create_directory(aside, seen_by_rename);
+Result<> write_label(const Path& folder, const std::string& master_name, MasterId id) {
+  return replace_file(folder / kLabelFile, encode(Label{kFormatVersion, master_name, id}));
+}
+
+std::vector<std::string> data_files(const Path& folder) {
   std::vector<std::string> names;
   for (const std::string prefix : {"spare-", "log-", "snapshot-"}) {
     for (const uint64_t number : list_numbered(folder, prefix)) {
       names.push_back(prefix + std::to_string(number));
     }
   }
-  std::ranges::copy_if(id_files, std::back_inserter(names),
-                       [&](const std::string& name) { return exists(folder / name); });
+  return names;
+}
+
+// What is missing or damaged, in words. A write that was torn before it was synced is neither.
+std::optional<std::string> find_damage(const Path& folder,
+                                       const std::vector<std::string>& id_files) {
+  const std::optional<Manifest> manifest = read_manifest(folder);
+  if (!manifest) {
+    return (folder / kManifestFile).string();
+  }
+  const std::vector<GroupId> groups = list_snapshots(folder);
+  if (groups.size() < manifest->snapshots) {
+    return "a snapshot in " + folder.string();
+  }
+  // The caller writes these before any snapshot.
+  for (const std::string& name : id_files) {
+    if (!groups.empty() && !RecordReader(folder / name).next(0)) {
+      return (folder / name).string();
+    }
+  }
+  for (const GroupId group : groups) {
+    if (!read_snapshot_file(folder, group, [](ByteSpan /*chunk*/) { return true; })) {
+      return snapshot_path(folder, group).string();
+    }
+  }
+  Position whole_until = manifest->log_start;
+  read_segments(folder, [&](Position position, ByteSpan record) {
+    if (position <= whole_until) {
+      whole_until = std::max(whole_until, position + record.size());
+    }
+  });
+  if (whole_until < manifest->log_end) {
+    return "the log in " + folder.string() + ", at byte " + std::to_string(whole_until) + " of " +
+           std::to_string(manifest->log_end) + ",";
+  }
+  return std::nullopt;
+}
+
+// The label goes first, so after a crash on the way the rest is moved too.
+Result<> set_aside(const Path& folder, std::vector<std::string> names) {
+  const Path aside = folder / "set-aside";
+  std::error_code seen_by_rename;
+  std::filesystem::create_directory(aside, seen_by_rename);
+  std::ranges::copy(data_files(folder), std::back_inserter(names));
   for (const std::string& name : names) {
-    if (auto moved = rename_durably(folder / name, aside / name); !moved) {
+    if (auto moved =
+            exists(folder / name) ? rename_durably(folder / name, aside / name) : Result<>();
+        !moved) {
       return moved;
     }
   }
   return {};
 }
 
-Result<> identify(const Path& folder, const std::string& master_name, const DiskEvents& events,
-                  std::vector<std::string> id_files) {
-  id_files.emplace_back(kLabelFile);
+Result<MasterId> identify(const Path& folder, const std::string& master_name,
+                          const DiskEvents& events, const std::vector<std::string>& id_files) {
+  std::vector<std::string> small_files{kLabelFile, kManifestFile};
+  small_files.insert(small_files.end(), id_files.begin(), id_files.end());
   // A file of another user, say, is not damaged, and the same slip may be on every master.
-  for (const std::string& name : id_files) {
-    const Fd file(open((folder / name).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file && errno != ENOENT && errno != EIO) {
-      return errno_error("cannot open " + (folder / name).string());
+  for (const std::vector<std::string>& names : {small_files, data_files(folder)}) {
+    for (const std::string& name : names) {
+      const Fd file(open((folder / name).c_str(), O_RDONLY | O_CLOEXEC));
+      if (!file && errno != ENOENT && errno != EIO) {
+        return errno_error("cannot open " + (folder / name).string());
+      }
     }
   }
+  std::optional<std::string> damage;
   RecordReader reader(folder / kLabelFile);
-  const std::optional<ByteSpan> label = reader.next(0);
-  if (auto checked = label ? check_label(folder, *label, master_name) : Result<>(); !checked) {
-    return checked;
-  }
-  const auto unreadable = std::ranges::find_if(
-      id_files, [&](const std::string& name) { return !RecordReader(folder / name).next(0); });
-  // A master writes its label before anything else, and the other files before any snapshot.
-  const bool has_data = !list_numbered(folder, "snapshot-").empty() ||
-                        (!label && !list_numbered(folder, "log-").empty());
-  if (unreadable != id_files.end() && has_data) {
-    events.on_trouble(invalid((folder / *unreadable).string() +
-                              " is missing or damaged, so the data beside it cannot be trusted. It "
-                              "is moved to set-aside/, and this master starts on an empty disk"));
-    if (auto moved = set_aside(folder, id_files); !moved) {
-      return moved;
+  if (const std::optional<ByteSpan> label = reader.next(0)) {
+    Result<MasterId> id = check_label(folder, *label, master_name);
+    if (!id || !(damage = find_damage(folder, id_files))) {
+      return id;
     }
-  } else if (label) {
-    return {};
+  } else if (!data_files(folder).empty()) {
+    damage = (folder / kLabelFile).string();
   }
-  return replace_file(folder / kLabelFile, encode(Label{kFormatVersion, master_name}));
+  if (damage) {
+    events.on_trouble(invalid(*damage +
+                              " is missing or damaged, so this disk cannot be trusted. Its data is "
+                              "moved to set-aside/, and this master starts on an empty disk"));
+    if (const Result<> moved = set_aside(folder, small_files); !moved) {
+      return moved.error();
+    }
+  }
+  const MasterId id = new_disk_id(master_name, entropy());
+  Result<> written = replace_file(folder / kManifestFile, encode(Manifest{}));
+  if (!written || !(written = write_label(folder, master_name, id))) {
+    return written.error();
+  }
+  return id;
 }
 
 }  // namespace
@@ -118,10 +171,33 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(const Path& folder, const std::
   if (!lock) {
     return lock.error();
   }
-  if (const auto checked = identify(folder, master_name, events, id_files); !checked) {
-    return checked.error();
+  const Result<MasterId> id = identify(folder, master_name, events, id_files);
+  if (!id) {
+    return id.error();
   }
-  return std::unique_ptr<FileDisk>(new FileDisk(std::move(*lock), folder, events));
+  Result<Fd> manifest = open_for_writing(folder / kManifestFile);
+  if (!manifest) {
+    return manifest.error();
+  }
+  // The last run may have died before it made a file's name durable, and the manifest will count
+  // it.
+  if (fsync(lock->get()) != 0) {
+    return errno_error("cannot sync " + folder.string());
+  }
+  return std::unique_ptr<FileDisk>(
+      new FileDisk(std::move(*lock), folder, *id, std::move(*manifest), events));
+}
+
+FileDisk::FileDisk(Fd lock, Path folder, MasterId id, Fd manifest, const DiskEvents& events)
+    : lock_(std::move(lock)),
+      folder_(std::move(folder)),
+      id_(id),
+      snapshots_(folder_, events),
+      log_(folder_, events, std::move(manifest), [this] { return snapshots_.count(); }) {}
+
+Result<> FileDisk::make_founder(const std::string& master_name) {
+  id_ = founder_id(master_name);
+  return write_label(folder_, master_name, id_);
 }
 
 }  // namespace poolkv::consensus

@@ -8,16 +8,22 @@ namespace poolkv::consensus {
 // A master's data folder. Destroying it waits for what is being written.
 class FileDisk final : public Disk {
  public:
-  // Makes the folder if need be. Fails if another process has it, or if it belongs to another
-  // master or another version of the format. If its label or one of the caller's `id_files` is
-  // unreadable, nothing tells whose the data is: it is moved to set-aside/, and the disk is empty.
+  // Makes the folder if need be, and gives an empty one a new id. Fails if another process has it,
+  // or if it belongs to another master or another version of the format.
+  //
+  // A disk that has lost anything that it had synced, or one of the caller's `id_files`, may have
+  // forgotten a promise. Its data is moved to set-aside/, and it is an empty one.
   static Result<std::unique_ptr<FileDisk>> open(const Path& folder, const std::string& master_name,
                                                 const DiskEvents& events,
                                                 const std::vector<std::string>& id_files = {});
 
-  std::vector<GroupId> groups_with_snapshots() override { return snapshots_.groups(); }
+  MasterId id() const { return id_; }
+  // Only while it has no group.
+  Result<> make_founder(const std::string& master_name);
+
+  std::vector<GroupId> groups_with_snapshots() override { return list_snapshots(folder_); }
   bool read_snapshot(GroupId group, const std::function<bool(ByteSpan)>& add) override {
-    return snapshots_.read(group, add);
+    return read_snapshot_file(folder_, group, add);
   }
   Position read_log(const std::function<void(Position, ByteSpan)>& add) override {
     return log_.read(add);
@@ -31,12 +37,13 @@ class FileDisk final : public Disk {
   std::optional<SaveResult> take_save_result() override { return snapshots_.take_result(); }
 
  private:
-  FileDisk(Fd lock, const Path& folder, const DiskEvents& events)
-      : lock_(std::move(lock)), log_(folder, events), snapshots_(folder, events) {}
+  FileDisk(Fd lock, Path folder, MasterId id, Fd manifest, const DiskEvents& events);
 
-  Fd lock_;
-  FileLog log_;
+  const Fd lock_;
+  const Path folder_;
+  MasterId id_;
   SnapshotFiles snapshots_;
+  FileLog log_;
 };
 
 }  // namespace poolkv::consensus

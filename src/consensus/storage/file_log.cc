@@ -4,28 +4,51 @@
 
 namespace poolkv::consensus {
 
-FileLog::FileLog(const Path& folder, DiskEvents events)
-    : events_(std::move(events)),
-      stock_(folder),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+namespace {
 
-Position FileLog::read(const std::function<void(Position, ByteSpan)>& add) {
-  Position position = 0;
-  for (const Position start : stock_.list()) {
-    if (start > position && position != 0) {
-      events_.on_trouble(
-          {ErrorCode::kSystem, "part of the log before " + stock_.path_of(start).string() +
-                                   " is damaged; the other masters will make it good"});
-    }
-    RecordReader reader(stock_.path_of(start));
-    position = start;
+// The manifest follows every sync of the log, but to sync it too would double their cost. So only a
+// power loss can hide damage, and only to what was written this shortly before.
+constexpr auto kManifestSyncInterval = 250ms;
+
+}  // namespace
+
+void read_segments(const Path& folder, const std::function<void(Position, ByteSpan)>& add) {
+  for (Position position : list_segments(folder)) {
+    RecordReader reader(segment_path(folder, position));
     while (const auto record = reader.next(position)) {
       add(position, *record);
       position += record->size();
     }
   }
-  durable_ = position;
-  return position;
+}
+
+FileLog::FileLog(Path folder, DiskEvents events, Fd manifest,
+                 std::function<uint64_t()> count_snapshots)
+    : folder_(std::move(folder)),
+      events_(std::move(events)),
+      manifest_(std::move(manifest)),
+      count_snapshots_(std::move(count_snapshots)),
+      stock_(folder_),
+      start_(read_manifest(folder_).value_or(Manifest{}).log_start),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+Position FileLog::read(const std::function<void(Position, ByteSpan)>& add) {
+  Position end = start_;
+  read_segments(folder_, [&](Position position, ByteSpan record) {
+    add(position, record);
+    end = std::max(end, position + record.size());
+  });
+  durable_ = written_ = end;
+  return end;
+}
+
+void FileLog::trim(Position position) {
+  {
+    const std::lock_guard lock(mutex_);
+    start_ = std::max(start_, std::min(position, durable()));
+    is_trimmed_ = true;
+  }
+  changed_.notify_one();
 }
 
 void FileLog::append(Bytes bytes) {
@@ -37,32 +60,64 @@ void FileLog::append(Bytes bytes) {
 }
 
 void FileLog::run(const std::stop_token& stop) {
+  using std::chrono::steady_clock;
   pthread_setname_np(pthread_self(), "log");
   std::vector<Bytes> appends;
-  Bytes records;
+  std::optional<steady_clock::time_point> sync_due;
+  const auto has_work = [&] { return !queue_.empty() || is_trimmed_; };
   std::unique_lock lock(mutex_);
-  while (changed_.wait(lock, stop, [&] { return !queue_.empty(); })) {
+  while (sync_due ? (changed_.wait_until(lock, stop, *sync_due, has_work), true)
+                  : changed_.wait(lock, stop, has_work)) {
     appends.swap(queue_);
+    is_trimmed_ = false;
+    const Position start = start_;
     lock.unlock();
-    Position end = durable_;
-    for (const Bytes& bytes : appends) {
-      append_record(end, bytes, records);
-      end += bytes.size();
+    if (!appends.empty() && !write_durably(appends, stop)) {
+      return;
     }
-    // After a failed sync the kernel may have dropped the pages, so they are written again too.
-    for (Result<> written; !(written = write(records));) {
-      events_.on_trouble(written.error());
-      if (stop.stop_requested()) {
-        return;
-      }
-      std::this_thread::sleep_for(200ms);
+    const auto now = steady_clock::now();
+    sync_due = sync_due.value_or(now + kManifestSyncInterval);
+    const bool syncs = now >= *sync_due || stop.stop_requested();
+    if (const Result<> updated = update_manifest(start, syncs); !updated) {
+      events_.on_trouble(updated.error());
     }
-    durable_ = end;
-    events_.on_headway();
+    if (syncs) {
+      sync_due.reset();
+    }
     appends.clear();
-    records.clear();
     lock.lock();
   }
+}
+
+bool FileLog::write_durably(const std::vector<Bytes>& appends, const std::stop_token& stop) {
+  Position end = durable_;
+  records_.clear();
+  for (const Bytes& bytes : appends) {
+    append_record(end, bytes, records_);
+    end += bytes.size();
+  }
+  // After a failed sync the kernel may have dropped the pages, so they are written again too.
+  for (Result<> written; !(written = write(records_));) {
+    events_.on_trouble(written.error());
+    if (stop.stop_requested()) {
+      return false;
+    }
+    std::this_thread::sleep_for(200ms);
+  }
+  written_ = end;
+  return true;
+}
+
+// Nobody is told of a record before the manifest has it, and no segment goes before it has lost it.
+Result<> FileLog::update_manifest(Position start, bool durably) {
+  Result<> result = write_manifest(manifest_, {start, written_, count_snapshots_()});
+  if (durable_.exchange(written_) != written_) {
+    events_.on_headway();
+  }
+  if (result && durably && (result = sync(manifest_))) {
+    stock_.trim(start);
+  }
+  return result;
 }
 
 Result<> FileLog::write(ByteSpan records) {

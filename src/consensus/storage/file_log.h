@@ -3,33 +3,48 @@
 #include <atomic>
 
 #include "consensus/storage/disk_events.h"
+#include "consensus/storage/manifest.h"
 #include "consensus/storage/segment_stock.h"
 
 namespace poolkv::consensus {
 
-// Writes on a thread of its own. All that is appended during one sync shares the next.
+// Passes on each segment's records, up to the first that is torn or damaged.
+void read_segments(const Path& folder, const std::function<void(Position, ByteSpan)>& add);
+
+// Writes on a thread of its own. All that is appended during one sync shares the next. It also
+// keeps the manifest, for which `count_snapshots` says how many of those are durable.
 class FileLog {
  public:
-  FileLog(const Path& folder, DiskEvents events);
+  FileLog(Path folder, DiskEvents events, Fd manifest, std::function<uint64_t()> count_snapshots);
 
   Position read(const std::function<void(Position, ByteSpan)>& add);
   void append(Bytes bytes);
   Position durable() const { return durable_; }
-  void trim(Position position) { stock_.trim(position); }
+  void trim(Position position);
 
  private:
   void run(const std::stop_token& stop);
+  // False if it was stopped first.
+  bool write_durably(const std::vector<Bytes>& appends, const std::stop_token& stop);
   Result<> write(ByteSpan records);
+  Result<> update_manifest(Position start, bool durably);
 
+  const Path folder_;
   const DiskEvents events_;
+  const Fd manifest_;
+  const std::function<uint64_t()> count_snapshots_;
   SegmentStock stock_;
   std::atomic<Position> durable_ = 0;
-  Fd segment_;  // Each run begins a new one, and so never writes behind a torn record.
+  Position written_ = 0;  // And synced.
+  Fd segment_;            // Each run begins a new one, and so never writes behind a torn record.
   uint64_t offset_ = 0;
+  Bytes records_;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<Bytes> queue_;
+  Position start_ = 0;  // Nothing before it is needed.
+  bool is_trimmed_ = false;
 
   std::jthread thread_;
 };

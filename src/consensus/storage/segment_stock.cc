@@ -15,22 +15,22 @@ Path numbered(const Path& folder, std::string_view prefix, uint64_t number) {
 
 }  // namespace
 
+std::vector<Position> list_segments(const Path& folder) {
+  return list_numbered(folder, kSegmentPrefix);
+}
+
+Path segment_path(const Path& folder, Position start) {
+  return numbered(folder, kSegmentPrefix, start);
+}
+
 SegmentStock::SegmentStock(Path folder) : folder_(std::move(folder)) {
   // If the log has been cut short, an old spare's records could pass for new ones.
   for (const uint64_t number : list_numbered(folder_, kSparePrefix)) {
     unlink(numbered(folder_, kSparePrefix, number).c_str());
   }
-  const std::vector<Position> found = list();
+  const std::vector<Position> found = list_segments(folder_);
   segments_.assign(found.begin(), found.end());
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
-}
-
-std::vector<Position> SegmentStock::list() const {
-  return list_numbered(folder_, kSegmentPrefix);
-}
-
-Path SegmentStock::path_of(Position start) const {
-  return numbered(folder_, kSegmentPrefix, start);
 }
 
 Result<Fd> SegmentStock::begin_segment(Position start) {
@@ -45,7 +45,7 @@ Result<Fd> SegmentStock::begin_segment(Position start) {
   if (!file) {
     return file;
   }
-  if (const auto renamed = rename_durably(source, path_of(start)); !renamed) {
+  if (const auto renamed = rename_durably(source, segment_path(folder_, start)); !renamed) {
     return renamed.error();
   }
   lock.lock();
@@ -77,7 +77,7 @@ void SegmentStock::run(const std::stop_token& stop) {
     const Path spare = new_spare_path();
     bool is_made = false;
     if (trimmed) {
-      is_made = rename(path_of(*trimmed).c_str(), spare.c_str()) == 0 && is_wanted;
+      is_made = rename(segment_path(folder_, *trimmed).c_str(), spare.c_str()) == 0 && is_wanted;
     } else {
       is_made = is_wanted && prewrite(spare);
     }

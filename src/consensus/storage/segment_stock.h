@@ -11,15 +11,15 @@ namespace poolkv::consensus {
 
 inline constexpr uint64_t kSegmentBytes = 8 * kMiB;
 
+std::vector<Position> list_segments(const Path& folder);
+Path segment_path(const Path& folder, Position start);
+
 // The log's files, each named for the position at which it starts. A thread of its own keeps a
 // spare one ready whose blocks are all written, because overwriting needs no sync of the file
 // system's journal. Trimmed segments become spares, so a log in its steady state allocates nothing.
 class SegmentStock {
  public:
   explicit SegmentStock(Path folder);
-
-  std::vector<Position> list() const;
-  Path path_of(Position start) const;
 
   Result<Fd> begin_segment(Position start);
   void trim(Position position);

@@ -24,33 +24,41 @@ void write_back(const Fd& file, uint64_t offset, uint64_t size) {
 
 }  // namespace
 
-SnapshotFiles::SnapshotFiles(Path folder, DiskEvents events)
-    : folder_(std::move(folder)),
-      events_(std::move(events)),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
-
-std::vector<GroupId> SnapshotFiles::groups() const {
+std::vector<GroupId> list_snapshots(const Path& folder) {
   std::vector<GroupId> groups;
-  for (const uint64_t number : list_numbered(folder_, kPrefix)) {
+  for (const uint64_t number : list_numbered(folder, kPrefix)) {
     groups.push_back(static_cast<GroupId>(number));
   }
   return groups;
 }
 
-bool SnapshotFiles::read(GroupId group, const std::function<bool(ByteSpan)>& add) const {
-  RecordReader reader(path_of(group));
+Path snapshot_path(const Path& folder, GroupId group) {
+  return folder / (std::string(kPrefix) + std::to_string(raw(group)));
+}
+
+bool read_snapshot_file(const Path& folder, GroupId group,
+                        const std::function<bool(ByteSpan)>& add) {
+  RecordReader reader(snapshot_path(folder, group));
   for (uint64_t chunks = 0;; ++chunks) {
     const auto chunk = reader.next(place_of(group, chunks));
-    if (chunk && chunk->empty()) {
-      return true;
+    if (!chunk || chunk->empty()) {
+      return chunk.has_value();
     }
-    if (!chunk || !add(*chunk)) {
-      events_.on_trouble(
-          {ErrorCode::kSystem,
-           path_of(group).string() + " is damaged; the other masters will replace it"});
+    if (!add(*chunk)) {
       return false;
     }
   }
+}
+
+SnapshotFiles::SnapshotFiles(Path folder, DiskEvents events)
+    : folder_(std::move(folder)), events_(std::move(events)) {
+  std::ranges::copy(list_snapshots(folder_), std::inserter(saved_, saved_.end()));
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+}
+
+uint64_t SnapshotFiles::count() {
+  const std::lock_guard lock(mutex_);
+  return saved_.size();
 }
 
 void SnapshotFiles::save(GroupId group, std::unique_ptr<Snapshot> snapshot) {
@@ -69,10 +77,6 @@ std::optional<SaveResult> SnapshotFiles::take_result() {
   return result;
 }
 
-Path SnapshotFiles::path_of(GroupId group) const {
-  return folder_ / (std::string(kPrefix) + std::to_string(raw(group)));
-}
-
 void SnapshotFiles::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "snapshots");
   const Path draft = folder_ / "snapshot-new";
@@ -80,6 +84,7 @@ void SnapshotFiles::run(const std::stop_token& stop) {
   while (changed_.wait(lock, stop, [&] { return !jobs_.empty(); })) {
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    const GroupId group = job.group;
     lock.unlock();
     const Result<uint64_t> size = write(std::move(job), draft);
     if (!size) {
@@ -87,6 +92,9 @@ void SnapshotFiles::run(const std::stop_token& stop) {
       events_.on_trouble(size.error());
     }
     lock.lock();
+    if (size) {
+      saved_.insert(group);
+    }
     results_.push_back({.ok = size.ok(), .bytes = size ? *size : 0});
   }
 }
@@ -116,7 +124,7 @@ Result<uint64_t> SnapshotFiles::write(Job job, const Path& draft) const {
   }
   job.snapshot.reset();
   Result<> result = sync(*file);
-  if (!result || !(result = rename_durably(draft, path_of(job.group)))) {
+  if (!result || !(result = rename_durably(draft, snapshot_path(folder_, job.group)))) {
     return result.error();
   }
   return size;

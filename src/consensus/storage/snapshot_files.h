@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "consensus/storage/disk.h"
@@ -10,13 +11,18 @@
 
 namespace poolkv::consensus {
 
+std::vector<GroupId> list_snapshots(const Path& folder);
+Path snapshot_path(const Path& folder, GroupId group);
+// False if the file is damaged, or `add` returned false.
+bool read_snapshot_file(const Path& folder, GroupId group,
+                        const std::function<bool(ByteSpan)>& add);
+
 // A file for each group, written one at a time on a thread of its own.
 class SnapshotFiles {
  public:
   SnapshotFiles(Path folder, DiskEvents events);
 
-  std::vector<GroupId> groups() const;
-  bool read(GroupId group, const std::function<bool(ByteSpan)>& add) const;
+  uint64_t count();  // Of the files that are durable. Any thread may ask.
   void save(GroupId group, std::unique_ptr<Snapshot> snapshot);
   std::optional<SaveResult> take_result();
 
@@ -26,7 +32,6 @@ class SnapshotFiles {
     std::unique_ptr<Snapshot> snapshot;
   };
 
-  Path path_of(GroupId group) const;
   void run(const std::stop_token& stop);
   Result<uint64_t> write(Job job, const Path& draft) const;
 
@@ -35,6 +40,7 @@ class SnapshotFiles {
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
+  std::set<GroupId> saved_;
   std::deque<Job> jobs_;
   std::deque<SaveResult> results_;
 

@@ -22,12 +22,12 @@ constexpr Duration kLongestGap = 8ms;
 
 }  // namespace
 
-Master::Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
-               const Threading& threading, uint64_t seed)
+Master::Master(std::string name, MasterId self, DigestSecret fresh_secret,
+               consensus::Groups& groups, Host& host, const Threading& threading, uint64_t seed)
     : name_(std::move(name)),
       fresh_secret_(fresh_secret),
       context_(groups, seed, threading, [&host] { host.wake_apply_thread(); }),
-      shared_(host, master_id(name_), context_.fleet, context_.needs_round, threading.link_threads),
+      shared_(host, self, context_.fleet, context_.needs_round, threading.link_threads),
       root_(std::in_place, context_, fresh_secret) {
   for (size_t thread = 0; thread < threading.link_threads; ++thread) {
     frontends_.emplace_back(shared_, thread);
@@ -123,6 +123,7 @@ protocol::MasterStatus Master::status(Time now) const {
   const FleetState::Facts& facts = context_.fleet.facts();
   protocol::MasterStatus status{
       .name = name_,
+      .id = shared_.self,
       .caught_up = context_.groups.caught_up(),
       .leads_root = root_->leading_term() && context_.groups.is_sure_leader(kRootGroup, now),
       .root_voters = context_.groups.voters(kRootGroup),
@@ -135,6 +136,8 @@ protocol::MasterStatus Master::status(Time now) const {
       .fleet = context_.owners.fleet(),
       .reach = context_.owners.reach(now),
       .strays = context_.owners.strays(),
+      .retired = context_.groups.retired(),
+      .known_runs = context_.groups.known_runs(),
   };
   status.settings.secret = {};
   for (const auto& [group, has_leader, log] : context_.groups.replicas(now)) {
@@ -143,11 +146,9 @@ protocol::MasterStatus Master::status(Time now) const {
                              log.is_intact,
                              log.term,
                              {log.last.term, log.last.index},
+                             {log.applied.term, log.applied.index},
                              log.voters,
                              log.next_voters});
-    for (const auto& [master, to] : log.refills) {
-      status.groups.back().least_logs.push_back({master, {to.term, to.index}});
-    }
   }
   for (const consensus::GroupPlacement& placement : facts.shard_map) {
     status.shard_map.push_back(placement.voters);
@@ -231,28 +232,33 @@ void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
   }
 }
 
-bool Master::may_be_of(protocol::FleetId fleet) const {
-  return context_.owners.fleet() == fleet || context_.owners.fleet() == protocol::FleetId{};
-}
-
 void Master::recover(const protocol::Recover& order) {
-  if (may_be_of(order.fleet)) {
-    context_.groups.recover_without(order.without);
+  const auto seen = std::ranges::find(order.seen, shared_.self, &protocol::SeenMaster::id);
+  if (seen != order.seen.end()) {
+    context_.groups.recover_without(seen->known_runs, order.without);
   }
 }
 
 void Master::reset(const protocol::Reset& order) {
-  if (!may_be_of(order.fleet)) {
+  const auto seen = std::ranges::find(order.seen, shared_.self, &protocol::SeenMaster::id);
+  if (seen == order.seen.end()) {
     return;
   }
   for (auto& [group, foundation] : foundations(order)) {
-    context_.groups.reset(group, std::move(foundation));
+    const GroupId lost = order.groups.front().id == kRootGroup ? kRootGroup : group;
+    const auto log = std::ranges::find(seen->groups, lost, &protocol::ReplicaStatus::group);
+    const protocol::LogEnd last = log != seen->groups.end() ? log->last : protocol::LogEnd{};
+    context_.groups.reset(group, {seen->known_runs, lost, {last.term, last.index}},
+                          std::move(foundation));
   }
 }
 
 void Master::follow_shard_map() {
   const FleetState::Facts& facts = context_.fleet.facts();
   shared_.host.set_masters(facts.masters);
+  if (context_.fleet.has_secret()) {
+    context_.groups.retire(facts.retired);
+  }
   for (size_t group = 0; group < facts.shard_map.size(); ++group) {
     context_.groups.place(static_cast<GroupId>(group), facts.shard_map[group]);
   }

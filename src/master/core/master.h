@@ -13,8 +13,8 @@ namespace poolkv::master {
 class Master : public consensus::Application {
  public:
   // The fleet's secret comes from `fresh_secret` if this master is the root's first leader.
-  Master(std::string name, DigestSecret fresh_secret, consensus::Groups& groups, Host& host,
-         const Threading& threading, uint64_t seed);
+  Master(std::string name, MasterId self, DigestSecret fresh_secret, consensus::Groups& groups,
+         Host& host, const Threading& threading, uint64_t seed);
 
   Frontend& frontend(size_t link_thread) { return frontends_.at(link_thread); }
 
@@ -40,7 +40,6 @@ class Master : public consensus::Application {
   void take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now);
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
-  bool may_be_of(protocol::FleetId fleet) const;
   void recover(const protocol::Recover& order);
   void reset(const protocol::Reset& order);
   void follow_shard_map();

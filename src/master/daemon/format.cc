@@ -35,10 +35,11 @@ Result<> write_disk(const Options& options, const ClusterId& cluster_id,
     return invalid(options.data_dir +
                    " is formatted already; start without --format, or give an empty folder");
   }
-  if (auto written = write_cluster_id(options.data_dir, cluster_id); !written) {
+  if (Result<> written = write_cluster_id(options.data_dir, cluster_id);
+      !written || !(written = (*disk)->make_founder(options.daemon.name))) {
     return written;
   }
-  const MasterId self = master_id(options.daemon.name);
+  const MasterId self = (*disk)->id();
   for (const auto& [group, placement, first_entry] : groups) {
     if (consensus::contains(placement.voters, self) ||
         consensus::contains(placement.observers, self)) {

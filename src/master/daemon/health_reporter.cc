@@ -15,13 +15,17 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
   for (const MasterId master : node.awaited) {
     names += (names.empty() ? "" : ",") + server.name_of(master);
   }
-  if (node.replicas == 0) {
+  if (node.is_retired) {
     spdlog::warn(
-        "the disk is empty, and no other master has called; a new fleet needs --format first, and "
-        "a new master must be added with the poolkv tool");
+        "this disk is retired, and keeps its votes only until its successor can take them");
+  } else if (node.replicas == 0) {
+    spdlog::warn(
+        "the disk is empty, and no group has called for it. A new fleet needs --format first. A "
+        "new "
+        "master, or a successor at a new address, needs `poolkv add-master NAME HOST:PORT`");
   } else if (node.lost > 0) {
     spdlog::error(
-        "{} groups have stopped, because most of their masters have empty or replaced disks; put "
+        "{} groups have stopped, because most of their masters have empty disks; put "
         "the right disks back, or restart the groups empty with `poolkv reset`",
         node.lost);
   } else if (!names.empty()) {
@@ -82,7 +86,7 @@ void HealthReporter::update(Server& server, Time now) {
   }
   next_update_ = now + kUpdateInterval;
   protocol::MasterStatus status = server.master().status(now);
-  consensus::NodeStatus node = server.node().status();
+  consensus::NodeStatus node = server.node().status(now);
   log_changes(server, node, status.caught_up, now);
   log_foreign_owners(status_.strays, status.strays);
   const std::lock_guard lock(mutex_);

@@ -5,7 +5,6 @@
 #include "admin/status_page.h"
 #include "base/scheduling.h"
 #include "consensus/storage/file_disk.h"
-#include "master/daemon/fence_note.h"
 #include "master/daemon/format.h"
 #include "master/daemon/health_reporter.h"
 #include "master/daemon/huge_pages.h"
@@ -38,6 +37,19 @@ void log_disk_trouble(const Error& error) {
   }
 }
 
+[[noreturn]] void end_for_good(consensus::Exit reason, const std::string& data_dir) {
+  if (reason == consensus::Exit::kRetired) {
+    spdlog::error(
+        "retired: another disk has succeeded this one, which can never be a master again. To use "
+        "this host, remove all that is in {}, start it again, and give its address to `poolkv "
+        "add-master`",
+        data_dir);
+  } else {
+    spdlog::error("fenced: a later process runs on a copy of {}, so this one ends", data_dir);
+  }
+  _exit(service::kExitFenced);
+}
+
 [[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints,
                         admin::StatusPage& page, const std::string& data_dir) {
   HealthReporter vitals;
@@ -52,8 +64,8 @@ void log_disk_trouble(const Error& error) {
   while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());
-    if (const auto loss = server.node().name_loss()) {
-      end_without_name(*loss, data_dir);
+    if (const std::optional<consensus::Exit> reason = server.node().exit()) {
+      end_for_good(*reason, data_dir);
     }
   }
   server.poll();
@@ -71,12 +83,6 @@ Result<> run(const Options& options) {
   if (!endpoints) {
     return endpoints.error();
   }
-  end_if_fenced(options.data_dir);
-  if (!options.recover_without.empty()) {
-    spdlog::error(
-        "--recover-without has no effect, so remove it; `poolkv recover --without NAME` gives that "
-        "order, for one incident");
-  }
   const std::string own_address = net::local_address(endpoints->listening.get()).text();
   finish_starting_go();
   net::EventLoop loop;
@@ -87,8 +93,9 @@ Result<> run(const Options& options) {
     return disk.error();
   }
   Server server(options, *masters, loop, **disk, *endpoints);
-  spdlog::info("read {} groups from {}; listening on {}", server.node().status().replicas,
-               options.data_dir, options.daemon.listen);
+  spdlog::info("read {} groups from disk {:016x} in {}; listening on {}",
+               server.node().status(Clock::now()).replicas, raw((*disk)->id()), options.data_dir,
+               options.daemon.listen);
   admin::StatusPage page({{own_address}, endpoints->credentials});
   serve(server, loop, *endpoints, page, options.data_dir);
 }

@@ -1,6 +1,6 @@
 #include "master/daemon/options.h"
 
-#include "master/core/membership/bootstrap.h"
+#include "base/master_id.h"
 #include "protocol/value.h"
 
 namespace poolkv::master {
@@ -14,8 +14,6 @@ void add_flags(service::Flags& flags, Options& options) {
             0, 64);
   flags.add_size("--log-size", options.log_bytes,
                  "keep the log to about this size, or half that of the snapshots if that is more");
-  flags.add("--recover-without", options.recover_without,
-            "has no effect; `poolkv recover --without NAME` gives that order, for one incident");
 
   protocol::Settings& settings = options.settings;
   flags.add("--format", options.format,
@@ -35,7 +33,7 @@ Result<std::vector<protocol::MasterInfo>> listed_masters(const Options& options)
   }
   std::vector<protocol::MasterInfo> masters;
   for (const auto& [name, address] : *listed) {
-    const MasterId id = master_id(name);
+    const MasterId id = founder_id(name);
     if (name.empty() || std::ranges::count(masters, id, &protocol::MasterInfo::id) > 0) {
       return Error{ErrorCode::kInvalidArgument,
                    "--masters: give " + address + " a name of its own, as NAME=HOST:PORT"};

@@ -8,7 +8,6 @@ namespace poolkv::master {
 struct Options {
   service::DaemonOptions daemon{.listen = "127.0.0.1:7100", .http = "127.0.0.1:9100"};
   std::string data_dir;
-  std::vector<std::string> recover_without;
   uint64_t log_bytes = 64 * kMiB;
   uint32_t link_threads = 0;  // Zero: as many as the links call for.
 
@@ -19,6 +18,7 @@ struct Options {
 
 void add_flags(service::Flags& flags, Options& options);
 
+// With the ids that they would have as founders.
 Result<std::vector<protocol::MasterInfo>> listed_masters(const Options& options);
 
 }  // namespace poolkv::master

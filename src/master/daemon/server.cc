@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "base/codec.h"
+#include "base/master_id.h"
 #include "base/system.h"
-#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::master {
 namespace {
@@ -26,9 +26,9 @@ Threading threading_for(const Options& options) {
           .apply_threads = std::clamp(cores / 4, 1U, 4U)};
 }
 
-consensus::Options node_options(const Options& options) {
+consensus::Options node_options(const Options& options, MasterId self) {
   const auto time_of_day = std::chrono::system_clock::now().time_since_epoch();
-  return {.self = master_id(options.daemon.name),
+  return {.self = self,
           .seed = entropy(),
           .run_number = static_cast<uint64_t>(std::max<int64_t>(time_of_day / 1us, 0)),
           .disk_log_bytes = options.log_bytes,
@@ -38,22 +38,24 @@ consensus::Options node_options(const Options& options) {
 // The first frame in each direction between two masters.
 struct Introduction {
   ClusterId cluster;
+  MasterId disk{};
   uint64_t process = 0;
 };
 
 }  // namespace
 
 Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
-               net::EventLoop& loop, consensus::Disk& disk, service::Endpoints& endpoints)
+               net::EventLoop& loop, consensus::FileDisk& disk, service::Endpoints& endpoints)
     : loop_(loop),
-      self_(master_id(options.daemon.name)),
+      name_(options.daemon.name),
+      self_(disk.id()),
       process_(entropy() | 1),
       listed_(listed),
       data_dir_(options.data_dir),
       cluster_id_(read_cluster_id(data_dir_)),
       links_(loop, {net::Role::kMaster, options.daemon.name}, endpoints.credentials, *this),
-      node_(node_options(options), *this, disk),
-      master_(options.daemon.name, {entropy(), entropy()}, node_, *this, threading_for(options),
+      node_(node_options(options, self_), *this, disk),
+      master_(name_, self_, {entropy(), entropy()}, node_, *this, threading_for(options),
               entropy()),
       apply_threads_(master_, threading_for(options).apply_threads),
       links_per_thread_(options.link_threads > 0 ? 1 : kLinksPerThread) {
@@ -75,8 +77,14 @@ Time Server::poll() {
 }
 
 std::string Server::name_of(MasterId master) const {
-  const auto found = names_.find(master);
-  return found != names_.end() ? found->second : "master " + std::to_string(raw(master));
+  const protocol::MasterInfo* record = record_of(master);
+  return record != nullptr ? record->name : fmt::format("disk {:016x}", raw(master));
+}
+
+const protocol::MasterInfo* Server::record_of(MasterId master) const {
+  const auto found = std::ranges::find_if(
+      masters_, [&](const protocol::MasterInfo& info) { return have_same_name(info.id, master); });
+  return found != masters_.end() ? &*found : nullptr;
 }
 
 net::Links* Server::home_for(const net::Peer& peer) {
@@ -93,40 +101,79 @@ net::Links* Server::home_for(const net::Peer& peer) {
 }
 
 void Server::on_link_up(LinkId link, const net::Peer& peer) {
-  const MasterId master = master_id(peer.name);
-  raft_links_[link] = {master, (peer.side == net::Side::kDialer) == (self_ < master)};
-  links_.send(link, encode(Introduction{cluster_id_, process_}));
+  raft_links_[link] = {peer};
+  links_.send(link, encode(Introduction{cluster_id_, self_, process_}));
 }
 
 bool Server::on_frame(LinkId link, ByteSpan payload) {
-  RaftLink& peer = raft_links_.at(link);
-  if (peer.process != 0) {
-    return node_.on_frame(peer.master, payload, Clock::now());
+  RaftLink& raft = raft_links_.at(link);
+  if (raft.process != 0) {
+    return !is_heeded(raft) || node_.on_frame(raft.master, payload, Clock::now());
   }
   const auto introduction = decode<Introduction>(payload);
-  if (introduction && check_cluster_id(link, peer.master, introduction->cluster)) {
-    const size_t before = processes(peer.master);
-    peer.process = introduction->process;
-    if (before == 1 && processes(peer.master) == 2) {
-      spdlog::warn("two processes go by the name {}; if both go on running, stop the older",
-                   name_of(peer.master));
-    }
+  if (!introduction || !have_same_name(introduction->disk, vacant_id(raft.peer.name)) ||
+      !check_cluster_id(link, raft.peer.name, introduction->cluster)) {
+    return false;
   }
-  return peer.process != 0;
+  raft.master = introduction->disk;
+  raft.process = introduction->process;
+  if (!is_heeded(raft)) {
+    spdlog::warn("{} at {} runs on a copy of that master's disk, and is ignored; stop it",
+                 raft.peer.name, raft.peer.address);
+  }
+  return raft.process != 0;
 }
 
-bool Server::check_cluster_id(LinkId link, MasterId master, const ClusterId& theirs) {
+bool Server::is_at_its_address(const RaftLink& link) const {
+  const protocol::MasterInfo* record = record_of(link.master);
+  return link.peer.side == net::Side::kDialer && record != nullptr &&
+         link.peer.address == record->address;
+}
+
+// A later run fences an earlier one, so a stray copy of a disk must not be heard while the master
+// itself is. That spares a healthy master, and nothing unsafe depends on it.
+bool Server::is_heeded(const RaftLink& link) const {
+  return std::ranges::none_of(raft_links_ | std::views::values, [&](const RaftLink& other) {
+    return other.master == link.master && other.process != link.process && is_at_its_address(other);
+  });
+}
+
+// By both sides, so that replies carry TCP's acknowledgements.
+bool Server::is_preferred(const RaftLink& link) const {
+  return (link.peer.side == net::Side::kDialer) == (self_ < link.master);
+}
+
+std::vector<MasterId> Server::connected() const {
+  std::vector<MasterId> masters;
+  for (const auto& [link, raft] : raft_links_) {
+    if (raft.process != 0 && raft.master != self_ && !consensus::contains(masters, raft.master)) {
+      masters.push_back(raft.master);
+    }
+  }
+  return masters;
+}
+
+std::optional<MasterId> Server::disk_at_address_of(MasterId master) const {
+  for (const auto& [link, raft] : raft_links_) {
+    if (have_same_name(raft.master, master) && is_at_its_address(raft)) {
+      return raft.master;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Server::check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs) {
   const std::optional<ClusterId> merged = merge(cluster_id_, theirs);
   if (!merged) {
-    if (foreigners_.insert(master).second) {
+    if (foreigners_.insert(name).second) {
       spdlog::error(
           "{} is of another fleet: it was formatted at another time, or with other masters or "
           "settings. Stop whichever does not belong, and start it on an empty disk",
-          name_of(master));
+          name);
     }
     return false;
   }
-  foreigners_.erase(master);
+  foreigners_.erase(name);
   if (*merged == cluster_id_) {
     return true;
   }
@@ -163,30 +210,36 @@ void Server::send(MasterId to, ByteSpan frame) {
 absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master) const {
   absl::InlinedVector<LinkId, 2> chosen;
   for (const auto& [link, raft] : raft_links_) {
-    if (raft.master != master || raft.process == 0) {
+    if (raft.master != master || !is_heeded(raft)) {
       continue;
     }
     auto* const earlier = std::ranges::find(
         chosen, raft.process, [&](LinkId other) { return raft_links_.at(other).process; });
     if (earlier == chosen.end()) {
       chosen.push_back(link);
-    } else if (raft.is_preferred || !raft_links_.at(*earlier).is_preferred) {
+    } else if (is_preferred(raft) || !is_preferred(raft_links_.at(*earlier))) {
       *earlier = link;
     }
   }
   return chosen;
 }
 
-// The command line's address wins, so that a master can be moved to another machine.
+// The command line's addresses are dialled too, so that masters which have all moved find each
+// other. This master's own name is dialled only if the root has it elsewhere, where a successor may
+// be.
 void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
+  masters_ = masters;
   std::vector<std::string> addresses;
   net::Links::Directory directory;
   for (const protocol::MasterInfo& master : masters) {
-    names_[master.id] = master.name;
-    const auto listed = std::ranges::find(listed_, master.id, &protocol::MasterInfo::id);
-    directory[master.name] = listed != listed_.end() ? listed->address : master.address;
-    if (master.id != self_) {
-      addresses.push_back(directory[master.name]);
+    const auto listed = std::ranges::find(listed_, master.name, &protocol::MasterInfo::name);
+    directory.emplace(master.name, master.address);
+    if (listed == listed_.end() || listed->address != master.address) {
+      addresses.push_back(master.address);
+    }
+    if (listed != listed_.end() && master.name != name_) {
+      directory.emplace(master.name, listed->address);
+      addresses.push_back(listed->address);
     }
   }
   links_.dial(addresses);

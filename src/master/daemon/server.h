@@ -4,6 +4,7 @@
 #include <set>
 
 #include "consensus/node.h"
+#include "consensus/storage/file_disk.h"
 #include "master/core/master.h"
 #include "master/daemon/apply_threads.h"
 #include "master/daemon/cluster_id.h"
@@ -16,7 +17,7 @@ namespace poolkv::master {
 class Server final : net::LinkEvents, consensus::Network, Host {
  public:
   Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
-         net::EventLoop& loop, consensus::Disk& disk, service::Endpoints& endpoints);
+         net::EventLoop& loop, consensus::FileDisk& disk, service::Endpoints& endpoints);
 
   // Does what is due, and returns when to call it again.
   Time poll();
@@ -31,7 +32,8 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
   void send(MasterId to, ByteSpan frame) override;
-  size_t processes(MasterId master) const override { return links_to(master).size(); }
+  std::vector<MasterId> connected() const override;
+  std::optional<MasterId> disk_at_address_of(MasterId master) const override;
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
   void wake_consensus_thread() override {
     loop_.post([] {});
@@ -42,23 +44,29 @@ class Server final : net::LinkEvents, consensus::Network, Host {
 
   // Two masters dial each other, since either may be the one that knows the other's address.
   struct RaftLink {
+    net::Peer peer;
+    // Both zero until it has introduced itself as one of this cluster.
     MasterId master{};
-    bool is_preferred = false;  // By both sides, so that replies carry TCP's acknowledgements.
-    uint64_t process = 0;       // Zero until it has introduced itself as one of this cluster.
+    uint64_t process = 0;
   };
 
-  bool check_cluster_id(LinkId link, MasterId master, const ClusterId& theirs);
-  // One for each process that goes by the master's name.
+  bool check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs);
+  const protocol::MasterInfo* record_of(MasterId master) const;
+  bool is_at_its_address(const RaftLink& link) const;
+  bool is_heeded(const RaftLink& link) const;
+  bool is_preferred(const RaftLink& link) const;
+  // One for each process that has the master's id.
   absl::InlinedVector<LinkId, 2> links_to(MasterId master) const;
 
   net::EventLoop& loop_;
+  const std::string name_;
   const MasterId self_;
   const uint64_t process_;
   const std::vector<protocol::MasterInfo> listed_;
   const std::filesystem::path data_dir_;
   ClusterId cluster_id_;
-  std::set<MasterId> foreigners_;  // Reported already.
-  std::map<MasterId, std::string> names_;
+  std::set<std::string> foreigners_;           // Reported already.
+  std::vector<protocol::MasterInfo> masters_;  // As the root has them, or else as they are listed.
   net::Links links_;
   std::map<LinkId, RaftLink> raft_links_;
   consensus::Node node_;

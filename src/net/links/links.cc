@@ -78,9 +78,9 @@ void Links::set_directory(Directory directory) {
 
 // A name that is not listed may be a successor's, which only a link to it would tell us of.
 Result<> Links::check_address(const Peer& peer) const {
-  const auto listed = directory_.find(peer.name);
-  if (peer.side == Side::kListener || listed == directory_.end() ||
-      listed->second == peer.address) {
+  const auto [listed, end] = directory_.equal_range(peer.name);
+  const auto is_it = [&](const auto& entry) { return entry.second == peer.address; };
+  if (peer.side == Side::kListener || listed == end || std::any_of(listed, end, is_it)) {
     return {};
   }
   return trouble("our master of that name is at " + listed->second +

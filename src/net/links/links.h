@@ -54,9 +54,9 @@ class Links {
   // Keeps a link to the master at each of these addresses, and to no other.
   void dial(const std::vector<std::string>& addresses);
 
-  // Where each master is, by name. One that answers at another address is refused: whoever held a
-  // dead master's port for a moment could otherwise keep its callers linked to a different one.
-  using Directory = std::map<std::string, std::string>;
+  // Where each master may be, by name. One that answers at another address is refused: whoever held
+  // a dead master's port for a moment could otherwise keep its callers linked to a different one.
+  using Directory = std::multimap<std::string, std::string>;
   void set_directory(Directory directory);
 
   // Any thread may call these. They never block, and do nothing if the link is down.

@@ -165,7 +165,8 @@ void Daemon::set_masters(const std::vector<protocol::MasterInfo>& masters) {
     std::vector<std::string> addresses;
     net::Links::Directory directory;
     for (const protocol::MasterInfo& master : masters) {
-      addresses.push_back(directory[master.name] = master.address);
+      addresses.push_back(master.address);
+      directory.emplace(master.name, master.address);
     }
     links_.dial(addresses);
     links_.set_directory(std::move(directory));

@@ -74,6 +74,9 @@ class Disk:
         shutil.rmtree(self._backup, ignore_errors=True)
         shell("cp", "-a", self.data, self._backup)
 
+    def copy(self, other: "Disk"):
+        shell("cp", "-aT", other.data, self.data)
+
     def wipe(self, _: random.Random):
         shutil.rmtree(self.data)
         self.data.mkdir()

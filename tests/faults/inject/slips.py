@@ -46,8 +46,7 @@ def wake_replaced_master(rig: Rig):
 
 
 def reboot_replaced_master(rig: Rig):
-    """The old host boots on its old disk, and is refused. Then it boots while its successor
-    restarts: whichever comes second is refused, and the operator stops the old one."""
+    """The old host boots on its old disk, and ends. It ends again while its successor is down."""
     with rig.alone():
         old = rig.cluster.leaders()[0]
         old.kill()
@@ -56,28 +55,29 @@ def reboot_replaced_master(rig: Rig):
             old.start()
             rig.pause(2, 4)
         old.await_exit(FENCED)
-        (old.disk.data / "fenced").unlink()  # Or it would end before it had asked anybody.
         with dead([new]):
             old.start()
             rig.pause(1, 3)
-        yield [old, new]
-        wait_for("a twin to end", lambda: not (old.has_exited or new.has_exited) and "both run")
-        if old.has_exited:
             old.await_exit(FENCED)
-        else:
-            new.await_exit(FENCED)
-            old.kill()
-            (new.disk.data / "fenced").unlink(missing_ok=True)
-            new.start()
+        yield [old, new]
 
 
 def clone_master(rig: Rig):
-    """Another host is given a running master's configuration, and nobody adds it."""
+    """Another host is given a running master's configuration, and perhaps a copy of its disk.
+    Nobody adds it, so it must stay out, and the master must go on."""
     with rig.alone():
-        clone = rig.cluster.spare_master(rig.random.choice(rig.cluster.masters).name)
+        master = rig.random.choice(rig.cluster.masters)
+        clone = rig.cluster.spare_master(master.name)
+        if rig.random.random() < 0.5:
+            master.signal(signal.SIGSTOP)
+            clone.disk.copy(master.disk)
+            master.signal(signal.SIGCONT)
         clone.start()
         yield [clone]
-        clone.await_exit(FENCED)
+        rig.pause(3, 4)
+        if clone.page("/readyz") is not None:
+            raise Stuck(f"a clone has taken the place of {master.name}")
+        clone.kill()
 
 
 def clone_owner(rig: Rig):
@@ -164,7 +164,7 @@ def add_master_that_never_comes(rig: Rig):
 
 def lose_disk_after_recovery(rig: Rig):
     """An order for one incident must not decide the next: here, only the master that was once given
-    up on knows the latest writes. The flag that used to give the order is still configured."""
+    up on knows the latest writes."""
     with rig.alone() as daemons:
         gone, behind, wiped = rig.random.sample(rig.cluster.masters, 3)
         with recovered_without(rig, gone):
@@ -178,7 +178,7 @@ def lose_disk_after_recovery(rig: Rig):
         wiped.kill()
         wiped.disk.wipe(rig.random)
         for master in (behind, wiped):
-            master.start("--recover-without", gone.name)
+            master.start()
         rig.pause(4, 5)
         rig.cluster.tool.order("recover", "--without", gone.name)  # It must refuse to go back.
         rig.pause(2, 3)
@@ -200,6 +200,10 @@ def put_disk_back(rig: Rig):
         with dead([found]):
             found.disk.roll_back(rig.random)
             yield daemons
+        if len(rig.cluster.masters) > 3:  # The rest have gone on, and may have retired that disk.
+            rig.pause(1, 3)
+            with dead([found]):
+                found.disk.wipe(rig.random)
 
 
 def let_master_only_dial_out(rig: Rig, master: Master):

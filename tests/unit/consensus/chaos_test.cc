@@ -27,7 +27,7 @@ class Chaos {
       }
       fleet_.heal();
       fleet_.set_writing(false);
-      if (!fleet_.run_until([&] { return fleet_.is_settled(); })) {
+      if (!fleet_.run_until([&] { return wipe_retired_disks(), fleet_.is_settled(); })) {
         const std::string& violation = fleet_.history().violation;
         return violation.empty() ? "it did not settle" + fleet_.describe() : violation;
       }
@@ -84,6 +84,17 @@ class Chaos {
       std::swap(disk, old_disks_[victim]);  // The first time, an empty one.
     }
     fleet_.start(victim);
+  }
+
+  // An old disk may be from before one that has succeeded it. The guide then asks for this.
+  void wipe_retired_disks() {
+    for (int master = 0; master < fleet_.size(); ++master) {
+      if (fleet_.status(master).is_retired) {
+        fleet_.crash(master);
+        fleet_[master].disk = {};
+        fleet_.start(master);
+      }
+    }
   }
 
   void move_a_group() {

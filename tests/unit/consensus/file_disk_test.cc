@@ -128,26 +128,56 @@ TEST_F(FileDiskTest, TheLogGoesOnAcrossRuns) {
   EXPECT_EQ(troubles_, 0);
 }
 
-TEST_F(FileDiskTest, NothingBehindATornRecordComesBack) {
-  for (const char* text : {"one", "two", "old"}) {
-    append(text);
-  }
+TEST_F(FileDiskTest, AWriteThatWasTornBeforeItWasSyncedIsNoDamage) {
+  const MasterId id = disk_->id();
+  append("one");
+  reopen();
+  const Path manifest = folder_ / kManifestFile;
+  fs::copy(manifest, folder_ / "before");
+  append("two");
+  append("old");
   disk_.reset();
-  flip_byte("log-0", 11 + 8);
+  fs::rename(folder_ / "before", manifest);
+  flip_byte("log-3", 8);
+
   EXPECT_THAT(reopen(), ElementsAre("one"));
   append("new");
   EXPECT_THAT(reopen(), ElementsAre("one", "new"));
+  EXPECT_EQ(disk_->id(), id);
+  EXPECT_EQ(troubles_, 0);
 }
 
-TEST_F(FileDiskTest, DamageToAnEarlierSegmentSparesTheLaterOnes) {
-  append("one");
-  append("two");
-  reopen();
-  append("three");
-  disk_.reset();
-  flip_byte("log-0", 11);
-  EXPECT_THAT(reopen(), ElementsAre("one", "three"));
-  EXPECT_EQ(troubles_, 1);
+TEST_F(FileDiskTest, ADiskThatHasLostAnythingThatItSyncedIsAnEmptyOneWithANewId) {
+  const std::map<std::string, std::function<void()>> damages{
+      {"an early record", [&] { flip_byte("log-0", 8); }},
+      {"a record's size", [&] { flip_byte("log-6", 0); }},
+      {"the last record", [&] { flip_byte("log-6", 13 + 8); }},
+      {"the log's end", [&] { fs::resize_file(folder_ / "log-6", 13); }},
+      {"the first segment", [&] { fs::remove(folder_ / "log-0"); }},
+      {"the last segment", [&] { fs::remove(folder_ / "log-6"); }},
+      {"a snapshot's byte", [&] { flip_byte("snapshot-7", 9); }},
+      {"a snapshot", [&] { fs::remove(folder_ / "snapshot-7"); }},
+      {"the manifest", [&] { fs::remove(folder_ / kManifestFile); }},
+      {"the label", [&] { flip_byte("label", 9); }},
+  };
+  for (const auto& [what, damage] : damages) {
+    SCOPED_TRACE(what);
+    const MasterId id = disk_->id();
+    ASSERT_TRUE(save({"state"}));
+    append("one");
+    append("two");
+    reopen();
+    append("three");
+    append("four");
+    disk_.reset();
+    ASSERT_EQ(troubles_, 0);
+    damage();
+
+    EXPECT_THAT(reopen(), ElementsAre());
+    EXPECT_THAT(disk_->groups_with_snapshots(), ElementsAre());
+    EXPECT_NE(disk_->id(), id);
+    EXPECT_EQ(troubles_.exchange(0), 1);
+  }
 }
 
 TEST_F(FileDiskTest, RecycledSegmentsShowNoneOfTheirOldRecords) {
@@ -163,6 +193,7 @@ TEST_F(FileDiskTest, RecycledSegmentsShowNoneOfTheirOldRecords) {
   EXPECT_EQ(end_, kRecords * kMiB);
   ASSERT_FALSE(log.empty());
   EXPECT_TRUE(log.back() == record(kRecords));
+  EXPECT_EQ(troubles_, 0);
 }
 
 TEST_F(FileDiskTest, AFullDiskHoldsWritesUpAndLosesNone) {

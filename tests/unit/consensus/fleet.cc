@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kStep = 2ms;
 
+std::string name_of(int master) {
+  return "m" + std::to_string(master);
+}
+
 bool is_member(const GroupPlacement& placement, MasterId master) {
   return contains(placement.voters, master) || contains(placement.observers, master);
 }
@@ -21,12 +25,20 @@ class Fleet::Port final : public Network {
  public:
   Port(Fleet& fleet, int master) : fleet_(fleet), master_(master) {}
 
-  void send(MasterId to, ByteSpan frame) override {
-    fleet_.send(master_, static_cast<int>(raw(to)) - 1, frame);
+  void send(MasterId to, ByteSpan frame) override { fleet_.send(master_, to, frame); }
+  std::vector<MasterId> connected() const override {
+    std::vector<MasterId> masters;
+    for (int other = 0; other < fleet_.size(); ++other) {
+      if (other != master_ && fleet_[other].node) {
+        masters.push_back(fleet_[other].id);
+      }
+    }
+    return masters;
   }
-  size_t processes(MasterId master) const override {
-    const int other = static_cast<int>(raw(master)) - 1;
-    return fleet_[other].node && !fleet_.cuts_.contains({other, master_}) ? 1 : 0;
+  std::optional<MasterId> disk_at_address_of(MasterId master) const override {
+    const int other = fleet_.named(master);
+    const bool answers = fleet_[other].node && !fleet_.cuts_.contains({other, master_});
+    return answers ? std::optional(fleet_[other].id) : std::nullopt;
   }
 
  private:
@@ -36,6 +48,10 @@ class Fleet::Port final : public Network {
 
 Fleet::Fleet(uint64_t seed, int masters, int groups, int voters)
     : random_(seed), machines_(masters), placements_(groups) {
+  for (int master = 0; master < masters; ++master) {
+    machines_[master].disk.make_founder(name_of(master));
+    machines_[master].placed = founder_id(name_of(master));
+  }
   for (int group = 0; group < groups; ++group) {
     std::vector<int> chosen;
     for (int voter = 0; voter < voters; ++voter) {
@@ -62,7 +78,8 @@ void Fleet::start(int master) {
   if (machine.node) {
     return;
   }
-  const Options options{.self = id_of(master),
+  machine.id = machine.disk.id(name_of(master), random_);
+  const Options options{.self = machine.id,
                         .seed = random_.next(),
                         .run_number = static_cast<uint64_t>(elapsed_ / 1us),
                         .disk_log_bytes = 8 * kKiB,
@@ -72,8 +89,40 @@ void Fleet::start(int master) {
   machine.network = std::make_unique<Port>(*this, master);
   machine.node = std::make_unique<Node>(options, *machine.network, machine.disk);
   machine.node->start(*machine.lists, clock_of(machine));
+  tell_placements(machine);
+}
+
+int Fleet::named(MasterId disk) const {
+  const auto has_name = [&](const Machine& machine) {
+    return have_same_name(machine.placed, disk);
+  };
+  return static_cast<int>(std::ranges::find_if(machines_, has_name) - machines_.begin());
+}
+
+void Fleet::tell_placements(Machine& machine) {
+  if (!machine.node) {
+    return;
+  }
+  machine.node->retire(retired_);
   for (size_t group = 0; group < placements_.size(); ++group) {
     machine.node->place(GroupId(group), placements_[group]);
+  }
+}
+
+void Fleet::pass_names_on() {
+  const std::optional<int> leader = sure_leader(kRootGroup);
+  for (Machine& machine : machines_) {
+    const auto successor =
+        leader ? machines_[*leader].node->successor_of(machine.placed) : std::nullopt;
+    if (!successor) {
+      continue;
+    }
+    for (GroupPlacement& placement : placements_) {
+      std::ranges::replace(placement.voters, machine.placed, *successor);
+      std::ranges::replace(placement.observers, machine.placed, *successor);
+    }
+    retired_.push_back(std::exchange(machine.placed, *successor));
+    std::ranges::for_each(machines_, [this](Machine& any) { tell_placements(any); });
   }
 }
 
@@ -87,7 +136,8 @@ void Fleet::crash(int master) {
 
 void Fleet::place(GroupId group, const std::vector<int>& voters) {
   GroupPlacement& placement = placements_[raw(group)] = {};
-  std::ranges::transform(voters, std::back_inserter(placement.voters), id_of);
+  std::ranges::transform(voters, std::back_inserter(placement.voters),
+                         [this](int master) { return id_of(master); });
   for (int master = 0; master < size(); ++master) {
     if (group == kRootGroup && !contains(placement.voters, id_of(master))) {
       placement.observers.push_back(id_of(master));
@@ -149,7 +199,7 @@ std::optional<int> Fleet::sure_leader(GroupId group) const {
 uint64_t Fleet::total(uint64_t Counters::*counter) const {
   uint64_t sum = 0;
   for (const Machine& machine : machines_) {
-    sum += machine.node ? machine.node->status().counters.*counter : 0;
+    sum += machine.node ? machine.node->status(clock_of(machine)).counters.*counter : 0;
   }
   return sum;
 }
@@ -163,7 +213,8 @@ bool Fleet::is_settled() const {
     }
     for (int master = 0; master < size(); ++master) {
       const Machine& machine = machines_[master];
-      if (!machine.node || !machine.node->caught_up() || machine.disk.has_work()) {
+      if (!machine.node || machine.id != machine.placed || !machine.node->caught_up() ||
+          machine.disk.has_work()) {
         return false;
       }
       const ListMachine* list = machine.lists->find(group);
@@ -198,21 +249,22 @@ Time Fleet::clock_of(const Machine& machine) const {
   return Time(1h + std::chrono::duration_cast<Duration>(elapsed_ * machine.clock_rate));
 }
 
-void Fleet::send(int from, int to, ByteSpan bytes) {
-  if (cuts_.contains({from, to}) || random_.fraction() < loss_) {
+void Fleet::send(int from, MasterId to, ByteSpan bytes) {
+  if (cuts_.contains({from, named(to)}) || random_.fraction() < loss_) {
     return;
   }
   const bool is_late = random_.below(8) == 0;
   const Duration delay(is_late ? random_.below(longest_delay_.count() + 1) : 0);
-  in_flight_.emplace(elapsed_ + delay, Frame{from, to, Bytes(bytes.begin(), bytes.end())});
+  in_flight_.emplace(elapsed_ + delay,
+                     Frame{machines_[from].id, to, Bytes(bytes.begin(), bytes.end())});
 }
 
 void Fleet::step() {
   elapsed_ += kStep;
   while (!in_flight_.empty() && in_flight_.begin()->first < elapsed_) {
     Frame frame = std::move(in_flight_.extract(in_flight_.begin()).mapped());
-    if (machines_[frame.to].node) {
-      machines_[frame.to].inbox.emplace_back(id_of(frame.from), std::move(frame.bytes));
+    if (Machine& machine = machines_[named(frame.to)]; machine.node && machine.id == frame.to) {
+      machine.inbox.emplace_back(frame.from, std::move(frame.bytes));
     }
   }
   for (Machine& machine : machines_) {
@@ -221,6 +273,7 @@ void Fleet::step() {
     }
   }
   check_leaders();
+  pass_names_on();
 }
 
 void Fleet::step(Machine& machine) {

@@ -1,5 +1,7 @@
 // Real Nodes on a simulated network, disks and clocks. It checks at every step that replicas agree,
-// and that a leader that is sure of its place is the only one and lacks nothing.
+// and that a leader that is sure of its place is the only one and lacks nothing. It stands in for
+// the root's state: while the root has a leader, a disk that it finds succeeds the last of that
+// name.
 #pragma once
 
 #include <set>
@@ -14,6 +16,8 @@ class Fleet {
  public:
   struct Machine {
     MemoryDisk disk;
+    MasterId id{};      // Of the disk that it last started on.
+    MasterId placed{};  // The disk that has its name.
     std::unique_ptr<Lists> lists;
     std::unique_ptr<Network> network;
     std::unique_ptr<Node> node;  // Null while it is down.
@@ -28,7 +32,7 @@ class Fleet {
   // Each group has `voters` of the masters. The others observe the root. All are started.
   Fleet(uint64_t seed, int masters, int groups, int voters);
 
-  static MasterId id_of(int master) { return MasterId(master + 1); }
+  MasterId id_of(int master) const { return machines_[master].placed; }
   int size() const { return static_cast<int>(machines_.size()); }
   Machine& operator[](int master) { return machines_[master]; }
   Random& random() { return random_; }
@@ -56,6 +60,9 @@ class Fleet {
   std::vector<ReplicaReport> replicas(int master) const {
     return machines_[master].node->replicas(clock_of(machines_[master]));
   }
+  NodeStatus status(int master) const {
+    return machines_[master].node->status(clock_of(machines_[master]));
+  }
   size_t committed(GroupId group) { return history_.groups[group].size(); }
   uint64_t total(uint64_t Counters::*counter) const;
   // Every group is where it is placed, led by its first voter, and current on all its members.
@@ -65,13 +72,16 @@ class Fleet {
  private:
   class Port;
   struct Frame {
-    int from = 0;
-    int to = 0;
+    MasterId from{};
+    MasterId to{};
     Bytes bytes;
   };
 
   Time clock_of(const Machine& machine) const;
-  void send(int from, int to, ByteSpan bytes);
+  int named(MasterId disk) const;
+  void tell_placements(Machine& machine);
+  void pass_names_on();
+  void send(int from, MasterId to, ByteSpan bytes);
   void step();
   void step(Machine& machine);
   void check_leaders();
@@ -80,6 +90,7 @@ class Fleet {
   History history_;
   std::vector<Machine> machines_;
   std::vector<GroupPlacement> placements_;
+  std::vector<MasterId> retired_;
   std::multimap<Duration, Frame> in_flight_;
   std::set<std::pair<int, int>> cuts_;
   double loss_ = 0;

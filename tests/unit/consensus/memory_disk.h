@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/master_id.h"
 #include "base/random.h"
 #include "consensus/storage/disk.h"
 
@@ -12,13 +13,19 @@ namespace poolkv::consensus {
 // copy is an old disk, and a new one is empty. Call `crash` before giving it to another Node.
 class MemoryDisk final : public Disk {
  public:
+  // An empty disk gets its id when a master first starts on it.
+  MasterId id(std::string_view name, Random& random) {
+    return id_ = id_ != MasterId{} ? id_ : new_disk_id(name, random.next());
+  }
+  void make_founder(std::string_view name) { id_ = founder_id(name); }
+
   bool has_work() const { return !unsynced_.empty() || !saving_.empty(); }
   // Makes all appends durable and finishes all saves. Poll the Node afterwards.
   void sync();
 
   // Loses power: only some first part of what was not synced stays.
   void crash(Random& random);
-  // Damages a snapshot, or cuts the log short. Only between a crash and the next start.
+  // Loses a snapshot or the end of the log, unnoticed. Only between a crash and the next start.
   void corrupt(Random& random);
   void lose_snapshot(GroupId group) { snapshots_.erase(group); }
   // While it is full, appends wait and saves fail.
@@ -48,6 +55,7 @@ class MemoryDisk final : public Disk {
   void sync_one_append();
   void finish_one_save();
 
+  MasterId id_{};
   std::deque<Bytes> log_;
   Position start_ = 0;
   Position durable_ = 0;

@@ -46,6 +46,14 @@ class NodeTest : public testing::Test {
     fleet_->run(5ms);
   }
 
+  void recover_without_master_2() {
+    fleet_->run(1s);
+    for (const int master : {0, 1}) {
+      Node& node = *machine(master).node;
+      node.recover_without(node.known_runs(), {fleet_->id_of(2)});
+    }
+  }
+
   Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
 
   std::optional<Fleet> fleet_;
@@ -83,14 +91,14 @@ TEST_F(NodeTest, ALeaderWhoseLeaseLapsesBrieflyKeepsItsTerm) {
   fleet_->place(kRootGroup, {1, 0, 2});
   fleet_->place(GroupId{2}, {1, 0, 2});
   ASSERT_TRUE(settles());
-  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  const uint64_t terms = fleet_->status(1).counters.terms_led;
   machine(0).is_paused = true;
   machine(2).is_paused = true;
   fleet_->run(900ms);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
   fleet_->heal();
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 1; }, 200ms));
-  EXPECT_EQ(machine(1).node->status().counters.terms_led, terms);
+  EXPECT_EQ(fleet_->status(1).counters.terms_led, terms);
 }
 
 TEST_F(NodeTest, AfterLateBeatsALongerStallIsBorneAndAFailureIsNot) {
@@ -115,7 +123,7 @@ TEST_F(NodeTest, AFollowersTroublesCostNoTerm) {
   fleet_->place(kRootGroup, {1, 0, 2});
   fleet_->place(GroupId{2}, {1, 0, 2});
   ASSERT_TRUE(settles());
-  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  const uint64_t terms = fleet_->status(1).counters.terms_led;
   fleet_->isolate(0);
   fleet_->run(3s);
   fleet_->heal();
@@ -124,7 +132,7 @@ TEST_F(NodeTest, AFollowersTroublesCostNoTerm) {
   machine(2).disk = {};
   fleet_->start(2);
   ASSERT_TRUE(settles());
-  EXPECT_EQ(machine(1).node->status().counters.terms_led, terms);
+  EXPECT_EQ(fleet_->status(1).counters.terms_led, terms);
 }
 
 TEST_F(NodeTest, AStallOfTheWholeMachineCausesNoElection) {
@@ -177,7 +185,7 @@ TEST_F(NodeTest, AMasterThatIsRunInScrapsLosesItsGroupsForGood) {
     starve(40);
     const uint64_t terms = fleet_->total(&Counters::terms_led);
     starve(400);
-    EXPECT_EQ(machine(1).node->status().leads, 0);
+    EXPECT_EQ(fleet_->status(1).leads, 0);
     EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
     EXPECT_EQ(fleet_->history().violation, "");
   }
@@ -196,11 +204,11 @@ TEST_F(NodeTest, ALeaderThatIsLateForItsOwnWorkKeepsItsGroups) {
 TEST_F(NodeTest, AMasterThatStarvesOnlyWhileItLeadsIsTriedEverMoreSeldom) {
   machine(0).reach = machine(1).reach = machine(2).reach = 1;
   fleet_->set_writing(false);
-  const uint64_t terms = machine(1).node->status().counters.terms_led;
+  const uint64_t terms = fleet_->status(1).counters.terms_led;
   for (int period = 0; period < 3000; ++period) {
-    machine(1).node->status().leads > 0 ? run_in_a_scrap(1) : fleet_->run(100ms);
+    fleet_->status(1).leads > 0 ? run_in_a_scrap(1) : fleet_->run(100ms);
   }
-  EXPECT_EQ(machine(1).node->status().counters.terms_led - terms, 3);  // After 5, 20 and 80 s.
+  EXPECT_EQ(fleet_->status(1).counters.terms_led - terms, 3);  // After 5, 20 and 80 s.
 }
 
 TEST_F(NodeTest, WhenAllWereStarvedTheFirstToRecoverIsGivenNothing) {
@@ -272,7 +280,7 @@ TEST_F(NodeTest, ALeaderDoesNotCountOnAVoterThatIsCutOffOrHasAFullDisk) {
   machine(2).disk.set_full(true);
   fleet_->run(3s);
   EXPECT_THAT(fleet_->sound_voters(1, kShard),
-              testing::UnorderedElementsAre(Fleet::id_of(0), Fleet::id_of(1)));
+              testing::UnorderedElementsAre(fleet_->id_of(0), fleet_->id_of(1)));
 }
 
 TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
@@ -317,7 +325,7 @@ TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
   fleet_->start(1);
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_THAT(machine(1).node->status().awaited, testing::ElementsAre(Fleet::id_of(2)));
+  EXPECT_THAT(fleet_->status(1).awaited, testing::ElementsAre(fleet_->id_of(2)));
   fleet_->start(2);
   EXPECT_TRUE(settles());
 }
@@ -328,8 +336,8 @@ TEST_F(NodeTest, AnOperatorCanRecoverWithoutAVoter) {
   }
   for (const int master : {0, 1}) {
     fleet_->start(master);
-    machine(master).node->recover_without({Fleet::id_of(2)});
   }
+  recover_without_master_2();
   EXPECT_TRUE(commits());
 }
 
@@ -340,14 +348,26 @@ TEST_F(NodeTest, AVoterThatIsGivenUpCountsAsOneThatHasForgotten) {
   machine(1).disk.lose_snapshot(kShard);
   for (const int master : {0, 1}) {
     fleet_->start(master);
-    machine(master).node->recover_without({Fleet::id_of(2)});
   }
+  recover_without_master_2();
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_EQ(machine(0).node->status().lost, 1);
+  EXPECT_EQ(fleet_->status(0).lost, 1);
 
   fleet_->start(2);
   EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AnOrderToRecoverThatIsFromAnEarlierIncidentIsIgnored) {
+  const std::array seen{machine(0).node->known_runs(), machine(1).node->known_runs()};
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+  }
+  for (const int master : {0, 1}) {
+    fleet_->start(master);
+    machine(master).node->recover_without(seen[master], {fleet_->id_of(2)});
+  }
+  EXPECT_FALSE(commits(1, 10s));
 }
 
 TEST_F(NodeTest, DisksThatWereReplacedDoNotOutvoteTheirSuccessors) {
@@ -372,22 +392,58 @@ TEST_F(NodeTest, DisksThatWereReplacedDoNotOutvoteTheirSuccessors) {
   swap_disks();
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_EQ(machine(0).node->status().lost, 3);
+  EXPECT_THAT(fleet_->status(0).awaited,
+              testing::UnorderedElementsAre(fleet_->id_of(1), fleet_->id_of(2)));
 
   swap_disks();
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NodeTest, AReplacedDiskCountsAsEmptyHoweverManyEntriesItHadAlone) {
+TEST_F(NodeTest, ARetiredDiskEndsAndLeavesItsSuccessorInPlaceEvenIfThatIsDown) {
+  fleet_->crash(2);
+  MemoryDisk other = std::exchange(machine(2).disk, {});
+  fleet_->start(2);
+  ASSERT_TRUE(settles());
+  const MasterId successor = machine(2).id;
+  fleet_->crash(2);
+  std::swap(machine(2).disk, other);
+  fleet_->start(2);
+
+  EXPECT_TRUE(fleet_->run_until([&] { return machine(2).node->exit() == Exit::kRetired; }));
+  EXPECT_EQ(fleet_->id_of(2), successor);
+}
+
+TEST_F(NodeTest, AMasterCanLoseItsDiskAgainAtAnyMomentOfItsReplacement) {
+  for (Duration delay{}; delay < 1s; delay += 20ms) {
+    for (const Duration span : {delay, Duration{}}) {
+      fleet_->crash(2);
+      machine(2).disk = {};
+      fleet_->start(2);
+      fleet_->run(span);
+    }
+    ASSERT_TRUE(settles());
+  }
+}
+
+TEST_F(NodeTest, OnceASuccessorHasCaughtUpAnotherDiskMayGoWithThePower) {
+  for (int round = 0; round < 30; ++round) {
+    const int replaced = round % 3;
+    fleet_->crash(replaced);
+    machine(replaced).disk = {};
+    fleet_->set_writing(false);
+    fleet_->heal();
+    ASSERT_TRUE(fleet_->run_until([&] { return machine(replaced).node->caught_up(); }));
+    for (int master = 0; master < 3; ++master) {
+      fleet_->crash(master);
+    }
+  }
+}
+
+TEST_F(NodeTest, AReplacedDiskCountsForNothingHoweverManyEntriesItHadAlone) {
   fleet_->isolate(1);
   fleet_->run(300ms);  // It appends what nobody else gets.
   fleet_->crash(1);
   MemoryDisk replaced = std::exchange(machine(1).disk, {});
-  fleet_->heal();
-  // The others need the newcomer's vote, so its floor comes from their logs and not from a marker.
-  fleet_->cut(0, 2);
-  fleet_->cut(2, 0);
-  ASSERT_TRUE(commits());
   fleet_->heal();
   ASSERT_TRUE(settles());
   fleet_->run(1s);
@@ -401,7 +457,7 @@ TEST_F(NodeTest, AReplacedDiskCountsAsEmptyHoweverManyEntriesItHadAlone) {
   fleet_->heal();
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_EQ(machine(0).node->status().lost, 3);
+  EXPECT_THAT(fleet_->status(0).awaited, testing::ElementsAre(fleet_->id_of(1)));
 }
 
 TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack) {
@@ -414,7 +470,7 @@ TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack)
   fleet_->heal();
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_EQ(machine(0).node->status().lost, 3);
+  EXPECT_EQ(fleet_->status(0).lost, 3);
 
   fleet_->crash(1);
   machine(1).disk = good_disk;
@@ -430,7 +486,7 @@ TEST_F(NodeTest, EmptyDisksFoundNothing) {
   fleet_->heal();
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kRootGroup), std::nullopt);
-  EXPECT_EQ(machine(0).node->status().replicas, 0);
+  EXPECT_EQ(fleet_->status(0).replicas, 0);
 }
 
 TEST_F(NodeTest, AnOldDiskDoesNotReviveAGroupWhereItUsedToBe) {
@@ -454,7 +510,7 @@ TEST_F(NodeTest, AnOldDiskDoesNotReviveAGroupWhereItUsedToBe) {
 
 TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
   for (int master = 0; master < 3; ++master) {
-    machine(master).node->place(kRootGroup, {.voters = {Fleet::id_of(0), Fleet::id_of(2)}});
+    machine(master).node->place(kRootGroup, {.voters = {fleet_->id_of(0), fleet_->id_of(2)}});
   }
   fleet_->run(5s);
   fleet_->crash(1);
@@ -464,9 +520,8 @@ TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
   EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
 }
 
-// The order reaches only master 0, whose term then deposes the leader. Nothing is written, since
-// the history has no notion of a loss.
-class InterruptedResetTest : public NodeTest {
+// Nothing is written, since the history has no notion of a loss.
+class ResetTest : public NodeTest {
  protected:
   static constexpr EntryId kFresh{Term{1 << 20}, LogIndex{1 << 20}};
 
@@ -474,17 +529,105 @@ class InterruptedResetTest : public NodeTest {
     fleet_.emplace(1, 3, 3, 3);
     ASSERT_TRUE(settles());
     fleet_->set_writing(false);
-    machine(0).node->reset(kShard, {kFresh, fleet_->placements()[raw(kShard)].voters});
-    ASSERT_TRUE(fleet_->run_until([&] { return log_of(1).term >= kFresh.term; }));
   }
 
   LogSummary log_of(int master) { return fleet_->replicas(master).at(raw(kShard)).log; }
+
+  Seen look_at(int master) {
+    return {machine(master).node->known_runs(), kShard, log_of(master).last};
+  }
+
+  void reset(int master, const Seen& seen, const std::vector<MasterId>& voters) {
+    machine(master).node->reset(kShard, seen, {kFresh, voters});
+    fleet_->run(2ms);
+  }
+
+  std::vector<MasterId> all() { return fleet_->placements()[raw(kShard)].voters; }
 };
 
-TEST_F(InterruptedResetTest, AnOldLogNeverWinsATermOfTheNewGeneration) {
-  fleet_->isolate(0);
+TEST_F(ResetTest, ItTakesEffectOnceEveryVoterHasObeyed) {
+  for (int master = 0; master < 3; ++master) {
+    reset(master, look_at(master), all());
+  }
+  ASSERT_TRUE(settles());
+  for (int master = 0; master < 3; ++master) {
+    EXPECT_GT(log_of(master).applied.index, kFresh.index);
+  }
+}
+
+TEST_F(ResetTest, ItDoesNotCountWhileAVoterCouldStillComeBackWithItsOldLog) {
+  machine(0).disk.set_full(true);
+  for (int master = 0; master < 3; ++master) {
+    reset(master, look_at(master), all());
+  }
   fleet_->run(5s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+}
+
+TEST_F(ResetTest, AMasterWhoseLogHasGrownSinceTheOperatorLookedIgnoresIt) {
+  const Seen seen = look_at(0);
+  fleet_->set_writing(true);
+  ASSERT_TRUE(commits());
+  reset(0, seen, all());
+  EXPECT_LT(log_of(0).last, kFresh);
+}
+
+TEST_F(ResetTest, AMasterThatHasHeardOfAnotherDiskSinceTheOperatorLookedIgnoresIt) {
+  fleet_->crash(1);
+  fleet_->crash(2);
+  fleet_->run(2s);
+  const Seen seen = look_at(0);
+  fleet_->start(1);
+  fleet_->run(1s);
+  ASSERT_EQ(log_of(0).last, seen.last);
+  reset(0, seen, {fleet_->id_of(0)});
+  EXPECT_LT(log_of(0).last, kFresh);
+}
+
+TEST_F(ResetTest, OldDisksDoNotGoOnWhileTheNewVotersMayHave) {
+  fleet_->crash(1);
+  fleet_->crash(2);
+  reset(0, look_at(0), {fleet_->id_of(0), founder_id("far"), founder_id("away")});
+  fleet_->heal();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+}
+
+TEST_F(ResetTest, OneThatOnlySomeHaveObeyedIsUndoneIfTheGroupGoesOn) {
+  for (const bool others_restart : {false, true}) {
+    reset(0, look_at(0), all());
+    ASSERT_EQ(log_of(0).last, kFresh);
+    if (others_restart) {
+      fleet_->crash(1);
+      fleet_->crash(2);
+      fleet_->heal();
+    }
+    ASSERT_TRUE(settles());
+    for (int master = 0; master < 3; ++master) {
+      EXPECT_LT(log_of(master).term, kFresh.term);
+    }
+  }
+}
+
+// The operator has given masters 1 and 2 up, though they were only out of reach.
+class ResetWithoutTest : public ResetTest {
+ protected:
+  void SetUp() override {
+    ResetTest::SetUp();
+    fleet_->crash(1);
+    fleet_->crash(2);
+    reset(0, look_at(0), {fleet_->id_of(0)});
+    ASSERT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 0; }));
+    fleet_->heal();
+    ASSERT_TRUE(fleet_->run_until(
+        [&] { return log_of(1).term >= kFresh.term && log_of(2).term >= kFresh.term; }));
+  }
+};
+
+TEST_F(ResetWithoutTest, AnOldLogNeverWinsATermOfTheNewGeneration) {
+  fleet_->isolate(0);
+  fleet_->run(5s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), 0);
   fleet_->heal();
   ASSERT_TRUE(settles());
   for (int master = 0; master < 3; ++master) {
@@ -492,7 +635,7 @@ TEST_F(InterruptedResetTest, AnOldLogNeverWinsATermOfTheNewGeneration) {
   }
 }
 
-TEST_F(InterruptedResetTest, AnOldLogCountsAsLostOnceItHasHeardOfTheReset) {
+TEST_F(ResetWithoutTest, AnOldLogCountsAsLostOnceItHasHeardOfTheReset) {
   EXPECT_FALSE(log_of(1).is_intact);
 }
 

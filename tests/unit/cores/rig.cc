@@ -157,10 +157,9 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig() : master_("m0", {1, 2}, *this, *this, {}, 0) {
+Rig::Rig() : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
-  for (const auto& founding :
-       master::bootstrap_groups(settings, {{master::master_id("m0"), "m0"}})) {
+  for (const auto& founding : master::bootstrap_groups(settings, {{founder_id("m0"), "m0"}})) {
     machines_.push_back(&master_.open(founding.group));
     machines_.back()->apply(last_index_, founding.first_entry, now_);
     machines_.back()->lead(Term{2}, now_);

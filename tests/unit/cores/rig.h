@@ -69,8 +69,13 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_reach(uint32_t /*callers*/) override {}
-  void recover_without(const std::vector<MasterId>& /*masters*/) override {}
-  void reset(GroupId /*group*/, consensus::Foundation /*foundation*/) override {}
+  void retire(const std::vector<MasterId>& /*disks*/) override {}
+  std::vector<MasterId> retired() const override { return {}; }
+  std::optional<MasterId> successor_of(MasterId /*master*/) const override { return std::nullopt; }
+  uint64_t known_runs() const override { return 0; }
+  void recover_without(uint64_t /*seen_runs*/, const std::vector<MasterId>& /*masters*/) override {}
+  void reset(GroupId /*group*/, const consensus::Seen& /*seen*/,
+             consensus::Foundation /*foundation*/) override {}
   std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }
   bool caught_up() const override { return true; }
 

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/recovery.h"
+#include "base/master_id.h"
+
 namespace poolkv::admin {
 namespace {
 
@@ -15,10 +18,11 @@ protocol::MasterStatus answer_of(std::string name, std::vector<protocol::ShardSt
                                  .copies = incarnation};
   };
   return {.name = name,
+          .id = founder_id(name),
           .caught_up = true,
           .leads_root = name == "m0",
           .settings = {.shards = 2},
-          .masters = {{.name = "m0"}, {.name = "m1"}},
+          .masters = {{founder_id("m0"), "m0"}, {founder_id("m1"), "m1"}},
           .owners = {owner("o10", 10), owner("o9", 9)},
           .shards = std::move(shards),
           .reach = 2};
@@ -64,8 +68,9 @@ std::vector<protocol::MasterStatus> sound_fleet(uint32_t masters) {
   first.settings.shards = 1;
   first.masters.clear();
   for (uint32_t index = 0; index < masters; ++index) {
-    first.masters.push_back({MasterId{index + 1}, "m" + std::to_string(index)});
-    first.root_voters.push_back(MasterId{index + 1});
+    const std::string name = "m" + std::to_string(index);
+    first.masters.push_back({founder_id(name), name});
+    first.root_voters.push_back(founder_id(name));
   }
   first.sound_root_voters = first.shards[0].voters = first.shards[0].sound_voters =
       first.root_voters;
@@ -112,8 +117,31 @@ TEST(FleetStatus, AVoterThatHasSinceBeenRemovedCountsAsALostDisk) {
   answers[1].groups = {{.group = GroupId{1},
                         .is_intact = true,
                         .last = {Term{2}},
-                        .voters = {all[1], all[2], MasterId{9}}}};
+                        .voters = {all[1], all[2], founder_id("m9")}}};
   EXPECT_THAT(combine(answers).lost_groups, ElementsAre(GroupId{1}));
+}
+
+TEST(FleetStatus, ASurvivingVoterIsAmongThoseOfAResetWhereverTheMapPutsTheGroup) {
+  auto answers = sound_fleet(4);
+  const std::vector<MasterId> all = answers[0].root_voters;
+  answers[0].shard_map = {all, {all[0], all[1], all[2]}};
+  answers[0].groups = {{.group = kRootGroup, .has_leader = true}};
+  answers[3].groups = {{.group = GroupId{1},
+                        .is_intact = true,
+                        .last = {Term{2}},
+                        .voters = {all[1], all[2], all[3]}}};
+  const auto order = plan_reset(answers, {}, protocol::Generation{1});
+  ASSERT_TRUE(order);
+  EXPECT_THAT(order->groups.at(0).voters, testing::Contains(all[3]));
+}
+
+TEST(FleetStatus, ADiskThatDoesNotHaveItsNameIsNeverLive) {
+  auto answers = sound_fleet(3);
+  answers[2].id = new_disk_id("m2", 7);
+  EXPECT_EQ(combine(answers).masters[2].state, MasterState::kCatchingUp);
+  answers[0].retired = {answers[2].id};
+  EXPECT_THAT(combine(answers).problems(),
+              testing::Contains(HasSubstr("m2 runs on a retired disk")));
 }
 
 TEST(FleetStatus, IsNotHealthyWhileAnOwnerCannotServe) {

@@ -29,7 +29,7 @@ func (r *reader) u64() uint64 { return binary.LittleEndian.Uint64(r.take(8)) }
 func (r *reader) masters() []uint64 {
 	masters := make([]uint64, r.u32())
 	for i := range masters {
-		masters[i] = r.u32()
+		masters[i] = r.u64()
 	}
 	return masters
 }
@@ -47,8 +47,7 @@ func (r *reader) entries() []*pb.Entry {
 		data := r.take(int(r.u32()))
 		if isChange {
 			fields := reader{data}
-			change := &pb.ConfChange{Type: pb.ConfChangeType(fields.u8()).Enum(), NodeId: new(fields.u32())}
-			change.Context = fields.rest
+			change := &pb.ConfChange{Type: pb.ConfChangeType(fields.u8()).Enum(), NodeId: new(fields.u64())}
 			box.Type, box.Data = pb.EntryConfChange.Enum(), must(proto.Marshal(change))
 		} else {
 			box.Data = bytes.Clone(data)
@@ -65,7 +64,7 @@ func (r *reader) message() *pb.Message {
 		from, to, term, logTerm, index, commit, hint uint64
 		reject                                       bool
 	}{
-		kind: pb.MessageType(r.u8()), from: r.u32(), to: r.u32(), term: r.u64(),
+		kind: pb.MessageType(r.u8()), from: r.u64(), to: r.u64(), term: r.u64(),
 		logTerm: r.u64(), index: r.u64(), commit: r.u64(), hint: r.u64(), reject: r.u8() != 0,
 	}
 	m := &box.Message
@@ -101,10 +100,9 @@ func (w *writer) entries(entries []*pb.Entry) {
 		change := changeIn(entry)
 		w.flag(change != nil)
 		if change != nil {
-			w.u32(uint64(1 + 4 + len(change.Context)))
+			w.u32(1 + 8)
 			w.u8(byte(change.GetType()))
-			w.u32(change.GetNodeId())
-			w.bytes = append(w.bytes, change.Context...)
+			w.u64(change.GetNodeId())
 		} else {
 			w.u32(uint64(len(entry.Data)))
 			w.bytes = append(w.bytes, entry.Data...)
@@ -116,8 +114,8 @@ func (w *writer) messages(messages []*pb.Message) {
 	w.u32(uint64(len(messages)))
 	for _, m := range messages {
 		w.u8(byte(m.GetType()))
-		w.u32(m.GetFrom())
-		w.u32(m.GetTo())
+		w.u64(m.GetFrom())
+		w.u64(m.GetTo())
 		w.u64(m.GetTerm())
 		w.u64(m.GetLogTerm())
 		w.u64(m.GetIndex())

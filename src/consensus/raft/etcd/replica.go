@@ -23,8 +23,8 @@ const (
 	commandCompact
 )
 
-// No master has this id, which is too wide for one.
-const ghost = 1 << 32
+// No master has this id, since its high half stands for no name.
+const ghost = 1
 
 // quiet formats nothing that it will not print. Panics still carry their text.
 type quiet struct{ *raft.DefaultLogger }
@@ -44,7 +44,7 @@ type replica struct {
 }
 
 func newReplica(start *reader) *replica {
-	self, term, applied := start.u32(), start.u64(), &pb.SnapshotMetadata{}
+	self, term, applied := start.u64(), start.u64(), &pb.SnapshotMetadata{}
 	applied.Term, applied.Index = new(start.u64()), new(start.u64())
 	applied.ConfState = &pb.ConfState{Voters: start.masters(), Learners: start.masters()}
 
@@ -104,15 +104,15 @@ func (r *replica) obey(command *reader) {
 			_ = r.node.Step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 		}
 	case commandHandOver:
-		if successor := command.u32(); r.leads() {
+		if successor := command.u64(); r.leads() {
 			r.node.TransferLeader(successor)
 		}
 	case commandForget:
-		if follower := command.u32(); r.leads() {
+		if follower := command.u64(); r.leads() {
 			r.forget(follower)
 		}
 	case commandSnapshotEnded:
-		r.node.ReportSnapshot(command.u32(), raft.SnapshotFailure)
+		r.node.ReportSnapshot(command.u64(), raft.SnapshotFailure)
 	case commandCompact:
 		_ = r.storage.Compact(command.u64())
 	}
@@ -177,7 +177,7 @@ func (r *replica) writeOutput() {
 	out, status := &r.output, r.node.BasicStatus()
 	out.bytes = out.bytes[:0]
 	out.u64(status.GetTerm())
-	out.u32(status.Lead)
+	out.u64(status.Lead)
 	out.u64(status.Applied)
 	if len(r.appended) > 0 {
 		out.u64(must(r.storage.Term(r.appended[0].GetIndex() - 1)))

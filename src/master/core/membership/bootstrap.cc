@@ -3,7 +3,6 @@
 #include <ranges>
 #include <set>
 
-#include "base/checksum.h"
 #include "base/codec.h"
 #include "master/core/membership/fleet_state.h"
 #include "master/core/shard_state/shard_state.h"
@@ -33,10 +32,6 @@ bool is_well_formed(const protocol::Reset& reset) {
 
 }  // namespace
 
-MasterId master_id(std::string_view name) {
-  return MasterId{std::max(crc32c(as_bytes(name)), uint32_t{1})};
-}
-
 std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
                                              const std::vector<protocol::MasterInfo>& masters) {
   // The order in which an operator listed them must not matter.
@@ -57,7 +52,7 @@ std::vector<std::pair<GroupId, consensus::Foundation>> foundations(const protoco
   }
   const uint64_t number = first_number_of(reset.generation);
   const consensus::EntryId id{Term{number}, LogIndex{number}};
-  FoundFleet found{reset.settings, reset.masters, {}, reset.newest};
+  FoundFleet found{reset.settings, reset.masters, {}, reset.newest, reset.retired};
   found.settings.secret = {};  // The new root draws one, which an operator must not know.
   for (const protocol::Reset::Group& group : reset.groups) {
     found.shard_map.push_back({.voters = group.voters});

@@ -2,15 +2,10 @@
 // the same answers.
 #pragma once
 
-#include <string_view>
-
 #include "consensus/groups.h"
 #include "protocol/recovery.h"
 
 namespace poolkv::master {
-
-// Derived from the name, so that a master with an empty disk still knows who it is. Never zero.
-MasterId master_id(std::string_view name);
 
 struct BootstrapGroup {
   GroupId group{};

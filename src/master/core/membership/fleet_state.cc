@@ -1,7 +1,8 @@
 #include "master/core/membership/fleet_state.h"
 
 #include "base/checksum.h"
-#include "master/core/membership/bootstrap.h"
+#include "base/master_id.h"
+#include "base/sabotage.h"
 
 namespace poolkv::master {
 
@@ -42,6 +43,7 @@ std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner
 void FleetState::carry_out(const FoundFleet& found, RootEffect& effect) {
   facts_.settings = found.settings;
   facts_.masters = found.masters;
+  facts_.retired = found.retired;
   facts_.shard_map = found.shard_map;
   facts_.newest = found.newest;
   effect.masters_changed = true;
@@ -60,9 +62,10 @@ void FleetState::carry_out(const SetShardMap& set, RootEffect& effect) {
   }
 }
 
-void FleetState::carry_out(const SetSecret& set, RootEffect& /*effect*/) {
+void FleetState::carry_out(const SetSecret& set, RootEffect& effect) {
   if (!has_secret()) {
     facts_.settings.secret = set.secret;
+    effect.masters_changed = true;
   }
 }
 
@@ -97,6 +100,28 @@ void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
   }
 }
 
+void FleetState::carry_out(const SucceedMaster& succession, RootEffect& effect) {
+  const auto [predecessor, successor] = succession;
+  const auto master = std::ranges::find(facts_.masters, predecessor, &MasterInfo::id);
+  if (master == facts_.masters.end() ||
+      (consensus::contains(facts_.retired, successor) && enforced(Safeguard::kRetireForGood))) {
+    return;
+  }
+  master->id = successor;
+  if (predecessor != vacant_id(master->name)) {
+    facts_.retired.push_back(predecessor);
+  }
+  for (consensus::GroupPlacement& placement : facts_.shard_map) {
+    std::ranges::replace(placement.voters, predecessor, successor);
+    std::ranges::replace(placement.observers, predecessor, successor);
+  }
+  // A map that is on its way still names the predecessor.
+  if (facts_.map_is_due != LogIndex{}) {
+    facts_.map_is_due = facts_.version;
+  }
+  effect.masters_changed = true;
+}
+
 std::string FleetState::change_owner(const protocol::Order& order, RootEffect& effect) {
   Member* member = member_named(order.name);
   if (member == nullptr) {
@@ -117,13 +142,15 @@ std::string FleetState::change_owner(const protocol::Order& order, RootEffect& e
 
 std::string FleetState::change_masters(const protocol::Order& order) {
   std::vector<MasterInfo>& masters = facts_.masters;
-  const MasterId id = master_id(order.name);
-  const auto master = std::ranges::find(masters, id, &MasterInfo::id);
+  const MasterId id = vacant_id(order.name);
+  const auto master = std::ranges::find_if(
+      masters, [&](const MasterInfo& other) { return have_same_name(other.id, id); });
   if (master != masters.end() && master->name != order.name) {
     return "the name '" + order.name + "' has the id of '" + master->name + "'; choose another";
   }
   if (order.action == Action::kAddMaster) {
-    (master != masters.end() ? *master : masters.emplace_back()) = {id, order.name, order.address};
+    MasterInfo& added = master != masters.end() ? *master : masters.emplace_back(MasterInfo{id});
+    added = {added.id, order.name, order.address};
     return "";
   }
   if (master == masters.end()) {
@@ -131,6 +158,9 @@ std::string FleetState::change_masters(const protocol::Order& order) {
   }
   if (!master->leaving && std::ranges::count(masters, false, &MasterInfo::leaving) == 1) {
     return "'" + order.name + "' is the last master; add another first";
+  }
+  if (order.action == Action::kForgetMaster && !master->leaving) {
+    return "'" + order.name + "' has been added again meanwhile";
   }
   if (order.action == Action::kForgetMaster) {
     masters.erase(master);
@@ -157,10 +187,11 @@ void FleetState::set_health(Member& member, bool silent, bool leaving) const {
 }
 
 void FleetState::index_members() {
+  roster_ = {};
   if (has_secret()) {
     id_ = fleet_id(facts_.settings);
+    roster_ = {facts_.version, facts_.newest};
   }
-  roster_ = {facts_.version, facts_.newest};
   positions_.clear();
   for (size_t position = 0; position < facts_.members.size(); ++position) {
     const Member& member = facts_.members[position];

@@ -19,6 +19,14 @@ struct FoundFleet {
   std::vector<protocol::MasterInfo> masters;
   ShardMap shard_map;
   Incarnation newest{};  // Not zero if it takes the place of a fleet whose root was lost.
+  std::vector<MasterId> retired;
+};
+
+// Another disk takes a master's name, and its place in the shard map. The predecessor is retired
+// for good. It counts only if the predecessor still has the name.
+struct SucceedMaster {
+  MasterId predecessor{};
+  MasterId successor{};
 };
 
 // The leader works the map out, so that replicas of different releases cannot come to differ.
@@ -40,7 +48,7 @@ struct SetHealth {
 
 // A log entry is a batch of these.
 using RootCommand = std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth,
-                                 protocol::Order>;
+                                 protocol::Order, SucceedMaster>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
@@ -56,6 +64,7 @@ class FleetState {
     LogIndex version{};
     protocol::Settings settings;
     std::vector<protocol::MasterInfo> masters;
+    std::vector<MasterId> retired;
     ShardMap shard_map;
     LogIndex map_is_due{};  // The change of masters that the map has yet to follow, if any.
     std::vector<protocol::Member> members;  // One for each name.
@@ -67,6 +76,7 @@ class FleetState {
   void restore(Facts facts);
 
   const Facts& facts() const { return facts_; }
+  // Until then the root has committed nothing, and may come from a reset that turns out void.
   bool has_secret() const { return facts_.settings.secret != DigestSecret{}; }
   const Roster& roster() const { return roster_; }
   // Null if it is fenced, or not known yet.
@@ -84,6 +94,7 @@ class FleetState {
   void carry_out(const protocol::Register& request, RootEffect& effect);
   void carry_out(const SetHealth& health, RootEffect& effect);
   void carry_out(const protocol::Order& order, RootEffect& effect);
+  void carry_out(const SucceedMaster& succession, RootEffect& effect);
 
   // These return what is wrong with the order, if anything.
   std::string change_owner(const protocol::Order& order, RootEffect& effect);

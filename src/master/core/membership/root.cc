@@ -121,6 +121,7 @@ void Root::poll(Time now) {
   }
   if (leader_->reviews.due(now)) {
     review_health(now);
+    review_masters();
   }
   if (leader_->retention.is_due(now)) {
     leader_->retention.replan(evictable_bytes(), now);
@@ -150,6 +151,15 @@ void Root::review_health(Time now) {
     if ((silent != was_silent || asks_to_leave) && now >= watch.proposed_until) {
       watch.proposed_until = now + protocol::kRenewalInterval;
       leader_->proposals.add(SetHealth{member.incarnation, silent, asks_to_leave});
+    }
+  }
+}
+
+// The operator says where each master is, so there is nothing to guess, and no silence to wait for.
+void Root::review_masters() {
+  for (const protocol::MasterInfo& master : context_.fleet.facts().masters) {
+    if (const std::optional<MasterId> successor = context_.groups.successor_of(master.id)) {
+      leader_->proposals.add(SucceedMaster{master.id, *successor});
     }
   }
 }

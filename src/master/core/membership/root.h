@@ -10,7 +10,7 @@
 namespace poolkv::master {
 
 // The replica of the root group. While it leads, it registers owners, notices their silence, plans
-// how long they keep values, and carries out the operator's orders.
+// how long they keep values, says which disk is each master, and carries out the operator's orders.
 class Root : public consensus::StateMachine {
  public:
   Root(Context& context, DigestSecret fresh_secret)
@@ -52,6 +52,7 @@ class Root : public consensus::StateMachine {
   };
 
   void review_health(Time now);
+  void review_masters();
   uint64_t evictable_bytes() const;
 
   Context& context_;

@@ -1,0 +1,80 @@
+#include "consensus/recovery/census.h"
+
+#include <tuple>
+
+#include "base/sabotage.h"
+
+namespace poolkv::consensus {
+namespace {
+
+// Each master obeys a reset only if nothing has changed for it since the operator looked. So the
+// group was still lost only if all of its new voters have obeyed, or one of them has seen that.
+bool is_unconfirmed(const LogSummary& log, const Logs& logs) {
+  const auto has_obeyed = [&](MasterId voter) {
+    return logs.contains(voter) && logs.at(voter).last == log.last;
+  };
+  const auto has_gone_further = [&](const auto& other) {
+    return other.second.last > log.last && !is_reset_foundation(other.second.last);
+  };
+  return is_reset_foundation(log.last) && !std::ranges::all_of(log.voters, has_obeyed) &&
+         std::ranges::none_of(logs, has_gone_further) && enforced(Safeguard::kConfirmReset);
+}
+
+// Silence shows nothing: those that are silent may have obeyed, and gone on to commit.
+bool is_disobeyed(const LogSummary& log, const Logs& logs) {
+  return std::ranges::any_of(log.voters, [&](MasterId voter) {
+    return logs.contains(voter) && logs.at(voter).last != log.last;
+  });
+}
+
+}  // namespace
+
+Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
+  Census census;
+  std::vector<MasterId> voided;
+  bool is_in_doubt = false;
+  for (const auto& [master, log] : logs) {
+    if (is_unconfirmed(log, logs)) {
+      census.unconfirmed.push_back(master);
+      if (is_disobeyed(log, logs)) {
+        voided.push_back(master);
+      } else {
+        is_in_doubt = true;
+      }
+    }
+  }
+  for (const MasterId master : voided) {
+    logs[master] = {};
+  }
+
+  LogSummary best;
+  for (const auto& [master, log] : logs) {
+    census.term = std::max(census.term, log.term);
+    // What only a learner has is not committed, and nobody could ever be elected with it.
+    census.last = std::max(census.last, log.can_campaign ? log.last : log.applied);
+    if (std::tie(log.last, log.applied) > std::tie(best.last, best.applied)) {
+      best = log;
+    }
+  }
+  // The voters are those of the best log. Had the group moved on since, one of them would know.
+  census.knows_voters = !best.voters.empty();
+  for (const std::vector<MasterId>* voters : {&best.voters, &best.next_voters}) {
+    size_t forgetful = 0;
+    for (const MasterId voter : *voters) {
+      if (const auto log = logs.find(voter); log != logs.end()) {
+        forgetful += log->second.is_intact ? 0 : 1;
+      } else if (is_gone(voter)) {
+        ++forgetful;
+      } else if (!contains(census.awaited, voter)) {
+        census.awaited.push_back(voter);
+      }
+    }
+    census.is_lost |=
+        forgetful > 0 && 2 * forgetful >= voters->size() && enforced(Safeguard::kCountEmptyDisks);
+  }
+  // Nobody can ever say how such a reset ended, so it takes another.
+  census.is_lost |= is_in_doubt && census.awaited.empty();
+  return census;
+}
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,41 @@
+// What follows from the logs of a group's masters, when the group has no leader. Masters that
+// rejoin and the operator's tool come to the same verdict, since both call this.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "consensus/raft/entry.h"
+
+namespace poolkv::consensus {
+
+// What one master knows of a group. All zero if it knows nothing.
+struct LogSummary {
+  Term term{};
+  EntryId last;
+  EntryId applied;
+  std::vector<MasterId> voters;       // As far as it has applied.
+  std::vector<MasterId> next_voters;  // Once it has applied the rest.
+  bool can_campaign = false;          // It is one of `voters`.
+  bool is_intact = false;             // False if it has no state, or one from before a reset.
+};
+
+using Logs = std::map<MasterId, LogSummary>;
+
+struct Census {
+  // The highest term, and the best log that could be elected.
+  Term term{};
+  EntryId last;
+  // The masters that have obeyed a reset which is not known to have been obeyed by all.
+  std::vector<MasterId> unconfirmed;
+  bool knows_voters = false;
+  // The voters that have not answered, and are not gone. Each could change the verdict.
+  std::vector<MasterId> awaited;
+  // No majority of the voters can vouch for its log, so a committed entry may be on none of them.
+  bool is_lost = false;
+};
+
+// `is_gone` says whether a voter that has not answered never will.
+Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone);
+
+}  // namespace poolkv::consensus
