@@ -72,7 +72,7 @@ their values one by one, as `loss` events, which the fault harness rightly refus
 
 ## What else the checks found
 
-- Two copies of one disk that started together outbid each other for ever (5 of 1,000 seeds). `NameGuard` had been breaking that
+- Two copies of one disk that started together outbid each other for ever (3 of 1,000 seeds). `NameGuard` had been breaking that
   tie. A run now outbids each other run only once.
 - `succession.pml` showed that two replacements at once could give one name two votes, and that a leader which had not heard of a
   succession could undo it. Successions now take turns, and a retired learner never says that it keeps up.
