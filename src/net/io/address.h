@@ -41,7 +41,8 @@ struct HostAndPort {
 
 // These take "HOST:PORT" or "[IPV6]:PORT".
 Result<HostAndPort> split_address(std::string_view text);
-Result<Address> parse_address(std::string_view text);    // Numeric hosts only. Never blocks.
-Result<Address> resolve_address(std::string_view text);  // May wait for a name server.
+Result<Address> parse_address(std::string_view text);  // Numeric hosts only. Never blocks.
+// May wait for a name server. The error is kRetry if none answered.
+Result<Address> resolve_address(std::string_view text);
 
 }  // namespace poolkv::net

@@ -24,7 +24,7 @@ Dialer::Dialer(EventLoop& loop, Handler handler)
 void Dialer::set_addresses(const std::vector<std::string>& addresses) {
   wanted_ = {addresses.begin(), addresses.end()};
   for (const std::string& address : addresses) {
-    targets_.try_emplace(address);
+    targets_.try_emplace(address, Target{FollowedName(address)});
   }
   timer_.ring_by(Clock::now());
 }
@@ -54,21 +54,14 @@ void Dialer::dial_those_due() {
 }
 
 void Dialer::dial(const std::string& address, Target& target, Time now) {
-  Result<Address> found = parse_address(address);
+  const std::optional<Result<Address>> found = target.name.address(now);
   if (!found) {
-    // A name is looked up afresh each time, and on another thread: that may take seconds.
-    if (!target.lookup.valid()) {
-      target.lookup = std::async(std::launch::async, resolve_address, address);
-    }
-    if (target.lookup.wait_for(0s) != std::future_status::ready) {
-      target.due = now + kLookupPollInterval;
-      return;
-    }
-    found = target.lookup.get();
+    target.due = now + kLookupPollInterval;
+    return;
   }
   target.due = Time::max();
   target.started = now;
-  handler_(address, found ? start_connect(*found) : found.error());
+  handler_(address, *found ? start_connect(**found) : found->error());
 }
 
 }  // namespace poolkv::net

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <future>
 #include <map>
 #include <set>
 
 #include "base/random.h"
-#include "net/io/address.h"
+#include "net/io/followed_name.h"
 #include "net/io/timer.h"
 
 namespace poolkv::net {
@@ -27,11 +26,11 @@ class Dialer {
 
  private:
   struct Target {
+    FollowedName name;
     Time due;  // Time::max() while the handler has it.
     Time started;
     Duration pause{};
     std::string last_reason;
-    std::future<Result<Address>> lookup;
   };
 
   void dial_those_due();

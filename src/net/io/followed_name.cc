@@ -1,0 +1,37 @@
+#include "net/io/followed_name.h"
+
+#include <thread>
+
+namespace poolkv::net {
+
+FollowedName::FollowedName(std::string name, Resolver resolver)
+    : name_(std::move(name)), resolver_(std::move(resolver)) {
+  if (const Result<Address> numeric = parse_address(name_)) {
+    answer_ = numeric;
+    next_lookup_ = Time::max();
+  }
+}
+
+std::optional<Result<Address>> FollowedName::address(Time now) {
+  if (lookup_.valid() && lookup_.wait_for(0s) == std::future_status::ready) {
+    const Result<Address> found = lookup_.get();
+    const bool is_outage = !found && found.error().code == ErrorCode::kRetry;
+    if (!is_outage || !answer_) {
+      answer_ = found;
+    }
+  }
+  if (!lookup_.valid() && now >= next_lookup_) {
+    next_lookup_ = now + kLookupInterval;
+    start_lookup();
+  }
+  return answer_;
+}
+
+// Not std::async, whose future waits in its destructor: a lookup may take half a minute.
+void FollowedName::start_lookup() {
+  std::packaged_task<Result<Address>(std::string)> task(resolver_);
+  lookup_ = task.get_future();
+  std::thread(std::move(task), name_).detach();
+}
+
+}  // namespace poolkv::net
