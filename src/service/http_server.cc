@@ -1,5 +1,6 @@
 #include "service/http_server.h"
 
+#include <algorithm>
 #include <array>
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
@@ -34,6 +35,15 @@ HttpResponse not_found(const HttpRoutes& routes) {
   return response;
 }
 
+HttpRoutes for_anonymous_clients(HttpRoutes routes) {
+  for (auto& [path, handler] : routes) {
+    if (std::ranges::count(kProbePaths, path) == 0) {
+      handler = [] { return HttpResponse{403, "This page needs a certificate of the fleet.\n"}; };
+    }
+  }
+  return routes;
+}
+
 }  // namespace
 
 std::optional<std::string> answer_http(std::string_view request, const HttpRoutes& routes) {
@@ -62,6 +72,7 @@ HttpServer::HttpServer(net::EventLoop& loop, Fd socket, net::Credentials credent
     : loop_(loop),
       credentials_(std::move(credentials)),
       routes_(std::move(routes)),
+      anonymous_routes_(for_anonymous_clients(routes_)),
       listener_(loop, std::move(socket),
                 [this](Fd accepted, const net::Address&) { accept(std::move(accepted)); }),
       sweeper_(loop, 1s, [this] {
@@ -83,6 +94,7 @@ void HttpServer::accept(Fd socket) {
   const uint64_t id = ++last_id_;
   loop_.watch(socket.get(), EPOLLIN, [this, id](uint32_t) { on_ready(id); });
   net::Stream stream(std::move(socket), net::Side::kListener, credentials_);
+  stream.admit_anonymous();
   exchanges_.emplace(id, Exchange{std::move(stream), Clock::now() + kPatience});
 }
 
@@ -111,7 +123,8 @@ uint32_t HttpServer::advance(Exchange& exchange) {
       return 0;
     }
     exchange.request += as_text(std::span(buffer).first(*size));
-    exchange.unsent = answer_http(exchange.request, routes_);
+    const HttpRoutes& routes = exchange.stream.peer_is_anonymous() ? anonymous_routes_ : routes_;
+    exchange.unsent = answer_http(exchange.request, routes);
     if (!exchange.unsent) {
       return EPOLLIN;
     }

@@ -15,13 +15,17 @@ struct HttpResponse {
 
 using HttpRoutes = std::map<std::string, std::function<HttpResponse()>, std::less<>>;
 
+// Kubernetes asks for these, and has no certificate to show.
+inline constexpr std::string_view kProbePaths[] = {"/healthz", "/readyz"};
+
 // The bytes that answer a request's bytes; nothing if the request is not all there yet.
 std::optional<std::string> answer_http(std::string_view request, const HttpRoutes& routes);
 
 // Answers one GET on each connection. No client can hold it up, or make it keep much.
 class HttpServer {
  public:
-  // With credentials, it speaks TLS and asks for a certificate of the fleet.
+  // With credentials, it speaks TLS. A client without a certificate of the fleet gets only the
+  // routes of kProbePaths.
   HttpServer(net::EventLoop& loop, Fd socket, net::Credentials credentials, HttpRoutes routes);
   ~HttpServer();
 
@@ -42,6 +46,7 @@ class HttpServer {
   net::EventLoop& loop_;
   const net::Credentials credentials_;
   const HttpRoutes routes_;
+  const HttpRoutes anonymous_routes_;
   std::map<uint64_t, Exchange> exchanges_;  // Oldest first.
   uint64_t last_id_ = 0;
   net::Listener listener_;

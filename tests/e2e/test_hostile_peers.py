@@ -113,20 +113,24 @@ def test_leaving_loopback_needs_credentials(cluster, role):
     assert "--insecure" in message
 
 
-def test_http_beyond_loopback_asks_for_a_certificate(start_cluster):
+def test_http_beyond_loopback_asks_for_a_certificate_except_of_probes(start_cluster, tmp_path):
     cluster = start_cluster(masters=1, owners=2)
     owner, operator = cluster.owners[0], cluster.dir / "credentials/operator"
     owner.restart(owner.argv_with("--http", owner.http.replace("127.0.0.1", "0.0.0.0")))
     wait_until(lambda: "joined" in (cluster.dir / "o0.restarted.log").read_text(), "it runs")
 
-    def fetch(scheme, credentials):
-        url, context = f"{scheme}://{owner.http}/healthz", tls_context(credentials, operator)
+    def fetch(scheme, credentials, path="/metrics"):
+        url, context = f"{scheme}://{owner.http}{path}", tls_context(credentials, operator)
         return urllib.request.urlopen(url, context=context, timeout=PATIENCE).read()
 
-    assert fetch("https", operator) == b"ok\n"
-    for scheme in ("https", "http"):
+    assert b"poolkv_build_info" in fetch("https", operator)
+    assert fetch("https", None, "/healthz") == b"ok\n"
+    with pytest.raises(urllib.error.HTTPError, match="403"):
+        fetch("https", None)
+    output_of("poolkv", "credentials", tmp_path / "another")
+    for scheme, credentials in (("http", None), ("https", tmp_path / "another/operator")):
         with pytest.raises((OSError, http.client.HTTPException)):
-            fetch(scheme, None)
+            fetch(scheme, credentials)
 
 
 def test_garbage_closes_the_link_even_with_credentials(cluster, key):

@@ -59,13 +59,21 @@ Stream::Stream(Fd socket, Side side, const Credentials& credentials)
   }
 }
 
+void Stream::admit_anonymous() {
+  if (tls_) {
+    SSL_set_verify(tls_.get(), SSL_VERIFY_PEER, nullptr);
+  }
+}
+
 Result<uint32_t> Stream::handshake() {
   if (!tls_) {
     return 0U;
   }
   const int result = SSL_do_handshake(tls_.get());
   if (result == 1) {
-    peer_role_ = role_in(SSL_get0_peer_certificate(tls_.get()));
+    const X509* certificate = SSL_get0_peer_certificate(tls_.get());
+    peer_is_anonymous_ = certificate == nullptr;
+    peer_role_ = peer_is_anonymous_ ? std::nullopt : role_in(certificate);
     return 0U;
   }
   const int kind = SSL_get_error(tls_.get(), result);

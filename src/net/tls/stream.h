@@ -21,6 +21,9 @@ class Stream {
 
   int fd() const { return socket_.get(); }
 
+  // Before the handshake. Lets in a dialer that shows no certificate, and so may act in no role.
+  void admit_anonymous();
+
   // Call until it returns zero, each time after the epoll events that it returned before. In TLS
   // 1.3 the dialer finishes first, and learns that it was refused only from its first `read`.
   Result<uint32_t> handshake();
@@ -28,6 +31,7 @@ class Stream {
   // Once the handshake is over. Without credentials a peer may act in any role.
   bool peer_may_act_as(Role role) const;
   bool is_authenticated() const { return authenticated_; }
+  bool peer_is_anonymous() const { return peer_is_anonymous_; }
 
   // A secret that only this connection's two ends know, and another for each label (RFC 8446, 7.5).
   // Between the handshake and `drop_encryption`. Without credentials it leaves `key` as it is.
@@ -53,6 +57,7 @@ class Stream {
   OpenSslPointer<ssl_st> tls_;
   bool authenticated_;
   bool has_read_ = false;  // So both sides have accepted each other's certificate.
+  bool peer_is_anonymous_ = false;
   std::optional<Role> peer_role_;
 };
 
