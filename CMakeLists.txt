@@ -5,6 +5,8 @@ option(POOLKV_CLIENT_ONLY "Build only the client library, which needs no Go" OFF
 option(POOLKV_SABOTAGE "Let tests switch safety mechanisms off; never for a real fleet" OFF)
 set(POOLKV_SANITIZE "" CACHE STRING "Sanitizers, as -fsanitize takes them")
 
+set(programs poolkv poolkv-master poolkv-owner poolkv-bench)
+
 include(cmake/compiler.cmake)
 include(cmake/libraries.cmake)
 
@@ -34,7 +36,6 @@ add_subdirectory(src/cli)
 add_subdirectory(bench)
 
 # All that a user needs, without the tests.
-set(programs poolkv poolkv-master poolkv-owner poolkv-bench)
 add_custom_target(programs)
 add_dependencies(programs ${programs} poolkv_client)
 install(TARGETS ${programs} COMPONENT programs)

@@ -4,10 +4,13 @@
 #   make demo               the main job on a local cluster
 #   make test               unit tests, models, the simulator, and real clusters with faults
 #   make test-integrations  LMCache, SGLang, vLLM and transformers; downloads about 6 GB
+#   make test-deploy        the wheels, the image and the chart, on a real control plane; needs root
 #   make compare            poolkv beside its peers, on chat and on each file in TRACES; takes long
 #   make bench-vllm         `vllm bench serve` on two servers, with poolkv and with other caches
 #   make fuzz               each fuzzer, for FUZZ_SECONDS
 #   make package            a Debian package, in build/
+#   make wheel              self-contained wheels, with the programs, in build/dist
+#   make image, make chart  a container image and the Helm chart, in build/dist; the image needs root
 #   make lint, make format
 #
 # PRESET=asan, tsan or sabotage builds and tests in build/PRESET instead.
@@ -22,6 +25,9 @@ VENV := $(CURDIR)/.venv
 ENGINES := $(CURDIR)/build/engines
 PEERS := $(CURDIR)/build/peers
 VLLM_CPU := $(CURDIR)/build/vllm-cpu
+TOOLS := build/tools
+DIST := build/dist
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' pyproject.toml)
 WHEEL := build/wheel/built
 WHEEL_SOURCES := pyproject.toml $(shell find cmake include python src/base src/client src/pool \
                                              src/protocol -type f -not -name '*.pyc')
@@ -36,6 +42,7 @@ PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 .PHONY: build demo test test-units test-e2e test-faults test-integrations lint format clean
 .PHONY: bench-vllm fuzz fuzzers package compare peers small-peers
 .PHONY: programs python everything engines packages tools-test tools-lint
+.PHONY: wheel image chart test-deploy tools-wheel tools-deploy
 
 build:
 	@$(MAKE) --no-print-directory -j2 programs python
@@ -63,6 +70,11 @@ test-integrations: programs engines
 	  --ignore tests/integrations/serving
 	$(call PYTEST,$(VLLM_CPU)) -n $(SERVING_JOBS) --dist loadfile tests/integrations/serving
 
+# In namespaces of its own, so that its pods and their network end with it.
+test-deploy: wheel image chart python $(VENV)/requirements-test $(TOOLS)/etcd $(TOOLS)/actionlint \
+             build/trees/bookworm.tar build/trees/trixie.tar
+	unshare --net --pid --mount-proc --kill-child env $(call PYTEST,$(VENV)) tests/deploy
+
 bench-vllm: export PYTHONDONTWRITEBYTECODE =
 bench-vllm: programs $(VLLM_CPU)/has-poolkv $(PEERS)/bin/redis-server
 	PATH="$(PEERS)/bin:$$PATH" PYTHONPATH=tests:tests/integrations POOLKV_BUILD=$(BUILD) \
@@ -84,9 +96,19 @@ fuzzers: tools-lint
 	@$(MAKE) --no-print-directory PRESET=fuzz build/fuzz/build.ninja
 	ninja -C build/fuzz -j $(JOBS) fuzzers
 
+wheel: programs tools-wheel
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) scripts/build-wheels $(BUILD)/bin $(DIST)
+
 package: programs
 	@scripts/install-packages scripts/packages-deb.txt
 	cd $(BUILD) && cpack
+
+image: package tools-deploy
+	@mkdir -p $(DIST)
+	scripts/build-image $(BUILD)/poolkv_$(VERSION)_*.deb $(DIST)/poolkv-$(VERSION)-image.tar
+
+chart: $(TOOLS)/helm
+	$< package --destination $(DIST) deploy/helm/poolkv
 
 lint: tools-lint python $(BUILD)/build.ninja
 	JOBS=$(JOBS) scripts/lint
@@ -110,7 +132,7 @@ engines: $(ENGINES)/has-poolkv $(VLLM_CPU)/has-poolkv
 packages:
 	@scripts/install-packages scripts/packages.txt
 
-tools-test tools-lint: tools-%: $(VENV)/requirements-%
+tools-test tools-lint tools-wheel tools-deploy: tools-%: $(VENV)/requirements-%
 	@scripts/install-packages scripts/packages-$*.txt
 
 $(BUILD)/build.ninja: | $(VENV)/requirements-build
@@ -125,6 +147,20 @@ $(VENV)/requirements-%: scripts/requirements-%.txt | $(VENV)/pyvenv.cfg
 
 $(VENV)/bin/prometheus: | tools-test
 	scripts/unpack-packages $(@D) prometheus
+
+$(TOOLS)/helm: MODULE = helm.sh/helm/v4/cmd/helm@v4.3.2
+$(TOOLS)/actionlint: MODULE = github.com/rhysd/actionlint/cmd/actionlint@v1.7.12
+$(TOOLS)/helm $(TOOLS)/actionlint: | $(VENV)/pyvenv.cfg
+	GOBIN=$(abspath $(@D)) "$$(scripts/find-go $(VENV))" install $(MODULE)
+
+$(TOOLS)/etcd: scripts/build-kubernetes | $(VENV)/pyvenv.cfg
+	$< "$$(scripts/find-go $(VENV))" $(@D)
+
+# The least of Debian, with Python.
+build/trees/%.tar: | tools-deploy
+	@mkdir -p $(@D)
+	mmdebstrap --quiet --variant=minbase --include=python3-venv --format=tar $* $@.part
+	@mv $@.part $@
 
 $(PEERS)/bin/memcached $(PEERS)/bin/redis-server &: | packages
 	@scripts/install-packages scripts/packages-peers.txt

@@ -1,0 +1,130 @@
+{{- define "poolkv.masterName" -}}
+{{ .Release.Name }}-master
+{{- end }}
+
+{{/* Takes the root context and a component. */}}
+{{- define "poolkv.selector" -}}
+app.kubernetes.io/name: poolkv
+app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
+app.kubernetes.io/component: {{ last . }}
+{{- end }}
+
+{{/* The value of --masters. The final dot spares each lookup the pod's search domains. */}}
+{{- define "poolkv.masters" -}}
+{{- $name := include "poolkv.masterName" . -}}
+{{- $domain := printf "%s.%s.svc.%s." $name .Release.Namespace .Values.clusterDomain -}}
+{{- range $index := until (int .Values.masters.count) -}}
+{{ if $index }},{{ end }}{{ $name }}-{{ $index }}={{ $name }}-{{ $index }}.{{ $domain }}:7100
+{{- end }}
+{{- end }}
+
+{{/* Takes a value's name and a size, and gives MiB. */}}
+{{- define "poolkv.mebibytes" -}}
+{{- $size := toString (last .) -}}
+{{- if not (regexMatch "^[1-9][0-9]*[MGT]i$" $size) -}}
+{{- fail (printf "%s is %s; write a whole number of Mi, Gi or Ti, such as 64Gi" (first .) $size) -}}
+{{- end -}}
+{{ mul (regexFind "[0-9]+" $size) (get (dict "Mi" 1 "Gi" 1024 "Ti" 1048576) (trunc -2 $size)) }}
+{{- end }}
+
+{{- define "poolkv.poolMiB" -}}
+{{ include "poolkv.mebibytes" (list "owners.pool" .Values.owners.pool) }}
+{{- end }}
+
+{{/* Beside the pool come its page tables, the index, the owner's records and its sockets' buffers. */}}
+{{- define "poolkv.ownerLimitMiB" -}}
+{{- $pool := include "poolkv.poolMiB" . -}}
+{{- $limit := add $pool (div $pool 16) 1024 -}}
+{{- with .Values.owners.memoryLimit -}}
+{{- $limit = int64 (include "poolkv.mebibytes" (list "owners.memoryLimit" .)) -}}
+{{- $least := add $pool (div $pool 32) 256 -}}
+{{- if lt $limit $least -}}
+{{- fail (printf "owners.memoryLimit is %s, and the pool of %s counts towards it; give at least %dMi, leave it empty, or choose a smaller owners.pool" . $.Values.owners.pool $least) -}}
+{{- end -}}
+{{- end -}}
+{{ $limit }}
+{{- end }}
+
+{{- define "poolkv.image" -}}
+{{- $repository := required "image.repository is empty; run `make image`, push the image to your registry, and name it here" .Values.image.repository -}}
+image: {{ printf "%s:%s" $repository (default .Chart.AppVersion .Values.image.tag) | quote }}
+imagePullPolicy: {{ .Values.image.pullPolicy }}
+terminationMessagePolicy: FallbackToLogsOnError
+{{- end }}
+
+{{/* What every container but one has. */}}
+{{- define "poolkv.container" -}}
+{{ include "poolkv.image" . }}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end }}
+
+{{/* Takes the root context and the values of masters or of owners. */}}
+{{- define "poolkv.pod" -}}
+automountServiceAccountToken: false
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 7200
+  runAsGroup: 7200
+  fsGroup: 7200
+  seccompProfile: {type: RuntimeDefault}
+imagePullSecrets: {{ toJson (first .).Values.image.pullSecrets }}
+nodeSelector: {{ toJson (last .).nodeSelector }}
+tolerations: {{ toJson (last .).tolerations }}
+priorityClassName: {{ quote (last .).priorityClassName }}
+{{- end }}
+
+{{/*
+Takes the root context and a component. Founders are placed like masters, since a volume stays on
+the node, or in the zone, where it was first used.
+*/}}
+{{- define "poolkv.spread" -}}
+affinity:
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: kubernetes.io/hostname
+        labelSelector:
+          matchLabels: {{- include "poolkv.selector" . | nindent 12 }}
+topologySpreadConstraints:
+  - topologyKey: topology.kubernetes.io/zone
+    maxSkew: 1
+    whenUnsatisfiable: ScheduleAnyway
+    labelSelector:
+      matchLabels: {{- include "poolkv.selector" . | nindent 8 }}
+{{- end }}
+
+{{/* Else a claim would be deleted as part of the founding, even one that has been made anew since. */}}
+{{- define "poolkv.keepClaim" -}}
+helm.sh/resource-policy: keep
+argocd.argoproj.io/sync-options: Prune=false
+{{- end }}
+
+{{- define "poolkv.claimSpec" -}}
+accessModes: [ReadWriteOnce]
+{{- with .Values.masters.storageClass }}
+storageClassName: {{ quote . }}
+{{- end }}
+resources:
+  requests: {storage: {{ quote .Values.masters.storage }}}
+{{- end }}
+
+{{/* A daemon answers once it has read its log or filled its pool, for which it gets ten minutes. */}}
+{{- define "poolkv.probes" -}}
+startupProbe:
+  httpGet: {path: /healthz, port: http, scheme: HTTPS}
+  periodSeconds: 2
+  timeoutSeconds: 2
+  failureThreshold: 300
+livenessProbe:
+  httpGet: {path: /healthz, port: http, scheme: HTTPS}
+  periodSeconds: 10
+  timeoutSeconds: 5
+  failureThreshold: 6
+readinessProbe:
+  httpGet: {path: /readyz, port: http, scheme: HTTPS}
+  periodSeconds: 2
+  timeoutSeconds: 2
+{{- end }}

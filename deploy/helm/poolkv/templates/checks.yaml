@@ -1,0 +1,38 @@
+{{/* This renders nothing. It refuses what would otherwise fail later, inside some pod. */}}
+{{- $_ := include "poolkv.ownerLimitMiB" . }}
+{{- $name := include "poolkv.masterName" . }}
+
+{{- if gt (len .Release.Name) 40 }}
+{{- fail "the release's name is part of the pods' names; choose one of at most 40 characters" }}
+{{- end }}
+{{- if not (regexMatch "^/.*poolkv[^/]*$" .Values.owners.socketFolder) }}
+{{- fail "the owner takes owners.socketFolder over, so give an absolute path whose last part has \"poolkv\" in it, such as /run/poolkv" }}
+{{- end }}
+{{- if and .Values.founding .Release.IsUpgrade }}
+{{- fail "a fleet is founded only once, by `helm install`; upgrade with --set founding=false" }}
+{{- end }}
+
+{{/* Without a cluster, as in `helm template`, a lookup gives nothing, not even an empty list. */}}
+{{- $claims := lookup "v1" "PersistentVolumeClaim" .Release.Namespace "" }}
+{{- if $claims }}
+  {{- range $role, $secret := .Values.credentials }}
+    {{- $files := (lookup "v1" "Secret" $.Release.Namespace $secret).data | default dict }}
+    {{- $whole := and (get $files "ca.pem") (get $files "cert.pem") (get $files "key.pem") }}
+    {{- if and (not $whole) (or (ne $role "operator") $.Values.monitoring.enabled) }}
+    {{- fail (printf "the Secret %s must hold ca.pem, cert.pem and key.pem; run `poolkv credentials fleet` once for the fleet, and then `kubectl --namespace %s create secret generic %s --from-file fleet/%s`" $secret $.Release.Namespace $secret $role) }}
+    {{- end }}
+  {{- end }}
+
+  {{- $volumes := list }}
+  {{- range $claims.items }}
+    {{- if regexMatch (printf "^data-%s-[0-9]+$" $name) .metadata.name }}
+    {{- $volumes = append $volumes .metadata.name }}
+    {{- end }}
+  {{- end }}
+  {{- if and .Values.founding $volumes }}
+  {{- fail (printf "this fleet has been founded already; install with founding=false to run it on its volumes, or give it up for good with `kubectl --namespace %s delete pvc %s`" .Release.Namespace (join " " $volumes)) }}
+  {{- end }}
+  {{- if and .Release.IsInstall (not .Values.founding) (not $volumes) }}
+  {{- fail "the masters have no volumes; to found a new, empty fleet, install with --set founding=true" }}
+  {{- end }}
+{{- end }}

@@ -1,0 +1,77 @@
+{{- if not .Values.founding }}
+{{- $owners := .Values.owners }}
+{{- $selector := include "poolkv.selector" (list . "owner") }}
+{{- $memory := printf "%sMi" (include "poolkv.ownerLimitMiB" .) }}
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: {{ .Release.Name }}-owner
+  labels: {{- $selector | nindent 4 }}
+spec:
+  # The old owner must be gone first: its successor needs its name, its socket and its memory.
+  updateStrategy:
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
+  minReadySeconds: 5
+  selector:
+    matchLabels: {{- $selector | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- $selector | nindent 8 }}
+    spec:
+      {{- include "poolkv.pod" (list . $owners) | nindent 6 }}
+      hostPID: {{ $owners.hostPID }}
+      hostNetwork: {{ $owners.hostNetwork }}
+      dnsPolicy: ClusterFirstWithHostNet
+      terminationGracePeriodSeconds: {{ add $owners.drainSeconds 30 }}
+      initContainers:
+        # Kubernetes makes the folder for root. Only the owner may be able to put a socket in it.
+        - name: socket-folder
+          {{- include "poolkv.image" . | nindent 10 }}
+          command: [chown, poolkv, /run/poolkv]
+          securityContext:
+            runAsNonRoot: false
+            runAsUser: 0
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL], add: [CHOWN]}
+          volumeMounts:
+            - {name: socket, mountPath: /run/poolkv}
+      containers:
+        - name: owner
+          {{- include "poolkv.container" . | nindent 10 }}
+          command:
+            - poolkv-owner
+            - --name=$(NODE_NAME)
+            - --machine=$(NODE_NAME)
+            - --masters={{ include "poolkv.masters" . }}
+            - --listen=[$(POD_IP)]:7200
+            - --http=[$(POD_IP)]:9200
+            - --credentials=/etc/poolkv/owner
+            - --socket=$(POOLKV_SOCKET)
+            - --socket-group=poolkv
+            - --pool={{ include "poolkv.poolMiB" . }}MiB
+            - --drain-timeout={{ $owners.drainSeconds }}s
+          args: {{ toJson $owners.extraArgs }}
+          env:
+            - name: NODE_NAME
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: POOLKV_SOCKET
+              value: /run/poolkv/owner.sock
+          ports:
+            - {name: fleet, containerPort: 7200}
+            - {name: http, containerPort: 9200}
+          {{- include "poolkv.probes" . | nindent 10 }}
+          resources:
+            requests: {cpu: {{ quote $owners.cpu }}, memory: {{ $memory }}}
+            limits: {memory: {{ $memory }}}
+          volumeMounts:
+            - {name: socket, mountPath: /run/poolkv}
+            - {name: credentials, mountPath: /etc/poolkv/owner, readOnly: true}
+      volumes:
+        - name: socket
+          hostPath: {path: {{ quote $owners.socketFolder }}, type: DirectoryOrCreate}
+        - name: credentials
+          secret: {secretName: {{ quote .Values.credentials.owner }}, defaultMode: 288}  # 0440
+{{- end }}

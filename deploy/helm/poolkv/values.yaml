@@ -1,0 +1,57 @@
+# docs/kubernetes.md explains how to found a fleet, and how to run it.
+
+# If true, the release only formats the masters' volumes, and runs no fleet. Give it to a fleet's
+# first `helm install`, and then upgrade with false.
+founding: false
+
+# These are read only at the founding, and hold for the fleet's life.
+fleet:
+  replicas: 2       # Copies of each value, on as many nodes.
+  shards: 48
+  shardReplicas: 5  # Masters in each shard, if there are that many.
+  maxValue: 64Mi
+
+image:
+  repository: ""  # Required: where you have pushed the image of `make image`.
+  tag: ""         # By default, the chart's appVersion.
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+# Secrets, each made from one role's folder of `poolkv credentials`.
+credentials:
+  master: poolkv-master
+  owner: poolkv-owner
+  operator: poolkv-operator  # Only monitoring needs it.
+
+clusterDomain: cluster.local
+
+masters:
+  count: 3  # Each needs a node of its own. docs/scaling.md says how many, and how large.
+  storage: 20Gi
+  storageClass: ""  # By default, the cluster's.
+  # There is no limit on the CPU, since a throttled master holds up every save.
+  resources:
+    requests: {cpu: 2, memory: 4Gi}
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+  extraArgs: []
+
+owners:
+  pool: 8Gi
+  memoryLimit: ""  # The pool counts towards it. By default, the pool, a sixteenth more, and 1Gi.
+  cpu: 2           # A request, with no limit.
+  socketFolder: /run/poolkv  # On the node. Engines' pods mount it.
+  hostNetwork: false         # If true, values bypass the pods' network, on ports 7200 and 9200.
+  hostPID: true              # Before Linux 6.5, an owner needs it to see that a worker has died.
+  drainSeconds: 60           # How long an owner that is stopped may move its values away.
+  nodeSelector: {}
+  tolerations:
+    - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
+  priorityClassName: ""
+  extraArgs: []
+
+# A PodMonitor and alerts for the Prometheus Operator, and a dashboard for Grafana's sidecar.
+monitoring:
+  enabled: false
+  labels: {}  # Those by which your Prometheus selects them.
