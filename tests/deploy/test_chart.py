@@ -1,0 +1,107 @@
+"""What the chart renders, and what it refuses before any pod is made."""
+
+import json
+import re
+
+import pytest
+import yaml
+
+from containers import built, shell
+from control_plane import TOOLS
+from harness import ROOT, output_of
+
+IMAGE = "--set=image.repository=registry.example.com/poolkv"
+
+
+@pytest.fixture
+def namespace(api, request):
+    name = re.sub("[^a-z]+", "-", request.node.name)[-60:].strip("-")
+    api.kubectl("create", "namespace", name)
+    return f"--namespace={name}"
+
+
+def render(api, *flags):
+    text = api.helm("template", "poolkv", built("*.tgz"), IMAGE, *flags)
+    return {each["kind"]: each for each in yaml.safe_load_all(text)}
+
+
+def install_refusal(api, namespace, *flags):
+    message = api.refusal("helm", "install", "poolkv", built("*.tgz"), namespace, IMAGE, *flags)
+    assert not api.kubectl("get", "pods,pvc,statefulsets,daemonsets", namespace, "--output=name")
+    return message
+
+
+def add_credentials(api, namespace, folder, *roles):
+    output_of("poolkv", "credentials", folder / "fleet")
+    for role in roles:
+        source = f"--from-file={folder}/fleet/{role}"
+        api.kubectl("create", "secret", "generic", f"poolkv-{role}", source, namespace)
+
+
+@pytest.mark.parametrize(
+    "values, advice",
+    [
+        ("image.repository=", "run `make image`"),
+        ("owners.pool=64GB", "such as 64Gi"),
+        ("owners.pool=64", "such as 64Gi"),
+        ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 67840Mi"),
+        ("owners.pool=64Gi,owners.memoryLimit=64Gi", "choose a smaller owners.pool"),
+        ("owners.socketFolder=/run", "such as /run/poolkv"),
+        ("owners.pools=1Gi", "'pools' not allowed"),
+        ("masters.count=0", "'/masters/count': minimum: got 0, want 1"),
+        ("fleet.replicas=5", "'/fleet/replicas': maximum: got 5, want 4"),
+        ("founding=no", "'/founding': got string, want boolean"),
+        ("monitoring.enabled=true", "needs the Prometheus Operator"),
+    ],
+)
+def test_bad_values_are_refused(api, values, advice):
+    assert advice in api.refusal("helm", "template", built("*.tgz"), IMAGE, f"--set={values}")
+
+
+def test_missing_credentials_are_refused(api, namespace, tmp_path):
+    advice = "create secret generic poolkv-{0} --from-file fleet/{0}"
+    assert advice.format("master") in install_refusal(api, namespace, "--set=founding=true")
+    add_credentials(api, namespace, tmp_path, "master")
+    assert advice.format("owner") in install_refusal(api, namespace, "--set=founding=true")
+
+    partial = f"--from-file={tmp_path}/fleet/owner/ca.pem"
+    api.kubectl("create", "secret", "generic", "poolkv-owner", partial, namespace)
+    assert advice.format("owner") in install_refusal(api, namespace, "--set=founding=true")
+
+
+def test_a_fleet_is_not_founded_unasked(api, namespace, tmp_path):
+    add_credentials(api, namespace, tmp_path, "master", "owner")
+    assert "install with --set founding=true" in install_refusal(api, namespace)
+
+
+def test_a_release_either_formats_or_serves_even_without_a_cluster_to_ask(api):
+    assert render(api, "--set=founding=true").keys() == {"PersistentVolumeClaim", "Pod"}
+    assert "--format" not in json.dumps(render(api))
+
+
+def test_the_memory_limit_counts_the_pool(api):
+    owners = render(api, "--set=owners.pool=64Gi")["DaemonSet"]
+    (owner,) = owners["spec"]["template"]["spec"]["containers"]
+    assert "--pool=65536MiB" in owner["command"]
+    assert owner["resources"]["limits"] == {"memory": f"{(64 + 4 + 1) * 1024}Mi"}
+
+
+def test_monitoring_has_the_alerts_and_the_dashboard_and_finds_both_daemons(api):
+    made = render(api, "--set=monitoring.enabled=true", "--api-versions=monitoring.coreos.com/v1")
+    alerts = (ROOT / "deploy/prometheus/alerts.yml").read_text()
+    assert made["PrometheusRule"]["spec"] == yaml.safe_load(alerts)
+    dashboard = (ROOT / "deploy/grafana/dashboard.json").read_text()
+    assert made["ConfigMap"]["data"]["poolkv.json"] == dashboard
+
+    monitor = made["PodMonitor"]["spec"]
+    for kind in ("StatefulSet", "DaemonSet"):
+        pod = made[kind]["spec"]["template"]
+        labels = pod["metadata"]["labels"]
+        assert monitor["selector"]["matchLabels"].items() <= labels.items()
+        assert f'job="{labels[monitor["jobLabel"]]}"' in alerts
+        ports = [port["name"] for port in pod["spec"]["containers"][0]["ports"]]
+        assert monitor["podMetricsEndpoints"][0]["port"] in ports
+
+
+def test_the_workflow_is_well_formed():
+    shell(TOOLS / "actionlint", *ROOT.glob(".github/workflows/*.yml"))

@@ -1,0 +1,252 @@
+"""One fleet's life on Kubernetes. Each test goes on from where the one before it ended."""
+
+import json
+import shlex
+import urllib.error
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+import yaml
+
+from containers import DIST, built, shell
+from control_plane import ControlPlane
+from documents import code_blocks
+from harness import BIN, PATIENCE, ROOT, wait_until
+from nodes import Nodes, Pod
+
+MASTERS = [f"poolkv-master-{index}" for index in range(3)]
+PODS = "/api/v1/namespaces/poolkv/pods"
+NAMESPACE = "--namespace=poolkv"
+
+# Arguments: the socket, what to do, and the names of batches of values.
+WORKER = """
+import hashlib, os, poolkv, sys, time
+socket, task, *batches = sys.argv[1:]
+keys = [f"{batch}/{index}" for batch in batches for index in range(24)]
+values = {key: hashlib.shake_128(key.encode()).digest(300_000) for key in keys}
+with poolkv.connect(socket) as store:
+    while True:
+        for key, value in values.items():
+            if task == "put":
+                store.put(key, value, pin=True, timeout=60)
+            with store.get(key, timeout=60) as view:
+                assert bytes(view) == value, key
+        if task != "keep-reading" or os.path.exists("/dev/shm/stop"):
+            break
+        time.sleep(0.1)
+"""
+
+
+@dataclass
+class Fleet:
+    api: ControlPlane
+    nodes: Nodes
+    folder: Path
+    socket: str = ""
+    batches: int = 0
+
+    def follow(self, heading: str) -> str:
+        """Runs a section of the guide."""
+        blocks = code_blocks("docs/kubernetes.md", heading)
+        script = "".join(text for language, text in blocks if language == "sh")
+        environment = self.api.environment | {"PATH": f"{BIN}:{self.api.environment['PATH']}"}
+        return shell("bash", "-euc", script, cwd=self.folder, env=environment)
+
+    def helm(self, verb: str, *flags: str) -> list[object]:
+        return [
+            verb,
+            "poolkv",
+            built("*.tgz"),
+            NAMESPACE,
+            f"--values={self.folder}/values.yaml",
+            *flags,
+        ]
+
+    def pods(self, selector: str, path: str = PODS) -> list[Pod]:
+        found = self.api.items(f"{path}?labelSelector={selector}")
+        return [pod for each in found if (pod := self.nodes.pods.get(each["metadata"]["uid"]))]
+
+    def masters(self) -> list[Pod]:
+        return self.pods("app.kubernetes.io/component=master")
+
+    def owners(self) -> list[Pod]:
+        return self.pods("app.kubernetes.io/component=owner")
+
+    def engines(self) -> list[Pod]:
+        return self.pods("app=vllm", "/api/v1/pods")
+
+    def wait_until_healthy(self) -> None:
+        def are_ready() -> bool:
+            return sum(pod.ready for pod in self.masters() + self.owners()) == 6
+
+        wait_until(are_ready, "every master and owner is ready")
+        for node in self.nodes.addresses:
+            self.masters()[0].exec("poolkv", "wait", node)
+
+    def start_engines(self) -> None:
+        """The example's pods, one on each node, without vLLM and as an ordinary user."""
+        example = ROOT / "deploy/examples/vllm.yaml"
+        self.api.kubectl("apply", "--dry-run=server", "--filename", example)
+        deployment = yaml.safe_load(example.read_text())
+        deployment["spec"]["replicas"] = 3
+        pod = deployment["spec"]["template"]["spec"]
+        pod["securityContext"] |= {"runAsUser": 1000, "runAsGroup": 1000}
+        (container,) = pod["containers"]
+        self.socket = json.loads(container.pop("args")[1])["kv_connector_extra_config"]["socket"]
+        container["command"] = ["sleep", "infinity"]
+        del container["readinessProbe"]
+        self.api.kubectl("apply", "--filename=-", input=json.dumps(deployment))
+        wait_until(lambda: sum(pod.ready for pod in self.engines()) == 3, "the engines run")
+
+    def pass_values(self) -> None:
+        """One engine saves new values, and every engine reads all that were ever saved."""
+        self.wait_until_healthy()
+        engines = self.engines()
+        engines[self.batches % 3].exec("python", "-c", WORKER, self.socket, "put", self.batches)
+        self.batches += 1
+        for engine in engines:
+            engine.exec("python", "-c", WORKER, self.socket, "get", *range(self.batches))
+
+    @contextmanager
+    def engines_reading(self) -> Iterator[None]:
+        engines = self.engines()
+        command = ("python", "-c", WORKER, self.socket, "keep-reading", *range(self.batches))
+        with ThreadPoolExecutor() as threads:
+            readers = [threads.submit(engine.exec, *command) for engine in engines]
+            try:
+                yield
+            finally:
+                for engine in engines:
+                    engine.exec("touch", "/dev/shm/stop", user=0)
+        for reader in readers:
+            reader.result()
+
+    def crash(self, *masters: str, lose_volumes: bool) -> None:
+        """The StatefulSet then makes them anew."""
+        old = [self.nodes.pod(name) for name in masters]
+        if lose_volumes:
+            claims = [f"data-{name}" for name in masters]
+            self.api.kubectl("delete", "pvc", *claims, NAMESPACE, "--wait=false")
+        for pod in old:
+            pod.stop(grace_seconds=0)
+        for pod in old:
+            wait_until(lambda pod=pod: self.nodes.pod(pod.name) is not pod, f"{pod.name} is back")
+            assert self.nodes.pod(pod.name).address != pod.address
+
+
+@pytest.fixture(scope="module")
+def fleet(api, nodes, scratch):
+    folder = scratch / "operator"
+    (folder / "build").mkdir(parents=True)
+    (folder / "build" / "dist").symlink_to(DIST)
+    ((_, text),) = [
+        each for each in code_blocks("docs/kubernetes.md", "Found a fleet") if each[0] == "yaml"
+    ]
+    values = yaml.safe_load(text)
+    values["owners"]["pool"] = "256Mi"
+    (folder / "values.yaml").write_text(yaml.dump(values))
+
+    started = Fleet(api, nodes, folder)
+    started.follow("Found a fleet")
+    started.start_engines()
+    return started
+
+
+def test_the_guide_founds_a_fleet_that_passes_values(fleet):
+    fleet.pass_values()
+    assert fleet.masters()[0].exec("poolkv", "status").startswith("Healthy.")
+    assert len({pod.spec["nodeName"] for pod in fleet.masters()}) == 3
+    assert not any(pod.failures for pod in fleet.nodes.pods.values())
+
+
+def test_a_user_outside_the_group_is_kept_from_the_socket(fleet):
+    with pytest.raises(AssertionError, match="Permission denied"):
+        fleet.engines()[0].exec("poolkv", "get", "0/0", f"--socket={fleet.socket}", groups=(1000,))
+
+
+def test_a_master_is_replaced_at_a_new_address_with_an_empty_volume(fleet):
+    # In the end no founder is left, and no master is where an owner first found it.
+    for master in MASTERS:
+        fleet.crash(master, lose_volumes=True)
+        fleet.pass_values()
+        assert "read 0 groups" in fleet.nodes.pod(master).log.read_text()
+
+
+def test_all_masters_move_at_once_with_their_volumes(fleet):
+    fleet.crash(*MASTERS, lose_volumes=False)
+    fleet.pass_values()
+
+
+def test_the_budget_lets_one_master_be_evicted_and_no_second(fleet):
+    def evict(name):
+        eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": name}}
+        fleet.api.call("POST", f"{PODS}/{name}/eviction", eviction)
+
+    budget = "/apis/policy/v1/namespaces/poolkv/poddisruptionbudgets/poolkv-master"
+    wait_until(
+        lambda: fleet.api.call("GET", budget)["status"]["disruptionsAllowed"], "it allows one"
+    )
+    old = fleet.nodes.pod(MASTERS[0])
+    evict(MASTERS[0])
+    with pytest.raises(urllib.error.HTTPError, match="429"):
+        evict(MASTERS[1])
+    wait_until(lambda: fleet.nodes.pod(old.name) is not old, "it is back")
+    fleet.pass_values()
+
+
+def test_an_upgrade_replaces_every_pod_and_loses_no_value(fleet):
+    old = fleet.masters() + fleet.owners()
+    values = yaml.safe_load((fleet.folder / "values.yaml").read_text())
+    values["owners"] |= {"pool": "320Mi", "hostNetwork": True, "hostPID": False}
+    values["masters"] = {"extraArgs": ["--log-size=64MiB"]}
+    (fleet.folder / "values.yaml").write_text(yaml.dump(values))
+    with fleet.engines_reading():
+        fleet.follow("Upgrade")
+
+    fleet.pass_values()
+    assert not set(old) & set(fleet.masters() + fleet.owners())
+    status = json.loads(fleet.masters()[0].exec("poolkv", "status", "--json"))
+    assert [owner["pool_bytes"] for owner in status["owners"]] == [320 << 20] * 3
+
+
+def test_an_owner_refuses_a_pool_beyond_its_containers_limit(fleet):
+    with pytest.raises(AssertionError, match=r"the cgroup .* give a smaller --pool"):
+        flags = "--name=x --masters=127.0.0.1:1 --listen=127.0.0.1:0 --http=127.0.0.1:0 --pool=2GiB"
+        fleet.owners()[0].exec("poolkv-owner", "--socket=/run/poolkv/x.sock", *shlex.split(flags))
+
+
+def test_no_upgrade_rollback_or_new_install_founds_it_again(fleet):
+    def refusal(*arguments):
+        return fleet.api.refusal("helm", *arguments)
+
+    old = fleet.masters() + fleet.owners()
+    assert "founded only once" in refusal(*fleet.helm("upgrade", "--set=founding=true"))
+    assert "never-roll-back-to-the-founding" in refusal("rollback", "poolkv", 1, NAMESPACE)
+    fleet.api.helm("rollback", "poolkv", NAMESPACE)
+    fleet.pass_values()
+    assert set(old) == set(fleet.masters() + fleet.owners())
+    assert "Terminating" not in fleet.api.kubectl("get", "pvc", NAMESPACE)
+
+    fleet.api.helm("uninstall", "poolkv", NAMESPACE, "--wait", "--cascade=foreground")
+    assert "founded already" in refusal(*fleet.helm("install", "--set=founding=true"))
+    fleet.api.helm(*fleet.helm("install", "--wait"))
+    fleet.batches = 0  # They ended with the owners.
+    fleet.pass_values()
+    assert not set(old) & set(fleet.masters() + fleet.owners())
+    assert all("read 49 groups" in pod.log.read_text() for pod in fleet.masters())
+
+
+def test_masters_that_have_all_lost_their_volumes_wait_until_the_fleet_is_founded_anew(fleet):
+    fleet.crash(*MASTERS, lose_volumes=True)
+    for master in map(fleet.nodes.pod, MASTERS):
+        wait_until(lambda pod=master: "read 0 groups" in pod.log.read_text(), "it runs, empty")
+    with pytest.raises(AssertionError, match="gave up waiting"):
+        wait_until(lambda: any(pod.ready for pod in fleet.masters()), "one is ready", PATIENCE / 6)
+
+    fleet.follow("Start afresh")
+    fleet.batches = 0
+    fleet.pass_values()
