@@ -65,7 +65,8 @@ tools to show why:
   that each master had heard of. Silence was taken for "has not obeyed", which let both generations commit. A master said that it had
   obeyed before that was on its disk. And the survivor could be left out of the new voters.
 - The simulator found that an unconfirmed root already acted: shards copied its empty roster and gave up every value, and it
-  told good disks that they were retired. A root now has no roster until it has committed something.
+  told good disks that they were retired. A root now has no roster until it has committed something. For the same
+  reason, a `reset` event is held back until its group has a leader.
 
 A wrong turn: since a working shard's log keeps changing, I first left such shards out of a reset of the root. They then lost
 their values one by one, as `loss` events, which the fault harness rightly refused. They are now reset if the *root's* log is as it was seen.

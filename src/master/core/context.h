@@ -39,7 +39,10 @@ struct Context {
   EventFeed events;
   Signal needs_round;  // Some shard's leader has work that should not wait.
 
-  void announce(GroupId group, Term term) { owners.announce({group, term}); }
+  void announce(GroupId group, Term term) {
+    events.confirm_reset(group);
+    owners.announce({group, term});
+  }
   void publish(const protocol::Event& event) { events.publish(event); }
 };
 

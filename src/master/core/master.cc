@@ -200,6 +200,7 @@ void Master::close(GroupId group) {
   } else if (shards_.erase(group) > 0) {
     shared_.shard(group)->clear();
   }
+  context_.events.forget_reset(group);
 }
 
 void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now) {
@@ -226,9 +227,14 @@ void Master::greet(LinkId link) {
 
 void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
   context_.events.subscribe(link, context_.outbox.queue(link), request);
-  context_.outbox.send(link, protocol::EventCount{kRootGroup, context_.fleet.facts().events});
+  const auto tell_count = [&](GroupId group, uint64_t events) {
+    if (!context_.events.holds_reset(group)) {
+      context_.outbox.send(link, protocol::EventCount{group, events});
+    }
+  };
+  tell_count(kRootGroup, context_.fleet.facts().events);
   for (const auto& [id, shard] : shards_) {
-    context_.outbox.send(link, protocol::EventCount{id, shard.state().events()});
+    tell_count(id, shard.state().events());
   }
 }
 
