@@ -64,9 +64,7 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   } else {
     fetch.attempts.on_refusal();
   }
-  if (!fetch.attempts.are_over()) {
-    budget_.on_retry();
-  }
+  budget_.on_retry();  // By the next source, or else by the reads, which share one new fetch.
   pull_next(fetch);
 }
 

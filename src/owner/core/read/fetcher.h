@@ -29,8 +29,8 @@ class Fetcher {
 
   void on_pulled(transfer::PullId id, transfer::PullResult result, Duration connecting);
 
-  // Also for those who start a failed fetch anew.
-  RetryBudget& budget() { return budget_; }
+  // Whether the budget allows a fetch that has failed to be started again soon.
+  bool allows_retry() const { return budget_.allows_retry(); }
 
  private:
   struct Fetch {

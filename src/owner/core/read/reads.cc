@@ -161,13 +161,12 @@ void Reads::retry_or_fail(Ticket ticket, Read& read, Item& item) {
     return;
   }
   const bool is_a_prefix = is_prefix(read.request.mode);
-  const bool is_in_budget = fetcher_.budget().allows_retry();
+  const bool is_in_budget = fetcher_.allows_retry();
   const Duration timeout = is_a_prefix ? kPrefixGivesUpAfter : kGetGivesUpAfter;
   if (context_.now - item.failing_since >= timeout || (is_a_prefix && !is_in_budget)) {
     item.stage = Stage::kDone;
     return;
   }
-  fetcher_.budget().on_retry();
   const Duration pause = is_in_budget ? kRetryPause : kRetryPauseOverBudget;
   item.retry = context_.alarms.set(context_.now + pause, [this, ticket] { ask(ticket); });
 }
