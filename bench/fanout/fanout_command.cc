@@ -73,6 +73,8 @@ class FanoutCommand : public Command {
     flags.add("--blocks", &plan_.blocks, "in the prefix");
     flags.add_size("--block-size", &plan_.block_bytes, "of each block");
     flags.add("--masters", &masters_, "in the benchmark's own cluster");
+    flags.add("--warm-up", &warm_up_seconds_,
+              "more seconds to wait first; owners open all their links in 0.3 for each host");
     flags.add_choice("--fault", &fault_, {"none", "kill", "pause"},
                      "for the busiest master, just before each round");
     flags.add("--socket", &socket_, "play one host of a running fleet: run this on each of them");
@@ -120,7 +122,7 @@ class FanoutCommand : public Command {
     if (!cluster) {
       return cluster.error();
     }
-    std::this_thread::sleep_for(kTimeToEvenOut);
+    std::this_thread::sleep_for(kTimeToEvenOut + std::chrono::seconds(warm_up_seconds_));
     local::Cluster nodes = (*cluster)->nodes();
     NodeFaults faults(nodes, local::Lifetime::kWithCaller);
     const Plan plan = fault_ == "none" ? plan_ : with_faults(faults);
@@ -161,6 +163,7 @@ class FanoutCommand : public Command {
   Plan plan_{.name = "fanout-" + std::to_string(entropy()), .block_bytes = kMiB};
   std::vector<uint32_t> hosts_{8, 32, 128};
   uint32_t masters_ = 3;
+  uint32_t warm_up_seconds_ = 0;
   std::string fault_ = "none";
   std::string socket_;
   uint32_t host_ = 0;

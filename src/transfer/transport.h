@@ -27,9 +27,10 @@ struct Pull {
   Extent into;
   Urgency urgency{};
   Duration patience{};  // How long the source may be silent or trickle, beyond its round trip.
-  Duration patience_once_heard{};  // If longer, it holds once the source has given a sign of life.
-  Incarnation reader{};            // This owner.
-  bool is_from_quorum = false;     // See Route.
+  // If longer, it holds once the source has given a sign of life, and while its link is opened.
+  Duration patience_if_busy{};
+  Incarnation reader{};         // This owner.
+  bool is_from_quorum = false;  // See Route.
 };
 
 enum class PullResult : uint8_t {

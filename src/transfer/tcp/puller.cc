@@ -77,9 +77,7 @@ Puller::Activity Puller::tick(Time now, Duration lateness) {
     if (Lane& lane = lanes_[raw(pull.urgency)]; !lane.backlog.empty()) {
       lane.limiter.note_round_trip(progress.links.front()->round_trip());
     }
-    const bool has_answered = source.last_heard() > progress.started;
-    const Duration patience =
-        stretched(has_answered ? std::max(pull.patience, pull.patience_once_heard) : pull.patience);
+    const Duration patience = patience_for(progress);
     if (source.is_silent(patience) ||
         (source.is_slow(patience) && now - progress.started > patience)) {
       ++context_.silent_sources;
@@ -206,7 +204,7 @@ void Puller::ask_more() {
       if (progress.unasked == 0) {
         lane.backlog.pop_front();
       }
-      if (progress.source->is_silent(stretched(progress.pull.patience))) {
+      if (progress.source->is_silent(patience_for(progress))) {
         abandon(progress, PullResult::kUnreachable);
       }
     }
@@ -230,6 +228,7 @@ void Puller::ask_next_piece(Progress& progress, Time now) {
       std::min<uint64_t>({piece_size(pull.value.size, share), limiter / 2, progress.unasked});
   // Nothing will come from a source that has fallen silent, so it is kept from holding the limit.
   const uint64_t counted = source.is_silent(kSilenceThatFreesRation) ? 0 : size;
+  source.bytes_asked_lately += size;
   const std::shared_ptr<PullLink> link =
       sources_.choose_link(source, pull.urgency, share - share / 4, to_flush_);
   link->ask({pull.id, route_of(pull), offset,
@@ -267,6 +266,14 @@ void Puller::ping(Source& source, const Progress& progress) {
     link->send(Ping{});
     to_flush_.push_back(link);
   }
+}
+
+// Leaving a source that is slow over its handshake would only give the next one a handshake too.
+Duration Puller::patience_for(const Progress& progress) const {
+  const Pull& pull = progress.pull;
+  const bool may_be_busy =
+      progress.source->last_heard() > progress.started || progress.links.front()->is_connecting();
+  return stretched(may_be_busy ? std::max(pull.patience, pull.patience_if_busy) : pull.patience);
 }
 
 // If we wait for a core, the sources may too, and pulls begun afresh would only add to the load.

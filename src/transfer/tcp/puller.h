@@ -79,6 +79,7 @@ class Puller : private PullLink::Listener {
   void ask_next_piece(Progress& progress, Time now);
   void flush_overdue_dones(Time now);
   void ping(Source& source, const Progress& progress);
+  Duration patience_for(const Progress& progress) const;
   Duration stretched(Duration patience) const;
   void abandon(Progress& progress, PullResult why);
   void unlock_and_flush(std::unique_lock<std::mutex> lock);

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kKeepFirstLinks = 10min;
 constexpr Duration kKeepStripes = 30s;
+constexpr uint64_t kSweepsRemembered = 32;
 
 // A pull waits this part of its patience before the ping, and the rest for the answer.
 constexpr int kPartBeforePing = 5;
@@ -59,6 +60,7 @@ bool Source::is_silent(Duration patience) const {
 }
 
 void Source::sweep(Time now) {
+  bytes_asked_lately -= bytes_asked_lately / kSweepsRemembered;
   for (PullLinks& links : lanes_) {
     for (const auto& link : links) {
       link->wake_if_due(now);

@@ -37,6 +37,7 @@ class Source {
   void sweep(Time now);
 
   Time last_note{};
+  uint64_t bytes_asked_lately = 0;  // Each sweep forgets a part.
 
  private:
   // When the source was last seen to keep up, and the counts of bytes then.

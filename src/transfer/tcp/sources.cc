@@ -8,6 +8,9 @@ namespace {
 // Beyond this, a source gets one link for each lane in use. In a fleet that large, a restore has
 // enough sources to be parallel without stripes.
 constexpr size_t kMaxStripes = 512;
+// A handshake takes as much CPU as moving several MiB. A source that is used once, as a relay in a
+// stampede is, would do it at its busiest moment and for nothing.
+constexpr uint64_t kBytesWorthAStripe = 16 * kMiB;
 
 }  // namespace
 
@@ -37,6 +40,7 @@ std::shared_ptr<PullLink> Sources::choose_link(Source& source, Urgency lane, uin
   });
   // A new stripe is for later pulls: this one does not wait for a connection.
   if (chosen->bytes_awaited() >= full && !chosen->is_connecting() && stripes_ < kMaxStripes &&
+      source.bytes_asked_lately > kBytesWorthAStripe &&
       links.size() < context_.threads(lane).width()) {
     to_flush.push_back(add_link(source, lane));
     ++stripes_;

@@ -34,11 +34,11 @@ TEST(AttemptsTest, ASourceThatWasPassedOverGetsALastChance) {
 }
 
 TEST(AttemptsTest, TwoSilentRelaysAreAskedAgainBeforeTheHolders) {
-  EXPECT_EQ(course_of({3, 4, 1, 2}), "3:2 4:8 3:32 4:400 3:400 1:400 2:1000 ");
+  EXPECT_EQ(course_of({3, 4, 1, 2}), "3:25 4:25 3:32 4:400 3:400 1:400 2:1000 ");
 }
 
 TEST(AttemptsTest, AHolderTakesThePlaceOfARelayThatRefuses) {
-  EXPECT_EQ(course_of({3, 4, 1, 2}, 4), "3:2 4:8 3:8 1:32 3:400 1:400 2:1000 ");
+  EXPECT_EQ(course_of({3, 4, 1, 2}, 4), "3:25 4:25 3:25 1:32 3:400 1:400 2:1000 ");
 }
 
 TEST(AttemptsTest, SlowedDownItLeavesEachSourceOnlyAfterALongWait) {

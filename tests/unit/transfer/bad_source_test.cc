@@ -93,6 +93,17 @@ TEST_F(BadSourceTest, IsStoppedAndOnlyImpatientPullsGiveUp) {
   EXPECT_EQ(receiver_.result_of(patient), PullResult::kComplete);
 }
 
+TEST_F(BadSourceTest, IsSlowOverItsHandshakeAndMayOnlyBeBusy) {
+  const Pull of_a_relay =
+      receiver_.pull(source_.second, value_, Urgency::kSmallRead, 25ms, kForever);
+  EXPECT_EQ(receiver_.result_of(pull(50ms)), PullResult::kUnreachable);
+
+  RawPeer source = accept();
+  begin_chunk(source, content_.size());
+  source.write(content_);
+  ASSERT_EQ(receiver_.result_of(of_a_relay), PullResult::kComplete);
+}
+
 TEST_F(BadSourceTest, Trickles) {
   const Pull slow = pull(300ms);
   RawPeer source = accept();

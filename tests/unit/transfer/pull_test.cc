@@ -85,6 +85,14 @@ TEST_P(PullTest, StripesALargeValueOverBoundedLinks) {
   EXPECT_EQ(receiver_.counters().bytes_received, 10 * value.size);
 }
 
+TEST_P(PullTest, OpensNoStripeToASourceThatIsLittleUsed) {
+  const protocol::Value value = source_.store(4 * kMiB);
+  for (int i = 0; i < 4; ++i) {
+    expect_arrival(receiver_.pull(source_.peer(), value, Urgency::kLargeRead));
+  }
+  EXPECT_EQ(receiver_.counters().connections_opened, 1);
+}
+
 TEST_P(PullTest, BringsNothingByAStaleRoute) {
   protocol::Value value = source_.store(2 * kMiB);
   Peer predecessor = source_.peer();
@@ -97,6 +105,10 @@ TEST_P(PullTest, BringsNothingByAStaleRoute) {
 
 TEST_P(PullTest, FindsOneWrongBitInAnyStripe) {
   const protocol::Value value = source_.store(2 * kMiB);
+  for (int i = 0; i < 10; ++i) {  // Enough to open the stripes.
+    expect_arrival(receiver_.pull(source_.peer(), value));
+  }
+  ASSERT_TRUE(source_.eventually([](const State& state) { return state.leases == 0; }));
   const MutableByteSpan bytes = source_.bytes(source_.state().values.at(value.id));
   for (const size_t at : {size_t{0}, kMiB, 2 * kMiB - 1}) {
     bytes[at] ^= std::byte{1};

@@ -86,10 +86,11 @@ void TestOwner::answer_late_asks(const protocol::Value& value) {
 }
 
 Pull TestOwner::pull(const Peer& source, const protocol::Value& value, Urgency urgency,
-                     Duration patience) {
+                     Duration patience, Duration patience_if_busy) {
   Pull pull;
   locked([&] {
-    pull = {PullId{++last_id_}, source, value, allocate(value.size), urgency, patience};
+    pull = {PullId{++last_id_}, source,          value, allocate(value.size), urgency,
+            patience,           patience_if_busy};
     transport_->pull(pull);
   });
   return pull;

@@ -41,7 +41,7 @@ class TestOwner : private TransportEvents {
   void answer_late_asks(const protocol::Value& value);
 
   Pull pull(const Peer& source, const protocol::Value& value, Urgency urgency = Urgency::kSmallRead,
-            Duration patience = 60s);
+            Duration patience = 60s, Duration patience_if_busy = {});
   void withdraw_if_unheard(const Pull& pull);
   void post(const Peer& to, ByteSpan note);
   void warm(const Peer& source, Urgency urgency);

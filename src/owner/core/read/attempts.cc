@@ -30,14 +30,16 @@ void Attempts::add(transfer::Peer source, bool is_relay) {
 }
 
 std::optional<Duration> Attempts::hedge() const {
-  return wait() < kLeastPatience ? std::optional(wait()) : std::nullopt;
+  // Relays are used when many want one value at once, and then all of them are short of cores.
+  const bool is_hedged = wait() < kLeastPatience && !sources_.front().is_relay;
+  return is_hedged ? std::optional(wait()) : std::nullopt;
 }
 
 Duration Attempts::patience() const {
   return std::max(wait(), kLeastPatience);
 }
 
-Duration Attempts::patience_once_heard() const {
+Duration Attempts::patience_if_busy() const {
   return sources_.front().is_relay ? kLongWait : Duration{};
 }
 

@@ -20,7 +20,7 @@ class Attempts {
   // When to ask the other source, if this one has sent nothing at all. Empty if patience decides.
   std::optional<Duration> hedge() const;
   Duration patience() const;
-  Duration patience_once_heard() const;
+  Duration patience_if_busy() const;
 
   // From now on no source is left before the longest wait.
   void slow_down();

@@ -124,8 +124,7 @@ void Fetcher::pull_next(Fetch& fetch) {
   pulls_[last_pull_] = copy.slot;
   context_.transport.pull({last_pull_, fetch.attempts.source(), copy.value, *copy.extent,
                            fetch.urgency, fetch.attempts.patience(),
-                           fetch.attempts.patience_once_heard(), context_.self,
-                           fetch.is_from_quorum});
+                           fetch.attempts.patience_if_busy(), context_.self, fetch.is_from_quorum});
   fetch.hedge = {};
   if (const auto delay = fetch.attempts.hedge(); delay && fetch.urgency <= Urgency::kLargeRead) {
     fetch.hedge = context_.alarms.set(context_.now + *delay, [this, id = last_pull_] {
