@@ -96,6 +96,9 @@ void OwnerProcess::on_start() {
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
                 owner::Environment{*this, *pool_, *this}, world_.random.next());
   core_->set_scrub_rate(world_.chance(0.5) ? kMiB : owner::kDefaultScrubRate);
+  if (world_.chance(0.75)) {  // So that quorum reads are not rare.
+    core_->set_least_hedge_delay(500us);
+  }
   for (MasterProcess* master : cluster_.master_hosts()) {
     dial(*master);
   }

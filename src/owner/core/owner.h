@@ -49,6 +49,7 @@ class Owner {
   // Whether nothing is saved here any more, or nothing that would be lost and can still be moved.
   bool has_left() const;
 
+  void set_least_hedge_delay(Duration delay) { links_.hedge_policy().set_least_delay(delay); }
   void set_scrub_rate(uint64_t bytes_per_second) { scrubber_.set_rate(bytes_per_second); }
   void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);
   // Whether it has a serving lease on every shard.

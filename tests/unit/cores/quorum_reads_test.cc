@@ -18,6 +18,7 @@ constexpr Digest kKey{1, 2};
 constexpr GroupId kShard{1};
 constexpr protocol::FleetId kFleet{7};
 constexpr Duration kDelay = HedgePolicy::kLeastDelay;
+constexpr int kBurst = QuorumReads::kBudget.burst;
 
 std::vector<MasterId> masters(std::initializer_list<uint32_t> ids) {
   std::vector<MasterId> all;
@@ -203,21 +204,31 @@ TEST_F(QuorumReadsTest, MastersThatAreKnownNotToVoteAreAskedOnlyIfTheVotersAreGo
 }
 
 TEST_F(QuorumReadsTest, AfterABurstOnlyOneLateLookupInAHundredGoesToAQuorum) {
-  EXPECT_EQ(rounds_for(5000), QuorumReads::kBudget.burst);
+  EXPECT_EQ(rounds_for(5000), kBurst / 5);
   EXPECT_EQ(rounds_for(5000), 50);
+}
+
+TEST_F(QuorumReadsTest, MostOfTheBudgetIsKeptForALeaderThatHasFailed) {
+  rounds_for(5000);
+  for (uint64_t key = 0; key < 99; ++key) {
+    reads_.watch({3, key});
+  }
+  EXPECT_EQ(pass(HedgePolicy::kFailedAfter - 1ms), "");
+  EXPECT_EQ(std::ranges::count(pass(1ms), '2'), 99);
+  EXPECT_EQ(rounds_for(5000, 0s), kBurst * 4 / 5 - 99 + 50);
 }
 
 TEST_F(QuorumReadsTest, ALeaseThatHasLapsedIsNoReasonToExceedTheBudget) {
   links_.on_lapsed(kShard);
   EXPECT_EQ(rounds_for(10, 0s), 0) << "a renewal takes only a round trip";
-  EXPECT_EQ(rounds_for(5000), QuorumReads::kBudget.burst);
+  EXPECT_EQ(rounds_for(5000, HedgePolicy::kFailedAfter), kBurst);
 }
 
 TEST_F(QuorumReadsTest, TheKeysOfALeaderWhoseLinkIsDownCostNothing) {
   links_.on_link_down(LinkId{1});
   EXPECT_EQ(rounds_for(5000, 0s), 5000);
   links_.on_leading(LinkId{3}, {kShard, Term{3}});
-  EXPECT_EQ(rounds_for(5000), QuorumReads::kBudget.burst);
+  EXPECT_EQ(rounds_for(5000), kBurst / 5);
 }
 
 TEST_F(QuorumReadsTest, VotersAreNotAskedAgainOnceTheBudgetIsSpent) {
@@ -232,7 +243,7 @@ TEST(HedgePolicyTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
   for (uint64_t link = 1; link <= 5; ++link) {
     hedge_policy.on_answer(LinkId{link}, Time{}, Time{link <= 2 ? 500ms : 20ms});
   }
-  EXPECT_EQ(hedge_policy.delay(LinkId{1}), 80ms);
+  EXPECT_EQ(hedge_policy.delay(LinkId{1}, Time{1s}), 80ms);
 }
 
 TEST(HedgePolicyTest, AMasterThatAnswersInBurstsGetsNoFreshStartFromEach) {
@@ -244,6 +255,7 @@ TEST(HedgePolicyTest, AMasterThatAnswersInBurstsGetsNoFreshStartFromEach) {
   };
   EXPECT_EQ(silence_at(Time{1s}), 0s);
   hedge_policy.on_sign_of_life(master, Time{1090ms});
+  EXPECT_LT(hedge_policy.delay(master, Time{1095ms}), kDelay);
   EXPECT_EQ(silence_at(Time{1100ms}), HedgePolicy::kFailedAfter);
   hedge_policy.on_sign_of_life(master, Time{1101ms});
   EXPECT_EQ(silence_at(Time{2s}), 0s);

@@ -11,14 +11,19 @@ namespace {
 constexpr int kRoundTripsAllowed = 4;
 // The weight of the past in a smoothed round trip, as in TCP.
 constexpr int kSmoothing = 8;
-// A starved master answers in bursts. Its next silence within this time counts as a failure at
-// once.
+// A starved master answers in bursts. Within this time it is not granted the least delay, and its
+// next silence counts as a failure at once.
 constexpr Duration kDistrustAfterFailure = 250ms;
 
 }  // namespace
 
-Duration HedgePolicy::delay(LinkId master) {
-  return overdue_since(master) ? Duration{} : usual_delay();
+Duration HedgePolicy::delay(LinkId master, Time now) {
+  const Master& known = masters_[master];
+  if (known.silent_since) {
+    return 0s;
+  }
+  const Duration usual = kRoundTripsAllowed * usual_round_trip();
+  return now < known.distrusted_until ? usual : std::max(usual, least_delay_);
 }
 
 std::optional<Time> HedgePolicy::overdue_since(LinkId master) const {
@@ -44,10 +49,9 @@ void HedgePolicy::on_sign_of_life(LinkId master, Time now) {
   }
 }
 
-// From the median, which no minority of slow masters can move.
-Duration HedgePolicy::usual_delay() {
-  if (usual_ != Duration{}) {
-    return usual_;
+Duration HedgePolicy::usual_round_trip() {
+  if (usual_round_trip_) {
+    return *usual_round_trip_;
   }
   absl::InlinedVector<Duration, 8> round_trips;
   for (const auto& [link, master] : masters_) {
@@ -56,9 +60,8 @@ Duration HedgePolicy::usual_delay() {
     }
   }
   std::ranges::sort(round_trips);
-  const Duration median = round_trips.empty() ? 0s : round_trips[(round_trips.size() - 1) / 2];
-  usual_ = std::max(kLeastDelay, kRoundTripsAllowed * median);
-  return usual_;
+  usual_round_trip_ = round_trips.empty() ? 0s : round_trips[(round_trips.size() - 1) / 2];
+  return *usual_round_trip_;
 }
 
 void HedgePolicy::on_answer(LinkId master, Time asked, Time now) {
@@ -66,7 +69,7 @@ void HedgePolicy::on_answer(LinkId master, Time asked, Time now) {
   const Duration round_trip = now - asked;
   Duration& smoothed = masters_[master].round_trip;
   smoothed += smoothed == Duration{} ? round_trip : (round_trip - smoothed) / kSmoothing;
-  usual_ = {};
+  usual_round_trip_.reset();
 }
 
 }  // namespace poolkv::owner

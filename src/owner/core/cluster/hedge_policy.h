@@ -12,16 +12,19 @@ namespace poolkv::owner {
 // an even overload, which a quorum read would only make worse, starts none.
 class HedgePolicy {
  public:
-  // Above a busy master's hiccups, which would keep the budget empty for when a master fails.
-  static constexpr Duration kLeastDelay = 3ms;
+  // Above the hiccups of a master that is well, even in a stampede. Only the first lookups after a
+  // failure wait for it.
+  static constexpr Duration kLeastDelay = 10ms;
   // Followers hear of a commit with the next heartbeat at the latest. A leader that has been silent
   // for as long has probably failed, and left them unsure of its last entries until an election.
   static constexpr Duration kFailedAfter = 50ms;
 
+  void set_least_delay(Duration delay) { least_delay_ = delay; }
+
   // How long to wait for this master alone. Zero while it has a lookup overdue.
-  Duration delay(LinkId master);
-  // The same for a master that is well.
-  Duration usual_delay();
+  Duration delay(LinkId master, Time now);
+  // The median master's, which no minority of slow ones can move. Zero until one has answered.
+  Duration usual_round_trip();
   std::optional<Time> overdue_since(LinkId master) const;
 
   void on_answer(LinkId master, Time asked, Time now);
@@ -37,7 +40,8 @@ class HedgePolicy {
   };
 
   std::map<LinkId, Master> masters_;
-  Duration usual_{};  // Zero when it has to be worked out again.
+  Duration least_delay_ = kLeastDelay;
+  std::optional<Duration> usual_round_trip_;  // Empty when it has to be worked out again.
 };
 
 }  // namespace poolkv::owner

@@ -16,7 +16,7 @@ constexpr Duration kLongestPause = 100ms;
 void QuorumReads::watch(const Digest& key) {
   budget_.on_first_attempt();
   const LinkId leader = links_.last_leader(state_.shard_of(key));
-  schedule(key, state_.now + (leader != LinkId{} ? hedge_policy_.delay(leader) : 0s));
+  schedule(key, state_.now + (leader != LinkId{} ? hedge_policy_.delay(leader, state_.now) : 0s));
 }
 
 void QuorumReads::watch_after_pause(const Digest& key) {
@@ -94,8 +94,11 @@ void QuorumReads::begin_round(const Digest& key, Watch& watch) {
   }
   // With the leader's link down this is the first attempt, and the leader cannot be merely busy.
   if (links_.last_leader(shard) != LinkId{}) {
-    if (!budget_.allows_retry()) {
+    if (!can_afford(key)) {
       watch.due = Time::max();
+      if (const Time failed = failure_time(key); failed > state_.now) {
+        schedule(key, failed);
+      }
       return;
     }
     budget_.on_retry();
@@ -108,11 +111,11 @@ void QuorumReads::begin_round(const Digest& key, Watch& watch) {
 
 void QuorumReads::continue_round(const Digest& key, Watch& watch) {
   Round& round = rounds_.at(*watch.round);
-  if (state_.now >= give_up_time(key) && round.tally.has_heard_majority()) {
+  if (state_.now >= failure_time(key) && round.tally.has_heard_majority()) {
     decide(key, *watch.round, protocol::Ending{});
     return;
   }
-  if (budget_.allows_retry() && ask_voters(*watch.round, round, /*except=*/LinkId{})) {
+  if (can_afford(key) && ask_voters(*watch.round, round, /*except=*/LinkId{})) {
     budget_.on_retry();
   }
   back_off(key, watch);
@@ -121,15 +124,19 @@ void QuorumReads::continue_round(const Digest& key, Watch& watch) {
 void QuorumReads::back_off(const Digest& key, Watch& watch) {
   Duration& pause = rounds_.at(*watch.round).pause;
   pause = std::clamp(2 * pause, kFirstPause, kLongestPause);
-  watch.due = state_.now + std::max(pause, hedge_policy_.usual_delay());
-  if (const Time give_up = give_up_time(key); give_up > state_.now) {
-    watch.due = std::min(watch.due, give_up);
+  watch.due = state_.now + pause + hedge_policy_.usual_round_trip();
+  if (const Time failed = failure_time(key); failed > state_.now) {
+    watch.due = std::min(watch.due, failed);
   }
   agenda_.emplace(watch.due, key);
 }
 
-// From then on, voters that disagree are taken to be waiting for an election.
-Time QuorumReads::give_up_time(const Digest& key) const {
+bool QuorumReads::can_afford(const Digest& key) const {
+  return state_.now >= failure_time(key) ? budget_.allows_retry() : budget_.is_nearly_full();
+}
+
+// When the key's leader will be taken to have failed, if it stays silent.
+Time QuorumReads::failure_time(const Digest& key) const {
   const std::optional<Time> since = links_.leaderless_since(state_.shard_of(key));
   return since.value_or(state_.now) + HedgePolicy::kFailedAfter;
 }

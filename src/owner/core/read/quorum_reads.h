@@ -71,7 +71,8 @@ class QuorumReads {
   void begin_round(const Digest& key, Watch& watch);
   void continue_round(const Digest& key, Watch& watch);
   void back_off(const Digest& key, Watch& watch);
-  Time give_up_time(const Digest& key) const;
+  bool can_afford(const Digest& key) const;
+  Time failure_time(const Digest& key) const;
   void decide(Digest key, protocol::QuorumReadId id, const protocol::Vote& verdict);
   // False if there was nobody to ask.
   bool ask_voters(protocol::QuorumReadId id, Round& round, LinkId except);

@@ -19,6 +19,8 @@ class RetryBudget {
 
   void on_first_attempt() { tokens_ = std::min(tokens_ + 1, capacity_); }
   bool allows_retry() const { return tokens_ >= price_; }
+  // For a hedge on a mere suspicion, which must leave most of the bucket for a real failure.
+  bool is_nearly_full() const { return tokens_ - price_ >= capacity_ - capacity_ / 5; }
   // Several attempts may fail at once that were each allowed a retry. They leave no debt.
   void on_retry() { tokens_ = std::max(tokens_ - price_, 0); }
 
