@@ -133,9 +133,9 @@ void SyntheticOwner::flush() {
   is_busy_ = false;
   // An answer that lies unread, behind those of the pod's other owners, is not the master's fault.
   const Time now = std::exchange(state_.now, std::min(state_.now, commons_.read_through));
-  set_alarm(quorum_.poll());
+  const Time next_quorum_read = quorum_.poll();
   state_.now = now;
-  masters_.flush();
+  set_alarm(std::min(next_quorum_read, masters_.flush()));
 }
 
 void SyntheticOwner::set_alarm(Time due) {

@@ -244,8 +244,9 @@ Time Owner::poll(Time now) {
   }
   // Again, since the reads have gone on to other keys meanwhile.
   const Time next_quorum_read = lookups_.quorum().poll();
-  links_.flush();
-  const Time next = std::min({chores_.next(), next_quorum_read, context_.alarms.next()});
+  const Time next_flush = links_.flush();
+  const Time next =
+      std::min({chores_.next(), next_quorum_read, next_flush, context_.alarms.next()});
   return allocations_.empty() ? next : std::min(next, now + kPollWhileShortOfRoom);
 }
 

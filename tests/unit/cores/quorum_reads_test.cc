@@ -238,6 +238,27 @@ TEST_F(QuorumReadsTest, VotersAreNotAskedAgainOnceTheBudgetIsSpent) {
   EXPECT_EQ(pass(2 * kDelay), "");
 }
 
+TEST_F(QuorumReadsTest, FramesAreGatheredOnlyWhileTheMastersAreSlow) {
+  const auto send = [&] {
+    links_.send_to(LinkId{2}, protocol::QuorumLookup{});
+    return pass(1ms);
+  };
+  reads_.on_leader_replied(kShard, state_.now - 6ms);
+  EXPECT_EQ(send(), "2");
+  EXPECT_EQ(send(), "");
+  EXPECT_EQ(links_.flush(), state_.now + 2ms);
+  EXPECT_EQ(send(), "");
+  EXPECT_EQ(send(), "222");
+  for (int message = 0; message < 31; ++message) {
+    links_.send_to(LinkId{2}, protocol::QuorumLookup{});
+  }
+  EXPECT_EQ(send().size(), 32) << "a full frame does not wait";
+  for (int renewal = 0; renewal < 10; ++renewal) {
+    links_.on_renewed(kShard, {state_.now - 100us});
+  }
+  EXPECT_EQ(send(), "2");
+}
+
 TEST(HedgePolicyTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
   HedgePolicy hedge_policy;
   for (uint64_t link = 1; link <= 5; ++link) {

@@ -6,6 +6,16 @@ namespace poolkv::owner {
 
 using protocol::ShardRequest;
 
+namespace {
+
+// No calm fleet has a round trip of twice the first, and a renewal can spare the second.
+constexpr Duration kShortestGap = 2ms;
+constexpr Duration kLongestGap = 50ms;
+// A frame costs a master as much as a dozen lookups, so there is little to gain beyond this.
+constexpr size_t kMessagesInFullFrame = 32;
+
+}  // namespace
+
 void MasterLinks::on_link_up(LinkId link) {
   outbox_.open(link);
   links_.insert(link);
@@ -56,8 +66,12 @@ void MasterLinks::on_renewed(GroupId shard, const protocol::Renewed& renewed) {
   Group& group = groups_[raw(shard)];
   const bool was_serving = can_ask(shard);
   hedge_policy_.on_sign_of_life(group.link, state_.now);
-  group.deadline =
-      std::max(group.deadline, std::min(renewed.sent, state_.now) + protocol::kServingLease);
+  const Time sent = std::min(renewed.sent, state_.now);
+  if (was_serving) {  // So the round trip stays current in an owner that looks nothing up.
+    const Time asked = std::max(sent, state_.now - protocol::kServingLease);
+    hedge_policy_.on_answer(group.link, asked, state_.now);
+  }
+  group.deadline = std::max(group.deadline, sent + protocol::kServingLease);
   group.admitted_saves = renewed.admitted_saves;
   hooks_.show_lease(shard, group.epoch, group.deadline);
   if (!was_serving && can_ask(shard)) {
@@ -164,14 +178,30 @@ void MasterLinks::renew(bool all) {
   }
 }
 
-void MasterLinks::flush() {
+Time MasterLinks::flush() {
   for (const GroupId shard : owing_) {
     Group& group = groups_[raw(shard)];
     group.owes_confirmation = false;
     send_lazily(shard, protocol::Confirm{group.revocations});
   }
   owing_.clear();
+  if (outbox_.most_waiting() > 0) {
+    if (const Time next = next_frames(); state_.now < next) {
+      return next;
+    }
+    last_frames_ = state_.now;
+  }
   outbox_.flush(state_.now, hooks_.transmit);
+  return Time::max();
+}
+
+// Where requests queue at the masters anyway, they may as well wait here for half a round trip, and
+// go as one frame. This is Nagle's algorithm, for all links at once.
+Time MasterLinks::next_frames() {
+  const Duration gap = std::min(hedge_policy_.usual_round_trip() / 2, kLongestGap);
+  const bool is_worth_waiting =
+      gap >= kShortestGap && outbox_.most_waiting() < kMessagesInFullFrame;
+  return is_worth_waiting ? last_frames_ + gap : Time{};
 }
 
 const MasterLinks::Group& MasterLinks::group(GroupId id) const {

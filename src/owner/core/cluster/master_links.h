@@ -72,7 +72,8 @@ class MasterLinks {
   void give_up_leases();
   // Renews every lease if `all`, and otherwise those that have lapsed.
   void renew(bool all);
-  void flush();
+  // Returns when to call it again, if it has held something back.
+  Time flush();
 
  private:
   struct Group {
@@ -88,12 +89,14 @@ class MasterLinks {
 
   const Group& group(GroupId id) const;
   void check_in(LinkId link);
+  Time next_frames();
   void start_epoch(GroupId shard);
   void renew_lease(GroupId shard);
 
   const LocalState& state_;
   Hooks hooks_;
   protocol::Outbox<protocol::ToMaster> outbox_;
+  Time last_frames_;
   std::set<LinkId> links_;
   HedgePolicy hedge_policy_;
   Allegiance allegiance_;
