@@ -71,6 +71,15 @@ TEST_F(LoadShedderTest, NeitherSleepNorAStallIsLoad) {
   }
 }
 
+TEST(LoadShedder, TheTimeOfALargeFrameIsWorkAndNotAStall) {
+  LoadShedder shedder;
+  uint64_t last_lap = 0;
+  shedder.begin_visit(last_lap, 1, Time{1s});
+  shedder.begin_frame(Time{1s}, 64 * kKiB);
+  shedder.begin_frame(Time{1s} + 2 * LoadShedder::kLongestLap);
+  EXPECT_FALSE(shedder.admits_reads());
+}
+
 class LinkQueueTest : public testing::Test {
  protected:
   static protocol::Leading message(uint64_t number) { return {.term = Term{number}}; }

@@ -37,7 +37,7 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
     link.queue->attend();
     shedder_.begin_visit(link.last_lap, links_.size(), now);
   }
-  shedder_.begin_frame(now);
+  shedder_.begin_frame(now, batch.size());
   auto verdict = LinkGate::Verdict::kAdmit;
   const bool is_sound = decode_each<protocol::ToMaster>(batch, [&](protocol::ToMaster& message) {
     if (verdict != LinkGate::Verdict::kClose) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
+
 namespace poolkv::master {
 namespace {
 
@@ -28,14 +30,15 @@ void LoadShedder::begin_visit(uint64_t& last_lap, size_t links, Time now) {
   reads_until_ = kAllReadsUpTo + (kLongestLap - kAllReadsUpTo) * visits_ / links;
 }
 
-void LoadShedder::begin_frame(Time now) {
+void LoadShedder::begin_frame(Time now, size_t bytes) {
   end_round(now);
   frame_began_ = now;
+  longest_frame_ = kLongestFrame * static_cast<int>(1 + bytes / kKiB);
 }
 
 void LoadShedder::end_round(Time now) {
   const Time began = std::exchange(frame_began_, std::nullopt).value_or(now);
-  length_ += std::clamp<Duration>(now - began, 0s, kLongestFrame);
+  length_ += std::clamp<Duration>(now - began, 0s, longest_frame_);
 }
 
 // The shortest of the last laps counts, since the burst after a failover is no overload.

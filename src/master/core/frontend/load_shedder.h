@@ -16,12 +16,13 @@ class LoadShedder {
  public:
   // No lap serves reads for longer. A renewal may wait for two, and has 800 ms to spare.
   static constexpr Duration kLongestLap = 250ms;
-  // Any more between two frames is a stall and not work, so shedding would not cure it.
+  // Any more for a frame, or for each KiB of a large one, is a stall and not work, so shedding
+  // would not cure it.
   static constexpr Duration kLongestFrame = 25ms;
 
   // The thread turns to one of its `links`. `last_lap` is kept for each, and starts at zero.
   void begin_visit(uint64_t& last_lap, size_t links, Time now);
-  void begin_frame(Time now);
+  void begin_frame(Time now, size_t bytes = 0);
   // The thread may now sleep, which is no part of a lap.
   void end_round(Time now);
 
@@ -37,6 +38,7 @@ class LoadShedder {
   size_t visits_ = 0;  // In this lap.
   Duration length_{};  // Of this lap, up to the current frame.
   std::optional<Time> frame_began_;
+  Duration longest_frame_{};
   Duration reads_until_{};  // A length, for this visit.
   std::array<Duration, 3> last_lengths_{};
   Percent admitted_saves_ = kAll;
