@@ -105,8 +105,7 @@ failed. Readers then go to the holders, are turned away, and ask the leader agai
 | Quorum reads alone | 145 | 746 | 6 |
 | Both, as it is | 181 | 699 | 6 |
 
-Another pair of runs gave 113 ms against 86 at 649951d. This is not solved. The next thing to try is to let a fetch that a quorum began
-take the leader's sources as soon as they come, and to hold back the pulls of a key that several local readers wait for.
+Another pair of runs gave 113 ms against 86 at 649951d. [A later look](stampede.md) found three more causes, and cured this one with a longer hedge delay.
 
 ## Under overload
 
@@ -120,9 +119,8 @@ every version collapsed at half the rate already. These are the ranges at that r
 | Quorum reads feed the overload. | An owner has at most 128 that no majority has answered (`f990232`). | Quorum reads fell from 148,000–300,000 a second to 37,000–46,000. | From 15,000–36,000 to 400–24,000. |
 | The masters drown in small frames. | An owner gathers its frames while requests queue (`37e0efc`). | Frames fell from about 210,000 a second to 60,000–82,000. | From 8,000–33,000 to 10,000–25,000. |
 
-The bound stays, since it lost fewer leases, though it also completed fewer chains. The p99 was 0.7 to 2.4 s with it and without,
+The bound stayed, since it lost fewer leases, though it also completed fewer chains. The p99 was 0.7 to 2.4 s with it and without,
 and at the full rate both lost 29,000 to 47,000 leases. Gathering gained nothing and was taken out, so frames are not the bottleneck.
 The figures for failed machines were measured before the bound.
 
-**This is not solved.** Three suspects have not been measured: contention for the shards' locks, the linear search in
-`Unapplied::names`, and that quorum lookups pass by `ReadLimiter`. Renewals should not share a queue with any of them.
+The first guess was right, but a bound on open rounds was the wrong cure. [A budget](retry-budget.md) has since replaced it, and gathering came back with that.

@@ -58,3 +58,5 @@ if the source has sent nothing at all since it was asked. A relay that waits for
 alarms are that cheap, the three rounds of patience became one rule: go back and forth between the first two sources, and
 wait 2, 8, 32 and then 400 ms. In a calm `chat` run the p99 was 11.1 ms with hedges and 11.0 without. With an owner stopped, the
 slowest of the other hosts' 6,860 restores took 37 ms, and the next slowest 18.
+
+Relays have since been [exempted](stampede.md), and all of this draws on [a budget](retry-budget.md).

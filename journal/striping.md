@@ -10,7 +10,8 @@ alone, 1 MiB in four pieces took 353 µs and 1,203 µs of CPU. In two it takes 3
 **The choice.** With n links the work takes bytes / n and costs n wake-ups, so n grows as the square
 root of the bytes *under way in the lane*: 2 pieces for a lone 1 MiB, 8 for 8 MiB, and none for a
 restore that already has enough blocks to keep the threads busy. Saves are cut a quarter as finely.
-A pull never waits for a new stripe to connect, and an owner opens at most 512 stripes in all.
+A pull never waits for a new stripe to connect, and an owner opens at most 512 stripes in all. It opens them only to
+a source that it has [lately used much](stampede.md).
 
 **Against no stripes** (`a328531`, `POOLKV_TRIAL=no-stripes`). A quiet 32-core VM, the whole get, p50
 in µs, three runs:
