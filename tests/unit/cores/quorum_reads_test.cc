@@ -208,6 +208,14 @@ TEST_F(QuorumReadsTest, AfterABurstOnlyOneLateLookupInAHundredGoesToAQuorum) {
   EXPECT_EQ(rounds_for(5000), 50);
 }
 
+TEST_F(QuorumReadsTest, ReadsThatShareALookupFillTheBudgetOnce) {
+  rounds_for(5000);
+  for (int read = 0; read < 5000; ++read) {
+    reads_.watch(kKey);
+  }
+  EXPECT_EQ(rounds_for(10, 0s), 0);
+}
+
 TEST_F(QuorumReadsTest, MostOfTheBudgetIsKeptForALeaderThatHasFailed) {
   rounds_for(5000);
   for (uint64_t key = 0; key < 99; ++key) {

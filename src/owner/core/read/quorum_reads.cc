@@ -14,7 +14,9 @@ constexpr Duration kLongestPause = 100ms;
 }  // namespace
 
 void QuorumReads::watch(const Digest& key) {
-  budget_.on_first_attempt();
+  if (!watches_.contains(key)) {
+    budget_.on_first_attempt();
+  }
   const LinkId leader = links_.last_leader(state_.shard_of(key));
   schedule(key, state_.now + (leader != LinkId{} ? hedge_policy_.delay(leader, state_.now) : 0s));
 }
