@@ -21,7 +21,8 @@ jobs:
         include:
           - {name: checks, command: bash .ci/run, keep: build/ci}
           - {name: packages, command: make test-deploy, keep: "build/dist\nbuild/*.deb"}
-    # The checks want about 30 GB of disk. The variable RUNNER names a larger machine.
+    # The checks make five builds and install the engines, which may not fit a standard runner's
+    # disk. The variable RUNNER names a larger one.
     runs-on: ${{ vars.RUNNER || 'ubuntu-24.04' }}
     timeout-minutes: 300
     container:
