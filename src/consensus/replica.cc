@@ -91,6 +91,7 @@ void Replica::on(MasterId from, const Chunk& chunk, Time now) {
     receiver_.reset();
     return;
   }
+  context_.fitness.on_catching_up(now);
   context_.peers.send(from, {group_, ChunkTaken{chunk.stream, chunk.number}});
   if (receiver_->is_complete()) {
     run(now);

@@ -19,6 +19,8 @@ constexpr int kHoldDownGrowth = 4;
 constexpr Duration kLongestHoldDown = 320s;
 constexpr Duration kForgivenAfter = 60s;  // Of being steady.
 
+constexpr Duration kBetweenSnapshots = 2s;  // At most, for a master that is being filled.
+
 }  // namespace
 
 // A tick is also late behind the master's own work, which would be as late on any other. Such a
@@ -37,6 +39,14 @@ void Fitness::on_relieved(Time now) {
     hold_down_ = std::min(kHoldDownGrowth * hold_down_, kLongestHoldDown);
   }
   held_down_until_ = now + hold_down_;
+}
+
+void Fitness::on_catching_up(Time now) {
+  catching_up_until_ = now + kBetweenSnapshots;
+}
+
+bool Fitness::is_steady(Time now) const {
+  return debt_ == 0s && now >= std::max(held_down_until_, catching_up_until_);
 }
 
 bool Fitness::is_starved() const {

@@ -13,11 +13,13 @@ class Fitness {
   void on_tick(Duration lateness, Duration cpu_time);
   // It has handed a group over because it could not serve it.
   void on_relieved(Time now);
+  // A snapshot is coming in, for any group. Lookups would have to share it with that work.
+  void on_catching_up(Time now);
 
   // Whether its machine keeps it waiting for a core, again and again, and has just done so.
   bool is_starved() const;
   // Whether it may be given a group whose leader could also keep it.
-  bool is_steady(Time now) const { return debt_ == 0s && now >= held_down_until_; }
+  bool is_steady(Time now) const;
 
  private:
   Duration cpu_time_{};
@@ -25,6 +27,7 @@ class Fitness {
   Duration debt_{};                // Such ticks add their lateness, and the others pay it off.
   Duration hold_down_{};
   Time held_down_until_;
+  Time catching_up_until_;
 };
 
 }  // namespace poolkv::consensus
