@@ -94,7 +94,7 @@ class SyntheticOwner : private net::LinkEvents {
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
   void count_refusal(uint64_t Step::*kind);
-  void note_save(GroupId shard);
+  void note_save(GroupId shard, Time due);
   bool is_affected(const Digest& digest) const;
   void record(Kind kind, bool is_affected, Time due);
 

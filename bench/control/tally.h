@@ -58,7 +58,8 @@ struct Tally {
   std::vector<Step> steps;
   Waits affected;  // After the fault, of what went to a shard whose leader changed.
   Waits others;    // After the fault, on the rest.
-  Duration longest_without_save{};  // After the fault, for any one pod on any one shard.
+  // After the fault, the longest that a shard kept one pod's puts waiting and saved none of them.
+  Duration longest_without_save{};
 
   uint64_t wrong_answers = 0;
   uint64_t checked_answers = 0;  // Those for which only one answer was right.

@@ -52,13 +52,20 @@ TEST_F(LoadShedderTest, NoLapIsLongAndEveryLinkHasAShareOfIt) {
   EXPECT_LE(now_ - start, LoadShedder::kLongestLap + 1ms);
 }
 
-TEST_F(LoadShedderTest, OneShortLapEndsAnOverload) {
+TEST_F(LoadShedderTest, ReadsRecoverAtOnceAndSavesAfterAFewShortLaps) {
   for (int count = 0; count < 10; ++count) {
     lap(1s);
   }
-  EXPECT_TRUE(serves_every_read(1ms));
-  EXPECT_TRUE(serves_every_read(1ms));
-  EXPECT_EQ(shedder_.admitted_saves(), kAll);
+  EXPECT_EQ(saves_after_laps_of(1ms), kAll);
+}
+
+TEST_F(LoadShedderTest, OneLongLapShedsSavesOnlyIfItWasLongEnoughToRefuseReads) {
+  for (const auto& [work, saves] : {std::pair(140ms, kAll), std::pair(400ms, Percent{0})}) {
+    saves_after_laps_of(1ms);
+    lap(work);
+    lap(1ms);
+    EXPECT_EQ(shedder_.admitted_saves(), saves);
+  }
 }
 
 TEST_F(LoadShedderTest, NeitherSleepNorAStallIsLoad) {

@@ -41,11 +41,15 @@ void LoadShedder::end_round(Time now) {
   length_ += std::clamp<Duration>(now - began, 0s, longest_frame_);
 }
 
-// The shortest of the last laps counts, since the burst after a failover is no overload.
+// The median lap counts, since one long lap is no overload. But no save is worth a refused read.
 void LoadShedder::end_lap() {
   last_lengths_[lap_++ % last_lengths_.size()] = std::exchange(length_, 0s);
   visits_ = 0;
-  const Duration lap = std::clamp(std::ranges::min(last_lengths_), kAllSavesUpTo, kNoSavesFrom);
+  std::array lengths = last_lengths_;
+  std::ranges::sort(lengths);
+  const auto [shortest, median, longest] = lengths;
+  const Duration lap =
+      longest > kAllReadsUpTo ? kNoSavesFrom : std::clamp(median, kAllSavesUpTo, kNoSavesFrom);
   admitted_saves_ = kAll * (kNoSavesFrom - lap) / (kNoSavesFrom - kAllSavesUpTo);
 }
 

@@ -11,7 +11,7 @@ namespace poolkv::master {
 // Decides what one link thread turns away. Its only queue is its sockets, where a request waits for
 // one *lap*: the time that the thread takes to come back to a link. Renewals wait there too, so
 // laps must stay short. Long ones shed saves, and very long ones are cut short by refusing reads.
-// Only the last few laps are remembered, so an overload ends with the first short one.
+// Only the last few laps are remembered, so an overload ends within three short ones.
 class LoadShedder {
  public:
   // No lap serves reads for longer. A renewal may wait for two, and has 800 ms to spare.
