@@ -1,5 +1,7 @@
 #include "bench/control/control_report.h"
 
+#include <algorithm>
+
 namespace poolkv::bench::control {
 namespace {
 
@@ -7,6 +9,18 @@ void report_waits(const std::string& path, const Waits& waits, Report& report) {
   for (size_t kind = 0; kind < kKinds; ++kind) {
     report.set(path + "." + kKindNames[kind] + "_us", waits[kind]);
   }
+}
+
+// On any one shard, up to its last save.
+Duration longest_without_a_save(const Tally& tally, Time began) {
+  Duration longest{};
+  for (auto [shard, times] : tally.saves) {
+    std::ranges::sort(times);
+    for (Time last = began; const Time time : times) {
+      longest = std::max(longest, time - std::exchange(last, time));
+    }
+  }
+  return longest;
 }
 
 }  // namespace
@@ -40,7 +54,9 @@ void Tally::merge(const Tally& other) {
         &Tally::saved_keys, &Tally::doubtful_keys}) {
     this->*count += other.*count;
   }
-  longest_without_save = std::max(longest_without_save, other.longest_without_save);
+  for (const auto& [shard, times] : other.saves) {
+    saves[shard].insert(saves[shard].end(), times.begin(), times.end());
+  }
   burst_ended = std::max(burst_ended, other.burst_ended);
 }
 
@@ -77,7 +93,7 @@ void report_fault(const Tally& tally, Time began, Report& report) {
   report.set("other_shards.lookup_p99_over_calm",
              ratio(tally.others[kLookup].percentile_us(0.99),
                    tally.steps.back().waits[kLookup].percentile_us(0.99)));
-  report.set("longest_without_a_save_seconds", in_seconds(tally.longest_without_save));
+  report.set("longest_without_a_save_seconds", in_seconds(longest_without_a_save(tally, began)));
   report.set("refused_after_fault", tally.fault_refusals);
   report.set("asked_again", tally.asked_again);
   report.set("repairs", tally.repairs);

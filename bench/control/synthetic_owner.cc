@@ -84,7 +84,7 @@ void SyntheticOwner::put(uint64_t key, Incarnation other_holder, Time due, bool 
         Tally& tally = commons_.tally;
         if (outcome == WriteOutcome::kApplied) {
           ledger_.set(key, {id, {id.writer, other_holder}, State::kSaved});
-          note_save(state_.shard_of(digest), due);
+          note_save(state_.shard_of(digest));
         } else {
           ledger_.set(key, unchanged);
         }
@@ -263,11 +263,10 @@ void SyntheticOwner::count_refusal(uint64_t Step::*kind) {
   commons_.tally.fault_refusals += commons_.phase == Phase::kFault ? 1 : 0;
 }
 
-void SyntheticOwner::note_save(GroupId shard, Time due) {
-  const Time last = std::exchange(commons_.last_saves[shard], state_.now);
-  if (commons_.phase == Phase::kFault) {
-    Duration& longest = commons_.tally.longest_without_save;
-    longest = std::max(longest, state_.now - std::max(last, due));
+void SyntheticOwner::note_save(GroupId shard) {
+  std::vector<Time>& times = commons_.tally.saves[shard];
+  if (commons_.phase == Phase::kFault && (times.empty() || state_.now > times.back() + 10ms)) {
+    times.push_back(state_.now);
   }
 }
 

@@ -19,7 +19,6 @@ struct Commons {
   KeyLedger ledger;
   Tally tally;
   Phase phase = Phase::kJoining;
-  absl::flat_hash_map<GroupId, Time> last_saves;
   Time read_through;  // All the frames that had come by then have been read.
   uint64_t frames_read = 0;
   Step unmeasured;
@@ -94,7 +93,7 @@ class SyntheticOwner : private net::LinkEvents {
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
   void count_refusal(uint64_t Step::*kind);
-  void note_save(GroupId shard, Time due);
+  void note_save(GroupId shard);
   bool is_affected(const Digest& digest) const;
   void record(Kind kind, bool is_affected, Time due);
 

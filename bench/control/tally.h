@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
+#include "base/ids.h"
 #include "bench/common/histogram.h"
 
 namespace poolkv::bench::control {
@@ -58,8 +60,7 @@ struct Tally {
   std::vector<Step> steps;
   Waits affected;  // After the fault, of what went to a shard whose leader changed.
   Waits others;    // After the fault, on the rest.
-  // After the fault, the longest that a shard kept one pod's puts waiting and saved none of them.
-  Duration longest_without_save{};
+  std::map<GroupId, std::vector<Time>> saves;  // When each shard saved puts then, to 10 ms.
 
   uint64_t wrong_answers = 0;
   uint64_t checked_answers = 0;  // Those for which only one answer was right.

@@ -9,8 +9,8 @@ namespace poolkv::sim {
 namespace {
 
 struct Contents {
-  int messages = 0;
-  int lookups = 0;  // Of a leader or of a quorum.
+  uint64_t messages = 0;
+  uint64_t lookups = 0;  // Of a leader or of a quorum.
 };
 
 Contents contents_of(ByteSpan batch) {
@@ -183,7 +183,7 @@ void MasterProcess::read_batch(LinkId link, ByteSpan batch, Time now) {
   const uint64_t refused = frontend.refused_reads();
   world_.require(frontend.on_batch(link, batch, now), "a master could not read a batch");
   if (lookup_cost_ > 0s) {
-    const int served = frontend.refused_reads() > refused ? 0 : lookups;
+    const uint64_t served = lookups - (frontend.refused_reads() - refused);
     const Duration cost = lookup_cost_ * served + lookup_cost_ * messages / kMessagesPerLookup;
     link_threads_[thread_of(link)].occupy(cost * static_cast<int>(link_threads_.size()));
   }

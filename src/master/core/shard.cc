@@ -61,6 +61,11 @@ protocol::QuorumAnswer Shard::answer(const protocol::QuorumLookup& lookup) const
           .vote = vote(lookup)};
 }
 
+protocol::QuorumAnswer Shard::abstain(protocol::QuorumReadId id) const {
+  const std::lock_guard lock(mutex_);
+  return {.id = id, .term = seat_.applied_term, .voters = seat_.voters};
+}
+
 protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {
   const Roster& roster = unapplied_.newest_roster(state_.roster());
   // As with a lease, only for an owner in the roster.

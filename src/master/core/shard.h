@@ -24,6 +24,8 @@ class Shard : public consensus::StateMachine {
              Percent admitted_saves, Time now);
   // This replica's part in a quorum read, but for the master's id. It asks nothing of consensus.
   protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup) const;
+  // Instead, in an overload. It still counts as heard, so the owner does not wait to ask again.
+  protocol::QuorumAnswer abstain(protocol::QuorumReadId id) const;
 
   // For apply threads and the consensus thread.
 

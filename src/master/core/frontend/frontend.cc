@@ -83,10 +83,8 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
       admit(link, *request, now);
     }
   } else if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
-    if (is_served && admit_read()) {
+    if (is_served) {
       quorum_lookups_.push_back(*lookup);
-    } else if (is_served) {
-      link.queue->send(protocol::QuorumAnswer{.id = lookup->id, .master = shared_.self});
     }
   } else {
     if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
@@ -99,22 +97,16 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
 void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now) {
   const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
   const bool is_read = lookup != nullptr || std::holds_alternative<protocol::Touch>(request.body);
-  if (!is_read || admit_read()) {
+  if (!is_read || shedder_.admits_reads()) {
     admitted_.push_back(request);
   } else if (lookup != nullptr) {
+    ++refused_reads_;
     link.queue->send(
         protocol::ShardReply{request.shard, request.epoch, protocol::Busy{lookup->key}});
   }
   if (admitted_.size() == RecordTable::kPrefetchKeys) {
     serve_admitted(link, now);
   }
-}
-
-bool Frontend::admit_read() {
-  if (!shedder_.admits_reads()) {
-    refused_reads_.fetch_add(1, std::memory_order_relaxed);
-  }
-  return shedder_.admits_reads();
 }
 
 void Frontend::serve_admitted(Link& link, Time now) {
@@ -130,12 +122,16 @@ void Frontend::serve_admitted(Link& link, Time now) {
 void Frontend::answer_quorum_lookups(Link& link) {
   for (std::span rest(quorum_lookups_); !rest.empty();) {
     const std::span few = rest.first(std::min(rest.size(), RecordTable::kPrefetchKeys));
-    prefetch_for(few, shared_);
+    if (shedder_.admits_reads()) {
+      prefetch_for(few, shared_);
+    } else {
+      refused_reads_ += few.size();
+    }
     for (const protocol::QuorumLookup& lookup : few) {
       const Shard* shard = shared_.shard(lookup.shard);
       protocol::QuorumAnswer answer{.id = lookup.id};
       if (shard != nullptr) {
-        answer = shard->answer(lookup);
+        answer = shedder_.admits_reads() ? shard->answer(lookup) : shard->abstain(lookup.id);
       }
       answer.master = shared_.self;
       link.queue->send(std::move(answer));

@@ -39,7 +39,6 @@ class Frontend {
 
   void take(LinkId id, Link& link, protocol::ToMaster& message, Time now);
   void admit(Link& link, const protocol::ShardRequest& request, Time now);
-  bool admit_read();
   void serve_admitted(Link& link, Time now);
   void answer_quorum_lookups(Link& link);
   void end_lazy_turn();
