@@ -54,7 +54,7 @@ pool until the engine's caches have been empty.
 
 A worker reads an adapter's files in the middle of a step, if it has had to evict it. The scheduler
 now loads a step's adapters itself whenever one is not known to be in a slot, and gets their digests
-back. A step then never loads one unseen.
+back. A step then never loads one unseen. [A review](weights-review.md) found that this came too late.
 
 ## A pause that keeps requests
 

@@ -52,14 +52,14 @@ def keeping_only(lent: memoryview):
     return np.frombuffer(at_address, np.uint8)
 
 
-def test_a_released_buffer_of_a_slot_never_reaches_published_bytes(store, key):
-    with store.reserve(key, MIB) as slot:
-        with slot.buffer as lent:
-            array = keeping_only(lent)
-        array[:] = 1
-        slot.commit()
-    array[:] = 2
-    assert read(store, key) == b"\1" * MIB
+def test_a_released_buffer_of_a_slot_keeps_its_bytes_until_it_is_gone(start_cluster):
+    def as_array(memory):
+        if not isinstance(memory, poolkv.Slot):
+            return np.asarray(memory)  # A view has no such buffer.
+        with memory.buffer as lent:
+            return keeping_only(lent)
+
+    assert_arrays_are_safe(start_cluster(owners=2, pool_mib=64), {"released": as_array})
 
 
 def test_a_buffer_that_is_gone_gives_its_slot_back(start_cluster):

@@ -70,6 +70,37 @@ def write_model(folder: Path, seed: int = 0, window: int | None = None, **more: 
     return folder
 
 
+def write_mixture(folder: Path) -> Path:
+    """A Mixtral with two experts in each layer. Every token uses both, so rounding decides none."""
+    shape = {"num_local_experts": 2, "num_experts_per_tok": 2}
+    write_model(folder, architectures=["MixtralForCausalLM"], model_type="mixtral", **shape)
+    weights, matrix = load_file(folder / "model.safetensors"), _matrices(1)
+    weights = {name: each for name, each in weights.items() if ".mlp." not in name}
+    for block in (f"model.layers.{layer}.block_sparse_moe" for layer in range(LAYERS)):
+        weights[f"{block}.gate.weight"] = matrix(2, HIDDEN)
+        for expert in (f"{block}.experts.{index}" for index in range(2)):
+            weights[f"{expert}.w1.weight"] = matrix(2 * HIDDEN, HIDDEN)
+            weights[f"{expert}.w3.weight"] = matrix(2 * HIDDEN, HIDDEN)
+            weights[f"{expert}.w2.weight"] = matrix(HIDDEN, 2 * HIDDEN)
+    save_file(weights, folder / "model.safetensors")
+    return folder
+
+
+def write_int8(folder: Path, seed: int) -> Path:
+    kind = {"num_bits": 8, "type": "int", "symmetric": True}
+    scheme = {"targets": ["Linear"], "weights": kind | {"strategy": "channel"}}
+    scheme["input_activations"] = kind | {"strategy": "token", "dynamic": True}
+    config = {"quant_method": "compressed-tensors", "format": "int-quantized"}
+    config |= {"ignore": ["lm_head"], "config_groups": {"all": scheme}}
+    write_model(folder, seed, quantization_config=config)
+    weights = load_file(folder / "model.safetensors")
+    for name in [each for each in weights if "_proj" in each]:
+        scale = weights[f"{name}_scale"] = abs(weights[name]).max(1, keepdims=True) / 127
+        weights[name] = np.round(weights[name] / scale).astype(np.int8)
+    save_file(weights, folder / "model.safetensors")
+    return folder
+
+
 def write_shard(model: Path, folder: Path) -> str:
     """The model as vLLM's `sharded_state` loader reads it. Gives the pattern of its files."""
     weights = load_file(model / "model.safetensors")

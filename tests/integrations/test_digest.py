@@ -57,6 +57,15 @@ def test_it_covers_buffers_and_weights_that_a_kernel_has_taken():
     assert name(2, 1) != name(1, 1) == name(1, 1) != name(1, 2)
 
 
+def test_it_covers_a_layers_numbers_and_its_code():
+    model, layer = model_of(1)
+    names = [digest_model(model)]
+    layer.cached_scale = 0.5
+    names.append(digest_model(model))
+    layer.__class__ = type("Linear", (torch.nn.Linear,), {})
+    assert names[0] != names[1] != digest_model(model)
+
+
 def test_a_model_whose_weights_went_unseen_has_no_name():
     model, layer = model_of(1)
     del layer.weight

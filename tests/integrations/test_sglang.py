@@ -57,19 +57,24 @@ def host_pool(layout, dtype=torch.bfloat16, heads=2):
     return device, host
 
 
+def runner_of(weights, hf_config):
+    layer = torch.nn.Module()
+    layer.weight = torch.nn.Parameter(torch.tensor(list(weights.encode())), False)
+    runner = mock.Mock(model=layer, model_config=SimpleNamespace(hf_config=hf_config))
+    runner.weight_updater.load_rejection.return_value = None
+    runner.weight_updater.end_weight_update.return_value = None
+    return runner
+
+
 class ModelAlone:
     """In place of the methods of SGLang's scheduler that poolkv's plugin hooks."""
 
-    def __init__(self, weights, path="here", **config):
-        layer = torch.nn.Module()
-        layer.weight = torch.nn.Parameter(torch.tensor(list(weights.encode())), False)
-        hf_config = LlamaConfig(name_or_path=path, **config)
-        self.runner = mock.Mock(model=layer, model_config=SimpleNamespace(hf_config=hf_config))
-        self.runner.weight_updater.load_rejection.return_value = None
-        self.runner.weight_updater.end_weight_update.return_value = None
+    def __init__(self, weights, path="here", draft=None, **config):
+        self.runner = runner_of(weights, LlamaConfig(name_or_path=path, **config))
+        drafts = [("draft", runner_of(draft, LlamaConfig()))] if draft else []
         self.weight_updater = SchedulerWeightUpdaterManager(
             tp_worker=SimpleNamespace(weight_update_runners=lambda: [("target", self.runner)]),
-            draft_worker=None,
+            draft_worker=SimpleNamespace(weight_update_runners=lambda: drafts),
             memory_saver_adapter=None,
             flush_cache=self.flush_cache,
             is_fully_idle=None,
@@ -143,13 +148,14 @@ class Rank:
 
 
 @pytest.fixture(scope="module", autouse=True)
-def sglang_process():
+def sglang_process(tmp_path_factory):
     store = torch.distributed.HashStore()
     torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
+    folder = str(tmp_path_factory.mktemp("model"))
     methods = {name: each for name, each in vars(ModelAlone).items() if callable(each)}
     group = SimpleNamespace(world_size=1, cpu_group=None)
     with (
-        get_context().override_server_args(),
+        get_context().override_server_args(enable_hierarchical_cache=True, model_path=folder),
         get_parallel().override(tp_group=group),
         mock.patch.multiple(Scheduler, **methods),
     ):
@@ -199,6 +205,27 @@ def test_models_ranks_and_layouts_are_kept_apart(cluster, rank):
         {"layout": "layer_first"},
     ):
         assert rank(owner, **difference).prefetch() == []
+
+
+def test_a_draft_models_weights_are_in_the_name(cluster, rank):
+    def start(draft):
+        return rank(cluster.owners[0], model={"draft": draft})
+
+    assert len(start("old").back_up()) == len(start("old").prefetch()) == PAGES
+    assert start("new").prefetch() == []
+
+
+def test_remote_code_is_in_the_name(cluster, rank, tmp_path):
+    def start(code):
+        (tmp_path / "config.json").write_text('{"auto_map": {"AutoModel": "remote.Model"}}')
+        (tmp_path / "remote.py").write_text(code)
+        with get_context().override_server_args(
+            model_path=str(tmp_path), trust_remote_code=True, enable_hierarchical_cache=True
+        ):
+            return rank(cluster.owners[0])
+
+    assert len(start("old").back_up()) == len(start("old").prefetch()) == PAGES
+    assert start("new").prefetch() == []
 
 
 def test_a_rank_misses_if_only_anothers_weights_differ(cluster, rank):

@@ -111,6 +111,30 @@ def test_an_image_that_the_old_weights_encoded_stays_out_of_the_pool(start):
         assert updated(start(3)).run(TOKENS, **image) == 0
 
 
+def test_beside_another_connector_it_stays_out_of_the_pool_until_that_is_reset(start):
+    def beside_another(config):
+        config.kv_transfer_config.kv_connector = "one that holds several"
+
+    engine = start(0, before_handshake=beside_another)
+    engine.run(TOKENS[:100])
+    updated(engine).run(TOKENS)
+    assert updated(start(3)).run(TOKENS[:200]) == 0
+    assert engine.scheduler.reset_prefix_cache(reset_connector=True)
+    assert engine.run(TOKENS) == 3 * CHUNK
+
+
+@pytest.mark.parametrize("name", ["video_preprocessor_config.json", "helper.py"])
+def test_engines_whose_preprocessors_or_remote_code_differ_share_nothing(start, tmp_path, name):
+    def cached_tokens(folder, text):
+        model = write_model(tmp_path / folder, auto_map={"AutoProcessor": "remote.Processor"})
+        (model / "remote.py").write_text("from .helper import Processor")
+        (model / name).write_text(text)
+        return start(0, model, trust_remote_code=True).run(TOKENS)
+
+    assert cached_tokens("a", '{"fps": 1}') == cached_tokens("b", '{"fps": 2}') == 0
+    assert cached_tokens("c", '{"fps": 1}') == ALL
+
+
 def test_adapters_share_by_their_weights_and_not_by_their_names(start, tmp_path):
     here, there = (write_adapter(tmp_path / each, seed=1) for each in "ab")
     first, second = start(0, enable_lora=True), start(3, enable_lora=True)
@@ -128,6 +152,44 @@ def test_an_adapter_that_is_read_again_after_its_eviction_is_named_again(start, 
     for folder, number in ((old, 1), (other, 2), (other, 3)):
         engine.run(TOKENS, **adapter(folder, number))
     assert engine.run(TOKENS, **adapter(write_adapter(old, seed=3))) == 0
+
+
+def test_an_adapter_is_not_evicted_under_a_request_that_loads(start, tmp_path):
+    old, served, other = (write_adapter(tmp_path / each, seed=1) for each in "abc")
+    start(0, enable_lora=True, max_loras=2).run(TOKENS, **adapter(old))
+    engine = start(3, enable_lora=True, max_loras=2)
+    with held_up("load") as is_loading:
+        request = engine.add(TOKENS, **adapter(served))
+        engine.step_until(is_loading, "the load begins")
+        write_adapter(served, seed=2)
+        others = [engine.add(TOKENS[:9], **adapter(other, number)) for number in (2, 3, 4)]
+        engine.step_until(lambda: all(each.is_finished() for each in others), "others have run")
+    engine.drain()
+    assert engine.cached_tokens[request.request_id] == ALL
+
+
+def test_a_load_is_dropped_when_a_later_request_replaces_its_adapter(start, tmp_path):
+    old, served = (write_adapter(tmp_path / each, seed=1) for each in "ab")
+    start(0, enable_lora=True).run(TOKENS, **adapter(old))
+    engine = start(3, enable_lora=True)
+    with held_up("load") as is_loading:
+        request = engine.add(TOKENS, **adapter(served))
+        engine.step_until(is_loading, "the load begins")
+        later = engine.add(TOKENS[:9], **adapter(write_adapter(served, 2), load_inplace=True))
+        engine.step_until(later.is_finished, "the later one has run")
+    engine.drain()
+    assert engine.cached_tokens[request.request_id] == 0
+
+
+def test_a_request_is_still_watched_after_a_sleep(start, tmp_path):
+    old, served = (write_adapter(tmp_path / each, seed=1) for each in "ab")
+    engine = start(0, enable_lora=True)
+    engine.add(TOKENS, **adapter(served))
+    engine.step_until(lambda: engine.cached_tokens, "its first tokens are computed")
+    engine.shake_hands()
+    engine.executor.add_lora(*adapter(write_adapter(served, 2), load_inplace=True).values())
+    engine.drain()
+    assert start(3, enable_lora=True).run(TOKENS, **adapter(old)) == CHUNK
 
 
 @pytest.mark.parametrize("cached_tokens", [0, ALL], ids=["running", "loading"])
@@ -167,4 +229,21 @@ def test_crowded_engines_whose_weights_and_adapters_go_back_and_forth(
             if chance.random() < 0.2:
                 lora = adapter(write_adapter(tuned, chance.randrange(2)), load_inplace=True)
                 engine.executor.add_lora(*lora.values())
+        engine.drain()
+
+
+@pytest.mark.parametrize("overlap_steps", [False, True])
+def test_more_adapters_than_slots_whose_files_keep_changing(start, tmp_path, overlap_steps):
+    chance = random.Random(0)
+    shape = {"pages": 80, "overlap_steps": overlap_steps}
+    engines = [start(owner, enable_lora=True, max_loras=2, **shape) for owner in (0, 3)]
+    folders = {number: write_adapter(tmp_path / str(number), 0) for number in range(1, 5)}
+    for engine in engines * 8:
+        for _ in range(10):
+            number, tokens = chance.choice([*folders]), TOKENS[: chance.randrange(100, 300)]
+            lora = adapter(folders[number], number, load_inplace=chance.random() < 0.2)
+            engine.add(tokens, chance.randrange(1, 20), **lora)
+            for _ in range(chance.randrange(4)):
+                engine.step()
+                write_adapter(chance.choice([*folders.values()]), chance.randrange(3))
         engine.drain()

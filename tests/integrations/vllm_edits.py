@@ -1,8 +1,40 @@
 """A `--worker-extension-cls`, as trainers use to write weights in place."""
 
+import torch
+from vllm.distributed.device_communicators.cpu_communicator import CpuCommunicator
+
+
+def _gather(communicator, own):
+    parts = [None] * communicator.world_size
+    torch.distributed.all_gather_object(parts, own, communicator.cpu_group)
+    return parts
+
+
+def _all_gatherv(communicator, own, dim=0, sizes=None):
+    if isinstance(own, list):
+        return [_all_gatherv(communicator, each, dim) for each in own]
+    return torch.cat(_gather(communicator, own), dim)
+
+
+def _reduce_scatterv(communicator, own, dim=-1, sizes=None):
+    total = sum(_gather(communicator, own))
+    parts = total.split(sizes, dim) if sizes else total.chunk(communicator.world_size, dim)
+    return parts[communicator.rank_in_group]
+
+
+# The CPU build lacks these two, with which data-parallel engines reach each other's experts.
+CpuCommunicator.all_gatherv = _all_gatherv
+CpuCommunicator.reduce_scatterv = _reduce_scatterv
+
 
 class Edits:
     def negate_one_column(self, name: str) -> None:
         model = self.get_model()
         tensors = (*model.named_parameters(), *model.named_buffers())
         next(each for path, each in tensors if path.endswith(name)).data[..., 0].neg_()
+
+    def negate_experts_of_second_engine(self) -> None:
+        if self.parallel_config.data_parallel_rank == 1:
+            for path, each in self.get_model().named_parameters():
+                if path.endswith("w2_weight"):
+                    each.data.neg_()

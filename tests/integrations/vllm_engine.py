@@ -108,6 +108,7 @@ class Engine:
         backend="FLASH_ATTN",
         overlap_steps=False,
         change=lambda config: None,
+        before_handshake=lambda config: None,
         **arguments,
     ):
         flags = EngineArgs(
@@ -138,9 +139,8 @@ class Engine:
         self.scheduler = config.scheduler_config.get_scheduler_cls()(
             config, plan, StructuredOutputManager(config), PAGE_TOKENS, PAGE_TOKENS
         )
-        self.scheduler.connector.set_xfer_handshake_metadata_pp_aware(
-            {(0, i): rank.connector.get_handshake_metadata() for i, rank in enumerate(self.ranks)}
-        )
+        before_handshake(config)
+        self.shake_hands()
         kv_cache_utils.init_none_hash(sha256)
         self.cached_tokens = {}  # By request: where its first computation began.
         self._aggregator = KVOutputAggregator(ranks)
@@ -149,6 +149,12 @@ class Engine:
         self._ran_on = defaultdict(set)  # The weights, for each request since it last started.
         self._in_flight = deque()
         self._depth = 2 if overlap_steps else 1
+
+    def shake_hands(self):
+        """At the start, and at each wake-up."""
+        self.scheduler.connector.set_xfer_handshake_metadata_pp_aware(
+            {(0, i): rank.connector.get_handshake_metadata() for i, rank in enumerate(self.ranks)}
+        )
 
     def add(self, prompt, max_tokens=1, **options) -> Request:
         sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True)

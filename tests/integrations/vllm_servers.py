@@ -16,6 +16,7 @@ import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
+from http.client import HTTPException
 from pathlib import Path
 
 import psutil
@@ -90,33 +91,43 @@ class Server:
 
     def wait_until_ready(self) -> None:
         deadline = time.monotonic() + START_PATIENCE
-        while not self.is_healthy():
+        while not any(map(self._finds_api_at, self._ports())):
             assert self._process.poll() is None, "the server ended"
             assert time.monotonic() < deadline, "gave up waiting until the server is ready"
             time.sleep(0.5)
-            for socket in psutil.Process(self._process.pid).net_connections("tcp"):
-                if socket.status == psutil.CONN_LISTEN:
-                    self.url = f"http://127.0.0.1:{socket.laddr.port}"
 
-    def is_healthy(self) -> bool:
-        with suppress(OSError, ValueError):
-            self.call("/health")
+    def _ports(self) -> list[int]:
+        sockets = psutil.Process(self._process.pid).net_connections("tcp")
+        return [each.laddr.port for each in sockets if each.status == psutil.CONN_LISTEN]
+
+    def _finds_api_at(self, port: int) -> bool:
+        """With data parallelism it has other ports too, which never answer."""
+        self.url = f"http://127.0.0.1:{port}"
+        return self.is_healthy(timeout=2)
+
+    def is_healthy(self, timeout: float = REQUEST_PATIENCE) -> bool:
+        with suppress(OSError, HTTPException):
+            urllib.request.urlopen(self.url + "/health", timeout=timeout).close()
             return True
         return False
 
-    def call(self, path: str, body: dict | None = None) -> str:
+    def call(self, path: str, body: dict | None = None, engine: int | None = None) -> str:
         data = None if body is None else json.dumps(body).encode()
         request = urllib.request.Request(
             self.url + path, data, {"Content-Type": "application/json"}
         )
+        if engine is not None:
+            request.add_header("X-data-parallel-rank", str(engine))
         with urllib.request.urlopen(request, timeout=REQUEST_PATIENCE) as response:
             return response.read().decode()
 
-    def complete(self, prompt: list[int], max_tokens: int = 8, **options: object) -> Answer:
+    def complete(
+        self, prompt: list[int], max_tokens: int = 8, engine: int | None = None, **options: object
+    ) -> Answer:
         body = {"model": "model", "prompt": prompt, "max_tokens": max_tokens, "temperature": 0}
         body |= {"ignore_eos": True, "logprobs": 2, "return_token_ids": True}
         body |= {"return_tokens_as_token_ids": True}
-        reply = json.loads(self.call("/v1/completions", body | options))
+        reply = json.loads(self.call("/v1/completions", body | options, engine))
         choice = reply["choices"][0]
         assert len(choice["token_ids"]) == max_tokens
         best_two = [sorted(top.values())[-2:] for top in choice["logprobs"]["top_logprobs"]]

@@ -8,9 +8,11 @@ from __future__ import annotations
 
 import hashlib
 import os
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -26,26 +28,38 @@ _MAX_REMEMBERED = 4096
 _SCRATCH = ("_buffer", "_hidden_states", "counters", "counts")
 # A layer's attribute: the digest of each parameter that it has given up, and None for its matrices.
 _PACKED = "poolkv_packed_weights"
+# Another: the parameters that it had beside those, which the kernel may go on reading.
+_LENT = "poolkv_lent_weights"
 _FACTORS = torch.frombuffer(bytearray(os.urandom(8 * 4 * _ROW_WORDS)), dtype=torch.int64)
 
 _by_checksum: dict[bytes, str] = {}
 
 
 def digest_model(model: torch.nn.Module) -> list[object]:
-    """Covers parameters and buffers, and so quantization's scales, and what was packed away."""
+    """Covers parameters, buffers, what was packed away, and the layers' numbers and code."""
     tensors: list[tuple[str, torch.Tensor]] = [*model.named_parameters()]
-    packed = []
+    packed, numbers, code = [], [], set()
     for path, layer in model.named_modules():
         for name, buffer in layer.named_buffers(path, recurse=False):
             is_saved = name.rpartition(".")[2] not in layer._non_persistent_buffers_set
             if is_saved or not name.endswith(_SCRATCH):
                 tensors.append((name, buffer))
+        # Kernels read such copies of a scale, which a write to the tensor leaves as they were.
+        numbers.append({name: each for name, each in vars(layer).items() if type(each) is float})
+        code.add(_digest_source(type(layer).__module__))
+        tensors += [(f"{path}/{i}", each) for i, each in enumerate(vars(layer).get(_LENT, []))]
         digests = vars(layer).get(_PACKED, {})
         for name in sorted(digests.keys() - _parameters_of(layer).keys()):
             if digests[name] is None:
                 raise RuntimeError(f"{path}.{name} has been moved out of sight")
             packed.append(digests[name])
-    return [digest(tensors), packed]
+    return [digest(tensors), packed, numbers, sorted(code)]
+
+
+@cache
+def _digest_source(module: str) -> str:
+    file = Path(getattr(sys.modules.get(module), "__file__", None) or "")
+    return hashlib.sha256(file.read_bytes()).hexdigest() if file.is_file() else ""
 
 
 def watch_packing() -> Any:
@@ -77,6 +91,8 @@ class _WatchedPacking:
         self._pack(layer, *args, **kwargs)
         for name in sorted(before.keys() - _parameters_of(layer).keys()):
             vars(layer).setdefault(_PACKED, {})[name] = digest([(name, before[name])])
+            # oneDNN also keeps the scales' address, and vLLM's reload would free them.
+            vars(layer)[_LENT] = [each.data for each in layer.parameters(False) if each.is_cpu]
 
 
 def _parameters_of(layer: torch.nn.Module) -> dict[str, torch.Tensor]:

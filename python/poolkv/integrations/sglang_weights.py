@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Callable
-from contextlib import nullcontext
 from typing import Any
 
 import sglang
@@ -18,6 +17,7 @@ from sglang.srt.runtime_context import get_context, is_control_broadcast_local
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import digest_model, watch_packing
+from poolkv.integrations._files import digest_files
 
 # Any other request to the scheduler may have changed the weights. Each comes to all ranks together.
 _READ_ONLY_REQUESTS = (
@@ -68,6 +68,7 @@ class Watcher:
     def __init__(self) -> None:
         self.is_plugged_in = False
         self.is_wanted = False
+        self.files: list[str] = []
         self.name: str | None = None  # None during an update, and while they cannot be read.
         self.cached: set[str | None] = set()  # The weights behind what SGLang has cached.
 
@@ -103,7 +104,8 @@ class Watcher:
         """On all ranks together, since one rank's pages depend on the weights of all."""
         if not self.is_wanted:
             return
-        ranks = control_request_all_gather_object(_digest_rank(scheduler.weight_updater))
+        own = _digest_rank(scheduler.weight_updater)
+        ranks = control_request_all_gather_object(own and [own, self.files])
         settings = _settings()
         facts = [sglang.__version__, [settings[each] for each in _ARGUMENTS], ranks]
         old, self.name = self.name, None if None in ranks else fingerprint(facts)
@@ -136,8 +138,14 @@ def _digest_rank(updater: Any) -> object | None:
 
 def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any) -> None:
     watcher.is_plugged_in = True
-    # The backend may be attached later.
-    with watch_packing() if _settings()["enable_hierarchical_cache"] else nullcontext():
+    settings = _settings()
+    if settings["enable_hierarchical_cache"]:  # The backend may be attached later.
+        source = [settings[each] for each in ("model_path", "revision", "trust_remote_code")]
+        before = digest_files(*source)
+        with watch_packing():
+            start(scheduler, *args, **kwargs)
+        watcher.files = [before, digest_files(*source)]
+    else:
         start(scheduler, *args, **kwargs)
     watcher.check(scheduler)
 

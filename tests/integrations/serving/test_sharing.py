@@ -1,6 +1,7 @@
 """Two vLLM servers on two owners, beside one without poolkv."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import pytest
@@ -8,7 +9,7 @@ from vllm.utils.hashing import sha256
 from vllm.v1.core import kv_cache_utils
 
 from engines import PATIENT
-from harness import PATIENCE, read
+from harness import PATIENCE, read, wait_until
 from random_model import prompt, write_adapter, write_model
 from vllm_servers import Server, on_poolkv, serving
 
@@ -94,4 +95,17 @@ def test_salts_and_adapters_have_blocks_of_their_own(fleet, option):
     assert fleet.save_on_first(tokens).cached_tokens == 0
     assert fleet.save_on_first(tokens, **option).cached_tokens == 0
     fleet.check_second_hits(tokens, 512, **option)
+    fleet.check_second_hits(tokens, 512)
+
+
+def test_a_request_with_no_adapter_gets_none_from_its_batch(fleet):
+    tokens, body = prompt("beside an adapter", 600), {"model": "tuned", "prompt": [1, 2, 3]}
+    with ThreadPoolExecutor(1) as clients:
+        generated = fleet.first.metric("generation_tokens_total")
+        body |= {"max_tokens": 400, "ignore_eos": True}
+        other = clients.submit(fleet.first.call, "/v1/completions", body)
+        wait_until(lambda: fleet.first.metric("generation_tokens_total") > generated, "it runs")
+        fleet.first.complete(tokens)
+        other.result()
+    fleet.first.finish_saves_and_forget()
     fleet.check_second_hits(tokens, 512)

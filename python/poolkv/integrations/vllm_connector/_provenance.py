@@ -3,6 +3,9 @@
 Any page may come to be saved, or be the prefix from which a saved one is computed. So when the
 weights change vLLM forgets its cached pages, and a request that goes on from pages of the old
 weights becomes private: it gets hashes that no other request has, and stays out of the pool.
+
+Adapters change only between steps. A request keeps its adapter in a slot from its lookup to its
+end, since vLLM would read an evicted one from its files again, whatever they hold by then.
 """
 
 from __future__ import annotations
@@ -14,7 +17,8 @@ from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any
 
-import msgspec
+import vllm
+from msgspec.structs import replace
 from vllm.v1.request import RequestStatus
 
 from poolkv.integrations._cache import fingerprint
@@ -35,53 +39,38 @@ class Provenance:
         self._private: set[str] = set()
         self._stale_loads: set[str] = set()
         self._adapters: dict[int, str] = {}  # The digests of some of those in the workers' slots.
-        self._named: set[str] = set()  # Waiting requests whose adapter has been read for them.
+        self._slot_holders: dict[str, Any] = {}  # Requests.
+        config = watcher.config
+        self._slots = config.lora_config.max_loras if config.lora_config else 0
+        # Older CPU kernels give an adapter to all requests in a batch, if any of them has one.
+        is_on_cpu = config.device_config.device_type == "cpu"
+        self._adapters_leak = self._slots and is_on_cpu and vllm.__version_tuple__ < (0, 36)
+        self._has_other_connectors = config.kv_transfer_config.kv_connector != "PoolKVConnector"
         watcher.after_check = self._after_check
+        watcher.before_step = self._name_adapters
         watcher.before_preempting_all = self._drop_loads
 
     def is_shared(self, request: Any) -> bool:
+        if not self._weights or (self._has_other_connectors and self._watcher.is_mixed):
+            return False  # Another connector may bring back blocks of the old weights.
         # A streaming session can take back tokens that it has computed.
-        return not (request.resumable or request.request_id in self._private or not self._weights)
+        return not (request.resumable or request.request_id in self._private)
 
     def is_loading(self) -> bool:
         return any(map(self._is_loading, self._scheduler.kv_holding_waiting))
 
-    def name(self, request: Any) -> bool:
-        """Before a request gets pages. Whether its hashes have changed, voiding vLLM's own hit."""
+    def must_wait(self, request: Any) -> bool:
+        """Before a request gets pages. It waits for a slot, and for a step after new hashes."""
         request_id, lora = request.request_id, request.lora_request
-        adapter = _adapter_of(request)
-        if lora and (
-            request_id not in self._named or self._adapters.get(lora.adapter_id, adapter) != adapter
-        ):
-            self._named.add(request_id)
-            adapter = self._activate([lora]).get(lora.adapter_id)
-            # Or every step would read its files again, unseen.
-            request.lora_request = msgspec.structs.replace(lora, load_inplace=False)
-        if request_id in self._private:
-            return False
+        if (lora or self._adapters_leak) and request_id not in self._slot_holders:
+            if self._has_slot_for(request):
+                self._slot_holders[request_id] = request
+            return True
         inputs = (each.identifier for each in request.mm_features)
-        if (lora and not adapter) or not self._watcher.stale_inputs.isdisjoint(inputs):
-            self._make_private(request)
-        elif adapter and adapter != _adapter_of(request):
-            plain = getattr(request._block_hasher, "plain", request._block_hasher)
-            request._block_hasher = _AdapterHasher(plain, adapter)
-            self._rehash(request)
-        else:
+        if request_id in self._private or self._watcher.stale_inputs.isdisjoint(inputs):
             return False
+        self._make_private(request)
         return True
-
-    def check_adapters(self, scheduled: Iterable[str]) -> None:
-        """Before a step runs. It loads the step's adapters, so that the step itself loads none."""
-        requests = [self._scheduler.requests[each] for each in scheduled]
-        requests = [each for each in requests if each.lora_request]
-        self._named.difference_update(scheduled)
-        adapters = self._activate([each.lora_request for each in requests])
-        if any(
-            adapters.get(each.lora_request.adapter_id) != _adapter_of(each)
-            for each in requests
-            if each.request_id not in self._private
-        ):
-            self._leave_old_pages()
 
     def on_loaded(self, request_ids: Iterable[str]) -> None:
         for request_id in self._stale_loads.intersection(request_ids):
@@ -89,34 +78,66 @@ class Provenance:
             self._release(self._scheduler.requests[request_id])
 
     def forget(self, request_id: str) -> None:
-        for requests in (self._private, self._stale_loads, self._named):
-            requests.discard(request_id)
+        self._private.discard(request_id)
+        self._stale_loads.discard(request_id)
+        holder = self._slot_holders.pop(request_id, None)
+        if holder and holder.lora_request and holder.lora_request.adapter_id not in self._adapters:
+            self._adapters.clear()  # Its step may have loaded what we could not, over another.
+
+    def _has_slot_for(self, request: Any) -> bool:
+        loras = [each.lora_request for each in (request, *self._slot_holders.values())]
+        if not all(loras):
+            return not any(loras)
+        return len({lora.adapter_id for lora in loras}) <= self._slots
 
     def _after_check(self) -> None:
         """Some call may have changed any adapter, even if the weights are as they were."""
         self._adapters.clear()
-        self._named.clear()
-        self._drop_loads(lambda request: request.lora_request)
         if self._weights != self._watcher.name:
             self._weights = self._watcher.name
-            self._leave_old_pages()
+            self._tables.evict_blocks(set(range(self._tables.block_pool.num_gpu_blocks)))
+            for request in self._scheduler.requests.values():
+                self._leave_old_pages(request)
 
-    def _leave_old_pages(self) -> None:
-        self._drop_loads()
-        self._tables.evict_blocks(set(range(self._tables.block_pool.num_gpu_blocks)))
-        for request_id, request in self._scheduler.requests.items():
-            self._on_renamed(request_id)
-            holds_pages = any(self._tables.get_blocks(request_id).blocks)
-            if holds_pages and not request.is_finished() and request_id not in self._stale_loads:
+    def _name_adapters(self) -> None:
+        """Loads all that the coming step may use, so that the step itself loads none."""
+        requests = [each for each in self._slot_holders.values() if each.lora_request]
+        self._activate([each.lora_request for each in requests])
+        for request in requests:
+            if request.lora_request.load_inplace:  # Or every step would read its files again.
+                request.lora_request = replace(request.lora_request, load_inplace=False)
+            adapter = self._adapters.get(request.lora_request.adapter_id)
+            is_named = adapter and adapter == getattr(request._block_hasher, "adapter", None)
+            if is_named or request.request_id in self._private:
+                continue
+            self._leave_old_pages(request)
+            if adapter:
+                plain = getattr(request._block_hasher, "plain", request._block_hasher)
+                request._block_hasher = _AdapterHasher(plain, adapter)
+                self._rehash(request)
+            else:
                 self._make_private(request)
 
-    def _drop_loads(self, is_affected: Callable[[Any], object] = lambda request: True) -> None:
-        """Requests that have not run since their load will start afresh, as if it had failed."""
-        for request in filter(is_affected, self._scheduler.kv_holding_waiting):
-            if self._is_loading(request):
-                self._stale_loads.add(request.request_id)
-            elif not request.resumable:
-                self._release(request)
+    def _leave_old_pages(self, request: Any) -> None:
+        self._on_renamed(request.request_id)
+        if request.is_finished() or not any(self._tables.get_blocks(request.request_id).blocks):
+            return
+        if request.status == RequestStatus.RUNNING or request.resumable:
+            self._make_private(request)
+        else:
+            self._drop_load(request)
+
+    def _drop_loads(self) -> None:
+        for request in self._scheduler.kv_holding_waiting:
+            if not request.resumable:
+                self._drop_load(request)
+
+    def _drop_load(self, request: Any) -> None:
+        """A request that has not run since its load will start afresh, as if that had failed."""
+        if self._is_loading(request):
+            self._stale_loads.add(request.request_id)
+        else:
+            self._release(request)
 
     def _is_loading(self, request: Any) -> bool:
         return (
@@ -138,8 +159,7 @@ class Provenance:
         request.update_block_hashes()
         self._on_renamed(request.request_id)
 
-    def _activate(self, loras: list[Any]) -> dict[int, str]:
-        """Gives their digests, but none if one cannot be loaded."""
+    def _activate(self, loras: list[Any]) -> None:
         if any(each.load_inplace or each.adapter_id not in self._adapters for each in loras):
             ranks = self._watcher.call_workers(_activate_adapters, args=(loras, [*self._adapters]))
             self._adapters = {
@@ -149,7 +169,6 @@ class Provenance:
                 for each in ranks[0]
                 if all(each in rank for rank in ranks)
             }
-        return self._adapters
 
 
 @dataclass
@@ -172,25 +191,22 @@ class _WithAdapter:
         return getattr(self._request, name)
 
 
-def _adapter_of(request: Any) -> str | None:
-    return getattr(request._block_hasher, "adapter", None)
-
-
 def _activate_adapters(worker: Any, loras: list[Any], known: list[int]) -> dict[int, str | None]:
-    """In each worker. Gives the digests of `loras`, and None for the `known` that remain."""
-    try:
-        wanted = {lora.adapter_id: lora for lora in loras}
-        for lora in wanted.values():
+    """In each worker. Gives the digests of those it has read, and None for `known` that remain."""
+    manager = worker.model_runner.lora_manager._adapter_manager
+    slots = manager.lora_index_to_id
+    wanted = {lora.adapter_id: lora for lora in sorted(loras, key=lambda each: each.load_inplace)}
+    digests: dict[int, str | None] = dict.fromkeys(known)
+    # vLLM evicts what it has used least recently, so those that it has already come first.
+    for number, lora in sorted(wanted.items(), key=lambda each: each[0] not in slots):
+        try:
             worker.add_lora(lora)
-        manager = worker.model_runner.lora_manager._adapter_manager
-        return {
-            each: digest(_slot(manager.modules, slot)) if each in wanted else None
-            for slot, each in enumerate(manager.lora_index_to_id)
-            if each in wanted or each in known
-        }
-    except Exception:
-        _log.exception("going on without poolkv for an adapter that it cannot read")
-        return {}
+            if lora.load_inplace or number not in known:
+                digests[number] = digest(_slot(manager.modules, slots.index(number)))
+        except Exception:
+            _log.exception("going on without poolkv for an adapter that it cannot read")
+            digests.pop(number, None)
+    return {number: each for number, each in digests.items() if number in slots}
 
 
 def _slot(layers: dict[str, Any], slot: int) -> Iterable[tuple[str, Any]]:

@@ -82,12 +82,13 @@ class SchedulerSide:
         # One of vLLM's pages stands for "none".
         self._admission = LoadAdmission(groups, self._pool.num_gpu_blocks - 1, in_flight)
         self._format = fingerprint(plain([formats, groups, self._chunking.tokens]))
-        self.provenance = Provenance(self._watcher, self._drop_lookup)
+        if not hasattr(self, "provenance"):  # vLLM shakes hands again after each sleep.
+            self.provenance = Provenance(self._watcher, self._drop_lookup)
         _log.info("poolkv's keys begin with %s", self._prefix().decode())
 
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
         """None until the lookup is back, and there is room for the load."""
-        if self.provenance.name(request):
+        if self.provenance.must_wait(request):
             return None
         if not self.provenance.is_shared(request):
             return 0
@@ -126,7 +127,6 @@ class SchedulerSide:
         self._orders.loads[request.request_id] = self._plan_load(request, tables, start, end)
 
     def take_orders(self, scheduled_tokens: dict[str, int]) -> Orders:
-        self.provenance.check_adapters(scheduled_tokens)
         if self._config.kv_transfer_config.is_kv_producer:
             for request_id, tokens in scheduled_tokens.items():
                 if progress := self._requests.get(request_id):

@@ -18,15 +18,17 @@ def register() -> None:
     from vllm.v1.worker.worker_base import WorkerWrapperBase
 
     from poolkv.integrations._digest import watch_packing
+    from poolkv.integrations.vllm_weights.facts import file_facts
     from poolkv.integrations.vllm_weights.watcher import Watcher, watcher_of
 
     start_executor, start_scheduler = Executor.__init__, Scheduler.__init__
 
     @functools.wraps(start_executor)
-    def watch_executor(executor: Any, *args: Any, **kwargs: Any) -> None:
-        start_executor(executor, *args, **kwargs)
-        if _uses_poolkv(executor.vllm_config):
-            Watcher(executor)
+    def watch_executor(executor: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
+        files = file_facts(vllm_config) if _uses_poolkv(vllm_config) else None
+        start_executor(executor, vllm_config, *args, **kwargs)
+        if files:
+            Watcher(executor, files)
 
     @functools.wraps(start_scheduler)
     def watch_scheduler(scheduler: Any, *args: Any, **kwargs: Any) -> None:

@@ -9,7 +9,10 @@ from pathlib import Path
 from typing import Any
 
 import torch
+import transformers
 import vllm
+
+from poolkv.integrations._files import digest_files
 
 # These propose tokens without a model, and so keep no attention state of their own.
 STATELESS_DRAFTS = ("ngram", "ngram_gpu", "suffix")
@@ -63,10 +66,22 @@ _HUB_SOURCE = ("_commit_hash", "_name_or_path")
 def server_facts(config: Any) -> dict[str, object]:
     facts = {name: plain(getattr(config, name)) for name in _CONFIGS}
     facts["vllm"] = vllm.__version__
-    facts["images"] = plain(config.model_config.hf_image_processor_config)
+    facts["files"] = file_facts(config)
+    if config.model_config.multimodal_config:
+        facts["images"] = plain(config.model_config.hf_image_processor_config)
+        facts["preprocessors"] = [transformers.__version__, vllm.envs.VLLM_VIDEO_LOADER_BACKEND]
     if (speculation := config.speculative_config) and speculation.method not in STATELESS_DRAFTS:
         facts["draft"] = [speculation.method, plain(speculation.draft_model_config)]
     return facts
+
+
+def file_facts(config: Any) -> list[str]:
+    model = config.model_config
+    return [
+        digest_files(source, model.revision, model.trust_remote_code, model.code_revision)
+        for source in (model.model, model.hf_config_path)
+        if source
+    ]
 
 
 def device_facts(device: torch.device) -> object:

@@ -1,0 +1,45 @@
+"""Servers whose experts are divided between two data-parallel engines."""
+
+from urllib.error import HTTPError
+
+import pytest
+
+from engines import PATIENT
+from random_model import prompt, write_mixture
+from vllm_servers import on_poolkv, serving
+
+pytestmark = pytest.mark.timeout(1800)
+
+FLAGS = ["--data-parallel-size", 2, "--api-server-count", 1, "--dtype", "bfloat16"]
+FLAGS += ["--worker-extension-cls", "vllm_edits.Edits"]
+UPDATE = "/collective_rpc", {"method": "negate_experts_of_second_engine"}
+
+
+def test_a_name_covers_the_experts_of_all_engines(cluster, tmp_path):
+    flags = (FLAGS + on_poolkv(cluster.owners[i], **PATIENT) for i in (0, 3))
+    tokens = prompt("experts", 600)
+
+    def run(server, engine, update=False):
+        server.call("/pause?mode=wait&clear_cache=false", {})
+        if update:
+            server.call(*UPDATE)
+        server.call("/resume", {})
+        answer = server.complete(tokens, engine=engine)
+        server.call("/pause?mode=wait&clear_cache=true", {})  # It waits for the saves.
+        server.call("/resume", {})
+        return answer.cached_tokens, answer.tokens
+
+    with serving(write_mixture(tmp_path), *flags) as (first, second):
+        cached_tokens, old = run(first, 0)
+        assert cached_tokens == 0
+        assert run(second, 1) == (512, old)
+        cached_tokens, new = run(first, 0, update=True)
+        assert cached_tokens == 0 and new != old
+        assert run(second, 0) == (512, old)
+        assert run(second, 0, update=True) == (512, new)
+
+        first.call(*UPDATE)
+        with pytest.raises((HTTPError, ConnectionError)):
+            first.complete(prompt("with no pause", 600), engine=0)
+        assert "the weights changed outside a pause" in first.log()
+        assert second.complete(prompt("with no pause", 600)).cached_tokens == 0
