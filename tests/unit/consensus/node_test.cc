@@ -293,6 +293,15 @@ TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, AMasterIsGivenNoGroupWhileItMayStillBeTakingInSnapshots) {
+  fleet_->crash(1);
+  ASSERT_TRUE(commits(2000, 120s));
+  fleet_->start(1);
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->status(1).counters.snapshots_received > 0; }));
+  EXPECT_FALSE(fleet_->run_until([&] { return fleet_->status(1).leads > 0; }, 1800ms));
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, TheLogOnDiskStaysBounded) {
   ASSERT_TRUE(commits(300));
   for (int master = 0; master < 3; ++master) {

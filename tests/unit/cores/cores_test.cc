@@ -274,6 +274,24 @@ TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
   EXPECT_EQ(rig.master().status(rig.now()).reach, 1);
 }
 
+TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
+  const auto entries_under_way = [](bool has_lease) {
+    Rig rig;
+    rig.set_sure(has_lease);
+    master::Proposals<Digest> proposals(rig.groups(), GroupId{1});
+    for (int count = 0; count < 20'000; ++count) {
+      proposals.add({});
+    }
+    size_t entries = 0;
+    for (Duration passed{}; passed < 1s; passed += 10ms) {
+      entries += proposals.flush(rig.now() + passed);
+    }
+    return entries;
+  };
+  EXPECT_EQ(entries_under_way(true), 8);
+  EXPECT_EQ(entries_under_way(false), 2);
+}
+
 TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileTheLogIsBehind) {
   Rig rig;
   rig.set_full(true);

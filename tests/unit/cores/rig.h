@@ -23,6 +23,7 @@ class Rig : private master::Host, private consensus::Groups {
 
   Time now() const { return now_; }
   master::Master& master() { return master_; }
+  consensus::Groups& groups() { return *this; }
   master::Frontend& frontend() { return master_.frontend(0); }
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
   owner::Owner& owner(size_t host);        // Its link to the master is LinkId{host + 1}.
