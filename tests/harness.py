@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -194,6 +195,11 @@ class Node:
 
     def paused(self) -> AbstractContextManager[None]:
         return _paused(self.pid)
+
+
+def metric(owner: Node, name: str) -> float:
+    found = re.search(rf"^poolkv_owner_{name} (\S+)", owner.fetch("/metrics"), re.MULTILINE)
+    return float(found[1])
 
 
 class Events:

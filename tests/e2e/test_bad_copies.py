@@ -1,7 +1,6 @@
 """Copies whose bytes change behind their owner's back are found, dropped and made again."""
 
 import ctypes
-import re
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -10,7 +9,7 @@ import numpy as np
 import pytest
 
 import poolkv
-from harness import MIB, PATIENCE, payload, put_eventually, read, wait_until
+from harness import MIB, PATIENCE, metric, payload, put_eventually, read, wait_until
 
 VALUE = payload("value", MIB)
 
@@ -32,11 +31,6 @@ def spoil(store, key):
     origin, file = next((origin, inode) for span, _, origin, inode in mappings if address in span)
     writable = next(start for _, writes, start, inode in mappings if writes and inode == file)
     ctypes.memmove(writable + address - origin, b"spoiled!", 8)
-
-
-def metric(owner, name) -> float:
-    found = re.search(rf"^poolkv_owner_{name} (\S+)", owner.fetch("/metrics"), re.MULTILINE)
-    return float(found[1])
 
 
 def restart_owners(cluster, scrub_rate):
