@@ -18,7 +18,6 @@ unheard rounds and its queue of keys that were held back.
 | A longer hedge delay alone; asking only when one master alone is silent | Both were tried first, and neither ended the collapse. Any threshold is crossed once the load is high enough. |
 | One bucket for lookups and pulls together | They load different machines. A stopped owner would use up what a stopped master needs. |
 | A read fails when the bucket is empty, as in gRPC | A get would fail where it could have waited out a broken link. So an empty bucket only slows a fetch down. |
-| A refill by time as well | Nothing waits for a token, so nothing needs it. |
 
 The [cap on a holder's readers](quorum-reads.md#the-cap-on-readers) stays. In a stampede each owner makes only a few quorum reads,
 so no budget of its own can protect the holder.
@@ -40,6 +39,22 @@ A lease that has lapsed is not enough, since an overload causes that too.
 A stopped master's link stays up. At half the rate, 3 to 7% of lookups were answered by a quorum with nothing wrong, which emptied the buckets
 within seconds. When a master then stopped, its chains waited for the election, with a p99 of 670 to 690 ms whether the hedge delay
 was 3, 20 or 50 ms. So a leader that is merely late now gets only the top fifth of the bucket (`f73b686`).
+
+## Wrong guess: that nothing waits for a token
+
+At first only lookups filled the bucket. But a key whose leader is out of reach does wait for a token, to ask the voters again. We cut one
+owner off from one of three masters, and restarted another during a `get_many`. The waiting keys spent the bucket on the voter that was left, and
+never asked the one that came back, while new keys were answered at once. A quiet owner also stayed without hedges for good after any outage.
+
+So the lookups' bucket also gets ten tokens a second, as Finagle's does. If all 600 owners spend those, that is 24,000 questions a second.
+
+| On loopback, one run each | Filled by lookups | And by time |
+|---|---|---|
+| 100 keys, with the voter back after 4 s | 24 fail at the timeout of 30 s | all are answered after 9 s |
+| 100 keys with a master stopped, 12 to 36 s after an outage | 380 to 410 ms | 61 ms |
+
+Keys that were waiting still come free at only ten a second: of 1,000, 77 reached that timeout. A free first question to each new link would end
+that, but not the second row, and was not built. The pulls' bucket needs no refill, since a fetch goes on without a token.
 
 ## The hedge delay
 

@@ -246,6 +246,27 @@ TEST_F(QuorumReadsTest, VotersAreNotAskedAgainOnceTheBudgetIsSpent) {
   EXPECT_EQ(pass(2 * kDelay), "");
 }
 
+TEST_F(QuorumReadsTest, AVoterThatComesBackIsAskedEvenIfNoLookupFillsTheBudget) {
+  links_.on_lapsed(kShard);
+  ASSERT_EQ(rounds_for(5000, HedgePolicy::kFailedAfter), kBurst);
+  for (const uint64_t link : {1, 4, 5}) {
+    links_.on_link_down(LinkId{link});
+  }
+  reads_.watch(kKey);
+  ASSERT_EQ(pass(0s), "2367");
+
+  links_.on_link_up(LinkId{8});
+  links_.allegiance().on_affiliation(LinkId{8}, {kFleet}, state_.now);
+  EXPECT_EQ(pass(1s), "8");
+}
+
+TEST_F(QuorumReadsTest, AQuietOwnerGetsItsBudgetBackWithTimeButNoMore) {
+  links_.on_lapsed(kShard);
+  ASSERT_EQ(rounds_for(5000, HedgePolicy::kFailedAfter), kBurst);
+  EXPECT_EQ(rounds_for(99, 2s), 20);
+  EXPECT_EQ(rounds_for(5000, 1h), kBurst);
+}
+
 TEST_F(QuorumReadsTest, FramesAreGatheredOnlyWhileTheMastersAreSlow) {
   const auto send = [&] {
     links_.send_to(LinkId{2}, protocol::QuorumLookup{});

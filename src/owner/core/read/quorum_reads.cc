@@ -72,6 +72,7 @@ void QuorumReads::on_answer(LinkId link, const protocol::QuorumAnswer& answer) {
 }
 
 Time QuorumReads::poll() {
+  budget_.on_time(state_.now);
   while (!agenda_.empty()) {
     const auto [due, key] = agenda_.top();
     const auto found = watches_.find(key);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
+
 namespace poolkv::owner {
 
 // A token bucket for hedges and retries, which first attempts fill. Asking again helps when one
@@ -18,6 +20,12 @@ class RetryBudget {
       : price_(limits.attempts_per_retry), capacity_(limits.burst * price_) {}
 
   void on_first_attempt() { tokens_ = std::min(tokens_ + 1, capacity_); }
+  // For an owner with few first attempts, whose waiting calls would otherwise never be retried.
+  void on_time(Time now) {
+    const int64_t earned = (now - earned_until_) / kTimePerRetry;
+    earned_until_ += earned * kTimePerRetry;
+    tokens_ = static_cast<int>(std::min<int64_t>(tokens_ + earned * price_, capacity_));
+  }
   bool allows_retry() const { return tokens_ >= price_; }
   // For a hedge on a mere suspicion, which must leave most of the bucket for a real failure.
   bool is_nearly_full() const { return tokens_ - price_ >= capacity_ - capacity_ / 5; }
@@ -25,9 +33,12 @@ class RetryBudget {
   void on_retry() { tokens_ = std::max(tokens_ - price_, 0); }
 
  private:
+  static constexpr Duration kTimePerRetry = 100ms;
+
   const int price_;
   const int capacity_;
   int tokens_ = capacity_;
+  Time earned_until_;
 };
 
 }  // namespace poolkv::owner
