@@ -86,3 +86,12 @@ overload. With 500 runnable threads on 32 cores, every master was now prompt and
 three masters handed groups over 1,200 times in a few minutes. An answer is now compared with the others' smoothed round trips too,
 and a prompt one pays off more where the others are slow. In `SlowMastersTest.NoneIsSlowWhereAllAreErratic` a master was slow in 99.9%
 of the rounds before, and is in under 2% now.
+
+## A blind spot of the CPU clock
+
+A late tick counts as starvation only if the process had under half a core since the last one. A master with several busy threads can use
+that much just before it is stopped. We stopped one for 100 ms in every 150, for 30 s. With idle link threads it led groups for 2% of that
+time. With four that spun, as a stand-in for load, it handed them over once, got them back, and led for 83%. At 100 ms in every 125 it gave them up.
+
+This is not mended. Subtracting what the last punctual tick used would leave the rule as it is for a steady share of the cores. But where that
+share swings it would call busy masters starved, and so it must first be measured at the full rate.
