@@ -60,18 +60,23 @@ class Network:
 class Nodes:
     def __init__(self, api: ControlPlane, network: Network, images: dict[str, Image], folder: Path):
         self.api, self.network, self.images, self.folder = api, network, images, folder
-        self.addresses = {f"node-{index}": network.add_host() for index in range(3)}
+        self.addresses: dict[str, str] = {}  # By name.
         self.hosts_file = folder / "hosts"
         self.hosts_file.touch()
         self.pods: dict[str, Pod] = {}  # By uid, including those that have ended.
-        for name in self.addresses:
-            room = {"cpu": "64", "memory": "512Gi", "pods": "100", "nvidia.com/gpu": "1"}
-            status = {"capacity": room, "conditions": [{"type": "Ready", "status": "True"}]}
-            metadata = {"name": name, "labels": {"kubernetes.io/hostname": name}}
-            api.call("POST", "/api/v1/nodes", {"metadata": metadata, "status": status})
+        for _ in range(3):
+            self.add()
         self._closing = threading.Event()
         self._thread = threading.Thread(target=self._run)
         self._thread.start()
+
+    def add(self) -> None:
+        name = f"node-{len(self.addresses)}"
+        self.addresses[name] = self.network.add_host()
+        room = {"cpu": "64", "memory": "512Gi", "pods": "100", "nvidia.com/gpu": "1"}
+        status = {"capacity": room, "conditions": [{"type": "Ready", "status": "True"}]}
+        metadata = {"name": name, "labels": {"kubernetes.io/hostname": name}}
+        self.api.call("POST", "/api/v1/nodes", {"metadata": metadata, "status": status})
 
     def pod(self, name: str) -> Pod | None:
         """The newest of that name."""

@@ -81,9 +81,10 @@ class Fleet:
 
     def wait_until_healthy(self) -> None:
         def are_ready() -> bool:
-            return sum(pod.ready for pod in self.masters() + self.owners()) == 6
+            ready = sum(pod.ready for pod in self.masters() + self.owners())
+            return ready == 2 * len(self.nodes.addresses)
 
-        wait_until(are_ready, "every master and owner is ready")
+        wait_until(are_ready, "each node has a master and an owner that are ready")
         for node in self.nodes.addresses:
             self.masters()[0].exec("poolkv", "wait", node)
 
@@ -250,3 +251,18 @@ def test_masters_that_have_all_lost_their_volumes_wait_until_the_fleet_is_founde
     fleet.follow("Start afresh")
     fleet.batches = 0
     fleet.pass_values()
+
+
+def test_a_new_node_takes_an_owner_and_a_further_master(fleet):
+    fleet.nodes.add()
+    fleet.api.helm(*fleet.helm("upgrade", "--set=masters.count=4"))
+    name = "poolkv-master-3"
+    wait_until(lambda: fleet.nodes.pod(name), "its pod is placed")
+    address = f"{name}.poolkv-master.poolkv.svc.cluster.local.:7100"
+    fleet.nodes.pod(MASTERS[0]).exec("poolkv", "add-master", name, address)
+    for workload in ("statefulset/poolkv-master", "daemonset/poolkv-owner"):
+        fleet.api.kubectl("rollout", "status", workload, NAMESPACE)
+
+    fleet.pass_values()
+    status = json.loads(fleet.masters()[0].exec("poolkv", "status", "--json"))
+    assert sorted(master["name"] for master in status["masters"]) == [*MASTERS, name]
