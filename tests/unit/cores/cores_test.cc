@@ -82,21 +82,49 @@ TEST(Relays, TwoThatAreSentToEachOtherDoNotWait) {
   EXPECT_LT(std::get<protocol::ReadDone>(rig.reply().value()).times.transfer, 10ms);
 }
 
-TEST(Fetches, SlowDownWhileAllOfThemFail) {
-  Rig rig;
-  owner::Owner& owner = rig.owner(0);
-  const auto tell = [&](const protocol::FromMaster& message) {
-    ASSERT_TRUE(owner.on_master_batch(LinkId{1}, encode(message), rig.now()));
-  };
-  // From here on the test is the master. It names two holders, which decline every pull.
-  ASSERT_TRUE(rig.put_and_get({1, 0}));
-  const Epoch epoch = std::ranges::find(owner.copies().by_slot(), Digest{1, 0}, [](auto& copy) {
-                        return copy.value.key;
-                      })->grant;
-  rig.set_latency(0, 1h);
+// The test is the first owner's master. It adds owners 8 and 9, which decline every pull.
+class Fetches : public testing::Test {
+ protected:
+  Fetches() {
+    EXPECT_TRUE(rig.put_and_get({1, 0}));
+    const auto key_of = [](const owner::Copy& copy) { return copy.value.key; };
+    epoch = std::ranges::find(rig.owner(0).copies().by_slot(), Digest{1, 0}, key_of)->grant;
+    rig.set_latency(0, 1h);
+    tell(protocol::FleetUpdate{.version = LogIndex{1000},
+                               .changed = {{{"x"}, holders[0]}, {{"y"}, holders[1]}}});
+  }
+
+  void tell(const protocol::FromMaster& message) {
+    EXPECT_TRUE(rig.owner(0).on_master_batch(LinkId{1}, encode(message), rig.now()));
+  }
+
   const protocol::Holders holders{Incarnation{8}, Incarnation{9}};
-  tell(protocol::FleetUpdate{.version = LogIndex{1000},
-                             .changed = {{{"x"}, holders[0]}, {{"y"}, holders[1]}}});
+  Rig rig;
+  Epoch epoch{};
+};
+
+TEST_F(Fetches, OneThatAQuorumBeganGoesOnWithTheLeadersSources) {
+  const protocol::Value value{{1, 1}, {holders[0], 1}, 4};
+  rig.request(protocol::Read{.deadline = rig.now() + 1s, .budget_bytes = 4, .keys = {value.key}});
+  for (int step = 0; step < 40; ++step) {
+    rig.pass(1ms);
+  }
+  tell(protocol::QuorumAnswer{.master = MasterId{1},
+                              .term = Term{2},
+                              .voters = {MasterId{1}},
+                              .vote = protocol::Present{value, {holders[0]}}});
+  rig.owner(0).poll(rig.now());
+  ASSERT_TRUE(rig.pull_log().back().is_from_quorum);
+  const uint64_t pulls_before = rig.pulls();
+  tell(protocol::ShardReply{
+      shard_of(value.key, 2), epoch,
+      protocol::Found{.record = {value, {holders[0]}}, .granted = true, .sources = {holders[1]}}});
+  rig.pass(1ms);
+  ASSERT_GT(rig.pulls(), pulls_before);
+  EXPECT_EQ(rig.pull_log()[pulls_before].source.incarnation, holders[1]);
+}
+
+TEST_F(Fetches, SlowDownWhileAllOfThemFail) {
   protocol::Read read{.deadline = rig.now() + 1s, .budget_bytes = kMiB};
   while (read.keys.size() < 50) {
     read.keys.push_back({1, 1 + read.keys.size()});

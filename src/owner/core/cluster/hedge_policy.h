@@ -14,7 +14,7 @@ class HedgePolicy {
  public:
   // Above the hiccups of a master that is well, even in a stampede. Only the first lookups after a
   // failure wait for it.
-  static constexpr Duration kLeastDelay = 10ms;
+  static constexpr Duration kLeastDelay = 20ms;
   // Followers hear of a commit with the next heartbeat at the latest. A leader that has been silent
   // for as long has probably failed, and left them unsure of its last entries until an election.
   static constexpr Duration kFailedAfter = 50ms;

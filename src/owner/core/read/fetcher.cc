@@ -64,6 +64,11 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   } else {
     fetch.attempts.on_refusal();
   }
+  // A leader has named sources meanwhile. Reads that have its answer may be waiting for this fetch.
+  if (fetch.is_from_quorum && !fetch.copy->is_from_quorum) {
+    fetch.is_from_quorum = false;
+    fetch.attempts = plan(*fetch.copy);
+  }
   budget_.on_retry();  // By the next source, or else by the reads, which share one new fetch.
   pull_next(fetch);
 }
