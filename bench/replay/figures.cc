@@ -124,8 +124,6 @@ void add_phases(const Sample& restores, Report& report) {
   if (some.size() == 0) {
     return;
   }
-  report.set("restores_that_waited_for_room",
-             some.where([](auto&, auto& one) { return one.phases.room > 0s; }).size());
   for (const protocol::ReadPhase& phase : protocol::kReadPhases) {
     report.set("restore_phases_us." + std::string(phase.name),
                some.waits([&](auto& one) { return one.phases.*phase.time; }));

@@ -42,7 +42,7 @@ def test_the_eviction_storm(start_cluster):
 
 def test_pins_that_fill_the_pools_refuse_puts_until_one_goes(start_cluster):
     store = start_cluster(owners=2, pool_mib=32).connect(0)
-    for number in range(31):  # A part of the last MiB is kept for reads.
+    for number in range(32):
         store.put(f"{number}", block(number, MIB), pin=True, timeout=PATIENCE)
 
     with pytest.raises(poolkv.Refused, match="full"):

@@ -55,12 +55,10 @@ class Campaign {
     std::printf("%" PRIu64 " quorum reads: %" PRIu64 " while a master was replaced, %" PRIu64
                 " while one rejoined\n",
                 total_.quorum_reads, total_.quorum_reads_in_moves, total_.quorum_reads_in_rejoins);
-    std::printf("%" PRIu64 " blocks were streamed, and %" PRIu64
-                " of them let go before the answer\n",
-                total_.streamed, total_.passed_through);
+    std::printf("%" PRIu64 " blocks were streamed\n", total_.streamed);
     if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
-         total_.passed_through == 0)) {
+         total_.streamed == 0)) {
       std::printf("so many seeds should have had some of each\n");
       return false;
     }

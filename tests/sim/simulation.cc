@@ -307,23 +307,10 @@ void Simulation::drain_all_but_one() {
   await([this] { return what_is_unhealed(); });
 }
 
-// They are more than the reader's pool holds, so this ends in time only if its window moves on.
-void Simulation::stream_every_value() {
-  std::vector<Digest> chain;
-  oracle_.for_each_record(
-      [&](const protocol::Record& record) { chain.push_back(record.value.key); });
-  Worker& worker = workers_[world_.random.below(workers_.size())];
-  const Duration began = world_.now();
-  worker.stream(chain, kCalmTimeout);
-  world_.run_until([&] { return worker.is_idle(); }, 2 * kCalmTimeout);
-  world_.require(world_.now() - began < kCalmTimeout, "after healing, a stream stood still");
-}
-
 void Simulation::use_and_empty_the_store() {
   world_.log("healed");
   // Long enough for every owner to hear of every other.
   world_.run_for(3 * protocol::kRenewalInterval);
-  stream_every_value();
   std::vector<Digest> keys = keys_.hot;
   keys.insert(keys.end(), keys_.cold.begin(), keys_.cold.end());
   for (size_t index = 0; index < keys.size() && world_.failure().empty(); ++index) {

@@ -24,7 +24,6 @@ struct Tally {
   uint64_t quorum_reads_in_moves = 0;    // While a master was being replaced.
   uint64_t quorum_reads_in_rejoins = 0;  // While one that had restarted was catching up.
   uint64_t streamed = 0;                 // Blocks taken from the index upon their arrival.
-  uint64_t passed_through = 0;  // Of those, the ones whose room was given up before the answer.
   uint64_t faults = 0;
   uint64_t events = 0;
 
@@ -40,7 +39,6 @@ struct Tally {
     quorum_reads_in_moves += other.quorum_reads_in_moves;
     quorum_reads_in_rejoins += other.quorum_reads_in_rejoins;
     streamed += other.streamed;
-    passed_through += other.passed_through;
     faults += other.faults;
     events += other.events;
   }

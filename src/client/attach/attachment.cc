@@ -132,7 +132,7 @@ bool Attachment::do_chores() {
   for (const protocol::WorkerReply& late : channel_->take_late_replies()) {
     discard(late);
   }
-  channel_->send_backlog();
+  channel_->send_abandoned();
   return channel_->has_chores();
 }
 

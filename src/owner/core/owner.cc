@@ -131,8 +131,6 @@ void Owner::on_request(WorkerId worker, const protocol::WorkerRequest& request, 
   context_.now = now;
   const Overloaded handle{
       [&](const protocol::Read& read) { reads_.start(worker, read); },
-      [&](const protocol::Taken& taken) { reads_.on_taken(worker, taken); },
-      [&](const protocol::Cancel& cancel) { reads_.cancel(worker, cancel.read); },
       [&](const protocol::Locate& locate) { reads_.locate(worker, locate); },
       [&](const protocol::Reserve& reserve) { reservations_.reserve(worker, reserve); },
       [&](const protocol::Commit& commit) { puts_.start(worker, commit); },

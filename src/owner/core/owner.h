@@ -84,7 +84,7 @@ class Owner {
   Disowns disowns_{context_, copies_, lookups_, writes_};
   Scrubber scrubber_{context_, copies_, disowns_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
-  Sender sender_{context_, copies_, lookups_, fetcher_};
+  Sender sender_{context_, copies_, lookups_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, auditor_};
   WriteWindow window_{context_};
   Placer placer_{context_.identity.pool_bytes, context_.random};

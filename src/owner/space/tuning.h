@@ -10,15 +10,11 @@ namespace poolkv::owner {
 // ---- Headroom. Shares of the pool are given as divisors.
 
 // It must last while an eviction commits, which takes a few milliseconds, and through a burst. So
-// it is the reserve and what was lately allocated in this time, within bounds.
+// it is what was lately allocated in this time, within bounds.
 inline constexpr Duration kHeadroomLasts = 25ms;
 inline constexpr Duration kRateMemory = 500ms;
 inline constexpr uint64_t kLeastHeadroom = 128;
 inline constexpr uint64_t kMostHeadroom = 24;
-// The reserve is the part of it that puts and pins never take, so that reads always have room to
-// pass through.
-inline constexpr uint64_t kPoolPerReserve = 128;
-inline constexpr uint64_t kLargestReserve = 64 * kMiB;
 // How many allocations back the sizes of blocks are remembered.
 inline constexpr uint64_t kSizeMemory = 512;
 // Fragments beyond this share are worth moves, unless blocks come so fast that the cores are

@@ -64,7 +64,7 @@ bool LoneOwner::arrive(Key key, ByteSpan value) {
   const bool is_stored = store(key, value);
   const std::lock_guard lock(mutex_);
   for (const auto& [worker, request] : held_back_) {
-    if (const auto* read = std::get_if<Read>(&request); read != nullptr && read->is_streamed) {
+    if (const auto* read = std::get_if<Read>(&request); read != nullptr && read->wants_arrivals) {
       const auto found = std::ranges::find(read->keys, digest_of(key, settings_.secret));
       gateway_->reply(worker,
                       Arrived{read->id, {static_cast<uint16_t>(found - read->keys.begin())}});

@@ -57,9 +57,6 @@ class LoneOwner final : private owner::GatewayEvents {
   void handle(WorkerId worker, const protocol::Abandon& abandon);
   void handle(WorkerId worker, const protocol::Erase& erase);
   void handle(WorkerId worker, const protocol::Locate& locate);
-  // It has no window, and answers every read in one go.
-  void handle(WorkerId /*worker*/, const protocol::Taken& /*taken*/) {}
-  void handle(WorkerId /*worker*/, const protocol::Cancel& /*cancel*/) {}
 
   std::optional<SlotId> free_slot() const;
   Extent extent_of(SlotId slot) const;

@@ -78,49 +78,15 @@ bool Copies::has_current_grant(const Copy& copy) const {
   return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key));
 }
 
-bool Copies::is_served(const Copy& copy) const {
-  return copy.published && has_current_grant(copy) &&
-         links_.has_lease(context_.shard_of(copy.value.key), context_.now);
-}
-
-void Copies::remove_bookmark(WriteId value) {
-  if (--bookmarks_.at(value) == 0) {
-    bookmarks_.erase(value);
-    find(value);  // The end of that hold puts the copy up for review.
-  }
-}
-
-// A cached copy that is dropped now would take the news of its hits with it.
-void Copies::collect_hits_once() {
+bool Copies::allocate(Copy& copy) {
+  // A cached copy that is dropped now would take the news of its hits with it.
   if (std::exchange(allocated_at_, context_.now) != context_.now) {
     collect_hits();
   }
-}
-
-bool Copies::allocate(Copy& copy) {
-  collect_hits_once();
   copy.block_state = copy.role == Role::kCached ? BlockState::kCached : BlockState::kPending;
   copy.extent = space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now);
   refresh(copy);
   return copy.extent.has_value();
-}
-
-bool Copies::borrow_room(Copy& copy, Borrower borrower) {
-  if (!copy.extent && copy.role == Role::kCached) {
-    collect_hits_once();
-    copy.block_state = BlockState::kCached;
-    copy.extent = space_.borrow(copy.slot, copy.value.size, borrower, context_.now);
-    refresh(copy);
-  }
-  return copy.extent.has_value();
-}
-
-void Copies::give_back(Hold copy) {
-  const Copy& released = *copy;
-  copy = {};
-  if (released.whole) {
-    space_.give_back(released.slot, context_.now);
-  }
 }
 
 void Copies::seal(Copy& copy, const protocol::Value& value) {
@@ -221,8 +187,7 @@ void Copies::sweep() {
   for (const SlotId slot : review_) {
     Copy& copy = copies_[raw(slot)];
     copy.in_review = false;
-    const bool is_worth_keeping = copy.whole || (!copy.extent && is_bookmarked(copy));
-    if (!copy.in_use || copy.holds > 0 || (is_worth_keeping && !copy.ended)) {
+    if (!copy.in_use || copy.holds > 0 || (copy.whole && !copy.ended)) {
       continue;
     }
     give_up_grant(copy);
@@ -271,11 +236,6 @@ bool Copies::try_drop(SlotId slot) {
   if (is_leased(slot)) {
     refresh(copy);
     return false;
-  }
-  if (is_bookmarked(copy) && !copy.ended) {
-    copy.extent.reset();
-    copy.whole = false;
-    return true;
   }
   give_up_grant(copy);
   unlist(copy);

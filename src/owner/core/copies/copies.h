@@ -33,15 +33,7 @@ class Copies : private BlockUsage {
   Hold granted(const Digest& key);
 
   bool has_current_grant(const Copy& copy) const;
-  // Whether a worker would find it in the index now.
-  bool is_served(const Copy& copy) const;
-  bool is_bookmarked(const Copy& copy) const { return bookmarks_.contains(copy.value.id); }
-
   [[nodiscard]] bool allocate(Copy& copy);
-  // Room for a block that only passes through, unless it has some. Never waits, and never evicts.
-  [[nodiscard]] bool borrow_room(Copy& copy, Borrower borrower);
-  // If nobody else is using the copy, its room can be had again at once.
-  void give_back(Hold copy);
   // A filled reservation becomes a value.
   void seal(Copy& copy, const protocol::Value& value);
   // Call it after changing a copy's role, `whole` or `evicting`.
@@ -67,18 +59,12 @@ class Copies : private BlockUsage {
   std::vector<protocol::Forget> take_forgotten();
 
  private:
-  friend class Bookmark;
-
-  void add_bookmark(WriteId value) { ++bookmarks_[value]; }
-  void remove_bookmark(WriteId value);
-
   bool is_busy(SlotId slot) const override;
   bool is_leased(SlotId slot) const override;
   bool try_drop(SlotId slot) override;
   bool try_slide(SlotId slot, Extent to) override;
 
   Hold add();
-  void collect_hits_once();
   void save(Copy& copy, const protocol::Record& record);
   void unpublish(Copy& copy);
   void unlist(Copy& copy);
@@ -92,7 +78,6 @@ class Copies : private BlockUsage {
   std::vector<SlotId> free_slots_;
   absl::flat_hash_map<WriteId, SlotId> by_value_;
   absl::flat_hash_map<Digest, SlotId> by_key_;  // The copy that was last granted.
-  absl::flat_hash_map<WriteId, uint32_t> bookmarks_;
 
   std::vector<SlotId> review_;
   std::vector<SlotId> leased_;

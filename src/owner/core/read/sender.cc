@@ -37,25 +37,15 @@ bool Sender::answer(const Ask& ask) {
     context_.transport.serve(ask.id, *copy->extent);
     return true;
   }
+  // The leader may route a reader here before its answer to this owner has arrived.
+  const bool is_coming = copy ? !copy->whole && copy->holds > 1 : lookups_.is_pending(route.key);
   // A relay that dropped its copy just as it was named, and asks again, comes after its own reader.
   const bool is_cycle = copy && std::ranges::count(copy->sources, route.reader) > 0;
-  // The leader may route a reader here before its answer to this owner has arrived.
-  if (is_for_us && !is_cycle && context_.now < ask.deadline &&
-      (copy ? is_coming(copy) : lookups_.is_pending(route.key))) {
+  if (is_for_us && is_coming && !is_cycle && context_.now < ask.deadline) {
     return false;
   }
   context_.transport.decline(ask.id);
   return true;
-}
-
-// A stream here may be behind the one that asks, or its worker may have stopped. So a block that it
-// has not come to yet is fetched for the other's sake.
-bool Sender::is_coming(const Hold& copy) {
-  if (!copy->extent && copy->holds == 1 && copies_.is_bookmarked(*copy) &&
-      copies_.borrow_room(*copy, Borrower::kReadAhead)) {
-    fetcher_.fetch(copy, transfer::Urgency::kLargeRead, [](FetchResult) {});
-  }
-  return !copy->whole && copy->holds > 1;
 }
 
 }  // namespace poolkv::owner

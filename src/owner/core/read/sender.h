@@ -1,6 +1,5 @@
 #pragma once
 
-#include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
 #include "owner/core/read/reader_cap.h"
 
@@ -9,8 +8,8 @@ namespace poolkv::owner {
 // Answers other owners' pulls. A value that is still on its way here is passed on once it is whole.
 class Sender {
  public:
-  Sender(Context& context, Copies& copies, const Lookups& lookups, Fetcher& fetcher)
-      : context_(context), copies_(copies), lookups_(lookups), fetcher_(fetcher) {}
+  Sender(Context& context, Copies& copies, const Lookups& lookups)
+      : context_(context), copies_(copies), lookups_(lookups) {}
 
   void on_asked(transfer::ServeId id, const transfer::Route& route);
   void on_served(transfer::ServeId id) { serving_.erase(id); }
@@ -25,13 +24,10 @@ class Sender {
 
   // False if the ask has to wait.
   bool answer(const Ask& ask);
-  // Whether a fetch of it is under way, which this may start.
-  bool is_coming(const Hold& copy);
 
   Context& context_;
   Copies& copies_;
   const Lookups& lookups_;
-  Fetcher& fetcher_;
   std::vector<Ask> waiting_;
   ReaderCap quorum_readers_;
   absl::flat_hash_map<transfer::ServeId, Hold> serving_;  // The transfers' leases on their sources.

@@ -12,9 +12,6 @@ void Headroom::note_allocated(uint64_t size, Time now) {
   const double memory = in_seconds(kRateMemory);
   bytes_per_second_ *= std::exp(-in_seconds(now - std::exchange(last_allocated_, now)) / memory);
   bytes_per_second_ += static_cast<double>(size) / memory;
-}
-
-void Headroom::note_size(uint64_t size) {
   if (++allocations_ % kSizeMemory == 0) {
     last_round_ = std::exchange(this_round_, {});
   }
@@ -25,12 +22,7 @@ void Headroom::note_size(uint64_t size) {
 
 uint64_t Headroom::bytes() const {
   const auto meanwhile = static_cast<uint64_t>(bytes_per_second_ * in_seconds(kHeadroomLasts));
-  const uint64_t least = pool_bytes_ / kLeastHeadroom + reserve() / 2;
-  return std::clamp(reserve() + meanwhile, least, pool_bytes_ / kMostHeadroom);
-}
-
-uint64_t Headroom::reserve() const {
-  return std::min(pool_bytes_ / kPoolPerReserve, kLargestReserve);
+  return std::clamp(meanwhile, pool_bytes_ / kLeastHeadroom, pool_bytes_ / kMostHeadroom);
 }
 
 uint64_t Headroom::tolerable_fragments() const {

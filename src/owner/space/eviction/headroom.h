@@ -11,12 +11,9 @@ class Headroom {
  public:
   explicit Headroom(uint64_t pool_bytes) : pool_bytes_(pool_bytes) {}
 
-  void note_size(uint64_t size);                 // Of every block that is given room.
-  void note_allocated(uint64_t size, Time now);  // Of those whose room is not merely borrowed.
+  void note_allocated(uint64_t size, Time now);
 
   uint64_t bytes() const;
-  // The part of that which is for reads alone.
-  uint64_t reserve() const;
   // The bytes of fragments that are not worth moves.
   uint64_t tolerable_fragments() const;
   // A free range below this size is a *fragment*: too small for most blocks.
