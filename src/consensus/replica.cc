@@ -178,10 +178,13 @@ void Replica::tick(bool is_beat, Time now) {
 }
 
 // A new disk at a voter's address is as good as an operator's word that the voter's own is gone.
+// But that disk must answer in its stead, since it may long have had the vote.
 bool Replica::is_gone(MasterId voter) const {
   const auto is_named = [&](MasterId master) { return have_same_name(master, voter); };
+  const std::optional<MasterId> successor = context_.successor_of(voter);
   return (!caught_up_ && std::ranges::any_of(given_up_, is_named)) ||
-         (context_.successor_of(voter) && !contains(context_.network.connected(), voter));
+         (successor && rejoin_.has_answered(*successor) &&
+          !contains(context_.network.connected(), voter));
 }
 
 void Replica::query(Time now) {

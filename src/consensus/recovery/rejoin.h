@@ -32,6 +32,7 @@ class Rejoin {
 
   void on_admit(const Admit& admit);
   void on_answer(MasterId from, const Answer& answer);
+  bool has_answered(MasterId master) const { return answers_.contains(master); }  // In this round.
   // The answers so far were given to a run that has since changed its number.
   void start_over();
 

@@ -94,12 +94,8 @@ std::optional<std::string> find_damage(const Path& folder,
       return snapshot_path(folder, group).string();
     }
   }
-  Position whole_until = manifest->log_start;
-  read_segments(folder, [&](Position position, ByteSpan record) {
-    if (position <= whole_until) {
-      whole_until = std::max(whole_until, position + record.size());
-    }
-  });
+  const Position whole_until =
+      read_segments(folder, manifest->log_start, [](Position, ByteSpan) {});
   if (whole_until < manifest->log_end) {
     return "the log in " + folder.string() + ", at byte " + std::to_string(whole_until) + " of " +
            std::to_string(manifest->log_end) + ",";

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "base/check.h"
+
 namespace poolkv::consensus {
 
 namespace {
@@ -12,14 +14,20 @@ constexpr auto kManifestSyncInterval = 250ms;
 
 }  // namespace
 
-void read_segments(const Path& folder, const std::function<void(Position, ByteSpan)>& add) {
+Position read_segments(const Path& folder, Position start,
+                       const std::function<void(Position, ByteSpan)>& add) {
+  Position whole_until = start;
   for (Position position : list_segments(folder)) {
     RecordReader reader(segment_path(folder, position));
     while (const auto record = reader.next(position)) {
       add(position, *record);
+      if (position <= whole_until) {
+        whole_until = std::max(whole_until, position + record->size());
+      }
       position += record->size();
     }
   }
+  return whole_until;
 }
 
 FileLog::FileLog(Path folder, DiskEvents events, Fd manifest,
@@ -34,10 +42,13 @@ FileLog::FileLog(Path folder, DiskEvents events, Fd manifest,
 
 Position FileLog::read(const std::function<void(Position, ByteSpan)>& add) {
   Position end = start_;
-  read_segments(folder_, [&](Position position, ByteSpan record) {
-    add(position, record);
-    end = std::max(end, position + record.size());
-  });
+  const Position whole_until =
+      read_segments(folder_, start_, [&](Position position, ByteSpan record) {
+        add(position, record);
+        end = std::max(end, position + record.size());
+      });
+  // It was whole when the disk was opened. If the disk has failed since, the next start will see.
+  POOLKV_CHECK(whole_until >= read_manifest(folder_).value_or(Manifest{}).log_end);
   durable_ = written_ = end;
   return end;
 }

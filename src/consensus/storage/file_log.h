@@ -8,8 +8,10 @@
 
 namespace poolkv::consensus {
 
-// Passes on each segment's records, up to the first that is torn or damaged.
-void read_segments(const Path& folder, const std::function<void(Position, ByteSpan)>& add);
+// Passes on each segment's records, up to the first that is torn or damaged. Returns how far they
+// go on from `start` without a gap.
+Position read_segments(const Path& folder, Position start,
+                       const std::function<void(Position, ByteSpan)>& add);
 
 // Writes on a thread of its own. All that is appended during one sync shares the next. It also
 // keeps the manifest, for which `count_snapshots` says how many of those are durable.

@@ -180,6 +180,15 @@ TEST_F(FileDiskTest, ADiskThatHasLostAnythingThatItSyncedIsAnEmptyOneWithANewId)
   }
 }
 
+TEST_F(FileDiskTest, ALogThatFailsOnlyAtItsSecondReadingIsNotBelieved) {
+  append("one");
+  append("two");
+  disk_.reset();
+  disk_ = *open("m0");
+  flip_byte("log-0", 11 + 8);
+  EXPECT_DEATH(disk_->read_log([](Position, ByteSpan) {}), "log_end");
+}
+
 TEST_F(FileDiskTest, RecycledSegmentsShowNoneOfTheirOldRecords) {
   constexpr int kRecords = 45;
   const auto record = [](int number) { return std::string(kMiB, static_cast<char>(number)); };

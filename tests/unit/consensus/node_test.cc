@@ -408,6 +408,39 @@ TEST_F(NodeTest, DisksThatWereReplacedDoNotOutvoteTheirSuccessors) {
   EXPECT_TRUE(settles());
 }
 
+// The old disks are a majority of the voters that they know, and the third of those is gone.
+TEST_F(NodeTest, ABackupAndARetiredDiskWaitForASuccessorThatIsSlowToAnswer) {
+  fleet_->crash(0);
+  const MemoryDisk backup = machine(0).disk;
+  fleet_->crash(1);
+  MemoryDisk other = machine(1).disk;
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  for (const int master : {1, 2}) {
+    fleet_->crash(master);
+    machine(master).disk = {};
+    fleet_->start(master);
+    ASSERT_TRUE(settles());
+  }
+  ASSERT_TRUE(commits());
+  fleet_->crash(0);
+  fleet_->crash(1);
+  fleet_->run(3s);
+  machine(0).disk = backup;
+  std::swap(machine(1).disk, other);
+  machine(2).is_disk_stalled = true;
+  fleet_->start(0);
+  fleet_->start(1);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->history().violation, "");
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+
+  fleet_->crash(1);
+  std::swap(machine(1).disk, other);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, ARetiredDiskEndsAndLeavesItsSuccessorInPlaceEvenIfThatIsDown) {
   fleet_->crash(2);
   MemoryDisk other = std::exchange(machine(2).disk, {});
