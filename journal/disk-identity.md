@@ -80,6 +80,18 @@ their values one by one, as `loss` events, which the fault harness rightly refus
 - An old host did not exit on real processes, because the leaders of some groups were at addresses that it had never heard of. It now
   leaves a group on any master's word that the group has gone on without it.
 
+## What a review found afterwards
+
+- **One backup and one retired host lost 96 of 96 values**, on real processes. They were a majority of the voters that they knew.
+  The third counted as gone the moment its successor was seen at its address, and that successor, which had everything, was slow to answer
+  because its disk was stalled. A voter is now gone only once its successor has answered in the same round.
+- **A successor at a new address kept a stopped fleet from recovering.** The masters asked for `recover --without`, the tool refused
+  because the name answered, and `add-master` had no root to commit it. The tool now refuses only if the disk that answers holds something.
+- **The second reading of the log was not checked**, so a disk that failed between the two would have passed for a backup. The master now ends,
+  and its next start finds the damage. This one was found by reading, and is shown only by a unit test.
+
+These held: killing all masters 45 times at random moments while they trimmed their logs, replacing all three at once twice over, and replacing a lone master.
+
 ## Evidence
 
 The simulator boots replaced hosts while their successors are down, puts disks back around a reset, and delivers orders late. It catches

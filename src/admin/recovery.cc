@@ -88,7 +88,10 @@ Result<std::set<MasterId>> given_up(const std::vector<MasterStatus>& answers,
       return Error{ErrorCode::kInvalidArgument,
                    "there is no master named '" + name + "'; `poolkv status` lists them"};
     }
-    if (answer_of(answers, *master) != nullptr) {
+    // An empty disk may wait at a new address, which the masters can be told only once they
+    // recover.
+    if (const MasterStatus* answer = answer_of(answers, *master);
+        answer && !answer->groups.empty()) {
       return refused(name + " answers, so it is not gone; leave it out of --without");
     }
     ids.insert(master->id);

@@ -7,7 +7,16 @@ import shutil
 import pytest
 
 import poolkv
-from harness import PATIENCE, Node, complaint, free_port, put_eventually, read, wait_until
+from harness import (
+    PATIENCE,
+    Node,
+    complaint,
+    free_port,
+    output_of,
+    put_eventually,
+    read,
+    wait_until,
+)
 
 EXIT_FENCED = 3
 KEYS = [f"key/{number}" for number in range(200)]
@@ -146,6 +155,27 @@ def test_a_damaged_log_is_reported_and_vouches_for_nothing(start_cluster):
 
     wait_until(lambda: len(cluster.status()["lost_groups"]) == 49, "the status tells of the loss")
     assert "is missing or damaged" in (cluster.dir / "m1.restarted.log").read_text()
+
+
+def test_a_fleet_recovers_without_a_master_whose_successor_waits_at_a_new_address(start_cluster):
+    cluster = start_cluster()
+    m0, m1, m2 = cluster.masters
+    put_all(cluster.connect(0), b"kept")
+    for node in cluster.masters:
+        node.kill()
+    successor = twin_of(cluster, m2)
+    for node in (m0, m1, successor):
+        node.restart()
+    log = cluster.dir / f"{successor.name}.restarted.log"
+    wait_until(lambda: "listening" in log.read_text(), "the successor runs")
+    addresses = ",".join(node.address for node in (m0, m1, successor))
+    access = ["--masters", addresses, "--credentials", cluster.dir / "credentials/operator"]
+
+    output_of("poolkv", "recover", "--without", "m2", *access)
+
+    cluster.tool("add-master", "m2", successor.address)
+    wait_until(successor.is_ready, "the successor has caught up")
+    assert values(cluster.connect(1)) == {b"kept"}
 
 
 def test_an_order_to_recover_is_for_one_incident(start_cluster):
