@@ -103,9 +103,9 @@ the second column names. The cells are hits against the ideal LRU's. The traces 
 **An empty owner's share** was allowed to go from 5 to 9 times the mean. It was really 8: a writer probes once for each
 16 MiB, and one answer drew 128. Half of that costs no hits (row 2), so the share is now 4 and the test allows 5 again.
 
-**Ghosts.** The test wanted the latest 128 evictions remembered, and then only 64. Both are one for each record of a
-page, since pages were halved at the same time. The test now builds a table of 128 records, and wants 128 again. But
-ghosts for each record did go from four to two. Of as many latest evictions as a large table has records, it now
+**Ghosts.** The test wanted the latest 128 evictions remembered, and then only 64. That was because the redesign (10c6eb8)
+went from four ghosts for each record to two. Pages were halved only later (dc577a9). The test now builds a table of 128
+records, and wants 128 again. Of as many latest evictions as a large table has records, it now
 forgets between 0.07% and 1.3%, and with four it would forget under 0.01%. A second test holds that below 1.5%. Four would
 cost a master about 12 more bytes for each key, of 100, and gain nothing in the model (row 4), while one is too few (row 3).
 The model forgets in exact order, so it does not show what that 1.3% costs.

@@ -39,10 +39,14 @@ def stop_workers(cluster: Cluster):
         worker.await_exit()
 
 
-def keep_evidence(cluster: Cluster, record: Path):
-    (record / "status.json").write_text(json.dumps(cluster.tool.status(), indent=1))
-    for daemon in cluster.daemons:
-        (record / f"{daemon.name}.metrics").write_text(daemon.page("/metrics") or "")
+@contextlib.contextmanager
+def keeping_evidence(cluster: Cluster, record: Path):
+    try:
+        yield
+    finally:
+        (record / "status.json").write_text(json.dumps(cluster.tool.status(), indent=1))
+        for daemon in cluster.daemons:
+            (record / f"{daemon.name}.metrics").write_text(daemon.page("/metrics") or "")
 
 
 def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seconds: float):
@@ -69,10 +73,9 @@ def run(scenario: Scenario, programs: Path, record: Path, seed: int, seconds: fl
     with sandbox.scratch() as scratch, noting_if_stuck(log), contextlib.ExitStack() as at_end:
         cluster = Cluster(scenario.shape, programs, record, scratch)
         at_end.callback(cluster.kill)
-        with noting_if_stuck(log):
+        with keeping_evidence(cluster, record), noting_if_stuck(log):
             cluster.start()
             at_end.enter_context(cluster.tool.following_events(log))
             # Also in a run that is cut short, or its last not-founds would lack their evictions.
             at_end.callback(cluster.kill_workers)
             exercise(cluster, scenario, record, seed, seconds)
-        keep_evidence(cluster, record)

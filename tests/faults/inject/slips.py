@@ -75,6 +75,7 @@ def clone_master(rig: Rig):
         clone.start()
         yield [clone]
         rig.pause(3, 4)
+        clone.check_alive()
         if clone.page("/readyz") is not None:
             raise Stuck(f"a clone has taken the place of {master.name}")
         clone.kill()
@@ -202,8 +203,19 @@ def put_disk_back(rig: Rig):
             yield daemons
         if len(rig.cluster.masters) > 3:  # The rest have gone on, and may have retired that disk.
             rig.pause(1, 3)
-            with dead([found]):
-                found.disk.wipe(rig.random)
+            wipe_if_retired(rig, found)
+
+
+def wipe_if_retired(rig: Rig, master: Master):
+    status = rig.cluster.tool.status() or {"masters": []}
+    states = {each["name"]: each["state"] for each in status["masters"]}
+    if master.has_exited:
+        master.await_exit(FENCED)
+    elif states.get(master.name) != "retired":
+        return
+    master.kill()
+    master.disk.wipe(rig.random)
+    master.start()
 
 
 def let_master_only_dial_out(rig: Rig, master: Master):
