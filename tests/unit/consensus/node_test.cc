@@ -656,13 +656,19 @@ class ResetWithoutTest : public ResetTest {
  protected:
   void SetUp() override {
     ResetTest::SetUp();
-    fleet_->crash(1);
-    fleet_->crash(2);
+    // Had they restarted, their floors alone would keep them from campaigning.
+    machine(1).is_paused = machine(2).is_paused = true;
+    fleet_->run(1s);
     reset(0, look_at(0), {fleet_->id_of(0)});
     ASSERT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 0; }));
+    fleet_->run(1s);  // It makes them learners, and so does not dismiss them.
     fleet_->heal();
     ASSERT_TRUE(fleet_->run_until(
         [&] { return log_of(1).term >= kFresh.term && log_of(2).term >= kFresh.term; }));
+    for (const int master : {1, 2}) {
+      ASSERT_GT(log_of(master).last, EntryId{});
+      ASSERT_LT(log_of(master).last, kFresh);
+    }
   }
 };
 
