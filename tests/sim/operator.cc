@@ -78,7 +78,9 @@ std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> wit
 
 void Operator::wipe_retired_disks() {
   const auto is_in_place = [&](const MasterProcess* master) {
-    if (is_spare(*master) || master->is_caught_up() || master->is_retired()) {
+    // One that is being added may itself be waiting for the root that the retired disk holds up.
+    const bool is_coming = is_busy() && master->name() == coming_;
+    if (is_spare(*master) || is_coming || master->is_caught_up() || master->is_retired()) {
       return true;
     }
     const auto votes = [&](const protocol::ReplicaStatus& replica) {
