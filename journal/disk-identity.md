@@ -85,6 +85,9 @@ their values one by one, as `loss` events, which the fault harness rightly refus
 - **One backup and one retired host lost 96 of 96 values**, on real processes. They were a majority of the voters that they knew.
   The third counted as gone the moment its successor was seen at its address, and that successor, which had everything, was slow to answer
   because its disk was stalled. A voter is now gone only once its successor has answered in the same round.
+- **One backup and one master that was only down lost 82 of 96 values**, also on real processes. The backup still had that master's former
+  address, found the former host there, and gave the voter up. Telling everybody which disks are retired would not have been enough, since the
+  former host may have been wiped. So a majority of the voters must now find the same disk there. Where they cannot, it takes `recover --without`.
 - **A successor at a new address kept a stopped fleet from recovering.** The masters asked for `recover --without`, the tool refused
   because the name answered, and `add-master` had no root to commit it. The tool now refuses only if the disk that answers holds something.
 - **The second reading of the log was not checked**, so a disk that failed between the two would have passed for a backup. The master now ends,

@@ -60,8 +60,8 @@ bool is_lost(const std::vector<MasterStatus>& answers, const std::set<MasterId>&
     });
   };
   const consensus::Census census = take_census(logs, is_gone);
-  return census.knows_voters ? census.is_lost
-                             : std::ranges::all_of(masters, is_gone, &MasterInfo::id);
+  return census.voters.empty() ? std::ranges::all_of(masters, is_gone, &MasterInfo::id)
+                               : census.is_lost;
 }
 
 std::vector<protocol::SeenMaster> as_seen(const std::vector<MasterStatus>& answers) {

@@ -67,7 +67,11 @@ void Replica::on(MasterId from, const Query& query, Time now) {
     leader_->on_query(from, query);
   } else if (!context_.runs.awaits_disk() &&
              !(awaits_save_ && is_reset_foundation(state_.last()))) {
-    context_.peers.send(from, {group_, Answer{query.life, query.round, summary()}});
+    Answer answer{query.life, query.round, summary(), query.successors};
+    std::erase_if(answer.successors, [this](MasterId disk) {
+      return context_.network.disk_at_address_of(disk) != disk || context_.retired.contains(disk);
+    });
+    context_.peers.send(from, {group_, std::move(answer)});
   }
 }
 
@@ -177,21 +181,19 @@ void Replica::tick(bool is_beat, Time now) {
   }
 }
 
-// A new disk at a voter's address is as good as an operator's word that the voter's own is gone.
-// But that disk must answer in its stead, since it may long have had the vote.
-bool Replica::is_gone(MasterId voter) const {
-  const auto is_named = [&](MasterId master) { return have_same_name(master, voter); };
-  const std::optional<MasterId> successor = context_.successor_of(voter);
-  return (!caught_up_ && std::ranges::any_of(given_up_, is_named)) ||
-         (successor && rejoin_.has_answered(*successor) &&
-          !contains(context_.network.connected(), voter));
-}
-
 void Replica::query(Time now) {
   if (rejoin_.floor() && !timer_.is_leaderless(now)) {
     return;
   }
-  rejoin_.tally(summary(), has_reached_floor(), [this](MasterId voter) { return is_gone(voter); });
+  const auto is_given_up = [this](MasterId voter) {
+    const auto is_named = [&](MasterId master) { return have_same_name(master, voter); };
+    return !caught_up_ && std::ranges::any_of(given_up_, is_named);
+  };
+  const auto successor_of = [this](MasterId voter) {
+    const std::optional<MasterId> successor = context_.successor_of(voter);
+    return successor && !contains(context_.network.connected(), voter) ? successor : std::nullopt;
+  };
+  rejoin_.tally(summary(), has_reached_floor(), is_given_up, successor_of);
   context_.peers.broadcast({group_, rejoin_.query()});
 }
 

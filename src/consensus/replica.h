@@ -71,7 +71,6 @@ class Replica {
   void start_raft_if_allowed(Time now);
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;
-  bool is_gone(MasterId voter) const;
   void query(Time now);
   void release_durable();
   void handle(RaftOutput output, Time now);

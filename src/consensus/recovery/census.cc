@@ -57,7 +57,7 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
     }
   }
   // The voters are those of the best log. Had the group moved on since, one of them would know.
-  census.knows_voters = !best.voters.empty();
+  census.voters = best.voters;
   for (const std::vector<MasterId>* voters : {&best.voters, &best.next_voters}) {
     size_t forgetful = 0;
     for (const MasterId voter : *voters) {

@@ -28,7 +28,7 @@ struct Census {
   EntryId last;
   // The masters that have obeyed a reset which is not known to have been obeyed by all.
   std::vector<MasterId> unconfirmed;
-  bool knows_voters = false;
+  std::vector<MasterId> voters;  // Those of the best log. Empty if no master knows of any.
   // The voters that have not answered, and are not gone. Each could change the verdict.
   std::vector<MasterId> awaited;
   // No majority of the voters can vouch for its log, so a committed entry may be on none of them.

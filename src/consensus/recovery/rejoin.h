@@ -28,26 +28,32 @@ class Rejoin {
 
   LifeId life() const { return life_; }
   const std::optional<Floor>& floor() const { return floor_; }
-  Query query() const { return {life_, round_, floor_.has_value()}; }
+  Query query() const { return {life_, round_, floor_.has_value(), successors_}; }
 
   void on_admit(const Admit& admit);
   void on_answer(MasterId from, const Answer& answer);
-  bool has_answered(MasterId master) const { return answers_.contains(master); }  // In this round.
   // The answers so far were given to a run that has since changed its number.
   void start_over();
 
   // Ends the round if all have answered. Once the replica has reached its floor, that only tells
-  // whom the group waits for, and whether it is lost.
-  void tally(LogSummary own, bool has_reached_floor, const std::function<bool(MasterId)>& is_gone);
+  // whom the group waits for, and whether it is lost. Of a silent voter, it asks whether the
+  // operator has given it up, and which other disk is at its address.
+  void tally(LogSummary own, bool has_reached_floor,
+             const std::function<bool(MasterId)>& is_given_up,
+             const std::function<std::optional<MasterId>(MasterId)>& successor_of);
   const std::vector<MasterId>& awaited() const { return awaited_; }
   bool is_lost() const { return is_lost_; }
 
  private:
+  bool is_found_by_most(MasterId successor, const std::vector<MasterId>& voters) const;
+
   MasterId self_;
   LifeId life_;
   uint64_t round_ = 0;
   bool is_first_round_ = true;
   Logs answers_;
+  std::vector<MasterId> successors_;
+  std::map<MasterId, std::vector<MasterId>> found_by_;  // The successors in each one's last answer.
   std::vector<MasterId> awaited_;
   bool is_lost_ = false;
   std::optional<Floor> floor_;

@@ -441,6 +441,30 @@ TEST_F(NodeTest, ABackupAndARetiredDiskWaitForASuccessorThatIsSlowToAnswer) {
   EXPECT_TRUE(settles());
 }
 
+// As when master 1 has moved and is down, and its former host runs at the address in the backup.
+TEST_F(NodeTest, ABackupAloneDoesNotGiveUpAVoterForADiskAtItsAddress) {
+  fleet_->crash(0);
+  const MemoryDisk backup = machine(0).disk;
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  fleet_->isolate(2);
+  ASSERT_TRUE(commits());
+  fleet_->crash(0);
+  fleet_->crash(1);
+  machine(0).disk = backup;
+  const MemoryDisk good = std::exchange(machine(1).disk, {});
+  fleet_->heal();
+  fleet_->cut(1, 2);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->history().violation, "");
+  EXPECT_THAT(fleet_->status(0).awaited, testing::ElementsAre(fleet_->id_of(1)));
+
+  fleet_->crash(1);
+  machine(1).disk = good;
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, ARetiredDiskEndsAndLeavesItsSuccessorInPlaceEvenIfThatIsDown) {
   fleet_->crash(2);
   MemoryDisk other = std::exchange(machine(2).disk, {});
