@@ -211,6 +211,11 @@ bool Fleet::is_settled() const {
     if (!leader || id_of(*leader) != placements_[number].voters.front()) {
       return false;
     }
+    // A disk that is gone has no replica to show that it still has a vote.
+    if (!std::ranges::is_permutation(machines_[*leader].node->voters(group),
+                                     placements_[number].voters)) {
+      return false;
+    }
     for (int master = 0; master < size(); ++master) {
       const Machine& machine = machines_[master];
       if (!machine.node || machine.id != machine.placed || !machine.node->caught_up() ||
