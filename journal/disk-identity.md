@@ -92,6 +92,8 @@ their values one by one, as `loss` events, which the fault harness rightly refus
   because the name answered, and `add-master` had no root to commit it. The tool now refuses only if the disk that answers holds something.
 - **The second reading of the log was not checked**, so a disk that failed between the two would have passed for a backup. The master now ends,
   and its next start finds the damage. This one was found by reading, and is shown only by a unit test.
+- **A retired disk at the address of its lost successor holds up a fleet that has restarted**, as two simulator seeds showed. That is right, since the
+  successor may only be down. The guide and the simulated operator now both use `recover --without` there.
 
 These held: killing all masters 45 times at random moments while they trimmed their logs, replacing all three at once twice over, and replacing a lone master.
 

@@ -78,9 +78,7 @@ std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> wit
 
 void Operator::wipe_retired_disks() {
   const auto is_in_place = [&](const MasterProcess* master) {
-    // One that is being added may itself be waiting for the root that the retired disk holds up.
-    const bool is_coming = is_busy() && master->name() == coming_;
-    if (is_spare(*master) || is_coming || master->is_caught_up() || master->is_retired()) {
+    if (is_spare(*master) || master->is_caught_up() || master->is_retired()) {
       return true;
     }
     const auto votes = [&](const protocol::ReplicaStatus& replica) {
@@ -95,6 +93,9 @@ void Operator::wipe_retired_disks() {
     (*retired)->kill();
     (*retired)->disk() = {};
     (*retired)->start();
+  } else if (retired != cluster_.masters.end()) {
+    // The others may be stopped for want of its successor, and their logs then ask for this.
+    recover_without(**retired);
   }
   world_.after(world_.between(500ms, 2s), [this] { wipe_retired_disks(); });
 }
