@@ -17,7 +17,7 @@ from faults.inject.rig import Rig
 from faults.record import audit
 from faults.record.store import fresh_value
 from faults.record.tool import wait_for
-from faults.record.workloads import COLD, CONTESTED, PREFIX
+from faults.record.workloads import COLD, CONTESTED, LONG_CHAIN, LONG_CHAIN_BLOCKS, PREFIX
 
 # While any one of these lasts, the rest of the cluster must go on serving every key.
 TOLERATED = [
@@ -322,6 +322,30 @@ def calls(rig: Rig, seconds: float):
                 rig.pause(0.5, 2)
 
 
+def slides(rig: Rig, seconds: float):
+    """Of three owners on two machines, the last has every value."""
+    for _ in rounds(rig, seconds):
+        for _ in range(5):
+            audit.check_pins_make_way(rig.stores[-1], rig.random)
+
+
+def long_streams(rig: Rig, seconds: float):
+    """A chain passes through smaller pools, while faults strike."""
+    faults = [process.stop_owner, process.kill_leader, process.stop_worker, process.kill_machine]
+
+    def pin_block(keys: list[str]):
+        value = fresh_value(rig.random.randint(*LONG_CHAIN_BLOCKS))
+        return rig.random.choice(rig.stores).put(keys, [value], pin=True)
+
+    for _ in rounds(rig, seconds):
+        for key in LONG_CHAIN:
+            audit.insist("a block to be pinned", [key], pin_block)
+        for fault in faults:
+            rig.pause(1, 2)
+            with rig.inject(fault):
+                rig.pause(0.5, 2)
+
+
 def operate(*acts) -> Callable:
     """Each of an operator's acts, alone."""
 
@@ -423,18 +447,24 @@ EVERY_CALL = (
     Crew("every-cpp-call", threads=1, pause=0.05),
     Crew("resizer", threads=2, pause=0.01),
 )
-HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.MISTAKES]
+HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.SUCCESSIONS, *slips.MISTAKES]
 WRECKS = [wrecks.wipe_most_disks, wrecks.lose_most_hosts, wrecks.format_most_disks]
+WRECKS += [wrecks.damage_most_disks]
 SCENARIOS = {
     "calls": Scenario(calls, SMALL_BUDGETS, EVERY_CALL),
     "calls-storm": Scenario(storm, SMALL_BUDGETS, EVERY_CALL),
     "procedures": operated(operate(*procedures.PROCEDURES)),
     "credentials": operated(operate(procedures.change_credentials)),
     "twins": operated(operate(*slips.TWINS)),
+    "successions": operated(operate(*slips.SUCCESSIONS)),
     "mistakes": operated(operate(*slips.MISTAKES)),
     "firewalls": operated(firewalls),
     "bad-copy": operated(operate(slips.spoil_copy)),
     "lost-fleet": operated(operate(wrecks.wipe_most_disks, wrecks.lose_most_hosts)),
+    "damaged-fleet": operated(operate(wrecks.damage_most_disks)),
+    "late-orders": operated(
+        operate(wrecks.reset_after_disk_is_found, wrecks.reset_after_another_reset)
+    ),
     "formats": operated(operate(wrecks.format_most_disks, wrecks.format_all_disks)),
     "lost-shards": operated(
         operate(wrecks.wipe_most_disks, wrecks.wipe_all_disks), masters=6, shard_replicas=3
@@ -462,6 +492,12 @@ SCENARIOS = {
     "stale-routes": Scenario(stale_routes, crews=(Crew("refill", threads=6),)),
     "stalls": Scenario(stalls),
     "small-pools": Scenario(stalls, SMALL_POOLS, (Crew("contested", threads=4),)),
+    "slides": Scenario(
+        slides, Shape(owners=3, pool="24MiB"), (Crew("tile-reader", threads=2, pause=0.002),)
+    ),
+    "long-streams": Scenario(
+        long_streams, Shape(owners=6, pool="32MiB"), (Crew("streamer", threads=2, pause=0.2),)
+    ),
     "overload": Scenario(overload, SMALL_POOLS, (FLOOD, Crew("contested", threads=2))),
     "dead-holders": Scenario(dead_holders, crews=(Crew(), Crew("flood", threads=2, pause=0.05))),
     "trickles": Scenario(trickles),

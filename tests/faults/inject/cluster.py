@@ -106,9 +106,13 @@ class Cluster:
     def new_name(self, prefix: str) -> str:
         return f"{prefix}{next(self._numbers)}"
 
+    def new_host(self, prefix: str) -> str:
+        self.network.add_host(host := self.new_name(prefix))
+        return host
+
     def spare_master(self, name: str) -> Master:
         """On a new host with an empty disk, and not yet started."""
-        host = self._new_host(f"{name}-")
+        host = self.new_host(f"{name}-")
         master = self._master(host, self.network.new_address(host))
         master.rename(name)
         addresses = listing({**self._addresses, name: master.address})
@@ -117,7 +121,7 @@ class Cluster:
         return master
 
     def spare_owner(self, like: Owner | None = None) -> Owner:
-        host = self._new_host("o")
+        host = self.new_host("o")
         owner = self._owner(host, like.machine if like else host)
         owner.rename(like.name if like else host)
         self._spares.append(owner)
@@ -170,10 +174,6 @@ class Cluster:
     def kill(self):
         for process in self.workers + self.daemons + self._spares:
             process.kill()
-
-    def _new_host(self, prefix: str) -> str:
-        self.network.add_host(host := self.new_name(prefix))
-        return host
 
     def _common_flags(self, role: str) -> list[str]:
         credentials = str(self.credentials / role)

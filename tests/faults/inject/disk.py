@@ -96,13 +96,27 @@ class Disk:
 
     def corrupt(self, chance: random.Random):
         for path in chance.choices(self._files(), k=3):
-            with path.open("r+b") as file:
-                offset = chance.randrange(written_length(path))
-                flipped = os.pread(file.fileno(), 1, offset)[0] ^ (1 << chance.randrange(8))
-                os.pwrite(file.fileno(), bytes([flipped]), offset)
+            flip_bit(path, chance)
+
+    def maim(self, chance: random.Random):
+        """Unlike `tear` and `corrupt`, it is sure to hit what was synced and is in use."""
+        snapshot = chance.choice(sorted(self.data.glob("snapshot-*[0-9]")))
+        logs = sorted(self.data.glob("log-*"))
+        harms = [Path.unlink, lambda path: os.truncate(path, 0)]
+        paths = chance.choice([[snapshot], logs, [self.data / "manifest"]])
+        harm = chance.choice(harms if paths is logs else [*harms, lambda p: flip_bit(p, chance)])
+        for path in paths:
+            harm(path)
 
     def _files(self) -> list[Path]:
         return sorted(p for p in self.data.rglob("*") if p.is_file() and written_length(p))
+
+
+def flip_bit(path: Path, chance: random.Random):
+    with path.open("r+b") as file:
+        offset = chance.randrange(written_length(path))
+        flipped = os.pread(file.fileno(), 1, offset)[0] ^ (1 << chance.randrange(8))
+        os.pwrite(file.fileno(), bytes([flipped]), offset)
 
 
 def written_length(path: Path) -> int:

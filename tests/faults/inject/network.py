@@ -6,6 +6,7 @@ The operator's tool runs in the middle, so no partition cuts it off.
 import contextlib
 import itertools
 import json
+import re
 import socket
 import subprocess
 import sys
@@ -13,6 +14,8 @@ from pathlib import Path
 
 from faults.inject import relay, sandbox
 from faults.inject.sandbox import Unsupported, shell
+
+PACKETS = re.compile(r"counter packets (\d+)")
 
 
 class Network:
@@ -40,6 +43,10 @@ class Network:
         shell("ip", "-batch", "-", stdin=outside)
         shell("ip", "-netns", node, "-batch", "-", stdin=inside)
 
+    def require_faults(self):
+        """For a fault that cannot be given up halfway."""
+        shell("nft", "list", "tables")
+
     def new_address(self, node: str) -> str:
         return f"{self._hosts[node]}:{next(self._numbers)}"
 
@@ -48,14 +55,15 @@ class Network:
 
     @contextlib.contextmanager
     def treat(self, paths: list[tuple[str, str]], *actions: str):
-        """Applies nftables statements to what is sent along each (from, to)."""
+        """Applies nftables statements to what is sent along each (from, to). Gives a function that
+        tells how many packets their counters have seen."""
         table = f"ip fault{next(self._numbers)}"
         pairs = ", ".join(f"{self._hosts[a]} . {self._hosts[b]}" for a, b in paths)
         rules = "".join(f"ip saddr . ip daddr {{ {pairs} }} {action}\n" for action in actions)
         chain = f"chain forward {{ type filter hook forward priority 0;\n{rules}}}"
         shell("nft", "-f", "-", stdin=f"table {table} {{\n{chain}\n}}")
         try:
-            yield
+            yield lambda: sum(map(int, PACKETS.findall(shell("nft", f"list table {table}"))))
         finally:
             shell("nft", f"delete table {table}")
 
@@ -129,7 +137,7 @@ class Loopback:
     def treat(self, *_):
         raise self._why
 
-    throttle = relay = delay = treat
+    require_faults = throttle = relay = delay = treat
 
 
 def make_network(nodes: list[str]) -> Network | Loopback:

@@ -146,6 +146,20 @@ def replace_master_host(rig: Rig):
     yield [new]
 
 
+def move_master_with_disk(rig: Rig):
+    with rig.alone():
+        old = rig.cluster.leaders()[0]
+        old.signal(signal.SIGTERM)
+        old.await_exit()
+        new = rig.cluster.replace(old, keeps_address=False)
+        new.disk.copy(old.disk)
+        new.start()
+        rig.order("add-master", new.name, new.address)
+        rig.order("wait", new.name, "--timeout", "20s")
+        rig.cluster.tool.follow_again()
+    yield [new]
+
+
 @contextlib.contextmanager
 def recovered_without(rig: Rig, gone: Master):
     """All masters go down, and one of them for good. Afterwards it gets an empty disk."""

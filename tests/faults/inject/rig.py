@@ -77,6 +77,11 @@ class Rig:
             raise Unsuitable
         self.cluster.await_health()
 
+    def await_disks(self):
+        """In the middle of a fault, which `await_recovery` would end in the record."""
+        self.cluster.await_health()
+        self._damaged_disks.clear()
+
     def order(self, *words: str):
         """Gives the order again until the tool says that it is done."""
         wait_for(f"`poolkv {words[0]}`", lambda: self.cluster.tool.order(*words), 3 * PATIENCE)

@@ -7,7 +7,7 @@ import signal
 
 from faults.inject.cluster import Master
 from faults.inject.network_faults import both_ways, cut, one_way
-from faults.inject.procedures import recovered_without, take_over
+from faults.inject.procedures import move_master_with_disk, recovered_without, take_over
 from faults.inject.process_faults import dead
 from faults.inject.rig import Rig
 from faults.record import audit
@@ -60,6 +60,46 @@ def reboot_replaced_master(rig: Rig):
             rig.pause(1, 3)
             old.await_exit(FENCED)
         yield [old, new]
+
+
+def reboot_most_replaced_masters(rig: Rig):
+    """A majority is replaced, one by one. Their old hosts then boot together, with half of the
+    owners and out of the other masters' reach."""
+    cluster = rig.cluster
+    cluster.network.require_faults()
+    with rig.alone():
+        retired = rig.random.sample(cluster.masters, len(cluster.masters) // 2 + 1)
+        for old in retired:
+            old.kill()
+            take_over(rig, old)
+            rig.await_disks()
+        side = retired + cluster.owners[::2]
+        rest = [daemon for daemon in cluster.daemons if daemon not in side]
+        with cluster.network.treat(both_ways(side, rest), "drop"):
+            for old in retired:
+                old.start()
+            rig.pause(4, 5)
+        yield retired
+        for old in retired:
+            old.await_exit(FENCED)
+
+
+def restore_retired_disk(rig: Rig):
+    """A disk that was swapped for an empty one is put back, at the master's own address."""
+    with rig.alone():
+        master = rig.cluster.leaders()[0]
+        rig.damage_disk(master)
+        with dead([master]):
+            master.disk.back_up()
+            master.disk.wipe(rig.random)
+        rig.cluster.await_health()
+        with dead([master]):
+            master.disk.roll_back(rig.random)
+            for _ in range(2):
+                master.start()
+                master.await_exit(FENCED)
+            master.disk.wipe(rig.random)
+        yield [master]
 
 
 def clone_master(rig: Rig):
@@ -256,6 +296,7 @@ def spoil_copy(rig: Rig):
 
 
 TWINS = [wake_replaced_master, reboot_replaced_master, clone_master, clone_owner]
+SUCCESSIONS = [restore_retired_disk, reboot_most_replaced_masters, move_master_with_disk]
 MISTAKES = [
     swap_data_folders,
     damage_label,

@@ -6,8 +6,11 @@ import signal
 import time
 
 from faults.inject.cluster import Master
+from faults.inject.disk import Disk
+from faults.inject.late_order import late_reset
 from faults.inject.process_faults import dead
 from faults.inject.rig import Rig
+from faults.inject.slips import wipe_if_retired
 from faults.record import audit
 from faults.record.store import RecordedStore, fresh_value
 from faults.record.tool import Stuck, wait_for
@@ -60,7 +63,7 @@ def reset(rig: Rig, store: RecordedStore, *flags: str):
         if (tool.status() or {}).get("healthy"):
             raise Stuck("a majority of the disks is gone, and the status is healthy")
     if not flags:
-        rig.await_status("the status to ask for a reset", lambda s: "reset" in str(s["problems"]))
+        await_call_for_reset(rig)
     stopped = audit.unanswered(store, USUAL_KEYS + audit.PROBES)
     ordered = rig.log.clock.earliest()
     rig.log.write("stopped", t=ordered, keys=stopped)
@@ -77,26 +80,77 @@ def reset(rig: Rig, store: RecordedStore, *flags: str):
     if flags:
         restart_owners_left_behind(rig)
     audit.await_service(store)
-    tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.
+    with audit.keeping_values(store):
+        tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.
     if store.client.digest(COLD[0]) != digest:  # The root was among them.
         rig.log.write("stopped", t=ordered, keys=USUAL_KEYS + audit.PROBES)
         audit.write_setup(store, rig.cluster.shape.replicas)
 
 
-def wipe(rig: Rig, masters: list[Master]):
+def wipe(rig: Rig, masters: list[Master], damage=Disk.wipe):
     with dead(masters):
         for master in masters:
-            master.disk.wipe(rig.random)
+            damage(master.disk, rig.random)
 
 
-def wipe_most_disks(rig: Rig):
+def await_call_for_reset(rig: Rig):
+    rig.await_status("the status to ask for a reset", lambda s: "reset" in str(s["problems"]))
+
+
+def wipe_most_disks(rig: Rig, damage=Disk.wipe):
     """The disk that is left is behind, so to go on from it would bring old values back."""
     with rig.alone() as daemons, with_sleeper(rig) as store:
         behind, *others = a_shards_masters(rig)
         with dead([behind]):
             audit.pin(store, COLD[:200])
-            wipe(rig, others)
+            wipe(rig, others, damage)
         reset(rig, store)
+        yield daemons
+
+
+def damage_most_disks(rig: Rig):
+    """Each must find its own damage, or the group would go on without what it has forgotten."""
+    yield from wipe_most_disks(rig, Disk.maim)
+
+
+@contextlib.contextmanager
+def with_disk_mislaid(rig: Rig):
+    """Of three masters, two start on empty disks, and then one gets its own again."""
+    found, lost = rig.random.sample(rig.cluster.masters, 2)
+    with dead([found, lost]):
+        found.disk.back_up()
+        found.disk.wipe(rig.random)
+        lost.disk.wipe(rig.random)
+    await_call_for_reset(rig)
+    yield
+    wipe(rig, [found], Disk.roll_back)
+    wait_for("the empty disk to catch up", lambda: lost.page("/readyz") is None and "not ready")
+    wipe_if_retired(rig, found)  # The last leader may have seen its successor.
+    rig.cluster.await_health()
+
+
+def reset_after_disk_is_found(rig: Rig):
+    """One order arrives when the fleet has recovered, and one in the next such incident."""
+    rig.cluster.network.require_faults()
+    with rig.alone() as daemons, contextlib.ExitStack() as stack:
+        with with_disk_mislaid(rig):
+            late, later = [stack.enter_context(late_reset(rig.cluster)) for _ in range(2)]
+        late()
+        with with_disk_mislaid(rig):
+            later()
+    yield daemons
+
+
+def reset_after_another_reset(rig: Rig):
+    """No master starts between the two."""
+    rig.cluster.network.require_faults()
+    with rig.alone() as daemons:
+        wipe(rig, a_shards_masters(rig)[1:])
+        await_call_for_reset(rig)
+        with late_reset(rig.cluster) as deliver:
+            reset(rig, rig.stores[0])
+            with audit.keeping_values(rig.stores[0]):
+                deliver()
         yield daemons
 
 

@@ -8,7 +8,7 @@ import time
 import poolkv
 from faults.record.store import RecordedStore, fresh_value
 from faults.record.tool import Stuck, Tool, wait_for
-from faults.record.workloads import ALL_KEYS, BALLAST, SPOILED, family
+from faults.record.workloads import ALL_KEYS, BALLAST, SPOILED, TILES, family
 
 PROBES = family("probe", 200)  # Enough to touch every shard.
 BALLAST_BYTES = 1 << 20
@@ -60,6 +60,22 @@ def await_service(store: RecordedStore):
     read(store, PROBES)
 
 
+@contextlib.contextmanager
+def keeping_values(store: RecordedStore):
+    """Every shard keeps its values meanwhile. Not even a reset that is told excuses their loss."""
+    pin(store, PROBES)
+    yield
+
+    def attempt(some: list[str]):
+        words = store.contains(some)
+        if "absent" in words:
+            text = f"a reset has emptied a shard that had recovered: {some} gave {words}"
+            store.log.write("violation", promise="endings", text=text)
+        return words
+
+    insist("lookups to be answered", PROBES, attempt)
+
+
 def unanswered(store: RecordedStore, keys: list[str]) -> list[str]:
     for _ in range(2):
         words = store.contains(keys)
@@ -97,6 +113,21 @@ def fill(stores: list[RecordedStore]) -> int:
             else:
                 writers.remove(store)
     return saved
+
+
+def check_pins_make_way(store: RecordedStore, sizes):
+    """Leaves only gaps that are smaller than any pin, in a pool that has every value. Then it asks
+    for the room of many gaps at once."""
+    for index, key in enumerate(TILES):
+        low, high = (300_000, 400_000) if index % 2 else (700_000, 900_000)
+        if store.put([key], [fresh_value(sizes.randint(low, high))], pin=True) == ["refused"]:
+            break
+    delete(store, TILES[1::2])
+    insist(
+        "a large put among pins", TILES[1:2], lambda key: store.put(key, [fresh_value(3_000_000)])
+    )
+    read(store, TILES)
+    delete(store, TILES)
 
 
 def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str]):

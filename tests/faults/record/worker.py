@@ -26,6 +26,8 @@ WORKLOADS = {
     "flood": workloads.Flood,
     "contested": workloads.Contested,
     "large": workloads.Large,
+    "tile-reader": workloads.TileReader,
+    "streamer": workloads.Streamer,
     "prefix-reader": workloads.PrefixReader,
     "prefix-writer": workloads.PrefixWriter,
     "resizer": Resizer,

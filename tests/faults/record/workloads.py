@@ -6,6 +6,7 @@ import itertools
 import random
 import time
 
+from faults.record.buffers import Buffers
 from faults.record.store import RecordedStore, fresh_value
 
 KIB = 1024
@@ -30,6 +31,9 @@ CONTESTED = family("contested", 160)
 BALLAST = family("ballast", 1000)
 SENTRIES = family("sentry", 8)  # One for each owner.
 SPOILED = family("spoiled", 50)
+TILES = family("tile", 60)
+LONG_CHAIN = family("long", 100)
+LONG_CHAIN_BLOCKS = 256 * KIB, 512 * KIB
 # About one for each call that a flood has in flight. With fewer, Porcupine's search never ends.
 FLOODED = family("flooded", 12_000)
 # For batches beyond the limits: BULKY holds more than a worker's budget, and WIDE has more keys
@@ -44,7 +48,7 @@ LARGEST = {
 }
 HOT = STEADY + PINNED + LOOSE + EITHER
 USUAL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, *CHAINS, *LARGE)]
-USUAL_KEYS += [*LARGEST, *SENTRIES, *SPOILED]
+USUAL_KEYS += [*LARGEST, *SENTRIES, *SPOILED, *TILES, *LONG_CHAIN]
 ALL_KEYS = USUAL_KEYS + FLOODED
 
 
@@ -264,6 +268,34 @@ class Large(Workload):
         else:
             store.put(keys, [fresh_value(self.size(largest // 8, largest)) for _ in keys])
         self.release(time.monotonic())
+
+
+class TileReader(Workload):
+    """Takes and holds local hits on pins while their owner slides them."""
+
+    def step(self):
+        keys = [self.random.choice(TILES[::2])]
+        results = self.store.get(keys)
+        if self.chance(0.02):
+            self.hold(keys, results, self.random.expovariate(20))
+        self.release(time.monotonic())
+
+
+class Streamer(Workload):
+    """Reads a chain that is larger than the pool, while blocks further down it are replaced."""
+
+    def step(self):
+        store = copy.copy(self.store)
+        store.timeout = self.size(2, 4000) / 1e3
+        keys = LONG_CHAIN[self.random.choice([0, self.random.randrange(len(LONG_CHAIN))]) :]
+        if self.chance(0.5):
+            store.stream(keys, self.random.randint(1, 2 * len(keys)))
+        else:
+            call = self.random.choice(["restore_into", "get_many_into"])
+            buffers = Buffers([LONG_CHAIN_BLOCKS[1]] * len(keys), self.random)
+            store.scatter(call, keys, buffers, cramped=False)
+        for key in self.random.sample(LONG_CHAIN, 2):
+            self.store.put([key], [fresh_value(self.random.randint(*LONG_CHAIN_BLOCKS))], pin=True)
 
 
 class PrefixReader(Workload):
