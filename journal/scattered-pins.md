@@ -64,6 +64,13 @@ to 4 KiB, which is half of a 24 MiB pool. The status counted bare sizes, and so 
 Only the last was built. `overload` then passed on 400 new seeds, and `small-pools` on 100. A pool can still be filled
 with pins, and its gets then fail, but the status now says so.
 
+## A read that waited for itself
+
+The independent check restored a chain as large as the pool, among 40% of pins. A quarter of those restores came up short, as they had
+at 832a25f, but now after 2 s and not 0.1. The slider had counted the blocks that the waiting read itself held as room that would come.
+They now end a stretch, as leases do, and the wait is 0.1 s again. The short prefix remains, since a restore still takes room for
+all its blocks at once. With [the window](window.md), that check passed.
+
 ## The evidence
 
 `Space.ABlockGetsAllTheRoomThatPinsAndLeasesLeave` builds pools with random pins, leases and cached copies, works out

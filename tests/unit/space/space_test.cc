@@ -272,6 +272,24 @@ TEST(Space, APutThatPinsAndLeasesLeaveNoPlaceForDoesNotEmptyThePool) {
   EXPECT_LT(pool.longest_wait(), 200ms);
 }
 
+TEST(Space, AFetchDoesNotWaitLongForBlocksThatItsOwnReadHolds) {
+  TestPool pool(80 * kMiB);
+  pool.are_busy_blocks_leased = false;
+  std::vector<SlotId> held;
+  for (int index = 0; index < 8; ++index) {
+    for (const BlockState state : {BlockState::kCached, BlockState::kPinned, BlockState::kCached}) {
+      ASSERT_TRUE(pool.try_add(state == BlockState::kPinned ? 4 * kMiB : kMiB, state));
+    }
+    held.push_back(pool.try_add(4 * kMiB, BlockState::kCached).value());
+  }
+  pool.poll();
+  for (const SlotId slot : held) {
+    pool.set_busy(slot, true);
+  }
+  EXPECT_FALSE(pool.add(3 * kMiB, BlockState::kCached));
+  EXPECT_LT(pool.longest_wait(), 200ms);
+}
+
 // The most bytes besides pins that lie between two leased blocks.
 uint64_t widest_room(const TestPool& pool, uint64_t pool_bytes) {
   std::map<uint64_t, TestPool::Entry> by_offset;

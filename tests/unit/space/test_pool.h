@@ -22,7 +22,7 @@ class TestPool : public BlockUsage {
   explicit TestPool(uint64_t pool_bytes) : pool_bytes_(pool_bytes), space_(pool_bytes, *this) {}
 
   bool is_busy(SlotId slot) const override { return entries_.at(slot).busy; }
-  bool is_leased(SlotId slot) const override { return is_busy(slot); }
+  bool is_leased(SlotId slot) const override { return are_busy_blocks_leased && is_busy(slot); }
 
   bool try_drop(SlotId slot) override {
     EXPECT_EQ(entries_.at(slot).state, BlockState::kCached);
@@ -119,6 +119,7 @@ class TestPool : public BlockUsage {
   Space& space() { return space_; }
 
   bool masters_answer = true;
+  bool are_busy_blocks_leased = true;  // Otherwise the owner holds them, for a read under way.
 
  private:
   bool move_one() {

@@ -20,12 +20,19 @@ bool Slider::advance(uint64_t size) {
       continue;
     }
     pass(std::max(at_, next->range.begin), /*is_room=*/true);
-    const bool is_leased = blocks_.is_leased(next->slot);
-    room_ = is_leased ? 0 : room_;
-    pass(next->range.end, !is_leased && blocks_[next->slot].state != BlockState::kPinned);
+    const bool is_stuck = is_kept_for_a_reader(next->slot);
+    room_ = is_stuck ? 0 : room_;
+    pass(next->range.end, !is_stuck && blocks_[next->slot].state != BlockState::kPinned);
     slid += slide_down(next->slot) ? next->range.size() : 0;
   }
   return slid > 0;
+}
+
+// A read that waits for room holds its other blocks, though its worker has no lease on them yet.
+bool Slider::is_kept_for_a_reader(SlotId slot) const {
+  const BlockState state = blocks_[slot].state;
+  return blocks_.is_leased(slot) ||
+         ((state == BlockState::kCached || state == BlockState::kPinned) && blocks_.is_busy(slot));
 }
 
 void Slider::pass(uint64_t end, bool is_room) {

@@ -20,6 +20,7 @@ class Slider {
   bool is_blocked(uint64_t size) const { return size > std::max(most_room_, most_room_before_); }
 
  private:
+  bool is_kept_for_a_reader(SlotId slot) const;
   void pass(uint64_t end, bool is_room);
   bool slide_down(SlotId slot);
 
