@@ -94,6 +94,9 @@ their values one by one, as `loss` events, which the fault harness rightly refus
   and its next start finds the damage. This one was found by reading, and is shown only by a unit test.
 - **A retired disk at the address of its lost successor holds up a fleet that has restarted**, as two simulator seeds showed. That is right, since the
   successor may only be down. The guide and the simulated operator now both use `recover --without` there.
+- **One lost disk and one master that was only down let `poolkv reset` empty the fleet**, on real processes. The tool's list still had the
+  address of that master's former host, which ran on an empty disk. The tool took it for the master, and status advised the reset. It now
+  ignores an empty disk anywhere but at the name's address, as the root does.
 
 These held: killing all masters 45 times at random moments while they trimmed their logs, replacing all three at once twice over, and replacing a lone master.
 

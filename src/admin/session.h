@@ -27,6 +27,7 @@ class Session : private net::LinkEvents {
     return loop_.run_until(done, deadline);
   }
 
+  const std::string& address_of(LinkId link) const { return up_.at(link).address; }
   size_t connected() const { return up_.size(); }
   bool has_tried_all() const;   // Each master is connected, or has failed to.
   std::string trouble() const;  // Those failures, one on each line.

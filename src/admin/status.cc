@@ -102,10 +102,25 @@ void count_spare_masters(const std::vector<MasterId>& voters, const std::vector<
   status.spare_masters = std::min(status.spare_masters, spare_voters(voters.size(), usable));
 }
 
+// A new disk stands for a master only at that master's address, as it does for the root. One on a
+// former host says nothing of the master's own disk, and must not pass for proof that it is lost.
+void drop_clones(std::vector<MasterStatus>& answers,
+                 const std::set<std::pair<MasterId, std::string>>& found_at) {
+  std::vector<MasterStatus> kin = answers;
+  drop_foreign(kin);
+  const MasterStatus& newest = *std::ranges::max_element(kin, {}, &MasterStatus::version);
+  std::erase_if(answers, [&](const MasterStatus& answer) {
+    const auto master = std::ranges::find(newest.masters, answer.name, &protocol::MasterInfo::name);
+    return master != newest.masters.end() && answer.groups.empty() && answer.id != master->id &&
+           !found_at.contains({answer.id, master->address});
+  });
+}
+
 Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duration patience) {
   Session session(access);
   std::vector<MasterStatus> answers;
   std::set<LinkId> answered;
+  std::set<std::pair<MasterId, std::string>> found_at;
   session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
     if (const auto* answer = std::get_if<MasterStatus>(&message)) {
@@ -115,6 +130,7 @@ Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duratio
       });
       answers.push_back(*answer);
       answered.insert(link);
+      found_at.emplace(answer->id, session.address_of(link));
     }
   };
   const Time start = Clock::now();
@@ -132,6 +148,7 @@ Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duratio
                  "no master answers; check that they run, their addresses and the credentials" +
                      session.trouble()};
   }
+  drop_clones(answers, found_at);
   return answers;
 }
 

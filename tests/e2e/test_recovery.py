@@ -15,6 +15,7 @@ from harness import (
     output_of,
     put_eventually,
     read,
+    run,
     wait_until,
 )
 
@@ -175,6 +176,29 @@ def test_a_fleet_recovers_without_a_master_whose_successor_waits_at_a_new_addres
 
     cluster.tool("add-master", "m2", successor.address)
     wait_until(successor.is_ready, "the successor has caught up")
+    assert values(cluster.connect(1)) == {b"kept"}
+
+
+def test_an_empty_disk_at_another_address_does_not_answer_for_a_master_that_is_down(start_cluster):
+    cluster = start_cluster()
+    m0, m1, m2 = cluster.masters
+    put_all(cluster.connect(0), b"kept")
+    m1.kill()
+    wipe(m2)
+    stray = twin_of(cluster, m1)
+    for node in (m2, stray):
+        node.restart()
+        log = cluster.dir / f"{node.name}.restarted.log"
+        wait_until(lambda log=log: "listening" in log.read_text(), "it runs")
+    wait_until(lambda: cluster.status()["leaderless_shards"] == 48, "every shard has stopped")
+    addresses = ",".join(node.address for node in (m0, stray, m2))
+    access = ["--masters", addresses, "--credentials", cluster.dir / "credentials/operator"]
+
+    assert "m1 does not answer" in complaint("poolkv", "reset", *access)
+    assert b"poolkv reset" not in run("poolkv", "status", *access).stdout
+
+    m1.restart()
+    cluster.tool("wait")
     assert values(cluster.connect(1)) == {b"kept"}
 
 
