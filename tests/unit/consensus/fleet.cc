@@ -37,7 +37,8 @@ class Fleet::Port final : public Network {
   }
   std::optional<MasterId> disk_at_address_of(MasterId master) const override {
     const int other = fleet_.named(master);
-    const bool answers = fleet_[other].node && !fleet_.cuts_.contains({other, master_});
+    const bool answers =
+        other < fleet_.size() && fleet_[other].node && !fleet_.cuts_.contains({other, master_});
     return answers ? std::optional(fleet_[other].id) : std::nullopt;
   }
 
@@ -255,7 +256,7 @@ Time Fleet::clock_of(const Machine& machine) const {
 }
 
 void Fleet::send(int from, MasterId to, ByteSpan bytes) {
-  if (cuts_.contains({from, named(to)}) || random_.fraction() < loss_) {
+  if (named(to) == size() || cuts_.contains({from, named(to)}) || random_.fraction() < loss_) {
     return;
   }
   const bool is_late = random_.below(8) == 0;
