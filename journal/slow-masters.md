@@ -1,5 +1,7 @@
 # A master that is slow but alive
 
+This is history: [who-leads.md](who-leads.md) tells why most of it was removed.
+
 **The problem.** A restore asks a third of 48 masters, so one slow master sets the whole fleet's p99. Raft
 does not mind it: its beats still arrive. With three busy loops beside one master of a
 [slice](lost-leases.md), the lookups' p99 rose from 40 to 250 ms, and with nine a put took 11 s. When
