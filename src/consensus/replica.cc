@@ -227,6 +227,9 @@ void Replica::release_durable() {
 void Replica::handle(RaftOutput output, Time now) {
   const bool leads = output.leader == context_.options.self;
   if (leader_ && (!leads || output.term != leader_->term())) {
+    if (!leader_->is_handing_over()) {
+      context_.fitness.on_relieved(now);
+    }
     leader_->stop_serving();
     leader_.reset();
     timer_.on_deposed(now);

@@ -11,7 +11,7 @@ class Fitness {
  public:
   // `cpu_time` is what the process has used in all, on all its threads.
   void on_tick(Duration lateness, Duration cpu_time);
-  // It has handed a group over because it could not serve it.
+  // It has lost a group, or handed it over, because it could not serve it.
   void on_relieved(Time now);
   // A snapshot is coming in, for any group. Lookups would have to share it with that work.
   void on_catching_up(Time now);

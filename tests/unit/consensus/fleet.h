@@ -24,6 +24,7 @@ class Fleet {
     double clock_rate = 1;
     uint32_t reach = 0;
     Duration cpu_time{};
+    Duration lag{};  // Of all that it hears.
     bool is_paused = false;
     bool is_disk_stalled = false;
     std::vector<std::pair<MasterId, Bytes>> inbox;

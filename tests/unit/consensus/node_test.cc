@@ -201,6 +201,23 @@ TEST_F(NodeTest, ALeaderThatIsLateForItsOwnWorkKeepsItsGroups) {
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
+// Its heartbeats leave on time, so nobody campaigns, but every lease is over before it arrives.
+TEST_F(NodeTest, ALeaderThatHearsEverythingLateStepsDown) {
+  for (; machine(1).lag < 700ms; machine(1).lag += 50ms) {
+    fleet_->run(100ms);
+  }
+  EXPECT_LT(time_to_new_leader(), 2500ms);
+}
+
+TEST_F(NodeTest, ALeaderThatWasDeposedIsHeldDownToo) {
+  machine(1).is_paused = true;
+  time_to_new_leader();
+  fleet_->heal();
+  fleet_->run(4s);
+  EXPECT_EQ(fleet_->status(1).leads, 0);
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NodeTest, AMasterThatStarvesOnlyWhileItLeadsIsTriedEverMoreSeldom) {
   machine(0).reach = machine(1).reach = machine(2).reach = 1;
   fleet_->set_writing(false);
