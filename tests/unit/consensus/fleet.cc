@@ -261,7 +261,7 @@ void Fleet::send(int from, MasterId to, ByteSpan bytes) {
   }
   const bool is_late = random_.below(8) == 0;
   const Duration delay(is_late ? random_.below(longest_delay_.count() + 1) : 0);
-  const Duration lag = named(to) < size() ? machines_[named(to)].lag : 0s;
+  const Duration lag = machines_[named(to)].lag;
   in_flight_.emplace(elapsed_ + delay + lag,
                      Frame{machines_[from].id, to, Bytes(bytes.begin(), bytes.end())});
 }
