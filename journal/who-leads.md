@@ -43,3 +43,14 @@ and its writing thread had stood still too. That time no longer counts, and the 
 
 The followers' longer timeouts after their own stalls and after late heartbeats only ever delay a change of leader, so they cannot
 feed an overload. Reach stays for a master that owners cannot get to at all.
+
+## A leader that hears everything late
+
+In two five-minute runs on separate machines, the host of one master took much of its time. It kept over half a core, so it was not starved, but it fell behind
+the other leaders' entries. Lookups then waited for up to 48 s, and it was given its groups back seconds after each deposition.
+
+A unit test confirms one way in which that can happen. If all that a leader hears comes 0.4 to 1.4 s late, each lease is over before it arrives, so it serves nothing.
+Yet its heartbeats leave on time, so nobody campaigns, and each late promise put off its stepping down. Also, only a handover held a master down, and a deposition did not.
+
+Such a leader now steps down after a second, and deposed leaders are held down too (2848795). That has a price near the knee. In one five-minute run, with that machine replaced, the p99 was
+0.34 s, but a master stepped down twice in the first 20 s, at a cost of 23,000 leases. The one run on sound machines without it had changed no leader.
