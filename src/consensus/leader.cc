@@ -207,8 +207,9 @@ void Leader::beat(Time now) {
 
 void Leader::tick(Time now) {
   if (phase_ != Phase::kHandingOver) {
-    // A lone voter's lease has no end, but the group may grow. One that was over before its promises
-    // came counts for nothing, or a leader that hears everything late would stay and never serve.
+    // A lone voter's lease has no end, but the group may grow. One that was over before its
+    // promises came counts for nothing, or a leader that hears everything late would stay and never
+    // serve.
     const Time sure_until = lease_end_ > now ? std::min(lease_end_, now + kLeaderLease) : Time{};
     give_up_at_ =
         std::max({give_up_at_, sure_until + kLongestPause, context_.awake_since + kOwnStall});
