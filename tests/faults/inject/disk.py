@@ -88,14 +88,17 @@ class Disk:
 
     def tear(self, chance: random.Random):
         """The newest file loses its end: cut off, or left as zeros."""
-        path = max(self._files(), key=lambda path: path.stat().st_mtime_ns)
+        if not (files := self._files()):
+            return
+        path = max(files, key=lambda path: path.stat().st_mtime_ns)
         size, written = path.stat().st_size, written_length(path)
         os.truncate(path, written - chance.randint(1, min(written, 100_000)))
         if chance.random() < 0.5:
             os.truncate(path, size)
 
     def corrupt(self, chance: random.Random):
-        for path in chance.choices(self._files(), k=3):
+        files = self._files()
+        for path in chance.choices(files, k=3 if files else 0):
             flip_bit(path, chance)
 
     def maim(self, chance: random.Random):
@@ -109,6 +112,7 @@ class Disk:
             harm(path)
 
     def _files(self) -> list[Path]:
+        """A disk that was wiped a moment ago has none."""
         return sorted(p for p in self.data.rglob("*") if p.is_file() and written_length(p))
 
 
