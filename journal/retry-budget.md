@@ -64,12 +64,14 @@ go around a master that has failed. Only the first lookups after a failure wait 
 | Least delay | Pulls after a quorum read that failed, in [a calm stampede](stampede.md) | A starved master: restores' p99, over calm's |
 |---|---|---|
 | 3 ms (`d74c752`) | 364 and 411 | 1.14 |
-| **10 ms** | 108 and 136 | see [performance.md](../docs/performance.md#a-machine-fails) |
-| 20 ms | 4 and 0 | 2.6 |
+| 10 ms (`f73b686`) | 108 and 136 | 1.03 to 1.08, with the rule below |
+| **20 ms** (`bf15e68`) | 4 and 0 | 2.6 without that rule, and 1.23 with it |
 
 A starved master answers in bursts, and at 20 ms each burst bought it the whole delay again. So one that has just been silent for long now gets only
-four round trips. With a stopped master, 20 ms made the lookups' p99.9 4.8 times calm's p99, too near the aim of 5. The simulator gives most of
-its owners the old 0.5 ms. At 3 ms it needed up to 2,000 seeds to catch a quorum rule that was switched off, and now up to 600.
+four round trips. We first chose 10 ms, because with a stopped master 20 ms makes the lookups' p99.9 4.4 to 4.9 times calm's p99, and the aim is 5. But in six more stampedes at 10 ms,
+735 to 2,721 pulls failed, and in two some restores came back short. The simulator gives most of
+its owners the old 0.5 ms.
+At 3 ms it needed up to 2,000 seeds to catch a quorum rule that was switched off, and now up to 600.
 
 ## What a quorum's answer costs
 

@@ -11,7 +11,7 @@ Logging why each pull failed, and a profile of just the rounds, showed four caus
 | A handshake costs three times as much since [the pre-shared key went](binding-links.md#the-pre-shared-key-is-gone). A relay that had not finished one within 25 ms was left for the next, which then had a handshake to do too. | 530 to 1,070 pulls timed out, and none once the links were open. | A relay gets its long timeout while its link is being opened. |
 | Once the first links were open, each reader opened stripes to its relays, for later pulls that never came. | With warm links, the libraries of TLS took two fifths of all CPU time. | A stripe is opened only to a source that has lately been asked for 16 MiB. |
 | Busy relays were silent for 2 ms. | With warm links, 500 to 1,300 pulls were withdrawn. | Only holders are hedged. A stopped relay costs 25 ms again. |
-| Leaders were a few milliseconds late, so quorums sent readers to the holders, which turned them away. | About 400 pulls, with a hedge delay of 3 ms. | The [delay](retry-budget.md#the-hedge-delay) is 10 ms (`f73b686`). |
+| Leaders were a few milliseconds late, so quorums sent readers to the holders, which turned them away. | About 400 pulls, with a hedge delay of 3 ms. | The [delay](retry-budget.md#the-hedge-delay) is 20 ms (`bf15e68`). |
 
 These are two runs of three rounds each, on one VM with 32 cores of an EPYC of the Milan generation. The trial's hedge delay was 20 ms.
 
@@ -26,5 +26,6 @@ These are two runs of three rounds each, on one VM with 32 cores of an EPYC of t
 the 850 a second with which they warm their links. That is the price of certificates on every link, which we keep. Hosts with cores of their own do theirs side by side.
 `--warm-up` waits until the links are open, as they are in any fleet that has run for a few minutes.
 
-**Tried and not taken:** a fetch that a quorum began took the leader's sources after its first failure. It saved no failed pulls: 1,491 and 1,690, against 1,346 and
-1,279.
+**Wrong guess: that 10 ms would do.** One trial had 96 failed pulls, but six more runs had 735 to 2,721, and two of them had 11 and 123 short restores. By our reading of the code, a
+read that had the leader's answer could join a fetch that a quorum had begun for another read, and fail with it a second time. Such a fetch now goes on with the leader's sources.
+We had tried that earlier and dropped it, since it saved no failed pulls. [performance.md](../docs/performance.md#fan-out) has the final figures.
