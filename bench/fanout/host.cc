@@ -143,8 +143,15 @@ class Host {
     return keys;
   }
 
+  // Masters that share their cores with a stampede may shed writes for a moment. None is timed.
   Result<> put(const std::string& key, ByteSpan value) {
-    return client_.put(key, value, {.pin = true}, kPatience);
+    for (const Time deadline = Clock::now() + kPatience;;) {
+      Result<> saved = client_.put(key, value, {.pin = true}, kPatience);
+      if (saved || saved.error().code != ErrorCode::kRefused || Clock::now() > deadline) {
+        return saved;
+      }
+      std::this_thread::sleep_for(kPollOtherwise);
+    }
   }
 
   Result<> write(const std::vector<std::string>& keys) {
