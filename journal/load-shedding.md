@@ -47,6 +47,24 @@ lost. We take it that the consensus thread, with a third of a core, let its own 
 Heartbeats also travel behind log entries, of which each shard had up to 128 KiB under way. By our estimate that is 0.3 s of work at the full rate, and a
 leader's lease is 0.38 s. The window now halves whenever the lease is short. We did not measure that apart from the other changes. A window of up to 512 KiB gained nothing.
 
+## What the lower priority costs
+
+At half the rate, five masters on one machine had become slower than at 832a25f. So we switched one thing off at a time, in three rounds on
+a quiet VM with 32 cores (`control --owners 600 --masters 5 --keys 500000 --duration 3 --load 0.5`). Times are in ms.
+
+| | Lookup p50 | p99 |
+|---|---|---|
+| 832a25f | 3.4, 3.2, 2.6 | 20, 16, 14 |
+| Now | 6.2, 5.6, 6.5 | 26, 24, 26 |
+| No gathering of frames | 5.0, 5.0, 6.7 | 23, 23, 27 |
+| A hedge delay of 0.5 ms again | 7.7, 6.4, 7.6 | 48, 31, 35 |
+| Link threads at the usual priority | 3.4, 2.8, 4.2 | 20, 16, 20 |
+| Three link threads | 3.5, 2.3, 4.8 | 18, 11, 27 |
+
+Our first guess, the longer hedge delay, was wrong: it helps. The lower priority is most of the cost. Without it, no lease was lost at 1.5 times the
+rate or on 9 cores (three runs each) or on 6 (two), and fewer saves were refused. But with 2,000 owners one run of two had nine elections and lost
+18,000 leases, against none with it. So it stays. The next thing to try is to lower the priority only once a thread sheds saves, and not as soon as it is crowded.
+
 ## Threads
 
 A master starts one link thread for each 100 owners, on up to three quarters of its cores. Moving links between threads by their measured load was
