@@ -10,7 +10,19 @@ DLPack, or a list of such pieces. Timeouts are in seconds. Batches give a result
 which an Error is returned and not raised.
 """
 
-from poolkv._core import Client, Limits, Pending, Placement, Queue, Slot, Stream, View, connect
+from poolkv._core import (
+    Client,
+    Limits,
+    MappingChange,
+    MappingWatch,
+    Pending,
+    Placement,
+    Queue,
+    Slot,
+    Stream,
+    View,
+    connect,
+)
 from poolkv.errors import Error, InvalidArgument, OutcomeUnknown, Refused, Retry, SystemFailure
 
 __all__ = [
@@ -18,6 +30,8 @@ __all__ = [
     "Error",
     "InvalidArgument",
     "Limits",
+    "MappingChange",
+    "MappingWatch",
     "OutcomeUnknown",
     "Pending",
     "Placement",

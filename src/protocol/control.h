@@ -35,9 +35,15 @@ struct Leading {
   Term term{};
 };
 
+// Follows an owner's lookups, and waits in the master's queue with them. Until the Pong comes, the
+// owner knows that more frames would only wait too.
+struct Ping {};
+
+struct Pong {};
+
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
-                              Recover, Reset, CheckIn, QuorumLookup>;
+                              Recover, Reset, CheckIn, QuorumLookup, Ping>;
 using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
-                                OrderResult, Affiliation, QuorumAnswer>;
+                                OrderResult, Affiliation, QuorumAnswer, Pong>;
 
 }  // namespace poolkv::protocol

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/miss.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -23,7 +24,9 @@ struct QuorumLookup {
 struct Abstains {};
 
 // The key has no value, and nobody can still be serving an earlier one.
-struct Absent {};
+struct Absent {
+  Miss why{};
+};
 
 // The key has no value, but its last one may still be served somewhere. Never a not-found.
 struct Ending {};

@@ -130,8 +130,18 @@ TestOwner::State TestOwner::state() {
 
 void TestOwner::on_pulled(PullId id, PullResult result, Duration connecting) {
   locked([&] {
-    POOLKV_CHECK(state_.results.emplace(id, result).second);
+    results_in_runs_[std::this_thread::get_id()].emplace_back(id, result);
     state_.last_connecting = connecting;
+  });
+}
+
+// Only now, as in the daemon, so that a run without a lull fails its test.
+void TestOwner::on_lull() {
+  locked([&] {
+    for (const auto& [id, result] :
+         std::exchange(results_in_runs_[std::this_thread::get_id()], {})) {
+      POOLKV_CHECK(state_.results.emplace(id, result).second);
+    }
   });
 }
 

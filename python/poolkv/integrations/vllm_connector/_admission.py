@@ -41,5 +41,6 @@ class LoadAdmission:
         pages = 0
         for group in self._groups:
             kept = tokens if group.window is None else min(tokens, group.window + tokens_in_flight)
-            pages += kept // group.page_tokens + 2  # Either end may be part of a page.
+            # Either end may be part of a page.
+            pages += group.state_pages or kept // group.page_tokens + 2
         return pages

@@ -2,6 +2,7 @@
 
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/repair/auditor.h"
+#include "owner/core/repair/scrubber.h"
 #include "owner/core/write/reservations.h"
 #include "owner/core/write/shard_writes.h"
 #include "owner/core/write/write_receipt.h"
@@ -12,7 +13,8 @@ namespace poolkv::owner {
 class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, Lookups& lookups,
-       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor)
+       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor,
+       Scrubber& scrubber)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
@@ -21,7 +23,8 @@ class Puts {
         reservations_(reservations),
         window_(window),
         writes_(writes),
-        auditor_(auditor) {}
+        auditor_(auditor),
+        scrubber_(scrubber) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
@@ -47,6 +50,7 @@ class Puts {
     WriteWindow::Share share;  // Until it is submitted, so that a silent shard stops no others.
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
+    bool was_lent = false;
     bool submitted = false;
     std::vector<Target> targets;
     Duration patience{};
@@ -91,6 +95,7 @@ class Puts {
   WriteWindow& window_;
   ShardWrites& writes_;
   Auditor& auditor_;
+  Scrubber& scrubber_;
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };

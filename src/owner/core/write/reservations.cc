@@ -13,11 +13,11 @@ constexpr Duration kTimeToFill = 20ms;
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
-  window_.enter(message.deadline, [this, worker, message](bool in_time) {
+  window_.enter(message.deadline, [this, worker, message](bool is_admitted) {
     if (!workers_.contains(worker)) {
       return;
     }
-    if (in_time) {
+    if (is_admitted) {
       probe_holders(message);
       find_room(worker, message);
       return;
