@@ -7,8 +7,6 @@
 #   make test-deploy        the wheels, the image and the chart, on a real control plane; needs root
 #   make compare            poolkv beside its peers, on chat and on each file in TRACES; takes long
 #   make bench-vllm         `vllm bench serve` on two servers, with poolkv and with other caches
-#   make bench-gpu          loads and saves on a GPU, beside a pinned copy and a prefill
-#   make bench-disk         restores from a disk beside fio, and a restart with a million copies
 #   make fuzz               each fuzzer, for FUZZ_SECONDS
 #   make package            a Debian package, in build/
 #   make wheel              self-contained wheels, with the programs, in build/dist
@@ -42,7 +40,7 @@ PYTEST = POOLKV_BUILD=$(CURDIR)/$(BUILD) $(1)/bin/pytest -q -ra
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 
 .PHONY: build demo test test-units test-e2e test-faults test-integrations lint format clean
-.PHONY: bench-disk bench-gpu bench-vllm fuzz fuzzers package compare peers small-peers
+.PHONY: bench-vllm fuzz fuzzers package compare peers small-peers
 .PHONY: programs python everything engines packages tools-test tools-lint
 .PHONY: wheel image chart test-deploy tools-wheel tools-deploy
 
@@ -59,7 +57,6 @@ test-units: everything
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS) $(CTEST_FLAGS)
 
 test-e2e: programs python tools-test $(VENV)/bin/prometheus
-	ninja -C $(BUILD) disk-shim
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
 
 test-faults: everything python
@@ -83,15 +80,8 @@ bench-vllm: programs $(VLLM_CPU)/has-poolkv $(PEERS)/bin/redis-server
 	PATH="$(PEERS)/bin:$$PATH" PYTHONPATH=tests:tests/integrations POOLKV_BUILD=$(BUILD) \
 	  $(VLLM_CPU)/bin/python bench/python/vllm_serve.py $(BENCH_FLAGS)
 
-bench-gpu: programs $(ENGINES)/has-poolkv
-	PYTHONPATH=tests POOLKV_BUILD=$(BUILD) $(ENGINES)/bin/python bench/python/gpu.py $(BENCH_FLAGS)
-
-bench-disk: programs python
-	@scripts/install-packages scripts/packages-disk.txt
-	PYTHONPATH=tests POOLKV_BUILD=$(BUILD) $(VENV)/bin/python bench/python/disk.py $(BENCH_FLAGS)
-
 compare: peers
-	scripts/compare $(if $(KNEES),--knees-from $(KNEES)) chat $(TRACES) -- $(COMPARE_FLAGS)
+	scripts/compare $(TRACES) -- $(COMPARE_FLAGS)
 
 # The benchmark is built last, since its session for openYuanrong needs that wheel's headers.
 peers: small-peers $(PEERS)/requirements

@@ -1,7 +1,5 @@
 # Saves are shed first, by the length of a lap
 
-This is history: [express-lanes.md](express-lanes.md) tells what replaced the laps, the window and the lower priority.
-
 **The problem.** A master refused reads once a round of its sockets had held 8,192 of them for 300 ms, and slowed writes only when
 its log was half a second behind. A count says nothing of time, so a master with half its cores let renewals wait past their
 leases. And it refused the wrong thing: a save costs all five masters a commit and an eviction, and a lookup costs one of them

@@ -67,41 +67,3 @@ in its chain still waits.
 On 32 quiet cores, 8 owners of 1 GiB collapsed at load 17 (1379e57: a p50 of 1.2 s, and 35% of the
 bytes hit). At 5eabb9d, which has other savings too, they keep up with load 20 for 12 s: a p50 of 10 to
 14 ms, a p99 of 66 to 139 ms, and 59 to 66%. The spiral is gentler and comes later, but it is not gone.
-
-## Shedding saves
-
-**The problem.** Past the knee, restores collapsed with the saves. With copies, `chat` on 8 owners of 1 GiB and 32 quiet AMD EPYC cores has its
-knee at load 12, with 10.4 GB/s and a p99 of 60 to 120 ms. At 15 the p99 was 1.3 s, and at 20 the median was 0.5 s.
-
-**Wrong guess: that the owner can see it.** We meant to shed when restores queue at the owner. In a collapse on 8 cores, an owner had 0.1 reads under way
-on average, and its line of writes came and went. Its threads sleep much and have short slices, so they get a core at once. It is the
-*workers* that wait, hundreds of them, each with a save to fill. Refusing writes once the line had stood for 0.5 s, as CoDel would, refused 5 to 18%
-and left the p99 at 4 s.
-
-What does tell is the `queueing` phase, which workers count already. Its median is 0.1 ms when calm, 0.3 to 0.4 at the knee, and 5 to 8 in a collapse.
-
-**How small a window.** At load 20, with a window of a fixed size and no line, one run each:
-
-| The window | Restore p50, ms | p99 | GB/s | Refused |
-|---|---|---|---|---|
-| Whole, with its line, as before | 543 | 2,130 | 7.9 | 0 |
-| Whole | 50 | 393 | 10.9 | 54% |
-| A quarter | 20 | 126 | 11.3 | 74% |
-| One write at a time | 7.7 | 64 | 11.2 | 80% |
-
-A limit on the writes under way regulates itself, since fewer pass as each takes longer. And it is the mechanism that was there. The masters'
-share of admitted saves was not used: it acts at the commit, when the worker has already spent its copy.
-
-**The choice** is in [the protocol](../docs/protocol.md#overload): the window shrinks once there have been both a line and late reads for 0.8 s, and
-then follows the reads. Most puts are refused then, because a refused block is a miss that is offered again at the next turn.
-
-[performance.md](../docs/performance.md#past-the-knee) has the figures.
-
-A slot stops counting after 20 ms, so starved workers leak through the window. Letting it count for 200 ms in an overload (3c2c2c1) seemed to help on 8 shared
-cores. On the quiet machine it gave 10.7 GB/s against 12.1 at load 18, with a p99 of 1.1 s while the host took its cores, 10.0 against 11.0 at 20, and 9.9 against 9.7 at 28, and is gone.
-
-**One worker is not the host.** At first any worker's reads counted. One reader at idle priority on a busy core then had 99% of two other workers' bulk
-loads refused. So it takes two late workers, unless the host has only one. A read that its caller cancels is not late either, or a silent master would pass for a shortage of cores.
-
-**Its limits.** It sees a shortage of cores, and not a full network: there only the [rationing of links](small-behind-large.md) protects reads. A host whose reads are all
-local hits counts none, and never sheds. And the first 0.8 s of an overload are served in full, which leaves a backlog. Just past the knee the line comes and goes, so little is shed and the p99 is at its worst.

@@ -50,7 +50,7 @@ Most of its CPU time is in the workers, whose calls stay on a core while they wa
 That also sets its knee: once more calls wait than there are cores, they starve the transfers.
 
 A block that was read cannot be evicted for the length of its lease, 10 s by default, which is
-longer than these pools take to turn over. The benchmark set 1 s ([now less](#a-second-look)), and eviction from 95% in steps of
+longer than these pools take to turn over. The benchmark sets 1 s, and eviction from 95% in steps of
 2%, to use as much of the memory as it can. Mooncake then refuses 1 to 2% of puts on `chat`.
 
 ## Three more peers
@@ -130,7 +130,7 @@ size and not only from 500 KB, batched gets between hosts, no metadata on disk, 
 `payload_nocopy_threshold` and jemalloc keeping its pages changed nothing. The daemons' profile is
 flat: half is the kernel, mostly switching between their hundreds of threads.
 
-**Memory.** (We have since [changed this](#a-second-look), and its reads and batched gets too.) It saves one copy, caches another wherever a value is read, and evicts from 90% down to
+**Memory.** It saves one copy, caches another wherever a value is read, and evicts from 90% down to
 80%. With an R-th of the pools that would leave it little, so it has all of them. At full size it then
 hits 71.7%. With `--enable_data_replication=false` it hits 79.6%, on twice the others' memory for each
 copy, but every read crosses again: the p50 was 32 ms against 10, and the p99 494 against 88. We keep
@@ -147,61 +147,3 @@ allocations also ran out of memory and stalled, which we did not cure.
 **Stale answers.** Two of about a dozen runs of `chat` had some, 29 and 70, and none a corrupt one.
 Presumably two hosts that save one key at once can each keep their own bytes. It promises only causal
 consistency, and real blocks under one key are equal, so a sweep reports these and does not fail.
-
-## A second look
-
-**The problem.** On the agent trace, at load 10 on 8 hosts of 2 GiB, openYuanrong refused 73% of its puts, had a
-p99 of 6 s, and gave 34 corrupt answers. We read its logs and its source. Most of the fault was ours.
-
-### openYuanrong
-
-**The collapse.** It keeps a tenth of its pool free, and its guide for KV caches has pools of 500 GB. We asked for whole
-prefixes in one call and held views of them, which took up to a quarter of our small pools. A get locks all its keys while it waits for
-room. A daemon evicts one value at a time, and must first take that lock on every host that has cached the value. So the hosts
-waited for each other until their calls timed out. The membership played no part.
-
-**The corrupt answers.** We had turned on `enable_worker_worker_batch_get`, which is off by default. In 0.8.1, when a value of
-such a batch finds no room, `BatchGetRetrieveRemotePayload` returns without passing over its bytes, so the next key is given
-them. We found this by reading, and have seen no corrupt answer since the flag went, even far past the knee. It was worth a tenth to a sixth of the CPU time.
-
-| The agent trace on 8 hosts, one run each on a busy machine | p99 | Hits, of LRU's | Puts refused | GB per core-second |
-|---|---|---|---|---|
-| *Blocks of 1 MiB in pools of 2 GiB, at load 6, with 4 workers* | | | | |
-| Views, in calls of 32 MiB | 389 ms | 79% | 0 | 0.21 |
-| The same with `async_delete` | 690 ms | 76% | 0 | 0.21 |
-| The same without batched gets | 393 ms | 78% | 0 | 0.18 |
-| *Blocks of 256 KiB in pools of 512 MiB, at load 15, with 24 workers and no batched gets* | | | | |
-| Views, in calls of a 32nd of the pool | 4,450 ms | 69% | 1% | 0.04 |
-| Each call's values copied out and let go | 573 ms | 73% | 0 | 0.06 |
-| **And no cached copies** (`enable_data_replication=false`) | 111 ms | 105% | 0 | 0.12 |
-
-It keeps the whole pools for its one copy. It evicts from 90% down to 80%, and its allocator gives 1.25 MiB to a block of 1 MiB and its header,
-so values fill about two thirds. That is still 1.4 times what the others can hold. It now gets 96% or more of LRU's hits up to
-[its knee](../docs/results/knees), and refuses nothing there. Past the knee it still refuses puts, and its waits grow to seconds.
-
-**Stale answers** remain, up to some hundreds in a run. Each is exactly the bytes of an earlier put of the same key, returned after a later put had been read.
-The same ledger finds none in any other store. We did not trace their path. Real blocks under one key are equal, so they would do an engine no harm.
-
-### memcached
-
-Our probe for a prefix asked it not to count as a use. But its LRU keeps only what has been used twice, so a block's first restore did nothing to keep it.
-That alone had kept it under the 95% of LRU's hits at which a peer's p99 counts, on the conversation trace.
-
-| Hits, of LRU's; one run each on 8 hosts of 512 MiB | `chat` at load 4 | Agents at 50 | Conversations at 300 |
-|---|---|---|---|
-| A probe is no use (`mg KEY u`) | 95% | 72% | 95% |
-| **A probe is a use** | 99% | 88% | 104% |
-| And `hot_lru_pct=5,warm_lru_pct=75,warm_max_factor=100` | 96% | 78% | 101% |
-
-### Valkey, Redis and Mooncake
-
-Valkey gets under a fifth of LRU's hits on the agent trace, and under half on the conversations, with its memory full. It evicts by sampling, with a clock that ticks once a second,
-and these pools turn over about as fast. So it breaks chains at random places. `allkeys-lfu` raised its share on the agents from 12% to 32%, did little for the conversations, and loses on `chat`.
-No setting that we know brings it near 95%, and pools that last minutes would suit it better. Redis evicts in the same way.
-
-Mooncake's guide advises huge pages, which it did not have, so its memory now gets transparent ones. Its other advice for TCP was already followed.
-
-Its lease of 1 s was too long for the traces. At load 67 on the agents it got 84% of LRU's hits, against 100% at load 30. We scaled that run down to load 15, where
-leases that correspond to 1,000, 490, 245 and 100 ms gave 83, 92, 100 and 101%. So the lease is now 250 ms. A read that outlasts its lease fails, so it cannot be much shorter.
-
-Near their knees, values fill 88 to 100% of the memory that memcached, Valkey and Mooncake are given for each copy.

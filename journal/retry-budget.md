@@ -89,8 +89,6 @@ The hash table also cost each replica about 300 ns for every command that it com
 
 ## Gathering frames
 
-The gap has since given way to [Nagle's algorithm](express-lanes.md#renewals).
-
 [An earlier trial](quorum-reads.md#under-overload) gained nothing, because quorum reads swamped everything. With the budget it pays (`e1b66c6`). These are
 five pairs of runs at the full rate, which is beyond what that machine can do:
 

@@ -66,26 +66,6 @@ A later seed, 1907 at 6447025, left a removed master leading a shard for ever. I
 root's snapshot while it was being forgotten, so nobody told it where its groups should go. A master
 with no replica of the root now hands over whatever it leads.
 
-## Owners with disks
-
-`poolkv-sim --disks` is a campaign of its own, so the other seeds stay as they were. Pools are half as large and keys twice as
-many. A second nemesis cuts the power, which keeps, loses or tears each unsynced page. It flips bits, makes disks slow, hung, full, failing or
-forgetful, swaps in old disks and other owners', moves a disk to a machine that has other copies, and stops owners as planned. After healing, the
-scrub alone must find every bad copy, a drain must empty a disk, a recovery on a hung disk must end, and a planned stop of all owners must lose nothing.
-
-| Found | Seeds | Cause |
-|---|---|---|
-| Freed memory was used at exit | 8 | A write under way held its copy, and the copies were destroyed first. |
-| A planned stop of all owners lost values | 2 in 4,000 | One bad copy makes a disk count as failing for a minute, and an owner did not wait for a failing disk to write. |
-| A copy in memory that no record names | 1 in 4,000 | It had missed its revocation on the disk, and a reader with an old route had it loaded. It goes like any other victim, so the checker allows it. A lookup for each load would cost the masters too much. |
-
-The last one led to another flaw, by reading: a copy that is loaded for another host has no grant, so the news of later reads did not reach the
-eviction policy. Two more seeds lost values at a planned stop because the disk had dropped the write of a row. Nothing can tell that before the next start, so
-such a disk does not count as healthy.
-
-Each of the tier's 16 sabotage switches is caught within the first 100 seeds. The first version of `demote-only-written` was not, since it let a copy go
-while it was being written, and such a copy is never a victim anyway.
-
 ## What it cannot see
 
 The daemons' shells, the client, the shared memory and TCP itself are not in it. The one stale read

@@ -97,7 +97,3 @@ time. With four that spun, as a stand-in for load, it handed them over once, got
 
 This is not mended. Subtracting what the last punctual tick used would leave the rule as it is for a steady share of the cores. But where that
 share swings it would call busy masters starved, and so it must first be measured at the full rate.
-
-Link threads [no longer poll](express-lanes.md), so what a master uses is real work. With 600 owners on separate machines, we stopped one master for 100 ms in every 150, once at each load.
-At the full rate it handed its groups over within a second. At half the rate it kept them for about 6 s, in which saves were slow and 0.2% were refused, and the run's
-p99 was 370 ms. No lease was lost but by the handovers. So under real load the blind spot delays a handover, and a master that stays in it still renews and serves.

@@ -116,44 +116,6 @@ read since. The orphans then last less long than the save took, which a new test
 handicap loses a little (row 5). One that grows with the lifetime is level or slightly better (row 6), and is the thing to
 try on real processes if saves that take seconds turn out to matter.
 
-## Where a flood's put waits
-
-A trial build of f2f68a9 logged every wait in the owners. It ran `poolkv-bench flood --owners 2 --workers 12` on VMs of 8
-cores, which gives each pool the same 1.25 GB/s as the full benchmark. These are the p99s in ms, in the fastest and the
-slowest of five runs with the present constants:
-
-| Wait | Fastest: full pools | With room | Slowest: full pools | With room |
-|---|---|---|---|---|
-| To enter the write window | 0 | 0 | 151 | 0 |
-| For room, among the blocks that waited | 10 | | 36 | |
-| For the second copy, with its wait for room | 5 | 8 | 53 | 17 |
-| For the commit | 17 | 14 | 29 | 18 |
-| The whole put of 18 MiB | 31 | 25 | 282 | 56 |
-
-- **A block waits for a range, not for bytes.** Of 200,000 waits for room in all the trials, 99.5% began with enough bytes
-  free, but in no range that the block could take. The owners moved about half a byte for each byte that they stored.
-- **The long tail is a queue.** A put keeps its share of the write window while it waits for room on either holder. When the
-  machine is slow, those waits of tens of milliseconds fill the window, and later puts line up behind it.
-
-We tried six changes, each five or six times, over seeds 1 to 3. A star marks a run in which the owner also shed 3 to 26% of the
-saves, which flatters its p99. The last two columns are from the model. Its hits are for the agents, the conversations, `chat` and
-`recency`, all with copies. The traces ran at `--load 20`, and the other two at `--load 5`.
-
-| Change | Put, p99 in ms | Against room | A block's wait for room, p99 in ms | Hits against LRU's |
-|---|---|---|---|---|
-| **None** | 31, 149, 192\*, 278\*, 282\* | 1.2–5.0 | 1.1–2.5 | 1.008, 1.218, 0.998, 0.995 |
-| Headroom of 60 ms, up to a 12th | 44, 69, 76, 95, 266\* | 0.7–3.3 | 0.1–0.5 | 0.972, 1.224, 0.997, 0.981 |
-| Headroom follows the rate of the last 100 ms, not 500 | 58, 67, 121, 121, 345\*, 589 | 1.6–9.8 | 0.9–2.1 | 0.991, 1.222, 0.999, 0.992 |
-| Up to 32 large ranges ready, and 16 MiB of windows in a search | 45, 53, 107, 211\*, 284\* | 0.9–4.3 | 0.4–1.8 | 1.008, 1.218, 0.999, 0.994 |
-| Evict for a waiter while moves are under way, too | 50, 67, 97, 164, 280\*, 282\* | 1.1–5.3 | 1.1–2.4 | 1.008, 1.218, 0.998, 0.994 |
-| Move at once, without counting on evictions that are on their way | 44, 87, 110, 170, 366\* | 1.1–3.6 | 1.0–1.6 | 1.008, 1.218, 1.001, 0.994 |
-| A write window twice as large | 59, 85, 104, 381, 416\* | 0.9–5.3 | not run | not run |
-
-**None was taken.** The VMs' speed wandered so much that the p99 with room alone ranged from 25 to 469 ms, so the runs on real
-processes rank nothing. In the model, only more headroom clearly shortens the waits. It also halves the moves, but it costs
-the agent trace 0.036 of its hits. More large ranges cost no hits and help a little, so they are the first thing to time on a quiet machine.
-After that we would try a larger headroom only while puts wait for ranges.
-
 ## Still open
 
 - **The agent trace** stays short of 1.05 and of a fill of 95%. It passes 1.05 only where nothing takes time. With
@@ -161,7 +123,6 @@ After that we would try a larger headroom only while puts wait for ranges.
 - **Long chains of large blocks in small pools.** When one chain is a sixth of a pool and a pool is 350 blocks,
   saved values fill under 90%, and hits fall to 0.90. No constant that we tried gained more than 0.02 there.
 - **A flood's own puts.** With 25 ms and the full-length floods of `poolkv-bench flood`, their p99 is about 300 ms,
-  six to seven times that with room. The aim was five. The [later trials](#where-a-floods-put-waits) had two owners, and
-  do not show that it is met with eight.
+  six to seven times that with room. The aim was five. The trial with 60 ms suggests more headroom at such rates.
 - **The conversation trace** gets 1.22 on real owners and 1.27 in the model. The difference is not explained.
 - The model has no limit on cores, so it says little about latency in a flood.

@@ -30,7 +30,7 @@ page numbers.
 
 Ranks whose pages are identical, as with latent attention, could share one value. We did not do that:
 trusting such a claim gave SGLang's backend a wrong block ([the caller's memory](callers-memory.md)),
-and we had no model on which to check it. [We now do](vllm-models.md#latent-attention).
+and we have no model here on which to check it.
 
 ## Keys
 
@@ -38,8 +38,8 @@ vLLM's block hash covers the request. The rest follows the rule of the other bac
 the configuration but a listed few. Two things are in no configuration.
 
 - **The inside of a page.** The CPU's kernels pack a page to suit the instruction set, under one shape
-  and one layout's name. So each worker sends a fingerprint of its tensors, backend and device at the
-  start, and the scheduler's keys cover all of them.
+  and one layout's name. So each worker sends a fingerprint of its tensors, backend and device in vLLM's
+  handshake, and the scheduler's keys cover all of them.
 - **The weights.** A path says nothing once a checkpoint has been overwritten. Hashing whole files
   would add minutes to a start, and modification times differ between hosts, so we sampled each file.
   That gave wrong blocks, and [a digest of the memory](naming-weights.md) has replaced it.

@@ -124,46 +124,3 @@ therefore polls only if its last small request was answered that soon.
 
 Quorum reads and hedges set a timer for nearly every read, and nearly all are needless by the time that they ring. The owner now
 puts its timer off when it can, which costs a system call and saves a wake-up. On `chat` the difference was within the noise.
-
-## With copies, beside memcached
-
-The main figure is now that of `--store poolkv-copies`, and the peer to beat is memcached. By a profile of `chat` at load 6 on a Xeon, about half of
-the time is passes over bytes: the fetch 12%, the copy out 13%, verifying 7%, filling and copying in 7%, the second copy 5%, the scrub 4% and moves 2%.
-The masters take 17%. Stacks at each context switch showed one thing that was plainly waste: on the agent trace, 60% of the large reads' sleeps were
-on locks, since each of a dozen threads polled the core for every block that it had received.
-
-**What was kept.**
-
-- **The core is polled once for a run of pulls** (eb74e78), so the `Stored` notes of a run leave in one write, and its commits in one frame. A thread
-  now tries the core's lock for a moment before it sleeps. Side by side on a busy machine, the large reads' threads went from 1,760 to 1,420 switches a second on the agent trace, and
-  from 0.33 to 0.28 of a core. The fleet's switches stayed at 15,000, and on `chat` no gain could be told from noise.
-- **A new value is checked again only if its caller has had the slot's address** (bf64d63). That check is for a copy from a GPU that lands after the commit,
-  which `put` and `save` cannot have. The scrubber went from 0.20 to 0.04 of a core on `chat`.
-
-**What was not.** e1b043a selects each by a variable. One run each on 32 quiet AMD EPYC cores, where runs of one build differ by 5%:
-
-| Trial | Without | With | |
-|---|---|---|---|
-| A save's commit rides with the next round, as evictions do (`LAZY`); masters' cores on `chat` | 1.18 | 0.82 | a save took 9.9 ms, not 4.3 |
-| `save` does not ask what is there (`PROBE`); all cores on `chat` | 5.75 | 5.46 | an engine's repeated saves would all be sent |
-| Both, on the agent trace; GB per core-second | 0.41 | 0.42 | byte hits fell from 66% to 63% |
-| A helper for each 4 MiB of a copy, and 4 MiB on each link (`HELP`, `LINK`); all cores on `chat` | 6.35 | 6.17 | the p99 went from 9.0 to 10.9 ms |
-| The asking thread reads a small pull itself (`INLINE`); p50 of a cold get of 256 KiB, µs | 378 | 415 | 1 MiB: 588 and 662 |
-| Stripes from 96 KiB (`SHARE`); the same | 378 | 515 | 1 MiB: 588 and 690 |
-
-Sending a put's bytes with its `Store` was not built. It would save two wake-ups for each run of blocks, about 1,000 of `chat`'s 37,000 a second, and a holder
-would have to read bytes for which it has no room yet.
-
-**The result is a miss.** GB per core-second, three runs in turns, with everything up to [the window](window.md):
-
-| | 3b8f549 | Now | memcached |
-|---|---|---|---|
-| `chat`, 8 pools of 1 GiB, load 6 | 0.74, 0.82, 0.80 | 0.81, 0.81, 0.82 | 1.04, 1.09, 1.18 |
-| The agent trace, 512 MiB, blocks of 256 KiB, load 20 | 0.39, 0.38, 0.37 | 0.45, 0.41, 0.37 | 0.95, 0.88, 0.88 |
-
-With views, `chat` got 1.04 in one run. On `chat` the gap is the masters: without their 1.16 cores poolkv would have memcached's 4.1 to 4.3. On the agent
-trace it would still take 2.4 to 2.8 against 1.6. That trace saves a byte for every two that it restores, and poolkv keeps two copies of it, each with its checksum. The
-largest gain left is the first trial's 7%, for a caller who says that it does not wait for its saves.
-
-A cold get is no nearer to its goal either. Its lookup alone takes as long as the goal for 256 KiB, and none of its six wake-ups stands out in a trace of
-system calls. Only `--spin` removes them.

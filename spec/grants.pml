@@ -156,8 +156,8 @@ inline leader_receives(link) {
        told = version;
        granted = (HAS_VALUE(version) -> version : granted);
        to_owner[link] ! Answer, session, version }
-  :: atomic { to_leader[link] ?? [Confirm, _, _] -> /* It may pass a lookup that is queued. */
-       to_leader[link] ?? Confirm, its_epoch, its_version;
+  :: atomic { to_leader[link] ? [Confirm, _, _] ->
+       to_leader[link] ? _, its_epoch, its_version;
        if
        :: (its_epoch == session && its_version == granted) || !RULE(9) -> forget_grants()
        :: else

@@ -44,7 +44,6 @@ class ControlCommand final : public Command {
               "Or the busiest so many go for good, and are replaced after --fault-duration");
     flags.add("--fault-duration", &fault_seconds_, "Seconds to go on for after the calm");
     flags.add("--restart-owners", &restarting_, "Owners that restart at that moment");
-    flags.add("--disks", &has_disks_, "Those owners then reclaim their copies, as from a disk");
     flags.add("--lose-owners", &lost_, "Owners that go for good at that moment");
     flags.add("--burst", &burst_, "Placements that are ready to commit at that moment");
     flags.add("--connect", &addresses_, "Use these running masters, and start none");
@@ -108,15 +107,15 @@ class ControlCommand final : public Command {
     for (uint32_t pod = 0; pod < pods; ++pod) {
       const auto part = [&](uint64_t total) { return (total + pods - 1 - pod) / pods; };
       const auto cached = static_cast<size_t>(kCachedShareOfPool * 2 * ratio(keys_, owners_));
-      pods_.emplace_back(Pod::Options{.owner = {name_ + std::to_string(pod) + "-", addresses_,
-                                                *credentials, cached, has_disks_},
-                                      .owners = part(owners_),
-                                      .keys = part(keys_),
-                                      .loads = loads_,
-                                      .share = share_,
-                                      .restarting = part(restarting_),
-                                      .lost = part(lost_),
-                                      .burst = part(burst_)});
+      pods_.emplace_back(Pod::Options{
+          .owner = {name_ + std::to_string(pod) + "-", addresses_, *credentials, cached},
+          .owners = part(owners_),
+          .keys = part(keys_),
+          .loads = loads_,
+          .share = share_,
+          .restarting = part(restarting_),
+          .lost = part(lost_),
+          .burst = part(burst_)});
     }
     return {};
   }
@@ -336,7 +335,6 @@ class ControlCommand final : public Command {
   uint32_t lost_masters_ = 0;
   uint32_t fault_seconds_ = 0;
   uint32_t restarting_ = 0;
-  bool has_disks_ = false;
   uint32_t lost_ = 0;
   uint64_t burst_ = 0;
   std::vector<std::string> addresses_;

@@ -49,7 +49,7 @@ void Tally::merge(const Tally& other) {
     others[kind].merge(other.others[kind]);
   }
   for (const auto count :
-       {&Tally::wrong_answers, &Tally::checked_answers, &Tally::reclaims, &Tally::asked_again,
+       {&Tally::wrong_answers, &Tally::checked_answers, &Tally::fault_refusals, &Tally::asked_again,
         &Tally::repairs, &Tally::burst_undecided, &Tally::burst_committed, &Tally::burst_aborted,
         &Tally::saved_keys, &Tally::doubtful_keys}) {
     this->*count += other.*count;
@@ -57,8 +57,6 @@ void Tally::merge(const Tally& other) {
   for (const auto& [shard, times] : other.saves) {
     saves[shard].insert(saves[shard].end(), times.begin(), times.end());
   }
-  after_fault.merge(other.after_fault);
-  last_reclaim = std::max(last_reclaim, other.last_reclaim);
   burst_ended = std::max(burst_ended, other.burst_ended);
 }
 
@@ -96,16 +94,9 @@ void report_fault(const Tally& tally, Time began, Report& report) {
              ratio(tally.others[kLookup].percentile_us(0.99),
                    tally.steps.back().waits[kLookup].percentile_us(0.99)));
   report.set("longest_without_a_save_seconds", in_seconds(longest_without_a_save(tally, began)));
-  const Step& after = tally.after_fault;
-  report.set("refused_after_fault", after.refused_lookups + after.refused_writes);
-  report.set("refused_lookups_after_fault", after.refused_lookups);
-  report.set("leases_lost_after_fault", after.leases_lost);
+  report.set("refused_after_fault", tally.fault_refusals);
   report.set("asked_again", tally.asked_again);
   report.set("repairs", tally.repairs);
-  if (tally.reclaims > 0) {
-    report.set("reclaims.committed", tally.reclaims);
-    report.set("reclaims.seconds", in_seconds(tally.last_reclaim - began));
-  }
   if (tally.burst_committed + tally.burst_aborted > 0) {
     report.set("burst.undecided_at_once", tally.burst_undecided);
     report.set("burst.committed", tally.burst_committed);

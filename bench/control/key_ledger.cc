@@ -65,22 +65,6 @@ void KeyLedger::set(uint64_t key, State state) {
   set(key, entry);
 }
 
-std::optional<WriteId> KeyLedger::held_by(Incarnation holder, uint64_t key) const {
-  if (key < first_) {
-    return std::nullopt;
-  }
-  const Entry& entry = entries_[key - first_];
-  const bool is_held =
-      entry.state == State::kSaved && std::ranges::count(entry.holders, holder) > 0;
-  return is_held ? std::optional(entry.value) : std::nullopt;
-}
-
-void KeyLedger::replace_holder(uint64_t key, Incarnation holder, Incarnation heir) {
-  if (key >= first_) {
-    std::ranges::replace(entries_[key - first_].holders, holder, heir);
-  }
-}
-
 uint64_t KeyLedger::draw(Random& random) const {
   const double kind = random.fraction();
   if (entries_.empty() || kind < 0.03) {

@@ -41,10 +41,6 @@ class KeyLedger {
   void set(uint64_t key, const Entry& entry);
   void set(uint64_t key, State state);
 
-  // The key's value, if it is saved and names this holder, whether or not that has gone.
-  std::optional<WriteId> held_by(Incarnation holder, uint64_t key) const;
-  void replace_holder(uint64_t key, Incarnation holder, Incarnation heir);
-
   // A tenth of the keys gets three quarters of the reads, and some reads are of absent keys.
   uint64_t draw(Random& random) const;
   // The saved key that is next in line for eviction.

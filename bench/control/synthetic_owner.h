@@ -36,7 +36,6 @@ class SyntheticOwner : private net::LinkEvents {
     std::vector<std::string> masters;
     net::Credentials credentials;
     size_t cached_copies = 0;
-    bool has_disk = false;
   };
 
   SyntheticOwner(Commons& commons, const Options& options);
@@ -44,19 +43,13 @@ class SyntheticOwner : private net::LinkEvents {
 
   Incarnation incarnation() const { return state_.self; }
   bool is_ready() const;
-  size_t unanswered() const {
-    return lookups_.size() + writing_.size() + evictions_.size() + reclaims_;
-  }
+  size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
 
   void look_up(std::span<const uint64_t> keys, Time due);
   // `key` is new, or saved and to be overwritten.
   void put(uint64_t key, Incarnation other_holder, Time due, bool is_burst);
   void erase(uint64_t key, Time due);
   void evict(uint64_t key, Time due);
-
-  // With a disk it reclaims that one's copies, the newest first, at the real owner's pace.
-  void inherit_from(Incarnation predecessor);
-  void reclaim_some();
 
   void tick();
   void wake();  // It will be flushed in this round.
@@ -99,6 +92,7 @@ class SyntheticOwner : private net::LinkEvents {
   void send_lookup(const Digest& digest, Asked& asked);
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
+  void count_refusal(uint64_t Step::*kind);
   void note_save(GroupId shard);
   bool is_affected(const Digest& digest) const;
   void record(Kind kind, bool is_affected, Time due);
@@ -121,9 +115,6 @@ class SyntheticOwner : private net::LinkEvents {
   bool is_busy_ = false;
   Time alarm_ = Time::max();
   absl::flat_hash_set<GroupId> affected_;
-  absl::flat_hash_set<GroupId> ever_leased_;
-  uint64_t reclaimed_from_ = 0;  // The keys below this have yet to be looked at.
-  size_t reclaims_ = 0;          // Under way.
 
   absl::flat_hash_map<Digest, Asked> lookups_;
   absl::flat_hash_map<WriteId, Asked> evictions_;

@@ -142,7 +142,7 @@ void SyntheticOwner::end_wait(const Digest& digest, Asked& asked) {
 
 void SyntheticOwner::on_busy(const Digest& digest) {
   quorum_.unwatch(digest);
-  ++commons_.step->refused_lookups;
+  count_refusal(&Step::refused_lookups);
   if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
     look_up(std::array{entry.mapped().key}, entry.mapped().due);
   }

@@ -36,7 +36,7 @@ inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "ev
 // up to its last answer.
 using Waits = std::array<Histogram, kKinds>;
 
-// While calm, at one load, or after the fault.
+// While calm, at one load.
 struct Step {
   Waits waits;
   uint64_t keys_looked_up = 0;
@@ -58,17 +58,15 @@ struct Step {
 
 struct Tally {
   std::vector<Step> steps;
-  Step after_fault;
   Waits affected;  // After the fault, of what went to a shard whose leader changed.
   Waits others;    // After the fault, on the rest.
   std::map<GroupId, std::vector<Time>> saves;  // When each shard saved puts then, to 10 ms.
 
   uint64_t wrong_answers = 0;
   uint64_t checked_answers = 0;  // Those for which only one answer was right.
-  uint64_t asked_again = 0;      // Lookups and evictions that had to be repeated in a new epoch.
+  uint64_t fault_refusals = 0;
+  uint64_t asked_again = 0;  // Lookups and evictions that had to be repeated in a new epoch.
   uint64_t repairs = 0;
-  uint64_t reclaims = 0;
-  Time last_reclaim;
 
   uint64_t burst_undecided = 0;  // The most of the burst that were so at once.
   uint64_t burst_committed = 0;

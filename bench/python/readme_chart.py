@@ -12,7 +12,6 @@ STORES = {
     "valkey": "Valkey",
     "redis": "Redis",
     "mooncake": "Mooncake",
-    "yuanrong": "openYuanrong",
 }
 MILLISECONDS = {"µs": 1e-3, "ms": 1, "s": 1e3}
 
@@ -88,14 +87,12 @@ def chart(panels: list[Panel], caption: str) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("vllm_commit", help="at which bench-vllm.md was made")
-    parser.add_argument("compare_commit", help="at which compare.txt was made")
-    args = parser.parse_args()
+    parser.add_argument("commit", help="at which both reports were made")
+    commit = parser.parse_args().commit
     panels = [vllm_panel((DOCS / "results/bench-vllm.md").read_text())]
     panels += store_panels((DOCS / "results/compare.txt").read_text())
     caption = (
-        f"make bench-vllm at {args.vllm_commit}, and make compare on chat at {args.compare_commit}:"
-        " medians of three runs, on one machine."
+        f"make bench-vllm and make compare at {commit}: medians of three runs, on one machine."
     )
     (DOCS / "images/comparison.svg").write_text(chart(panels, caption))
 

@@ -127,7 +127,7 @@ void add_rows(const Case& what, const Timings& timings, Report& report) {
     row.set("bare_sendfile_us", timings.best_us(Sending::kSendfile, fraction));
     if (what.blocks == 1) {
       row.set("round_trip_us", round_trip);
-      row.set("goal_us", 1.25 * copy + 2 * round_trip);
+      row.set("goal_us", 1.25 * copy + 3 * round_trip);
     } else {
       row.set("gb_per_second", ratio(what.bytes(), wait * 1e3));
       row.set("share_of_bare_rate", ratio(copy, wait));

@@ -13,17 +13,12 @@ class RemoteCommand : public Command {
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
     flags.add("--spin", &spin_, "for every owner and master, such as 20ms");
     flags.add("--owner-flag", &owner_flag_, "one more for each owner, such as --encrypt-data");
-    flags.add("--dir", &dir_, "only time cold gets, on the cluster that `poolkv up` started there");
   }
 
   Result<Report> run() override {
     if (samples_ == 0 || samples_ > kMaxSamples) {
       return Error{ErrorCode::kInvalidArgument,
                    "--samples must be from 1 to " + std::to_string(kMaxSamples)};
-    }
-    if (!dir_.empty()) {
-      const Result<local::Cluster> cluster = local::read_cluster(dir_);
-      return cluster ? measure_on(*cluster, nullptr) : cluster.error();
     }
     BareTcp bare;
     // The reader's pool is small, so that it forgets what the crowd restores.
@@ -33,7 +28,19 @@ class RemoteCommand : public Command {
       options.owner_flags.push_back(owner_flag_);
     }
     const auto cluster = ScratchCluster::launch(options);
-    return cluster ? measure_on((*cluster)->nodes(), &bare) : cluster.error();
+    if (!cluster) {
+      return cluster.error();
+    }
+    std::vector<Client> clients;
+    for (const local::Node& owner : (*cluster)->nodes().owners) {
+      Result<Client> client = Client::connect(owner.socket);
+      if (!client) {
+        return client.error();
+      }
+      clients.push_back(*std::move(client));
+    }
+    Testbed testbed((*cluster)->nodes(), std::move(clients));
+    return measure(testbed, bare);
   }
 
  private:
@@ -41,26 +48,9 @@ class RemoteCommand : public Command {
 
   bool runs(std::string_view part) const { return only_ == "all" || only_ == part; }
 
-  // Without `bare`, the cluster is somebody else's.
-  Result<Report> measure_on(const local::Cluster& cluster, BareTcp* bare) const {
-    std::vector<Client> clients;
-    for (const local::Node& owner : cluster.owners) {
-      Result<Client> client = Client::connect(owner.socket);
-      if (!client) {
-        return client.error();
-      }
-      clients.push_back(*std::move(client));
-    }
-    Testbed testbed(cluster, std::move(clients));
+  Result<Report> measure(Testbed& testbed, BareTcp& bare) const {
     Report report;
     report.set("cores", usable_cores());
-    const Result<> done = bare != nullptr ? measure_parts(testbed, *bare, report)
-                                          : measure_cold_gets(testbed, samples_, report);
-    report.set("wrong_answers", testbed.wrong_answers());
-    return done ? Result<Report>(std::move(report)) : done.error();
-  }
-
-  Result<> measure_parts(Testbed& testbed, BareTcp& bare, Report& report) const {
     Result<> done;
     if (runs("wire")) {
       done = measure_against_the_wire(testbed, bare, samples_, report);
@@ -74,14 +64,14 @@ class RemoteCommand : public Command {
     if (done && runs("bad-source")) {
       done = measure_bad_source(testbed, samples_, report);
     }
-    return done;
+    report.set("wrong_answers", testbed.wrong_answers());
+    return done ? Result<Report>(std::move(report)) : done.error();
   }
 
   std::string only_ = "all";
   uint32_t samples_ = 1000;
   std::string spin_ = "0s";
   std::string owner_flag_;
-  std::string dir_;
 };
 
 const Registration<RemoteCommand> kRemote("remote",

@@ -21,9 +21,6 @@ Result<> measure_overlap(Testbed& testbed, uint32_t samples, Report& report);
 // restarts.
 Result<> measure_small_behind_large(Testbed& testbed, uint32_t samples, Report& report);
 
-// Small gets alone, for a cluster that has other work.
-Result<> measure_cold_gets(Testbed& testbed, uint32_t samples, Report& report);
-
 // Gets of blocks that have one copy on an owner that is slow, stopped or dead. That owner ends.
 Result<> measure_bad_source(Testbed& testbed, uint32_t samples, Report& report);
 

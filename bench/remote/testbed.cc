@@ -11,7 +11,7 @@ constexpr uint64_t kBytesPerSave = 32 * kMiB;
 
 std::vector<Key> keys_of(Blocks blocks) {
   std::vector<Key> keys;
-  for (const StockedBlock& block : blocks) {
+  for (const Block& block : blocks) {
     keys.emplace_back(block.key);
   }
   return keys;
@@ -38,9 +38,9 @@ Result<std::vector<View>> read(Client& reader, Keys keys) {
 
 }  // namespace
 
-Result<std::vector<StockedBlock>> Testbed::save(size_t host, size_t count, uint64_t size,
-                                                PutOptions options) {
-  std::vector<StockedBlock> blocks;
+Result<std::vector<Block>> Testbed::save(size_t host, size_t count, uint64_t size,
+                                         PutOptions options) {
+  std::vector<Block> blocks;
   while (blocks.size() < count) {
     const uint64_t stamp = entropy();
     blocks.push_back({"block-" + std::to_string(stamp), stamp, size});
@@ -61,16 +61,16 @@ Result<std::vector<StockedBlock>> Testbed::save(size_t host, size_t count, uint6
   return blocks;
 }
 
-Result<std::vector<StockedBlock>> Testbed::stock(size_t count, uint64_t size) {
-  std::vector<StockedBlock> kept;
+Result<std::vector<Block>> Testbed::stock(size_t count, uint64_t size) {
+  std::vector<Block> kept;
   for (size_t turn = 0; kept.size() < count; ++turn) {
     const size_t host = 1 + turn % (clients_.size() - 1);
     const size_t batch = std::clamp<size_t>(kBytesPerSave / size, 1, 8);
-    Result<std::vector<StockedBlock>> blocks = save(host, batch, size, {.pin = true});
+    Result<std::vector<Block>> blocks = save(host, batch, size, {.pin = true});
     if (!blocks) {
       return blocks.error();
     }
-    for (StockedBlock& block : *blocks) {
+    for (Block& block : *blocks) {
       const auto placement = clients_[host].where(block.key);
       if (!placement || !*placement) {
         return Error{ErrorCode::kRetry, "a value that was just saved cannot be located"};
@@ -124,7 +124,7 @@ Result<Duration> Testbed::restore_unseen(Blocks blocks) {
 Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room) {
   const std::vector<Key> keys = keys_of(blocks);
   std::vector<Scatter> buffers;
-  for (const StockedBlock& block : blocks) {
+  for (const Block& block : blocks) {
     buffers.push_back({room.subspan(buffers.size() * block.size, block.size)});
   }
   const Time start = Clock::now();

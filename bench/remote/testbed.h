@@ -10,14 +10,14 @@
 
 namespace poolkv::bench {
 
-struct StockedBlock {
+struct Block {
   std::string key;
   uint64_t stamp = 0;
   uint64_t size = 0;
   std::vector<std::string> owners;
 };
 
-using Blocks = std::span<const StockedBlock>;
+using Blocks = std::span<const Block>;
 
 // Thread-safe.
 class Testbed {
@@ -32,10 +32,9 @@ class Testbed {
   Client& client(size_t host) { return clients_[host]; }
 
   // Saves new values through a host.
-  Result<std::vector<StockedBlock>> save(size_t host, size_t count, uint64_t size,
-                                         PutOptions options);
+  Result<std::vector<Block>> save(size_t host, size_t count, uint64_t size, PutOptions options);
   // Pinned values with no copy on the reader's host.
-  Result<std::vector<StockedBlock>> stock(size_t count, uint64_t size);
+  Result<std::vector<Block>> stock(size_t count, uint64_t size);
   void remove(Blocks blocks);
 
   struct Restored {

@@ -23,12 +23,12 @@ poolkv_bench_command(replay SOURCES flood_command.cc replay_command.cc storm_com
 set(peers ${PROJECT_BINARY_DIR}/peers)
 file(GLOB yuanrong_client CONFIGURE_DEPENDS ${peers}/yuanrong/lib/libdatasystem.so)
 if(yuanrong_client)
-  add_library(yuanrong_session MODULE stores/buffers.cc stores/yuanrong_session.cc)
+  add_library(yuanrong_session MODULE stores/yuanrong_session.cc)
   set_target_properties(yuanrong_session PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${peers})
   target_include_directories(yuanrong_session SYSTEM PRIVATE ${peers}/yuanrong/include)
   target_include_directories(yuanrong_session PRIVATE
                              $<TARGET_PROPERTY:poolkv_bench_replayer,INCLUDE_DIRECTORIES>)
-  target_link_libraries(yuanrong_session PRIVATE poolkv_base ${yuanrong_client})
+  target_link_libraries(yuanrong_session PRIVATE ${yuanrong_client})
   # Unlike a RUNPATH, an RPATH also finds the libraries that the client needs in turn.
   target_link_options(yuanrong_session PRIVATE LINKER:--disable-new-dtags)
   add_dependencies(poolkv-bench yuanrong_session)

@@ -14,10 +14,13 @@ namespace {
 constexpr const char* kP99 = "restore_us.p99";
 constexpr const char* kThrift = "verified_gb_per_core_second";
 constexpr const char* kHits = "share_of_ideal_hits";
-constexpr const char* kFigures[] = {
-    "kept_up",         "restore_us.p50",   kP99,
-    kThrift,           "byte_hit_ratio",   "ideal_lru_byte_hit_ratio",
-    "local_hit_share", "refused_put_share"};
+constexpr const char* kFigures[] = {"kept_up",
+                                    "restore_us.p50",
+                                    kP99,
+                                    kThrift,
+                                    "byte_hit_ratio",
+                                    "ideal_lru_byte_hit_ratio",
+                                    "refused_put_share"};
 
 double median(std::vector<double> values) {
   std::ranges::sort(values);
@@ -39,43 +42,35 @@ std::vector<Report> medians_of(const std::vector<Report>& runs) {
     for (const char* figure : kFigures) {
       row.set(figure, median(figures[figure]));
     }
-    row.set(kHits, share_of_ideal_hits(row));
+    row.set(kHits, ratio(row.number("byte_hit_ratio"), row.number("ideal_lru_byte_hit_ratio")));
   }
   return medians;
 }
 
-auto by(const char* figure) {
-  return [figure](const Report* row) { return row->number(figure); };
-}
-
-std::vector<const Report*> peers_among(const std::vector<Report>& medians) {
+std::vector<const Report*> peers_that_count(const std::vector<Report>& medians) {
   std::vector<const Report*> peers;
+  double most_hits = 0;
   for (const Report& row : medians) {
     if (is_peer(row.word("store"))) {
       peers.push_back(&row);
+      most_hits = std::max(most_hits, row.number(kHits));
     }
   }
-  return peers;
-}
-
-// Or the one with most hits, if none has enough.
-std::vector<const Report*> with_enough_hits(std::vector<const Report*> peers) {
-  const double most_hits = std::ranges::max(peers, {}, by(kHits))->number(kHits);
   std::erase_if(peers, [&](const Report* peer) {
     return peer->number(kHits) < std::min(most_hits, kLeastShareOfIdealHits);
   });
   return peers;
 }
 
-}  // namespace
+auto by(const char* figure) {
+  return [figure](const Report* row) { return row->number(figure); };
+}
 
-std::string percent_text(double share) {
+std::string percent(double share) {
   return fmt::format("{:.1f}%", 100 * share);
 }
 
-double share_of_ideal_hits(const Report& run) {
-  return ratio(run.number("byte_hit_ratio"), run.number("ideal_lru_byte_hit_ratio"));
-}
+}  // namespace
 
 Report compare_stores(const std::vector<Report>& runs) {
   Report comparison;
@@ -83,12 +78,12 @@ Report compare_stores(const std::vector<Report>& runs) {
   for (const Report& row : medians) {
     comparison.add_row("medians", row);
   }
-  const std::vector<const Report*> all_peers = peers_among(medians);
-  if (all_peers.empty()) {
+  const std::vector<const Report*> peers = peers_that_count(medians);
+  if (peers.empty()) {
     return comparison;
   }
-  const Report& best = *std::ranges::min(with_enough_hits(all_peers), {}, by(kP99));
-  const Report& thriftiest = *std::ranges::max(all_peers, {}, by(kThrift));
+  const Report& best = *std::ranges::min(peers, {}, by(kP99));
+  const Report& thriftiest = *std::ranges::max(peers, {}, by(kThrift));
   comparison.set("best_peer", best.word("store"));
   comparison.set("best_peer_has_enough_hits", best.number(kHits) >= kLeastShareOfIdealHits);
   comparison.set("thriftiest_peer", thriftiest.word("store"));
@@ -108,14 +103,13 @@ Report compare_stores(const std::vector<Report>& runs) {
 
 std::string comparison_text(const Report& comparison) {
   std::vector<std::vector<std::string>> table{
-      {"store", "kept up", "p50", "p99", "GB/core-s", "byte hits", "of LRU's", "local", "refused"}};
+      {"store", "kept up", "p50", "p99", "GB/core-s", "byte hits", "of LRU's", "refused"}};
   for (const Report& row : comparison.rows("medians")) {
     table.push_back({row.word("store"), row.number("kept_up") > 0.5 ? "yes" : "no",
                      wait_text(row.number("restore_us.p50")), wait_text(row.number(kP99)),
                      fmt::format("{:.3g}", row.number(kThrift)),
-                     percent_text(row.number("byte_hit_ratio")), percent_text(row.number(kHits)),
-                     percent_text(row.number("local_hit_share")),
-                     percent_text(row.number("refused_put_share"))});
+                     percent(row.number("byte_hit_ratio")), percent(row.number(kHits)),
+                     percent(row.number("refused_put_share"))});
   }
   std::string text = table_text(table);
   const std::string best = comparison.word("best_peer");

@@ -10,14 +10,9 @@ namespace poolkv::bench {
 inline constexpr double kLeastShareOfIdealHits = 0.95;
 
 // `medians` has a row for each store. `best_peer` is the peer that counts with the lowest p99, and
-// `thriftiest_peer` the one with the most GB per core-second, whatever its hits. `ratios` sets each
-// form of poolkv against them.
+// `thriftiest_peer` the one that counts with the most GB per core-second. `ratios` sets each form
+// of poolkv against them.
 Report compare_stores(const std::vector<Report>& runs);
 std::string comparison_text(const Report& comparison);
-
-// Of one run, or of one row of `medians`.
-double share_of_ideal_hits(const Report& run);
-// Such as "97.5%".
-std::string percent_text(double share);
 
 }  // namespace poolkv::bench

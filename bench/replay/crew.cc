@@ -91,7 +91,7 @@ std::vector<pid_t> Crew::pids() const {
 size_t Crew::inflict(const Fault& fault) {
   const size_t worker = victims_.choose(fault.what, fault.host * layout_.workers + fault.worker);
   std::optional<Child>& child = workers_[worker];
-  if (starts_again(fault.what)) {
+  if (fault.what == Mishap::kRestart || fault.what == Mishap::kRestartEmpty) {
     start(worker);
   } else if (fault.what == Mishap::kKill) {
     child.reset();

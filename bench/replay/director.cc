@@ -19,7 +19,6 @@ constexpr Duration kLongestOverrun = 60s;  // Far beyond every timeout: somethin
 struct FillSum {
   Fill sum;
   uint32_t samples;
-  DiskUse disk_use_at_first;
 };
 
 class Director {
@@ -82,7 +81,6 @@ class Director {
         inflict(*fault);
       }
       store_.sustain_faults();
-      note_processes();  // A planned restart may just have ended.
       if (const Result<bool> alive = crew_.has_reached(Stage::Phase::kConnecting); !alive) {
         return alive.error();
       }
@@ -159,9 +157,7 @@ class Director {
   void add_fill_sample() const {
     if (const std::optional<Fill> fill = store_.fill()) {
       FillSum& total = fill_[0];
-      total = {{total.sum.all + fill->all, total.sum.saved + fill->saved},
-               total.samples + 1,
-               total.samples == 0 ? store_.disk_use() : total.disk_use_at_first};
+      total = {{total.sum.all + fill->all, total.sum.saved + fill->saved}, total.samples + 1};
     }
   }
 
@@ -175,7 +171,6 @@ class Director {
     const FillSum total = fill_[0];
     recording_.mean_fill = {ratio(total.sum.all, total.samples),
                             ratio(total.sum.saved, total.samples)};
-    recording_.disk_use = store_.disk_use() - total.disk_use_at_first;
   }
 
   const Trace& trace_;

@@ -26,7 +26,6 @@ struct Recording {
   CpuUse cpu;
   std::map<std::string, double> cpu_seconds_by_kind;
   Fill mean_fill;
-  DiskUse disk_use;
   Time start;
 };
 

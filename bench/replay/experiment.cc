@@ -39,11 +39,6 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
       {experiment.threads > 0, "--threads must be at least 1"},
       {store.replicas > 0 && store.replicas <= store.hosts,
        "--replicas must be from 1 to the number of --owners"},
-      {!experiment.seat.is_taken() || !is_peer(store_name), "a seat is in a fleet of poolkv"},
-      {store.disk_bytes == 0 || (!is_peer(store_name) && experiment.dir.empty()),
-       "--disk is for a poolkv cluster of the benchmark's own; `poolkv up` takes it too"},
-      {store.disk_write_limit == 0 || store.disk_bytes > 0, "--disk-write-limit needs --disk"},
-      {experiment.rolling_restart >= 0, "--rolling-restart cannot be negative"},
       {experiment.dir.empty() || store_name == "poolkv",
        "--dir names a poolkv cluster; for another store give --owners and --pool instead"},
   };
@@ -58,7 +53,7 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
 Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const std::string& name,
                                           const Scratch& scratch) {
   if (experiment.seat.is_taken()) {
-    return experiment.seat.attach(experiment.store_options, /*copies=*/name == "poolkv-copies");
+    return experiment.seat.attach(experiment.store_options);
   }
   if (!experiment.dir.empty()) {
     return attach_poolkv(experiment.dir);
@@ -71,29 +66,6 @@ Result<std::unique_ptr<Store>> open_store(const Experiment& experiment, const st
                       ? fs::canonical("/proc/self/exe").parent_path().parent_path() / "peers"
                       : fs::absolute(options.peers);
   return kind_named(name)->start(options);
-}
-
-Result<> add_faults(const Experiment& experiment, uint32_t hosts, Trace& trace) {
-  for (const std::string& words : experiment.faults) {
-    const Result<Fault> fault = parse_fault(words);
-    if (!fault) {
-      return fault.error();
-    }
-    trace.faults.push_back(*fault);
-  }
-  const auto pause = duration_cast<Duration>(experiment.rolling_restart * 1s);
-  const Duration half = 2 * trace.warm_up();
-  if (hosts * pause > half) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("--rolling-restart has the run's second half, of {:.1f} s, for {} "
-                             "owners; lower it, or run for longer",
-                             in_seconds(half), hosts)};
-  }
-  for (uint32_t host = 0; host < hosts && pause > 0s; ++host) {
-    trace.faults.push_back({half + host * pause, Mishap::kPlannedRestart, Role::kOwner, host});
-  }
-  std::ranges::stable_sort(trace.faults, {}, &Fault::due);
-  return {};
 }
 
 Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double load) {
@@ -119,8 +91,13 @@ Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double 
   if (experiment.requests > 0 && experiment.requests < trace->requests.size()) {
     trace->cut_at(trace->requests[experiment.requests - 1].due);
   }
-  if (const Result<> added = add_faults(experiment, shape.hosts, *trace); !added) {
-    return added.error();
+  for (const std::string& words : experiment.faults) {
+    const Result<Fault> fault = parse_fault(words);
+    if (!fault) {
+      return fault.error();
+    }
+    trace->faults.insert(std::ranges::upper_bound(trace->faults, fault->due, {}, &Fault::due),
+                         *fault);
   }
   return trace;
 }
@@ -155,8 +132,6 @@ void Experiment::declare(Flags& flags) {
             "quarter has filled the pools");
   flags.add("--requests", &requests, "Stop after this many. 0: no limit");
   flags.add("--faults", &faults, "More faults, as in '10 pause owner 2,15 resume owner'");
-  flags.add("--rolling-restart", &rolling_restart,
-            "From half time on, stop and start each owner in turn, this many seconds apart");
   flags.add_choice("--lookups", &lookups, {"never", "with-faults", "always"},
                    "When each restore on poolkv begins with a match, as an engine's does");
   flags.add("--seed", &seed, "Of the traffic. Keys and bytes are new in every run");
@@ -168,9 +143,6 @@ void Experiment::declare(Flags& flags) {
   flags.add("--masters", &store_options.masters, "In the benchmark's own cluster");
   flags.add("--owners", &store_options.hosts, "In the benchmark's own cluster");
   flags.add_size("--pool", &store_options.pool_bytes, "Of each of those owners");
-  flags.add_size("--disk", &store_options.disk_bytes, "A disk for each of them, in $TMPDIR");
-  flags.add_size("--disk-write-limit", &store_options.disk_write_limit,
-                 "What each may write to its disk in a second. 0: no limit");
   flags.add("--replicas", &store_options.replicas, "Copies of each value there");
   flags.add("--server-flags", &server_flags, "For each host's server, or Mooncake's master");
   flags.add("--programs", &store_options.programs, "A folder with other builds of the daemons");
@@ -214,7 +186,7 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   std::optional<double> fleets_ideal_hits;
   if (trace && seat.is_taken()) {
     fleets_ideal_hits =
-        ideal_lru_byte_hit_ratio(*trace, usable_capacity(shape.total_bytes(), shape.replicas));
+        ideal_lru_byte_hit_ratio(*trace, usable_capacity(shape.total_pool_bytes, shape.replicas));
     trace = seat.own_part(*trace);
   }
   if (!trace) {
@@ -247,15 +219,10 @@ Result<Report> Experiment::run(const std::string& store_name, double load) const
   report.set("hosts", shape.hosts);
   report.set("workers_per_host", layout.workers);
   report.set("total_pool_bytes", shape.total_pool_bytes);
-  report.set("total_disk_bytes", shape.total_disk_bytes);
   report.set("replicas", shape.replicas);
   add_figures(*trace, *recording, shape, store.keeps_pins(), report);
-  if (const std::optional<double> share = store.local_hit_share()) {
-    report.set("local_hit_share", *share);
-  }
   if (fleets_ideal_hits) {
     report.set("ideal_lru_byte_hit_ratio", *fleets_ideal_hits);
-    add_small_remote_restores(*trace, *recording, report);
   }
   scratch.keep = report.number("wrong_answers") > 0;
   return report;

@@ -23,7 +23,6 @@ struct Experiment {
   uint64_t requests = 0;
   uint64_t seed = 1;
   std::vector<std::string> faults;
-  double rolling_restart = 0;  // Seconds from one owner's restart to the next's.
   std::string lookups = "with-faults";
   uint32_t workers = 0;
   uint32_t busy_hosts = 0;

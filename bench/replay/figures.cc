@@ -124,8 +124,6 @@ void add_phases(const Sample& restores, Report& report) {
   if (some.size() == 0) {
     return;
   }
-  report.set("restores_that_waited_for_room",
-             some.where([](auto&, auto& one) { return one.phases.room > 0s; }).size());
   for (const protocol::ReadPhase& phase : protocol::kReadPhases) {
     report.set("restore_phases_us." + std::string(phase.name),
                some.waits([&](auto& one) { return one.phases.*phase.time; }));
@@ -166,7 +164,6 @@ void add_hits_and_puts(const Sample& timed, double seconds, Report& report) {
   const uint64_t asked = timed.of(Op::kRestore).bytes_named() + timed.of(Op::kGet).bytes_named();
   const uint64_t hits = timed.sum(&Outcome::hits);
   const uint64_t puts = timed.sum(&Outcome::puts);
-  report.set("asked_bytes", asked);
   report.set("byte_hit_ratio", ratio(timed.sum(&Outcome::hit_bytes), asked));
   report.set("local_hit_share", ratio(timed.sum(&Outcome::local_hits), hits));
   report.set("refused_put_share", ratio(timed.sum(&Outcome::refused_puts), puts));
@@ -174,14 +171,6 @@ void add_hits_and_puts(const Sample& timed, double seconds, Report& report) {
   report.set("hits_per_second", ratio(hits, seconds));
   report.set("puts_per_second", ratio(puts, seconds));
   report.set("saved_gb_per_second", ratio(timed.sum(&Outcome::written_bytes), seconds) / 1e9);
-}
-
-// By the owners' own counters, since a worker cannot tell where a block lay.
-void add_disk_use(const Sample& timed, const Recording& recording, Report& report) {
-  const auto [hits, written, skipped] = recording.disk_use;
-  report.set("disk_hit_share", ratio(hits, timed.sum(&Outcome::hits)));
-  report.set("disk_written_gb_per_second", ratio(written, in_seconds(recording.timed)) / 1e9);
-  report.set("disk_skipped_share", ratio(skipped, written + skipped));
 }
 
 // A backlog grows if the run's last requests take far longer than its first.
@@ -251,21 +240,6 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
   }
 }
 
-// A trace's own hits drift, so each span has the ideal LRU's beside it.
-void add_disturbed_hits(const Trace& trace, const Sample& restores, const Recording& recording,
-                        uint64_t capacity, Report& report) {
-  if (recording.faults.empty()) {
-    return;
-  }
-  const Duration from = std::max(recording.faults.front().fault.due, trace.warm_up());
-  const Duration until = recording.faults.back().fault.due + kAftermath;
-  report.set("calm_ideal_lru_byte_hit_ratio",
-             ideal_lru_byte_hit_ratio(trace, capacity, trace.warm_up(), from));
-  report.set("disturbed_byte_hit_ratio", byte_hit_ratio(restores.due(from, until)));
-  report.set("disturbed_ideal_lru_byte_hit_ratio",
-             ideal_lru_byte_hit_ratio(trace, capacity, from, until));
-}
-
 // On the machine's CLOCK_BOOTTIME, so that they can be matched with what was done to the cluster.
 void add_failures(const Trace& trace, const Recording& recording, Report& report) {
   for (size_t index = 0; index < trace.requests.size(); ++index) {
@@ -303,7 +277,7 @@ size_t owners_ended(const Trace& trace) {
   size_t kills = 0;
   size_t restarts = 0;
   for (const Fault& fault : trace.faults) {
-    const bool is_restart = starts_again(fault.what);
+    const bool is_restart = fault.what == Mishap::kRestart || fault.what == Mishap::kRestartEmpty;
     kills += fault.role == Role::kOwner && fault.what == Mishap::kKill ? 1 : 0;
     restarts += fault.role == Role::kOwner && is_restart ? 1 : 0;
   }
@@ -316,7 +290,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
                  Report& report) {
   const Sample all(trace, recording.outcomes);
   const Sample timed = all.due(trace.warm_up());
-  const uint64_t capacity = usable_capacity(shape.total_bytes(), shape.replicas);
+  const uint64_t capacity = usable_capacity(shape.total_pool_bytes, shape.replicas);
   report.set("timed_seconds", in_seconds(recording.timed));
   report.set("requests", trace.requests.size());
   report.set("requests_of_dead_workers", trace.requests.size() - all.size());
@@ -325,29 +299,14 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   add_waits(timed, report);
   report.set("ideal_lru_byte_hit_ratio", ideal_lru_byte_hit_ratio(trace, capacity));
   add_hits_and_puts(timed, in_seconds(recording.timed), report);
-  add_disk_use(timed, recording, report);
   report.set("pool_fill", recording.mean_fill.all);
   report.set("saved_fill", recording.mean_fill.saved);
   add_cpu(timed, recording, report);
   add_phases(restores_of(timed), report);
   add_prefix_classes(restores_of(timed), report);
   add_faults(restores_of(timed), recording, report);
-  add_disturbed_hits(trace, restores_of(timed), recording, capacity, report);
   add_failures(trace, recording, report);
   add_timeline(trace, restores_of(all), report);
-}
-
-void add_small_remote_restores(const Trace& trace, const Recording& recording, Report& report) {
-  for (size_t index = 0; index < trace.requests.size(); ++index) {
-    const Outcome& outcome = recording.outcomes[index];
-    if (trace.requests[index].due >= trace.warm_up() && outcome.phases.transfer > 0s &&
-        outcome.verified_bytes > 0 && outcome.verified_bytes <= kMiB) {
-      Report row;
-      row.set("bytes", outcome.verified_bytes);
-      row.set("us", in_seconds(outcome.read) * 1e6);
-      report.add_row("small_remote_restores", row);
-    }
-  }
 }
 
 }  // namespace poolkv::bench

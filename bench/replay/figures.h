@@ -10,8 +10,4 @@ namespace poolkv::bench {
 void add_figures(const Trace& trace, const Recording& recording, StoreShape shape, bool keeps_pins,
                  Report& report);
 
-// Lists each timed restore of up to 1 MiB that crossed the network, since the medians of many
-// machines cannot be merged.
-void add_small_remote_restores(const Trace& trace, const Recording& recording, Report& report);
-
 }  // namespace poolkv::bench

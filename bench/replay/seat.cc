@@ -10,20 +10,18 @@ namespace {
 
 class OneOwner final : public Store {
  public:
-  OneOwner(std::string socket, StoreShape shape, bool copies)
-      : socket_(std::move(socket)), shape_(shape), copies_(copies) {}
+  OneOwner(std::string socket, StoreShape shape) : socket_(std::move(socket)), shape_(shape) {}
 
   StoreShape shape() const override { return shape_; }
   std::vector<StoreProcess> processes() const override { return {}; }
-  Result<std::unique_ptr<Session>> connect(const Needs& needs) const override {
-    return copies_ ? connect_poolkv_with_copies(socket_, needs) : connect_poolkv(socket_);
+  Result<std::unique_ptr<Session>> connect(const Needs& /*needs*/) const override {
+    return connect_poolkv(socket_);
   }
   std::optional<Fill> fill() const override { return std::nullopt; }
 
  private:
   std::string socket_;
   StoreShape shape_;
-  bool copies_;
 };
 
 }  // namespace
@@ -37,13 +35,13 @@ void Seat::declare(Flags& flags) {
             "The Unix time at which all seats start. It also names the run");
 }
 
-Result<std::unique_ptr<Store>> Seat::attach(const StoreOptions& fleet, bool copies) const {
+Result<std::unique_ptr<Store>> Seat::attach(const StoreOptions& fleet) const {
   if (host >= fleet.hosts) {
     return Error{ErrorCode::kInvalidArgument, "--seat must be below --owners"};
   }
-  const StoreShape shape{fleet.masters, fleet.hosts, fleet.hosts * fleet.pool_bytes, fleet.replicas,
-                         fleet.hosts * fleet.disk_bytes};
-  return {std::make_unique<OneOwner>(socket, shape, copies)};
+  const StoreShape shape{fleet.masters, fleet.hosts, fleet.hosts * fleet.pool_bytes,
+                         fleet.replicas};
+  return {std::make_unique<OneOwner>(socket, shape)};
 }
 
 Result<Trace> Seat::own_part(const Trace& whole) const {

@@ -11,9 +11,8 @@ struct Seat {
   void declare(Flags& flags);
   bool is_taken() const { return !socket.empty(); }
 
-  // `fleet` tells the number of owners, the size of their pools, and R. With `copies`, workers read
-  // into buffers of their own.
-  Result<std::unique_ptr<Store>> attach(const StoreOptions& fleet, bool copies) const;
+  // `fleet` tells the number of owners, the size of their pools, and R.
+  Result<std::unique_ptr<Store>> attach(const StoreOptions& fleet) const;
   Result<Trace> own_part(const Trace& whole) const;
   Result<> await_start() const;
 

@@ -62,25 +62,6 @@ struct StoreShape {
   uint32_t hosts = 0;
   uint64_t total_pool_bytes = 0;
   uint32_t replicas = 0;
-  uint64_t total_disk_bytes = 0;
-
-  uint64_t total_bytes() const { return total_pool_bytes + total_disk_bytes; }
-};
-
-// What all the hosts' disks have done so far.
-struct DiskUse {
-  uint64_t hits = 0;
-  uint64_t written_bytes = 0;
-  uint64_t skipped_bytes = 0;
-
-  DiskUse operator+(const DiskUse& other) const {
-    return {hits + other.hits, written_bytes + other.written_bytes,
-            skipped_bytes + other.skipped_bytes};
-  }
-  DiskUse operator-(const DiskUse& other) const {
-    return {hits - other.hits, written_bytes - other.written_bytes,
-            skipped_bytes - other.skipped_bytes};
-  }
 };
 
 // Shares of the pools that values' own bytes fill.
@@ -104,8 +85,6 @@ struct StoreOptions {
   uint32_t masters = 3;
   uint32_t hosts = 4;
   uint64_t pool_bytes = 256 * kMiB;  // On each host.
-  uint64_t disk_bytes = 0;
-  uint64_t disk_write_limit = 0;  // In bytes a second.
   uint32_t replicas = 2;
   std::vector<std::string> server_flags;  // For each host's server, or Mooncake's master.
   std::string python = "python3";         // The interpreter that has Mooncake's wheel.
@@ -125,11 +104,6 @@ class Store {
   virtual Result<std::unique_ptr<Session>> connect(const Needs& needs) const = 0;
   // Empty while the store cannot say.
   virtual std::optional<Fill> fill() const = 0;
-  // For a store whose sessions cannot tell which hits were local: its own count, since it started.
-  virtual std::optional<double> local_hit_share() const { return std::nullopt; }
-
-  // As of the latest `fill` in any process.
-  virtual DiskUse disk_use() const { return {}; }
 
   virtual bool keeps_pins() const { return false; }
   virtual Result<Victim> inflict(const Fault& /*fault*/) {

@@ -76,11 +76,6 @@ std::string facts_text(const Report& report) {
                              percent("refused_put_share")));
   line("Pools", fmt::format("{:.1f}% full of values, {:.1f}% of saved ones", percent("pool_fill"),
                             percent("saved_fill")));
-  if (number("total_disk_bytes") > 0) {
-    line("Disks", fmt::format("{:.0f}% of hits; {:.2f} GB/s written, and {:.1f}% of copies skipped",
-                              percent("disk_hit_share"), number("disk_written_gb_per_second"),
-                              percent("disk_skipped_share")));
-  }
   line("Verified", fmt::format("{:.2f} GB/s on {:.2f} cores: {:.2f} GB per core-second",
                                number("verified_gb_per_second"), number("cores.total"),
                                number("verified_gb_per_core_second")));
@@ -115,14 +110,7 @@ std::string faults_text(const Report& report) {
     return "";
   }
   table.push_back(aftermath_cells({"(all hosts, before the first)", ""}, report, "calm_"));
-  const std::string hits = fmt::format(
-      "  Byte hits on all hosts were {:.1f}% during the faults (an ideal LRU: {:.1f}%), and "
-      "{:.1f}% before ({:.1f}%).\n",
-      100 * report.number("disturbed_byte_hit_ratio"),
-      100 * report.number("disturbed_ideal_lru_byte_hit_ratio"),
-      100 * report.number("calm_byte_hit_ratio"),
-      100 * report.number("calm_ideal_lru_byte_hit_ratio"));
-  return "\n" + table_text(table) + hits + errors;
+  return "\n" + table_text(table) + errors;
 }
 
 Series series(const char* name, const std::vector<Report>& rows, const char* x, double x_scale,

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <set>
 
@@ -19,57 +18,21 @@ namespace {
 constexpr double kComparedShareOfKnee = 0.7;
 constexpr double kFirstBytesPerSecond = 3e9;  // Near the peers' knees on a large machine.
 
-struct Knee {
-  std::string store;
-  double load = 0;              // 0 if the store kept up with no load that was tried.
-  bool is_lower_bound = false;  // It kept up with all of them.
-};
-
-Result<> check_store_name(const std::string& store) {
-  const std::vector<std::string> known = store_names();
-  if (std::ranges::count(known, store) == 0) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("{} is not a store; there are {}", store, fmt::join(known, ", "))};
-  }
-  return {};
-}
-
-Result<Knee> parse_knee(const std::string& text) {
-  Knee knee{text.substr(0, text.find('='))};
-  const char* end = text.data() + text.size();
-  const char* number = std::min(text.data() + knee.store.size() + 1, end);
-  if (std::from_chars(number, end, knee.load).ptr != end || !std::isnormal(knee.load) ||
-      knee.load < 0) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("--knees takes STORE=LOAD with a load above 0, not {}", text)};
-  }
-  if (const Result<> known = check_store_name(knee.store); !known) {
-    return known.error();
-  }
-  return knee;
-}
-
-// A peer may never have promised fresh values, so a reader must be able to tell these apart.
-std::string wrong_text(const Report& run) {
-  const double wrong = run.number("wrong_answers");
-  return fmt::format("{}{}", wrong,
-                     wrong > 0 && wrong == run.number("stale_values") ? " stale" : "");
-}
-
 std::string runs_text(const std::vector<Report>& runs) {
   std::vector<std::vector<std::string>> table{{"store", "load", "kept up", "p50", "p99",
-                                               "byte hits", "of LRU's", "local", "fill", "refused",
-                                               "GB/s", "cores", "GB/core-s", "wrong"}};
+                                               "byte hits", "refused", "GB/s", "cores", "GB/core-s",
+                                               "wrong"}};
   for (const Report& run : runs) {
-    table.push_back(
-        {run.word("store"), fmt::format("{:.3g}", run.number("load")),
-         run.number("kept_up") > 0 ? "yes" : "no", wait_text(run.number("restore_us.p50")),
-         wait_text(run.number("restore_us.p99")), percent_text(run.number("byte_hit_ratio")),
-         percent_text(share_of_ideal_hits(run)), percent_text(run.number("local_hit_share")),
-         percent_text(run.number("saved_fill")), percent_text(run.number("refused_put_share")),
-         fmt::format("{:.2f}", run.number("verified_gb_per_second")),
-         fmt::format("{:.1f}", run.number("cores.total")),
-         fmt::format("{:.3g}", run.number("verified_gb_per_core_second")), wrong_text(run)});
+    table.push_back({run.word("store"), fmt::format("{:.3g}", run.number("load")),
+                     run.number("kept_up") > 0 ? "yes" : "no",
+                     wait_text(run.number("restore_us.p50")),
+                     wait_text(run.number("restore_us.p99")),
+                     fmt::format("{:.1f}%", 100 * run.number("byte_hit_ratio")),
+                     fmt::format("{:.2f}%", 100 * run.number("refused_put_share")),
+                     fmt::format("{:.2f}", run.number("verified_gb_per_second")),
+                     fmt::format("{:.1f}", run.number("cores.total")),
+                     fmt::format("{:.2f}", run.number("verified_gb_per_core_second")),
+                     fmt::format("{}", run.number("wrong_answers"))});
   }
   return table_text(table);
 }
@@ -80,8 +43,6 @@ class SweepCommand final : public Command {
     experiment_.declare(flags);
     flags.add("--stores", &stores_, "Any of those that `replay --store` takes");
     flags.add("--load", &first_load_, "Where the search starts. 0: at 3 GB a second");
-    flags.add("--knees", &given_knees_,
-              "Those of an earlier sweep, as in memcached=8.6,valkey=5.7. No search is then made");
     flags.add("--step", &step_, "The factor from one load to the next");
     flags.add("--steps", &most_steps_, "The most runs in the search for one knee");
     flags.add("--refinements", &refinements_, "Runs that then halve the gap around the knee");
@@ -93,13 +54,14 @@ class SweepCommand final : public Command {
     if (const Result<> prepared = prepare(); !prepared) {
       return prepared.error();
     }
-    if (const Result<> known = given_knees_.empty() ? find_knees() : parse_knees(); !known) {
-      return known.error();
-    }
     double best_peer_knee = 0;
-    for (const Knee& knee : knees_) {
-      report_.set("knees." + knee.store, knee.load);
-      best_peer_knee = std::max(best_peer_knee, is_peer(knee.store) ? knee.load : 0);
+    for (const std::string& store : stores_) {
+      const Result<double> knee = find_knee(store);
+      if (!knee) {
+        return knee.error();
+      }
+      report_.set("knees." + store, *knee);
+      best_peer_knee = is_peer(store) ? std::max(best_peer_knee, *knee) : best_peer_knee;
     }
     for (uint32_t round = 0; round < comparisons_ && best_peer_knee > 0; ++round) {
       for (const std::string& store : stores_) {
@@ -125,10 +87,11 @@ class SweepCommand final : public Command {
   }
 
   std::string describe(const Report& report) const override {
-    std::string text = given_knees_.empty() ? "\n" + runs_text(report.rows("runs")) + "\n" : "\n";
-    for (const Knee& knee : knees_) {
-      text += fmt::format("  The knee of {} is at load {:.3g}{}.\n", knee.store, knee.load,
-                          knee.is_lower_bound ? " or above" : "");
+    std::string text = "\n" + runs_text(report.rows("runs")) + "\n";
+    for (const std::string& store : stores_) {
+      text += fmt::format("  The knee of {} is at load {:.3g}{}.\n", store,
+                          report.number("knees." + store),
+                          fell_behind_.contains(store) ? "" : " or above");
     }
     for (const Report& run : report.rows("broken_runs")) {
       text += fmt::format("  A run of {} at load {:.3g} broke off: {}\n", run.word("store"),
@@ -146,9 +109,11 @@ class SweepCommand final : public Command {
  private:
   // So that a misspelt store does not end the sweep after an hour.
   Result<> prepare() {
+    const std::vector<std::string> known = store_names();
     for (const std::string& store : stores_) {
-      if (const Result<> known = check_store_name(store); !known) {
-        return known;
+      if (std::ranges::count(known, store) == 0) {
+        return Error{ErrorCode::kInvalidArgument,
+                     fmt::format("{} is not a store; there are {}", store, fmt::join(known, ", "))};
       }
     }
     if (first_load_ == 0) {
@@ -161,30 +126,8 @@ class SweepCommand final : public Command {
     return {};
   }
 
-  Result<> parse_knees() {
-    for (const std::string& text : given_knees_) {
-      const Result<Knee> knee = parse_knee(text);
-      if (!knee) {
-        return knee.error();
-      }
-      knees_.push_back(*knee);
-      has_run_.insert(knee->store);
-    }
-    return {};
-  }
-
-  Result<> find_knees() {
-    for (const std::string& store : stores_) {
-      const Result<Knee> knee = find_knee(store);
-      if (!knee) {
-        return knee.error();
-      }
-      knees_.push_back(*knee);
-    }
-    return {};
-  }
-
-  Result<Knee> find_knee(const std::string& store) {
+  // 0 if the store kept up with no load that was tried.
+  Result<double> find_knee(const std::string& store) {
     double kept_up = 0;
     double fell_behind = 0;
     double load = first_load_;
@@ -202,7 +145,10 @@ class SweepCommand final : public Command {
         load = *ran ? load * step_ : load / step_;
       }
     }
-    return Knee{store, kept_up, fell_behind == 0};
+    if (fell_behind > 0) {
+      fell_behind_.insert(store);
+    }
+    return kept_up;
   }
 
   Result<bool> run_one(const std::string& table, const std::string& store, double load) {
@@ -244,7 +190,6 @@ class SweepCommand final : public Command {
 
   Experiment experiment_;
   std::vector<std::string> stores_{"poolkv"};
-  std::vector<std::string> given_knees_;
   double first_load_ = 1;
   double step_ = 1.6;
   uint32_t most_steps_ = 12;
@@ -252,7 +197,7 @@ class SweepCommand final : public Command {
   uint32_t comparisons_ = 3;
   std::string html_path_;
   std::set<std::string> has_run_;
-  std::vector<Knee> knees_;
+  std::set<std::string> fell_behind_;
   Report report_;
 };
 

@@ -17,31 +17,24 @@ constexpr Duration kProbeTime = 200us;
 constexpr Duration kCopyPerMib = 150us;  // A worker reads what it restored, and fills its slots.
 // News of a read rides with other traffic to its master, and then from there.
 constexpr Duration kTouchDelayPerMaster = 6ms;
-constexpr uint64_t kSaveStepBytes = 4 * kMiB;  // Of a client that copies.
-
-Digest digest_for(KeyNumber key) {
-  return digest_of(std::to_string(key), {});
-}
+constexpr uint64_t kGhostsPerValue = 2;
 
 // What a request has leased so far.
 struct Reading {
   size_t prefix = 0;
   size_t missing = 1;
   uint64_t bytes = 0;
-  uint64_t streamed_bytes = 0;
   std::vector<SlotId> slots;
 };
 
 }  // namespace
 
-// The blocks that one request writes. A client that fills slots itself reserves them all before it
-// sends any, and one that copies does so in steps.
+// The blocks that one request writes. As a client does, it reserves them all before it sends any.
 struct ModelFleet::Save {
   const Request& request;
   std::span<const Block> blocks;
   uint32_t writer = 0;
   std::vector<std::optional<SlotId>> slots;
-  size_t reserved = 0;
   size_t unplaced = 0;
   size_t undecided = 0;
   std::vector<uint32_t> run_holders;
@@ -58,8 +51,8 @@ struct ModelFleet::Put {
   bool refused = false;
 };
 
-ModelFleet::ModelFleet(uint32_t replicas, uint32_t keys, uint64_t seed, bool copies)
-    : replicas_(replicas), copies_(copies), random_(seed), records_(keys) {
+ModelFleet::ModelFleet(uint32_t replicas, uint32_t keys, uint64_t seed)
+    : replicas_(replicas), random_(seed), records_(keys) {
   agenda_.after(protocol::kRenewalInterval, [this] { exchange_heartbeats(); });
 }
 
@@ -88,9 +81,6 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
   const auto finish_one = [=, this, &request, &reader] {
     if (--reading->missing > 0) {
       return;
-    }
-    if (copies_) {
-      reader.space().note_stream(reading->streamed_bytes);
     }
     figures_.restores.record(agenda_.now() - Time(request.due));
     const Duration reading_time = kCopyPerMib * reading->bytes / kMiB;
@@ -122,11 +112,6 @@ void ModelFleet::read(const Request& request, uint32_t writer) {
       continue;
     }
     reading->missing += 1;
-    if (copies_) {  // The block passes through the window, which has room anyway.
-      reading->streamed_bytes += block.size;
-      agenda_.after(reader.receive(block.size), finish_one);
-      continue;
-    }
     const uint64_t version = records_[block.key].version;
     reader.allocate(block, BlockState::kCached, [=, this, &reader](std::optional<SlotId> slot) {
       agenda_.after(reader.receive(block.size), [=, this, &reader] {
@@ -168,27 +153,15 @@ void ModelFleet::touch(KeyNumber key, std::optional<uint32_t> reader) {
 void ModelFleet::save(const Request& request, size_t first, uint32_t writer) {
   const auto blocks = std::span(request.blocks).subspan(first);
   const auto save = std::make_shared<Save>(Save{request, blocks, writer});
-  save->slots.resize(blocks.size());
-  save->undecided = blocks.size();
-  begin_step(save);
-}
-
-void ModelFleet::begin_step(const std::shared_ptr<Save>& save) {
-  const size_t first = save->reserved;
-  uint64_t bytes = 0;
-  while (save->reserved < save->blocks.size() && (!copies_ || bytes < kSaveStepBytes)) {
-    bytes += save->blocks[save->reserved++].size;
-  }
-  if (save->reserved > first) {
-    owners_[save->writer].enter_window(bytes, [=, this] { reserve(save, first, bytes); });
+  if (!blocks.empty()) {
+    owners_[writer].enter_window(bytes_of(blocks), [=, this] { reserve(save); });
   }
 }
 
-void ModelFleet::reserve(const std::shared_ptr<Save>& save, size_t first, uint64_t bytes) {
+void ModelFleet::reserve(const std::shared_ptr<Save>& save) {
   const size_t count = save->blocks.size();
-  const size_t end = save->reserved;
   const auto send = [=, this] {
-    for (size_t index = first; index < end; ++index) {
+    for (size_t index = 0; index < count; ++index) {
       const auto put = std::make_shared<Put>(Put{
           save, save->blocks[index], {static_cast<uint16_t>(index), static_cast<uint16_t>(count)}});
       put->refused = !save->slots[index];
@@ -197,15 +170,15 @@ void ModelFleet::reserve(const std::shared_ptr<Save>& save, size_t first, uint64
       }
       replicate(put);
     }
-    begin_step(save);
   };
-  probe(save->writer, bytes);
-  save->unplaced = end - first;
-  for (size_t index = first; index < end; ++index) {
+  probe(save->writer, bytes_of(save->blocks));
+  save->slots.resize(count);
+  save->unplaced = save->undecided = count;
+  for (size_t index = 0; index < count; ++index) {
     const auto placed = [=, this](std::optional<SlotId> slot) {
       save->slots[index] = slot;
       if (--save->unplaced == 0) {
-        agenda_.after(kCopyPerMib * bytes / kMiB, send);
+        agenda_.after(kCopyPerMib * bytes_of(save->blocks) / kMiB, send);
       }
     };
     owners_[save->writer].allocate(save->blocks[index], BlockState::kPending, placed);
@@ -291,12 +264,11 @@ void ModelFleet::commit(const Put& put) {
   Record& record = records_[put.block.key];
   const bool is_there = request.op == Op::kRestore && !record.holders.empty();
   const bool applies = !put.refused && !is_there;
-  const Digest digest = digest_for(put.block.key);
-  const protocol::LastUse last_use =
-      record.holders.empty() ? table_of(digest).last_use_of_evicted(digest) : protocol::LastUse{};
+  const bool is_remembered =
+      record.holders.empty() && evictions_ - record.evicted_as <= kGhostsPerValue * values_;
   if (applies) {
     end(put.block.key);
-    table_of(digest).put({.value = {.key = digest}});
+    values_ += 1;
     record.holders = put.holders;
   } else if (is_there) {
     touch(put.block.key, std::nullopt);
@@ -307,7 +279,9 @@ void ModelFleet::commit(const Put& put) {
       record.granted.push_back(index);
     }
     if (applies && std::ranges::count(put.holders, index) > 0) {
-      const owner::Origin origin{put.position, last_use, index == put.save->writer, request.pin};
+      const owner::Origin origin{put.position,
+                                 is_remembered ? record.last_use : protocol::LastUse{},
+                                 index == put.save->writer, request.pin};
       owners_[index].space().save(slot, origin, agenda_.now());
     }
     owners_[index].release(slot);
@@ -327,8 +301,8 @@ void ModelFleet::evict(uint32_t asker, KeyNumber key, protocol::LastUse last_use
       owners_[asker].spare(key);
     } else if (record.version == version && !record.holders.empty()) {
       end(key);
-      const Digest digest = digest_for(key);
-      table_of(digest).remember_evicted(digest, last_use);
+      record.last_use = last_use;
+      record.evicted_as = ++evictions_;
     }
   });
 }
@@ -336,18 +310,13 @@ void ModelFleet::evict(uint32_t asker, KeyNumber key, protocol::LastUse last_use
 void ModelFleet::end(KeyNumber key) {
   Record& record = records_[key];
   if (!record.holders.empty()) {
-    const Digest digest = digest_for(key);
-    table_of(digest).erase(digest);
+    values_ -= 1;
     record.holders.clear();
     record.version += 1;
     for (const uint32_t index : std::exchange(record.granted, {})) {
       owners_[index].revoke(key);
     }
   }
-}
-
-master::RecordTable& ModelFleet::table_of(const Digest& key) {
-  return tables_[raw(shard_of(key, kShards)) - 1];
 }
 
 void ModelFleet::exchange_heartbeats() {

@@ -4,7 +4,6 @@
 
 #include "bench/space/model_owner.h"
 #include "master/core/retention/retention_planner.h"
-#include "master/core/shard_state/record_table.h"
 
 namespace poolkv::bench {
 
@@ -24,11 +23,10 @@ struct FleetFigures {
   double cached_shares = 0;
 };
 
-// Owners with the real allocator, eviction and placement, and shards that never fail.
+// Owners with the real allocator, eviction and placement, and one shard that never fails.
 class ModelFleet {
  public:
-  // With `copies`, workers read into their own buffers and save from them.
-  ModelFleet(uint32_t replicas, uint32_t keys, uint64_t seed, bool copies);
+  ModelFleet(uint32_t replicas, uint32_t keys, uint64_t seed);
 
   void add_owner(uint64_t pool_bytes);
   // Lets time pass until the request is due, and starts it. Its puts come from `writer`.
@@ -41,9 +39,10 @@ class ModelFleet {
     std::vector<uint32_t> granted;
     uint64_t version = 0;
     Time touched;
+    protocol::LastUse last_use{};
+    uint64_t evicted_as = 0;  // Which eviction left `last_use`.
   };
   static constexpr uint32_t kMasters = 3;
-  static constexpr uint16_t kShards = 48;
 
   struct Save;
   struct Put;
@@ -51,8 +50,7 @@ class ModelFleet {
   void read(const Request& request, uint32_t writer);
   void touch(KeyNumber key, std::optional<uint32_t> reader);
   void save(const Request& request, size_t first, uint32_t writer);
-  void begin_step(const std::shared_ptr<Save>& save);
-  void reserve(const std::shared_ptr<Save>& save, size_t first, uint64_t bytes);
+  void reserve(const std::shared_ptr<Save>& save);
   void probe(uint32_t writer, uint64_t bytes);
   void replicate(const std::shared_ptr<Put>& put);
   void choose_holders(Put& put);
@@ -60,11 +58,9 @@ class ModelFleet {
   void commit(const Put& put);
   void evict(uint32_t asker, KeyNumber key, protocol::LastUse last_use, bool is_cold);
   void end(KeyNumber key);
-  master::RecordTable& table_of(const Digest& key);
   void exchange_heartbeats();
 
   uint32_t replicas_;
-  bool copies_;
   Random random_;
   Agenda agenda_;
   FleetFigures figures_;
@@ -73,8 +69,8 @@ class ModelFleet {
   master::RetentionPlanner planner_{Time{}};
   std::array<Time, kMasters> next_rounds_;
   std::vector<Record> records_;
-  // For their ghosts. How evenly those are forgotten is worth several points of hits.
-  std::array<master::RecordTable, kShards> tables_;
+  uint64_t values_ = 0;
+  uint64_t evictions_ = 0;
 };
 
 }  // namespace poolkv::bench

@@ -151,7 +151,7 @@ void ModelOwner::admit_waiters() {
     if (size < smallest_failed && try_to_place(waiter)) {
       continue;
     }
-    if (agenda_.now() - waiter.since >= space_.longest_wait(size, waiter.state)) {
+    if (agenda_.now() - waiter.since >= space_.longest_wait(size)) {
       waiter.placed(std::nullopt);
     } else {
       smallest_failed = std::min(smallest_failed, size);

@@ -39,7 +39,6 @@ class SpaceCommand : public Command {
     flags.add("--load", &load_, "Multiplies the rate of requests");
     flags.add("--seconds", &seconds_, "The length of a built-in workload");
     variation_.declare(flags);
-    flags.add("--copies", &copies_, "Workers copy, as with replay's --store poolkv-copies");
     flags.add("--calm", &calm_, "Leaves out the floods");
     flags.add("--owners", &owners_, "How many owners there are");
     flags.add_size("--pool", &pool_, "The mean size of their pools");
@@ -111,7 +110,7 @@ class SpaceCommand : public Command {
   }
 
   Report replay(const Trace& trace, double ideal) const {
-    const auto fleet = std::make_unique<ModelFleet>(replicas_, trace.keys, seed_, copies_);
+    const auto fleet = std::make_unique<ModelFleet>(replicas_, trace.keys, seed_);
     for (uint32_t index = 0; index < owners_; ++index) {
       fleet->add_owner(uneven_ ? pool_ / 2 + pool_ * (index % 2) : pool_);
     }
@@ -134,7 +133,6 @@ class SpaceCommand : public Command {
   uint32_t seconds_ = 0;
   uint64_t block_size_ = kMiB;
   Variation variation_;
-  bool copies_ = false;
   bool calm_ = false;
   uint32_t owners_ = 8;
   uint64_t pool_ = 2 * kGiB;

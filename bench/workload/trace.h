@@ -45,21 +45,13 @@ enum class Mishap : uint8_t {
   kResume,
   kIsolate,
   kHeal,
-  kStarve,
-  kPlannedRestart
+  kStarve
 };
-
-constexpr bool starts_again(Mishap what) {
-  return what == Mishap::kRestart || what == Mishap::kRestartEmpty ||
-         what == Mishap::kPlannedRestart;
-}
-
 enum class Role : uint8_t { kOwner, kWorker, kMasterLeader, kMasterFollower };
 
 inline constexpr const char* kOpNames[] = {"restore", "get", "put", "delete"};
-inline constexpr const char* kMishapNames[] = {"kill",  "restart", "restart_empty",
-                                               "pause", "resume",  "isolate",
-                                               "heal",  "starve",  "planned_restart"};
+inline constexpr const char* kMishapNames[] = {"kill",   "restart", "restart_empty", "pause",
+                                               "resume", "isolate", "heal",          "starve"};
 inline constexpr const char* kRoleNames[] = {"owner", "worker", "master_leader", "master_follower"};
 
 struct Fault {

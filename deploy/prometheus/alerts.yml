@@ -86,9 +86,8 @@ groups:
         annotations:
           summary: "The masters do not hear from {{ $value }} owners."
 
-      # A restarted owner may take longer than this to reclaim the copies on its disk.
       - alert: PoolkvUnderReplicated
-        expr: sum(poolkv_master_awaiting_repair) > 0
+        expr: sum(poolkv_master_under_replicated) > 0
         for: 5m
         labels: {severity: page}
         annotations:
@@ -132,20 +131,6 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Copies on {{ $labels.instance }} have been damaged, or are missing."
-
-      - alert: PoolkvOwnerDiskBroken
-        expr: poolkv_owner_disk_state{state=~"stalled|failing|unusable"} == 1
-        for: 2m
-        labels: {severity: ticket}
-        annotations:
-          summary: "The disk of {{ $labels.instance }} is {{ $labels.state }}, which costs hits."
-
-      - alert: PoolkvOwnerDiskErrors
-        expr: increase(poolkv_owner_disk_errors_total[15m]) > 0
-        for: 0m
-        labels: {severity: ticket}
-        annotations:
-          summary: "The disk of {{ $labels.instance }} has given errors or wrong bytes."
 
       - alert: PoolkvCredentialsExpiring
         expr: min(poolkv_credentials_expiry_timestamp_seconds) - time() < 30 * 86400

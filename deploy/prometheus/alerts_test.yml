@@ -120,28 +120,3 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: "Copies on a have been damaged, or are missing."}
-  - name: A disk that is recovering is not broken
-    interval: 1m
-    input_series:
-      - {series: 'poolkv_owner_disk_state{instance="a",state="recovering"}', values: 1x5 0x10}
-      - {series: 'poolkv_owner_disk_state{instance="a",state="stalled"}', values: 0x5 1x10}
-    alert_rule_test:
-      - {eval_time: 5m, alertname: PoolkvOwnerDiskBroken}
-      - eval_time: 10m
-        alertname: PoolkvOwnerDiskBroken
-        exp_alerts:
-          - exp_labels: {severity: ticket, instance: a, state: stalled}
-            exp_annotations: {summary: "The disk of a is stalled, which costs hits."}
-  - name: Copies that are being reclaimed page nobody, and those that are left afterwards do
-    interval: 1m
-    input_series:
-      - {series: poolkv_master_under_replicated, values: 1000000-50000x15 7x10}
-      - {series: poolkv_master_awaiting_repair, values: 0x15 7x10}
-    alert_rule_test:
-      - {eval_time: 15m, alertname: PoolkvUnderReplicated}
-      - eval_time: 22m
-        alertname: PoolkvUnderReplicated
-        exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations:
-              summary: 7 values are short of copies, and repair has not made them good.

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <poolkv/lease.h>
-#include <poolkv/mappings.h>
 #include <poolkv/stream.h>
 #include <poolkv/types.h>
 
@@ -79,8 +78,6 @@ class POOLKV_API Client {
   // The name that `poolkv events` gives this key.
   Result<std::string> digest(Key key, Timeout timeout = kDefaultTimeout);
   Result<Limits> limits(Timeout timeout = kDefaultTimeout);
-  // For registering the pool with a device. Never waits.
-  MappingWatch watch_mappings();
 
  private:
   explicit Client(std::shared_ptr<client::Connection> connection);

@@ -22,7 +22,7 @@ class PrefixReader;
 }
 
 // The blocks of the longest saved prefix, in order. Each is what a get would have found at some
-// moment since the stream was opened. It fetches only a little ahead of its caller, so the prefix
+// moment since the stream was opened. It fetches ahead as far as the budget allows, so the prefix
 // may be of any size, as long as its views are released.
 //
 // For one thread at a time. It may outlive its Client, and destroying it never waits.

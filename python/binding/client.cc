@@ -5,7 +5,6 @@
 #include <cstdlib>
 
 #include "binding/calls.h"
-#include "binding/mappings.h"
 #include "binding/queue.h"
 #include "binding/stream.h"
 #include "binding/waiting.h"
@@ -61,8 +60,6 @@ It is thread-safe, and survives a restart of the owner. A forked child must conn
            R"(A Stream of the longest saved prefix, which may be larger than the budget.
 
 Release each view when you are done with it. The timeout is for the whole stream.)")
-      .def("watch_mappings", &watch_mappings,
-           "A MappingWatch, for registering the pool with a device.")
       .def(
           "queue",
           [](PyClient& self, size_t max_threads) { return open_queue(self.client(), max_threads); },

@@ -1,6 +1,5 @@
 #include "binding/calls.h"
 #include "binding/client.h"
-#include "binding/mappings.h"
 #include "binding/queue.h"
 #include "binding/slot.h"
 #include "binding/stream.h"
@@ -15,7 +14,6 @@ NB_MODULE(_core, module) {
   bind_slot(module);
   bind_calls(module);
   bind_stream(module);
-  bind_mappings(module);
   bind_queue(module);
   bind_client(module);
 }

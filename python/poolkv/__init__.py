@@ -10,19 +10,7 @@ DLPack, or a list of such pieces. Timeouts are in seconds. Batches give a result
 which an Error is returned and not raised.
 """
 
-from poolkv._core import (
-    Client,
-    Limits,
-    MappingChange,
-    MappingWatch,
-    Pending,
-    Placement,
-    Queue,
-    Slot,
-    Stream,
-    View,
-    connect,
-)
+from poolkv._core import Client, Limits, Pending, Placement, Queue, Slot, Stream, View, connect
 from poolkv.errors import Error, InvalidArgument, OutcomeUnknown, Refused, Retry, SystemFailure
 
 __all__ = [
@@ -30,8 +18,6 @@ __all__ = [
     "Error",
     "InvalidArgument",
     "Limits",
-    "MappingChange",
-    "MappingWatch",
     "OutcomeUnknown",
     "Pending",
     "Placement",

@@ -20,14 +20,6 @@ Json describe(const MasterSummary& master) {
           {"disk_stalled", master.disk_stalled}};
 }
 
-Json describe(const protocol::MissCounts& misses) {
-  Json by_reason = Json::object();
-  for (size_t reason = 0; reason < protocol::kMissNames.size(); ++reason) {
-    by_reason[protocol::kMissNames[reason]] = misses.by_reason[reason];
-  }
-  return by_reason;
-}
-
 Json describe(const protocol::OwnerStatus& owner) {
   const protocol::OwnerIdentity& identity = owner.member.identity;
   const protocol::OwnerReport& report = owner.report;
@@ -46,20 +38,7 @@ Json describe(const protocol::OwnerStatus& owner) {
           {"refused_puts", report.refused_puts},
           {"local_hits", report.local_hits},
           {"remote_hits", report.remote_hits},
-          {"misses", report.misses.total()},
-          {"misses_by_reason", describe(report.misses)},
-          {"disk_state", name_of(report.disk.state)},
-          {"disk_bytes", identity.disk_bytes},
-          {"disk_saved_bytes", report.disk.saved_bytes},
-          {"disk_copies", report.disk.copies},
-          {"disk_recovering", !owner.member.awaited.empty()},
-          {"disk_unreclaimed_copies", report.disk.unreclaimed_copies},
-          {"disk_reclaimed_copies", report.disk.reclaimed_copies},
-          {"disk_hits", report.disk.hits},
-          {"disk_hit_bytes", report.disk.hit_bytes},
-          {"disk_written_bytes", report.disk.written_bytes},
-          {"disk_skipped_bytes", report.disk.skipped_bytes},
-          {"disk_errors", report.disk.errors},
+          {"misses", report.misses},
           {"evictions", report.evictions},
           {"unleased_shards", report.unleased_shards},
           {"unreachable_peers", report.unreachable_peers},

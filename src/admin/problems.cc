@@ -137,30 +137,6 @@ void check_reports(const FleetStatus& status, Problems& found) {
   name_some("owners whose pools are full of pinned values", pinned, found);
 }
 
-void check_disks(const FleetStatus& status, Problems& found) {
-  std::map<protocol::DiskState, std::vector<std::string>> in_state;
-  std::vector<std::string> heirs;
-  for (const OwnerStatus& owner : status.owners) {
-    if (!is_present(owner)) {
-      continue;
-    }
-    in_state[owner.report.disk.state].push_back(owner.member.identity.name);
-    if (!owner.member.awaited.empty()) {
-      heirs.push_back(owner.member.identity.name);
-    }
-  }
-  name_some("owners that cannot use their disks (their logs say why; mend that, and restart them)",
-            in_state[protocol::DiskState::kUnusable], found);
-  name_some("owners whose disks give errors or wrong bytes (free some space, or replace the drive)",
-            in_state[protocol::DiskState::kFailing], found);
-  name_some("owners whose disks do not answer (check the drive, and what else uses it)",
-            in_state[protocol::DiskState::kStalled], found);
-  if (status.under_replicated > 0) {
-    name_some("owners that are still taking copies back from their disks (this ends by itself)",
-              heirs, found);
-  }
-}
-
 void check_data_ports(const FleetStatus& status, Problems& found) {
   std::map<Incarnation, std::string> names;
   for (const OwnerStatus& owner : status.owners) {
@@ -195,7 +171,6 @@ std::vector<std::string> FleetStatus::problems() const {
   check_members(*this, found);
   if (root_has_leader) {
     check_reports(*this, found);
-    check_disks(*this, found);
     check_data_ports(*this, found);
   }
   if (under_replicated > 0) {

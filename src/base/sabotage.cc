@@ -42,22 +42,6 @@ Safeguard named(std::string_view name) {
       {"quorum-runs", Safeguard::kQuorumRuns},
       {"quorum-term", Safeguard::kQuorumTerm},
       {"fresh-quorum", Safeguard::kFreshQuorum},
-      {"await-heirs", Safeguard::kAwaitHeirs},
-      {"hear-heir-out", Safeguard::kHearHeirOut},
-      {"end-recovery", Safeguard::kEndRecovery},
-      {"reclaim-same-value", Safeguard::kReclaimSameValue},
-      {"reclaim-apart", Safeguard::kReclaimApart},
-      {"grant-to-dismissed", Safeguard::kGrantToDismissed},
-      {"check-before-reclaim", Safeguard::kCheckBeforeReclaim},
-      {"check-loads", Safeguard::kCheckLoads},
-      {"demote-only-written", Safeguard::kDemoteOnlyWritten},
-      {"evict-by-commit", Safeguard::kEvictByCommit},
-      {"disown-disk-copies", Safeguard::kDisownDiskCopies},
-      {"scrub-disk", Safeguard::kScrubDisk},
-      {"audit-disk-pins", Safeguard::kAuditDiskPins},
-      {"hold-busy-pages", Safeguard::kHoldBusyPages},
-      {"abandon-overdue", Safeguard::kAbandonOverdue},
-      {"write-out", Safeguard::kWriteOut},
   };
   POOLKV_CHECK(safeguards.contains(name));
   return safeguards.at(name);

@@ -40,24 +40,6 @@ enum class Safeguard {
   kQuorumRuns,         // and the same processes under their names,
   kQuorumTerm,         // and have applied something of the latest term that the owner knows.
   kFreshQuorum,        // A get takes only answers that were asked for after it began.
-  // Restarts with a disk.
-  kAwaitHeirs,        // A value is not lost while an heir may reclaim it.
-  kHearHeirOut,       // Only the heir's own word ends its recovery,
-  kEndRecovery,       // and then repair and loss go on.
-  kReclaimSameValue,  // An heir takes back only the very value that the record names,
-  kReclaimApart,      // and only if no other holder is on its machine.
-  kGrantToDismissed,  // The holder whose place is taken is still told when the value ends.
-  // An owner's disk.
-  kCheckBeforeReclaim,  // An heir checks a copy's bytes before it reclaims it,
-  kCheckLoads,          // and whenever it loads them.
-  kDemoteOnlyWritten,   // A copy leaves memory without a commit only if it is on the disk.
-  kEvictByCommit,       // A disk gives up an owner's only copy by an Evict.
-  kDisownDiskCopies,    // A copy that cannot be read is disowned.
-  kScrubDisk,           // Every copy on a disk is read now and then,
-  kAuditDiskPins,       // and every pin there is looked up.
-  kHoldBusyPages,       // Pages are not used again while the disk works on them.
-  kAbandonOverdue,      // An overdue operation is kept out of the pool.
-  kWriteOut,            // A planned stop first writes what is only in memory.
 };
 
 #ifdef POOLKV_SABOTAGE

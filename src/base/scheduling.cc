@@ -1,6 +1,7 @@
 #include "base/scheduling.h"
 
 #include <linux/sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -33,6 +34,10 @@ void set_time_slice(Duration slice, Waking waking) {
     attributes.runtime = slice.count();
     syscall(SYS_sched_setattr, 0, &attributes, 0);
   }
+}
+
+void give_way_to_other_threads() {
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + 5);
 }
 
 }  // namespace poolkv

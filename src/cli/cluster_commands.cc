@@ -71,7 +71,6 @@ int up(Flags& flags, const Arguments& arguments) {
   flags.add("--masters", options.masters, "how many masters", 1, kMaxLocalNodes);
   flags.add("--owners", options.owners, "how many owners", 1, kMaxLocalNodes);
   flags.add("--pool", pools, "each owner's pool, or sizes to take in turn (256MiB)");
-  flags.add_size("--disk", options.disk_bytes, "a disk of this size for each owner, in --dir");
   flags.add("--replicas", settings.replicas, "copies of each value", 1, protocol::kMaxReplicas);
   flags.add("--detach", detach, "return once puts succeed, and leave the cluster running");
   flags.add("--shards", settings.shards, "how many shards", 1);

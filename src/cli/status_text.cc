@@ -9,7 +9,6 @@
 namespace poolkv::cli {
 namespace {
 
-using protocol::DiskReport;
 using protocol::OwnerReport;
 using service::format_size;
 using Table = std::vector<std::vector<std::string>>;
@@ -20,7 +19,7 @@ std::string share(uint64_t part, uint64_t whole) {
 
 std::string hit_ratio(const OwnerReport& report) {
   const uint64_t hits = report.local_hits + report.remote_hits;
-  return share(hits, hits + report.misses.total());
+  return share(hits, hits + report.misses);
 }
 
 std::string lay_out(const Table& table) {
@@ -57,66 +56,23 @@ std::string tolerance(const admin::FleetStatus& status) {
                          : ", since that takes three in each shard");
 }
 
-// Of the owners that are present.
-struct Totals {
+std::string totals(const admin::FleetStatus& status) {
   uint64_t pool_bytes = 0;
-  uint64_t disk_bytes = 0;
-  OwnerReport report;
-};
-
-Totals add_up(const admin::FleetStatus& status) {
-  Totals sum;
+  OwnerReport sum;
   for (const auto& [member, report, copies] : status.owners) {
     if (member.state != protocol::OwnerState::kLive &&
         member.state != protocol::OwnerState::kDraining) {
       continue;
     }
-    sum.pool_bytes += member.identity.pool_bytes;
-    sum.disk_bytes += member.identity.disk_bytes;
+    pool_bytes += member.identity.pool_bytes;
     for (const auto field :
          {&OwnerReport::saved_bytes, &OwnerReport::pinned_bytes, &OwnerReport::cached_bytes,
           &OwnerReport::puts, &OwnerReport::refused_puts, &OwnerReport::local_hits,
-          &OwnerReport::remote_hits}) {
-      sum.report.*field += report.*field;
+          &OwnerReport::remote_hits, &OwnerReport::misses}) {
+      sum.*field += report.*field;
     }
-    for (const auto field : {&DiskReport::saved_bytes, &DiskReport::hits,
-                             &DiskReport::written_bytes, &DiskReport::skipped_bytes}) {
-      sum.report.disk.*field += report.disk.*field;
-    }
-    sum.report.misses += report.misses;
   }
-  return sum;
-}
-
-std::string hits_by_tier(const OwnerReport& sum) {
   const uint64_t hits = sum.local_hits + sum.remote_hits;
-  // A reader's count starts again when it restarts, and that of the disk which served it does not.
-  const uint64_t from_disk = std::min(sum.disk.hits, sum.remote_hits);
-  return fmt::format("{}: {} local, {} from remote memory, {} from disk", hits,
-                     share(sum.local_hits, hits), share(sum.remote_hits - from_disk, hits),
-                     share(from_disk, hits));
-}
-
-std::string misses_by_reason(const protocol::MissCounts& misses) {
-  std::vector<std::string> parts;
-  for (size_t reason = 0; reason < protocol::kMissNames.size(); ++reason) {
-    std::string name(protocol::kMissNames[reason]);
-    std::ranges::replace(name, '_', ' ');
-    parts.push_back(share(misses.by_reason[reason], misses.total()) + " " + name);
-  }
-  return fmt::format("{}: {}", misses.total(), fmt::join(parts, ", "));
-}
-
-std::string disk_use(const DiskReport& disk, uint64_t size) {
-  return size == 0 ? "none"
-                   : fmt::format("{} of {} full; {} written, and {} skipped",
-                                 share(disk.saved_bytes, size), format_size(size),
-                                 format_size(disk.written_bytes), format_size(disk.skipped_bytes));
-}
-
-std::string totals(const admin::FleetStatus& status) {
-  const auto [pool_bytes, disk_bytes, sum] = add_up(status);
-  const uint64_t gets = sum.local_hits + sum.remote_hits + sum.misses.total();
   return lay_out({
       {"values", fmt::format("{}, with {} copies each; {} under-replicated", status.values,
                              status.settings.replicas, status.under_replicated)},
@@ -124,10 +80,8 @@ std::string totals(const admin::FleetStatus& status) {
                             share(sum.saved_bytes + sum.cached_bytes, pool_bytes),
                             format_size(pool_bytes), format_size(sum.saved_bytes),
                             format_size(sum.pinned_bytes), format_size(sum.cached_bytes))},
-      {"disks", disk_use(sum.disk, disk_bytes)},
-      {"gets", fmt::format("{}; hit ratio {}", gets, hit_ratio(sum))},
-      {"hits", hits_by_tier(sum)},
-      {"misses", misses_by_reason(sum.misses)},
+      {"gets", fmt::format("{}; hit ratio {}; local share of hits {}", hits + sum.misses,
+                           hit_ratio(sum), share(sum.local_hits, hits))},
       {"puts", fmt::format("{} saved, {} refused", sum.puts, sum.refused_puts)},
       {"masters", tolerance(status)},
   });
@@ -144,19 +98,8 @@ std::string masters(const admin::FleetStatus& status) {
   return lay_out(table);
 }
 
-std::string disk_of(const DiskReport& disk, uint64_t size) {
-  if (size == 0) {
-    return "-";
-  }
-  const std::string use = share(disk.saved_bytes, size) + " of " + format_size(size);
-  const bool is_plain =
-      disk.state == protocol::DiskState::kWorking || disk.state == protocol::DiskState::kNone;
-  return is_plain ? use : fmt::format("{}, {}", use, name_of(disk.state));
-}
-
 std::string owners(const admin::FleetStatus& status) {
-  Table table = {
-      {"OWNER", "STATE", "POOL", "FULL", "DISK", "COPIES", "HITS", "WORKERS", "OLDEST LEASE"}};
+  Table table = {{"OWNER", "STATE", "POOL", "FULL", "COPIES", "HITS", "WORKERS", "OLDEST LEASE"}};
   for (const auto& [member, report, copies] : status.owners) {
     const uint64_t pool_bytes = member.identity.pool_bytes;
     const std::string oldest_lease =
@@ -164,8 +107,7 @@ std::string owners(const admin::FleetStatus& status) {
     table.push_back({member.identity.name, std::string(admin::name_of(member.state)),
                      format_size(pool_bytes),
                      share(report.saved_bytes + report.cached_bytes, pool_bytes),
-                     disk_of(report.disk, member.identity.disk_bytes), std::to_string(copies),
-                     hit_ratio(report), std::to_string(report.workers),
+                     std::to_string(copies), hit_ratio(report), std::to_string(report.workers),
                      report.oldest_lease_pid == 0 ? "-" : oldest_lease});
   }
   return lay_out(table);

@@ -1,6 +1,5 @@
 set(sources client.cc deadline.cc errors.cc fork_guard.cc lease.cc queue.cc threads.cc
             attach/attachment.cc attach/channel.cc attach/connection.cc attach/handshake.cc
-            attach/mapped_segments.cc attach/mapping_watch.cc
             copy/copier.cc copy/copy_threads.cc
             read/local_hit.cc read/lookup.cc read/reads.cc read/stopwatch.cc read/stream.cc
             write/commits.cc write/filling.cc write/writes.cc)

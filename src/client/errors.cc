@@ -117,9 +117,7 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
     case kTimedOut:
       return refused("the write timed out before it could be committed; try again");
     case kOverloaded:
-      return refused(
-          "this host or the masters are overloaded, and turn writes away so that reads go on; try "
-          "again later");
+      return refused("the cluster has more writes waiting than it can take; try again later");
   }
   return Error{ErrorCode::kOutcomeUnknown,
                "the write timed out, and may yet take effect; repeat it, or read the key"};

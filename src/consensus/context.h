@@ -37,9 +37,6 @@ struct Context {
         runs(log),
         peers(options.self, runs, network) {}
 
-  bool is_retired() const { return retired.contains(options.self); }
-  Run own_run() const { return {options.self, peers.run()}; }
-
   std::optional<MasterId> successor_of(MasterId master) const {
     const std::optional<MasterId> found = network.disk_at_address_of(master);
     const bool is_barred = found && retired.contains(*found) && enforced(Safeguard::kRetireForGood);
@@ -63,7 +60,6 @@ struct Context {
   Time awake_since;                     // See kOwnStall.
   Duration patience{};                  // See kMostPatience.
   Duration unrest{};                    // See kMostUnrest.
-  bool expects_election = false;        // In any of its groups.
   Time next_rebalance;
   int snapshot_streams = 0;
 };

@@ -62,10 +62,8 @@ class StateMachine {
   // before it sends anything.
   virtual void apply(LogIndex index, ByteSpan entry, Time now) = 0;
   // A state machine may carry entries out later, as long as it treats them as merely appended
-  // meanwhile. This waits for them. A leader tells its followers only of finished ones.
+  // meanwhile. This waits for them. A leader calls it before it tells any follower of a commit.
   virtual void finish_applying() {}
-  // The first entry that it has been given to apply, and has not finished with.
-  virtual std::optional<LogIndex> first_unfinished() const { return std::nullopt; }
 
   // This replica leads, and has applied everything from earlier terms. No earlier leader can still
   // be sure of its place at `now`.

@@ -22,8 +22,6 @@ constexpr Duration kLogKeptFor = 10s;
 // A busy follower is often a beat behind, which is no reason to alarm an operator.
 constexpr Duration kSoundFor = 1s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
-// Votes wait behind the other groups' entries, and a campaign that takes long meets a rival's.
-constexpr uint64_t kMaxBytesInElections = 16 * kKiB;
 
 }  // namespace
 
@@ -67,13 +65,10 @@ std::vector<MasterId> Leader::sound_voters(Time now) const {
 }
 
 bool Leader::propose(ByteSpan entry) {
-  const uint64_t most_bytes =
-      context_.expects_election ? kMaxBytesInElections : kMaxUncommittedBytes;
-  if (phase_ != Phase::kServing || state_.unapplied_bytes() + unrecorded_bytes_ > most_bytes ||
+  if (phase_ != Phase::kServing || state_.unapplied_bytes() > kMaxUncommittedBytes ||
       context_.log.is_backed_up()) {
     return false;
   }
-  unrecorded_bytes_ += entry.size();
   raft_.propose({.data = Bytes(entry.begin(), entry.end())});
   return true;
 }
@@ -108,18 +103,10 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
     follower.sound_until = now + kSoundFor;
   }
   follower.promised = std::max(follower.promised, promise.sent);
-  follower.bound = std::max(follower.bound, promise.sent);
   follower.keeps_up = promise.keeps_up;
   follower.reach = promise.reach;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
-}
-
-void Leader::on_promise(MasterId from, const ExpressPromise& promise, Time now) {
-  if (promise.term == term_ && promise.sent <= now) {
-    followers_[from].bound = std::max(followers_[from].bound, promise.sent);
-    renew_lease();
-  }
 }
 
 Time Leader::quorum_time(Time Follower::*which, Time own) {
@@ -132,7 +119,7 @@ Time Leader::quorum_time(Time Follower::*which, Time own) {
 }
 
 void Leader::renew_lease() {
-  const Time promised = quorum_time(&Follower::bound, Time::max() - 1h);
+  const Time promised = quorum_time(&Follower::promised, Time::max() - 1h);
   lease_end_ = promised == Time{} ? Time{} : promised + kLeaderLease;
 }
 
@@ -198,13 +185,12 @@ void Leader::beat(Time now) {
     return members.role_of(follower.first) == Role::kNone;
   });
   renew_lease();
-  const Time heard = std::max({quorum_time(&Follower::heard, now),
-                               quorum_time(&Follower::bound, now), elected_, context_.awake_since});
+  const Time heard = std::max({quorum_time(&Follower::heard, now), elected_, context_.awake_since});
   const bool is_deaf = now - heard > kDeafAfter + context_.patience;
   if (!is_deaf && !is_at_rest()) {
     raft_.heartbeat();
   }
-  const Time previous_beat = std::exchange(last_beat_, now);
+  last_beat_ = now;
   const Beat beat{term_, is_deaf ? Time{} : now,
                   std::exchange(applied_at_last_beat_, state_.applied().index)};
   if (phase_ == Phase::kHandingOver) {
@@ -215,11 +201,6 @@ void Leader::beat(Time now) {
       if (master != context_.options.self) {
         context_.peers.send(master, {group_, beat});
       }
-    }
-  }
-  for (const MasterId voter : members.voters) {
-    if (voter != context_.options.self && !is_deaf && followers_[voter].promised < previous_beat) {
-      context_.peers.send_express(voter, {group_, ExpressBeat{term_, now}});
     }
   }
 }

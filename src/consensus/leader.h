@@ -27,13 +27,11 @@ class Leader {
   LogIndex first_needed(Time now) const;
 
   void on_promise(MasterId from, const Promise& promise, Time now);
-  void on_promise(MasterId from, const ExpressPromise& promise, Time now);
   void on_query(MasterId from, const Query& query);
   void on_chunk_taken(MasterId from, const ChunkTaken& taken, Time now);
   void on_snapshot_needed(MasterId follower) { followers_[follower].needs_snapshot = true; }
   // The follower may have lost anything.
   void forget(MasterId follower);
-  void on_recorded() { unrecorded_bytes_ = 0; }  // All that was proposed is in the state's log.
   void on_applied(Time now);
 
   void beat(Time now);
@@ -47,7 +45,6 @@ class Leader {
   struct Follower {
     Time promised;  // When the latest beat that it answered was sent.
     Time heard;     // When that or any later answer came.
-    Time bound;     // Like `promised`, but in either lane.
     bool keeps_up = false;
     Time sound_until;
     std::optional<Time> would_lead_since;
@@ -93,7 +90,6 @@ class Leader {
   Time give_up_at_;
   std::optional<Time> poor_reach_since_;
   Time last_beat_;
-  uint64_t unrecorded_bytes_ = 0;
   LogIndex applied_at_last_beat_;
 };
 

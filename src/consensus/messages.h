@@ -16,7 +16,7 @@ enum class LifeId : uint64_t {};  // One replica, from when it is opened until i
 struct FrameHeader {
   RunId from;
   RunId to;
-  uint64_t sequence = 0;  // Zero in the express lane, whose messages may come in any order.
+  uint64_t sequence = 0;
   // The sender's RunTable comes with every frame, until the receiver has echoed its version.
   uint64_t runs_version = 0;
   uint64_t echoed_version = 0;
@@ -42,18 +42,6 @@ struct Promise {
   bool would_lead = false;  // Its disk works, and it is not leaving.
   bool is_steady = false;   // See election/fitness.h.
   uint32_t reach = 0;       // See election/reach.h.
-};
-
-// A beat waits behind the entries that were sent before it, and so does its promise. To a follower
-// that owes one, the beat also goes in the express lane. That keeps the lease, and tells no more.
-struct ExpressBeat {
-  Term term{};
-  Time sent;
-};
-
-struct ExpressPromise {
-  Term term{};
-  Time sent;
 };
 
 // ---- Rejoining; see rejoin.h.
@@ -107,7 +95,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, ExpressBeat, ExpressPromise>
+               ChunkTaken>
       body;
 };
 

@@ -8,17 +8,14 @@
 
 namespace poolkv::consensus {
 
-// Frames in the express lane are few and small, and should not wait behind the others.
-enum class Lane : uint8_t { kOrdinary, kExpress };
-
 class Network {
  public:
   virtual ~Network() = default;
 
   // The frame arrives whole at the other master's Node::on_frame, or not at all. It may be late or
-  // come twice. One that is overtaken in the ordinary lane counts as lost. Must not call back into
-  // the Node. If several processes have that master's id, each is sent it.
-  virtual void send(MasterId to, Lane lane, ByteSpan frame) = 0;
+  // come twice. One that is overtaken counts as lost. Must not call back into the Node. If several
+  // processes have that master's id, each is sent it.
+  virtual void send(MasterId to, ByteSpan frame) = 0;
 
   // The other masters that there is a link to now.
   virtual std::vector<MasterId> connected() const = 0;

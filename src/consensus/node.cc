@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/overloaded.h"
 #include "base/sabotage.h"
 #include "consensus/replica.h"
 #include "consensus/timing.h"
@@ -86,7 +87,7 @@ bool Node::on_frame(MasterId from, ByteSpan frame, Time now) {
   if (is_superseded_) {
     return true;
   }
-  const bool is_for_us = context_.peers.accept(from, header, now);
+  const bool is_for_us = context_.peers.accept(from, header);
   while (is_for_us && !decoder.done()) {
     Message message;
     if (!decoder.read(message)) {
@@ -141,7 +142,7 @@ std::optional<Exit> Node::exit() const {
   if (is_superseded_) {
     return Exit::kSuperseded;
   }
-  const bool is_done = replicas_.empty() && context_.is_retired();
+  const bool is_done = replicas_.empty() && context_.retired.contains(context_.options.self);
   return is_done ? std::optional(Exit::kRetired) : std::nullopt;
 }
 
@@ -157,20 +158,35 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
   const GroupId group = message.group;
   if (std::holds_alternative<Retired>(message.body)) {
     retire({context_.options.self});
-  } else if (Replica* replica = find(group)) {
-    stirred_.insert(group);
-    if (const std::optional<LogSummary> farewell = replica->farewell_for(message)) {
-      dismiss(group, *farewell);
-    } else {
-      replica->take(from, message, now);
-    }
-  } else if (const auto* query = std::get_if<Query>(&message.body)) {
-    if (!context_.runs.awaits_disk()) {
-      context_.peers.send(from, {group, Answer{query->life, query->round, farewell_of(group)}});
-    }
-  } else if (calls_for_replica(message)) {
-    open(group, now);
+    return;
   }
+  Replica* replica = find(group);
+  if (!replica) {
+    const auto* query = std::get_if<Query>(&message.body);
+    if (query && !context_.runs.awaits_disk()) {
+      context_.peers.send(from, {group, Answer{query->life, query->round, farewell_of(group)}});
+    } else if (calls_for_replica(message)) {
+      open(group, now);
+    }
+    return;
+  }
+  stirred_.insert(group);
+  const Overloaded handle{
+      [&](const Dismiss& dismissal) {
+        if (replica->is_dismissed_by(dismissal)) {
+          dismiss(group, dismissal.summary);
+        }
+      },
+      [&](const Admit& admit) {
+        replica->is_voided_by(admit) ? dismiss(group, {}) : replica->on(from, admit, now);
+      },
+      [&](const Answer& answer) {
+        replica->is_outlived_by(answer) ? dismiss(group, {}) : replica->on(from, answer, now);
+      },
+      [](const Retired&) {},
+      [&]<class Body>(const Body& body) { replica->on(from, body, now); },
+  };
+  std::visit(handle, message.body);
 }
 
 Time Node::poll(Time now) {
@@ -218,8 +234,6 @@ void Node::tick(Time now) {
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
   context_.placements_are_current = root && root->caught_up();
 
-  context_.expects_election = std::ranges::any_of(
-      replicas_, [&](const auto& item) { return item.second->expects_election(now); });
   context_.peers.tick();
   tell_the_retired();
   checkpoints_.tick(now);
@@ -272,15 +286,18 @@ std::optional<MasterId> Node::successor_of(MasterId master) const {
 }
 
 uint64_t Node::known_runs() const {
-  return context_.runs.sum_of_nonces(context_.own_run(), [](MasterId) { return true; });
+  uint64_t sum = context_.peers.run().nonce;
+  for (const Run& run : context_.runs.all()) {
+    sum += run.master != context_.options.self ? run.id.nonce : 0;
+  }
+  return sum;
 }
 
 void Node::recover_without(uint64_t seen_runs, const std::vector<MasterId>& masters) {
-  if (seen_runs != known_runs()) {
-    return;
-  }
   for (const auto& [group, replica] : replicas_) {
-    replica->do_without(masters);
+    if (seen_runs == known_runs()) {
+      replica->do_without(masters);
+    }
   }
 }
 
@@ -325,7 +342,7 @@ bool Node::caught_up() const {
       return false;
     }
   }
-  return find(kRootGroup) && !context_.is_retired() &&
+  return find(kRootGroup) && !context_.retired.contains(self) &&
          std::ranges::all_of(replicas_, [&](const auto& item) {
            return item.second->caught_up() && !item.second->state().membership().namesake_of(self);
          });
@@ -340,11 +357,10 @@ bool Node::can_hand_over(Time now) const {
 
 NodeStatus Node::status(Time now) const {
   NodeStatus status{.replicas = static_cast<uint32_t>(replicas_.size()),
-                    .is_retired = context_.is_retired(),
+                    .is_retired = context_.retired.contains(context_.options.self),
                     .disk_stalled = context_.log.is_stalled(),
                     .log_bytes = checkpoints_.log_bytes(),
                     .counters = context_.counters};
-  const std::vector<MasterId> connected = context_.network.connected();
   for (const auto& [group, replica] : replicas_) {
     status.leads += replica->leader() ? 1 : 0;
     status.rejoining += replica->caught_up() ? 0 : 1;
@@ -353,7 +369,7 @@ NodeStatus Node::status(Time now) const {
     }
     status.lost += replica->rejoin().is_lost() ? 1 : 0;
     for (const MasterId master : replica->rejoin().awaited()) {
-      if (!replica->rejoin().floor() && !contains(connected, master) &&
+      if (!replica->rejoin().floor() && !contains(context_.network.connected(), master) &&
           !contains(status.awaited, master)) {
         status.awaited.push_back(master);
       }

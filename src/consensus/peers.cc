@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "base/sabotage.h"
-#include "consensus/timing.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -27,16 +26,9 @@ void Peers::send(MasterId to, const Message& message) {
   Bytes& frame = frame_for(to);
   encode(message, frame);
   if (frame.size() >= kFullFrame) {
-    transmit(to, Lane::kOrdinary, frame);
+    network_.send(to, frame);
+    frame.clear();
   }
-}
-
-void Peers::send_express(MasterId to, const Message& message) {
-  Bytes& frame = peers_[to].express_frame;
-  if (frame.empty()) {
-    encode(header_for(to, 0), frame);
-  }
-  encode(message, frame);
 }
 
 void Peers::broadcast(const Message& message) {
@@ -47,15 +39,10 @@ void Peers::broadcast(const Message& message) {
 
 void Peers::flush() {
   for (auto& [master, peer] : peers_) {
-    transmit(master, Lane::kExpress, peer.express_frame);
-    transmit(master, Lane::kOrdinary, peer.frame);
-  }
-}
-
-void Peers::transmit(MasterId to, Lane lane, Bytes& frame) {
-  if (!frame.empty()) {
-    network_.send(to, lane, frame);
-    frame.clear();
+    if (!peer.frame.empty()) {
+      network_.send(master, peer.frame);
+      peer.frame.clear();
+    }
   }
 }
 
@@ -98,7 +85,7 @@ void Peers::adopt(const std::vector<Run>& runs) {
   runs_.write();
 }
 
-bool Peers::accept(MasterId from, const FrameHeader& header, Time now) {
+bool Peers::accept(MasterId from, const FrameHeader& header) {
   Peer& peer = peers_[from];
   if (header.from != runs_.latest(from)) {
     peer.owes_frame = true;
@@ -107,16 +94,11 @@ bool Peers::accept(MasterId from, const FrameHeader& header, Time now) {
   if (header.to != run_) {
     frame_for(from);  // Even an empty frame tells it which run this is.
   }
-  if (header.sequence == 0) {
-    // Otherwise a leader that can commit nothing would keep its place.
-    return header.to == run_ && now < peer.last_heard + kLaneStall;
-  }
   const bool is_in_order = header.sequence > peer.last_received;
   peer.last_received = std::max(peer.last_received, header.sequence);
   if (!is_in_order || header.to != run_) {
     return false;
   }
-  peer.last_heard = now;
   peer.their_version = header.runs_version;
   peer.echoed_version = header.echoed_version;
   return true;
@@ -125,20 +107,16 @@ bool Peers::accept(MasterId from, const FrameHeader& header, Time now) {
 Bytes& Peers::frame_for(MasterId master) {
   Peer& peer = peers_[master];
   if (peer.frame.empty()) {
-    encode(header_for(master, ++sequence_), peer.frame);
+    const bool lacks_table = peer.echoed_version < runs_.version();
+    encode(FrameHeader{.from = run_,
+                       .to = runs_.latest(master),
+                       .sequence = ++sequence_,
+                       .runs_version = runs_.version(),
+                       .echoed_version = peer.their_version,
+                       .runs = lacks_table ? runs_.all() : std::vector<Run>()},
+           peer.frame);
   }
   return peer.frame;
-}
-
-FrameHeader Peers::header_for(MasterId master, uint64_t sequence) {
-  const Peer& peer = peers_[master];
-  const bool lacks_table = peer.echoed_version < runs_.version();
-  return {.from = run_,
-          .to = runs_.latest(master),
-          .sequence = sequence,
-          .runs_version = runs_.version(),
-          .echoed_version = peer.their_version,
-          .runs = lacks_table ? runs_.all() : std::vector<Run>()};
 }
 
 }  // namespace poolkv::consensus

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/clock.h"
 #include "consensus/messages.h"
 #include "consensus/network.h"
 #include "consensus/recovery/run_table.h"
@@ -24,7 +23,6 @@ class Peers {
   bool has_taken_part() const { return has_taken_part_; }
 
   void send(MasterId to, const Message& message);
-  void send_express(MasterId to, const Message& message);
   void broadcast(const Message& message);  // To all that are connected.
   void flush();
   // Tells the runs that were turned away why.
@@ -34,24 +32,19 @@ class Peers {
   // may have lost anything. Pass them to `adopt`, and then the header to `accept`.
   std::vector<Run> new_runs(MasterId from, const FrameHeader& header) const;
   void adopt(const std::vector<Run>& runs);
-  // False if the frame was overtaken, is from or for another run, or is express while the ordinary
-  // lane is stalled.
-  bool accept(MasterId from, const FrameHeader& header, Time now);
+  // False if the frame was overtaken, or is from or for another run.
+  bool accept(MasterId from, const FrameHeader& header);
 
  private:
   struct Peer {
     uint64_t last_received = 0;
-    Time last_heard;              // In the ordinary lane.
     uint64_t their_version = 0;   // Of its RunTable, as far as that has been adopted here.
     uint64_t echoed_version = 0;  // Of ours, as far as it has adopted that.
     bool owes_frame = false;      // At the next tick, even if there is no message for it.
     Bytes frame;
-    Bytes express_frame;
   };
 
   Bytes& frame_for(MasterId master);
-  FrameHeader header_for(MasterId master, uint64_t sequence);
-  void transmit(MasterId to, Lane lane, Bytes& frame);
 
   MasterId self_;
   RunId run_;

@@ -1,17 +1,9 @@
 #include "consensus/placement.h"
 
-#include <functional>
-
 #include "base/sabotage.h"
 
 namespace poolkv::consensus {
 namespace {
-
-// A group with no more voters than this keeps a predecessor's vote until the successor has its own,
-// since one voter alone would be left.
-constexpr size_t kFewestVoters = 2;
-
-using IsSafe = std::function<bool(const MemberChange&)>;
 
 bool leaves_a_quorum(Membership members, const MemberChange& change,
                      const std::vector<MasterId>& keeping_up) {
@@ -22,13 +14,13 @@ bool leaves_a_quorum(Membership members, const MemberChange& change,
 }
 
 // If both disks of one name voted, the loss of that one host could leave half of the voters, who
-// could never elect anybody. So the predecessor gives up its vote first.
+// could never elect anybody. So the predecessor gives up its vote first, unless that leaves just
+// one.
 std::optional<MasterId> vote_in_the_way(const Membership& members, const Membership& placed,
                                         MasterId learner) {
   const std::optional<MasterId> predecessor = members.namesake_of(learner);
   const bool is_in_the_way = predecessor && contains(members.voters, *predecessor) &&
-                             placed.voters.size() > kFewestVoters &&
-                             enforced(Safeguard::kPredecessorFirst);
+                             placed.voters.size() > 2 && enforced(Safeguard::kPredecessorFirst);
   return is_in_the_way ? predecessor : std::nullopt;
 }
 
@@ -38,7 +30,14 @@ bool awaits_successor(const Membership& members, const Membership& placed, Maste
   return successor && members.role_of(*successor) != placed.role_of(*successor);
 }
 
-std::optional<MemberChange> add_newcomer(const Membership& members, const Membership& placed) {
+}  // namespace
+
+std::optional<MemberChange> next_change(const Membership& members, const GroupPlacement& placement,
+                                        MasterId leader, const std::vector<MasterId>& keeping_up) {
+  const Membership placed{placement.voters, placement.observers};
+  const auto is_safe = [&](const MemberChange& change) {
+    return change.master != leader && leaves_a_quorum(members, change, keeping_up);
+  };
   for (const auto* masters : {&placed.voters, &placed.learners}) {
     for (const MasterId master : *masters) {
       if (members.role_of(master) == Role::kNone) {
@@ -46,13 +45,6 @@ std::optional<MemberChange> add_newcomer(const Membership& members, const Member
       }
     }
   }
-  return std::nullopt;
-}
-
-// Removes or promotes one. Failing that, it makes way for a promotion.
-std::optional<MemberChange> settle_learner(const Membership& members, const Membership& placed,
-                                           const std::vector<MasterId>& keeping_up,
-                                           const IsSafe& is_safe) {
   std::optional<MemberChange> makes_way;
   for (const MasterId learner : members.learners) {
     const Role role = placed.role_of(learner);
@@ -65,16 +57,14 @@ std::optional<MemberChange> settle_learner(const Membership& members, const Memb
         return MemberChange{role, learner};
       }
       if (const MemberChange change{Role::kLearner, *predecessor};
-          members.voters.size() > kFewestVoters && is_safe(change)) {
+          members.voters.size() > 2 && is_safe(change)) {
         makes_way = change;
       }
     }
   }
-  return makes_way;
-}
-
-std::optional<MemberChange> drop_spare_voter(const Membership& members, const Membership& placed,
-                                             const IsSafe& is_safe) {
+  if (makes_way) {
+    return makes_way;
+  }
   for (const MasterId voter : members.voters) {
     const MemberChange change{placed.role_of(voter), voter};
     const std::optional<MasterId> successor = placed.namesake_of(voter);
@@ -85,23 +75,6 @@ std::optional<MemberChange> drop_spare_voter(const Membership& members, const Me
     }
   }
   return std::nullopt;
-}
-
-}  // namespace
-
-std::optional<MemberChange> next_change(const Membership& members, const GroupPlacement& placement,
-                                        MasterId leader, const std::vector<MasterId>& keeping_up) {
-  const Membership placed{placement.voters, placement.observers};
-  const IsSafe is_safe = [&](const MemberChange& change) {
-    return change.master != leader && leaves_a_quorum(members, change, keeping_up);
-  };
-  if (const auto change = add_newcomer(members, placed)) {
-    return change;
-  }
-  if (const auto change = settle_learner(members, placed, keeping_up, is_safe)) {
-    return change;
-  }
-  return drop_spare_voter(members, placed, is_safe);
 }
 
 }  // namespace poolkv::consensus

@@ -20,27 +20,6 @@ void Replica::start_from(const Foundation& foundation, Time now) {
   awaits_save_ = true;
 }
 
-std::optional<LogSummary> Replica::farewell_for(const Message& message) const {
-  if (const auto* dismiss = std::get_if<Dismiss>(&message.body);
-      dismiss && is_dismissed_by(*dismiss)) {
-    return dismiss->summary;
-  }
-  const auto* admit = std::get_if<Admit>(&message.body);
-  const auto* answer = std::get_if<Answer>(&message.body);
-  const bool is_over = (admit && is_voided_by(*admit)) || (answer && is_outlived_by(*answer));
-  return is_over ? std::optional(LogSummary{}) : std::nullopt;
-}
-
-void Replica::take(MasterId from, const Message& message, Time now) {
-  std::visit(
-      [&]<class Body>(const Body& body) {
-        if constexpr (!std::is_same_v<Body, Dismiss> && !std::is_same_v<Body, Retired>) {
-          on(from, body, now);
-        }
-      },
-      message.body);
-}
-
 void Replica::on(MasterId /*from*/, const RaftMessage& message, Time now) {
   const bool asks_for_vote = message.type == RaftType::kVote || message.type == RaftType::kPreVote;
   if (!raft_ || (asks_for_vote && !may_vote(message, now)) ||
@@ -76,20 +55,6 @@ void Replica::on(MasterId from, const Beat& beat, Time /*now*/) {
 }
 
 void Replica::on(MasterId from, const Promise& promise, Time now) {
-  if (leader_) {
-    leader_->on_promise(from, promise, now);
-  }
-}
-
-void Replica::on(MasterId from, const ExpressBeat& beat, Time now) {
-  run(now);  // Raft may have been given a later term.
-  if (raft_ && beat.term == state_.term() && from == known_leader_) {
-    timer_.on_beat(from, now);
-    context_.peers.send_express(from, {group_, ExpressPromise{beat.term, beat.sent}});
-  }
-}
-
-void Replica::on(MasterId from, const ExpressPromise& promise, Time now) {
   if (leader_) {
     leader_->on_promise(from, promise, now);
   }
@@ -153,8 +118,9 @@ bool Replica::is_dismissed_by(const Dismiss& dismiss) const {
 bool Replica::is_outlived_by(const Answer& answer) const {
   const MasterId self = context_.options.self;
   const LogSummary& log = answer.summary;
-  return context_.is_retired() && log.applied > state_.last() && !is_reset_foundation(log.last) &&
-         !contains(log.voters, self) && !contains(log.next_voters, self);
+  return context_.retired.contains(self) && log.applied > state_.last() &&
+         !is_reset_foundation(log.last) && !contains(log.voters, self) &&
+         !contains(log.next_voters, self);
 }
 
 bool Replica::is_voided_by(const Admit& admit) const {
@@ -278,9 +244,6 @@ void Replica::handle(RaftOutput output, Time now) {
   if (leads && !leader_) {
     leader_.emplace(context_, group_, machine_, state_, *raft_, now);
   }
-  if (leader_) {
-    leader_->on_recorded();
-  }
   // Quorum reads need this before anything is sent. Otherwise followers could vouch for a value
   // that their leader still denies, or for voters that are two changes out of date.
   if (enforced(Safeguard::kApplyFirst) || !leader_ || output.messages.empty()) {
@@ -296,7 +259,7 @@ void Replica::handle(RaftOutput output, Time now) {
       continue;
     }
     if (leader_) {
-      tell_only_of_finished(message);
+      machine_.finish_applying();
     }
     if (message.type != RaftType::kSnapshot) {
       context_.peers.send(to, {group_, std::move(message)});
@@ -309,16 +272,6 @@ void Replica::handle(RaftOutput output, Time now) {
   }
 }
 
-// Followers hear of the rest with a later message, so this thread need not wait for the apply
-// threads. But with a change of members they must hear that the one before it is committed.
-void Replica::tell_only_of_finished(RaftMessage& message) {
-  if (std::ranges::any_of(message.entries, &Entry::changes_members)) {
-    machine_.finish_applying();
-  } else if (const std::optional<LogIndex> first = machine_.first_unfinished()) {
-    message.commit = std::min(message.commit, LogIndex{raw(*first) - 1});
-  }
-}
-
 void Replica::update_seat() {
   const MasterId self = context_.options.self;
   const std::vector<MasterId>& voters = state_.membership().voters;
@@ -327,8 +280,9 @@ void Replica::update_seat() {
   if (contains(voters, self) && (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor))) {
     seat.voters = voters;
   }
-  seat.runs = context_.runs.sum_of_nonces(
-      context_.own_run(), [&](MasterId master) { return contains(seat.voters, master); });
+  for (const MasterId voter : seat.voters) {
+    seat.runs += (voter == self ? context_.peers.run() : context_.runs.latest(voter)).nonce;
+  }
   if (seat != seat_) {
     seat_ = std::move(seat);
     machine_.seated(seat_);
@@ -360,8 +314,9 @@ void Replica::answer_beat(Time now) {
   }
   const LogIndex applied = state_.applied().index;
   // A leader that has yet to hear of the succession must not give a retired disk its vote back.
+  const MasterId self = context_.options.self;
   const bool may_count =
-      !context_.is_retired() || contains(state_.membership().voters, context_.options.self);
+      !context_.retired.contains(self) || contains(state_.membership().voters, self);
   context_.peers.send(
       from, {group_, Promise{.term = beat.term,
                              .sent = beat.sent,

@@ -26,15 +26,25 @@ class Replica {
   Rejoin& rejoin() { return rejoin_; }
   bool caught_up() const { return caught_up_; }
   bool has_leader(Time now) const { return caught_up_ && (leader_ || !timer_.is_leaderless(now)); }
-  bool expects_election(Time now) const { return !leader_ && timer_.expects_election(now); }
   LogSummary summary() const;
 
   // In the place of reading the disk.
   void start_from(const Foundation& foundation, Time now);
 
-  // If the message ends this replica, what its master should go on knowing of the group.
-  std::optional<LogSummary> farewell_for(const Message& message) const;
-  void take(MasterId from, const Message& message, Time now);  // Any other.
+  void on(MasterId from, const RaftMessage& message, Time now);
+  void on(MasterId from, const Beat& beat, Time now);
+  void on(MasterId from, const Promise& promise, Time now);
+  void on(MasterId from, const Query& query, Time now);
+  void on(MasterId from, const Admit& admit, Time now);
+  void on(MasterId from, const Answer& answer, Time now);
+  void on(MasterId from, const Chunk& chunk, Time now);
+  void on(MasterId from, const ChunkTaken& taken, Time now);
+  bool is_dismissed_by(const Dismiss& dismiss) const;
+  // This disk is retired, and the group has gone on without it. Its leader may be at an address
+  // that the disk never heard of.
+  bool is_outlived_by(const Answer& answer) const;
+  // It has obeyed a reset, and the group has recovered after all.
+  bool is_voided_by(const Admit& admit) const;
 
   // Until it has caught up, the masters of these names count as gone, unless they answer.
   void do_without(const std::vector<MasterId>& masters) { given_up_ = masters; }
@@ -58,23 +68,6 @@ class Replica {
     Beat beat;
   };
 
-  void on(MasterId from, const RaftMessage& message, Time now);
-  void on(MasterId from, const Beat& beat, Time now);
-  void on(MasterId from, const Promise& promise, Time now);
-  void on(MasterId from, const ExpressBeat& beat, Time now);
-  void on(MasterId from, const ExpressPromise& promise, Time now);
-  void on(MasterId from, const Query& query, Time now);
-  void on(MasterId from, const Admit& admit, Time now);
-  void on(MasterId from, const Answer& answer, Time now);
-  void on(MasterId from, const Chunk& chunk, Time now);
-  void on(MasterId from, const ChunkTaken& taken, Time now);
-  bool is_dismissed_by(const Dismiss& dismiss) const;
-  // This disk is retired, and the group has gone on without it. Its leader may be at an address
-  // that the disk never heard of.
-  bool is_outlived_by(const Answer& answer) const;
-  // It has obeyed a reset, and the group has recovered after all.
-  bool is_voided_by(const Admit& admit) const;
-
   void start_raft_if_allowed(Time now);
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;
@@ -82,7 +75,6 @@ class Replica {
   void release_durable();
   void handle(RaftOutput output, Time now);
   void apply(LogIndex committed, Time now);
-  void tell_only_of_finished(RaftMessage& message);
   void update_seat();
   void answer_beat(Time now);
   void take_snapshot();

@@ -30,9 +30,6 @@ inline constexpr Duration kMostUnrest = 200ms;
 // A disk that has made no headway for this long is stalled.
 inline constexpr Duration kDiskStall = 1s;
 
-// So is an ordinary lane that has brought nothing for this long. A backlog in it keeps moving.
-inline constexpr Duration kLaneStall = 1s;
-
 // A group that has had no leader for this long is not about to elect one in the ordinary way.
 inline constexpr Duration kLeaderless = 1s;
 

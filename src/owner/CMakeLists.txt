@@ -1,5 +1,4 @@
 add_subdirectory(space)
 add_subdirectory(core)
-add_subdirectory(disk)
 add_subdirectory(ipc)
 add_subdirectory(daemon)

@@ -1,7 +1,6 @@
 #include "pool/pool.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "base/check.h"
 
@@ -10,8 +9,6 @@ namespace {
 
 constexpr uint64_t kSmallestPool = kMiB;
 constexpr uint64_t kLargestPool = 8192 * kGiB;  // Its slots still fit a SlotId.
-// A worker may end only a few reads in this time.
-constexpr Duration kLatenessLasts = 500ms;
 
 void add_if_intact(LeaseTable& table, ReadHistograms& sum) {
   if (table.is_intact()) {
@@ -74,24 +71,6 @@ void Pool::add_read_histograms(ReadHistograms& sum) const {
   for (const Worker& worker : workers_) {
     add_if_intact(*worker.leases, sum);
   }
-}
-
-ReadCounts Pool::take_read_counts(Duration late_queueing, Time now) {
-  const std::lock_guard lock(workers_mutex_);
-  ReadCounts sum;
-  size_t late_workers = 0;
-  for (Worker& worker : workers_) {
-    const ReadCounts counts = worker.leases->read_histograms().count(late_queueing);
-    const ReadCounts before = std::exchange(worker.counted, counts);
-    // They fall if the worker overwrites them.
-    sum.all += counts.all - std::min(before.all, counts.all);
-    if (counts.late > before.late) {
-      sum.late += counts.late - before.late;
-      worker.is_late_until = now + kLatenessLasts;
-    }
-    late_workers += now < worker.is_late_until ? 1 : 0;
-  }
-  return {.all = sum.all, .late = late_workers > 1 || workers_.size() == 1 ? sum.late : 0};
 }
 
 void Pool::note_used(SlotId slot) {

@@ -29,9 +29,6 @@ class Pool final : public SharedIndexWriter {
   void add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases);
   bool remove_worker(WorkerId worker);  // Ends its leases. False if it was removed already.
   void add_read_histograms(ReadHistograms& sum) const;  // Of all the workers that there have been.
-  // The reads since the last call, and those of them that queued for `late_queueing` or longer.
-  // None is late while only one of several workers says so, since that tells nothing of the host.
-  ReadCounts take_read_counts(Duration late_queueing, Time now);
 
   void publish(const IndexEntry& entry) override;
   void unpublish(const Digest& key) override;
@@ -44,8 +41,6 @@ class Pool final : public SharedIndexWriter {
   struct Worker {
     WorkerId id;
     std::shared_ptr<LeaseTable> leases;
-    ReadCounts counted;
-    Time is_late_until;
   };
 
   Pool(uint64_t size, Segments segments, SharedMemory index);

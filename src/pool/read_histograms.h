@@ -27,22 +27,8 @@ struct WaitHistogram {
     nanoseconds += other.nanoseconds;
   }
 
-  // Those in the buckets that begin at `least` or later.
-  uint64_t count_over(Duration least) const {
-    uint64_t count = 0;
-    for (size_t bucket = 0; bucket < counts.size(); ++bucket) {
-      count += (bucket > 0 ? kWaitBounds[bucket - 1] : 0s) >= least ? counts[bucket].load() : 0;
-    }
-    return count;
-  }
-
   std::array<std::atomic<uint64_t>, kWaitBounds.size() + 1> counts;  // The last has no bound.
   std::atomic<uint64_t> nanoseconds;
-};
-
-struct ReadCounts {
-  uint64_t all = 0;
-  uint64_t late = 0;
 };
 
 struct ReadHistograms {
@@ -58,11 +44,6 @@ struct ReadHistograms {
     for (size_t phase = 0; phase < phases.size(); ++phase) {
       phases[phase].add(other.phases[phase]);
     }
-  }
-
-  ReadCounts count(Duration late_queueing) const {
-    static_assert(protocol::kReadPhases.front().time == &protocol::ReadTimes::queueing);
-    return {.all = phases.front().count_over(0s), .late = phases.front().count_over(late_queueing)};
   }
 
   WaitHistogram waits;

@@ -53,7 +53,6 @@ struct ShardStatus {
   std::vector<MasterId> voters;
   std::vector<MasterId> sound_voters;  // Those of them that keep up, on disks that work.
   uint64_t events = 0;                 // The sequence number of its latest Event.
-  uint64_t awaiting_repair = 0;        // Under-replicated, and not for an heir to make good.
 };
 
 struct OwnerStatus {

@@ -35,15 +35,9 @@ struct Leading {
   Term term{};
 };
 
-// Follows an owner's lookups, and waits in the master's queue with them. Until the Pong comes, the
-// owner knows that more frames would only wait too.
-struct Ping {};
-
-struct Pong {};
-
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
-                              Recover, Reset, CheckIn, QuorumLookup, Ping>;
+                              Recover, Reset, CheckIn, QuorumLookup>;
 using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
-                                OrderResult, Affiliation, QuorumAnswer, Pong>;
+                                OrderResult, Affiliation, QuorumAnswer>;
 
 }  // namespace poolkv::protocol

@@ -8,7 +8,6 @@
 #include "base/bytes.h"
 #include "base/digest.h"
 #include "base/ids.h"
-#include "protocol/miss.h"
 #include "protocol/reuse.h"
 
 namespace poolkv::protocol {
@@ -31,7 +30,7 @@ inline FleetId fleet_id(const Settings& settings) {
 
 enum class OwnerState : uint8_t {
   kLive,
-  kDraining,  // Serves what it has while its values move away, or to its disk.
+  kDraining,  // Serves what it has while its values move away.
   kSilent,    // May come back with all its copies.
   kRemoved,   // Fenced by an operator.
 };
@@ -51,7 +50,6 @@ struct OwnerIdentity {
   std::string address;  // Where other owners reach it.
   uint64_t pool_bytes = 0;
   uint64_t nonce = 0;  // Tells this run of the process from any other: see `nonce_of`.
-  uint64_t disk_bytes = 0;
 };
 
 // The latest incarnation of one owner. All its earlier ones are fenced.
@@ -60,12 +58,7 @@ struct Member {
   Incarnation incarnation{};
   OwnerState state = OwnerState::kLive;
   bool leaving = false;  // Asked to drain; remembered through a silence.
-  bool moving = false;   // It is leaving, and will not keep its copies on a disk for its next run.
   LogIndex changed_at{};
-  // The earlier incarnations whose copies it may still reclaim from its disk: the first, and the
-  // latest few. While there are any, it is their heir.
-  std::vector<Incarnation> awaited;
-  bool overdue = false;  // They are still awaited, but their repair is put off no longer.
 };
 
 struct MasterInfo {
@@ -75,41 +68,6 @@ struct MasterInfo {
   bool leaving = false;  // Its replicas are moving to the others.
 
   friend bool operator==(const MasterInfo&, const MasterInfo&) = default;
-};
-
-enum class DiskState : uint8_t {
-  kNone,
-  kRecovering,  // Its copies from earlier runs are being taken back.
-  kWorking,
-  kStalled,   // An operation is long overdue.
-  kFailing,   // It has lately given errors or wrong bytes.
-  kUnusable,  // It could not be opened, or is another owner's.
-};
-
-inline constexpr std::array<std::string_view, 6> kDiskStateNames{
-    "none", "recovering", "working", "stalled", "failing", "unusable"};
-
-inline std::string_view name_of(DiskState state) {
-  const auto index = static_cast<size_t>(state);
-  return index < kDiskStateNames.size() ? kDiskStateNames[index] : "unknown";
-}
-
-struct DiskReport {
-  DiskState state = DiskState::kNone;
-  // While it is set, records that name this owner's earlier runs may still be reclaimed.
-  bool is_recovering = false;
-  bool is_overdue = false;  // The recovery has taken too long for repairs to wait for it.
-  // The owner is stopping, and expects the disk to keep all that it has.
-  bool keeps_copies = false;
-  uint64_t copies = 0;
-  uint64_t saved_bytes = 0;
-  uint64_t unreclaimed_copies = 0;  // Found at the start, and not yet taken back or given up.
-  uint64_t reclaimed_copies = 0;    // These count from the start of the incarnation.
-  uint64_t hits = 0;  // Loads for a reader on any host, which counts it among its remote hits.
-  uint64_t hit_bytes = 0;
-  uint64_t written_bytes = 0;
-  uint64_t skipped_bytes = 0;  // Not written, for want of budget, speed or room.
-  uint64_t errors = 0;
 };
 
 struct OwnerReport {
@@ -122,7 +80,7 @@ struct OwnerReport {
   uint64_t refused_puts = 0;
   uint64_t local_hits = 0;
   uint64_t remote_hits = 0;
-  MissCounts misses;
+  uint64_t misses = 0;
   uint64_t quorum_reads = 0;     // Keys that a quorum answered, since their leader was late.
   uint64_t capped_pulls = 0;     // Declined, since too many readers came by quorum reads.
   uint64_t unsettled_stops = 0;  // Prefixes that ended at a key whose old value was being revoked.
@@ -138,7 +96,6 @@ struct OwnerReport {
   bool leaving = false;  // It takes no new copies, by its own wish or because it has been told.
   std::vector<GroupId> unleased_shards;        // Its workers can neither get nor put their keys.
   std::vector<Incarnation> unreachable_peers;  // Of the few that it probes.
-  DiskReport disk;
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large

@@ -5,7 +5,6 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/miss.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -24,9 +23,7 @@ struct QuorumLookup {
 struct Abstains {};
 
 // The key has no value, and nobody can still be serving an earlier one.
-struct Absent {
-  Miss why{};
-};
+struct Absent {};
 
 // The key has no value, but its last one may still be served somewhere. Never a not-found.
 struct Ending {};

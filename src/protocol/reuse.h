@@ -35,10 +35,6 @@ inline double age_bucket_start_seconds(size_t bucket) {
   return (doublings * (bucket % 2 == 0 ? 1 : std::numbers::sqrt2) - 1) * kAgeUnitSeconds;
 }
 
-// In lifetimes, of which one is how long LRU would keep a value. Shards remember evicted keys for
-// about this long, so nothing is known of later uses.
-inline constexpr int kLongestRetention = 4;
-
 // What a shard remembers of an evicted key, for its next put. Owners pack it.
 enum class LastUse : uint32_t { kUnknown = 0 };
 

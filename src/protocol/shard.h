@@ -6,7 +6,6 @@
 
 #include "base/clock.h"
 #include "base/percent.h"
-#include "protocol/miss.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -58,14 +57,6 @@ struct Disown {
   uint64_t floor = 0;
 };
 
-// The writer has found these very bytes on its disk, and takes the place of an earlier incarnation
-// of its own that the record still names.
-struct Reclaim {
-  WriteId id;
-  Value value;
-  uint64_t floor = 0;
-};
-
 // A Repair has failed here, so the leader need not wait for it.
 struct Decline {
   Digest key;
@@ -111,7 +102,7 @@ struct ShardRequest {
   Incarnation owner{};
   Epoch epoch{};
   std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch,
-               Hurry, Disown, Reclaim>
+               Hurry, Disown>
       body;
 };
 
@@ -136,7 +127,6 @@ struct Found {
 
 struct Missing {
   Digest key;
-  Miss why{};
 };
 
 // Not yet the answer to the lookup, which follows once the key's last value is served nowhere.

@@ -37,8 +37,6 @@ struct Value {
   WriteId id;
   uint32_t size = 0;
   uint32_t checksum = 0;
-
-  friend bool operator==(const Value&, const Value&) = default;
 };
 
 // What a shard keeps for a key.
@@ -56,11 +54,6 @@ inline Sources holders_in_turn(const Holders& holders, WriteId value, size_t tur
   const size_t count = std::max<size_t>(named(holders).size(), 1);
   const size_t first = turn + value.sequence / kPutsInAStretch % count;
   return {holders[first % count], holders[(first + 1) % count]};
-}
-
-// The holder that a value's first reader is sent to. With disks, only it keeps the value in memory.
-inline Incarnation first_source(const Holders& holders, WriteId value) {
-  return holders_in_turn(holders, value, 0)[0];
 }
 
 // A block's place in the chain that it was saved with. A hint for eviction.

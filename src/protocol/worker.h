@@ -41,14 +41,12 @@ struct Read {
   uint64_t budget_bytes = 0;  // How much more the worker may hold.
   std::vector<Digest> keys;
   bool is_exact = true;  // If not, kUnsettled will do for an answer.
-  // The worker takes each block as it arrives and says so, and the blocks pass through a window.
-  bool is_streamed = false;
+  bool wants_arrivals = false;
 };
 
 enum class ReadStatus : uint8_t {
   kLocal,    // Leased to the worker; the bytes were here.
   kFetched,  // Leased to the worker; the bytes came from another owner.
-  kTaken,    // Not leased: the worker has said that it has had this block.
   kMissing,
   kSkipped,
   kPresent,   // A probe found it, with all its copies.
@@ -67,8 +65,7 @@ constexpr bool is_leased(ReadStatus status) {
 }
 
 constexpr bool is_found(ReadStatus status) {
-  return is_leased(status) || status == ReadStatus::kTaken || status == ReadStatus::kPresent ||
-         status == ReadStatus::kDegraded;
+  return is_leased(status) || status == ReadStatus::kPresent || status == ReadStatus::kDegraded;
 }
 
 struct ReadResult {
@@ -85,22 +82,10 @@ struct ReadDone {
 };
 
 // Ahead of the answer: these keys of a Read are worth looking for in the index now, and in a prefix
-// all before them were found. It leases nothing, so it may be late or wrong.
+// all before them were found. It leases nothing, so it may be lost, late or wrong.
 struct Arrived {
   RequestId id{};
   std::vector<uint16_t> positions;
-};
-
-// The worker has had these keys of a streamed Read, so their room can go to the next. No answer.
-struct Taken {
-  RequestId read{};
-  std::vector<uint16_t> positions;
-  bool has_missed = false;  // It could not take an arrival, and needs the answer for that.
-};
-
-// Nobody wants the rest of a streamed Read. Its answer comes at once.
-struct Cancel {
-  RequestId read{};
 };
 
 struct Reserve {
@@ -135,7 +120,6 @@ struct Commit {
   bool pin = false;
   bool if_absent = false;
   std::vector<FilledSlot> slots;
-  bool was_lent = true;  // The caller has had the slots' addresses, and might still write there.
 };
 
 // Has no answer.
@@ -169,12 +153,8 @@ struct Located {
   std::vector<std::string> owners;
 };
 
-using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Taken, Cancel>;
+using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate>;
 using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived>;
-
-inline bool has_answer(const WorkerRequest& request) {
-  return std::visit([](const auto& any) { return requires { any.id; }; }, request);
-}
 
 // No worker may hold more than this in reservations, nor more than this in read leases.
 constexpr uint64_t worker_budget(uint64_t pool_bytes) {

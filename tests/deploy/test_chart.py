@@ -47,9 +47,6 @@ def add_credentials(api, namespace, folder, *roles):
         ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 67840Mi"),
         ("owners.pool=64Gi,owners.memoryLimit=64Gi", "choose a smaller owners.pool"),
         ("owners.socketFolder=/run", "such as /run/poolkv"),
-        ("owners.disk.size=1TB", "owners.disk.size is 1TB"),
-        ("owners.disk.size=1Ti,owners.disk.folder=/mnt", "such as /mnt/nvme/poolkv"),
-        ("owners.disk.writeLimit=100Mi", "needs owners.disk.size"),
         ("owners.pools=1Gi", "'pools' not allowed"),
         ("masters.count=0", "'/masters/count': minimum: got 0, want 1"),
         ("fleet.replicas=5", "'/fleet/replicas': maximum: got 5, want 4"),
@@ -87,21 +84,6 @@ def test_the_memory_limit_counts_the_pool(api):
     (owner,) = owners["spec"]["template"]["spec"]["containers"]
     assert "--pool=65536MiB" in owner["command"]
     assert owner["resources"]["limits"] == {"memory": f"{(64 + 4 + 1) * 1024}Mi"}
-
-
-def test_an_owners_disk_is_a_folder_of_its_node(api):
-    assert "--disk" not in json.dumps(render(api))
-    disk = "owners.disk.size=1Ti,owners.disk.folder=/mnt/poolkv,owners.disk.writeLimit=200Mi"
-    pod = render(api, f"--set={disk},owners.drainSeconds=100")["DaemonSet"]["spec"]["template"]
-    (owner,), (chown,) = pod["spec"]["containers"], pod["spec"]["initContainers"]
-    flags = {"--disk=/var/cache/poolkv", "--disk-size=1048576MiB", "--disk-write-limit=200MiB"}
-    assert flags <= set(owner["command"])
-    assert "/var/cache/poolkv" in chown["command"]
-    for container in (owner, chown):
-        assert {"name": "disk", "mountPath": "/var/cache/poolkv"} in container["volumeMounts"]
-    (volume,) = (each for each in pod["spec"]["volumes"] if each["name"] == "disk")
-    assert volume["hostPath"]["path"] == "/mnt/poolkv"
-    assert pod["spec"]["terminationGracePeriodSeconds"] > 100
 
 
 def test_monitoring_has_the_alerts_and_the_dashboard_and_finds_both_daemons(api):

@@ -33,20 +33,6 @@ def spoil(store, key):
     ctypes.memmove(writable + address - origin, b"spoiled!", 8)
 
 
-def commit_eventually(store, key, value):
-    """Through a slot, since only such a value is checked again soon."""
-
-    def is_committed() -> bool:
-        with suppress(poolkv.Refused, poolkv.OutcomeUnknown):
-            slot = store.reserve(key, len(value), timeout=PATIENCE)
-            ctypes.memmove(address_of(slot), value, len(value))
-            slot.commit(timeout=PATIENCE)
-            return True
-        return False
-
-    wait_until(is_committed, f"{key} is saved")
-
-
 def restart_owners(cluster, scrub_rate):
     for owner in cluster.owners:
         owner.restart([*owner.argv, "--scrub-rate", scrub_rate])
@@ -94,7 +80,7 @@ def test_a_write_after_a_commit_is_found_without_waiting_for_a_lap(start_cluster
     cluster = start_cluster(owners=2)
     restart_owners(cluster, scrub_rate="1B")
     store = cluster.connect(0)
-    commit_eventually(store, "stalls the lap", VALUE)
+    put_eventually(store, "stalls the lap", VALUE)
     wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") == 2 * MIB, "it stalls")
 
     # The write has to land before the one check, so a stall of this process calls for another try.
@@ -145,7 +131,7 @@ def save_again_and_again(store):
     """As engines do with a prefix that is there. Checks of it would delay all the others."""
     keys = [f"block {number}" for number in range(8)]
     for key in keys:
-        commit_eventually(store, key, VALUE)
+        put_eventually(store, key, VALUE)
     for _ in range(20):
         assert not any(store.save(keys, [VALUE] * len(keys), timeout=PATIENCE))
 
@@ -154,11 +140,11 @@ def test_saves_of_what_is_there_put_nothing_before_the_check_of_a_new_value(star
     cluster = start_cluster(owners=2)
     restart_owners(cluster, scrub_rate="1B")
     store, owner = cluster.connect(0), cluster.owners[0]
-    commit_eventually(store, "stalls the lap", VALUE)
+    put_eventually(store, "stalls the lap", VALUE)
     wait_until(lambda: metric(owner, "scrubbed_bytes_total") == 2 * MIB, "it stalls")
 
     save_again_and_again(store)
-    commit_eventually(store, "new", b"new")
+    store.put("new", b"new")
 
     wait_until(lambda: metric(owner, "scrubbed_bytes_total") % MIB == len(b"new"), "its check")
     assert metric(owner, "scrubbed_bytes_total") // MIB == 2 + 8

@@ -12,9 +12,8 @@ from harness import output_of
     [
         ["--masters", 5, "--lose-masters", 2, "--burst", 5000],
         ["--masters", 4, "--shard-replicas", 3, "--fault", "pause", "--restart-owners", 2],
-        ["--masters", 3, "--fault", "kill", "--restart-owners", 8, "--disks"],
     ],
-    ids=["two-masters-replaced", "more-masters-than-replicas", "heirs-in-a-failover"],
+    ids=["two-masters-replaced", "more-masters-than-replicas"],
 )
 def test_several_threads_give_no_wrong_answer_and_leak_no_key(tmp_path, trouble):
     """A small log makes for snapshots, and few shards for large entries and contended locks."""

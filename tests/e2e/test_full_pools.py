@@ -42,13 +42,11 @@ def test_the_eviction_storm(start_cluster):
 
 def test_pins_that_fill_the_pools_refuse_puts_until_one_goes(start_cluster):
     store = start_cluster(owners=2, pool_mib=32).connect(0)
-    for number in range(31):
+    for number in range(32):
         store.put(f"{number}", block(number, MIB), pin=True, timeout=PATIENCE)
-    # All but the 128th that is kept for reads.
-    store.put("rest", block(31, MIB - 32 * MIB // 128), pin=True, timeout=PATIENCE)
 
     with pytest.raises(poolkv.Refused, match="full"):
-        store.put("one more", b"x", timeout=PATIENCE)
+        store.put("one more", block(0, MIB), timeout=PATIENCE)
 
     store.delete("7")
     put_eventually(store, "one more", block(0, MIB))

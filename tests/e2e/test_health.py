@@ -119,6 +119,6 @@ def test_status_names_owners_that_lack_leases(start_cluster):
 def test_status_names_pools_that_are_full_of_pins(start_cluster):
     cluster = start_cluster(owners=2, pool_mib=32)
     store = cluster.connect(0)
-    for number in range(31):
+    for number in range(32):
         store.put(f"{number}", bytes(MIB), pin=True, timeout=PATIENCE)
     await_problem(cluster, "full of pinned values: o0, o1")

@@ -1,11 +1,8 @@
 """A read that is held up in one place is blamed on that place. Only lower bounds are asserted."""
 
-import asyncio
 import re
 import time
 from contextlib import ExitStack
-
-import pytest
 
 from harness import MIB, payload, read, wait_until
 
@@ -83,18 +80,3 @@ def test_the_first_read_from_each_owner_finds_its_link_ready(start_cluster):
         assert read(cluster.connect(0), f"key/{index}") == b"value"
     assert phases(reader)["transfer"] > 0
     assert figure("connections_opened_total") == opened
-
-
-def test_a_cancelled_read_does_not_pass_for_a_shortage_of_cores(start_cluster):
-    """Or a silent master or holder would make its readers' hosts refuse saves."""
-    cluster = start_cluster(masters=1, owners=1, replicas=1)
-    owner = cluster.owners[0]
-
-    async def give_up(queue):
-        with pytest.raises(TimeoutError):
-            await asyncio.wait_for(queue.get("missing", timeout=60), 2 * HOLD)
-
-    with cluster.connect(0).queue() as queue, cluster.masters[0].paused():
-        asyncio.run(give_up(queue))
-        wait_until(lambda: phases(owner, "count")["queueing"] == 1, "the read is counted")
-    assert phases(owner)["queueing"] == 0

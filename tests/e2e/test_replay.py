@@ -2,14 +2,10 @@
 
 import json
 import random
-import subprocess
-import sys
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BIN, MIB, ROOT, complaint, free_port, output_of
+from harness import BIN, MIB, complaint, output_of
 
 FAULTS = [
     ("kill", "restart", "owner"),
@@ -72,33 +68,6 @@ def test_every_operation_and_every_fault(tmp_path):
     assert nodes[::2] == nodes[1::2]
 
 
-def test_seats_are_summed_up_and_held_against_the_wire(cluster, tmp_path):
-    addresses = [f"127.0.0.1:{free_port()}" for _ in cluster.owners]
-    when = ["--start-at", int(time.time()) + 5, "--duration", 3]
-    fleet = ["--owners", len(addresses), "--pool", cluster.pool_bytes, "--store", "poolkv-copies"]
-    commands = []
-    for seat, owner in enumerate(cluster.owners):
-        others = ",".join(addresses[:seat] + addresses[seat + 1 :])
-        commands.append(["bare", "--listen", addresses[seat], "--others", others])
-        commands.append(["replay", "--workload", "chat", "--shrink", 64, "--load", 2, *fleet])
-        commands[-1] += ["--seat", seat, "--seat-socket", owner.socket]
-    paths = [tmp_path / f"{number}.json" for number in range(len(commands))]
-
-    def play(command, path):
-        output_of("poolkv-bench", *command, *when, "--json", path)
-
-    def sum_up(reports):
-        script = [sys.executable, ROOT / "bench/replay/seats.py", *reports]
-        return subprocess.run(script, capture_output=True, text=True, check=False)
-
-    with ThreadPoolExecutor(len(commands)) as threads:
-        list(threads.map(play, commands, paths))
-    text = sum_up(paths).stdout
-    assert "\n0 wrong" in text
-    assert "times their sum" in text
-    assert "give every one" in sum_up(paths[:-1]).stderr
-
-
 def installed(store, path):
     """`make small-peers` installs Redis and memcached, and `make peers` all of them."""
     missing = not (BIN.parent / "peers" / path).exists()
@@ -151,23 +120,6 @@ def test_a_sweep_sets_poolkv_against_the_best_peer(tmp_path, peer):
     assert [run["load"] for run in report["comparison"]] == [0.7, 0.7]
     assert report["summary"]["best_peer"] == peer
     assert "times its p99" in text
-
-
-@pytest.mark.parametrize("peer", [MEMCACHED])
-def test_a_sweep_that_is_given_knees_makes_no_search(tmp_path, peer):
-    trace = write_trace(tmp_path / "trace.jsonl", 1)
-    flags = ["--trace", trace, "--requests", 8, "--owners", 2, "--pool", "64MiB"]
-    flags += ["--stores", peer, "--comparisons", 1, "--knees", f"{peer}=1,valkey=2,poolkv=9"]
-    output_of("poolkv-bench", "sweep", "--json", tmp_path / "sweep.json", *flags)
-    report = json.loads((tmp_path / "sweep.json").read_text())
-    assert "runs" not in report
-    assert [run["load"] for run in report["comparison"]] == [1.4]
-
-
-@pytest.mark.parametrize("knee", ["valkey", "valkey=", "valkey=-1", "valkey=2x", "valkey=nan"])
-def test_a_knee_needs_a_load(knee):
-    flags = ["--workload", "chat", "--knees", knee]
-    assert "STORE=LOAD" in complaint("poolkv-bench", "sweep", *flags)
 
 
 def test_a_peer_that_is_missing_is_explained(tmp_path):

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from harness import MIB, PATIENCE, ROOT, free_port, read, running, wait_until
+from harness import PATIENCE, ROOT, free_port, read, running, wait_until
 
 expect.set_options(timeout=1000 * PATIENCE)
 
@@ -38,8 +38,6 @@ def page():
 
 
 def test_alerts_and_dashboard_use_metrics_that_promtool_accepts(cluster):
-    # A master has some of its metrics only once it leads a group.
-    wait_until(lambda: "master_spare_masters" in cluster.masters[0].fetch("/metrics"), "it leads")
     pages = [node.fetch("/metrics") for node in (cluster.masters[0], cluster.owners[0])]
     for text in pages:
         promtool("check", "metrics", text=text)
@@ -96,22 +94,6 @@ def test_status_names_the_worker_with_an_old_lease(cluster, store, key):
     store.put(key, b"held")
     with store.get(key):
         wait_until(lambda: f"by pid {os.getpid()}" in cluster.tool("status"), "it is named")
-
-
-def test_status_says_why_the_misses_missed(start_cluster):
-    cluster = start_cluster(masters=1, owners=3, pool_mib=32)
-    store = cluster.connect(0)
-
-    def misses():
-        return cluster.status()["owners"][0]["misses_by_reason"]
-
-    assert read(store, "never") is None
-    for number in range(64):
-        store.put(f"{number}", bytes(MIB), timeout=PATIENCE)
-    wait_until(lambda: read(store, "0") is None, "the oldest is evicted")
-    expected = {"never_saved": 1, "evicted": 1, "lost": 0, "late": 0}
-    wait_until(lambda: misses() == expected, "both are reported")
-    assert "50.0% never saved, 50.0% evicted" in cluster.tool("status")
 
 
 def test_the_page_follows_a_live_cluster(start_cluster, page):

@@ -3,7 +3,6 @@
 import argparse
 import dataclasses
 import functools
-import random
 import signal
 import sys
 import threading
@@ -11,12 +10,11 @@ from pathlib import Path
 
 from faults.check import promises, report
 from faults.check.history import History
-from faults.record import audit, clock, witness
+from faults.record import audit, clock
 from faults.record.log import Log
 from faults.record.store import RecordedStore
 from faults.record.tool import Tool, noting_if_stuck
 from faults.record.worker import CPP_WORKLOAD, WORKLOADS, become_cpp_worker, work
-from faults.record.workloads import KEPT_PINS
 from faults.run import run
 from faults.scenarios import FAULTS, SCENARIOS, storm
 
@@ -39,7 +37,6 @@ def run_command(options):
     shape = dataclasses.replace(
         scenario.shape, spin=options.spin, encrypt_data=options.encrypt_data
     )
-    shape = dataclasses.replace(shape, disk=options.disk or shape.disk)
     scenario = dataclasses.replace(scenario, shape=shape)
     run(scenario, options.build / "bin", options.record, options.seed, options.seconds)
     check_command(options)
@@ -86,18 +83,7 @@ def watch_command(options):
 
 def note_command(options):
     """record a fault that something else is about to do"""
-    log = open_log(options, "faults")
-    log.write("fault", name=options.name, nodes=options.nodes)
-    for machine in options.lose:
-        log.write("pool_lost", machine=machine)
-
-
-def vouch_command(options):
-    """pin values through one owner, and record which of them are on its disk"""
-    store = RecordedStore(options.socket, open_log(options, f"{options.name}-witness"), timeout=1)
-    store.log.write("aimed_at_disks")
-    keys = random.sample(KEPT_PINS, len(KEPT_PINS) // 4)
-    witness.vouch(store, keys, [], {options.name: options.disk})
+    open_log(options, "faults").write("fault", name=options.name, nodes=options.nodes)
 
 
 def clock_command(options):
@@ -130,7 +116,6 @@ def parser() -> argparse.ArgumentParser:
     add("--faults", nargs="+", choices=FAULTS_BY_NAME, help="a storm of only these instead")
     add("--spin", default="0", help="for every daemon")
     add("--encrypt-data", action="store_true", help="for every owner")
-    add("--disk", metavar="SIZE", help="a disk of this size for every owner")
     command(check_command, "record", "--build")
     add = command(show_command, "record")
     add("key")
@@ -149,10 +134,6 @@ def parser() -> argparse.ArgumentParser:
     add = command(note_command, "record", "--clock")
     add("name")
     add("nodes", nargs="*")
-    add("--lose", nargs="+", default=[], metavar="MACHINE", help="whose pools it takes")
-    add = command(vouch_command, "record", "--socket", "--clock")
-    add("--name", required=True, help="the owner's")
-    add("--disk", required=True, type=Path, help="its folder")
     command(clock_command)("port", type=int)
     return top
 

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from faults.inject import sandbox
 from faults.inject.cluster import Cluster
-from faults.inject.owner_restarts import stopped_as_planned
 from faults.inject.rig import Rig
 from faults.record import audit, sentry
 from faults.record.log import Log
@@ -65,13 +64,7 @@ def exercise(cluster: Cluster, scenario: Scenario, record: Path, seed: int, seco
         scenario.run(rig, seconds)
     stop_workers(cluster)
     floods = any(crew.workload == "flood" for crew in scenario.crews)
-    keys = ALL_KEYS if floods else USUAL_KEYS
-    audit.audit(stores, cluster.tool, cluster.shape.replicas, keys)
-    if cluster.shape.disk:
-        with stopped_as_planned(cluster.owners):
-            pass
-        cluster.await_health()
-        audit.check_disks_are_empty(stores, cluster.tool, keys)
+    audit.audit(stores, cluster.tool, cluster.shape.replicas, ALL_KEYS if floods else USUAL_KEYS)
 
 
 def run(scenario: Scenario, programs: Path, record: Path, seed: int, seconds: float):

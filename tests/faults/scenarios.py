@@ -4,14 +4,12 @@ import contextlib
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
-from faults import relief, shelves
+from faults import relief
 from faults.inject import disk_faults as disk
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
-from faults.inject import owner_disk_faults as tier
-from faults.inject import owner_restarts as restarts
 from faults.inject import procedures, slips, wrecks
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
@@ -73,7 +71,6 @@ LATE_OWNERS = [
 ]
 HALF_A_SHARE = 8  # Of the shards, with three masters.
 BEYOND_EVERY_LEASE = 25
-ROUND_OF_STORMS = 10  # Seconds between the times at which a run saves new values of its own.
 TRANSFER_LEASE = 11  # Seconds, for the largest value here.
 
 
@@ -127,12 +124,6 @@ def owner_storm(rig: Rig, seconds: float):
     faults += [process.kill_worker, process.stop_worker, process.kill_leader]
     faults += [network.isolate_owner, network.cut_owner_from_leader, network.flip_bytes]
     storm(rig, seconds, [*faults, network.reset_connections])
-
-
-def window_storm(rig: Rig, seconds: float):
-    for _ in rounds(rig, seconds):
-        shelves.stock(rig)
-        owner_storm(rig, ROUND_OF_STORMS)
 
 
 def membership(rig: Rig, seconds: float):
@@ -339,7 +330,7 @@ def slides(rig: Rig, seconds: float):
 
 
 def long_streams(rig: Rig, seconds: float):
-    """A chain passes through smaller pools: whole while all is well, and then under faults."""
+    """A chain passes through smaller pools, while faults strike."""
     faults = [process.stop_owner, process.kill_leader, process.stop_worker, process.kill_machine]
 
     def pin_block(keys: list[str]):
@@ -349,9 +340,6 @@ def long_streams(rig: Rig, seconds: float):
     for _ in rounds(rig, seconds):
         for key in LONG_CHAIN:
             audit.insist("a block to be pinned", [key], pin_block)
-        rig.await_recovery()
-        for store in rig.stores:
-            audit.check_chain_comes_whole(store, LONG_CHAIN, LONG_CHAIN_BLOCKS[1])
         for fault in faults:
             rig.pause(1, 2)
             with rig.inject(fault):
@@ -420,60 +408,6 @@ def hot_prefix(rig: Rig, seconds: float):
                 rig.pause(0.5, 1)
 
 
-def owner_restarts(rig: Rig, seconds: float):
-    """Any number of owners at once. Only a crash may lose a value, and none that was written."""
-    rig.losable_machines = len(rig.cluster.owners)
-    shelves.stock(rig)
-    for _ in rounds(rig, seconds):
-        shelves.vouch(rig)
-        for fault in [*restarts.CRASHES, *restarts.PLANNED, restarts.drain_and_wipe]:
-            with rig.inject(fault) as victims:
-                shelves.meddle(rig, avoiding=victims)
-                rig.pause(0, 1)
-            shelves.look(rig)
-            rig.await_recovery()
-            if fault in restarts.CRASHES:
-                shelves.look_without_another(rig, victims)
-
-
-def owner_disks(rig: Rig, seconds: float):
-    """One machine's disks at a time. It is reported, the others serve, and nothing is lost."""
-    shelves.stock(rig)
-    for _ in rounds(rig, seconds):
-        shelves.vouch(rig)
-        for fault in tier.HINDRANCES + tier.HARMS:
-            with rig.inject(fault) as victims:
-                shelves.meddle(rig, avoiding=victims)
-                if fault in tier.REPORTED:
-                    shelves.await_report(rig, victims, tier.REPORTED[fault])
-                rig.await_service(avoiding=victims)
-                shelves.look(rig, avoiding=victims)
-            rig.await_recovery()
-            if fault in tier.HARMS:
-                shelves.look_without_another(rig, victims)
-
-
-def disk_storm(faults: list, beyond_r: bool = False) -> Callable:
-    """Among failures of the masters and the network, which excuse nothing."""
-    others = [process.kill_leader, process.stop_leader, process.kill_majority, disk.cut_all_power]
-    others += [process.stop_owner, process.kill_worker, process.stop_worker]
-    others += [network.isolate_owner, network.reset_connections]
-
-    def run(rig: Rig, seconds: float):
-        if beyond_r:
-            rig.losable_machines = len(rig.cluster.owners)
-        shelves.stock(rig)
-        with rig.inject(restarts.stop_all_as_planned):
-            pass
-        rig.await_recovery()
-        for _ in rounds(rig, seconds):
-            shelves.vouch(rig)
-            storm(rig, ROUND_OF_STORMS, faults * 2 + others)
-            shelves.look(rig)
-
-    return run
-
-
 @dataclass(frozen=True)
 class Crew:
     """Worker processes, spread over the owners."""
@@ -513,12 +447,6 @@ EVERY_CALL = (
     Crew("every-cpp-call", threads=1, pause=0.05),
     Crew("resizer", threads=2, pause=0.01),
 )
-DISKS = Shape(owners=4, pool="24MiB", disk=shelves.ROOMY)
-FULL_DISKS = replace(DISKS, disk="56MiB")
-SPARED_DISKS = replace(DISKS, disk_write_limit="4MiB")
-SHELVERS = (Crew("shelver", threads=2, pause=0.1), Crew("roomy-hasty", threads=2, pause=0.01))
-LOSSLESS = [*restarts.PLANNED, *tier.HINDRANCES, restarts.drain_and_wipe]
-DISK_FAULTS = LOSSLESS + restarts.CRASHES + tier.HARMS
 HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.SUCCESSIONS, *slips.MISTAKES]
 WRECKS = [wrecks.wipe_most_disks, wrecks.lose_most_hosts, wrecks.format_most_disks]
 WRECKS += [wrecks.damage_most_disks]
@@ -548,13 +476,6 @@ SCENARIOS = {
     "shard-wreck-storm": operated(
         operate_in_storm(*WRECKS, wrecks.wipe_all_disks), masters=6, shard_replicas=3
     ),
-    "owner-restarts": Scenario(owner_restarts, DISKS, SHELVERS),
-    "owner-disks": Scenario(owner_disks, DISKS, SHELVERS),
-    "planned-storm": Scenario(disk_storm(LOSSLESS), SPARED_DISKS, SHELVERS),
-    "crash-storm": Scenario(disk_storm(LOSSLESS + restarts.CRASHES, True), DISKS, SHELVERS),
-    "disk-storm": Scenario(disk_storm(DISK_FAULTS), DISKS, SHELVERS),
-    "full-disk-storm": Scenario(disk_storm(DISK_FAULTS), FULL_DISKS, SHELVERS),
-    "disk-wreck-storm": Scenario(disk_storm(DISK_FAULTS, True), DISKS, SHELVERS),
     "processes": Scenario(tour(process)),
     "network": Scenario(tour(network)),
     "disks": Scenario(tour(disk)),
@@ -564,9 +485,6 @@ SCENARIOS = {
     "owner-storm": Scenario(owner_storm, Shape(owners=4)),
     "large-storm": Scenario(
         owner_storm, Shape(pool="192MiB"), (Crew("large", threads=1, pause=0.05), Crew(threads=2))
-    ),
-    "window-storm": Scenario(
-        window_storm, Shape(pool="96MiB"), (Crew("shelver", threads=3, pause=0.05), Crew(threads=1))
     ),
     "membership": Scenario(membership, Shape(masters=4, shard_replicas=3)),
     "double-loss": Scenario(double_loss, FIVE_MASTERS),

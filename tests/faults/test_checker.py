@@ -43,15 +43,6 @@ def lose(at, machine):
     return note("pool_lost", at, machine=machine)
 
 
-def written(at, *owners):
-    return note("written", at, since=0, key="k", value=A, owners=owners)
-
-
-def disk_error(at, machine):
-    fields = {"run": "o0/1", "machine": machine}
-    return note("disk", 0, errors=0, **fields) + note("disk", at, errors=1, **fields)
-
-
 def reset(at, *stopped):
     """The order, and its event a second later."""
     return note("stopped", at, keys=stopped) + note("event", at + 1, event={"event": "reset"})
@@ -80,11 +71,9 @@ REPLACED_AND_EVICTED = [
     *(PINNED, note("fault", 5), put(6, 7, C, if_absent=True)),
     *(event(8, "eviction", 30), get(9, 10, "absent")),
 ]
-CRASH_AND_LOSS = [lose(5, "x"), lose(6, "y"), event(8, "loss", 10), get(9, 10, "absent")]
 ORDER = "linearizability"
 
 GOOD = {
-    "an error of a disk after a crash": [lose(1, "x"), disk_error(2, "x")],
     "a read during an overwrite": [FIRST, put(3, 8, B), get(4, 5, A), get(6, 7, B)],
     "an unknown put that lands late": [FIRST, put(3, 4, B, "unknown"), get(5, 6, A), get(8, 9, B)],
     "an unknown put that never lands": [FIRST, put(3, 4, B, "unknown"), get(5, 6, A)],
@@ -98,19 +87,6 @@ GOOD = {
     "a loss beyond R": [
         *(PINNED, lose(3, "x"), lose(4, "y")),
         *(event(5, "loss", 10), get(6, 7, "absent")),
-    ],
-    "a loss of what was written, with both disks": [
-        *(PINNED, written(3, "o0", "o1"), note("disks_lost", 4, owners=["o0", "o1"])),
-        *CRASH_AND_LOSS,
-    ],
-    "a loss of what was written, and then moved": [
-        *(PINNED, written(3, "o0"), event(4, "repair", 10)),
-        *CRASH_AND_LOSS,
-    ],
-    "a loss that is told after the repair": [PINNED, note("repaired", 7), *CRASH_AND_LOSS],
-    "disks that were used": [
-        *(note("aimed_at_disks", 0), PINNED, written(3, "o0")),
-        note("disk", 4, run="o0/1", hits=1, reclaimed_copies=1, errors=0),
     ],
     "if_absent that leaves": [FIRST, put(3, 4, B, if_absent=True), get(5, 6, A)],
     "if_absent that replaces after a fault": [
@@ -194,28 +170,6 @@ BAD = {
         "endings",
         [PINNED, lose(3, "x"), note("repaired", 4), lose(5, "y"), event(6, "loss", 10)],
     ),
-    "a loss of what was written": ("endings", [PINNED, written(3, "o0"), *CRASH_AND_LOSS]),
-    "a loss of what was written, with one disk of two": (
-        "endings",
-        [PINNED, written(3, "o0", "o1"), note("disks_lost", 4, owners=["o0"]), *CRASH_AND_LOSS],
-    ),
-    "a loss at a planned stop, after an earlier crash": (
-        "endings",
-        [PINNED, note("repaired", 7), note("all_told", 7), *CRASH_AND_LOSS],
-    ),
-    "a loss before the second crash": (
-        "endings",
-        [PINNED, lose(3, "x"), event(4, "loss", 10), lose(5, "y")],
-    ),
-    "a lost value that comes back from a disk": (ORDER, [PINNED, *CRASH_AND_LOSS, get(11, 12, A)]),
-    "disks that were not used": (
-        "completeness",
-        [
-            *(note("aimed_at_disks", 0), PINNED, written(3, "o0")),
-            note("disk", 4, run="o0/1", hits=0, reclaimed_copies=1, errors=0),
-        ],
-    ),
-    "an error of a sound disk": ("disks", [lose(1, "y"), disk_error(2, "x"), lose(3, "x")]),
     "a reset that nobody is told of": (
         ORDER,
         [PINNED, note("stopped", 3, keys=["k"]), get(6, 7, "absent")],

@@ -56,7 +56,7 @@ def offloading_config(extra_config, model, tp_size):
 def plain_server(engine_id):
     return SimpleNamespace(
         kv_transfer_config=SimpleNamespace(engine_id=engine_id),
-        model_config=SimpleNamespace(is_moe=False, multimodal_config=None),
+        model_config=SimpleNamespace(is_moe=False),
         parallel_config=ParallelConfig(),
         offload_config=OffloadConfig(),
         ec_transfer_config=None,

@@ -1,6 +1,5 @@
 """The newest vLLM's own scheduler drives the connector. Every step checks every block it uses."""
 
-import copy
 import itertools
 import random
 import threading
@@ -14,10 +13,10 @@ from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManag
 from vllm.v1.request import RequestStatus
 
 from engines import HASTY, PATIENT, documented_config, frozen
-from late_device import LateDevice, caches_on
 from poolkv.integrations._cache import BlockCache
+from poolkv.integrations.vllm_connector import _pages, _worker
 from random_model import prompt, write_model
-from vllm_engine import FULL, SPEC, Engine, Rank, windowed
+from vllm_engine import FULL, SPEC, Engine, windowed
 
 CHUNK = 64
 TOKENS = prompt("any", 5 * CHUNK + 7)
@@ -36,10 +35,10 @@ def model(tmp_path_factory):
 
 @pytest.fixture
 def start(cluster, model, key):
-    def start_engine(owner, model=model, settings=PATIENT, transfer=(), wrap=dict, **options):
+    def start_engine(owner, model=model, settings=PATIENT, transfer=(), **options):
         settings = {"namespace": key, "chunk_tokens": CHUNK, **settings}
         config = documented_config("vllm", cluster.owners[owner].socket, **settings)
-        return stack.enter_context(closing(Engine(wrap(config | dict(transfer)), model, **options)))
+        return stack.enter_context(closing(Engine(config | dict(transfer), model, **options)))
 
     with ExitStack() as stack:
         yield start_engine
@@ -60,18 +59,6 @@ def held_up(call):
             yield waiting.is_set
         finally:
             may_go.set()
-
-
-@contextmanager
-def keys_of_each(call):
-    keys, real = [], getattr(BlockCache, call)
-
-    def noting(cache, names, *rest):
-        keys.extend(names)
-        return real(cache, names, *rest)
-
-    with mock.patch.object(BlockCache, call, noting):
-        yield keys
 
 
 @pytest.mark.parametrize("layers", LAYERS.values(), ids=LAYERS)
@@ -96,37 +83,14 @@ def test_other_layouts(start, layout):
     assert start(3, layout=layout).run(TOKENS) == 5 * CHUNK
 
 
-def test_a_device_makes_and_reads_the_same_values(start):
+def test_staging_makes_and_reads_the_same_values(start):
+    """The path for a GPU, but on a CPU, whose streams and events do nothing."""
     layers = LAYERS["long window"]
-    with caches_on(LateDevice()):
+    with mock.patch.object(_worker, "pages_of", _pages.StagedPages):
         saver, loader = start(0, layers=layers), start(3, layers=layers)
     saver.run(TOKENS)
     assert loader.run(TOKENS[:90]) == CHUNK
     assert loader.run(TOKENS) == start(3, layers=layers).run(TOKENS) == 5 * CHUNK
-
-
-@pytest.mark.parametrize("staging", [True, False], ids=["staged", "direct"])
-@pytest.mark.parametrize("layers", ["full", "long window"])
-def test_steps_loads_and_saves_overlap_on_a_device(start, layers, staging):
-    """The model is far behind the scheduler, which reuses pages as soon as it may."""
-    device, real = LateDevice(), Rank.compute
-
-    def compute(rank, *arguments):
-        arguments = copy.deepcopy(arguments)
-        device.launch(lambda: (time.sleep(0.002), real(rank, *arguments)))
-
-    shape = {"layers": LAYERS[layers], "pages": 34 * len(set(LAYERS[layers]))}
-    shape |= {"overlap_steps": True, "settings": PATIENT | {"staging": staging}}
-    with caches_on(device):
-        engines = [start(0, **shape), start(3, **shape)]
-    with mock.patch.object(Rank, "compute", compute):
-        for turn, engine in enumerate(engines * 2):
-            for each in range(6):
-                engine.add(prompt((turn, each), 50), max_tokens=10)
-                engine.add(prompt(each, 400)[: 100 * turn + 90], max_tokens=10)
-            engine.drain()
-    device.check()
-    assert all(max(engine.cached_tokens.values()) >= 2 * CHUNK for engine in engines)
 
 
 @pytest.mark.parametrize(
@@ -263,12 +227,9 @@ def test_loads_leave_the_pages_that_their_requests_will_need(start, fails):
 @pytest.mark.parametrize("layers", LAYERS.values(), ids=LAYERS)
 @pytest.mark.parametrize("overlap_steps", [False, True])
 def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_steps):
-    pages = 34 * len(set(layers))
-    crowd(start, layers=layers, ranks=2, pages=pages, overlap_steps=overlap_steps)
-
-
-def crowd(start, **shape):
     chance = random.Random(0)
+    pages = 34 * len(set(layers))
+    shape = {"layers": layers, "ranks": 2, "pages": pages, "overlap_steps": overlap_steps}
     engines = [start(0, **shape), start(3, **shape)]
     requests = []
     with failing_loads(lambda index, name: random.random() < 0.03), slow_saves():
@@ -287,7 +248,6 @@ def crowd(start, **shape):
             )
             engine.drain()
     assert RequestStatus.FINISHED_ERROR not in {request.status for request in requests}
-    assert any(tokens for engine in engines for tokens in engine.cached_tokens.values())
 
 
 @pytest.mark.parametrize(
@@ -299,15 +259,7 @@ def crowd(start, **shape):
             {"change": lambda c: setattr(c.cache_config, "prefix_caching_hash_algo", "xxhash")},
             "sha",
         ),
-        (
-            {"change": lambda c: setattr(c.parallel_config, "decode_context_parallel_size", 2)},
-            "context parallelism",
-        ),
-        (
-            {"change": lambda c: setattr(c.parallel_config, "prefill_context_parallel_size", 2)},
-            "context parallelism",
-        ),
-        ({"change": lambda c: setattr(c.cache_config, "use_replayssm", True)}, "outside its page"),
+        ({"change": lambda c: setattr(c.parallel_config, "world_size", 2)}, "pipeline"),
         ({"layout": "LHBNC"}, "not one run of bytes"),
         ({"settings": {"chunk_tokens": 24}}, "multiple of 16"),
         (

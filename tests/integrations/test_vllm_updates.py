@@ -111,6 +111,18 @@ def test_an_image_that_the_old_weights_encoded_stays_out_of_the_pool(start):
         assert updated(start(3)).run(TOKENS, **image) == 0
 
 
+def test_beside_another_connector_it_stays_out_of_the_pool_until_that_is_reset(start):
+    def beside_another(config):
+        config.kv_transfer_config.kv_connector = "one that holds several"
+
+    engine = start(0, before_handshake=beside_another)
+    engine.run(TOKENS[:100])
+    updated(engine).run(TOKENS)
+    assert updated(start(3)).run(TOKENS[:200]) == 0
+    assert engine.scheduler.reset_prefix_cache(reset_connector=True)
+    assert engine.run(TOKENS) == 3 * CHUNK
+
+
 @pytest.mark.parametrize("name", ["video_preprocessor_config.json", "helper.py"])
 def test_engines_whose_preprocessors_or_remote_code_differ_share_nothing(start, tmp_path, name):
     def cached_tokens(folder, text):
@@ -169,11 +181,12 @@ def test_a_load_is_dropped_when_a_later_request_replaces_its_adapter(start, tmp_
     assert engine.cached_tokens[request.request_id] == 0
 
 
-def test_a_running_request_stops_saving_when_its_adapter_is_replaced(start, tmp_path):
+def test_a_request_is_still_watched_after_a_sleep(start, tmp_path):
     old, served = (write_adapter(tmp_path / each, seed=1) for each in "ab")
     engine = start(0, enable_lora=True)
     engine.add(TOKENS, **adapter(served))
     engine.step_until(lambda: engine.cached_tokens, "its first tokens are computed")
+    engine.shake_hands()
     engine.executor.add_lora(*adapter(write_adapter(served, 2), load_inplace=True).values())
     engine.drain()
     assert start(3, enable_lora=True).run(TOKENS, **adapter(old)) == CHUNK

@@ -2,7 +2,6 @@
 
 import torch
 from vllm.distributed.device_communicators.cpu_communicator import CpuCommunicator
-from vllm.model_executor.layers.mamba.mamba_mixer2 import MambaMixer2
 
 
 def _gather(communicator, own):
@@ -26,15 +25,9 @@ def _reduce_scatterv(communicator, own, dim=-1, sizes=None):
 # The CPU build lacks these two, with which data-parallel engines reach each other's experts.
 CpuCommunicator.all_gatherv = _all_gatherv
 CpuCommunicator.reduce_scatterv = _reduce_scatterv
-# Its kernel for Mamba cannot give a state from within a step, so steps must end where one is kept.
-del MambaMixer2.get_kv_cache_spec
 
 
 class Edits:
-    def warm_up(self) -> None:
-        """Without compilation the CPU build skips this, which makes a pipeline's buffers."""
-        self.model_runner.profile_run()
-
     def negate_one_column(self, name: str) -> None:
         model = self.get_model()
         tensors = (*model.named_parameters(), *model.named_buffers())

@@ -2,7 +2,6 @@
 
 Its wheel needs a GPU to run a model. The stand-in writes to each token's slot a number that depends
 on all that a real model's bytes would, and at every step it checks each slot that it attends to.
-A layer with a state keeps one such number in a page, and a draft's depends on the next token too.
 """
 
 from __future__ import annotations
@@ -11,7 +10,6 @@ import itertools
 import pickle
 import zlib
 from collections import defaultdict, deque
-from dataclasses import dataclass
 from types import SimpleNamespace
 from unittest import mock
 
@@ -28,126 +26,59 @@ from vllm.utils.hashing import sha256
 from vllm.v1.core import kv_cache_utils
 from vllm.v1.core.kv_cache_planning import get_global_kv_cache_groups, plan_kv_cache
 from vllm.v1.core.sched.interface import PauseState
-from vllm.v1.core.single_type_kv_cache_manager import (
-    FullAttentionManager,
-    MambaManager,
-    SlidingWindowManager,
-)
-from vllm.v1.kv_cache_interface import AttentionSpec, MambaSpec, MLAAttentionSpec
-from vllm.v1.outputs import DraftTokenIds, KVConnectorOutput, ModelRunnerOutput
+from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager, SlidingWindowManager
+from vllm.v1.kv_cache_interface import AttentionSpec
+from vllm.v1.outputs import KVConnectorOutput, ModelRunnerOutput
 from vllm.v1.request import Request
 from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.worker.utils import allocate_kv_cache
 
 from harness import PATIENCE, wait_until
-from poolkv.integrations.vllm_connector import _connector
 from poolkv.integrations.vllm_weights.watcher import Watcher
 from random_model import VOCABULARY
 from vllm_worker import Executor, number_in
 
 PAGE_TOKENS = 16
-GUESSES = 3  # Of a draft, in each step.
 SPEC = AttentionSpec(block_size=PAGE_TOKENS, num_kv_heads=2, head_size=8, dtype=torch.float32)
 FULL = FullAttentionManager.layer_config(SPEC)
-LATENT = FullAttentionManager.layer_config(
-    MLAAttentionSpec(
-        block_size=PAGE_TOKENS, num_kv_heads=1, head_size=32, dtype=torch.float32, max_tp_shards=1
-    )
-)
 
 
 def windowed(tokens):
     return SlidingWindowManager.layer_config(SPEC, sliding_window=tokens)
 
 
-def recurrent(**params):
-    spec = MambaSpec(PAGE_TOKENS, ((SPEC.page_size_bytes // 4,),), (torch.float32,))
-    return MambaManager.layer_config(spec, enable_prefix_caching=True, **params)
-
-
-@dataclass
-class Work:
-    """One request's part of a step."""
-
-    request: Request
-    states: np.ndarray  # After each token, as far as they are known.
-    start: int
-    accepted: int  # The tokens from here are a draft's wrong guesses.
-    end: int
-    is_mixed: bool  # Its pages are not what its tokens say, so nobody else may use them.
-
-
 class Rank:
-    def __init__(self, config, kv_cache_config, rank, backend, draft_weights):
+    def __init__(self, config, kv_cache_config, rank, backend):
         layout = config.cache_config.get_resolved_kv_cache_layout()
         caches = allocate_kv_cache(kv_cache_config, torch.device("cpu"), layout)
         layer = SimpleNamespace(get_attn_backend=lambda: SimpleNamespace(get_name=lambda: backend))
         config.compilation_config.static_forward_context.update(dict.fromkeys(caches, layer))
-        with mock.patch.object(_connector, "_own_rank", return_value=rank):
+        with mock.patch(
+            "poolkv.integrations.vllm_connector._connector.get_tensor_model_parallel_rank",
+            return_value=rank,
+        ):
             self.connector = KVConnectorFactory.create_connector(
                 config, KVConnectorRole.WORKER, kv_cache_config
             )
         self.connector.register_kv_caches(caches)
         self._rank = rank
-        self._stage = rank // config.parallel_config.tensor_parallel_size
-        self._draft_weights = draft_weights
-        self._state_pages = {}  # Where each running request's state is, in its table.
         self._groups = kv_cache_config.kv_cache_groups
         self._slots = {name: cache.view(torch.int32).numpy() for name, cache in caches.items()}
 
-    def begin_step(self, plan):
-        for slots in self._slots.values():
-            slots[plan.new_block_ids_to_zero or []] = 0
-        for source, target in plan.kv_cache_block_copies or ():
-            for slots in self._slots.values():
-                slots[target] = slots[source]
-
-    def compute(self, plan, work, tables):
-        for index, (group, table) in enumerate(zip(self._groups, tables, strict=True)):
-            for name, spec in group.kv_cache_specs.items():
-                if isinstance(spec, MambaSpec):
-                    checkpoints = (plan.mamba_prefill_checkpoints or {}).get(index, {})
-                    self._recur(name, work, table, checkpoints.get(work.request.request_id))
-                else:
-                    window = getattr(group.manager_config.params, "sliding_window", work.end)
-                    self._attend(name, spec, work, table, window)
-
-    def _attend(self, name, spec, work, table, window):
-        slots, states = self._slots[name], work.states
-        owner = self._stage if spec.max_tp_shards == 1 else self._rank
-        salt = zlib.crc32(f"{name}/{owner}".encode())
-        if name == "draft":
-            states, salt = states[1:], salt ^ self._draft_weights
-        guessed = np.arange(work.accepted, work.end)
-        slots[np.array(table)[guessed // PAGE_TOKENS], :, guessed % PAGE_TOKENS] = -1
-        tokens = np.arange(max(0, work.start - window + 1), work.accepted)
-        pages, offsets = np.array(table)[tokens // PAGE_TOKENS], tokens % PAGE_TOKENS
-        new = tokens >= work.start
-        inside = np.arange(slots[0, :, 0].size).reshape(slots[0, :, 0].shape)
-        right = ((states[tokens] ^ salt)[:, None, None] + inside).astype(np.int32)
-        slots[pages[new], :, offsets[new]] = 0 if work.is_mixed else right[new]
-        is_right = (slots[pages, :, offsets] == right).all()
-        assert is_right or work.is_mixed, f"a wrong block in {name}"
-
-    def _recur(self, name, work, table, checkpoint):
-        """As vLLM's runner moves a state: to the step's last page, leaving a copy in a full one."""
-        slots = self._slots[name]
-
-        def after(tokens):
-            salt = zlib.crc32(f"{name}/{self._rank}".encode())
-            return 0 if work.is_mixed else (work.states[tokens - 1] ^ salt).astype(np.int32)
-
-        run = name, work.request.request_id, work.request.num_preemptions
-        if work.start and not work.is_mixed:
-            page = table[self._state_pages.get(run, (work.start - 1) // PAGE_TOKENS)]
-            assert (slots[page] == after(work.start)).all(), f"a wrong state in {name}"
-        self._state_pages[run] = (work.end - 1) // PAGE_TOKENS
-        slots[table[self._state_pages[run]]] = after(work.accepted)
-        boundary = work.accepted // PAGE_TOKENS * PAGE_TOKENS
-        if boundary > work.start >= work.request.num_prompt_tokens:
-            slots[table[boundary // PAGE_TOKENS - 1]] = after(boundary)
-        if checkpoint:
-            slots[checkpoint[1]] = after(work.start + checkpoint[0])
+    def compute(self, states, start, tables, is_mixed):
+        for group, table in zip(self._groups, tables, strict=True):
+            window = getattr(group.manager_config.params, "sliding_window", len(states))
+            tokens = np.arange(max(0, start - window + 1), len(states))
+            pages, offsets = np.array(table)[tokens // PAGE_TOKENS], tokens % PAGE_TOKENS
+            new = tokens >= start
+            for name in group.layer_names:
+                slots = self._slots[name]
+                inside = np.arange(slots[0, :, 0].size).reshape(slots[0, :, 0].shape)
+                salt = zlib.crc32(f"{name}/{self._rank}".encode())
+                right = ((states[tokens] ^ salt)[:, None, None] + inside).astype(np.int32)
+                slots[pages[new], :, offsets[new]] = 0 if is_mixed else right[new]
+                is_right = (slots[pages, :, offsets] == right).all()
+                assert is_right or is_mixed, f"a wrong block in {name}"
 
     def end_step(self, orders, finished_ids):
         """The calls that vLLM's model runner makes after a forward pass."""
@@ -172,31 +103,23 @@ class Engine:
         model,
         layers=(FULL, FULL),
         ranks=1,
-        stages=1,
         pages=256,
         layout="LBHNC",
         backend="FLASH_ATTN",
         overlap_steps=False,
-        draft=None,
         change=lambda config: None,
+        before_handshake=lambda config: None,
         **arguments,
     ):
-        if draft:
-            speculation = {
-                "method": "eagle",
-                "model": str(draft),
-                "num_speculative_tokens": GUESSES,
-            }
-            arguments["speculative_config"] = speculation
-        arguments = {"max_model_len": 512, "max_num_batched_tokens": 100} | arguments
         flags = EngineArgs(
             model=str(model),
             skip_tokenizer_init=True,
             block_size=PAGE_TOKENS,
+            max_model_len=512,
+            max_num_batched_tokens=100,
             max_num_seqs=8,
             num_gpu_blocks_override=pages,
             tensor_parallel_size=ranks,
-            pipeline_parallel_size=stages,
             kv_transfer_config=KVTransferConfig(**transfer),
             **arguments,
         )
@@ -206,74 +129,49 @@ class Engine:
         config.scheduler_config.async_scheduling = overlap_steps
         config.cache_config.kv_cache_layout = layout
         change(config)
-        named = [(f"layers.{index}", layer) for index, layer in enumerate(layers)]
-        size = len(layers) // stages
-        each_stage = [dict(named[first : first + size]) for first in range(0, len(layers), size)]
-        if draft:
-            each_stage[-1]["draft"] = FULL
-        draft_weights = draft and number_in(draft, "model.safetensors")
-        each_rank = [stage for stage in each_stage for _ in range(ranks)]
+        each_rank = [{f"layers.{index}": layer for index, layer in enumerate(layers)}] * ranks
         groups = get_global_kv_cache_groups(config, each_rank)
-        plan, ranks_plans = plan_kv_cache(config, each_rank, [1 << 30] * len(each_rank), groups)
+        plan, ranks_plans = plan_kv_cache(config, each_rank, [1 << 30] * ranks, groups)
         config.cache_config.num_gpu_blocks = plan.num_blocks
-        self._hash_tokens = config.cache_config.prefix_match_unit or PAGE_TOKENS
-        self.ranks = [
-            Rank(config, each, rank, backend, draft_weights)
-            for rank, each in enumerate(ranks_plans)
-        ]
-        self.executor = Executor(
-            config, number_in(model, "model.safetensors"), len(self.ranks), draft_weights
-        )
+        self.ranks = [Rank(config, each, rank, backend) for rank, each in enumerate(ranks_plans)]
+        self.executor = Executor(config, number_in(model, "model.safetensors"), ranks)
         Watcher(self.executor)
-        connectors = [rank.connector for rank in self.ranks]  # Each worker is asked for its own.
-        with mock.patch.object(_connector, "get_kv_transfer_group", side_effect=connectors):
-            self.scheduler = config.scheduler_config.get_scheduler_cls()(
-                config, plan, StructuredOutputManager(config), PAGE_TOKENS, self._hash_tokens
-            )
+        self.scheduler = config.scheduler_config.get_scheduler_cls()(
+            config, plan, StructuredOutputManager(config), PAGE_TOKENS, PAGE_TOKENS
+        )
+        before_handshake(config)
+        self.shake_hands()
         kv_cache_utils.init_none_hash(sha256)
         self.cached_tokens = {}  # By request: where its first computation began.
-        self.transfer_params = {}  # By request: what the connectors said at its end.
-        self._misled = set()
-        self._aggregator = KVOutputAggregator(len(self.ranks))
+        self._aggregator = KVOutputAggregator(ranks)
         self._ids = itertools.count()
         self._tokens = {}
         self._ran_on = defaultdict(set)  # The weights, for each request since it last started.
-        self._computed = {}  # Likewise its tokens. With overlapping steps vLLM has to guess that.
-        self._config = config
         self._in_flight = deque()
-        self._depth = config.max_concurrent_batches
+        self._depth = 2 if overlap_steps else 1
 
-    def add(self, prompt, max_tokens=1, transfer_params=None, is_misled=False, **options):
-        """`is_misled` says that another connector gives it wrong pages, until it is preempted."""
-        extra = {"kv_transfer_params": transfer_params}
-        sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True, extra_args=extra)
-        lookahead = self._config.num_hash_lookahead_tokens
-        hasher = kv_cache_utils.get_request_block_hasher(self._hash_tokens, sha256, lookahead)
+    def shake_hands(self):
+        """At the start, and at each wake-up."""
+        self.scheduler.connector.set_xfer_handshake_metadata_pp_aware(
+            {(0, i): rank.connector.get_handshake_metadata() for i, rank in enumerate(self.ranks)}
+        )
+
+    def add(self, prompt, max_tokens=1, **options) -> Request:
+        sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True)
+        hasher = kv_cache_utils.get_request_block_hasher(PAGE_TOKENS, sha256)
         name = str(next(self._ids))
         request = Request(name, list(prompt), sampling, None, block_hasher=hasher, **options)
         self._tokens[name] = list(prompt)
-        if is_misled:
-            self._misled.add((name, 0))
         self.scheduler.add_request(request)
         return request
 
     def step(self):
-        has_work = self.scheduler.should_schedule()
+        has_work = self.scheduler.has_requests()
         if has_work:
             plan = self.scheduler.schedule()
             self._in_flight.append((plan, self._execute(plan)))
         if len(self._in_flight) >= (self._depth if has_work else 1):
-            plan, output = self._in_flight.popleft()
-            for client in self.scheduler.update_from_output(plan, output).values():
-                self.transfer_params |= {e.request_id: e.kv_transfer_params for e in client.outputs}
-            if (
-                self._config.speculative_config
-                and not self._config.scheduler_config.async_scheduling
-            ):
-                sampled = dict(zip(output.req_ids, output.sampled_token_ids, strict=True))
-                names = list(filter(sampled.get, sampled))
-                guesses = DraftTokenIds(names, [[0] * GUESSES for _ in names])
-                self.scheduler.update_draft_token_ids(guesses)
+            self.scheduler.update_from_output(*self._in_flight.popleft())
 
     def step_until(self, condition, what):
         def has_happened():
@@ -313,46 +211,31 @@ class Engine:
             for worker in self.executor.workers
         )
 
-    def _states(self, request, weights, length, more):
-        """Also gives the `more` tokens that follow the first `length`, which it samples."""
+    def _states(self, request, weights, length):
         state = zlib.crc32(repr(weights).encode())
         images = {each.mm_position.offset: each.identifier for each in request.mm_features}
-        tokens, states = self._tokens[request.request_id], []
-        for position in range(min(length + max(more, 1), len(tokens) + more)):
-            if length <= position < length + more:
-                tokens[position : position + 1] = [state % VOCABULARY]
-            state = zlib.crc32(f"{tokens[position]}/{images.get(position)}".encode(), state)
+        states = []
+        for position, token in enumerate(self._tokens[request.request_id][:length]):
+            state = zlib.crc32(f"{token}/{images.get(position)}".encode(), state)
             states.append(state)
-        return np.array(states), tokens[length : length + more]
-
-    def _run(self, plan, request, count):
-        """Gives its new tokens."""
-        name, run = request.request_id, (request.request_id, request.num_preemptions)
-        start = self._computed.get(run, request.num_computed_tokens - count)
-        assert self._config.speculative_config or start == request.num_computed_tokens - count
-        self.cached_tokens.setdefault(name, start)
-        guesses = len(plan.scheduled_spec_decode_tokens.get(name, ()))
-        known = start + count - guesses
-        good_guesses = zlib.crc32(b"%d" % start) % (guesses + 1)
-        self._computed[run] = known + good_guesses
-        weights = self._weights_for(request)
-        more = 0 if request.is_prefill_chunk else 1 + good_guesses
-        states, sampled = self._states(request, weights, known, more)
-        # vLLM lets a request go on from its own pages after an update. No other may use them.
-        self._ran_on[run].add(weights)
-        is_mixed = len(self._ran_on[run]) > 1 or run in self._misled
-        work = Work(request, states, start, self._computed[run], start + count, is_mixed)
-        for rank in self.ranks:
-            rank.compute(plan, work, self.scheduler.kv_cache_manager.get_block_ids(name))
-        return sampled
+        return np.array(states)
 
     def _execute(self, plan):
-        for rank in self.ranks:
-            rank.begin_step(plan)
-        sampled = [
-            self._run(plan, self.scheduler.requests[name], count)
-            for name, count in plan.num_scheduled_tokens.items()
-        ]
+        sampled = []
+        for name, count in plan.num_scheduled_tokens.items():
+            request, tokens = self.scheduler.requests[name], self._tokens[name]
+            end = request.num_computed_tokens
+            weights = self._weights_for(request)
+            states = self._states(request, weights, end)
+            # vLLM lets a request go on from its own pages after an update. No other may use them.
+            ran_on = self._ran_on[name, request.num_preemptions]
+            ran_on.add(weights)
+            self.cached_tokens.setdefault(name, end - count)
+            for rank in self.ranks:
+                tables = self.scheduler.kv_cache_manager.get_block_ids(name)
+                rank.compute(states, end - count, tables, len(ran_on) > 1)
+            sampled.append([] if request.is_prefill_chunk else [int(states[-1]) % VOCABULARY])
+            tokens[end : end + len(sampled[-1])] = sampled[-1]
         outputs = [
             ModelRunnerOutput(
                 list(plan.num_scheduled_tokens),

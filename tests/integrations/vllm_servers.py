@@ -13,12 +13,11 @@ import sys
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPException
 from pathlib import Path
-from typing import Any
 
 import psutil
 
@@ -56,9 +55,7 @@ class Answer:
     cached_tokens: int
 
     def check_against(self, reference: Answer) -> None:
-        # In bfloat16 two tokens may tie, which is harmless if nothing was rounded otherwise.
-        if self.logprobs != reference.logprobs:
-            assert reference.margin > TOLERANCE, "rounding could decide this prompt: choose another"
+        assert reference.margin > TOLERANCE, "rounding could decide this prompt: choose another"
         assert self.tokens == reference.tokens
         assert all(
             abs(ours - theirs) < TOLERANCE
@@ -69,15 +66,9 @@ class Answer:
 class Server:
     """It chooses its own port, since another process could take ours during its long start."""
 
-    def __init__(
-        self,
-        model: Path,
-        *flags: object,
-        threads: int = 1,
-        program: Sequence = (PROGRAMS / "vllm",),
-    ) -> None:
+    def __init__(self, model: Path, *flags: object, threads: int = 1) -> None:
         self._folder = Path(tempfile.mkdtemp(prefix="poolkv-vllm-"))
-        command = [*program, "serve", model, "--served-model-name", "model"]
+        command = [PROGRAMS / "vllm", "serve", model, "--served-model-name", "model"]
         command += ["--host", "127.0.0.1", "--port", 0, "--disable-uvicorn-access-log"]
         command += ["--skip-tokenizer-init", "--enforce-eager", "--enable-prompt-tokens-details"]
         command += ["--kv-cache-memory-bytes", 64 * MIB, "--gpu-memory-utilization", 0.01]
@@ -196,11 +187,11 @@ def on_poolkv(owner: Node, **settings: object) -> list[str]:
 
 
 @contextmanager
-def serving(model: Path, *flags_of_each: list, **options: Any) -> Iterator[list[Server]]:
+def serving(model: Path, *flags_of_each: list, threads: int = 1) -> Iterator[list[Server]]:
     """Starts the servers side by side."""
     with ExitStack() as stack:
         servers = [
-            stack.enter_context(closing(Server(model, *flags, **options)))
+            stack.enter_context(closing(Server(model, *flags, threads=threads)))
             for flags in flags_of_each
         ]
         for server in servers:

@@ -11,19 +11,12 @@ def number_in(folder, name) -> int:
     return zlib.crc32(Path(folder, name).read_bytes())
 
 
-def _model_of(weights: int) -> torch.nn.Module:
-    model = torch.nn.Module()
-    model.weight = torch.nn.Parameter(torch.tensor(weights), requires_grad=False)
-    return model
-
-
 class Worker:
     """Its model is one number, and so is each adapter. It has slots for two of those."""
 
-    def __init__(self, config, weights: int, draft_weights: int | None):
-        self.vllm_config = config
-        self.model = _model_of(weights)
-        self.draft = None if draft_weights is None else _model_of(draft_weights)
+    def __init__(self, weights: int):
+        self.model = torch.nn.Module()
+        self.model.weight = torch.nn.Parameter(torch.tensor(weights), requires_grad=False)
         self._slots = torch.zeros(2, dtype=torch.int64)
         self._ids = [None, None]
         self._next_slots = [0, 1]
@@ -35,7 +28,7 @@ class Worker:
         return self.model
 
     def get_draft_model(self):
-        return self.draft
+        return None
 
     def add_lora(self, lora) -> int:
         is_there = lora.adapter_id in self._ids
@@ -48,9 +41,9 @@ class Worker:
 
 
 class Executor:
-    def __init__(self, config, weights: int, ranks: int, draft_weights: int | None = None):
+    def __init__(self, config, weights: int, ranks: int):
         self.vllm_config = config
-        self.workers = [Worker(config, weights, draft_weights) for _ in range(ranks)]
+        self.workers = [Worker(weights) for _ in range(ranks)]
 
     def collective_rpc(self, method, args=()):
         return [method(worker, *args) for worker in self.workers]

@@ -3,9 +3,8 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim main.cc master_process.cc memory_drive.cc nemesis.cc nemesis_disks.cc
-                          network.cc operator.cc oracle.cc overload.cc owner_process.cc
-                          simulation.cc simulation_disks.cc worker.cc world.cc)
+add_executable(poolkv-sim main.cc master_process.cc nemesis.cc network.cc operator.cc oracle.cc
+                          overload.cc owner_process.cc simulation.cc worker.cc world.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
                                          poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
@@ -21,19 +20,9 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
-  foreach(safeguard await-heirs hear-heir-out end-recovery reclaim-same-value reclaim-apart
-                    grant-to-dismissed check-before-reclaim check-loads demote-only-written
-                    evict-by-commit disown-disk-copies scrub-disk audit-disk-pins hold-busy-pages
-                    abandon-overdue write-out)
-    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --disks --seeds 5000)
-    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
-                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
-  endforeach()
 elseif(POOLKV_SANITIZE)
   add_test(NAME sim COMMAND poolkv-sim --seeds 100)
-  add_test(NAME sim_disks COMMAND poolkv-sim --disks --seeds 50)
 else()
   add_test(NAME sim COMMAND poolkv-sim --seeds 2000)
-  add_test(NAME sim_disks COMMAND poolkv-sim --disks --seeds 1000)
   add_test(NAME sim_overload COMMAND poolkv-sim --overload --seeds 40)
 endif()

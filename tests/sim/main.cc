@@ -20,7 +20,6 @@ struct Options {
   unsigned jobs = std::thread::hardware_concurrency();
   bool verbose = false;
   bool overload = false;
-  bool disks = false;
   // With a safeguard switched off, the run succeeds only if that is caught.
   bool expect_failure = sabotaged() != Safeguard::kNone;
 };
@@ -56,20 +55,10 @@ class Campaign {
     std::printf("%" PRIu64 " quorum reads: %" PRIu64 " while a master was replaced, %" PRIu64
                 " while one rejoined\n",
                 total_.quorum_reads, total_.quorum_reads_in_moves, total_.quorum_reads_in_rejoins);
-    std::printf("%" PRIu64 " blocks were streamed, and %" PRIu64
-                " of them let go before the answer\n",
-                total_.streamed, total_.passed_through);
-    if (options_.disks) {
-      std::printf("%" PRIu64 " disk writes, %" PRIu64 " loads, %" PRIu64 " reclaims, %" PRIu64
-                  " planned stops of all owners\n",
-                  total_.disk_writes, total_.disk_loads, total_.reclaims, total_.planned_stops);
-    }
-    const bool lacks_disk_work =
-        options_.disks &&
-        (total_.disk_loads == 0 || total_.reclaims == 0 || total_.planned_stops == 0);
+    std::printf("%" PRIu64 " blocks were streamed\n", total_.streamed);
     if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
-         total_.passed_through == 0 || lacks_disk_work)) {
+         total_.streamed == 0)) {
       std::printf("so many seeds should have had some of each\n");
       return false;
     }
@@ -91,11 +80,11 @@ class Campaign {
 
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
-    Simulation simulation(seed, options_.verbose, options_.disks);
+    Simulation simulation(seed, options_.verbose);
     const World& world = play(simulation);
     std::string failure = world.failure();
     if (failure.empty() && seed % kReplayEvery == 0) {
-      Simulation replay(seed, false, options_.disks);
+      Simulation replay(seed, false);
       failure = play(replay).fingerprint() != world.fingerprint() ? "the replay differs" : "";
     }
     const std::lock_guard lock(mutex_);
@@ -126,7 +115,6 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many to run");
   app.add_option("--jobs", options.jobs, "How many to run at once");
   app.add_flag("--overload", options.overload, "Overload the masters, in place of any fault");
-  app.add_flag("--disks", options.disks, "Give owners disks, and harm those too");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, poolkv::sim::name_the_seed);

@@ -26,14 +26,12 @@ Contents contents_of(ByteSpan batch) {
   return contents;
 }
 
-// As if reads had stood in its queue for a while. Returns how long they would have waited.
-Duration overload(master::LoadShedder& shedder, Time now) {
+// Empty frames that seem to have kept the thread busy until now. They change nothing else.
+void make_lap_long(master::Frontend& frontend, LinkId link, Time now) {
   using master::LoadShedder;
-  constexpr Duration kWait = 2 * LoadShedder::kLongestWait;
-  for (Time at = now; shedder.admitted_saves() > 0; at += LoadShedder::kInterval) {
-    shedder.on_wait(kWait, at);
+  for (Duration ago = 2 * LoadShedder::kLongestLap; ago > 0s; ago -= LoadShedder::kLongestFrame) {
+    std::ignore = frontend.on_batch(link, {}, now - ago);
   }
-  return kWait;
 }
 
 // To read a message, and so to refuse one, takes this part of what a lookup does.
@@ -66,7 +64,6 @@ class MasterProcess::Witness : public consensus::StateMachine {
     real().apply(index, entry, now);
   }
   void finish_applying() override { real().finish_applying(); }
-  std::optional<LogIndex> first_unfinished() const override { return real_.first_unfinished(); }
   void lead(Term term, Time now) override {
     process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
                         " in term " + std::to_string(raw(term)));
@@ -181,26 +178,15 @@ void MasterProcess::read_batch(LinkId link, ByteSpan batch, Time now) {
   const auto [messages, lookups] = contents_of(batch);
   if (batches_to_swamp_ > 0 && lookups > 0) {
     --batches_to_swamp_;
-    now -= overload(frontend.shedder(), now);  // The next poll serves the rest with its own time.
+    make_lap_long(frontend, link, now);
   }
+  const uint64_t refused = frontend.refused_reads();
   world_.require(frontend.on_batch(link, batch, now), "a master could not read a batch");
   if (lookup_cost_ > 0s) {
-    link_threads_[thread_of(link)].occupy(cost_of(messages) / kMessagesPerLookup);
+    const uint64_t served = lookups - (frontend.refused_reads() - refused);
+    const Duration cost = lookup_cost_ * served + lookup_cost_ * messages / kMessagesPerLookup;
+    link_threads_[thread_of(link)].occupy(cost * static_cast<int>(link_threads_.size()));
   }
-}
-
-Time MasterProcess::poll_links(size_t thread, Time now) {
-  master::Frontend& frontend = master_->frontend(thread);
-  const uint64_t served_before = frontend.served_reads();
-  const Time next = frontend.poll(now);
-  if (const Duration cost = cost_of(frontend.served_reads() - served_before); cost > 0s) {
-    link_threads_[thread].add([=, this](Time /*now*/) { link_threads_[thread].occupy(cost); });
-  }
-  return next;
-}
-
-Duration MasterProcess::cost_of(uint64_t lookups) const {
-  return lookup_cost_ * static_cast<int64_t>(lookups * link_threads_.size());
 }
 
 void MasterProcess::on_link_down(LinkId link) {
@@ -231,15 +217,15 @@ void MasterProcess::on_start() {
   node_.emplace(options, static_cast<consensus::Network&>(*this), disk_);
   // Entries are small here, and most would never reach the apply thread.
   const master::Threading threading{.link_threads = 1 + world_.random.below(3),
-                                    .largest_inline_entry = 64 * world_.random.below(3),
-                                    .reads_in_slice = size_t{1} << world_.random.below(7)};
+                                    .largest_inline_entry = 64 * world_.random.below(3)};
   master_.emplace(name(), id_, DigestSecret{world_.random.next(), 1}, *node_,
                   static_cast<master::Host&>(*this), threading, world_.random.next());
   consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
   apply_thread_.emplace(*this, [](Time /*now*/) { return Time::max(); });
   threads_ = {&*consensus_thread_, &*apply_thread_};
   for (size_t thread = 0; thread < threading.link_threads; ++thread) {
-    link_threads_.emplace_back(*this, [this, thread](Time now) { return poll_links(thread, now); });
+    link_threads_.emplace_back(
+        *this, [this, thread](Time now) { return master_->frontend(thread).poll(now); });
     threads_.push_back(&link_threads_.back());
   }
   node_->start(*this, clock());
@@ -314,8 +300,7 @@ void MasterProcess::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
   }
 }
 
-// Any frame may overtake any other here.
-void MasterProcess::send(MasterId to, consensus::Lane /*lane*/, ByteSpan frame) {
+void MasterProcess::send(MasterId to, ByteSpan frame) {
   for (MasterProcess* peer : cluster_.master_hosts()) {
     if (peer->id_ == to) {
       const auto step = [peer, from = id_, to,

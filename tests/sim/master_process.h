@@ -53,8 +53,6 @@ class MasterProcess : public Process,
   void on_kill() override;
   Time poll() override;
 
-  Duration cost_of(uint64_t lookups) const;
-  Time poll_links(size_t thread, Time now);
   Time poll_consensus(Time now);
   void interleave();
   void add_step(Thread& thread, Thread::Step step);
@@ -69,7 +67,7 @@ class MasterProcess : public Process,
   void wake_consensus_thread() override { consensus_thread_->wake(); }
   void wake_link_thread(size_t link_thread) override { link_threads_[link_thread].wake(); }
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
-  void send(MasterId to, consensus::Lane lane, ByteSpan frame) override;
+  void send(MasterId to, ByteSpan frame) override;
   std::vector<MasterId> connected() const override;
   std::optional<MasterId> disk_at_address_of(MasterId master) const override;
   consensus::StateMachine& open(GroupId group) override;

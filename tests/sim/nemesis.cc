@@ -4,6 +4,16 @@
 
 namespace poolkv::sim {
 
+namespace {
+
+void start_if_dead(Process& process) {
+  if (!process.is_running()) {
+    process.start();
+  }
+}
+
+}  // namespace
+
 void Nemesis::start(Duration mean_gap) {
   mean_gap_ = mean_gap;
   strike();
@@ -264,13 +274,16 @@ void Nemesis::rush() {
 void Nemesis::restart_owner() {
   OwnerProcess& owner = any_owner();
   owner.kill();
-  undo_later("kill " + owner.name(), [&owner] { owner.start_if_dead(); });
+  undo_later("kill " + owner.name(), [&owner] { start_if_dead(owner); });
 }
 
 void Nemesis::drain_owner() {
   OwnerProcess& owner = any_owner();
   owner.after(0ms, [&owner] { owner.core().leave(); });
-  undo_later("drain " + owner.name(), [&owner] { owner.restart(); });
+  undo_later("drain " + owner.name(), [&owner] {
+    owner.kill();
+    owner.start();
+  });
 }
 
 // A burst, so that some strike the same value twice, or in the middle of its repair.
@@ -384,7 +397,7 @@ void Nemesis::give_name_back(MasterProcess& old, MasterProcess& successor) {
   world_.log("fault: the replaced host of " + old.name() + " boots");
   const auto end = [this, &old] {
     old.kill();
-    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { master->start_if_dead(); });
+    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { start_if_dead(*master); });
     is_twin_busy_ = false;
   };
   const uint64_t fault = ++world_.tally.faults;
@@ -432,7 +445,8 @@ void Nemesis::order_about_owner() {
                   owner.name());
   undo_later((removes ? "remove " : "order the drain of ") + owner.name(), [&owner, removes] {
     if (!removes) {
-      owner.restart();
+      owner.kill();
+      owner.start();
     }
   });
 }
@@ -471,7 +485,7 @@ void Nemesis::reset_too_late() {
     }
   }
   const auto restart = [this] {
-    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { master->start_if_dead(); });
+    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { start_if_dead(*master); });
   };
   world_.log("fault: all masters are down but " + survivor->name());
   undos_[++world_.tally.faults] = restart;
@@ -592,7 +606,7 @@ bool Nemesis::are_masters_whole() const {
 
 void Nemesis::start_if_in_service(MasterProcess& master) {
   if (&master != cluster_.twin) {
-    master.start_if_dead();
+    start_if_dead(master);
   }
 }
 

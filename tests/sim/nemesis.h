@@ -14,8 +14,6 @@ class Nemesis {
       : cluster_(cluster), world_(cluster.world), workers_(workers), operator_(person) {}
 
   void start(Duration mean_gap);
-  // After `start`, in a run whose owners have disks.
-  void strike_disks(Duration mean_gap);
   // Undoes all that is still wrong, and causes no more.
   void stop();
   // That outlasts `stop`, until the operator has reset what was lost.
@@ -71,16 +69,6 @@ class Nemesis {
   void stall_thread();
   void swamp_master();
 
-  void hinder_drive();
-  void flip_bits();
-  void cut_power();
-  void cut_all_power();
-  void cut_power_of(OwnerProcess& owner);
-  void crash_loop();
-  void swap_drive();
-  void stop_as_planned();
-  void move_drive();
-
   Cluster& cluster_;
   World& world_;
   std::deque<Worker>& workers_;
@@ -88,7 +76,6 @@ class Nemesis {
   std::optional<Duration> mean_gap_;
   std::map<uint64_t, Action> undos_;
   std::map<std::string, consensus::MemoryDisk> backups_;
-  std::map<std::string, MemoryDrive::Contents> drive_backups_;
   std::set<std::string> spoiled_;   // And not yet caught up.
   std::set<std::string> given_up_;  // By an order to recover, until every master has caught up.
   bool is_twin_busy_ = false;       // With a fault of several steps.

@@ -71,10 +71,6 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
         replaced_through_ = found->newest;
       }
     }
-    if (const auto* health = std::get_if<master::SetHealth>(&command);
-        health && health->recovered) {
-      world_.require(!facts_.is_recovering(health->owner), "a recovery was cut short");
-    }
     const master::RootEffect effect = fleet_.apply(index, command);
     const master::FleetState::Facts& facts = fleet_.facts();
     retired_.insert(facts.retired.begin(), facts.retired.end());
@@ -134,23 +130,7 @@ void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& com
   } else if (effect.event == EventKind::kRepair) {
     ++world_.tally.repairs;
     check_holders(record->holders, group.state.roster());
-  } else if (const auto* reclaim = std::get_if<protocol::Reclaim>(&command);
-             reclaim != nullptr && effect.record_changed) {
-    on_reclaimed(*reclaim, effect, group.state);
   }
-}
-
-void Oracle::on_reclaimed(const protocol::Reclaim& reclaim, const master::Effect& effect,
-                          const master::ShardState& state) {
-  ++world_.tally.reclaims;
-  const protocol::Value& value = reclaim.value;
-  world_.log(name_of(value.key) + " is reclaimed by " + std::to_string(raw(reclaim.id.writer)));
-  const Tag current = keys_[value.key].versions.back();
-  world_.require(current != kAbsent && puts_[current].checksum == value.checksum,
-                 "a value was reclaimed that had ended");
-  world_.require(facts_.are_one_owner(effect.dismissed, reclaim.id.writer),
-                 "an heir took another owner's place");
-  check_holders(state.records().find(value.key)->holders, state.roster());
 }
 
 void Oracle::on_put(const protocol::Put& command, const master::Roster& roster) {
@@ -183,7 +163,6 @@ void Oracle::on_ended(const master::Effect& effect) {
     world_.require(!puts_[key.versions.back()].pin && !effect.ended->pinned,
                    "a pinned value was evicted");
   } else if (effect.event == EventKind::kLoss) {
-    ++world_.tally.losses;
     const auto has_none = [&](Incarnation holder) {
       // The asker has disowned it.
       return holder == effect.asker || facts_.is_gone(holder) || was_removed(holder) ||

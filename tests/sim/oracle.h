@@ -21,8 +21,6 @@ class Oracle {
   struct Facts {
     std::function<bool(Incarnation)> is_gone;  // Its process has ended.
     std::function<std::string(Incarnation)> machine_of;
-    std::function<bool(Incarnation)> is_recovering;
-    std::function<bool(Incarnation, Incarnation)> are_one_owner;
   };
 
   Oracle(World& world, size_t replicas, Facts facts)
@@ -42,8 +40,6 @@ class Oracle {
 
   // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.
   void on_damaged(Incarnation owner, const protocol::Value& value);
-  // Likewise for a read of its disk.
-  void on_unreadable(Incarnation owner, WriteId value) { damages_.emplace(owner, value); }
   bool may_lack(Incarnation owner, WriteId value) const;
   // Whether these are the bytes of a copy that the nemesis has rotted.
   bool is_rotten(ByteSpan bytes) const;
@@ -103,8 +99,6 @@ class Oracle {
   void on_put(const protocol::Put& put, const master::Roster& roster);
   void on_ended(const master::Effect& effect);
   void on_disowned(const protocol::Disown& disown);
-  void on_reclaimed(const protocol::Reclaim& reclaim, const master::Effect& effect,
-                    const master::ShardState& state);
   void check_holders(const protocol::Holders& holders, const master::Roster& roster);
   void saw(const Digest& key, Version floor, Version version);
 

@@ -20,54 +20,11 @@ OwnerProcess::OwnerProcess(Cluster& cluster, const std::string& name, std::strin
                            uint64_t pool_bytes)
     : Process(cluster.world, name),
       cluster_(cluster),
-      identity_{name, machine, name, pool_bytes},
-      home_(std::move(machine)) {}
-
-void OwnerProcess::restart_on(const std::string& machine) {
-  identity_.machine = machine;
-  restart();
-}
-
-void OwnerProcess::stop() {
-  after(0ms, [this] {
-    core_->leave();
-    exit_once_left();
-  });
-}
-
-void OwnerProcess::exit_once_left() {
-  after(world_.between(0ms, 100ms), [this] {
-    if (!core_->has_left()) {
-      exit_once_left();
-      return;
-    }
-    world_.log(name() + " has left");
-    drive_.sync();
-    kill();
-  });
-}
+      identity_{name, std::move(machine), name, pool_bytes} {}
 
 bool OwnerProcess::has(const protocol::Value& value) const {
   const owner::Copy* copy = core_->copies().peek(value.id);
-  if (copy != nullptr && copy->whole && crc32c(pool_->bytes(*copy->extent)) == value.checksum) {
-    return true;
-  }
-  return std::ranges::any_of(core_->disk_copies().by_row(), [&](const owner::DiskCopy& on_disk) {
-    const bool counts = on_disk.is_saved() || on_disk.stage == owner::DiskStage::kReclaiming;
-    return counts && on_disk.entry.value == value &&
-           (drive_.is_intact(on_disk.entry) || drive_.was_harmed(on_disk.entry));
-  });
-}
-
-uint64_t OwnerProcess::bytes_only_in_memory() const {
-  uint64_t bytes = core_->report(clock()).saved_bytes;
-  for (const owner::Copy& copy : core_->copies().by_slot()) {
-    if (copy.role == owner::Role::kSaved && !copy.ended && !copy.evicting &&
-        has_on_disk(copy.value.id)) {
-      bytes -= copy.value.size;
-    }
-  }
-  return bytes;
+  return copy != nullptr && copy->whole && crc32c(pool_->bytes(*copy->extent)) == value.checksum;
 }
 
 bool OwnerProcess::is_intact(const owner::Copy& copy) const {
@@ -137,11 +94,7 @@ void OwnerProcess::on_worker_died(WorkerId worker) {
 void OwnerProcess::on_start() {
   pool_ = std::make_shared<MemoryPool>(identity_.pool_bytes, cluster_.settings.shards);
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
-                owner::Environment{*this, *pool_, *this, disk_bytes() > 0 ? &drive_ : nullptr},
-                world_.random.next());
-  if (disk_bytes() > 0 && world_.chance(0.2)) {
-    core_->set_disk_write_limit(4 * kKiB);
-  }
+                owner::Environment{*this, *pool_, *this}, world_.random.next());
   core_->set_scrub_rate(world_.chance(0.5) ? kMiB : owner::kDefaultScrubRate);
   if (world_.chance(0.75)) {  // So that quorum reads are not rare.
     core_->set_least_hedge_delay(500us);
@@ -156,7 +109,6 @@ void OwnerProcess::on_kill() {
     link.second->break_off();
   }
   core_.reset();
-  drive_.on_kill();
   incarnation_ = Incarnation{};
   workers_.clear();
   pulls_.clear();
@@ -235,7 +187,7 @@ void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what
 
 void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) {
   incarnation_ = incarnation;
-  machines_[incarnation] = identity_.machine;
+  incarnations_.insert(incarnation);
   world_.log(name() + " is incarnation " + std::to_string(raw(incarnation)));
 }
 
@@ -246,7 +198,10 @@ void OwnerProcess::on_fenced() {
 }
 
 void OwnerProcess::restart_soon() {
-  after(0ms, [this] { restart(); });
+  after(0ms, [this] {
+    kill();
+    start();
+  });
 }
 
 void OwnerProcess::on_fleet_replaced() {

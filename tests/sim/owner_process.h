@@ -2,40 +2,25 @@
 
 #include "owner/core/owner.h"
 #include "sim/cluster.h"
-#include "sim/memory_drive.h"
 #include "sim/memory_pool.h"
 
 namespace poolkv::sim {
 
-// The real owner core, with a simulated pool, disk, transport and workers' socket.
+// The real owner core, with a simulated pool, transport and workers' socket.
 class OwnerProcess : public Process, private owner::Host, private transfer::Transport {
  public:
   using Receive = std::function<void(const protocol::WorkerReply&)>;
 
   OwnerProcess(Cluster& cluster, const std::string& name, std::string machine, uint64_t pool_bytes);
 
-  const std::string& home() const { return home_; }  // The machine that it is usually on.
-  const std::string& machine_of(Incarnation incarnation) const { return machines_.at(incarnation); }
-  uint64_t pool_bytes() const { return identity_.pool_bytes; }
-  uint64_t disk_bytes() const { return identity_.disk_bytes; }
+  const std::string& machine() const { return identity_.machine; }
   Incarnation incarnation() const { return incarnation_; }  // Zero unless it runs, registered.
-  bool was(Incarnation incarnation) const { return machines_.contains(incarnation); }
+  bool was(Incarnation incarnation) const { return incarnations_.contains(incarnation); }
   owner::Owner& core() { return *core_; }
   const std::shared_ptr<MemoryPool>& pool() const { return pool_; }
-  MemoryDrive& drive() { return drive_; }
 
-  // While it is down. Zero is no disk.
-  void set_disk_bytes(uint64_t bytes) { identity_.disk_bytes = bytes; }
-  void restart_on(const std::string& machine);
-  // As at SIGTERM, with no --drain-timeout.
-  void stop();
-  bool is_recovering() const { return core_->report(clock()).disk.is_recovering; }
-
-  // Whether the value's exact bytes are here, or were until the nemesis harmed the disk.
+  // Whether the value's exact bytes are here.
   bool has(const protocol::Value& value) const;
-  // Of the copies that count in its memory, and that it does not have on its disk.
-  uint64_t bytes_only_in_memory() const;
-  bool has_on_disk(WriteId value) const { return core_->disk_copies().is_saved(value); }
 
   // Each harms one of its whole copies, if it has any.
   void rot_a_copy();
@@ -65,7 +50,6 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   bool is_intact(const owner::Copy& copy) const;
   const owner::Copy* choose_victim();
   void restart_soon();
-  void exit_once_left();
 
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
@@ -91,9 +75,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   Cluster& cluster_;
   protocol::OwnerIdentity identity_;
   Incarnation incarnation_{};
-  std::string home_;
-  std::map<Incarnation, std::string> machines_;
-  MemoryDrive drive_{cluster_, *this};
+  std::set<Incarnation> incarnations_;
   std::shared_ptr<MemoryPool> pool_;
   std::optional<owner::Owner> core_;
 

@@ -27,16 +27,22 @@ std::vector<Digest> draw_keys(World& world, size_t count) {
 
 }  // namespace
 
-Simulation::Simulation(uint64_t seed, bool verbose, bool has_disks)
-    : has_disks_(has_disks),
-      world_(seed),
+Simulation::Simulation(uint64_t seed, bool verbose)
+    : world_(seed),
       settings_(draw_settings(world_)),
-      oracle_(world_, settings_.replicas, facts()) {
+      oracle_(world_, settings_.replicas,
+              {.is_gone = [this](Incarnation owner) { return running_as(owner) == nullptr; },
+               .machine_of =
+                   [this](Incarnation owner) {
+                     const auto was = [&](const OwnerProcess& process) {
+                       return process.was(owner);
+                     };
+                     return std::ranges::find_if(owners_, was)->machine();
+                   }}) {
   world_.verbose = verbose;
   found_masters(world_.chance(0.8) ? 3 : 5);
   add_owners(settings_.replicas + 1 + world_.random.below(world_.chance(0.2) ? 6 : 2));
-  keys_ = {draw_keys(world_, 2 + world_.random.below(5)),
-           draw_keys(world_, (has_disks ? 40 : 20) * owners_.size())};
+  keys_ = {draw_keys(world_, 2 + world_.random.below(5)), draw_keys(world_, 20 * owners_.size())};
 }
 
 const World& Simulation::run() {
@@ -47,11 +53,7 @@ const World& Simulation::run() {
     worker.start_traffic(world_.between(5ms, 60ms));
   }
   world_.run_for(world_.between(0s, 2s));
-  // Disks fill only while the masters work, so half of their runs have few other faults.
-  nemesis_.start(world_.between(200ms, has_disks_ && world_.chance(0.5) ? 10s : 1500ms));
-  if (has_disks_) {
-    nemesis_.strike_disks(world_.between(200ms, 1500ms));
-  }
+  nemesis_.start(world_.between(200ms, 1500ms));
   world_.run_for(world_.between(3s, 10s));
   nemesis_.stop();
   network_.set_roughness(0, 0);
@@ -60,22 +62,15 @@ const World& Simulation::run() {
   for (Worker& worker : workers_) {
     worker.stop_traffic();
   }
-  await_sound_disks();
   await([this] { return ask_for_lost_copies(); });
   await([this] { return what_is_unhealed(); });
   if (world_.chance(0.25)) {
-    has_disks_ ? drain_an_heir() : drain_all_but_one();
-  }
-  if (has_disks_ && world_.chance(0.05)) {
-    outlast_a_hung_disk();
-  }
-  if (has_disks_ && world_.chance(0.7)) {
-    stop_and_start_all_owners();
+    drain_all_but_one();
   }
   if (world_.chance(0.15)) {
     serve_without_a_master();
   }
-  has_disks_ ? empty_the_store_and_its_disks() : use_and_empty_the_store();
+  use_and_empty_the_store();
   await([this] { return what_has_leaked(); });
   return world_;
 }
@@ -114,16 +109,11 @@ void Simulation::add_owners(size_t count) {
   const size_t machines = world_.chance(0.3) ? count - 1 : count;
   // The other workers are soon all waiting for writes when a leader fails.
   const bool has_readers = world_.chance(0.5);
-  const bool are_disks_roomy = has_disks_ && world_.chance(0.6);
   for (size_t index = 0; index < count; ++index) {
-    // Smaller with a disk, so that many values are only there.
-    const uint64_t pool_bytes = (192 + 64 * world_.random.below(3)) * kKiB / (has_disks_ ? 2 : 1);
     OwnerProcess& owner = owners_.emplace_back(cluster_, "o" + std::to_string(index),
-                                               std::to_string(index % machines), pool_bytes);
+                                               std::to_string(index % machines),
+                                               (192 + 64 * world_.random.below(3)) * kKiB);
     cluster_.owners.push_back(&owner);
-    if (has_disks_) {
-      give_disk(owner, are_disks_roomy);
-    }
     owner.start();
     workers_.emplace_back(cluster_, owner, keys_);
     workers_.emplace_back(cluster_, owner, keys_);
@@ -136,23 +126,6 @@ void Simulation::add_owners(size_t count) {
 OwnerProcess* Simulation::running_as(Incarnation incarnation) {
   const auto found = std::ranges::find(owners_, incarnation, &OwnerProcess::incarnation);
   return found != owners_.end() ? &*found : nullptr;
-}
-
-Oracle::Facts Simulation::facts() {
-  const auto process_of = [this](Incarnation owner) {
-    return std::ranges::find_if(owners_, [&](const OwnerProcess& one) { return one.was(owner); });
-  };
-  return {
-      .is_gone = [this](Incarnation owner) { return running_as(owner) == nullptr; },
-      .machine_of = [=](Incarnation owner) { return process_of(owner)->machine_of(owner); },
-      .is_recovering =
-          [this](Incarnation owner) {
-            const OwnerProcess* process = running_as(owner);
-            return process != nullptr && process->is_recovering();
-          },
-      .are_one_owner = [=](Incarnation one,
-                           Incarnation other) { return process_of(other)->was(one); },
-  };
 }
 
 // At every moment, every running owner that a committed record names has its exact bytes, unless
@@ -242,9 +215,7 @@ std::string Simulation::what_is_unhealed() {
   std::map<Incarnation, uint64_t> named_bytes;
   oracle_.for_each_record([&](const protocol::Record& record) {
     for (const Incarnation holder : protocol::named(record.holders)) {
-      const OwnerProcess* owner = running_as(holder);
-      const bool is_on_disk = owner != nullptr && owner->has_on_disk(record.value.id);
-      named_bytes[holder] += is_on_disk ? 0 : record.value.size;
+      named_bytes[holder] += record.value.size;
     }
   });
   for (OwnerProcess& owner : owners_) {
@@ -258,8 +229,7 @@ std::string Simulation::what_is_unhealed() {
     if (owner.has_rotten_copy()) {
       return owner.name() + " keeps a copy that has rotted";
     }
-    if (report.passing_bytes > 0 ||
-        owner.bytes_only_in_memory() != named_bytes[owner.incarnation()]) {
+    if (report.passing_bytes > 0 || report.saved_bytes != named_bytes[owner.incarnation()]) {
       return owner.name() + " keeps bytes that no record names";
     }
     named_bytes.erase(owner.incarnation());
@@ -269,15 +239,6 @@ std::string Simulation::what_is_unhealed() {
 
 std::string Simulation::what_has_leaked() {
   for (OwnerProcess& owner : owners_) {
-    // A reader with an old route may have had it load a copy that has missed its revocation.
-    const auto& copies = owner.core().copies().by_slot();
-    const auto is_stale = [&](const owner::Copy& copy) {
-      return copy.in_use && !copy.published && owner.has_on_disk(copy.value.id);
-    };
-    if (const size_t stale = std::ranges::count_if(copies, is_stale);
-        stale > 0 && stale == owner.core().copies().size()) {
-      continue;
-    }
     const protocol::OwnerReport report = owner.core().report(owner.clock());
     if (report.saved_bytes + report.cached_bytes + report.passing_bytes > 0 ||
         owner.core().copies().size() > 0 || !owner.pool()->is_empty()) {
@@ -346,23 +307,10 @@ void Simulation::drain_all_but_one() {
   await([this] { return what_is_unhealed(); });
 }
 
-// They are more than the reader's pool holds, so this ends in time only if its window moves on.
-void Simulation::stream_every_value() {
-  std::vector<Digest> chain;
-  oracle_.for_each_record(
-      [&](const protocol::Record& record) { chain.push_back(record.value.key); });
-  Worker& worker = workers_[world_.random.below(workers_.size())];
-  const Duration began = world_.now();
-  worker.stream(chain, kCalmTimeout);
-  world_.run_until([&] { return worker.is_idle(); }, 2 * kCalmTimeout);
-  world_.require(world_.now() - began < kCalmTimeout, "after healing, a stream stood still");
-}
-
 void Simulation::use_and_empty_the_store() {
   world_.log("healed");
   // Long enough for every owner to hear of every other.
   world_.run_for(3 * protocol::kRenewalInterval);
-  stream_every_value();
   std::vector<Digest> keys = keys_.hot;
   keys.insert(keys.end(), keys_.cold.begin(), keys_.cold.end());
   for (size_t index = 0; index < keys.size() && world_.failure().empty(); ++index) {

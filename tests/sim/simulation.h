@@ -7,7 +7,7 @@ namespace poolkv::sim {
 // One run: a cluster of a random shape takes traffic and faults, heals, and is then emptied.
 class Simulation {
  public:
-  Simulation(uint64_t seed, bool verbose, bool has_disks);
+  Simulation(uint64_t seed, bool verbose);
 
   // The world then tells what happened.
   const World& run();
@@ -18,7 +18,6 @@ class Simulation {
   void found_masters(size_t count);
   void add_owners(size_t count);
   OwnerProcess* running_as(Incarnation incarnation);
-  Oracle::Facts facts();
 
   void watch_saved_copies();
   void count_quorum_reads();
@@ -30,23 +29,13 @@ class Simulation {
   void await_success(Worker& worker, const std::string& call);
   void serve_without_a_master();
   void drain_all_but_one();
-  void stream_every_value();
   void use_and_empty_the_store();
-
-  void give_disk(OwnerProcess& owner, bool is_roomy);
-  void await_sound_disks();
-  void stop_and_start_all_owners();
-  void drain_an_heir();
-  void outlast_a_hung_disk();
-  void empty_the_store_and_its_disks();
-  std::string what_has_leaked_on_disks(const std::function<bool(Incarnation, WriteId)>& may_stay);
 
   void add_readers(double overload);
   void keep_reading(Worker& reader, Duration until);
   std::map<GroupId, Term> terms_now() const;
   void watch_leases_and_leaders(const std::map<GroupId, Term>& terms);
 
-  bool has_disks_;
   World world_;
   Network network_{world_};
   protocol::Settings settings_;

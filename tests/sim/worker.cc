@@ -95,50 +95,34 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
   ++world_.tally.operations;
   succeeded_ = false;
   on_reply_ = std::move(on_reply);
-  tell(std::move(request));
-}
-
-void Worker::tell(protocol::WorkerRequest request) {
   if (owner_.run() == owner_run_) {
     owner_.request(id_, std::move(request));
   }
 }
 
 void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
+  const std::vector<Oracle::Version> floors = floors_of(keys);
   if (keys.size() == 1 && !is_probe(mode) && world_.chance(0.8)) {
     if (const auto entry = pool_->hit(id_, keys[0], owner_.clock())) {
       ++world_.tally.operations;
       succeeded_ = true;
       world_.require(!owner_.is_known_rot(pool_->bytes(entry->extent)),
                      "a copy was still served after its rot was found");
-      hold_view(keys[0], cluster_.oracle.seen(keys[0]), entry->slot, entry->extent);
+      hold_view(keys[0], floors[0], entry->slot, entry->extent);
       return;
     }
   }
-  ask_owner(std::move(keys), mode, world_.chance(0.5), timeout);
-}
-
-void Worker::stream(std::vector<Digest> chain, Duration timeout) {
-  ask_owner(std::move(chain), ReadMode::kPrefix, /*is_streamed=*/true, timeout);
-}
-
-void Worker::ask_owner(std::vector<Digest> keys, ReadMode mode, bool is_streamed,
-                       Duration timeout) {
-  const std::vector<Oracle::Version> floors = floors_of(keys);
-  const protocol::Read request{.id = protocol::RequestId{++cluster_.last_id},
-                               .deadline = owner_.clock() + timeout,
+  const protocol::Read request{.deadline = owner_.clock() + timeout,
                                .mode = mode,
                                .budget_bytes = kGiB,
                                .keys = keys,
                                .is_exact = !mean_pause_ || world_.chance(0.7),
-                               .is_streamed = is_streamed};
-  const auto stream =
-      std::make_shared<Stream>(Stream{request, floors, is_prefix(mode) && world_.chance(0.5)});
+                               .wants_arrivals = mean_pause_ && world_.chance(0.5)};
   call(request, [=, this](const WorkerReply& reply) {
     if (const auto* arrived = std::get_if<protocol::Arrived>(&reply)) {
-      world_.require(request.is_streamed && !is_probe(mode), "arrivals were not asked for");
-      for (const uint16_t position : arrived->positions) {
-        on_arrival(stream, position);
+      world_.require(request.wants_arrivals && !is_probe(mode), "arrivals were not asked for");
+      for (const size_t index : arrived->positions) {
+        on_arrival(keys.at(index), floors.at(index));
       }
       return;
     }
@@ -148,48 +132,19 @@ void Worker::ask_owner(std::vector<Digest> keys, ReadMode mode, bool is_streamed
       // The client would pass that on as a not-found.
       world_.require(!request.is_exact || result.status != ReadStatus::kUnsettled,
                      "an exact read stopped at a key that was unsettled");
-      world_.require(result.status != ReadStatus::kTaken || stream->taken.contains(index),
-                     "the answer left out a block that the worker had not taken");
-      world_.tally.passed_through += result.status == ReadStatus::kTaken ? 1 : 0;
       on_read(keys[index], floors[index], result);
     }
   });
-  if (request.is_streamed && mean_pause_ && world_.chance(0.05)) {
-    world_.after(world_.between(0us, 3ms), [=, this, id = id_] {
-      if (id == id_) {
-        tell(protocol::Cancel{request.id});
-      }
-    });
-  }
 }
 
 // A stream's caller may be slow to come for the block, even until after the answer.
-void Worker::on_arrival(const std::shared_ptr<Stream>& stream, uint16_t position) {
-  const bool is_slow = mean_pause_ && world_.chance(0.1);
-  world_.after(world_.between(0us, is_slow ? 300ms : 100us), [=, this, id = id_] {
-    if (id == id_) {
-      stream->arrived.insert(position);
-      take_arrivals(stream);
+void Worker::on_arrival(const Digest& key, Oracle::Version floor) {
+  world_.after(world_.between(0us, world_.chance(0.1) ? 300ms : 100us), [=, this, id = id_] {
+    if (const auto entry = id == id_ ? pool_->hit(id_, key, owner_.clock()) : std::nullopt) {
+      ++world_.tally.streamed;
+      hold_view(key, floor, entry->slot, entry->extent);
     }
   });
-}
-
-void Worker::take_arrivals(const std::shared_ptr<Stream>& stream) {
-  protocol::Taken report{stream->request.id};
-  while (!stream->arrived.empty() &&
-         (!stream->is_in_order || *stream->arrived.begin() == stream->taken.size())) {
-    const uint16_t position = stream->arrived.extract(stream->arrived.begin()).value();
-    const Digest& key = stream->request.keys.at(position);
-    if (const auto entry = pool_->hit(id_, key, owner_.clock())) {
-      ++world_.tally.streamed;
-      hold_view(key, stream->floors[position], entry->slot, entry->extent);
-      stream->taken.insert(position);
-      report.positions.push_back(position);
-    } else {
-      report.has_missed = true;
-    }
-  }
-  tell(report);
 }
 
 void Worker::on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result) {
@@ -199,7 +154,7 @@ void Worker::on_read(const Digest& key, Oracle::Version floor, const protocol::R
   } else if (status == ReadStatus::kMissing || status == ReadStatus::kPresent ||
              status == ReadStatus::kDegraded) {
     cluster_.oracle.saw_presence(key, floor, status != ReadStatus::kMissing);
-  } else if (status != ReadStatus::kTaken) {
+  } else {
     succeeded_ = false;
   }
 }
@@ -247,8 +202,8 @@ void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Dura
       if (!mean_pause_ || world_.chance(0.97)) {
         filled.slots.push_back({slot.slot, keys[index], crc32c(buffer)});
         attempts.push_back({tag, floors[index]});
-      } else {
-        tell(protocol::Abandon{{slot.slot}});
+      } else if (owner_.run() == owner_run_) {
+        owner_.request(id_, protocol::Abandon{{slot.slot}});
       }
     }
     if (!attempts.empty()) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "sim/owner_process.h"
 
 namespace poolkv::sim {
@@ -31,7 +29,6 @@ class Worker {
   bool succeeded() const { return succeeded_; }
 
   void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout);
-  void stream(std::vector<Digest> chain, Duration timeout);
   void put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout);
   void erase(const std::vector<Digest>& keys, Duration timeout);
 
@@ -42,24 +39,12 @@ class Worker {
     Oracle::Version floor = 0;
   };
 
-  struct Stream {
-    protocol::Read request;
-    std::vector<Oracle::Version> floors;
-    bool is_in_order = false;  // As restore_stream takes its blocks.
-    std::set<uint16_t> arrived;
-    std::set<uint16_t> taken;
-  };
-
   void take_turn();
   void make_random_call();
   std::vector<Digest> draw_batch(const std::vector<Digest>& keys, double chance_of_many);
   void look_after_owner();
   void call(protocol::WorkerRequest request, OnReply on_reply);
-  void ask_owner(std::vector<Digest> keys, protocol::ReadMode mode, bool is_streamed,
-                 Duration timeout);
-  void on_arrival(const std::shared_ptr<Stream>& stream, uint16_t position);
-  void take_arrivals(const std::shared_ptr<Stream>& stream);
-  void tell(protocol::WorkerRequest request);
+  void on_arrival(const Digest& key, Oracle::Version floor);
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent);
   void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts);

@@ -79,17 +79,6 @@ void Process::start() {
   deliver(run_, [] {});
 }
 
-void Process::start_if_dead() {
-  if (!running_) {
-    start();
-  }
-}
-
-void Process::restart() {
-  kill();
-  start();
-}
-
 void Process::kill() {
   if (!std::exchange(running_, false)) {
     return;

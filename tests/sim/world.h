@@ -24,12 +24,6 @@ struct Tally {
   uint64_t quorum_reads_in_moves = 0;    // While a master was being replaced.
   uint64_t quorum_reads_in_rejoins = 0;  // While one that had restarted was catching up.
   uint64_t streamed = 0;                 // Blocks taken from the index upon their arrival.
-  uint64_t passed_through = 0;  // Of those, the ones whose room was given up before the answer.
-  uint64_t losses = 0;
-  uint64_t disk_writes = 0;
-  uint64_t disk_loads = 0;
-  uint64_t reclaims = 0;
-  uint64_t planned_stops = 0;  // Of all owners, which must lose nothing.
   uint64_t faults = 0;
   uint64_t events = 0;
 
@@ -45,12 +39,6 @@ struct Tally {
     quorum_reads_in_moves += other.quorum_reads_in_moves;
     quorum_reads_in_rejoins += other.quorum_reads_in_rejoins;
     streamed += other.streamed;
-    passed_through += other.passed_through;
-    losses += other.losses;
-    disk_writes += other.disk_writes;
-    disk_loads += other.disk_loads;
-    reclaims += other.reclaims;
-    planned_stops += other.planned_stops;
     faults += other.faults;
     events += other.events;
   }
@@ -109,9 +97,7 @@ class Process {
   uint64_t run() const { return run_; }
 
   void start();
-  void start_if_dead();
   void kill();
-  void restart();
   void pause() { paused_ = running_; }
   void resume();
 

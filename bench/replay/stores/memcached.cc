@@ -14,9 +14,7 @@ constexpr uint64_t kLargestValue = 64 * kMiB;  // As poolkv's default.
 Envelope meta_request(Verb verb, Key key, size_t value_size) {
   switch (verb) {
     case Verb::kExists:
-      // Without `u` this counts as a use. Its LRU keeps only what has been used twice, so the first
-      // restore of a block would otherwise do nothing to keep it.
-      return {fmt::format("mg {}\r\n", key)};
+      return {fmt::format("mg {} u\r\n", key)};  // `u` leaves its place in the LRU as it is.
     case Verb::kGet:
       return {fmt::format("mg {} v\r\n", key)};
     case Verb::kPut:

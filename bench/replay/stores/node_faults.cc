@@ -1,7 +1,5 @@
 #include "bench/replay/stores/node_faults.h"
 
-#include <sys/wait.h>
-
 #include <csignal>
 #include <filesystem>
 
@@ -15,7 +13,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStatusPatience = 300ms;
-constexpr Duration kLongestStop = 90s;  // Beyond an owner's --drain-timeout.
 
 }  // namespace
 
@@ -49,8 +46,7 @@ Result<size_t> NodeFaults::find_master(Role role) const {
   std::multimap<uint32_t, size_t> by_leads;
   for (size_t index = 0; index < cluster_.masters.size(); ++index) {
     const std::string& name = cluster_.masters[index].name;
-    if (!killed_.contains(name) && !paused_.contains(name) && !isolated_.contains(name) &&
-        !stopping_.contains(name)) {
+    if (!killed_.contains(name) && !paused_.contains(name) && !isolated_.contains(name)) {
       by_leads.emplace(leads[name], index);
     }
   }
@@ -79,13 +75,6 @@ Result<> NodeFaults::apply(Mishap what, local::Node& node) {
     case Mishap::kKill:
       signal(SIGKILL);
       killed_.insert(node.name);
-      stopping_.erase(node.name);
-      return {};
-    case Mishap::kPlannedRestart:
-      // A second signal would cut the stop short.
-      if (stopping_.insert(node.name).second) {
-        signal(SIGTERM);
-      }
       return {};
     case Mishap::kRestart:
     case Mishap::kRestartEmpty:
@@ -121,22 +110,8 @@ Result<> NodeFaults::restart(local::Node& node, bool empty) {
     return started;
   }
   killed_.erase(node.name);
-  stopping_.erase(node.name);
   paused_.erase(node.name);
   return local::write_cluster(cluster_);
-}
-
-void NodeFaults::start_stopped_nodes() {
-  for (std::vector<local::Node>* nodes : {&cluster_.masters, &cluster_.owners}) {
-    for (local::Node& node : *nodes) {
-      if (stopping_.contains(node.name) && local::find_processes({node}).empty()) {
-        if (node.pid > 0) {
-          waitpid(node.pid, nullptr, 0);  // It may be our child.
-        }
-        (void)restart(node, false);  // It is tried again.
-      }
-    }
-  }
 }
 
 Result<> NodeFaults::apply_isolations() {
@@ -164,7 +139,6 @@ Result<> NodeFaults::apply_isolations() {
 }
 
 void NodeFaults::sustain() {
-  start_stopped_nodes();
   if (!isolated_.empty()) {
     (void)apply_isolations();  // It has worked before.
   }
@@ -178,11 +152,6 @@ void NodeFaults::end() {
     if (isolated_.contains(node.name)) {
       (void)apply(Mishap::kHeal, node);
     }
-  }
-  for (const Time until = Clock::now() + kLongestStop;
-       lifetime_ == local::Lifetime::kDetached && !stopping_.empty() && Clock::now() < until;) {
-    sleep_until(Clock::now() + 100ms);
-    start_stopped_nodes();
   }
 }
 

@@ -18,24 +18,21 @@ class NodeFaults {
       : cluster_(cluster), lifetime_(lifetime) {}
 
   Result<Victim> inflict(const Fault& fault);
-  // Starts the nodes whose planned stop is over, and extends the isolations to sockets that a
-  // restarted node has opened since.
+  // Extends the isolations to sockets that a restarted node has opened since.
   void sustain();
-  // Resumes, heals, and sees planned restarts through. What was killed stays so.
+  // Resumes and heals. What was killed stays so.
   void end();
 
  private:
   Result<size_t> find_master(Role role) const;
   Result<> apply(Mishap what, local::Node& node);
   Result<> restart(local::Node& node, bool empty);
-  void start_stopped_nodes();
   Result<> apply_isolations();
 
   local::Cluster& cluster_;
   local::Lifetime lifetime_;
   std::map<Role, Victims> victims_;
   std::set<std::string> killed_;  // By name.
-  std::set<std::string> stopping_;
   std::set<std::string> paused_;
   std::set<std::string> isolated_;
   std::map<std::string, Child> throttles_;  // Those nodes count as paused.

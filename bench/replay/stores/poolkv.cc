@@ -16,8 +16,7 @@ class PoolkvStore final : public Store {
       : cluster_(std::move(cluster)),
         lifetime_(lifetime),
         reads_(reads),
-        faults_(cluster_, lifetime),
-        disks_(cluster_.owners.size()) {}
+        faults_(cluster_, lifetime) {}
 
   ~PoolkvStore() override {
     faults_.end();
@@ -36,7 +35,6 @@ class PoolkvStore final : public Store {
     shape_.replicas = fleet->settings.replicas;
     for (const protocol::OwnerStatus& owner : fleet->owners) {
       shape_.total_pool_bytes += owner.member.identity.pool_bytes;
-      shape_.total_disk_bytes += owner.member.identity.disk_bytes;
     }
     if (shape_.hosts == 0 || shape_.total_pool_bytes == 0) {
       return Error{ErrorCode::kInvalidArgument, "the cluster has no owners; see `poolkv status`"};
@@ -71,7 +69,6 @@ class PoolkvStore final : public Store {
     uint64_t saved = 0;
     uint64_t cached = 0;
     for (const protocol::OwnerStatus& owner : fleet->owners) {
-      note_disk_use(owner);
       if (owner.member.state == protocol::OwnerState::kLive) {
         pools += owner.member.identity.pool_bytes;
         saved += owner.report.saved_bytes;
@@ -81,59 +78,11 @@ class PoolkvStore final : public Store {
     return Fill{ratio(saved + cached, pools), ratio(saved, pools)};
   }
 
-  std::optional<double> local_hit_share() const override {
-    if (reads_ == Reads::kViews) {
-      return std::nullopt;
-    }
-    const Result<admin::FleetStatus> fleet = status(300ms);
-    if (!fleet) {
-      return std::nullopt;
-    }
-    uint64_t local = 0;
-    uint64_t remote = 0;
-    for (const protocol::OwnerStatus& owner : fleet->owners) {
-      local += owner.report.local_hits;
-      remote += owner.report.remote_hits;
-    }
-    return ratio(local, local + remote);
-  }
-
-  DiskUse disk_use() const override {
-    DiskUse total;
-    for (const DiskCounters& disk : disks_) {
-      total = total + disk.earlier + disk.latest;
-    }
-    return total;
-  }
-
   bool keeps_pins() const override { return true; }
   Result<Victim> inflict(const Fault& fault) override { return faults_.inflict(fault); }
   void sustain_faults() override { faults_.sustain(); }
 
  private:
-  // An owner's counters begin again with each of its incarnations.
-  struct DiskCounters {
-    Incarnation incarnation;
-    DiskUse latest;
-    DiskUse earlier;
-  };
-
-  void note_disk_use(const protocol::OwnerStatus& owner) const {
-    const auto node =
-        std::ranges::find(cluster_.owners, owner.member.identity.name, &local::Node::name);
-    if (node == cluster_.owners.end()) {
-      return;
-    }
-    DiskCounters& counters = disks_[node - cluster_.owners.begin()];
-    if (owner.report.incarnation > counters.incarnation) {
-      counters = {owner.report.incarnation, {}, counters.earlier + counters.latest};
-    }
-    if (const protocol::DiskReport& disk = owner.report.disk;
-        owner.report.incarnation == counters.incarnation) {
-      counters.latest = {disk.hits, disk.written_bytes, disk.skipped_bytes};
-    }
-  }
-
   Result<admin::FleetStatus> status(Duration patience) const {
     const Result<admin::Access> access = cluster_.access();
     return access ? admin::fetch_status(*access, patience) : access.error();
@@ -144,7 +93,6 @@ class PoolkvStore final : public Store {
   Reads reads_;
   NodeFaults faults_;
   StoreShape shape_;
-  SharedArray<DiskCounters> disks_;
 };
 
 Result<std::unique_ptr<Store>> store_of(Result<local::Cluster> cluster, local::Lifetime lifetime,
@@ -161,17 +109,14 @@ Result<std::unique_ptr<Store>> store_of(Result<local::Cluster> cluster, local::L
 }
 
 Result<std::unique_ptr<Store>> launch_store(const StoreOptions& options, Reads reads) {
-  local::LaunchOptions launch{.dir = options.scratch,
-                              .masters = options.masters,
-                              .owners = options.hosts,
-                              .pools = {options.pool_bytes},
-                              .disk_bytes = options.disk_bytes,
-                              .settings = {.replicas = static_cast<uint8_t>(options.replicas)},
-                              .owner_flags = options.server_flags,
-                              .programs = options.programs};
-  if (options.disk_write_limit > 0) {
-    launch.owner_flags.push_back("--disk-write-limit=" + std::to_string(options.disk_write_limit));
-  }
+  const local::LaunchOptions launch{
+      .dir = options.scratch,
+      .masters = options.masters,
+      .owners = options.hosts,
+      .pools = {options.pool_bytes},
+      .settings = {.replicas = static_cast<uint8_t>(options.replicas)},
+      .owner_flags = options.server_flags,
+      .programs = options.programs};
   return store_of(local::launch(launch), launch.lifetime, reads);
 }
 

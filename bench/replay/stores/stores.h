@@ -23,7 +23,7 @@ Result<std::unique_ptr<Store>> start_memcached(const StoreOptions& options);
 Result<std::unique_ptr<Store>> start_mooncake(const StoreOptions& options);
 
 // openYuanrong's data system: a daemon on each host, which shares its memory with the workers. It
-// keeps one copy, yet has the whole pools, since its values fill only about two thirds of them.
+// saves one copy and caches another wherever a value is read, and has the whole pools for both.
 Result<std::unique_ptr<Store>> start_yuanrong(const StoreOptions& options);
 
 struct StoreKind {

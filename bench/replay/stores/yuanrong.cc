@@ -15,10 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kMostExclusiveConnections = 128;  // That one daemon takes.
-// A call locks all its keys while it waits for room, and evicting a key takes that lock on every
-// host that has it. So calls that need more than the tenth of a pool that is kept free wait for
-// each other until they time out. A long chain therefore goes in parts, a few of which fit there.
-constexpr uint64_t kBatchesInPool = 32;
 
 // journal/peers.md tells how these were chosen.
 constexpr const char* kDaemonFlags[] = {
@@ -26,12 +22,9 @@ constexpr const char* kDaemonFlags[] = {
     "--shared_memory_populate=true",
     "--arena_per_tenant=1",
     "--enable_fallocate=false",
-    // Every value goes through shared memory.
+    // Every value goes through shared memory, and a batch crosses between hosts as one request.
     "--oc_shm_transfer_threshold_kb=1",
-    // As by default. With it, when one value of a batch finds no room, the next gets its bytes.
-    "--enable_worker_worker_batch_get=false",
-    // Copies that are cached where they were read would push out values, and cost it its hits.
-    "--enable_data_replication=false",
+    "--enable_worker_worker_batch_get=true",
     // Nothing is written to disk: no metadata, and no line for each request.
     "--rocksdb_write_mode=none",
     "--minloglevel=2",
@@ -74,7 +67,7 @@ class Yuanrong final : public Peer {
         needs.workers / options_.hosts * needs.threads <= kMostExclusiveConnections;
     std::string error;
     std::unique_ptr<Session> session(reinterpret_cast<decltype(&connect_yuanrong)>(symbol)(
-        ports_[needs.host], exclusive, options_.pool_bytes / kBatchesInPool, needs, error));
+        ports_[needs.host], exclusive, error));
     if (!session) {
       return Error{ErrorCode::kSystem, "cannot connect to openYuanrong: " + error};
     }

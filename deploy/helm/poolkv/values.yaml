@@ -39,16 +39,12 @@ masters:
 
 owners:
   pool: 8Gi
-  memoryLimit: ""  # The pool counts towards it. By default, the pool, a sixteenth more, 1Gi, and 1Mi for each Gi of disk.
+  memoryLimit: ""  # The pool counts towards it. By default, the pool, a sixteenth more, and 1Gi.
   cpu: 2           # A request, with no limit.
   socketFolder: /run/poolkv  # On the node. Engines' pods mount it.
   hostNetwork: false         # If true, values bypass the pods' network, on ports 7200 and 9200.
   hostPID: true              # Before Linux 6.5, an owner needs it to see that a worker has died.
-  drainSeconds: 60           # How long an owner that is stopped may move its values away, or write them to disk.
-  disk:
-    size: ""                   # Such as 512Gi. If it is empty, owners have no disk.
-    folder: /var/cache/poolkv  # On the node, where it outlasts the pod. It holds prompts' contents.
-    writeLimit: ""             # For each second, such as 200Mi. By default, there is none.
+  drainSeconds: 60           # How long an owner that is stopped may move its values away.
   nodeSelector: {}
   tolerations:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}

@@ -54,7 +54,6 @@ class BlockCache:
         self._socket = socket
         self._prefix = f"{namespace}\0".encode()
         self._client: poolkv.Client | None = None
-        self.on_connected: Callable[[poolkv.Client], None] = lambda store: None
         self._resting_until = 0.0
         self._warned_at = -_REST_SECONDS
         renew_after_fork(self)
@@ -112,52 +111,15 @@ class BlockCache:
 
         return self._ask(write, deadline, [False] * len(names))
 
-    def borrow(self, names: Sequence[Name], deadline: Deadline) -> list[poolkv.View]:
-        """The leading blocks, in place, as far as the client's budget goes."""
-
-        def read(store: poolkv.Client) -> list[poolkv.View]:
-            try:
-                return store.restore(self._keys(names), deadline.left())
-            except poolkv.Retry:
-                if deadline.left() == 0:
-                    raise
-                return []  # The budget may be used up, and that is no reason to rest.
-
-        return self._ask(read, deadline, [])
-
-    def reserve(self, names: Sequence[Name], size: int, deadline: Deadline) -> list[poolkv.Slot]:
-        """Room for all of the blocks, or for none."""
-
-        def write(store: poolkv.Client) -> list[poolkv.Slot]:
-            results = store.reserve_many(self._keys(names), [size] * len(names), deadline.left())
-            slots = [each for each in results if isinstance(each, poolkv.Slot)]
-            return slots if len(slots) == len(names) else []
-
-        return self._ask(write, deadline, [])
-
-    def commit(self, slots: list[poolkv.Slot], deadline: Deadline) -> list[bool]:
-        def write(store: poolkv.Client) -> list[bool]:
-            results = store.commit_many(slots, if_absent=True, timeout=deadline.left())
-            return self._succeeded(results)
-
-        return self._ask(write, deadline, [False] * len(slots))
-
     def delete(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
         def write(store: poolkv.Client) -> list[bool]:
             return self._succeeded(store.delete_many(self._keys(names), deadline.left()))
 
         return self._ask(write, deadline, [False] * len(names))
 
-    @property
-    def client(self) -> poolkv.Client | None:
-        """None until the owner has been reached. `on_connected` is told when that happens."""
-        return self._client
-
     def close(self) -> None:
         self._resting_until = float("inf")
-        client, self._client = self._client, None
-        if client:
-            client.close()  # A logged error may still refer to it.
+        self._client = None
 
     def renew(self) -> None:
         self._client = None
@@ -173,7 +135,6 @@ class BlockCache:
             client = self._client
             if client is None:
                 client = self._client = poolkv.connect(self._socket, deadline.left())
-                self.on_connected(client)
             return call(client)
         except poolkv.InvalidArgument as error:
             self._warn(error)

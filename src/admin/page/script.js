@@ -4,11 +4,7 @@ const POLL_MS = 1000;
 const RATE_SAMPLES = 5;
 const HISTORY_SAMPLES = 60;
 const MOST_NAMED_OWNERS = 48;
-const MISS_REASONS = ["never_saved", "evicted", "lost", "late"];
-const COUNTERS = [
-  ...["puts", "refused_puts", "local_hits", "remote_hits", "disk_hits", "misses", "evictions"],
-  ...MISS_REASONS,
-];
+const COUNTERS = ["puts", "refused_puts", "local_hits", "remote_hits", "misses", "evictions"];
 
 const recent = []; // The last few statuses, oldest first.
 const histories = new Map(); // For each tile, its last values.
@@ -44,12 +40,11 @@ function size(bytes) {
 function ratesBetween(earlier, later) {
   const before = new Map(earlier.owners.map((owner) => [owner.incarnation, owner]));
   const seconds = (later.time_ms - earlier.time_ms) / 1000;
-  const read = (owner, counter) => owner[counter] ?? owner.misses_by_reason[counter];
   const rates = Object.fromEntries(COUNTERS.map((counter) => [counter, 0]));
   for (const owner of later.owners.filter((each) => seconds > 0 && before.has(each.incarnation))) {
     for (const counter of COUNTERS) {
       rates[counter] +=
-        Math.max(0, read(owner, counter) - read(before.get(owner.incarnation), counter)) / seconds;
+        Math.max(0, owner[counter] - before.get(owner.incarnation)[counter]) / seconds;
     }
   }
   return rates;
@@ -81,28 +76,16 @@ function showTiles(status, rates) {
   const present = status.owners.filter(isPresent);
   const hits = rates.local_hits + rates.remote_hits;
   const gets = hits + rates.misses;
-  const fromDisk = Math.min(rates.disk_hits, rates.remote_hits);
-  const diskBytes = sum(present, "disk_bytes");
-  const why = (reason) => `${percent(rates[reason] / rates.misses)} ${reason.replace("_", " ")}`;
   byId("tiles").replaceChildren(
     tile("Values", status.values, count, `${count(status.under_replicated)} under-replicated`),
     tile("Pools full", fillOf(present), percent, `of ${size(sum(present, "pool_bytes"))}`),
     tile(
-      "Disks full",
-      sum(present, "disk_saved_bytes") / diskBytes,
-      percent,
-      diskBytes > 0 ? `of ${size(diskBytes)}` : "no owner has a disk",
-    ),
-    tile(
       "Hit ratio",
       hits / gets,
       percent,
-      `${percent(rates.local_hits / hits)} of hits are local, ` +
-        `${percent((rates.remote_hits - fromDisk) / hits)} from remote memory, ` +
-        `${percent(fromDisk / hits)} from disk`,
+      `${percent(rates.local_hits / hits)} of hits are local`,
     ),
     tile("Gets a second", gets, count, `${count(rates.remote_hits)} from other hosts`),
-    tile("Misses a second", rates.misses, count, MISS_REASONS.map(why).join(", ")),
     tile("Puts a second", rates.puts, count, `${count(rates.refused_puts)} refused`),
     tile(
       "Evictions a second",
@@ -120,9 +103,6 @@ function showDetail(status) {
       `${owner.name} at ${owner.address}: ${owner.state}, incarnation ${owner.incarnation}, ` +
       `${size(owner.saved_bytes)} saved and ${size(owner.cached_bytes)} cached of ` +
       `${size(owner.pool_bytes)}, ${count(owner.copies)} copies, ${owner.workers} workers` +
-      (owner.disk_bytes > 0
-        ? `, ${size(owner.disk_saved_bytes)} of ${size(owner.disk_bytes)} on disk (${owner.disk_state})`
-        : "") +
       (isUnleased(owner) ? `, no serving lease on ${owner.unleased_shards.length} shards` : "");
   }
 }

@@ -13,10 +13,9 @@ Json describe(const std::vector<Node>& nodes) {
   for (const Node& node : nodes) {
     Json json = {{"name", node.name},       {"pid", node.pid},   {"argv", node.argv},
                  {"address", node.address}, {"http", node.http}, {"log", node.log}};
-    if (!node.data_dir.empty()) {
+    if (node.socket.empty()) {
       json["data_dir"] = node.data_dir;
-    }
-    if (!node.socket.empty()) {
+    } else {
       json["socket"] = node.socket;
     }
     list.push_back(json);

@@ -30,9 +30,9 @@ Result<> clear_out(const std::string& dir) {
   }
   std::error_code shows_in_the_next_step;
   fs::remove_all(dir + "/credentials", shows_in_the_next_step);
-  for (const Node& node : old->nodes()) {
-    if (fs::path(node.data_dir).parent_path() == dir) {
-      fs::remove_all(node.data_dir, shows_in_the_next_step);
+  for (const Node& master : old->masters) {
+    if (fs::path(master.data_dir).parent_path() == dir) {
+      fs::remove_all(master.data_dir, shows_in_the_next_step);
     }
   }
   return {};

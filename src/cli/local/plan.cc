@@ -70,11 +70,6 @@ Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports) {
     owner.argv = common_argv(owner, net::Role::kOwner, cluster, options);
     append(owner.argv, {"--machine", owner.name, "--socket", owner.socket});
     append(owner.argv, {"--pool", std::to_string(options.pools[i % options.pools.size()])});
-    if (options.disk_bytes > 0) {
-      owner.data_dir = options.dir + "/" + owner.name;
-      append(owner.argv, {"--disk", owner.data_dir});
-      append(owner.argv, {"--disk-size", std::to_string(options.disk_bytes)});
-    }
     append(owner.argv, options.owner_flags);
   }
   return cluster;

@@ -10,7 +10,6 @@ struct LaunchOptions {
   unsigned masters = 3;
   unsigned owners = 4;
   std::vector<uint64_t> pools = {256 * kMiB};  // The owners take these sizes in turn.
-  uint64_t disk_bytes = 0;                     // Of each owner, in `dir`.
   protocol::Settings settings;
   bool tls = true;
   std::vector<std::string> master_flags;

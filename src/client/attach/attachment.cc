@@ -8,31 +8,23 @@
 
 namespace poolkv::client {
 
-Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores,
-                       std::shared_ptr<MappedSegments> mapped)
+Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
     : segments_(handover.segments.size()),
       limits_{handover.settings.max_value_bytes, handover.pool_bytes,
               protocol::worker_budget(handover.pool_bytes)},
       settings_(handover.settings),
       index_(std::move(handover.index)),
-      leases_(std::move(handover.leases)),
-      mapped_(std::move(mapped)) {
+      leases_(std::move(handover.leases)) {
   channel_.emplace(std::move(handover.socket), std::move(handover.mailboxes), std::move(chores));
   for (size_t i = 0; i < segments_.size(); ++i) {
-    Segment& segment = segments_[i];
-    segment.mappings = std::make_shared<SegmentMappings>(std::move(handover.segments[i]));
-    segment.readable = segment.mappings->readable.bytes();
-    segment.writable = segment.mappings->writable.bytes();
-    mapped_->add(segment.mappings);
+    segments_[i].mappings = std::move(handover.segments[i]);
     POOLKV_CHECK(users_.enter());
   }
 }
 
 std::shared_ptr<Attachment> Attachment::make(Handover handover,
-                                             std::shared_ptr<const EventFd> chores,
-                                             std::shared_ptr<MappedSegments> mapped) {
-  std::shared_ptr<Attachment> attachment(
-      new Attachment(std::move(handover), std::move(chores), std::move(mapped)));
+                                             std::shared_ptr<const EventFd> chores) {
+  std::shared_ptr<Attachment> attachment(new Attachment(std::move(handover), std::move(chores)));
   attachment->self_ = attachment;
   return attachment;
 }
@@ -48,7 +40,7 @@ void Attachment::retire() {
 }
 
 void Attachment::dispose_of(Segment& segment) {
-  mapped_->remove(std::exchange(segment.mappings, nullptr));
+  segment.mappings = {};
   if (users_.leave()) {
     dispose();
   }
@@ -82,7 +74,7 @@ std::optional<Slot> Attachment::open_slot(const protocol::Reservation& reservati
   }
   Slot slot;
   slot.attachment_.reset(this);
-  slot.buffer_ = bytes_in(segments_[segment].writable, reservation.extent);
+  slot.buffer_ = bytes_in(segments_[segment].mappings.writable, reservation.extent);
   pool::map_ahead(slot.buffer_);  // Without huge pages, each page's first write would fault.
   slot.slot_ = raw(reservation.slot);
   slot.segment_ = segment;
@@ -140,7 +132,7 @@ bool Attachment::do_chores() {
   for (const protocol::WorkerReply& late : channel_->take_late_replies()) {
     discard(late);
   }
-  channel_->send_backlog();
+  channel_->send_abandoned();
   return channel_->has_chores();
 }
 

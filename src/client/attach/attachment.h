@@ -8,7 +8,6 @@
 #include "client/attach/channel.h"
 #include "client/attach/closable_ref_count.h"
 #include "client/attach/handshake.h"
-#include "client/attach/mapped_segments.h"
 #include "client/fork_guard.h"
 
 namespace poolkv::client {
@@ -26,8 +25,7 @@ using AttachmentGuard = std::unique_ptr<Attachment, LeaveAttachment>;
 class alignas(64) Attachment {
  public:
   // It keeps itself alive until it is retired and unused.
-  static std::shared_ptr<Attachment> make(Handover handover, std::shared_ptr<const EventFd> chores,
-                                          std::shared_ptr<MappedSegments> mapped);
+  static std::shared_ptr<Attachment> make(Handover handover, std::shared_ptr<const EventFd> chores);
 
   // Empty once retired.
   AttachmentGuard acquire() {
@@ -73,22 +71,19 @@ class alignas(64) Attachment {
   friend struct LeaveAttachment;
 
   struct alignas(64) Segment {
-    ClosableRefCount users;    // Its views and slots.
-    MutableByteSpan readable;  // Copies, so that a hit need not follow `mappings`.
-    MutableByteSpan writable;
-    SharedSegment mappings;
+    ClosableRefCount users;  // Its views and slots.
+    SegmentMappings mappings;
   };
 
-  Attachment(Handover handover, std::shared_ptr<const EventFd> chores,
-             std::shared_ptr<MappedSegments> mapped);
+  Attachment(Handover handover, std::shared_ptr<const EventFd> chores);
 
   // An empty value lies nowhere, whatever its offset says.
   static size_t segment_of(Extent extent) {
     return extent.size == 0 ? 0 : extent.offset / pool::kSegmentBytes;
   }
-  static MutableByteSpan bytes_in(MutableByteSpan segment, Extent extent) {
+  static MutableByteSpan bytes_in(const pool::Mapping& segment, Extent extent) {
     const size_t start = extent.size == 0 ? 0 : extent.offset % pool::kSegmentBytes;
-    return segment.subspan(start, extent.size);
+    return segment.bytes().subspan(start, extent.size);
   }
 
   void discard(const protocol::WorkerReply& late);
@@ -110,7 +105,6 @@ class alignas(64) Attachment {
   std::optional<pool::LeaseTable> leases_;
 
   std::optional<Channel> channel_;
-  const std::shared_ptr<MappedSegments> mapped_;
   std::shared_ptr<Attachment> self_;
 };
 

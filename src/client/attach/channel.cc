@@ -22,17 +22,14 @@ Call::~Call() {
 }
 
 bool Call::is_answered() const {
-  return channel_ == nullptr || channel_->mailboxes_.is_answered(mailbox_);
-}
-
-std::vector<uint16_t> Call::take_arrivals() {
-  return channel_->mailboxes_.take_arrivals(mailbox_);
+  return channel_->mailboxes_.is_answered(mailbox_);
 }
 
 std::vector<uint16_t> Call::await_arrivals(Deadline& deadline) {
   std::vector<uint16_t> arrived;
   deadline.wait([&](Duration longest) {
-    return channel_->mailboxes_.wait(mailbox_, longest) || !(arrived = take_arrivals()).empty();
+    return channel_->mailboxes_.wait(mailbox_, longest) ||
+           !(arrived = channel_->mailboxes_.take_arrivals(mailbox_)).empty();
   });
   return arrived;
 }
@@ -113,7 +110,7 @@ std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, De
     give_back(pool::mailbox_of(id));
     return std::nullopt;
   }
-  return Call(*this, id);
+  return Call(*this, pool::mailbox_of(id));
 }
 
 bool Channel::try_send(ByteSpan message) {
@@ -152,14 +149,6 @@ void Channel::abandon(SlotId slot) {
   }
 }
 
-void Channel::post(const WorkerRequest& request) {
-  if (Bytes message = encode(request); !try_send(message)) {
-    const std::lock_guard lock(mutex_);
-    unsent_.push_back(std::move(message));
-    chores_->signal();
-  }
-}
-
 std::vector<WorkerReply> Channel::take_late_replies() {
   std::unique_lock lock(mutex_);
   const auto answered = std::ranges::partition(
@@ -178,11 +167,8 @@ std::vector<WorkerReply> Channel::take_late_replies() {
   return replies;
 }
 
-void Channel::send_backlog() {
+void Channel::send_abandoned() {
   const std::lock_guard lock(mutex_);
-  while (!unsent_.empty() && pool::send_message(socket_, unsent_.back())) {
-    unsent_.pop_back();
-  }
   while (!abandoned_.empty()) {
     const size_t count = std::min(abandoned_.size(), protocol::kMaxBatchKeys);
     const auto first = abandoned_.end() - static_cast<ptrdiff_t>(count);
@@ -196,7 +182,7 @@ void Channel::send_backlog() {
 
 bool Channel::has_chores() const {
   const std::lock_guard lock(mutex_);
-  return !unread_mailboxes_.empty() || !abandoned_.empty() || !unsent_.empty();
+  return !unread_mailboxes_.empty() || !abandoned_.empty();
 }
 
 void Channel::close() {

@@ -18,11 +18,10 @@ class Channel;
 // A request that was sent. If it is dropped unanswered, its reply becomes one of the late ones.
 class Call {
  public:
-  Call(Channel& channel, protocol::RequestId id) : channel_(&channel), id_(id) {}
-  Call(Call&& other) noexcept : channel_(std::exchange(other.channel_, nullptr)), id_(other.id_) {}
+  Call(Channel& channel, uint32_t mailbox) : channel_(&channel), mailbox_(mailbox) {}
+  Call(Call&& other) noexcept
+      : channel_(std::exchange(other.channel_, nullptr)), mailbox_(other.mailbox_) {}
   ~Call();
-
-  protocol::RequestId id() const { return id_; }
 
   // Empty if the time ran out or the channel closed. Once only.
   template <class Reply>
@@ -38,14 +37,12 @@ class Call {
   bool is_answered() const;
   // The positions of the keys that have arrived since the last time. Empty once `wait` would not.
   std::vector<uint16_t> await_arrivals(Deadline& deadline);
-  std::vector<uint16_t> take_arrivals();  // The same, without waiting.
 
  private:
   std::optional<protocol::WorkerReply> wait_for_any(Deadline& deadline);
 
   Channel* channel_;
-  protocol::RequestId id_;
-  uint32_t mailbox_ = pool::mailbox_of(id_);
+  uint32_t mailbox_;
   std::optional<Time> polled_at_;
 };
 
@@ -76,13 +73,12 @@ class Channel {
   // would get a mailbox.
   bool is_crowded() const { return mailboxes_in_use_ > pool::kMailboxes / 2; }
 
-  // These have no answer, and never wait.
+  // Never waits.
   void abandon(SlotId slot);
-  void post(const protocol::WorkerRequest& request);
 
   // The chores.
   std::vector<protocol::WorkerReply> take_late_replies();
-  void send_backlog();
+  void send_abandoned();
   bool has_chores() const;
 
   int socket() const { return socket_.get(); }
@@ -115,9 +111,7 @@ class Channel {
   uint32_t mailboxes_touched_ = 0;
   std::vector<uint32_t> free_mailboxes_;  // Last in, first out, so that few pages are ever used.
   std::vector<uint32_t> unread_mailboxes_;
-  // What the socket had no room for.
   std::vector<SlotId> abandoned_;
-  std::vector<Bytes> unsent_;
 };
 
 }  // namespace poolkv::client

@@ -48,7 +48,6 @@ Connection::~Connection() {
   if (thread_.joinable()) {
     thread_.join();
   }
-  mapped_->close();
 }
 
 AttachmentGuard Connection::acquire_if_connected() {
@@ -83,7 +82,7 @@ Result<> Connection::attach(Deadline& deadline) {
     why_detached_ = handover.error().message;
     return handover.error();
   }
-  attachments_.push_back(Attachment::make(*std::move(handover), event_, mapped_));
+  attachments_.push_back(Attachment::make(*std::move(handover), event_));
   current_ = attachments_.back().get();
   why_detached_ = "it is starting, or waiting for its masters";
   attached_.notify_all();

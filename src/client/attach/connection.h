@@ -37,8 +37,6 @@ class Connection {
   void stop_tending(Tended& call);  // Once this returns, the thread has left it.
 
   CopyThreads& copy_threads() { return copy_threads_; }
-  const std::shared_ptr<MappedSegments>& mapped_segments() const { return mapped_; }
-  ForkGuard fork_guard() const { return fork_guard_; }
 
  private:
   Connection(std::string socket_path, EventFd event);
@@ -53,7 +51,6 @@ class Connection {
   std::atomic<Attachment*> current_ = nullptr;
   const std::string socket_path_;
   const std::shared_ptr<const EventFd> event_;
-  const std::shared_ptr<MappedSegments> mapped_ = std::make_shared<MappedSegments>();
   std::atomic<bool> closing_ = false;
 
   std::mutex mutex_;

@@ -44,7 +44,7 @@ std::optional<View> Attachment::open_view(SlotId slot, Extent extent, bool was_l
   }
   View view;
   view.attachment_.reset(this);
-  view.bytes_ = bytes_in(segments_[segment].readable, extent);
+  view.bytes_ = bytes_in(segments_[segment].mappings.readable, extent);
   view.slot_ = raw(slot);
   view.segment_ = segment;
   view.was_local_ = was_local;

@@ -57,17 +57,14 @@ bool take_result(Attachment& owner, const Digest& key, protocol::ReadResult resu
 
 // The owner charges every block to the budget, even those that another thread has paid for in the
 // meantime. So its refusal stands only once a round brings nothing, and the block is not at hand.
-// One that the window had not reached when the time ran out may be at hand too.
 bool take_results(Attachment& owner, const protocol::ReadDone& reply, std::span<const Digest> keys,
                   Want want, std::span<Finding* const> findings) {
   bool is_complete = true;
   bool has_gained = false;
   for (size_t i = 0; i < findings.size(); ++i) {
     const protocol::ReadResult& result = reply.results.at(i);
-    const bool was_left_out =
-        result.status == ReadStatus::kOverBudget ||
-        (result.status == ReadStatus::kNoSource && owner.has_locally(keys[i]));
-    if (was_left_out && (has_gained || find_locally(owner, keys[i], want, *findings[i]))) {
+    if (result.status == ReadStatus::kOverBudget &&
+        (has_gained || find_locally(owner, keys[i], want, *findings[i]))) {
       is_complete = false;
       if (want == Want::kPrefix) {
         break;
@@ -75,7 +72,7 @@ bool take_results(Attachment& owner, const protocol::ReadDone& reply, std::span<
     } else if (!take_result(owner, keys[i], result, *findings[i])) {
       is_complete = false;
     }
-    has_gained = has_gained || findings[i]->view || result.status == ReadStatus::kTaken;
+    has_gained = has_gained || findings[i]->view;
   }
   return is_complete;
 }
@@ -93,9 +90,9 @@ bool inquire(AttachmentGuard owner, Keys keys, Want want, Deadline& deadline,
 
 }  // namespace
 
-Inquiry::Inquiry(AttachmentGuard owner, Keys keys, Want want, bool is_streamed, Deadline& deadline,
-                 std::span<Finding> findings)
-    : owner_(std::move(owner)), want_(want), is_streamed_(is_streamed), deadline_(deadline) {
+Inquiry::Inquiry(AttachmentGuard owner, Keys keys, Want want, bool wants_arrivals,
+                 Deadline& deadline, std::span<Finding> findings)
+    : owner_(std::move(owner)), want_(want), deadline_(deadline) {
   for (size_t i = 0; i < keys.size(); ++i) {
     if (!findings[i].is_open()) {
       continue;
@@ -106,78 +103,34 @@ Inquiry::Inquiry(AttachmentGuard owner, Keys keys, Want want, bool is_streamed, 
     if (!may_hit || !find_locally(*owner_, key, want, findings[i])) {
       digests_.push_back(key);
       asked_.push_back(&findings[i]);
-      was_local_.push_back(is_streamed && owner_->has_locally(key));
+      was_local_.push_back(wants_arrivals && owner_->has_locally(key));
     }
   }
   if (asked_.empty()) {
     return;
   }
   sent_ = Clock::now();
-  due_ = deadline.for_owner();
   budget_ = owner_->budget_left();
   protocol::Read request{.mode = mode_for(want),
                          .budget_bytes = budget_,
                          .keys = digests_,
                          .is_exact = is_exact(want),
-                         .is_streamed = is_streamed};
+                         .wants_arrivals = wants_arrivals};
   if (std::optional<Call> call = owner_->channel().start(std::move(request), deadline)) {
     call_.emplace(*std::move(call));
   }
 }
 
-Inquiry::~Inquiry() {
-  if (is_streamed_ && awaits_answer()) {
-    owner_->channel().post(protocol::Cancel{call_->id()});
-  }
-}
-
-bool Inquiry::await_arrivals() {
-  if (!call_) {
-    return false;
-  }
-  report_taken();
-  const std::vector<uint16_t> arrived = call_->await_arrivals(deadline_);
-  open_views(arrived);
-  return !arrived.empty();
-}
-
-void Inquiry::collect_arrivals() {
-  open_views(call_->take_arrivals());
-}
-
 // An arrival is only a hint. The view comes from the index, and is as good as any local hit.
-void Inquiry::open_views(std::span<const uint16_t> arrived) {
-  bool has_missed = false;
-  for (const uint16_t i : arrived) {
-    if (i >= asked_.size() || asked_[i]->view) {
-      continue;
-    }
-    asked_[i]->view = owner_->peek(digests_[i], was_local_[i]);
-    if (const std::optional<View>& view = asked_[i]->view) {
-      unreported_.push_back({i, view->bytes().size()});
-    } else {
-      has_missed = true;
+bool Inquiry::await_arrivals() {
+  const std::vector<uint16_t> arrived =
+      call_ ? call_->await_arrivals(deadline_) : std::vector<uint16_t>();
+  for (const size_t i : arrived) {
+    if (i < asked_.size() && !asked_[i]->view) {
+      asked_[i]->view = owner_->peek(digests_[i], was_local_[i]);
     }
   }
-  if (has_missed) {
-    owner_->channel().post(protocol::Taken{.read = call_->id(), .has_missed = true});
-  }
-}
-
-void Inquiry::report_taken(uint64_t least_bytes) {
-  const auto is_taken = [&](const Arrival& arrival) { return !asked_[arrival.position]->view; };
-  std::vector<uint16_t> positions;
-  uint64_t bytes = 0;
-  for (const Arrival& arrival : unreported_) {
-    if (is_taken(arrival)) {
-      positions.push_back(arrival.position);
-      bytes += arrival.size;
-    }
-  }
-  if (!positions.empty() && bytes >= least_bytes && awaits_answer()) {
-    owner_->channel().post(protocol::Taken{call_->id(), std::move(positions)});
-    std::erase_if(unreported_, is_taken);
-  }
+  return !arrived.empty();
 }
 
 bool Inquiry::finish() {
@@ -188,11 +141,7 @@ bool Inquiry::finish() {
     call_->poll();
   }
   const auto reply = call_ ? call_->wait<protocol::ReadDone>(deadline_) : std::nullopt;
-  if (reply || Clock::now() >= due_) {
-    deadline_.stopwatch().note_request(sent_, reply ? &*reply : nullptr);
-  } else {
-    deadline_.stopwatch().note_cancelled_request();
-  }
+  deadline_.stopwatch().note_request(sent_, reply ? &*reply : nullptr);
   if (reply) {
     for (size_t i = 0; i < asked_.size(); ++i) {
       asked_[i]->is_beyond_budget = budget_ == owner_->limits().budget_bytes &&

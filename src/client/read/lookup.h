@@ -29,44 +29,29 @@ struct Finding {
 // Settles the open findings that are local hits, and asks the owner about the rest in one request.
 class Inquiry {
  public:
-  Inquiry(AttachmentGuard owner, Keys keys, Want want, bool is_streamed, Deadline& deadline,
+  Inquiry(AttachmentGuard owner, Keys keys, Want want, bool wants_arrivals, Deadline& deadline,
           std::span<Finding> findings);
-  ~Inquiry();
 
   bool has_asked() const { return call_.has_value(); }
   bool awaits_answer() const { return call_ && !call_->is_answered(); }
   // Waits for blocks to arrive ahead of the answer, and gives their findings views. Those may be
   // taken out. False once `finish` would not wait.
   bool await_arrivals();
-  void collect_arrivals();  // The same, without waiting.
-  // Tells the owner which of those views have been taken out, if they come to `least_bytes`. Only
-  // then does it fetch further blocks in their place.
-  void report_taken(uint64_t least_bytes = 0);
   // Waits for the answer, which brings new views in place of those. False if some findings are
   // still open, and should be asked for again. Once only.
   bool finish();
 
  private:
-  struct Arrival {
-    uint16_t position = 0;
-    size_t size = 0;
-  };
-
-  void open_views(std::span<const uint16_t> arrived);
-
   const AttachmentGuard owner_;
   const Want want_;
-  const bool is_streamed_;
   Deadline& deadline_;
   // For each key of the request.
   std::vector<Digest> digests_;
   std::vector<Finding*> asked_;
   std::vector<bool> was_local_;
 
-  std::vector<Arrival> unreported_;
   uint64_t budget_ = 0;
   Time sent_;
-  Time due_;  // The owner answers by then, whatever it waits for.
   std::optional<Call> call_;
 };
 

@@ -13,8 +13,6 @@ class Stopwatch {
 
   // The wait for a request has ended. Without a `reply`, all of it counts as queueing.
   void note_request(Time sent, const protocol::ReadDone* reply);
-  // The caller ended the wait before a reply was due, so nobody knows where the time went.
-  void note_cancelled_request() { has_asked_ = true; }
   // The worker was busy with blocks that it had, from then until now.
   void note_copy(Time since);
   // Counts the call in its owner's metrics, unless it never asked the owner.

@@ -8,10 +8,7 @@ namespace client {
 
 using protocol::ReadStatus;
 
-// A stream that has blocks at hand reports those that it has handed over in steps of this size.
-constexpr uint64_t kReportStepBytes = kMiB;
-
-// Reads in rounds, each of which is one request. Most streams need only one.
+// Reads in rounds, each of which is one request for as much as the budget has room for.
 class PrefixReader final : private Tended {
  public:
   PrefixReader(std::shared_ptr<Connection> connection, Keys keys, Timeout timeout)
@@ -51,9 +48,6 @@ class PrefixReader final : private Tended {
 Result<std::optional<View>> PrefixReader::next() {
   const std::lock_guard lock(mutex_);
   deadline_.stopwatch().note_copy(handed_over_);
-  if (inquiry_) {
-    inquiry_->report_taken(kReportStepBytes);
-  }
   while (given_ < keys_.size()) {
     Finding* finding = await_next();
     if (finding != nullptr && finding->view) {
@@ -70,13 +64,11 @@ Result<std::optional<View>> PrefixReader::next() {
   return std::optional<View>();
 }
 
-// Blocks count against the budget only once they have views. Streams that nobody reads could
-// otherwise hold the whole pool.
+// The leases in an answer count against the budget only once it has been taken. Streams that
+// nobody reads could otherwise hold the whole pool.
 bool PrefixReader::tend() {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (lock && inquiry_ && inquiry_->awaits_answer()) {
-    inquiry_->collect_arrivals();
-  } else if (lock && inquiry_) {
+  if (lock && inquiry_ && !inquiry_->awaits_answer()) {
     deadline_.stopwatch().note_copy(std::exchange(handed_over_, Clock::now()));
     take_answer();
   }
@@ -90,7 +82,7 @@ void PrefixReader::start_round() {
   findings_ = std::vector<Finding>(keys.size());
   Result<AttachmentGuard> owner = connection_->acquire(deadline_);
   if (owner) {
-    inquiry_.emplace(*std::move(owner), keys, Want::kPrefix, /*is_streamed=*/true, deadline_,
+    inquiry_.emplace(*std::move(owner), keys, Want::kPrefix, /*wants_arrivals=*/true, deadline_,
                      findings_);
     if (inquiry_->has_asked()) {
       connection_->start_tending(*this);

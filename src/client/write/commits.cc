@@ -53,9 +53,8 @@ protocol::ChainPosition Commits::position_of(size_t index) const {
           static_cast<uint16_t>(std::min<size_t>(results_.size(), UINT16_MAX))};
 }
 
-bool Commits::start(Attachment& owner, std::span<Filled> window, bool was_lent) {
-  protocol::Commit request{
-      .pin = options_.pin, .if_absent = options_.if_absent, .was_lent = was_lent};
+bool Commits::start(Attachment& owner, std::span<Filled> window) {
+  protocol::Commit request{.pin = options_.pin, .if_absent = options_.if_absent};
   std::vector<size_t> indexes;
   uint64_t bytes = 0;
   for (const Filled& filled : window) {
@@ -119,7 +118,7 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
       }
     }
     if (!window.empty()) {
-      commits->start(**owner, window, /*was_lent=*/true);
+      commits->start(**owner, window);
     }
   }
   commits.reset();

@@ -30,7 +30,7 @@ class Commits {
   ~Commits();
 
   // False if the owner never saw it, and so the writes are refused.
-  bool start(Attachment& owner, std::span<Filled> window, bool was_lent);
+  bool start(Attachment& owner, std::span<Filled> window);
   // False if there was none.
   bool finish_oldest();
   uint64_t bytes_in_flight() const { return bytes_in_flight_; }

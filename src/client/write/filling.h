@@ -9,7 +9,7 @@ using Pieces = std::span<const ByteSpan>;
 
 struct Room {
   Result<Slot> slot;
-  protocol::WriteOutcome outcome = protocol::WriteOutcome::kApplied;  // If the owner gave one.
+  bool over_budget = false;
 };
 
 // Empty if the owner has ended. For sizes that are valid, and fit one request.

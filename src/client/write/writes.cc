@@ -143,12 +143,6 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
     waiting_.insert(waiting_.begin(), window.begin(), window.end());
     return;
   }
-  // The rest would wait in the same line, and a chain is of no use beyond a gap.
-  if (const Room& first = rooms->front(); first.outcome == protocol::WriteOutcome::kOverloaded) {
-    for (const size_t index : std::exchange(waiting_, {})) {
-      results_[index] = first.slot.error();
-    }
-  }
   std::vector<Filled> filled;
   std::vector<size_t> unwritten;
   for (size_t i = 0; i < window.size(); ++i) {
@@ -159,7 +153,7 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
       filled.push_back({window[i], *std::move(room.slot), *checksum});
     } else {
       results_[window[i]] = checksum.error();
-      if (room.outcome == protocol::WriteOutcome::kOverBudget) {
+      if (room.over_budget) {
         unwritten.push_back(window[i]);
       }
     }
@@ -169,7 +163,7 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
     if (!unwritten.empty() && !commits.finish_oldest()) {
       deadline_.pause();
     }
-  } else if (!commits.start(owner, filled, /*was_lent=*/false)) {
+  } else if (!commits.start(owner, filled)) {
     std::ranges::transform(filled, std::back_inserter(unwritten), &Filled::index);
   }
   waiting_.insert(waiting_.begin(), unwritten.begin(), unwritten.end());

@@ -49,11 +49,6 @@ bool ElectionTimer::is_leaderless(Time now) const {
   return now >= last_had_leader_ + kLeaderless;
 }
 
-bool ElectionTimer::expects_election(Time now) const {
-  const Duration silence = now - last_had_leader_;
-  return silence > kPromise / 2 && silence < 2 * kLeaderless;
-}
-
 // The wait grows, so that an election can finish however slow the disks and the network are.
 void ElectionTimer::defer(Time now) {
   const Duration wait = kRetry * std::min(1 + attempts_, 8);

@@ -15,8 +15,6 @@ class ElectionTimer {
   // This replica led until now, and holds no lease any more.
   void on_deposed(Time now);
   bool is_bound(Time now) const;
-  // Its leader has gone silent a moment ago, or no other has been found since.
-  bool expects_election(Time now) const;
   bool is_leaderless(Time now) const;
 
   // An election may be under way, and should be given time.

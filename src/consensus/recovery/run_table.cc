@@ -16,14 +16,6 @@ std::vector<Run> RunTable::all() const {
   return runs;
 }
 
-uint64_t RunTable::sum_of_nonces(const Run& own, absl::FunctionRef<bool(MasterId)> counts) const {
-  uint64_t sum = counts(own.master) ? own.id.nonce : 0;
-  for (const auto& [master, run] : runs_) {
-    sum += master != own.master && counts(master) ? run.nonce : 0;
-  }
-  return sum;
-}
-
 void RunTable::add(const Run& run) {
   runs_[run.master] = run.id;
   ++version_;

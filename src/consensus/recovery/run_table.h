@@ -10,8 +10,6 @@
 // on no earlier run can be part of a quorum.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <map>
 
 #include "consensus/recovery/run.h"
@@ -27,9 +25,6 @@ class RunTable {
   RunId latest(MasterId master) const;  // Zero if none is known.
   std::vector<Run> all() const;
   uint64_t version() const { return version_; }  // Rises with every change.
-  // Two masters get the same sum only if they know the same runs of all that count. `own` takes the
-  // place of what the table has for that master.
-  uint64_t sum_of_nonces(const Run& own, absl::FunctionRef<bool(MasterId)> counts) const;
 
   // The run must be later than the one that is known. Call `write` afterwards.
   void add(const Run& run);

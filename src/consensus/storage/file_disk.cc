@@ -11,7 +11,7 @@ namespace poolkv::consensus {
 namespace {
 
 // Raise it with every change to what is on disk: records, log entries or snapshots.
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = 4;
 constexpr const char* kLabelFile = "label";
 
 struct Label {

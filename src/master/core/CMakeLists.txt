@@ -7,8 +7,6 @@ add_library(poolkv_master_core STATIC
   frontend/link_queue.cc
   frontend/link_gate.cc
   frontend/load_shedder.cc
-  frontend/read_queue.cc
-  frontend/request_batch.cc
   master.cc
   shard_state/record_page.cc
   shard_state/record_table.cc

@@ -15,9 +15,6 @@ struct Threading {
   size_t apply_threads = 1;
   // The consensus thread applies these itself. To wake another would take about as long.
   size_t largest_inline_entry = kKiB;
-  // The most reads that a link thread serves before it looks at its sockets again: a millisecond or
-  // two of work. With far fewer, reading would leave them too little of the thread's time.
-  size_t reads_in_slice = 1024;
 };
 
 // What the groups of one master share.

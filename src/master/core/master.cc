@@ -15,13 +15,10 @@ constexpr Duration kIdleAfter = 1s;
 
 // An entry costs each of its replicas as much as dozens of commands do. So beyond a burst, rounds
 // are kept this far apart for each entry of the last, and the commands share fewer and larger ones.
-// A fleet that writes little never waits for that.
+// A small fleet never waits for that.
 constexpr Duration kGapPerEntry = 500us;
 constexpr Duration kBurstOfEntries = 64 * kGapPerEntry;
 constexpr Duration kLongestGap = 8ms;
-// With so many owners the masters are short of cores, and all three are twice as long. In a smaller
-// fleet that would only add 8 ms to each put of a flood.
-constexpr size_t kOwnersOfLargeFleet = 100;
 
 }  // namespace
 
@@ -33,7 +30,7 @@ Master::Master(std::string name, MasterId self, DigestSecret fresh_secret,
       shared_(host, self, context_.fleet, context_.needs_round, threading.link_threads),
       root_(std::in_place, context_, fresh_secret) {
   for (size_t thread = 0; thread < threading.link_threads; ++thread) {
-    frontends_.emplace_back(shared_, thread, threading.reads_in_slice);
+    frontends_.emplace_back(shared_, thread);
   }
 }
 
@@ -100,7 +97,6 @@ void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
       // The link threads serve these themselves.
       [](const protocol::ShardRequest&) {},
       [](const protocol::QuorumLookup&) {},
-      [](const protocol::Ping&) {},
   };
   std::visit(handle, message);
 }
@@ -119,10 +115,8 @@ void Master::make_round(Time now) {
   is_round_unfinished_ = round.is_unfinished;
   last_round_ = now;
   last_entry_ = round.entries > 0 || round.is_unfinished ? now : last_entry_;
-  const int stretch = context_.fleet.roster().entries.size() >= kOwnersOfLargeFleet ? 2 : 1;
-  const Duration gap = stretch * kGapPerEntry * static_cast<int64_t>(round.entries);
-  earliest_round_ = std::clamp(earliest_round_ + gap, now - stretch * kBurstOfEntries,
-                               now + stretch * kLongestGap);
+  const Duration gap = kGapPerEntry * static_cast<int64_t>(round.entries);
+  earliest_round_ = std::clamp(earliest_round_ + gap, now - kBurstOfEntries, now + kLongestGap);
 }
 
 protocol::MasterStatus Master::status(Time now) const {
@@ -168,11 +162,9 @@ protocol::MasterStatus Master::status(Time now) const {
     status.shards.push_back({id, *shard.leading_term(), state.records().size(),
                              state.under_replicated(), state.roster().version,
                              context_.groups.voters(id), context_.groups.sound_voters(id, now),
-                             state.events(), state.awaiting_repair()});
+                             state.events()});
     for (const auto& [owner, count] : state.copies()) {
-      // A drain is not over while an heir has copies to reclaim.
-      const Roster::Entry* keeper = state.roster().keeper_of(owner);
-      copies[keeper != nullptr ? keeper->incarnation : owner] += count;
+      copies[owner] += count;
     }
   }
   for (const protocol::Member& member : facts.members) {
@@ -196,7 +188,7 @@ consensus::StateMachine& Master::open(GroupId group) {
     return *root_;
   }
   if (shared_.shard(group) == nullptr) {
-    shared_.shards[raw(group)] = &ever_opened_.emplace_back(group, shared_.self, context_);
+    shared_.shards[raw(group)] = &ever_opened_.emplace_back(group, context_);
   }
   return shards_.emplace(group, *shared_.shard(group)).first->second;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/codec.h"
+#include "base/ticker.h"
 #include "consensus/groups.h"
 
 namespace poolkv::master {
@@ -23,8 +24,11 @@ class Proposals {
 
   // Returns how many entries it has proposed.
   size_t flush(Time now) {
+    if (fittings_.due(now)) {
+      fit_window(now);
+    }
     size_t proposed = 0;
-    while (!entries_.empty() && unapplied_bytes_ < kWindowBytes &&
+    while (!entries_.empty() && unapplied_bytes_ < window_bytes_ &&
            groups_.propose(group_, entries_.front().bytes)) {
       unapplied_bytes_ += entries_.front().bytes.size();
       entries_.pop_front();
@@ -50,14 +54,25 @@ class Proposals {
   // To wait for the window is no overload in itself: a disk may be slow for a moment.
   static constexpr Duration kLongestBurst = 1s;
   static constexpr size_t kEntryBytes = 16 * kKiB;
-  // Enough for a shard's part of the target's rate while a commit takes up to 280 ms. Beyond it,
-  // commands wait here, and not on the way to the followers.
-  static constexpr size_t kWindowBytes = 256 * kKiB;
+  static constexpr size_t kLargestWindow = 128 * kKiB;
+  static constexpr Duration kShortLease = 200ms;  // About half of a fresh one.
+
+  // Heartbeats travel behind the entries, and lookups stop when the lease that they bring runs out.
+  // So when that gets short, commands wait here and not on the way to the followers.
+  void fit_window(Time now) {
+    if (groups_.sure_until(group_) < now + kShortLease) {
+      window_bytes_ = std::max(window_bytes_ / 2, kEntryBytes);
+    } else if (!entries_.empty()) {
+      window_bytes_ = std::min(window_bytes_ + kEntryBytes / 2, kLargestWindow);
+    }
+  }
 
   consensus::Groups& groups_;
   GroupId group_;
   std::deque<Entry> entries_;
   size_t unapplied_bytes_ = 0;
+  size_t window_bytes_ = kLargestWindow / 2;
+  Ticker fittings_{50ms};
   bool is_overloaded_ = false;
 };
 

@@ -14,62 +14,47 @@ constexpr size_t kMostCommittedBytes = 256 * kKiB;
 
 }  // namespace
 
-void Shard::prefetch(Requests requests, int step) const {
-  absl::InlinedVector<MemoryRange, 64> ranges;
-  if (std::unique_lock lock(mutex_, std::try_to_lock); lock) {  // It is not worth waiting for.
-    for (const Request* request : requests) {
-      ranges.push_back(to_prefetch(*request, step));
-    }
+void Shard::prefetch(const protocol::ShardRequest& request, int step) const {
+  const Digest* key = key_of(request.body);
+  if (key == nullptr || std::holds_alternative<protocol::Put>(request.body)) {
+    return;
   }
-  // A prefetch itself waits for the page tables. It does no harm if the memory is freed meanwhile.
-  for (const MemoryRange& range : ranges) {
-    poolkv::prefetch(range);
+  const bool reads_record = !std::holds_alternative<protocol::Forget>(request.body);
+  if (step > 0 && !reads_record) {
+    return;
   }
-}
-
-MemoryRange Shard::to_prefetch(const Request& request, int step) const {
-  if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&request.message)) {
-    return state_.records().to_prefetch(lookup->key, step);
-  }
-  const auto& body = std::get<protocol::ShardRequest>(request.message).body;
-  const Digest* key = key_of(body);
-  if (!leader_ || key == nullptr || std::holds_alternative<protocol::Put>(body)) {
-    return {};
+  std::unique_lock lock(mutex_, std::try_to_lock);  // It is not worth waiting for.
+  if (!lock || !leader_) {
+    return;
   }
   if (step == 0) {
     leader_->prefetch(*key);
   }
-  const bool reads_record = !std::holds_alternative<protocol::Forget>(body);
-  return reads_record ? state_.records().to_prefetch(*key, step) : MemoryRange{};
+  const MemoryRange range = reads_record ? state_.records().to_prefetch(*key, step) : MemoryRange{};
+  // A prefetch itself waits for the page tables. It does no harm if the memory is freed meanwhile.
+  lock.unlock();
+  poolkv::prefetch(range);
 }
 
-void Shard::serve(Requests requests, Percent admitted_saves, Time now) {
-  const std::lock_guard lock(mutex_);
-  serve_locked(requests, admitted_saves, now);
-}
-
-bool Shard::try_to_serve(Requests requests, Percent admitted_saves, Time now) {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (lock) {
-    serve_locked(requests, admitted_saves, now);
+void Shard::prefetch(const protocol::QuorumLookup& lookup, int step) const {
+  if (std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    const MemoryRange range = state_.records().to_prefetch(lookup.key, step);
+    lock.unlock();
+    poolkv::prefetch(range);
   }
-  return lock.owns_lock();
 }
 
-void Shard::serve_locked(Requests requests, Percent admitted_saves, Time now) {
-  for (const Request* request : requests) {
-    if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&request->message)) {
-      request->link->send(answer(*lookup));
-    } else if (leader_) {
-      leader_->on_request(request->link, std::get<protocol::ShardRequest>(request->message),
-                          admitted_saves, advance_to(now));
-    }
+void Shard::serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+                  Percent admitted_saves, Time now) {
+  const std::lock_guard lock(mutex_);
+  if (leader_) {
+    leader_->on_request(link, request, admitted_saves, advance_to(now));
   }
 }
 
 protocol::QuorumAnswer Shard::answer(const protocol::QuorumLookup& lookup) const {
+  const std::lock_guard lock(mutex_);
   return {.id = lookup.id,
-          .master = self_,
           .term = seat_.applied_term,
           .voters = seat_.voters,
           .runs = seat_.runs,
@@ -78,7 +63,7 @@ protocol::QuorumAnswer Shard::answer(const protocol::QuorumLookup& lookup) const
 
 protocol::QuorumAnswer Shard::abstain(protocol::QuorumReadId id) const {
   const std::lock_guard lock(mutex_);
-  return {.id = id, .master = self_, .term = seat_.applied_term, .voters = seat_.voters};
+  return {.id = id, .term = seat_.applied_term, .voters = seat_.voters};
 }
 
 protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {
@@ -92,8 +77,7 @@ protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {
       !state_.has_tombstone(lookup.key) || !enforced(Safeguard::kAbstainUnsettled);
   const protocol::Record* record = state_.records().find(lookup.key);
   if (record == nullptr) {
-    const protocol::Absent absent{state_.records().why_missing(lookup.key)};
-    return is_settled ? protocol::Vote(absent) : protocol::Ending{};
+    return is_settled ? protocol::Vote(protocol::Absent{}) : protocol::Ending{};
   }
   // A value that nobody holds is not there to be had, and only a leader can commit its loss.
   if (!is_settled || roster.is_lost(record->holders)) {
@@ -113,9 +97,10 @@ std::optional<Term> Shard::leading_term() const {
 
 void Shard::poll(Round& round, Time now) {
   if (leader_) {
-    const std::unique_lock between_entries(apply_mutex_, std::try_to_lock);
+    finish_applying();  // In the midst of an entry, it could settle tombstones that are yet to
+                        // come.
     const std::lock_guard lock(mutex_);
-    leader_->poll(round, between_entries.owns_lock(), advance_to(now));
+    leader_->poll(round, advance_to(now));
   }
 }
 
@@ -161,22 +146,11 @@ void Shard::finish_applying() {
   const std::lock_guard applying(apply_mutex_);
   std::unique_lock lock(committed_mutex_);
   const std::vector<Committed> entries = std::exchange(committed_, {});
-  if (entries.empty()) {
-    return;
-  }
   committed_bytes_ = 0;
-  applying_from_ = entries.front().index;
   lock.unlock();
   for (const Committed& committed : entries) {
     apply_entry(committed);
   }
-  lock.lock();
-  applying_from_.reset();
-}
-
-std::optional<LogIndex> Shard::first_unfinished() const {
-  const std::lock_guard lock(committed_mutex_);
-  return applying_from_ || committed_.empty() ? applying_from_ : committed_.front().index;
 }
 
 void Shard::apply_entry(const Committed& committed) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "master/core/frontend/request.h"
 #include "master/core/shard_leader/shard_leader.h"
 #include "master/core/shard_state/unapplied.h"
 
@@ -15,15 +14,17 @@ namespace poolkv::master {
 // brings more entries. It alone changes which leader there is.
 class Shard : public consensus::StateMachine {
  public:
-  Shard(GroupId id, MasterId self, Context& context) : id_(id), self_(self), context_(context) {}
+  Shard(GroupId id, Context& context) : id_(id), context_(context) {}
 
   // For link threads.
 
-  void prefetch(Requests requests, int step) const;
-  void serve(Requests requests, Percent admitted_saves, Time now);
-  // False if another thread has the lock.
-  [[nodiscard]] bool try_to_serve(Requests requests, Percent admitted_saves, Time now);
-  // Instead of a vote, in an overload. It counts as heard, so the owner does not wait to ask again.
+  void prefetch(const protocol::ShardRequest& request, int step) const;
+  void prefetch(const protocol::QuorumLookup& lookup, int step) const;
+  void serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+             Percent admitted_saves, Time now);
+  // This replica's part in a quorum read, but for the master's id. It asks nothing of consensus.
+  protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup) const;
+  // Instead, in an overload. It still counts as heard, so the owner does not wait to ask again.
   protocol::QuorumAnswer abstain(protocol::QuorumReadId id) const;
 
   // For apply threads and the consensus thread.
@@ -40,7 +41,6 @@ class Shard : public consensus::StateMachine {
 
   void appended(LogIndex index, ByteSpan entry) override;
   void truncated(LogIndex index) override;
-  std::optional<LogIndex> first_unfinished() const override;
   void seated(const consensus::Seat& seat) override;
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
@@ -55,10 +55,6 @@ class Shard : public consensus::StateMachine {
     Time at;
   };
 
-  MemoryRange to_prefetch(const Request& request, int step) const;
-  void serve_locked(Requests requests, Percent admitted_saves, Time now);
-  // This replica's part in a quorum read. It asks nothing of consensus.
-  protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup) const;
   protocol::Vote vote(const protocol::QuorumLookup& lookup) const;
   void apply_entry(const Committed& committed);
   void apply_few(LogIndex index, std::span<const ShardCommand> commands, Time now);
@@ -66,13 +62,11 @@ class Shard : public consensus::StateMachine {
   void publish_event(LogIndex index, const Effect& effect);
 
   const GroupId id_;
-  const MasterId self_;
   Context& context_;
 
-  mutable SpinningMutex committed_mutex_;
+  SpinningMutex committed_mutex_;
   std::vector<Committed> committed_;  // And not yet taken to be applied.
   size_t committed_bytes_ = 0;
-  std::optional<LogIndex> applying_from_;  // The first of those that have been taken.
 
   SpinningMutex apply_mutex_;           // Taken before either of the others.
   std::vector<ShardCommand> commands_;  // Of the entry being applied.

@@ -146,11 +146,9 @@ void HealthReporter::collect(service::Metrics& metrics) {
   const std::lock_guard lock(mutex_);
   uint64_t values = 0;
   uint64_t under_replicated = 0;
-  uint64_t awaiting_repair = 0;
   for (const protocol::ShardStatus& shard : status_.shards) {
     values += shard.values;
     under_replicated += shard.under_replicated;
-    awaiting_repair += shard.awaiting_repair;
   }
   const auto gauge = [&](const char* name, const char* help, uint64_t value) {
     metrics.gauge(std::string("master_") + name, help, static_cast<double>(value));
@@ -160,8 +158,6 @@ void HealthReporter::collect(service::Metrics& metrics) {
   };
   gauge("values", "Values in the shards that it leads", values);
   gauge("under_replicated", "Those of them that are short of copies", under_replicated);
-  gauge("awaiting_repair", "Those that lack a copy which is not coming back from a disk",
-        awaiting_repair);
   gauge("shards", "Shards in the fleet", status_.settings.shards);
   gauge("shards_led", "Shards that it leads, sure of its place", status_.shards.size());
   gauge("groups", "Groups that it has a replica of", node_.replicas);

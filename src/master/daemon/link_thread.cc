@@ -5,12 +5,19 @@
 #include "base/scheduling.h"
 
 namespace poolkv::master {
+namespace {
+
+// A few times the gap between a crowded thread's frames.
+constexpr Duration kCrowdedSpin = 100us;
+constexpr Duration kCrowdedSlice = 3ms;
+
+}  // namespace
 
 LinkThread::LinkThread(const Options& options, const net::Credentials& credentials,
                        Frontend& frontend)
     : frontend_(frontend),
+      least_spin_(options.daemon.spin),
       links_(loop_, {net::Role::kMaster, options.daemon.name}, credentials, *this) {
-  loop_.set_spin(options.daemon.spin);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -21,10 +28,28 @@ net::Links& LinkThread::home_for_one_more() {
 
 void LinkThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "links");
-  set_time_slice(kBriefSlice);
+  bool is_crowded = false;
+  fit_scheduling(is_crowded);
   const std::stop_callback on_stop(stop, [this] { wake(); });
   while (!stop.stop_requested()) {
-    loop_.run_once(frontend_.poll(Clock::now()));
+    const Time next = frontend_.poll(Clock::now());
+    if (is_crowded != frontend_.is_crowded()) {
+      is_crowded = !is_crowded;
+      fit_scheduling(is_crowded);
+    }
+    loop_.run_once(next);
+  }
+}
+
+// A quiet thread sleeps, and takes a core as soon as it wakes. A crowded one polls instead, and
+// takes no core from another, which may be holding a shard's lock that all the rest would then wait
+// for. From then on it also gives way to the consensus thread, so that lookups delay no heartbeat.
+void LinkThread::fit_scheduling(bool is_crowded) {
+  loop_.set_spin(std::max(least_spin_, is_crowded ? kCrowdedSpin : 0s));
+  set_time_slice(is_crowded ? kCrowdedSlice : kBriefSlice,
+                 is_crowded ? Waking::kInTurn : Waking::kAtOnce);
+  if (is_crowded) {
+    give_way_to_other_threads();
   }
 }
 

@@ -108,7 +108,7 @@ void Server::on_link_up(LinkId link, const net::Peer& peer) {
 bool Server::on_frame(LinkId link, ByteSpan payload) {
   RaftLink& raft = raft_links_.at(link);
   if (raft.process != 0) {
-    return !raft.is_heeded || node_.on_frame(raft.master, payload, Clock::now());
+    return !is_heeded(raft) || node_.on_frame(raft.master, payload, Clock::now());
   }
   const auto introduction = decode<Introduction>(payload);
   if (!introduction || !have_same_name(introduction->disk, vacant_id(raft.peer.name)) ||
@@ -117,8 +117,7 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
   }
   raft.master = introduction->disk;
   raft.process = introduction->process;
-  choose_heeded_links();
-  if (!raft.is_heeded) {
+  if (!is_heeded(raft)) {
     spdlog::warn("{} at {} runs on a copy of that master's disk, and is ignored; stop it",
                  raft.peer.name, raft.peer.address);
   }
@@ -133,21 +132,15 @@ bool Server::is_at_its_address(const RaftLink& link) const {
 
 // A later run fences an earlier one, so a stray copy of a disk must not be heard while the master
 // itself is. That spares a healthy master, and nothing unsafe depends on it.
-void Server::choose_heeded_links() {
-  for (RaftLink& link : raft_links_ | std::views::values) {
-    link.is_heeded =
-        std::ranges::none_of(raft_links_ | std::views::values, [&](const RaftLink& other) {
-          return other.master == link.master && other.process != link.process &&
-                 is_at_its_address(other);
-        });
-  }
+bool Server::is_heeded(const RaftLink& link) const {
+  return std::ranges::none_of(raft_links_ | std::views::values, [&](const RaftLink& other) {
+    return other.master == link.master && other.process != link.process && is_at_its_address(other);
+  });
 }
 
-// Each lane has one of a pair's two links. Both sides use it, so that replies carry TCP's
-// acknowledgements.
-bool Server::is_preferred(const RaftLink& link, consensus::Lane lane) const {
-  const bool is_from_lesser = (link.peer.side == net::Side::kDialer) == (self_ < link.master);
-  return is_from_lesser == (lane == consensus::Lane::kOrdinary);
+// By both sides, so that replies carry TCP's acknowledgements.
+bool Server::is_preferred(const RaftLink& link) const {
+  return (link.peer.side == net::Side::kDialer) == (self_ < link.master);
 }
 
 std::vector<MasterId> Server::connected() const {
@@ -200,32 +193,31 @@ bool Server::check_cluster_id(LinkId link, const std::string& name, const Cluste
 
 void Server::on_link_down(LinkId link) {
   raft_links_.erase(link);
-  choose_heeded_links();
 }
 
 void Server::send(size_t link_thread, LinkId link, ByteSpan batch) {
   link_threads_[link_thread].send(link, batch);
 }
 
-void Server::send(MasterId to, consensus::Lane lane, ByteSpan frame) {
-  for (const LinkId link : links_to(to, lane)) {
+void Server::send(MasterId to, ByteSpan frame) {
+  for (const LinkId link : links_to(to)) {
     if (links_.backlog(link) < kMaxRaftBacklog) {
       links_.send(link, frame);
     }
   }
 }
 
-absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master, consensus::Lane lane) const {
+absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master) const {
   absl::InlinedVector<LinkId, 2> chosen;
   for (const auto& [link, raft] : raft_links_) {
-    if (raft.master != master || !raft.is_heeded) {
+    if (raft.master != master || !is_heeded(raft)) {
       continue;
     }
     auto* const earlier = std::ranges::find(
         chosen, raft.process, [&](LinkId other) { return raft_links_.at(other).process; });
     if (earlier == chosen.end()) {
       chosen.push_back(link);
-    } else if (is_preferred(raft, lane) || !is_preferred(raft_links_.at(*earlier), lane)) {
+    } else if (is_preferred(raft) || !is_preferred(raft_links_.at(*earlier))) {
       *earlier = link;
     }
   }
@@ -237,7 +229,6 @@ absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master, consensus::Lane
 // be.
 void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
   masters_ = masters;
-  choose_heeded_links();
   std::vector<std::string> addresses;
   net::Links::Directory directory;
   for (const protocol::MasterInfo& master : masters) {

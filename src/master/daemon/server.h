@@ -31,7 +31,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
-  void send(MasterId to, consensus::Lane lane, ByteSpan frame) override;
+  void send(MasterId to, ByteSpan frame) override;
   std::vector<MasterId> connected() const override;
   std::optional<MasterId> disk_at_address_of(MasterId master) const override;
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
@@ -48,16 +48,15 @@ class Server final : net::LinkEvents, consensus::Network, Host {
     // Both zero until it has introduced itself as one of this cluster.
     MasterId master{};
     uint64_t process = 0;
-    bool is_heeded = false;
   };
 
   bool check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs);
   const protocol::MasterInfo* record_of(MasterId master) const;
   bool is_at_its_address(const RaftLink& link) const;
-  void choose_heeded_links();  // After any change of links or addresses.
-  bool is_preferred(const RaftLink& link, consensus::Lane lane) const;
+  bool is_heeded(const RaftLink& link) const;
+  bool is_preferred(const RaftLink& link) const;
   // One for each process that has the master's id.
-  absl::InlinedVector<LinkId, 2> links_to(MasterId master, consensus::Lane lane) const;
+  absl::InlinedVector<LinkId, 2> links_to(MasterId master) const;
 
   net::EventLoop& loop_;
   const std::string name_;

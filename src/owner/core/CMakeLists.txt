@@ -28,16 +28,6 @@ add_library(poolkv_owner_core STATIC
   write/shard_writes.cc
   copies/allocation_queue.cc
   write/write_window.cc
-  disk/disk_copies.cc
-  disk/disk_evictor.cc
-  disk/disk_operations.cc
-  disk/disk_scrubber.cc
-  disk/disk_tier.cc
-  disk/loader.cc
-  disk/page_allocator.cc
-  disk/recovery.cc
-  disk/write_behind.cc
 )
 target_link_libraries(poolkv_owner_core PUBLIC poolkv_protocol poolkv_owner_space absl::btree
-                                               absl::flat_hash_map absl::flat_hash_set
-                                               absl::inlined_vector)
+                                               absl::flat_hash_map absl::inlined_vector)

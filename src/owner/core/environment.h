@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "owner/core/disk/drive.h"
 #include "owner/space/space.h"
 #include "pool/shared_index_writer.h"
 #include "protocol/fleet.h"
@@ -57,7 +56,6 @@ struct Environment {
   Host& host;
   pool::SharedIndexWriter& shared_index;
   transfer::Transport& transport;
-  Drive* drive = nullptr;  // Given just if the owner's identity names a disk.
 };
 
 }  // namespace poolkv::owner

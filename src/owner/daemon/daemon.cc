@@ -11,7 +11,7 @@
 namespace poolkv::owner {
 namespace {
 
-constexpr Duration kChoreInterval = kReviewInterval;
+constexpr Duration kChoreInterval = 100ms;
 
 std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
   std::vector<transfer::Segment> segments;
@@ -19,30 +19,6 @@ std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
     segments.push_back({segment.file.get(), segment.mapping.bytes()});
   }
   return segments;
-}
-
-std::unique_ptr<FileDrive> drive_of(const Options& options, DriveHost& host) {
-  const DiskOptions disk{options.disk, options.daemon.name, options.disk_bytes};
-  return options.disk.empty() ? nullptr : std::make_unique<FileDrive>(disk, host);
-}
-
-// The drive itself tells why it is unusable, and what its errors are.
-void log_changes(const protocol::DiskReport& before, const protocol::DiskReport& disk) {
-  using protocol::DiskState;
-  if (before.is_recovering && !disk.is_recovering && disk.reclaimed_copies > 0) {
-    spdlog::info("took back {} copies from the disk", disk.reclaimed_copies);
-  }
-  if (disk.state == before.state) {
-    return;
-  }
-  if (disk.state == DiskState::kStalled) {
-    spdlog::error("the disk does not answer; until it does, only the pool is used");
-  } else if (disk.state == DiskState::kFailing) {
-    spdlog::error(
-        "the disk gives errors or wrong bytes, which costs hits; if that goes on, replace it");
-  } else if (disk.state == DiskState::kWorking) {
-    spdlog::info("the disk is working, and holds {}", service::format_size(disk.saved_bytes));
-  }
 }
 
 }  // namespace
@@ -60,9 +36,7 @@ Daemon::Daemon(const Options& options, Parts parts)
            .encrypt = options.encrypt_data,
            .congestion_control = options.congestion_control,
            .spin = options.daemon.spin})),
-      drive_(drive_of(options, *this)),
-      core_(parts_.identity, {entropy(), entropy()},
-            {*this, *parts_.pool, *transport_, drive_.get()}, entropy()),
+      core_(parts_.identity, {entropy(), entropy()}, {*this, *parts_.pool, *transport_}, entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
         mover_.run();
@@ -72,15 +46,11 @@ Daemon::Daemon(const Options& options, Parts parts)
         scrubber_.run();
       }) {
   core_.set_scrub_rate(options.scrub_rate);
-  core_.set_disk_write_limit(options.disk_write_limit);
   loop_.set_spin(options.daemon.spin);
 }
 
 // The gateway goes last: until they have stopped, the other threads may reply through it.
 Daemon::~Daemon() {
-  if (drive_) {
-    drive_->stop();
-  }
   transport_->stop();
   mover_.stop();
   mover_thread_.join();
@@ -134,17 +104,13 @@ void Daemon::collect(service::Metrics& metrics) {
   const protocol::OwnerReport report = core_.report(Clock::now());
   const PullCounts pulls = pulls_;
   const size_t foreign_masters = core_.foreign_links().size();
-  const bool sheds_saves = core_.sheds_saves();
   lock.unlock();
-  metrics.gauge("owner_sheds_saves", "1 while this host is overloaded, and refuses some writes.",
-                sheds_saves ? 1 : 0);
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
   metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",
                 foreign_masters);
   add_metrics(*parts_.pool, metrics);
   add_metrics(pulls, metrics);
   add_metrics(report, metrics);
-  add_metrics(report.disk, parts_.identity.disk_bytes, metrics);
   add_metrics(transport_->counters(), metrics);
 }
 
@@ -154,8 +120,7 @@ void Daemon::on_stop_signal() {
     loop_.stop();
     return;
   }
-  spdlog::info("{} for {} at most; a second signal stops at once",
-               drive_ ? "writing values to the disk, or moving them away," : "moving values away",
+  spdlog::info("moving values away for {} at most; a second signal stops at once",
                service::format_duration(drain_timeout_));
   leave_by_ = Clock::now() + drain_timeout_;
   tell([&](Time) { core_.leave(); });
@@ -172,31 +137,16 @@ void Daemon::report_foreign_masters() {
   }
 }
 
-void Daemon::report_disk_state() {
-  protocol::DiskReport disk;
-  tell([&](Time now) { disk = core_.report(now).disk; });
-  log_changes(std::exchange(logged_disk_, disk), disk);
-}
-
 void Daemon::do_chores() {
   report_foreign_masters();
-  if (drive_) {
-    report_disk_state();
-  }
   const WorkerFacts facts = parts_.gateway->facts();
-  // Only a worker sees how long it has waited for a core, so it counts that itself.
-  const ReadCounts reads = parts_.pool->take_read_counts(kLateQueueing, Clock::now());
   bool has_left = false;
-  tell([&](Time now) {
-    core_.on_reads_counted(reads);
+  tell([&](Time) {
     core_.set_worker_facts(facts.workers, facts.oldest_lease_pid, facts.oldest_lease_seconds);
-    if (leave_by_ && now >= *leave_by_ - drain_timeout_ / 2) {
-      core_.hurry_leaving();
-    }
     has_left = leave_by_ && core_.has_left();
   });
   if (has_left) {
-    spdlog::info("stopping: nothing is left to {}", drive_ ? "write or move" : "move");
+    spdlog::info("stopping: nothing is left to move");
     loop_.stop();
   } else if (leave_by_ && Clock::now() >= *leave_by_) {
     spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");
@@ -321,6 +271,7 @@ void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result, Duratio
     ++pulls_.at(raw(result));
     core_.on_pulled(id, result, now, connecting);
   });
+  act();
 }
 
 void Daemon::on_asked(transfer::ServeId id, const transfer::Route& route) {
@@ -337,20 +288,6 @@ void Daemon::on_note(Incarnation sender, ByteSpan note) {
 
 void Daemon::on_unreachable(Incarnation peer) {
   tell([&](Time now) { core_.on_unreachable(peer, now); });
-  act();
-}
-
-void Daemon::on_disk_opened(std::optional<std::vector<DiskEntry>> entries) {
-  tell([&](Time now) { core_.on_disk_opened(std::move(entries), now); });
-  act();
-}
-
-void Daemon::on_disk_done(std::span<const DiskCompletion> completions) {
-  tell([&](Time now) {
-    for (const auto& [id, result] : completions) {
-      core_.on_disk_done(id, result, now);
-    }
-  });
   act();
 }
 

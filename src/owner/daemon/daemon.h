@@ -2,13 +2,11 @@
 
 #include <thread>
 
-#include "base/spinning_mutex.h"
 #include "net/links/links.h"
 #include "owner/core/owner.h"
 #include "owner/daemon/metrics.h"
 #include "owner/daemon/options.h"
 #include "owner/daemon/outbox.h"
-#include "owner/disk/file_drive.h"
 #include "transfer/tcp/tcp_transport.h"
 
 namespace poolkv::owner {
@@ -17,10 +15,10 @@ namespace poolkv::owner {
 // tells them to it under one mutex, and then makes the system calls that it asks for. Handing
 // events to a thread of its own would add a wake-up to each, which costs more than any of them.
 //
-// The threads are the transport's, the drive's, the mover, the scrubber, and the caller of `run`.
-// That one has the workers, the masters' links and the timers, but no bytes, so no transfer can
-// delay a lookup or a renewal.
-class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEvents, DriveHost {
+// The threads are the transport's, the mover, the scrubber, and the caller of `run`. That one has
+// the workers, the masters' links and the timers, but no bytes, so no transfer can delay a lookup
+// or a renewal.
+class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEvents {
  public:
   struct Parts {
     protocol::OwnerIdentity identity;
@@ -51,7 +49,6 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_stop_signal();
   void do_chores();
   void report_foreign_masters();
-  void report_disk_state();
 
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
@@ -78,10 +75,6 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_unreachable(Incarnation peer) override;
   void on_lull() override { act(); }
 
-  MutableByteSpan pool_bytes(Extent extent) override { return parts_.pool->bytes(extent); }
-  void on_disk_opened(std::optional<std::vector<DiskEntry>> entries) override;
-  void on_disk_done(std::span<const DiskCompletion> completions) override;
-
   const Duration drain_timeout_;
   Parts parts_;
 
@@ -91,16 +84,14 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   net::Timer core_timer_;
   std::optional<Time> leave_by_;
   Time last_read_;
-  protocol::DiskReport logged_disk_;
   std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.
   std::atomic<uint32_t> master_links_ = 0;
   std::atomic<Ending> ending_ = Ending::kStopped;
 
   std::unique_ptr<transfer::TcpTransport> transport_;
-  std::unique_ptr<FileDrive> drive_;  // Null without --disk.
 
-  SpinningMutex mutex_;
+  std::mutex mutex_;
   Owner core_;
   uint64_t polls_ = 0;
   PullCounts pulls_{};

@@ -11,13 +11,12 @@
 namespace poolkv::owner {
 namespace {
 
+// A supervisor should not restart after this: the two owners of one name would fence each other.
+
 // The pool comes last, since it takes long and the other mistakes should be told first.
 Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& endpoints) {
   if (options.encrypt_data && !endpoints.credentials) {
     return Error{ErrorCode::kInvalidArgument, "--encrypt-data needs --credentials"};
-  }
-  if (const Result<> checked = check_disk_options(options); !checked) {
-    return checked.error();
   }
   const auto masters = service::parse_masters(options.daemon.masters);
   if (!masters) {

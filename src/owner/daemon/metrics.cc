@@ -47,12 +47,7 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   const std::string gets = "Keys that this host's workers have read, by what came of it.";
   out.counter("owner_gets_total", gets, report.local_hits, {{"result", "local_hit"}});
   out.counter("owner_gets_total", gets, report.remote_hits, {{"result", "remote_hit"}});
-  out.counter("owner_gets_total", gets, report.misses.total(), {{"result", "miss"}});
-  for (size_t reason = 0; reason < protocol::kMissNames.size(); ++reason) {
-    out.counter("owner_misses_total", "Those misses, by their reason.",
-                report.misses.by_reason[reason],
-                {{"reason", std::string(protocol::kMissNames[reason])}});
-  }
+  out.counter("owner_gets_total", gets, report.misses, {{"result", "miss"}});
   out.counter("owner_quorum_reads_total",
               "Keys that a majority of their shard answered, since its leader was late.",
               report.quorum_reads);
@@ -85,30 +80,6 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.gauge("owner_workers", "Workers that are attached.", report.workers);
   out.gauge("owner_oldest_lease_seconds", "The age of the oldest read lease.",
             report.oldest_lease_seconds);
-}
-
-void add_metrics(const protocol::DiskReport& disk, uint64_t size, service::Metrics& out) {
-  for (const std::string_view state : protocol::kDiskStateNames) {
-    out.gauge("owner_disk_state", "One for the state that the disk is in.",
-              state == name_of(disk.state) ? 1 : 0, {{"state", std::string(state)}});
-  }
-  out.gauge("owner_disk_bytes", "The size of the disk, or zero if there is none.", size);
-  out.gauge("owner_disk_saved_bytes", "The values on it.", disk.saved_bytes);
-  out.gauge("owner_disk_copies", "How many they are.", disk.copies);
-  out.gauge("owner_disk_unreclaimed_copies", "Found on it at the start, and yet to be taken back.",
-            disk.unreclaimed_copies);
-  out.counter("owner_disk_reclaimed_copies_total", "Copies taken back from earlier runs.",
-              disk.reclaimed_copies);
-  out.counter("owner_disk_hits_total",
-              "Values loaded for a reader on any host, which counts them among its remote hits.",
-              disk.hits);
-  out.counter("owner_disk_hit_bytes_total", "Their bytes.", disk.hit_bytes);
-  out.counter("owner_disk_written_bytes_total", "Bytes of values written to the disk.",
-              disk.written_bytes);
-  out.counter("owner_disk_skipped_bytes_total", "Not written, for want of budget, speed or room.",
-              disk.skipped_bytes);
-  out.counter("owner_disk_errors_total", "Operations that failed, or gave wrong bytes.",
-              disk.errors);
 }
 
 void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out) {

@@ -13,7 +13,6 @@ using PullCounts = std::array<uint64_t, 5>;
 void add_metrics(const PullCounts& pulls, service::Metrics& out);
 void add_metrics(const pool::Pool& pool, service::Metrics& out);
 void add_metrics(const protocol::OwnerReport& report, service::Metrics& out);
-void add_metrics(const protocol::DiskReport& disk, uint64_t size, service::Metrics& out);
 void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out);
 
 }  // namespace poolkv::owner

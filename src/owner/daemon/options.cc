@@ -5,15 +5,10 @@
 
 #include <climits>
 
-#include "owner/core/disk/drive.h"
-
 namespace poolkv::owner {
 namespace {
 
 constexpr unsigned kMaxTransferThreads = 64;
-// Less is more likely a forgotten unit than a wish.
-constexpr uint64_t kSmallestDisk = 16 * kMiB;
-constexpr uint64_t kLeastDiskWriteLimit = 64 * kKiB;
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -28,10 +23,6 @@ void add_flags(service::Flags& flags, Options& options) {
   service::add_daemon_flags(flags, options.daemon);
   flags.add("--socket", options.socket, "the path of the workers' Unix socket").required();
   flags.add_size("--pool", options.pool_bytes, "how much memory to hold values in").required();
-  flags.add("--disk", options.disk, "a folder for more values, which outlast a restart there");
-  flags.add_size("--disk-size", options.disk_bytes, "how much of that filesystem to take");
-  flags.add_size("--disk-write-limit", options.disk_write_limit,
-                 "how much to write there each second, on average; 0 for no limit");
   flags.add("--socket-group", options.socket_group, "a group whose members may be workers");
   flags.add("--machine", options.machine, "owners that share this never count as two copies");
   flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");
@@ -41,27 +32,9 @@ void add_flags(service::Flags& flags, Options& options) {
             kMaxTransferThreads);
   flags.add("--congestion-control", options.congestion_control,
             "TCP's, for values; reno if the kernel refuses it");
-  flags.add("--drain-timeout", options.drain_timeout,
-            "how long to move values away, or write them to the disk, after SIGTERM");
+  flags.add("--drain-timeout", options.drain_timeout, "how long to move values away after SIGTERM");
   flags.add_size("--scrub-rate", options.scrub_rate,
                  "how much of the pool to verify each second; 0 for none");
-}
-
-Result<> check_disk_options(const Options& options) {
-  const uint64_t limit = options.disk_write_limit;
-  std::string mistake;
-  if (options.disk.empty()) {
-    mistake = options.disk_bytes > 0 || limit > 0
-                  ? "--disk-size and --disk-write-limit need --disk, a folder for the files"
-                  : "";
-  } else if (options.disk_bytes < kSmallestDisk || options.disk_bytes > kLargestDisk) {
-    mistake = "--disk needs a --disk-size of at least " + service::format_size(kSmallestDisk) +
-              " and under 16TiB, such as 512GiB";
-  } else if (limit > 0 && limit < kLeastDiskWriteLimit) {
-    mistake = "--disk-write-limit must be 0 or at least " +
-              service::format_size(kLeastDiskWriteLimit) + ", such as 200MiB";
-  }
-  return mistake.empty() ? Result<>() : Error{ErrorCode::kInvalidArgument, mistake};
 }
 
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening) {
@@ -84,8 +57,7 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   return protocol::OwnerIdentity{.name = options.daemon.name,
                                  .machine = options.machine,
                                  .address = resolved->text(),
-                                 .pool_bytes = options.pool_bytes,
-                                 .disk_bytes = options.disk_bytes};
+                                 .pool_bytes = options.pool_bytes};
 }
 
 Result<GatewayOptions> gateway_options(const Options& options) {

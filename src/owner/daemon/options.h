@@ -14,9 +14,6 @@ struct Options {
   std::string socket;
   std::string socket_group;
   uint64_t pool_bytes = 0;
-  std::string disk;
-  uint64_t disk_bytes = 0;
-  uint64_t disk_write_limit = 0;
   bool no_huge_pages = false;
   bool encrypt_data = false;
   std::string congestion_control = "cubic";
@@ -28,7 +25,6 @@ struct Options {
 void add_flags(service::Flags& flags, Options& options);
 
 // What follows from the options, or why they make no sense.
-Result<> check_disk_options(const Options& options);
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening);
 Result<GatewayOptions> gateway_options(const Options& options);
 

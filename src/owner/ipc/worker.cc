@@ -14,8 +14,6 @@ size_t batch_size(const protocol::WorkerRequest& request) {
       return any.slots.size();
     } else if constexpr (requires { any.sizes; }) {
       return any.sizes.size();
-    } else if constexpr (requires { any.positions; }) {
-      return any.positions.size();
     } else {
       return 1;
     }

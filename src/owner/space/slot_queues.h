@@ -36,13 +36,6 @@ class SlotQueues {
     ends.previous = slot;
   }
 
-  void push_front(size_t queue, SlotId slot) {
-    Links& ends = ends_[queue];
-    links_[slot] = {.previous = kNone, .next = ends.next};
-    (ends.next == kNone ? ends : links_[ends.next]).previous = slot;
-    ends.next = slot;
-  }
-
   void remove(size_t queue, SlotId slot) {
     const Links links = links_[slot];
     (links.previous == kNone ? ends_[queue] : links_[links.previous]).next = links.next;

@@ -23,73 +23,32 @@ Space::Space(uint64_t pool_bytes, BlockUsage& usage)
 
 std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState state, Time now) {
   POOLKV_CHECK(state == BlockState::kCached || state == BlockState::kPending);
-  const std::optional<Extent> extent =
-      place(slot, size, state == BlockState::kCached ? Need::kFetch : Need::kPut, now);
-  if (extent) {
-    headroom_.note_allocated(footprint(size), now);
-  }
-  return extent;
-}
-
-std::optional<Extent> Space::borrow(SlotId slot, uint32_t size, Borrower borrower, Time now) {
-  const bool is_next = borrower == Borrower::kNextBlock;
-  return place(slot, size, is_next ? Need::kNextBlock : Need::kReadAhead, now);
-}
-
-void Space::give_back(SlotId slot, Time now) {
-  if (blocks_[slot].queue == Queue::kFetched || blocks_[slot].queue == Queue::kBusy) {
-    review_busy(slot, now);
-  }
-}
-
-uint64_t Space::window_bytes() const {
-  const uint64_t room =
-      free_ranges().bytes() + blocks_.total(Queue::kHot).bytes + blocks_.borrowed_bytes();
-  return std::min(room - std::min(room, reserve() / 2), kLargestReadWindow);
-}
-
-std::optional<Extent> Space::place(SlotId slot, uint32_t size, Need need, Time now) {
   const uint32_t needed = footprint(size);
   for (size_t tries = 0; tries < kMostTries; ++tries) {
-    const std::optional<uint64_t> offset = choose_place(needed, need);
+    const std::optional<uint64_t> offset = choose_place(needed, state);
     if (offset && blocks_.drop_spares({*offset, *offset + needed})) {
-      const bool is_put = need == Need::kPut;
-      blocks_.add(slot,
-                  {*offset, now, size, needed, is_put ? BlockState::kPending : BlockState::kCached,
-                   is_put ? Queue::kNone : Queue::kFetched, need >= Need::kNextBlock});
-      headroom_.note_size(needed);
+      const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
+      blocks_.add(slot, {*offset, now, size, needed, state, queue});
+      headroom_.note_allocated(needed, now);
       has_changed_ = true;
       return Extent{*offset, size};
     }
-    if (!offset && !find_more_room(need, now)) {
+    if (!offset && reviewed_at_ == now) {
       break;
+    }
+    if (!offset) {
+      reviewed_at_ = now;
+      review_busy(Queue::kFetched, kMostTries, now);
+      review_busy(Queue::kBusy, kMostTries, now);
     }
   }
   return std::nullopt;
 }
 
-// Without an eviction. False if there is nothing more to try.
-bool Space::find_more_room(Need need, Time now) {
-  // A stream that reads ahead comes here often, and gives its own blocks back.
-  if (need != Need::kReadAhead && std::exchange(reviewed_at_, now) != now) {
-    review_busy(Queue::kFetched, kMostTries, now);
-    review_busy(Queue::kBusy, kMostTries, now);
-    return true;
-  }
-  // A copy that is read again takes its room out of the free ranges, and so out of the reserve.
-  const std::optional<SlotId> hot = blocks_.front(Queue::kHot);
-  if (hot && (need >= Need::kNextBlock || (need == Need::kFetch && room_for_reads() < reserve()))) {
-    set_queue(*hot, Queue::kSpare, now);
-    return true;
-  }
-  return false;
-}
-
 // The tightest fit. Cached copies are spared while there is plenty of empty space.
-std::optional<uint64_t> Space::choose_place(uint64_t size, Need need) const {
+std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) const {
   const RangeSet& holes = blocks_.layout().holes();
-  if ((need == Need::kPut && would_starve_fetches(size)) ||
-      (need == Need::kReadAhead && would_starve_next_blocks(size))) {
+  if (state == BlockState::kPending && would_starve_fetches(size)) {
     return std::nullopt;
   }
   if (holes.bytes() > 2 * headroom_.bytes()) {
@@ -101,47 +60,21 @@ std::optional<uint64_t> Space::choose_place(uint64_t size, Need need) const {
   return free ? std::optional(free->begin) : std::nullopt;
 }
 
+// Half of the headroom is for fetches alone, as long as evictions can give a put other room.
 bool Space::would_starve_fetches(uint64_t size) const {
-  return room_for_reads() < size + reserve() || would_starve_next_blocks(size);
+  const bool can_evict = !policy_.empty() || blocks_.front(Queue::kAsked);
+  const uint64_t for_fetches = free_ranges().bytes() + blocks_.total(Queue::kFetched).bytes;
+  return can_evict && for_fetches < size + headroom_.bytes() / 2;
 }
 
-// Half of the reserve stays free, so that a read that begins now finds room. Fragments are of no
-// use to it, but only evictions could give it better.
-bool Space::would_starve_next_blocks(uint64_t size) const {
-  const uint64_t kept = reserve() / 2;
-  const bool can_evict =
-      (!policy_.empty() || blocks_.front(Queue::kAsked)) && !has_evicted_far_ahead();
-  const uint64_t least = can_evict ? std::min(headroom_.large_size(), kept / 8) : 0;
-  return free_ranges().bytes_from(least) < size + kept;
-}
-
-uint64_t Space::room_for_reads() const {
-  return free_ranges().bytes() + blocks_.total(Queue::kFetched).bytes;
-}
-
-Duration Space::longest_wait(uint32_t size, BlockState state) const {
+Duration Space::longest_wait(uint32_t size) const {
   const uint64_t needed = footprint(size);
-  const uint64_t pinned = pinned_footprint();
-  const uint64_t most = pool_bytes() - (state == BlockState::kPending ? reserve() : 0);
-  if (needed > blocks_.layout().segment_at(0).size() || pinned + needed > most) {
+  if (needed > blocks_.layout().segment_at(0).size() ||
+      pinned_footprint() + needed > pool_bytes()) {
     return 0s;
   }
-  const bool is_blocked = compactor_.is_blocked(needed) || is_blocked_by_pins(needed) ||
-                          has_leases_beyond(most - pinned - needed);
+  const bool is_blocked = compactor_.is_blocked(needed) || is_blocked_by_pins(needed);
   return is_blocked ? kWaitWhileBlocked : kLongestWait;
-}
-
-// Counts only the leases that were found in the way, and none on pins.
-bool Space::has_leases_beyond(uint64_t bytes) const {
-  uint64_t leased = blocks_.total(Queue::kBusy).bytes;
-  auto slot = blocks_.front(Queue::kBusy);
-  for (size_t seen = 0; slot && leased > bytes && seen < kMostBlocksPerCall; ++seen) {
-    if (blocks_[*slot].state == BlockState::kPinned || !blocks_.is_leased(*slot)) {
-      leased -= footprint(blocks_[*slot].size);
-    }
-    slot = blocks_.behind(*slot);
-  }
-  return leased > bytes && !slot;
 }
 
 void Space::release(SlotId slot) {
@@ -209,7 +142,7 @@ void Space::review(Time now) {
     if (now - blocks_[*slot].since < kOverdueAfter) {
       break;
     }
-    set_queue(*slot, blocks_.is_busy(*slot) ? Queue::kBusy : Queue::kOverdue, now);
+    set_queue(*slot, blocks_.is_busy(*slot) ? Queue::kNone : Queue::kOverdue, now);
   }
   const uint64_t most_hot = policy_.empty() ? 0 : pool_bytes() / kMostHotCopies;
   while (blocks_.total(Queue::kHot).bytes > most_hot && is_short()) {
@@ -219,16 +152,13 @@ void Space::review(Time now) {
 
 void Space::review_busy(Queue queue, size_t count, Time now) {
   for (count = std::min(count, blocks_.total(queue).count); count > 0; --count) {
-    review_busy(*blocks_.front(queue), now);
-  }
-}
-
-void Space::review_busy(SlotId slot, Time now) {
-  const Block& block = blocks_[slot];
-  if (blocks_.is_busy(slot)) {
-    set_queue(slot, now - block.since < kOverdueAfter ? block.queue : Queue::kBusy, now);
-  } else {
-    set_queue(slot, block.state == BlockState::kCached ? Queue::kSpare : Queue::kNone, now);
+    const SlotId slot = *blocks_.front(queue);
+    const Block& block = blocks_[slot];
+    if (blocks_.is_busy(slot)) {
+      set_queue(slot, now - block.since < kOverdueAfter ? queue : Queue::kBusy, now);
+    } else {
+      set_queue(slot, block.state == BlockState::kCached ? Queue::kSpare : Queue::kNone, now);
+    }
   }
 }
 
@@ -264,12 +194,8 @@ protocol::Room Space::room(Time now) const {
 int64_t Space::surplus() const {
   // Once fragments are well beyond what is tolerable, it is for moves to make room of them.
   const uint64_t unusable = std::min(fragment_bytes(), headroom_.tolerable_fragments() * 4 / 3);
-  // Fetched blocks are the headroom at work, and will be back in a moment. Borrowed ones surely
-  // will.
-  const uint64_t borrowed = blocks_.borrowed_bytes();
-  const uint64_t viewed = blocks_.total(Queue::kFetched).bytes - borrowed;
-  const uint64_t lent =
-      std::min(borrowed + std::min(viewed, headroom_.bytes() / 2), headroom_.bytes());
+  // Fetched blocks are the headroom at work, and will be back in a moment.
+  const uint64_t lent = std::min(blocks_.total(Queue::kFetched).bytes, headroom_.bytes() / 2);
   const uint64_t coming =
       free_ranges().bytes() - unusable + lent + blocks_.total(Queue::kAsked).bytes;
   const uint64_t wanted =
@@ -365,9 +291,11 @@ std::optional<Compactor::Goal> Space::lacking_ranges() const {
   uint64_t count = size == 0 ? 0 : demand_.bytes / size;
   if (demand_.bytes == 0 || free_ranges().largest() >= size) {
     size = headroom_.large_size();
-    count = headroom_.large_ranges();
-    // Those that readers hold will come back, and a smaller block may have been put in a large one.
-    count -= count == 0 ? 0 : std::min(count, 4 * blocks_.total(Queue::kFetched).bytes / size);
+    // Those that readers hold will come back.
+    if (size == 0 || blocks_.total(Queue::kFetched).bytes >= size / 4) {
+      return std::nullopt;
+    }
+    count = std::clamp<uint64_t>(headroom_.bytes() / 2 / size, 1, kMostLargeRanges);
   }
   auto asked = blocks_.front(Queue::kAsked);
   for (size_t seen = 0; asked && count > 0 && seen < kMostTries; ++seen) {

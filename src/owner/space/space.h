@@ -37,12 +37,6 @@ struct Demand {
   }
 };
 
-// What a stream needs a block's room for.
-enum class Borrower : uint8_t {
-  kNextBlock,  // It can do nothing else until that has come.
-  kReadAhead,
-};
-
 // Decides where in the pool each block lies, and which blocks go. No I/O, and never the bytes.
 // docs/space.md explains it.
 class Space {
@@ -52,17 +46,8 @@ class Space {
   uint32_t footprint(uint32_t size) const { return blocks_.layout().footprint(size); }
   // For a kCached or kPending block. May drop cached ones. Empty if there is no room now.
   std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now);
-  // The same for a cached block that its reader will let go in a moment. Its room comes back by
-  // itself, so this adds nothing to the headroom.
-  std::optional<Extent> borrow(SlotId slot, uint32_t size, Borrower borrower, Time now);
-  // The reader has let it go. Spares it the wait to be found idle.
-  void give_back(SlotId slot, Time now);
-  // The bytes that streams have borrowed or could borrow now.
-  uint64_t window_bytes() const;
-  // A stream has ended that fetched this much.
-  void note_stream(uint64_t bytes) { headroom_.note_stream(bytes); }
   // For how long, in all, an allocation that has failed is worth trying again.
-  Duration longest_wait(uint32_t size, BlockState state) const;
+  Duration longest_wait(uint32_t size) const;
   void set_demand(Demand demand) { demand_ = demand; }
   void release(SlotId slot);
 
@@ -84,8 +69,6 @@ class Space {
   std::vector<Move> plan_moves(Time now);
   void finish_move(const Move& move, bool moved);
 
-  // The bytes that puts and pins leave to reads.
-  uint64_t reserve() const { return headroom_.reserve(); }
   protocol::Room room(Time now) const;
   // What the saved copies of this host's own puts take up.
   uint64_t own_bytes() const { return blocks_.own_bytes(); }
@@ -97,20 +80,13 @@ class Space {
   EvictionPolicy& policy() { return policy_; }
 
  private:
-  enum class Need : uint8_t { kPut, kFetch, kNextBlock, kReadAhead };
-
-  std::optional<Extent> place(SlotId slot, uint32_t size, Need need, Time now);
-  bool find_more_room(Need need, Time now);
-  std::optional<uint64_t> choose_place(uint64_t size, Need need) const;
+  std::optional<uint64_t> choose_place(uint64_t size, BlockState state) const;
   bool would_starve_fetches(uint64_t size) const;
-  bool would_starve_next_blocks(uint64_t size) const;
-  uint64_t room_for_reads() const;
 
   void set_queue(SlotId slot, Queue queue, Time now);
   void set_state(SlotId slot, BlockState state, Queue queue, Time since);
   void review(Time now);
   void review_busy(Queue queue, size_t count, Time now);
-  void review_busy(SlotId slot, Time now);
 
   // The room that is there or on its way, beyond the headroom and the demand. May be negative.
   int64_t surplus() const;
@@ -118,7 +94,6 @@ class Space {
   bool has_evicted_far_ahead() const;
   bool must_slide() const;
   bool is_blocked_by_pins(uint64_t size) const;
-  bool has_leases_beyond(uint64_t bytes) const;
   uint64_t fragment_bytes() const;
   std::optional<Compactor::Goal> lacking_ranges() const;
   bool is_worth_tidying() const;

@@ -10,22 +10,11 @@ namespace poolkv::owner {
 // ---- Headroom. Shares of the pool are given as divisors.
 
 // It must last while an eviction commits, which takes a few milliseconds, and through a burst. So
-// it is the reserve and what was lately allocated in this time, within bounds.
+// it is what was lately allocated in this time, within bounds.
 inline constexpr Duration kHeadroomLasts = 25ms;
 inline constexpr Duration kRateMemory = 500ms;
 inline constexpr uint64_t kLeastHeadroom = 128;
 inline constexpr uint64_t kMostHeadroom = 24;
-// The reserve is the part of it that puts and pins never take, so that reads always have room to
-// pass through.
-inline constexpr uint64_t kPoolPerReserve = 128;
-inline constexpr uint64_t kLargestReserve = 64 * kMiB;
-// The most that streams fetch ahead of their workers, if there is room. An eighth of this made long
-// prefixes of large blocks a quarter slower.
-inline constexpr uint64_t kLargestReadWindow = 256 * kMiB;
-// A small pool's reserve would slow long streams down. So its headroom also has room for the mean
-// of this many streams, up to this share. A 32nd costs the agent trace another 0.014 of its hits.
-inline constexpr double kStreamMemory = 16;
-inline constexpr uint64_t kMostForStreams = 48;
 // How many allocations back the sizes of blocks are remembered.
 inline constexpr uint64_t kSizeMemory = 512;
 // Fragments beyond this share are worth moves, unless blocks come so fast that the cores are
@@ -52,8 +41,6 @@ inline constexpr Duration kTailHandicap = 150ms;
 
 // Half of the headroom is kept in ranges for the largest blocks, but no more than this many.
 inline constexpr uint64_t kMostLargeRanges = 4;
-// So is the whole reserve, or a read could find it all in ranges that are just too small.
-inline constexpr uint64_t kMostRangesForReads = 32;
 // A search costs more than moving a small block, so one search plans windows up to this sum.
 inline constexpr uint64_t kMostWonAtOnce = 4 * kMiB;
 // Moves that are not needed for a large block must win this many bytes for each byte moved.

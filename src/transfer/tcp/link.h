@@ -56,13 +56,11 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   void set_busy(bool busy);
   Next reject();
   Next write_outbox(bool more_follows = false);
-  void end_run_of_events();
 
   Context& context_;
   std::optional<Channel> channel_;
   Bytes outbox_;                         // Frames, which `write_outbox` signs.
   std::atomic<Time> due_ = Time::max();  // When it needs a turn even if nothing happens.
-  bool owes_lull_ = false;
 
  private:
   bool begin_turn();

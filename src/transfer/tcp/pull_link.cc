@@ -8,10 +8,6 @@ namespace {
 // Small enough that the checksum finds the bytes still in the core's own cache.
 constexpr size_t kBytesPerRead = 256 * kKiB;
 
-// If the peer's end is reset in mid-handshake, ours has nothing more to send and never finds out.
-// These are 8 s. By then a peer that runs has answered, or has closed the link for want of a hello.
-constexpr int kMostSweepsToConnect = 16;
-
 // For bytes that were already on their way when their piece was abandoned.
 MutableByteSpan wastebasket() {
   thread_local Bytes basket(64 * kKiB);
@@ -53,9 +49,8 @@ void PullLink::retire() {
 void PullLink::retire_if_clogged() {
   // An idle owner has thousands of links, and should not ask the kernel about each.
   const bool may_have_requests = Clock::now() - last_used() < context_.options.lease;
-  const bool is_mute = is_connecting() && ++sweeps_connecting_ > kMostSweepsToConnect;
-  if (is_mute || clogs_.is_clogged(is_within_chunk(), bytes_received_,
-                                   may_have_requests ? send_progress() : std::nullopt)) {
+  if (clogs_.is_clogged(is_within_chunk(), bytes_received_,
+                        may_have_requests ? send_progress() : std::nullopt)) {
     retire();
   }
 }
@@ -77,7 +72,6 @@ bool PullLink::prepare() {
     }
   }
   take_abandoned();
-  end_run_of_events();
   const Time now = Clock::now();
   if (now >= due_.load()) {
     Time due = Time::max();
@@ -94,9 +88,7 @@ Link::Next PullLink::exchange() {
   if (after_writing == Next::kClose) {
     return Next::kClose;
   }
-  const Next after_reading = read_replies();
-  end_run_of_events();
-  return std::max(after_writing, after_reading);
+  return std::max(after_writing, read_replies());
 }
 
 void PullLink::wind_up() {
@@ -106,9 +98,7 @@ void PullLink::wind_up() {
   take_abandoned();
   for (const auto& [ask, receipt] : std::exchange(receipts_, {})) {
     listener_.on_piece_ended(*this, receipt.piece, PullResult::kUnreachable, 0);
-    owes_lull_ = true;
   }
-  end_run_of_events();
 }
 
 void PullLink::take_asks() {
@@ -185,9 +175,6 @@ Link::Next PullLink::read_replies() {
         return reject();
       }
     }
-    if (receipts_.empty()) {
-      end_run_of_events();  // Nothing more can join it.
-    }
   }
   return Next::kMoreToDo;
 }
@@ -242,7 +229,6 @@ void PullLink::end_piece(AskId ask, PullResult result) {
     append_request(Done{ask}, outbox_);
   }
   listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum);
-  owes_lull_ = true;
 }
 
 }  // namespace poolkv::transfer

@@ -82,7 +82,6 @@ class PullLink : public Link {
   std::atomic<bool> is_retired_ = false;
 
   ClogDetector clogs_;
-  int sweeps_connecting_ = 0;
 
   std::mutex inbox_mutex_;
   std::vector<Piece> new_pieces_;

@@ -93,11 +93,6 @@ class History:
             digest: key for note in self.notes["setup"] for digest, key in note["digests"].items()
         }
 
-    def disk_total(self, count: str) -> int:
-        """Over the owners' runs, as far as each was last seen."""
-        notes = sorted(self.notes["disk"], key=lambda note: note["t"])
-        return sum({note["run"]: note[count] for note in notes}.values())
-
 
 def size_of(value: str) -> int:
     return int(value.split(":")[1])

@@ -3,7 +3,6 @@
 from collections import Counter
 
 from faults.check.history import SECOND, History
-from faults.record.tool import DISK_COUNTS
 
 EXAMPLES = 5
 
@@ -26,9 +25,6 @@ def summary(history: History, violations: dict[str, list[str]]) -> str:
     if reliefs := history.notes["relieved"]:
         lines.append("slow masters that handed over: " + tally(note["name"] for note in reliefs))
     lines.append("events: " + tally(note["event"]["event"] for note in history.notes["event"]))
-    if history.notes["disk"]:
-        counts = [f"{history.disk_total(count):,} {count}" for count in DISK_COUNTS]
-        lines.append(f"disks: {', '.join(counts)}, {len(history.notes['written']):,} seen there")
     lines += sorted(
         {f"skipped: {note['name']}: {note['why']}" for note in history.notes["skipped"]}
     )

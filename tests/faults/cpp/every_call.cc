@@ -219,9 +219,6 @@ void EveryCall::one_key() {
   const auto limits = client_.limits(timeout_);
   log_.expect(!limits || limits->budget_bytes <= limits->pool_bytes, "errors",
               "the budget is larger than the pool");
-  const auto change = client_.watch_mappings().next(moment());
-  log_.expect(!change || !*change || (*change)->is_added, "errors",
-              "a new watch began with a segment's removal");
 }
 
 void EveryCall::look_up() {

@@ -10,7 +10,6 @@ from pathlib import Path
 
 from faults.inject.disk import Disk
 from faults.inject.network import make_network
-from faults.inject.owner_disk import OwnerDisk
 from faults.inject.process import Daemon, Process, with_flag
 from faults.inject.sandbox import Unsupported
 from faults.record.tool import PATIENCE, Stuck, Tool, wait_for
@@ -25,8 +24,6 @@ class Shape:
     replicas: int = 2
     shard_replicas: int = 5
     pool: str = "64MiB"
-    disk: str | None = None  # The size of each owner's.
-    disk_write_limit: str = "0B"
     relayed: bool = False  # Links to the masters go through a relay, which can delay them.
     spin: str = "0"
     encrypt_data: bool = False
@@ -39,7 +36,6 @@ class Master(Daemon):
 class Owner(Daemon):
     machine: str
     socket: str
-    disk: OwnerDisk | None = None
     out_of_service = False  # The operator has taken it out, so the status need not miss it.
 
     def start(self):
@@ -183,8 +179,8 @@ class Cluster:
         credentials = str(self.credentials / role)
         return ["--masters", listing(self._addresses), "--credentials", credentials]
 
-    def _argv(self, role: str, host: str, launcher=()) -> list:
-        launch = [*self.network.launcher(host), *launcher, self._programs / f"poolkv-{role}"]
+    def _argv(self, role: str, host: str) -> list:
+        launch = [*self.network.launcher(host), self._programs / f"poolkv-{role}"]
         return [*launch, "--plain-http", "--spin", self.shape.spin, *self._common_flags(role)]
 
     def _master(self, host: str, address: str) -> Master:
@@ -197,17 +193,12 @@ class Cluster:
 
     def _owner(self, host: str, machine: str) -> Owner:
         socket = str(self._scratch / f"{host}.socket")
-        disk = OwnerDisk(self._scratch / host) if self.shape.disk else None
-        shim = self._programs.parent / "test-bin" / "disk-shim.so"
-        argv = self._argv("owner", host, disk.launcher(shim) if disk else ())
-        if disk:
-            argv += ["--disk", disk.data, "--disk-size", self.shape.disk]
-            argv += ["--disk-write-limit", self.shape.disk_write_limit, "--scrub-rate", "256MiB"]
+        argv = self._argv("owner", host)
         argv += ["--machine", machine, "--socket", socket, "--pool", self.shape.pool]
         argv += ["--drain-timeout", "5s"] + ["--encrypt-data"] * self.shape.encrypt_data
         address, http = self.network.new_address(host), self.network.new_address(host)
         owner = Owner(host, argv, self._record, address, http)
-        owner.machine, owner.socket, owner.disk = machine, socket, disk
+        owner.machine, owner.socket = machine, socket
         return owner
 
 

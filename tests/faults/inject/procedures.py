@@ -59,8 +59,6 @@ def retire(rig: Rig, owner: Owner):
     owner.kill()
     rig.order("remove", owner.name)
     rig.cluster.tool.retired.add(owner.name)
-    if owner.disk:
-        owner.disk.wipe(rig.random)
 
 
 def add_owner(rig: Rig):

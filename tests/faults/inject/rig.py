@@ -28,7 +28,6 @@ class Rig:
         self.random = random.Random(seed)
         self.losable_machines = cluster.shape.replicas - 1
         self.has_ballast = False
-        self._faults_in_force = 0
         self._busy: set[Process] = set()
         self._lost_machines: set[str] = set()
         self._damaged_disks: set[Master] = set()
@@ -52,16 +51,6 @@ class Rig:
         machine = self.any(self.cluster.owners).machine
         return [owner for owner in self.cluster.owners if owner.machine == machine]
 
-    def some_owners(self) -> list[Owner]:
-        owners = self.free(self.cluster.owners)
-        return self.random.sample(owners, self.random.randint(1, len(owners)))
-
-    def victims(self) -> list[Owner]:
-        """One machine's owners, unless the scenario goes beyond R."""
-        if self.losable_machines < self.cluster.shape.replicas:
-            return self.machine()
-        return self.random.choice([self.cluster.owners, self.some_owners()])
-
     @contextlib.contextmanager
     def claim(self, victims: list):
         """One fault at a time for each process."""
@@ -82,11 +71,6 @@ class Rig:
         with self.claim(daemons):
             self.require_health()
             yield daemons
-
-    def require_calm(self):
-        """Not every fault claims a process, and health cannot come while one lasts."""
-        if self._faults_in_force:
-            raise Unsuitable
 
     def require_health(self):
         if self._lost_machines or self._damaged_disks:
@@ -109,23 +93,11 @@ class Rig:
 
         wait_for(what, complaint)
 
-    def await_ready(self, owner: Owner):
-        wait_for(owner.name, lambda: owner.page("/readyz") is None and "not ready")
-
     def lose_pool(self, owner: Owner):
         if len(self._lost_machines | {owner.machine}) > self.losable_machines:
             raise Unsuitable
         self._lost_machines.add(owner.machine)
         self.log.write("pool_lost", machine=owner.machine)
-
-    def lose_pools(self, owners: list[Owner]):
-        for owner in owners:
-            self.lose_pool(owner)
-
-    def lose_disks(self, owners: list[Owner]):
-        """Their copies may be gone, even those that were written."""
-        self.lose_pools(owners)
-        self.log.write("disks_lost", owners=[owner.name for owner in owners])
 
     def damage_disk(self, master: Master):
         shape = self.cluster.shape
@@ -153,9 +125,7 @@ class Rig:
                 return
             nodes = [victim.name for victim in victims]
             self.log.write("fault", t=began, name=name, nodes=nodes)
-            self._faults_in_force += 1
             yield victims
-            self._faults_in_force -= 1
         self.log.write("healed", name=name, nodes=nodes)
 
     @contextlib.contextmanager
@@ -195,8 +165,5 @@ class Rig:
             self.has_ballast = False
         self.cluster.await_health()
         self.log.write("repaired")
-        if self.cluster.shape.disk:
-            self.cluster.tool.note_disks(self.log)
-            self.cluster.tool.note_all_told(self.log)
         self._lost_machines.clear()
         self._damaged_disks.clear()

@@ -130,36 +130,8 @@ def check_pins_make_way(store: RecordedStore, sizes):
     delete(store, TILES)
 
 
-def check_chain_comes_whole(store: RecordedStore, keys: list[str], largest: int):
-    """A prefix of pinned blocks may end early only at one that is being replaced."""
-
-    def value_of(key: str) -> str:
-        words = []
-
-        def attempt(one: list[str]) -> list[str]:
-            words[:] = [word for word, _ in store.get(one)]
-            return words
-
-        insist("a get to be answered", [key], attempt)
-        return words[0]
-
-    def stream() -> int:
-        return sum(value is not None for _, value in store.stream(keys, len(keys)))
-
-    def copy_out() -> int:
-        is_written = [any(buffer) for _, buffer in store.restore_into(keys, largest)]
-        return [*is_written, False].index(False)
-
-    for restore in (stream, copy_out):
-        before = [*map(value_of, keys)]
-        length = restore()
-        if length < len(keys) and value_of(keys[length]) == before[length]:
-            raise Stuck(f"a restore ended after {length} of {len(keys)} pinned blocks")
-
-
 def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str]):
-    """Every value has R holders on distinct machines, and the owners hold exactly those bytes. A
-    disk may also have copies of what is in memory, and some whose end it has not heard of."""
+    """Every value has R holders on distinct machines, and the owners hold exactly those bytes."""
 
     def complaint():
         status = tool.status()
@@ -173,9 +145,8 @@ def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str
             values += 1
             for name in placement.owners:
                 expected[name] += placement.size
-        held = {o["name"]: (o["saved_bytes"], o["disk_saved_bytes"]) for o in status["owners"]}
-        fits = all(tiers[0] <= expected[name] <= sum(tiers) for name, tiers in held.items())
-        if not fits or status["values"] != values:
+        held = {owner["name"]: owner["saved_bytes"] for owner in status["owners"]}
+        if (held, status["values"]) != (expected, values):
             return f"{status['values']} values in {held}, but the keys have {values} in {expected}"
         return None
 
@@ -236,18 +207,6 @@ def check_nothing_is_left(store: RecordedStore, tool: Tool, keys: list[str]):
     wait_for("empty pools", complaint)
 
 
-def check_disks_are_empty(stores: list[RecordedStore], tool: Tool, keys: list[str]):
-    """After every key was deleted, and the owners restarted on the disks that had the values."""
-
-    def complaint():
-        status = tool.status()
-        copies = {o["name"]: o["disk_copies"] for o in status["owners"] if o["state"] == "live"}
-        return (status["values"] or any(copies.values())) and f"{status['values']} values, {copies}"
-
-    wait_for("empty disks", complaint)
-    read(stores[-1], keys)
-
-
 def audit(stores: list[RecordedStore], tool: Tool, replicas: int, keys: list[str] = ALL_KEYS):
     """A value under any other key fails it."""
     wait_for("health", tool.ailment)
@@ -255,7 +214,6 @@ def audit(stores: list[RecordedStore], tool: Tool, replicas: int, keys: list[str
         await_service(store)
         read(store, keys)
     check_copies(stores[0], tool, replicas, keys)
-    tool.note_disks(stores[0].log)
     check_nothing_is_left(stores[0], tool, keys)
     stores[0].log.write("audited")
 

@@ -76,9 +76,6 @@ class EveryCall(Resizer):
         with contextlib.suppress(poolkv.Retry):
             assert self.store.client.digest(key, timeout=2) == self._client.digest(key, timeout=2)
             assert self.store.client.limits(timeout=2).budget_bytes > 0
-        watch = self._client.watch_mappings()
-        with contextlib.closing(watch), contextlib.suppress(poolkv.Retry):
-            assert watch.next(timeout=0.01).is_added, "a new watch began with a removal"
 
     def look_up(self):
         self.store.match(self.batch(), exact=self.chance(0.5))

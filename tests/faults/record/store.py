@@ -155,7 +155,6 @@ class RecordedStore:
 
     def scatter(self, call: str, keys: list[str], buffers: Buffers, cramped: bool):
         """If they are `cramped`, a value may not fit, which shows only that there is one."""
-        ended = []  # Before the buffers are read and scribbled on, which can take long.
 
         def result(index: int, size):
             if cramped and isinstance(size, poolkv.InvalidArgument):
@@ -164,19 +163,13 @@ class RecordedStore:
 
         def send():
             try:
-                try:
-                    sizes = getattr(self.client, call)(keys, buffers.pieces, timeout=self.timeout)
-                finally:
-                    ended.append(self.log.clock.latest())
+                sizes = getattr(self.client, call)(keys, buffers.pieces, timeout=self.timeout)
                 self.log.write("held", key="between buffers", was=False, now=buffers.is_overrun())
                 return [*itertools.starmap(result, enumerate(sizes))]
             finally:
                 buffers.scribble()
 
-        def describe(one) -> str:
-            return "present" if one is True else reading(one)
-
-        self._call("get", keys, send, describe, ended)
+        self._call("get", keys, send, lambda one: "present" if one is True else reading(one))
 
     def delete(self, keys: list[str]) -> list[str]:
         def send():
@@ -205,27 +198,20 @@ class RecordedStore:
 
         return self._call("get", keys, send, reading)
 
-    def stream(self, keys: list[str], most: int, keeps=lambda: False) -> list[tuple[str, bytes]]:
-        """Releases each block unless it `keeps` it, and drops the stream after `most` of them."""
-        kept = []
+    def stream(self, keys: list[str], most: int) -> None:
+        """Releases each block as it comes, and drops the stream after `most` of them."""
 
         def send():
             copies = []
             with contextlib.closing(
                 self.client.restore_stream(keys, timeout=self.timeout)
             ) as views:
-                for view, key in zip(itertools.islice(views, most), keys, strict=False):
-                    copies.append(bytes(view))
-                    if keeps():
-                        kept.append((key, copies[-1], view))
-                    else:
-                        view.release()
+                for view in itertools.islice(views, most):
+                    with view:
+                        copies.append(bytes(view))
             return copies
 
-        results = self._call("get", keys, send, reading)
-        for key, was, view in kept:
-            self.release(key, name_of(was), view)
-        return results
+        self._call("get", keys, send, reading)
 
     def match(self, keys: list[str], exact: bool = True) -> None:
         def send():
@@ -276,7 +262,7 @@ class RecordedStore:
         results = self._call(op, keys, send, lambda error: outcome(error, "ok"), **fields)
         return [word for word, _ in results]
 
-    def _call(self, op: str, keys: list[str], send, describe, ended=(), **fields):
+    def _call(self, op: str, keys: list[str], send, describe, **fields):
         number, clock = next(self._numbers), self.log.clock
         called = clock.earliest()
         self.log.write("call", t=called, n=number, op=op, keys=keys, timeout=self.timeout, **fields)
@@ -284,7 +270,7 @@ class RecordedStore:
             results = send()
         except poolkv.Error as error:
             results = [error.with_traceback(None)] * len(keys)
-        returned = ended[0] if ended else clock.latest()
+        returned = clock.latest()
         words = [describe(result) for result in results]
         why = next((str(result) for result in results if isinstance(result, Exception)), None)
         self.log.write("return", t=returned, n=number, results=words, why=why)

@@ -11,7 +11,6 @@ from collections import defaultdict
 from faults.record.log import Log
 
 PATIENCE = 60
-DISK_COUNTS = ("hits", "reclaimed_copies", "errors")
 
 
 class Stuck(Exception):
@@ -68,34 +67,14 @@ class Tool:
         status = self.status()
         if status is None:
             return "no status"
-        failing = [owner for owner in status["owners"] if owner["disk_state"] == "failing"]
-        # A disk is called failing for a minute after its last error, and the run cannot wait.
-        # The checker sees to it that a sound disk has none.
-        problems = [p for p in status["problems"] if not (failing and "disks give errors" in p)]
-        if problems or not (status["healthy"] or failing):
+        if not status["healthy"]:
             return str(status["problems"])
         for node in status["masters"] + status["owners"]:
             if node["state"] != ("removed" if node["name"] in self.retired else "live"):
                 return f"{node['name']} is {node['state']}"
-        for owner in status["owners"]:
-            if owner["state"] == "live" and owner["disk_recovering"]:
-                return f"{owner['name']} is still taking its copies back"
         if status["under_replicated"]:
             return f"{status['under_replicated']} values are short of copies"
         return None
-
-    def note_disks(self, log: Log):
-        """What each owner's present run has done with its disk."""
-        for owner in (self.status() or {}).get("owners", []):
-            if owner["disk_bytes"]:
-                counts = {name: owner[f"disk_{name}"] for name in DISK_COUNTS}
-                run = f"{owner['name']}/{owner['incarnation']}"
-                log.write("disk", run=run, machine=owner["machine"], **counts)
-
-    def note_all_told(self, log: Log):
-        """So that no fault before this moment excuses a loss that is told after it."""
-        self._catch_up()
-        log.write("all_told")
 
     @contextlib.contextmanager
     def following_events(self, log: Log):

@@ -28,7 +28,6 @@ WORKLOADS = {
     "large": workloads.Large,
     "tile-reader": workloads.TileReader,
     "streamer": workloads.Streamer,
-    "shelver": workloads.Shelver,
     "prefix-reader": workloads.PrefixReader,
     "prefix-writer": workloads.PrefixWriter,
     "resizer": Resizer,

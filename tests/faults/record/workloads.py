@@ -34,12 +34,6 @@ SPOILED = family("spoiled", 50)
 TILES = family("tile", 60)
 LONG_CHAIN = family("long", 100)
 LONG_CHAIN_BLOCKS = 256 * KIB, 512 * KIB
-# Several times what small pools hold. A stream may run on from any block to the end.
-SHELVED = family("shelved", 480)
-SHELVED_BLOCKS = 64 * KIB, 900 * KIB
-# Only the run itself writes these, and it sees them onto the disks.
-KEPT_PINS = family("kept-pin", 60)
-KEPT = family("kept", 60)
 # About one for each call that a flood has in flight. With fewer, Porcupine's search never ends.
 FLOODED = family("flooded", 12_000)
 # For batches beyond the limits: BULKY holds more than a worker's budget, and WIDE has more keys
@@ -54,7 +48,7 @@ LARGEST = {
 }
 HOT = STEADY + PINNED + LOOSE + EITHER
 USUAL_KEYS = [*itertools.chain(HOT, EMPTY, COLD, PREFIX, CONTESTED, BALLAST, *CHAINS, *LARGE)]
-USUAL_KEYS += [*LARGEST, *SENTRIES, *SPOILED, *TILES, *LONG_CHAIN, *SHELVED, *KEPT_PINS, *KEPT]
+USUAL_KEYS += [*LARGEST, *SENTRIES, *SPOILED, *TILES, *LONG_CHAIN]
 ALL_KEYS = USUAL_KEYS + FLOODED
 
 
@@ -302,58 +296,6 @@ class Streamer(Workload):
             store.scatter(call, keys, buffers, cramped=False)
         for key in self.random.sample(LONG_CHAIN, 2):
             self.store.put([key], [fresh_value(self.random.randint(*LONG_CHAIN_BLOCKS))], pin=True)
-
-
-class Shelver(Workload):
-    """Works on values that lie mostly on disks, and reads them in every way that takes room."""
-
-    def step(self):
-        start = self.random.randrange(len(SHELVED))
-        keys = SHELVED[start : start + self.size(2, 100)]
-        weights = {self.restore: 5, self.stream: 3, self.scatter: 3, self.look: 3}
-        weights |= {self.overwrite: 2, self.delete: 1}
-        self.random.choices([*weights], [*weights.values()])[0](keys)
-        self.release(time.monotonic())
-
-    def blocks(self, keys: list[str]) -> list[bytes]:
-        return [fresh_value(self.size(*SHELVED_BLOCKS)) for _ in keys]
-
-    def in_some_haste(self) -> RecordedStore:
-        store = copy.copy(self.store)
-        store.timeout = self.size(2, 2000) / 1e3
-        return store
-
-    def restore(self, keys: list[str]):
-        keys = keys[:8]
-        results = self.store.restore(keys)
-        self.hold(keys, results, self.random.expovariate(20))
-        if missing := keys[sum(view is not None for _, view in results) :]:
-            self.store.save(missing, self.blocks(missing))
-
-    def stream(self, keys: list[str]):
-        """The window must flow round the blocks that are kept, and wait for a slow reader."""
-        share, rest = self.random.choice([0, 0.1, 1]), self.random.choice([0, 0, 0.005])
-
-        def keeps() -> bool:
-            time.sleep(rest)
-            return self.chance(share)
-
-        self.in_some_haste().stream(keys, self.random.randint(1, 2 * len(keys)), keeps)
-
-    def scatter(self, keys: list[str]):
-        call = self.random.choice(["restore_into", "get_many_into"])
-        buffers = Buffers([SHELVED_BLOCKS[1]] * len(keys), self.random)
-        self.in_some_haste().scatter(call, keys, buffers, cramped=False)
-
-    def look(self, keys: list[str]):
-        self.store.match(keys)
-        self.in_some_haste().get(self.random.sample(KEPT_PINS + KEPT, 4))
-
-    def overwrite(self, keys: list[str]):
-        self.store.put(keys[:3], self.blocks(keys[:3]))
-
-    def delete(self, keys: list[str]):
-        self.store.delete(keys[:1])
 
 
 class PrefixReader(Workload):

@@ -14,18 +14,14 @@ class OutboxTest : public testing::Test {
 
   Batches flush_at(Duration time) {
     Batches batches;
-    outbox_.flush(
-        Time(time), [&](LinkId /*link*/) { return is_held_; },
-        [&](LinkId /*link*/, ByteSpan batch) {
-          batches.emplace_back();
-          EXPECT_TRUE(
-              decode_each<uint32_t>(batch, [&](uint32_t n) { batches.back().push_back(n); }));
-        });
+    outbox_.flush(Time(time), [&](LinkId /*link*/, ByteSpan batch) {
+      batches.emplace_back();
+      EXPECT_TRUE(decode_each<uint32_t>(batch, [&](uint32_t n) { batches.back().push_back(n); }));
+    });
     return batches;
   }
 
   Outbox<uint32_t> outbox_;
-  bool is_held_ = false;
 };
 
 TEST_F(OutboxTest, ALazyMessageRidesAheadOfTheNextUrgentOne) {
@@ -40,16 +36,6 @@ TEST_F(OutboxTest, ALazyMessageGoesByItselfOnAQuietLink) {
   outbox_.send_lazily(kLink, 1);
   EXPECT_EQ(flush_at(0ms), Batches{});
   EXPECT_EQ(flush_at(20ms), (Batches{{1}}));
-}
-
-TEST_F(OutboxTest, WhatIsHeldGoesAsOneBatchWhenItIsLetGo) {
-  is_held_ = true;
-  outbox_.send(kLink, 1);
-  EXPECT_EQ(flush_at(0ms), Batches{});
-  outbox_.send(kLink, 2);
-  EXPECT_EQ(flush_at(1s), Batches{});
-  is_held_ = false;
-  EXPECT_EQ(flush_at(1s), (Batches{{1, 2}}));
 }
 
 TEST_F(OutboxTest, ALongBatchIsCutBetweenMessages) {

@@ -25,20 +25,20 @@ Report compare(const std::vector<Figures>& all) {
   return compare_stores(runs);
 }
 
-TEST(Comparison, APeerThatIsFastBecauseItMissesCountsOnlyForItsCpuTime) {
+TEST(Comparison, APeerThatIsFastBecauseItMissesDoesNotCount) {
   const Report comparison = compare({{"poolkv", 10, 3, 0.8},
                                      {"poolkv-copies", 20, 1.5, 0.8},
                                      {"redis", 5, 9, 0.75},
                                      {"memcached", 80, 2, 0.8},
                                      {"mooncake", 40, 1, 0.77}});
   EXPECT_EQ(comparison.word("best_peer"), "mooncake");
-  EXPECT_EQ(comparison.word("thriftiest_peer"), "redis");
+  EXPECT_EQ(comparison.word("thriftiest_peer"), "memcached");
   const std::vector<Report> ratios = comparison.rows("ratios");
   ASSERT_EQ(ratios.size(), 2);
   EXPECT_EQ(ratios[0].number("p99_to_best"), 0.25);
   EXPECT_EQ(ratios[0].number("gb_per_core_second_to_best"), 3);
   EXPECT_EQ(ratios[1].word("store"), "poolkv-copies");
-  EXPECT_EQ(ratios[1].number("gb_per_core_second_to_thriftiest"), 1.5 / 9);
+  EXPECT_EQ(ratios[1].number("gb_per_core_second_to_thriftiest"), 0.75);
 }
 
 TEST(Comparison, IfNoPeerHasEnoughHitsTheOneWithMostCounts) {

@@ -23,14 +23,6 @@ TEST_F(Calls, PutGetAndDelete) {
   EXPECT_EQ(owner_->leased() + owner_->reserved(), 0);
 }
 
-TEST_F(Calls, ABatchThatIsShedAsksOnlyOnce) {
-  owner_.emplace(socket_, LoneOwner::Options{.sheds_writes = true});
-  Client client = *Client::connect(socket_, kPatience);
-  const Chain chain("block", 3 * kBlocksInBudget, kBlock);
-  EXPECT_THAT(client.put_many(chain.keys, chain.blocks), Each(FailsWith(kRefused, "overloaded")));
-  EXPECT_EQ(owner_->requests(), 1);
-}
-
 TEST_F(Calls, LocalHitsDoNotReachTheOwnerWhileItsServingLeaseHolds) {
   const Chain chain("block", 4, 100);
   ASSERT_THAT(client_.save(chain.keys, chain.blocks), Each(IsOk()));

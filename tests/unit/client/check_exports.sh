@@ -5,7 +5,7 @@ set -euo pipefail
 
 exported=$(nm --dynamic --defined-only --demangle "$1" | cut -d' ' -f3-)
 grep -q '^poolkv::Client::connect' <<<"$exported"
-if grep -vE '^poolkv::(Client|Interruptible|MappingWatch|Queue|Slot|Stream|View)::' <<<"$exported" ||
+if grep -vE '^poolkv::(Client|Interruptible|Queue|Slot|Stream|View)::' <<<"$exported" ||
   ldd "$1" | grep -E 'absl|protobuf|ssl|spdlog|fmt'; then
   exit 1
 fi

@@ -110,8 +110,7 @@ WorkerRequest nonsense(Random& random) {
   const uint32_t number = numbers[random.below(numbers.size())];
   const size_t count = random.below(4);
   const Digest key{random.below(4) << 62, random.below(4)};
-  const RequestId stream{random.below(3)};
-  switch (random.below(9)) {
+  switch (random.below(6)) {
     case 0:
       return Read{id, deadline, ReadMode(random.below(5)), random.next(), std::vector(count, key)};
     case 1:
@@ -124,14 +123,6 @@ WorkerRequest nonsense(Random& random) {
       return Abandon{std::vector(count, SlotId{number})};
     case 4:
       return Erase{id, deadline, std::vector(count, key)};
-    case 5:
-      return Read{
-          stream, deadline, ReadMode(random.below(5)), random.next(), std::vector(count, key),
-          false,  true};
-    case 6:
-      return Taken{stream, std::vector(count, static_cast<uint16_t>(number)), random.below(2) == 0};
-    case 7:
-      return Cancel{stream};
     default:
       return Locate{id, deadline, key};
   }

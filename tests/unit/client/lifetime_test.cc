@@ -89,63 +89,6 @@ TEST_F(Lifetime, OfADeadOwnersPoolOnlyLeasedSegmentsStayMapped) {
   EXPECT_TRUE(eventually([] { return mappings_of("poolkv") == 0; }));
 }
 
-bool lies_in(ByteSpan bytes, ByteSpan mapping) {
-  return bytes.data() >= mapping.data() &&
-         bytes.data() + bytes.size() <= mapping.data() + mapping.size();
-}
-
-TEST_F(Lifetime, AWatchTellsWhereViewsAndSlotsLie) {
-  MappingWatch watch = client_.watch_mappings();
-  const MappingChange added = **watch.next(0s);
-  EXPECT_TRUE(added.is_added);
-  ASSERT_THAT(client_.put("key", value_), IsOk());
-  EXPECT_TRUE(lies_in((*client_.get("key"))->bytes(), added.for_views));
-  EXPECT_TRUE(lies_in(client_.reserve("slot", 10)->buffer(), added.for_slots));
-  EXPECT_THAT(watch.next(1ms), FailsWith(kRetry, "not changed"));
-}
-
-TEST_F(Lifetime, ASegmentIsRemovedAfterItsLastViewAndUnmappedOnlyOnceThatIsKnown) {
-  MappingWatch watch = client_.watch_mappings();
-  const MappingChange old = **watch.next();
-  ASSERT_THAT(client_.put("key", value_), IsOk());
-  auto view = client_.get("key");
-  owner_.emplace(socket_);
-  const MappingChange fresh = **watch.next(kPatience);
-  EXPECT_TRUE(fresh.is_added);
-  EXPECT_THAT(watch.next(1ms), FailsWith(kRetry, "not changed"));
-
-  const size_t mapped = mappings_of("poolkv-pool");
-  view->reset();
-  const MappingChange removed = **watch.next(kPatience);
-  EXPECT_FALSE(removed.is_added);
-  EXPECT_EQ(removed.for_views.data(), old.for_views.data());
-  EXPECT_EQ(mappings_of("poolkv-pool"), mapped);
-  EXPECT_THAT(watch.next(0s), FailsWith(kRetry, "not changed"));
-  EXPECT_EQ(mappings_of("poolkv-pool"), mapped - 2);
-}
-
-TEST_F(Lifetime, AWatchEndsWithItsClientAndItsLastSlot) {
-  std::optional<Client> other = *Client::connect(socket_);
-  std::optional<Slot> slot = *other->reserve("key", 10);
-  MappingWatch watch = other->watch_mappings();
-  other.reset();
-  EXPECT_TRUE((*watch.next())->is_added);
-  EXPECT_THAT(watch.next(1ms), FailsWith(kRetry, "not changed"));
-  slot.reset();
-  EXPECT_FALSE((*watch.next())->is_added);
-  EXPECT_FALSE(*watch.next());
-}
-
-TEST_F(Lifetime, AForkedChildCannotWatchItsParentsMappings) {
-  MappingWatch watch = client_.watch_mappings();
-  Process child([&] {
-    const bool refused = code_of(watch.next()) == kInvalidArgument &&
-                         code_of(client_.watch_mappings().next()) == kInvalidArgument;
-    return refused ? 0 : 1;
-  });
-  EXPECT_EQ(child.wait(), 0);
-}
-
 TEST_F(Lifetime, AForkedChildLeavesItsParentsLeasesAlone) {
   ASSERT_THAT(client_.put("key", value_), IsOk());
   auto view = client_.get("key");

@@ -64,7 +64,7 @@ bool LoneOwner::arrive(Key key, ByteSpan value) {
   const bool is_stored = store(key, value);
   const std::lock_guard lock(mutex_);
   for (const auto& [worker, request] : held_back_) {
-    if (const auto* read = std::get_if<Read>(&request); read != nullptr && read->is_streamed) {
+    if (const auto* read = std::get_if<Read>(&request); read != nullptr && read->wants_arrivals) {
       const auto found = std::ranges::find(read->keys, digest_of(key, settings_.secret));
       gateway_->reply(worker,
                       Arrived{read->id, {static_cast<uint16_t>(found - read->keys.begin())}});
@@ -146,9 +146,7 @@ void LoneOwner::handle(WorkerId worker, const Reserve& reserve) {
   Reserved reserved{reserve.id};
   for (const uint32_t size : reserve.sizes) {
     const std::optional<SlotId> slot = free_slot();
-    if (options_.sheds_writes) {
-      reserved.reservations.push_back({WriteOutcome::kOverloaded});
-    } else if (held + size > reservation_limit(reserve, options_.pool_bytes)) {
+    if (held + size > reservation_limit(reserve, options_.pool_bytes)) {
       reserved.reservations.push_back({WriteOutcome::kOverBudget});
     } else if (!slot || size > options_.slot_bytes) {
       reserved.reservations.push_back({WriteOutcome::kPoolFull});

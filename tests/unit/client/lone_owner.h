@@ -18,7 +18,6 @@ class LoneOwner final : private owner::GatewayEvents {
     uint64_t pool_bytes = 24 * kMiB;
     uint32_t slot_bytes = 256 * kKiB;
     bool honour_leases = true;
-    bool sheds_writes = false;
   };
 
   LoneOwner(const std::string& socket_path, Options options);
@@ -58,9 +57,6 @@ class LoneOwner final : private owner::GatewayEvents {
   void handle(WorkerId worker, const protocol::Abandon& abandon);
   void handle(WorkerId worker, const protocol::Erase& erase);
   void handle(WorkerId worker, const protocol::Locate& locate);
-  // It has no window, and answers every read in one go.
-  void handle(WorkerId /*worker*/, const protocol::Taken& /*taken*/) {}
-  void handle(WorkerId /*worker*/, const protocol::Cancel& /*cancel*/) {}
 
   std::optional<SlotId> free_slot() const;
   Extent extent_of(SlotId slot) const;

@@ -25,9 +25,7 @@ class Fleet::Port final : public Network {
  public:
   Port(Fleet& fleet, int master) : fleet_(fleet), master_(master) {}
 
-  void send(MasterId to, Lane lane, ByteSpan frame) override {
-    fleet_.send(master_, to, lane, frame);
-  }
+  void send(MasterId to, ByteSpan frame) override { fleet_.send(master_, to, frame); }
   std::vector<MasterId> connected() const override {
     std::vector<MasterId> masters;
     for (int other = 0; other < fleet_.size(); ++other) {
@@ -167,7 +165,6 @@ void Fleet::set_weather(double loss, Duration longest_delay) {
 
 void Fleet::heal() {
   cuts_.clear();
-  express_only_.reset();
   set_weather(0, {});
   for (int master = 0; master < size(); ++master) {
     machines_[master].is_paused = false;
@@ -258,16 +255,13 @@ Time Fleet::clock_of(const Machine& machine) const {
   return Time(1h + std::chrono::duration_cast<Duration>(elapsed_ * machine.clock_rate));
 }
 
-void Fleet::send(int from, MasterId to, Lane lane, ByteSpan bytes) {
+void Fleet::send(int from, MasterId to, ByteSpan bytes) {
   if (named(to) == size() || cuts_.contains({from, named(to)}) || random_.fraction() < loss_) {
-    return;
-  }
-  if (lane == Lane::kOrdinary && (express_only_ == from || express_only_ == named(to))) {
     return;
   }
   const bool is_late = random_.below(8) == 0;
   const Duration delay(is_late ? random_.below(longest_delay_.count() + 1) : 0);
-  const Duration lag = machines_[named(to)].lag + (lane == Lane::kOrdinary ? backlog_ : 0s);
+  const Duration lag = machines_[named(to)].lag;
   in_flight_.emplace(elapsed_ + delay + lag,
                      Frame{machines_[from].id, to, Bytes(bytes.begin(), bytes.end())});
 }

@@ -48,8 +48,6 @@ class Fleet {
   void cut(int from, int to) { cuts_.emplace(from, to); }
   void isolate(int master);
   void set_weather(double loss, Duration longest_delay);
-  void set_backlog(Duration wait) { backlog_ = wait; }  // In every ordinary lane.
-  void cut_ordinary_lanes(int master) { express_only_ = master; }
   void heal();  // Everything, and starts those that are down.
 
   void set_writing(bool writing) { is_writing_ = writing; }
@@ -84,7 +82,7 @@ class Fleet {
   int named(MasterId disk) const;
   void tell_placements(Machine& machine);
   void pass_names_on();
-  void send(int from, MasterId to, Lane lane, ByteSpan bytes);
+  void send(int from, MasterId to, ByteSpan bytes);
   void step();
   void step(Machine& machine);
   void check_leaders();
@@ -98,8 +96,6 @@ class Fleet {
   std::set<std::pair<int, int>> cuts_;
   double loss_ = 0;
   Duration longest_delay_{};
-  Duration backlog_{};
-  std::optional<int> express_only_;
   Duration elapsed_{};
   bool is_writing_ = true;
 };

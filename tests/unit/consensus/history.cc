@@ -87,7 +87,7 @@ void ListMachine::check(size_t position) {
   }
 }
 
-ListMachine* Lists::find(GroupId group) {
+const ListMachine* Lists::find(GroupId group) const {
   const auto found = machines_.find(group);
   return found == machines_.end() ? nullptr : &found->second;
 }

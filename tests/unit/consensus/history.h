@@ -29,11 +29,7 @@ class ListMachine final : public StateMachine {
 
   bool leads() const { return leads_; }
   bool is_current() const { return list_.size() == history_.groups[group_].size(); }
-  // It passes for unfinished from its next entry on, until it is waited for.
-  void fall_behind() { unfinished_ = successor(list_.back().index); }
 
-  void finish_applying() override { unfinished_.reset(); }
-  std::optional<LogIndex> first_unfinished() const override { return unfinished_; }
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
   void follow() override;
@@ -46,7 +42,6 @@ class ListMachine final : public StateMachine {
   History& history_;
   GroupId group_;
   std::vector<Applied> list_;
-  std::optional<LogIndex> unfinished_;
   bool leads_ = false;
 };
 
@@ -54,7 +49,7 @@ class Lists final : public Application {
  public:
   explicit Lists(History& history) : history_(history) {}
 
-  ListMachine* find(GroupId group);
+  const ListMachine* find(GroupId group) const;
 
   StateMachine& open(GroupId group) override;
   void close(GroupId group) override { machines_.erase(group); }

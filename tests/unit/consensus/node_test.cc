@@ -1,7 +1,63 @@
-#include "unit/consensus/node_fixture.h"
+#include <gmock/gmock.h>
+
+#include "consensus/timing.h"
+#include "unit/consensus/fleet.h"
 
 namespace poolkv::consensus {
 namespace {
+
+constexpr GroupId kShard{1};
+
+// Three masters unless a test says otherwise. The shard is led by master 1.
+class NodeTest : public testing::Test {
+ protected:
+  void SetUp() override { begin(3, 3); }
+  void TearDown() override { EXPECT_EQ(fleet_->history().violation, ""); }
+
+  void begin(int masters, int voters) {
+    fleet_.emplace(1, masters, 3, voters);
+    ASSERT_TRUE(commits());
+    ASSERT_TRUE(settles());
+  }
+
+  bool settles() {
+    fleet_->set_writing(false);
+    const bool settled = fleet_->run_until([&] { return fleet_->is_settled(); });
+    fleet_->set_writing(true);
+    return settled;
+  }
+
+  bool commits(size_t count = 20, Duration limit = 30s) {
+    const size_t goal = fleet_->committed(kShard) + count;
+    return fleet_->run_until([&] { return fleet_->committed(kShard) >= goal; }, limit);
+  }
+
+  Duration time_to_new_leader() {
+    const Duration start = fleet_->elapsed();
+    fleet_->run_until([&] { return fleet_->sure_leader(kShard).value_or(1) != 1; });
+    return fleet_->elapsed() - start;
+  }
+
+  // It gets 5 ms of 100, and so do the others that are paused.
+  void run_in_a_scrap(int master) {
+    machine(master).is_paused = true;
+    fleet_->run(95ms);
+    fleet_->heal();
+    fleet_->run(5ms);
+  }
+
+  void recover_without_master_2() {
+    fleet_->run(1s);
+    for (const int master : {0, 1}) {
+      Node& node = *machine(master).node;
+      node.recover_without(node.known_runs(), {fleet_->id_of(2)});
+    }
+  }
+
+  Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
+
+  std::optional<Fleet> fleet_;
+};
 
 TEST_F(NodeTest, ALeaderThatIsKilledPausedOrCutOffIsReplacedInHalfASecond) {
   const std::vector<std::function<void()>> faults{
@@ -151,43 +207,6 @@ TEST_F(NodeTest, ALeaderThatHearsEverythingLateStepsDown) {
     fleet_->run(100ms);
   }
   EXPECT_LT(time_to_new_leader(), 2500ms);
-}
-
-TEST_F(NodeTest, ABacklogOfEntriesCostsNoLeaderItsLease) {
-  const uint64_t terms = fleet_->total(&Counters::terms_led);
-  const auto has_lost_lease = [&] { return fleet_->sure_leader(kShard) != 1; };
-  // A backlog keeps moving as it grows. Each of these steps alone outlasts a lease.
-  for (Duration backlog = 400ms; backlog <= 2s; backlog += 400ms) {
-    fleet_->set_backlog(backlog);
-    EXPECT_FALSE(fleet_->run_until(has_lost_lease, 1s));
-  }
-  EXPECT_FALSE(fleet_->run_until(has_lost_lease, 10s));
-  EXPECT_TRUE(commits());
-  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
-}
-
-TEST_F(NodeTest, TheExpressLaneKeepsNoLeaderWhoseEntriesCannotGetThrough) {
-  fleet_->cut_ordinary_lanes(1);
-  EXPECT_LT(time_to_new_leader(), 2s);
-  EXPECT_TRUE(commits());
-}
-
-TEST_F(NodeTest, FollowersHearOfNoCommitThatTheLeaderHasNotFinishedApplying) {
-  ListMachine& leaders = *machine(1).lists->find(kShard);
-  leaders.fall_behind();
-  const LogIndex unfinished = leaders.first_unfinished().value();
-  ASSERT_TRUE(commits(5));
-  fleet_->run(200ms);
-  EXPECT_LT(fleet_->replicas(0).at(raw(kShard)).log.applied.index, unfinished);
-  leaders.finish_applying();
-  EXPECT_TRUE(settles());
-}
-
-TEST_F(NodeTest, ALeaderFinishesApplyingBeforeItSendsAChangeOfMembers) {
-  ListMachine& leaders = *machine(1).lists->find(kShard);
-  leaders.fall_behind();
-  fleet_->place(kShard, {1, 2});
-  EXPECT_TRUE(fleet_->run_until([&] { return !leaders.first_unfinished(); }, 1s));
 }
 
 TEST_F(NodeTest, ALeaderThatWasDeposedIsHeldDownToo) {
@@ -377,6 +396,153 @@ TEST_F(NodeTest, AnOrderToRecoverThatIsFromAnEarlierIncidentIsIgnored) {
   EXPECT_FALSE(commits(1, 10s));
 }
 
+TEST_F(NodeTest, DisksThatWereReplacedDoNotOutvoteTheirSuccessors) {
+  std::map<int, MemoryDisk> replaced;
+  for (const int master : {1, 2}) {
+    fleet_->crash(master);
+    replaced[master] = std::exchange(machine(master).disk, {});
+    fleet_->start(master);
+    ASSERT_TRUE(settles());
+    fleet_->run(1s);
+  }
+  fleet_->crash(0);
+  ASSERT_TRUE(commits());
+  const auto swap_disks = [&] {
+    for (auto& [master, disk] : replaced) {
+      fleet_->crash(master);
+      std::swap(machine(master).disk, disk);
+    }
+    fleet_->heal();
+  };
+
+  swap_disks();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_THAT(fleet_->status(0).awaited,
+              testing::UnorderedElementsAre(fleet_->id_of(1), fleet_->id_of(2)));
+
+  swap_disks();
+  EXPECT_TRUE(settles());
+}
+
+// The old disks are a majority of the voters that they know, and the third of those is gone.
+TEST_F(NodeTest, ABackupAndARetiredDiskWaitForASuccessorThatIsSlowToAnswer) {
+  fleet_->crash(0);
+  const MemoryDisk backup = machine(0).disk;
+  fleet_->crash(1);
+  MemoryDisk other = machine(1).disk;
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  for (const int master : {1, 2}) {
+    fleet_->crash(master);
+    machine(master).disk = {};
+    fleet_->start(master);
+    ASSERT_TRUE(settles());
+  }
+  ASSERT_TRUE(commits());
+  fleet_->crash(0);
+  fleet_->crash(1);
+  fleet_->run(3s);
+  machine(0).disk = backup;
+  std::swap(machine(1).disk, other);
+  machine(2).is_disk_stalled = true;
+  fleet_->start(0);
+  fleet_->start(1);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->history().violation, "");
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+
+  fleet_->crash(1);
+  std::swap(machine(1).disk, other);
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+// As when master 1 has moved and is down, and its former host runs at the address in the backup.
+TEST_F(NodeTest, ABackupAloneDoesNotGiveUpAVoterForADiskAtItsAddress) {
+  fleet_->crash(0);
+  const MemoryDisk backup = machine(0).disk;
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  fleet_->isolate(2);
+  ASSERT_TRUE(commits());
+  fleet_->crash(0);
+  fleet_->crash(1);
+  machine(0).disk = backup;
+  const MemoryDisk good = std::exchange(machine(1).disk, {});
+  fleet_->heal();
+  fleet_->cut(1, 2);
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->history().violation, "");
+  EXPECT_THAT(fleet_->status(0).awaited, testing::ElementsAre(fleet_->id_of(1)));
+
+  fleet_->crash(1);
+  machine(1).disk = good;
+  fleet_->heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, ARetiredDiskEndsAndLeavesItsSuccessorInPlaceEvenIfThatIsDown) {
+  fleet_->crash(2);
+  MemoryDisk other = std::exchange(machine(2).disk, {});
+  fleet_->start(2);
+  ASSERT_TRUE(settles());
+  const MasterId successor = machine(2).id;
+  fleet_->crash(2);
+  std::swap(machine(2).disk, other);
+  fleet_->start(2);
+
+  EXPECT_TRUE(fleet_->run_until([&] { return machine(2).node->exit() == Exit::kRetired; }));
+  EXPECT_EQ(fleet_->id_of(2), successor);
+}
+
+TEST_F(NodeTest, AMasterCanLoseItsDiskAgainAtAnyMomentOfItsReplacement) {
+  for (Duration delay{}; delay < 1s; delay += 20ms) {
+    for (const Duration span : {delay, Duration{}}) {
+      fleet_->crash(2);
+      machine(2).disk = {};
+      fleet_->start(2);
+      fleet_->run(span);
+    }
+    ASSERT_TRUE(settles());
+  }
+}
+
+TEST_F(NodeTest, OnceASuccessorHasCaughtUpAnotherDiskMayGoWithThePower) {
+  for (int round = 0; round < 30; ++round) {
+    const int replaced = round % 3;
+    fleet_->crash(replaced);
+    machine(replaced).disk = {};
+    fleet_->set_writing(false);
+    fleet_->heal();
+    ASSERT_TRUE(fleet_->run_until([&] { return machine(replaced).node->caught_up(); }));
+    for (int master = 0; master < 3; ++master) {
+      fleet_->crash(master);
+    }
+  }
+}
+
+TEST_F(NodeTest, AReplacedDiskCountsForNothingHoweverManyEntriesItHadAlone) {
+  fleet_->isolate(1);
+  fleet_->run(300ms);  // It appends what nobody else gets.
+  fleet_->crash(1);
+  MemoryDisk replaced = std::exchange(machine(1).disk, {});
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  fleet_->run(1s);
+  fleet_->crash(0);
+  ASSERT_TRUE(commits());
+
+  fleet_->crash(1);
+  fleet_->crash(2);
+  machine(1).disk = std::move(replaced);
+  machine(2).disk = {};
+  fleet_->heal();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  EXPECT_THAT(fleet_->status(0).awaited, testing::ElementsAre(fleet_->id_of(1)));
+}
+
 TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack) {
   fleet_->crash(0);
   ASSERT_TRUE(commits());
@@ -435,6 +601,131 @@ TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
   fleet_->start(1);
   fleet_->run(10s);
   EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
+}
+
+// Nothing is written, since the history has no notion of a loss.
+class ResetTest : public NodeTest {
+ protected:
+  static constexpr EntryId kFresh{Term{1 << 20}, LogIndex{1 << 20}};
+
+  void SetUp() override {
+    fleet_.emplace(1, 3, 3, 3);
+    ASSERT_TRUE(settles());
+    fleet_->set_writing(false);
+  }
+
+  LogSummary log_of(int master) { return fleet_->replicas(master).at(raw(kShard)).log; }
+
+  Seen look_at(int master) {
+    return {machine(master).node->known_runs(), kShard, log_of(master).last};
+  }
+
+  void reset(int master, const Seen& seen, const std::vector<MasterId>& voters) {
+    machine(master).node->reset(kShard, seen, {kFresh, voters});
+    fleet_->run(2ms);
+  }
+
+  std::vector<MasterId> all() { return fleet_->placements()[raw(kShard)].voters; }
+};
+
+TEST_F(ResetTest, ItTakesEffectOnceEveryVoterHasObeyed) {
+  for (int master = 0; master < 3; ++master) {
+    reset(master, look_at(master), all());
+  }
+  ASSERT_TRUE(settles());
+  for (int master = 0; master < 3; ++master) {
+    EXPECT_GT(log_of(master).applied.index, kFresh.index);
+  }
+}
+
+TEST_F(ResetTest, ItDoesNotCountWhileAVoterCouldStillComeBackWithItsOldLog) {
+  machine(0).disk.set_full(true);
+  for (int master = 0; master < 3; ++master) {
+    reset(master, look_at(master), all());
+  }
+  fleet_->run(5s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+}
+
+TEST_F(ResetTest, AMasterWhoseLogHasGrownSinceTheOperatorLookedIgnoresIt) {
+  const Seen seen = look_at(0);
+  fleet_->set_writing(true);
+  ASSERT_TRUE(commits());
+  reset(0, seen, all());
+  EXPECT_LT(log_of(0).last, kFresh);
+}
+
+TEST_F(ResetTest, AMasterThatHasHeardOfAnotherDiskSinceTheOperatorLookedIgnoresIt) {
+  fleet_->crash(1);
+  fleet_->crash(2);
+  fleet_->run(2s);
+  const Seen seen = look_at(0);
+  fleet_->start(1);
+  fleet_->run(1s);
+  ASSERT_EQ(log_of(0).last, seen.last);
+  reset(0, seen, {fleet_->id_of(0)});
+  EXPECT_LT(log_of(0).last, kFresh);
+}
+
+TEST_F(ResetTest, OldDisksDoNotGoOnWhileTheNewVotersMayHave) {
+  fleet_->crash(1);
+  fleet_->crash(2);
+  reset(0, look_at(0), {fleet_->id_of(0), founder_id("far"), founder_id("away")});
+  fleet_->heal();
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+}
+
+TEST_F(ResetTest, OneThatOnlySomeHaveObeyedIsUndoneIfTheGroupGoesOn) {
+  for (const bool others_restart : {false, true}) {
+    reset(0, look_at(0), all());
+    ASSERT_EQ(log_of(0).last, kFresh);
+    if (others_restart) {
+      fleet_->crash(1);
+      fleet_->crash(2);
+      fleet_->heal();
+    }
+    ASSERT_TRUE(settles());
+    for (int master = 0; master < 3; ++master) {
+      EXPECT_LT(log_of(master).term, kFresh.term);
+    }
+  }
+}
+
+// The operator has given masters 1 and 2 up, though they were only out of reach.
+class ResetWithoutTest : public ResetTest {
+ protected:
+  void SetUp() override {
+    ResetTest::SetUp();
+    // Had they restarted, their floors alone would keep them from campaigning.
+    machine(1).is_paused = machine(2).is_paused = true;
+    fleet_->run(1s);
+    reset(0, look_at(0), {fleet_->id_of(0)});
+    ASSERT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 0; }));
+    fleet_->run(1s);  // It makes them learners, and so does not dismiss them.
+    fleet_->heal();
+    ASSERT_TRUE(fleet_->run_until(
+        [&] { return log_of(1).term >= kFresh.term && log_of(2).term >= kFresh.term; }));
+    for (const int master : {1, 2}) {
+      ASSERT_GT(log_of(master).last, EntryId{});
+      ASSERT_LT(log_of(master).last, kFresh);
+    }
+  }
+};
+
+TEST_F(ResetWithoutTest, AnOldLogNeverWinsATermOfTheNewGeneration) {
+  fleet_->isolate(0);
+  fleet_->run(5s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), 0);
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  for (int master = 0; master < 3; ++master) {
+    EXPECT_GT(log_of(master).applied.index, kFresh.index);
+  }
+}
+
+TEST_F(ResetWithoutTest, AnOldLogCountsAsLostOnceItHasHeardOfTheReset) {
+  EXPECT_FALSE(log_of(1).is_intact);
 }
 
 TEST_F(NodeTest, ADeadVoterIsReplaced) {

@@ -57,78 +57,6 @@ TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
   }
 }
 
-// Three blocks fill the window, so six writers make a line and two do not.
-class Shedding : public testing::Test {
- protected:
-  static constexpr owner::ReadCounts kPrompt{.all = 20, .late = 2};
-  static constexpr owner::ReadCounts kLate{.all = 20, .late = 10};
-
-  // Returns how many writes were refused.
-  uint64_t run(Duration span, uint32_t writers, owner::ReadCounts reads) {
-    const uint64_t before = rig.owner(0).report(rig.now()).refused_puts;
-    for (Duration passed{}; passed < span; passed += owner::kReviewInterval) {
-      reserve_in_a_burst(rig, writers, 10s);
-      rig.pass(owner::kReviewInterval - 1ms);
-      rig.owner(0).on_reads_counted(reads);
-      for (uint32_t worker = 0; worker < writers; ++worker) {
-        rig.owner(0).on_worker_gone(WorkerId{100 + worker}, rig.now());
-      }
-    }
-    return rig.owner(0).report(rig.now()).refused_puts - before;
-  }
-
-  Rig rig;
-};
-
-TEST_F(Shedding, AnOverloadedHostRefusesAllButOneWriteAtATime) {
-  run(1s, 6, kLate);
-  EXPECT_EQ(run(1s, 6, kLate), 50);
-  EXPECT_TRUE(rig.put_and_get());
-
-  reserve_in_a_burst(rig, 1, 10s);
-  rig.request(protocol::Reserve{{}, rig.now() + 10s, {4}});
-  EXPECT_EQ(std::get<protocol::Reserved>(rig.reply().value()).reservations.at(0).outcome,
-            protocol::WriteOutcome::kOverloaded);
-}
-
-TEST_F(Shedding, ItEndsWhenReadsArePromptAgainOrHaveStopped) {
-  for (const owner::ReadCounts reads : {kPrompt, owner::ReadCounts{}}) {
-    ASSERT_GT(run(2s, 6, kLate), 0);
-    run(2s, 6, reads);
-    EXPECT_EQ(run(1s, 6, reads), 0);
-  }
-}
-
-TEST_F(Shedding, ABulkLoadOnlyWaits) {
-  EXPECT_EQ(run(5s, 6, {}), 0);
-  EXPECT_EQ(run(5s, 6, kPrompt), 0);
-}
-
-TEST_F(Shedding, LateReadsAloneRefuseNothing) {
-  EXPECT_EQ(run(5s, 2, kLate), 0);
-}
-
-TEST_F(Shedding, NorDoBriefStalls) {
-  for (int stall = 0; stall < 5; ++stall) {
-    EXPECT_EQ(run(600ms, 6, kLate), 0);
-    EXPECT_EQ(run(1s, 6, kPrompt), 0);
-  }
-}
-
-TEST(Scrubber, OnlyAValueWhoseSlotWasLentIsCheckedSoonAfterItsPut) {
-  for (const bool was_lent : {true, false}) {
-    Rig rig;
-    rig.owner(0).set_scrub_rate(1);  // The lap's next batch is then its last.
-    rig.pass(2s);
-    protocol::Commit request = *rig.reserve({1, 1}, kBlock);
-    request.was_lent = was_lent;
-    const uint64_t before = rig.owner(0).report(rig.now()).scrubbed_bytes;
-    rig.commit(request);
-    rig.pass(500ms);
-    EXPECT_EQ(rig.owner(0).report(rig.now()).scrubbed_bytes - before, was_lent ? kBlock : 0);
-  }
-}
-
 TEST(Relays, TwoThatAreSentToEachOtherDoNotWait) {
   Rig rig;
   const Digest key{1, 1};
@@ -374,77 +302,22 @@ TEST(Reach, CountsNoOwnerThatIsHeardButHearsNothing) {
   EXPECT_EQ(rig.master().status(rig.now()).reach, 1);
 }
 
-TEST(Overload, ALeaderHasOnlyAWindowOfEntriesUnderWay) {
-  Rig rig;
-  master::Proposals<Digest> proposals(rig.groups(), GroupId{1});
-  for (int count = 0; count < 40'000; ++count) {
-    proposals.add({});
-  }
-  EXPECT_EQ(proposals.flush(rig.now()), 16);
-  EXPECT_EQ(proposals.flush(rig.now() + 1s), 0);
-}
-
-TEST(Overload, ARenewalPassesTheLookupsThatCameBeforeIt) {
-  constexpr size_t kSlice = master::Threading{}.reads_in_slice;
-  Rig rig;
-  rig.pass(1s);  // So that no lazy message is left to ride along.
-  const Incarnation owner = rig.master().status(rig.now()).owners.at(0).member.incarnation;
-  const auto add = [&](Bytes& batch, const auto& body) {
-    encode(protocol::ToMaster(protocol::ShardRequest{GroupId{1}, owner, Epoch{99}, body}), batch);
-  };
-  Bytes batch;
-  for (uint64_t key = 0; key < 10 * kSlice; ++key) {
-    add(batch, protocol::Lookup{{key, key}});
-  }
-  encode(protocol::ToMaster(protocol::Ping{}), batch);
-  add(batch, protocol::Renew{Term{2}});
-  ASSERT_TRUE(rig.frontend().on_batch(LinkId{1}, batch, rig.now()));
-
-  EXPECT_EQ(rig.frontend().poll(rig.now()), rig.now()) << "it has more to do";
-  std::vector<protocol::FromMaster> sent = rig.intercept(0);
-  ASSERT_EQ(sent.size(), 1 + kSlice);
-  EXPECT_TRUE(
-      std::holds_alternative<protocol::Renewed>(std::get<protocol::ShardReply>(sent[0]).body));
-  while (rig.frontend().poll(rig.now()) == rig.now()) {
-  }
-  sent = rig.intercept(0);
-  ASSERT_EQ(sent.size(), 9 * kSlice + 1);
-  EXPECT_TRUE(std::holds_alternative<protocol::Pong>(sent.back()));
-}
-
-TEST(Overload, AnOwnerThatFloodsItsLinkDelaysAndLosesOnlyItsOwnLookups) {
-  constexpr size_t kSlice = master::Threading{}.reads_in_slice;
-  Rig rig;
-  rig.pass(1s);
-  const auto look_up = [&](size_t host, size_t keys) {
-    const Incarnation owner = rig.master().status(rig.now()).owners.at(host).member.incarnation;
-    const auto add = [&](Bytes& batch, const auto& body) {
-      encode(protocol::ToMaster(protocol::ShardRequest{GroupId{1}, owner, Epoch{99}, body}), batch);
-    };
-    Bytes batch;
-    add(batch, protocol::Renew{Term{2}});
-    for (uint64_t key = 1; key <= keys; ++key) {
-      add(batch, protocol::Lookup{{key, key}});
+TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
+  const auto entries_under_way = [](bool has_lease) {
+    Rig rig;
+    rig.set_sure(has_lease);
+    master::Proposals<Digest> proposals(rig.groups(), GroupId{1});
+    for (int count = 0; count < 20'000; ++count) {
+      proposals.add({});
     }
-    encode(protocol::ToMaster(protocol::Ping{}), batch);
-    ASSERT_TRUE(rig.frontend().on_batch(LinkId{host + 1}, batch, rig.now()));
+    size_t entries = 0;
+    for (Duration passed{}; passed < 1s; passed += 10ms) {
+      entries += proposals.flush(rig.now() + passed);
+    }
+    return entries;
   };
-  constexpr size_t kFlood = 300 * kSlice;
-  look_up(0, kFlood);
-  look_up(1, 1);
-  for (int poll = 0; poll < 10; ++poll) {
-    rig.frontend().poll(rig.now());
-  }
-  const std::vector<protocol::FromMaster> sent = rig.intercept(1);
-  ASSERT_EQ(sent.size(), 3);
-  EXPECT_TRUE(
-      std::holds_alternative<protocol::Missing>(std::get<protocol::ShardReply>(sent[1]).body));
-
-  while (rig.frontend().poll(rig.now()) == rig.now()) {
-  }
-  EXPECT_GT(rig.frontend().refused_reads(), 0) << "the queue has a bound";
-  EXPECT_EQ(rig.frontend().shedder().admitted_saves(), 0) << "saves go before any read";
-  EXPECT_EQ(rig.intercept(0).size(), kFlood + 2) << "all is answered, the Ping too";
+  EXPECT_EQ(entries_under_way(true), 8);
+  EXPECT_EQ(entries_under_way(false), 2);
 }
 
 TEST(Overload, NewWritesAreRefusedAtTheOwnerWhileTheLogIsBehind) {

@@ -48,11 +48,10 @@ class GateTest : public testing::Test {
 
 TEST_F(GateTest, AnOperatorCanSayNothingThatAnOwnerSays) {
   const RunSecret secret{9, 9};
-  for (const ToMaster& message :
-       std::vector<ToMaster>{Hello{secret}, Heartbeat{}, drain_victim_, CheckIn{}, Ping{},
-                             QuorumLookup{.owner = victim_},
-                             Register{{.name = "operator", .nonce = nonce_of("operator", secret)}},
-                             ShardRequest{GroupId{1}, victim_, Epoch{99}, Renew{Term{2}}}}) {
+  for (const ToMaster& message : std::vector<ToMaster>{
+           Hello{secret}, Heartbeat{}, drain_victim_, CheckIn{}, QuorumLookup{.owner = victim_},
+           Register{{.name = "operator", .nonce = nonce_of("operator", secret)}},
+           ShardRequest{GroupId{1}, victim_, Epoch{99}, Renew{Term{2}}}}) {
     EXPECT_FALSE(send(connect(Party::kOperator, "operator"), message)) << message.index();
   }
   expect_no_harm();
@@ -84,7 +83,6 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
       request(attacker_, Delete{theirs}),
       request(attacker_, Adopt{theirs}),
       request(attacker_, Disown{theirs}),
-      request(attacker_, Reclaim{theirs}),
       request(attacker_, Abort{.asker = victim_}),
       request(attacker_, Evict{.asker = victim_}),
       Hello{Rig::secret_of(1)},

@@ -49,11 +49,6 @@ class QuorumReadsTest : public testing::Test {
   std::string pass(Duration span) {
     state_.now += span;
     reads_.poll();
-    links_.check_in();  // These masters send no Pong, and nothing is to be held back for that.
-    return flush();
-  }
-
-  std::string flush() {
     links_.flush();
     std::ranges::sort(asked_);
     return std::exchange(asked_, {});
@@ -272,42 +267,25 @@ TEST_F(QuorumReadsTest, AQuietOwnerGetsItsBudgetBackWithTimeButNoMore) {
   EXPECT_EQ(rounds_for(5000, 1h), kBurst);
 }
 
-// A leader that has lost its place holds lookups back, and its link threads go on answering.
-TEST_F(QuorumReadsTest, APongDoesNotExcuseALeaderThatAnswersNoLookup) {
-  start_round();
-  const Time overdue = state_.now;
-  links_.on_pong(LinkId{1});
-  EXPECT_EQ(links_.leaderless_since(kShard), overdue);
-  reads_.watch({3, 4});
-  EXPECT_EQ(pass(0s), "234567");
-}
-
-TEST_F(QuorumReadsTest, FramesAreGatheredOnlyWhileTheirMasterIsBehind) {
-  const auto send_after = [&](Duration span) {
-    state_.now += span;
-    links_.ask_voter(LinkId{2}, {});
-    return flush();
+TEST_F(QuorumReadsTest, FramesAreGatheredOnlyWhileTheMastersAreSlow) {
+  const auto send = [&] {
+    links_.send_to(LinkId{2}, protocol::QuorumLookup{});
+    return pass(1ms);
   };
-  EXPECT_EQ(send_after(0ms), "2");
-  EXPECT_EQ(send_after(1ms), "2") << "it is not late yet";
-  EXPECT_EQ(send_after(1ms), "");
-  EXPECT_EQ(send_after(1ms), "");
-  links_.on_pong(LinkId{2});
-  EXPECT_EQ(flush(), "22");
-  EXPECT_EQ(send_after(4ms), "2") << "it has never answered in under 3 ms";
-  EXPECT_EQ(send_after(1ms), "");
-  links_.ask_voter(LinkId{3}, {});
-  links_.on_pong(LinkId{3});
-  EXPECT_EQ(flush(), "3");
-}
-
-TEST_F(QuorumReadsTest, ARenewalIsNeverHeldBack) {
-  flush();
-  state_.now += 10ms;
-  links_.ask_voter(LinkId{1}, {});
-  EXPECT_EQ(flush(), "");
-  links_.renew(/*all=*/true);
-  EXPECT_EQ(flush(), "1") << "and it takes along what was";
+  reads_.on_leader_replied(kShard, state_.now - 6ms);
+  EXPECT_EQ(send(), "2");
+  EXPECT_EQ(send(), "");
+  EXPECT_EQ(links_.flush(), state_.now + 2ms);
+  EXPECT_EQ(send(), "");
+  EXPECT_EQ(send(), "222");
+  for (int message = 0; message < 31; ++message) {
+    links_.send_to(LinkId{2}, protocol::QuorumLookup{});
+  }
+  EXPECT_EQ(send().size(), 32) << "a full frame does not wait";
+  for (int renewal = 0; renewal < 10; ++renewal) {
+    links_.on_renewed(kShard, {state_.now - 100us});
+  }
+  EXPECT_EQ(send(), "2");
 }
 
 TEST(HedgePolicyTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {

@@ -25,10 +25,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   Node(Rig& rig, size_t host)
       : rig(rig),
         link{host + 1},
-        core(
-            {std::to_string(host), std::to_string(host), "address", kPoolBytes, 0, rig.disk_bytes_},
-            secret_of(host + kOwners * rig.restarts_),
-            {*this, *this, *this, rig.disk_bytes_ > 0 ? &rig.drive(host) : nullptr}, host) {}
+        core({std::to_string(host), std::to_string(host), "address", kPoolBytes}, secret_of(host),
+             {*this, *this, *this}, host) {}
 
   void later(std::function<void()> event) { rig.under_way_.push_back(std::move(event)); }
   Node& other() { return *rig.nodes_[raw(link) % kOwners]; }
@@ -159,36 +157,23 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig(uint64_t disk_bytes)
-    : disk_bytes_(disk_bytes), master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
+Rig::Rig() : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding : master::bootstrap_groups(settings, {{founder_id("m0"), "m0"}})) {
     machines_.push_back(&master_.open(founding.group));
     machines_.back()->apply(last_index_, founding.first_entry, now_);
     machines_.back()->lead(Term{2}, now_);
   }
-  nodes_.resize(kOwners);
   for (size_t host = 0; host < kOwners; ++host) {
-    start_owner(host);
+    nodes_.push_back(std::make_unique<Node>(*this, host));
+    frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
+    owner(host).on_link_up(LinkId{1}, now_);
   }
   pass(500ms);
   POOLKV_CHECK(put_and_get({}));
 }
 
 Rig::~Rig() = default;
-
-void Rig::start_owner(size_t host) {
-  nodes_[host] = std::make_unique<Node>(*this, host);
-  frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
-  owner(host).on_link_up(LinkId{1}, now_);
-}
-
-void Rig::restart(size_t host) {
-  settle();
-  frontend().on_link_down(LinkId{host + 1});
-  ++restarts_;
-  start_owner(host);
-}
 
 owner::Owner& Rig::owner(size_t host) {
   return nodes_.at(host)->core;
@@ -204,15 +189,6 @@ bool Rig::is_replaced(size_t host) const {
 
 void Rig::set_latency(size_t host, Duration latency) {
   nodes_.at(host)->latency = latency;
-}
-
-std::vector<protocol::FromMaster> Rig::intercept(size_t host) {
-  std::vector<protocol::FromMaster> messages;
-  for (const auto& [sent, batch] : std::exchange(nodes_.at(host)->incoming, {})) {
-    POOLKV_CHECK(decode_each<protocol::FromMaster>(
-        batch, [&](const protocol::FromMaster& message) { messages.push_back(message); }));
-  }
-  return messages;
 }
 
 void Rig::fail_checks(size_t host, size_t count) {
@@ -233,15 +209,11 @@ void Rig::settle() {
     for (const auto& event : std::exchange(under_way_, {})) {
       event();
     }
-    frontend().poll(now_);
     master_.poll(now_);
     frontend().poll(now_);
     for (const auto& node : nodes_) {
       node->receive();
       node->core.poll(now_);
-      for (const FakeDrive::Event& event : drive(raw(node->link) - 1).take_events(now_)) {
-        node->later([=, this, core = &node->core] { event(*core, now_); });
-      }
     }
   } while (!under_way_.empty());
 }
@@ -289,10 +261,7 @@ bool Rig::is_full_of_pins() {
 void Rig::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {
   if (raw(link) <= nodes_.size()) {
     nodes_[raw(link) - 1]->incoming.emplace_back(now_, Bytes(batch.begin(), batch.end()));
-    return;
   }
-  const auto keep = [&](const protocol::FromMaster& message) { sent_[link].push_back(message); };
-  POOLKV_CHECK(decode_each<protocol::FromMaster>(batch, keep));
 }
 
 bool Rig::propose(GroupId group, ByteSpan entry) {

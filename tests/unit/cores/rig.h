@@ -5,7 +5,6 @@
 
 #include "master/core/master.h"
 #include "owner/core/owner.h"
-#include "unit/cores/fake_drive.h"
 
 namespace poolkv {
 
@@ -19,7 +18,7 @@ class Rig : private master::Host, private consensus::Groups {
 
   static protocol::RunSecret secret_of(size_t host) { return {host + 1, 7}; }
 
-  explicit Rig(uint64_t disk_bytes = 0);
+  Rig();
   ~Rig() override;
 
   Time now() const { return now_; }
@@ -29,8 +28,6 @@ class Rig : private master::Host, private consensus::Groups {
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
   owner::Owner& owner(size_t host);        // Its link to the master is LinkId{host + 1}.
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
-  FakeDrive& drive(size_t host) { return drives_.at(host); }
-  void restart(size_t host);
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
@@ -39,14 +36,11 @@ class Rig : private master::Host, private consensus::Groups {
     clock_lag_ = lag;
   }                                                 // Of the time that entries are applied with.
   void set_latency(size_t host, Duration latency);  // Of what the master sends it.
-  std::vector<protocol::FromMaster> intercept(size_t host);  // All of that which is under way.
-  bool is_replaced(size_t host) const;          // Whether that owner wants to start afresh.
-  void fail_checks(size_t host, size_t count);  // Its next checksums do not match.
+  bool is_replaced(size_t host) const;              // Whether that owner wants to start afresh.
+  void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
   uint64_t pulls() const { return pulls_.size(); }
   const std::vector<transfer::Pull>& pull_log() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
-  // What the master has sent on a link that the test itself has opened.
-  const std::vector<protocol::FromMaster>& sent_to(LinkId link) { return sent_[link]; }
   // From a worker on the first owner. The reply is the latest since the latest request.
   void request(const protocol::WorkerRequest& request);
   const std::optional<protocol::WorkerReply>& reply() const;
@@ -60,7 +54,6 @@ class Rig : private master::Host, private consensus::Groups {
  private:
   struct Node;
 
-  void start_owner(size_t host);
   void settle();
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
@@ -87,15 +80,11 @@ class Rig : private master::Host, private consensus::Groups {
   std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }
   bool caught_up() const override { return true; }
 
-  uint64_t disk_bytes_;
-  std::array<FakeDrive, kOwners> drives_;
-  size_t restarts_ = 0;
   Time now_{1s};
   bool is_sure_ = true;
   bool is_full_ = false;
   Duration clock_lag_{};
   std::vector<transfer::Pull> pulls_;
-  std::map<LinkId, std::vector<protocol::FromMaster>> sent_;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;

@@ -12,19 +12,6 @@ constexpr GroupId kShard{1};
 
 class ThreadsTest : public testing::Test {
  protected:
-  protocol::Vote vote_on(const protocol::QuorumLookup& lookup) {
-    master::UrgentLinks home;
-    const master::Request request{std::make_shared<master::LinkQueue>(LinkId{}, home), lookup};
-    shard_.serve(std::array{&request}, kAll, rig_.now());
-    protocol::Batches sent;
-    request.link->take(sent);
-    protocol::Vote vote;
-    sent.drain([&](ByteSpan batch) {
-      vote = std::get<protocol::QuorumAnswer>(decode<protocol::FromMaster>(batch).value()).vote;
-    });
-    return vote;
-  }
-
   Rig rig_;
   master::Shard& shard_ = static_cast<master::Shard&>(rig_.machine(kShard));
 };
@@ -54,11 +41,9 @@ TEST_F(ThreadsTest, AReplicaAbstainsUntilAnApplyThreadHasCarriedOutWhatIsCommitt
   shard_.appended(LogIndex{1000}, entry);
   shard_.apply(LogIndex{1000}, entry, rig_.now());
   const protocol::QuorumLookup lookup{.owner = writer, .key = {1, 1}};
-  EXPECT_TRUE(std::holds_alternative<protocol::Abstains>(vote_on(lookup)));
-  EXPECT_EQ(shard_.first_unfinished(), LogIndex{1000});
+  EXPECT_TRUE(std::holds_alternative<protocol::Abstains>(shard_.answer(lookup).vote));
   rig_.pass(1ms);
-  EXPECT_EQ(shard_.first_unfinished(), std::nullopt);
-  EXPECT_TRUE(std::holds_alternative<protocol::Present>(vote_on(lookup)));
+  EXPECT_TRUE(std::holds_alternative<protocol::Present>(shard_.answer(lookup).vote));
 }
 
 TEST_F(ThreadsTest, AReplicaThatLearnsOfAResetFromASnapshotForgetsItsOldRoster) {
@@ -74,7 +59,7 @@ TEST_F(ThreadsTest, AReplicaThatLearnsOfAResetFromASnapshotForgetsItsOldRoster) 
   }
   ASSERT_TRUE(restoration->finish());
   const protocol::QuorumLookup lookup{.owner = roster.entries.front().incarnation, .key = {1, 1}};
-  EXPECT_TRUE(std::holds_alternative<protocol::Abstains>(vote_on(lookup)));
+  EXPECT_TRUE(std::holds_alternative<protocol::Abstains>(shard_.answer(lookup).vote));
 }
 
 }  // namespace

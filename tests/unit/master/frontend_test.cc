@@ -8,47 +8,83 @@ namespace {
 
 class LoadShedderTest : public testing::Test {
  protected:
-  Percent saves_after(Duration span, Duration wait) {
-    for (const Time end = now_ + span; now_ < end; now_ += 1ms) {
-      shedder_.on_wait(wait, now_);
+  static constexpr size_t kLinks = 100;
+
+  // Each link has ten frames of reads, which take `work` in all to serve and no time to refuse.
+  // Returns how many frames were served on each.
+  std::vector<int> lap(Duration work) {
+    std::vector<int> served(kLinks);
+    for (size_t link = 0; link < kLinks; ++link) {
+      shedder_.begin_visit(last_laps_[link], kLinks, now_);
+      for (int frame = 0; frame < 10; ++frame) {
+        shedder_.begin_frame(now_);
+        served[link] += shedder_.admits_reads() ? 1 : 0;
+        now_ += shedder_.admits_reads() ? work / (10 * int{kLinks}) : 0s;
+      }
+    }
+    shedder_.end_round(now_);
+    return served;
+  }
+
+  bool serves_every_read(Duration work) { return std::ranges::min(lap(work)) == 10; }
+
+  Percent saves_after_laps_of(Duration work) {
+    for (int count = 0; count < 4; ++count) {
+      EXPECT_TRUE(serves_every_read(work));
     }
     return shedder_.admitted_saves();
   }
 
   LoadShedder shedder_;
+  std::array<uint64_t, kLinks> last_laps_{};
   Time now_{1s};
 };
 
 TEST_F(LoadShedderTest, ShedsSavesByDegreesAndAllOfThemBeforeAnyRead) {
-  EXPECT_EQ(saves_after(1s, 100ms), kAll);
-  EXPECT_EQ(saves_after(300ms, 175ms), 50);
-  EXPECT_FALSE(shedder_.refuses_read(1s));
-  EXPECT_EQ(saves_after(300ms, 250ms), 0);
-  EXPECT_FALSE(shedder_.refuses_read(LoadShedder::kLongestWait));
-  EXPECT_TRUE(shedder_.refuses_read(LoadShedder::kLongestWait + 1ms));
+  EXPECT_EQ(saves_after_laps_of(40ms), kAll);
+  EXPECT_EQ(saves_after_laps_of(75ms), 50);
+  EXPECT_EQ(saves_after_laps_of(200ms), 0);
 }
 
-TEST_F(LoadShedderTest, NoSaveIsAdmittedWhileReadsAreRefusedHoweverShortTheirWait) {
+TEST_F(LoadShedderTest, NoLapIsLongAndEveryLinkHasAShareOfIt) {
+  const Time start = now_;
+  EXPECT_GT(std::ranges::min(lap(1s)), 0);
+  EXPECT_LE(now_ - start, LoadShedder::kLongestLap + 1ms);
+}
+
+TEST_F(LoadShedderTest, ReadsRecoverAtOnceAndSavesAfterAFewShortLaps) {
   for (int count = 0; count < 10; ++count) {
-    shedder_.on_refused_read();
-    EXPECT_EQ(saves_after(LoadShedder::kInterval, 1ms), 0);
+    lap(1s);
   }
-  EXPECT_EQ(saves_after(1s, 1ms), kAll);
+  EXPECT_EQ(saves_after_laps_of(1ms), kAll);
 }
 
-TEST_F(LoadShedderTest, SavesComeBackByDegreesWithinASecond) {
-  saves_after(10s, 1s);
-  EXPECT_EQ(saves_after(500ms, 0s), 50);
-  EXPECT_EQ(saves_after(500ms, 0s), kAll);
+TEST_F(LoadShedderTest, OneLongLapShedsSavesOnlyIfItWasLongEnoughToRefuseReads) {
+  for (const auto& [work, saves] : {std::pair(140ms, kAll), std::pair(400ms, Percent{0})}) {
+    saves_after_laps_of(1ms);
+    lap(work);
+    lap(1ms);
+    EXPECT_EQ(shedder_.admitted_saves(), saves);
+  }
 }
 
-TEST_F(LoadShedderTest, AStallShedsNothingIfItsBacklogClearsWithinAnInterval) {
-  for (int count = 0; count < 100; ++count) {
-    EXPECT_EQ(saves_after(1ms * (1 + count), 1ms), kAll);
+TEST_F(LoadShedderTest, NeitherSleepNorAStallIsLoad) {
+  for (int count = 0; count < 10; ++count) {
     now_ += 1s;
-    EXPECT_EQ(saves_after(LoadShedder::kInterval - 1ms, 1s), kAll);
-    EXPECT_FALSE(shedder_.refuses_read(1s));
+    shedder_.begin_frame(now_);
+    now_ += 1s;
+    EXPECT_TRUE(serves_every_read(10ms));
+    EXPECT_EQ(shedder_.admitted_saves(), kAll);
   }
+}
+
+TEST(LoadShedder, TheTimeOfALargeFrameIsWorkAndNotAStall) {
+  LoadShedder shedder;
+  uint64_t last_lap = 0;
+  shedder.begin_visit(last_lap, 1, Time{1s});
+  shedder.begin_frame(Time{1s}, 64 * kKiB);
+  shedder.begin_frame(Time{1s} + 2 * LoadShedder::kLongestLap);
+  EXPECT_FALSE(shedder.admits_reads());
 }
 
 class LinkQueueTest : public testing::Test {

@@ -73,15 +73,5 @@ TEST(RecordTable, RemembersAnEvictedKeyThroughGrowth) {
   EXPECT_EQ(table.last_use_of_evicted({0x1234'0000, 0xff}), protocol::LastUse::kUnknown);
 }
 
-TEST(RecordTable, SaysHowAMissingKeyLastEnded) {
-  RecordTable table;
-  const Digest key{0x1234'0000, 0xff};
-  EXPECT_EQ(table.why_missing(key), protocol::Miss::kNeverSaved);
-  table.remember_evicted(key, protocol::LastUse{3});
-  EXPECT_EQ(table.why_missing(key), protocol::Miss::kEvicted);
-  table.remember_lost(key);
-  EXPECT_EQ(table.why_missing(key), protocol::Miss::kLost);
-}
-
 }  // namespace
 }  // namespace poolkv::master

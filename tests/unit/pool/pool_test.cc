@@ -55,22 +55,6 @@ TEST_F(PoolTest, ALeaseOutlastsItsEntry) {
   EXPECT_FALSE(pool_->is_leased(kSlot));
 }
 
-TEST_F(PoolTest, OneStarvedWorkerAmongOthersDoesNotMakeTheReadsLate) {
-  const auto late_reads_after = [&](LeaseTable& reader, Time now) {
-    reader.read_histograms().record(1s, {.queueing = 1s});
-    return pool_->take_read_counts(1ms, now).late;
-  };
-  const Time start = Clock::now();
-  EXPECT_EQ(late_reads_after(leases_, start), 1) << "it has the host to itself";
-
-  SharedMemory memory = *share_memory("other", LeaseTable::bytes_for(kSlots), Writers::kAnyone);
-  const auto other = std::make_shared<LeaseTable>(std::move(memory.mapping), kSlots);
-  pool_->add_worker(WorkerId{2}, other);
-  EXPECT_EQ(late_reads_after(leases_, start + 100ms), 0);
-  EXPECT_EQ(late_reads_after(*other, start + 200ms), 1);
-  EXPECT_EQ(late_reads_after(*other, start + 2s), 0);
-}
-
 TEST_F(PoolTest, ALoanIsALeaseUntilTheWorkerIsRemoved) {
   pool_->lend(kWorker, kSlot);
   pool_->lend(kWorker, kSlot);

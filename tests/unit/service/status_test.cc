@@ -81,20 +81,6 @@ std::vector<protocol::MasterStatus> sound_fleet(uint32_t masters) {
   return answers;
 }
 
-TEST(FleetStatus, NamesBrokenDisksAndTheHeirsThatValuesWaitFor) {
-  std::vector<protocol::MasterStatus> answers = sound_fleet(1);
-  answers[0].owners[0].member.awaited = {Incarnation{1}};
-  answers[0].owners[0].report.disk.state = protocol::DiskState::kRecovering;
-  EXPECT_THAT(combine(answers).problems(), ElementsAre());
-
-  answers[0].shards[0].under_replicated = 5;
-  answers[0].owners[1].report.disk.state = protocol::DiskState::kStalled;
-  EXPECT_THAT(
-      combine(answers).problems(),
-      ElementsAre(testing::ContainsRegex("disks do not answer.*: o9"),
-                  testing::ContainsRegex("taking copies back.*: o10"), HasSubstr("5 values")));
-}
-
 TEST(FleetStatus, ASoundFleetOfAnySizeIsHealthyAndSaysWhatItCanSpare) {
   for (const auto& [masters, spare] : {std::pair(1, 0), {2, 0}, {3, 1}, {4, 1}, {5, 2}}) {
     const FleetStatus status = combine(sound_fleet(masters));

@@ -178,25 +178,6 @@ TEST(EvictionPolicy, OwnersWithOtherClocksAgreeOnAnEvictedKeysPause) {
   EXPECT_EQ(holder.take_counts().reused.at(0).age_bucket, protocol::age_bucket(50s));
 }
 
-TEST(EvictionPolicy, AChainThatItsShardsHaveBegunToForgetReturnsInOneClass) {
-  const Time start{1h};
-  protocol::RetentionPlan plan{.clock = start, .lru_seconds = 10};
-  plan.seconds.fill(10);
-  EvictionPolicy policy;
-  policy.follow(plan, start);
-  policy.add(SlotId{0}, kMiB, {}, protocol::LastUse::kUnknown, start);
-  const protocol::LastUse ghost = policy.pack_last_use(SlotId{0});
-
-  const auto classes_after = [&](Duration pause) {
-    policy.take_counts();
-    policy.add(SlotId{1}, kMiB, {0, 3}, ghost, start + pause);
-    policy.add(SlotId{2}, kMiB, {1, 3}, protocol::LastUse::kUnknown, start + pause);
-    return policy.take_counts().entered.size();
-  };
-  EXPECT_EQ(classes_after(39s), 2);
-  EXPECT_EQ(classes_after(41s), 1);
-}
-
 TEST(EvictionPolicy, NonsenseFromAnOwnerOrTheRootLeavesLru) {
   const Time start{1h};
   master::RetentionPlanner planner(start);

@@ -29,11 +29,8 @@ TEST(Space, ATinyPoolGoesOnTakingValues) {
     const auto size = static_cast<uint32_t>(random.below(20 * kKiB));
     ASSERT_TRUE(pool.add(size, random.below(2) == 0 ? BlockState::kSaved : BlockState::kCached));
   }
-  const uint32_t most = 200 * kKiB - pool.footprint(200 * kKiB / 128);
-  EXPECT_TRUE(pool.add(most, BlockState::kSaved));
-  EXPECT_FALSE(pool.add(most + 1, BlockState::kSaved));
-  EXPECT_TRUE(pool.add(200 * kKiB, BlockState::kCached));
-  EXPECT_FALSE(pool.add(200 * kKiB + 1, BlockState::kCached));
+  EXPECT_TRUE(pool.add(200 * kKiB, BlockState::kSaved));
+  EXPECT_FALSE(pool.add(200 * kKiB + 1, BlockState::kSaved));
 }
 
 TEST(Space, EmptyValuesNeverOutnumberTheSlots) {
@@ -178,78 +175,6 @@ TEST(Space, PutsLeaveRoomForAFetchWhileEvictionsAreSlow) {
   }
 }
 
-TEST(Space, PinsLeaveTheReserveToReads) {
-  TestPool pool(256 * kMiB);
-  while (pool.add(256 * kKiB, BlockState::kPinned)) {
-  }
-  EXPECT_EQ(pool.space().bytes(BlockState::kPinned), 254 * kMiB);
-  EXPECT_LT(pool.longest_wait(), 20ms);
-  EXPECT_TRUE(pool.try_add(2 * kMiB, BlockState::kCached));
-}
-
-TEST(Space, ReadingAheadEvictsNothingAndLeavesRoomForAnotherStream) {
-  TestPool pool(256 * kMiB);
-  fill(pool, 2000, 256 * kKiB, BlockState::kSaved);
-  pool.poll();
-  const double before = pool.share(BlockState::kSaved);
-  int ahead = 0;
-  while (pool.borrow(256 * kKiB, Borrower::kReadAhead)) {
-    ++ahead;
-    pool.poll();
-  }
-  EXPECT_GE(ahead, 8);
-  EXPECT_EQ(pool.share(BlockState::kSaved), before);
-  EXPECT_TRUE(pool.borrow(256 * kKiB, Borrower::kNextBlock));
-}
-
-TEST(Space, HotCopiesGiveWayToAStream) {
-  for (const Borrower borrower : {Borrower::kNextBlock, Borrower::kReadAhead}) {
-    TestPool pool(256 * kMiB);
-    fill(pool, 253, kMiB, BlockState::kPinned);
-    pool.masters_answer = false;
-    ASSERT_TRUE(pool.try_add(kMiB, BlockState::kSaved));
-    const SlotId hot = pool.try_add(2 * kMiB, BlockState::kCached).value();
-    pool.poll();
-    pool.touch(hot);
-    EXPECT_TRUE(pool.borrow(kMiB, borrower));
-  }
-}
-
-TEST(Space, ASmallPoolKeepsAWiderWindowOnlyWhileStreamsAreLong) {
-  TestPool pool(512 * kMiB);
-  const auto window_after_streams_of = [&](uint64_t bytes) {
-    for (int round = 0; round < 200; ++round) {
-      pool.space().note_stream(bytes);
-      fill(pool, 1, 256 * kKiB, BlockState::kSaved);
-      for (int polls = 0; polls < 50; ++polls) {
-        pool.poll();
-      }
-    }
-    return pool.space().window_bytes();
-  };
-  fill(pool, 2100, 256 * kKiB, BlockState::kSaved);
-  EXPECT_GE(window_after_streams_of(100 * kMiB), 10 * kMiB);
-  EXPECT_LE(window_after_streams_of(kMiB), 6 * kMiB);
-}
-
-// Values that go in random order leave ranges of their own size.
-TEST(Space, TheReserveFitsBlocksThatAreALittleLargerThanTheRest) {
-  TestPool pool(512 * kMiB);
-  Random random(1);
-  for (int round = 0; round < 6000; ++round) {
-    ASSERT_TRUE(pool.add(round % 16 == 0 ? 352 * kKiB : 256 * kKiB, BlockState::kSaved));
-    const auto used = pool.entries().lower_bound(SlotId(random.below(round + 1)));
-    pool.touch(used->first);
-    pool.poll();
-  }
-  for (int polls = 0; polls < 50; ++polls) {
-    pool.poll();
-  }
-  for (int stream = 0; stream < 8; ++stream) {
-    EXPECT_TRUE(pool.borrow(352 * kKiB, Borrower::kNextBlock)) << stream;
-  }
-}
-
 // Values go in their turn wherever they lie, so a large block has to be given its range by moves.
 TEST(Space, LargeBlocksEvictNothingOutOfTurnAmongPinsAndLeases) {
   TestPool pool(512 * kMiB);
@@ -316,9 +241,7 @@ TEST(Space, PinsSlideWhenNoGapHoldsOne) {
   EXPECT_TRUE(pool.add(16 * kMiB, BlockState::kSaved));
   EXPECT_GT(pool.share(BlockState::kSaved), 0.2);
   EXPECT_LT(pool.longest_wait(), 200ms);
-  EXPECT_TRUE(pool.add(96 * kMiB - pool.space().reserve(), BlockState::kSaved))
-      << "it is all that a put may have";
-  EXPECT_TRUE(pool.add(96 * kMiB, BlockState::kCached)) << "it is all that is not pinned";
+  EXPECT_TRUE(pool.add(96 * kMiB, BlockState::kSaved)) << "it is all that is not pinned";
 }
 
 // Nobody announces a lease, so the copy counts as free until a pin is about to slide over it.
@@ -386,15 +309,6 @@ uint64_t widest_room(const TestPool& pool, uint64_t pool_bytes) {
   return std::max(widest, pool_bytes - begin);
 }
 
-uint64_t bytes_that_stay(const TestPool& pool) {
-  uint64_t bytes = 0;
-  for (const auto& [slot, entry] : pool.entries()) {
-    bytes +=
-        entry.busy || entry.state == BlockState::kPinned ? pool.footprint(entry.extent.size) : 0;
-  }
-  return bytes;
-}
-
 TEST(Space, ABlockGetsAllTheRoomThatPinsAndLeasesLeave) {
   constexpr uint64_t kPool = 24 * kMiB;
   for (uint64_t seed = 0; seed < 500; ++seed) {
@@ -413,11 +327,7 @@ TEST(Space, ABlockGetsAllTheRoomThatPinsAndLeasesLeave) {
       pool.set_busy(slot, random.below(100) < percent_leased);
     }
     const BlockState state = seed % 2 == 0 ? BlockState::kCached : BlockState::kSaved;
-    uint64_t size = widest_room(pool, kPool);
-    if (state == BlockState::kSaved) {
-      size = std::min(size, kPool - bytes_that_stay(pool) - pool.space().reserve());
-    }
-    EXPECT_TRUE(pool.add(size, state)) << "seed " << seed;
+    EXPECT_TRUE(pool.add(widest_room(pool, kPool), state)) << "seed " << seed;
   }
 }
 
@@ -452,10 +362,8 @@ TEST(Space, LargeBlocksAmongScatteredPinsDoNotEmptyThePool) {
 
 TEST(Space, PinsThatFillThePoolRefuseAtOnceUntilOneGoes) {
   TestPool pool(64 * kMiB);
-  fill(pool, 63, kMiB, BlockState::kPinned);  // Half of the last MiB is the reserve.
-  ASSERT_TRUE(pool.add(kMiB / 2, BlockState::kPinned));
-  EXPECT_EQ(pool.space().longest_wait(1, BlockState::kPending), 0s);
-  EXPECT_EQ(pool.space().longest_wait(kMiB / 2 + 1, BlockState::kCached), 0s);
+  fill(pool, 64, kMiB, BlockState::kPinned);
+  EXPECT_EQ(pool.space().longest_wait(kMiB), 0s);
   pool.remove(SlotId{7});
   EXPECT_TRUE(pool.try_add(kMiB, BlockState::kSaved));
 }
@@ -469,8 +377,6 @@ TEST(Space, LeasesThatFillThePoolRefuseUntilOneEnds) {
     EXPECT_FALSE(pool.add(kMiB, BlockState::kSaved));
     EXPECT_LT(pool.longest_wait(), 200ms);
     pool.set_busy(SlotId{7}, false);
-    EXPECT_TRUE(pool.add(kMiB, BlockState::kCached));
-    pool.set_busy(SlotId{8}, state == BlockState::kSaved);  // Reads have taken the reserve too.
     EXPECT_TRUE(pool.add(kMiB, BlockState::kSaved));
   }
 }

@@ -43,7 +43,7 @@ class TestPool : public BlockUsage {
   }
 
   std::optional<SlotId> try_add(uint32_t size, BlockState state) {
-    const BlockState first = first_state(state);
+    const BlockState first = state == BlockState::kCached ? state : BlockState::kPending;
     const auto extent = space_.allocate(next_slot_, size, first, now_);
     if (!extent) {
       return std::nullopt;
@@ -58,21 +58,11 @@ class TestPool : public BlockUsage {
     return slot;
   }
 
-  std::optional<SlotId> borrow(uint32_t size, Borrower borrower) {
-    const auto extent = space_.borrow(next_slot_, size, borrower, now_);
-    if (!extent) {
-      return std::nullopt;
-    }
-    claim(*extent);
-    entries_[next_slot_] = {*extent, BlockState::kCached, /*busy=*/true};
-    return std::exchange(next_slot_, successor(next_slot_));
-  }
-
   // Waits for room. Empty if Space says that there will be none.
   std::optional<SlotId> add(uint32_t size, BlockState state) {
     const Time start = now_;
     auto slot = try_add(size, state);
-    while (!slot && now_ - start < space_.longest_wait(size, first_state(state))) {
+    while (!slot && now_ - start < space_.longest_wait(size)) {
       space_.set_demand({footprint(size), footprint(size)});
       poll();
       slot = try_add(size, state);
@@ -132,10 +122,6 @@ class TestPool : public BlockUsage {
   bool are_busy_blocks_leased = true;  // Otherwise the owner holds them, for a read under way.
 
  private:
-  static BlockState first_state(BlockState state) {
-    return state == BlockState::kCached ? state : BlockState::kPending;
-  }
-
   bool move_one() {
     if (planned_.empty()) {
       for (const Move& move : space_.plan_moves(now_)) {

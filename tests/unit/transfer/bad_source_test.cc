@@ -137,13 +137,6 @@ TEST_F(BadSourceTest, LosesALinkOnWhichPullAfterPullIsGivenUp) {
   EXPECT_TRUE(sluggish.is_closed_soon());
 }
 
-TEST_F(BadSourceTest, LosesALinkForNotesOnWhichNothingIsEverHeard) {
-  receiver_.post(source_.second, as_bytes("note"));
-  RawPeer mute = accept();
-  ASSERT_TRUE(mute.is_closed_soon());
-  EXPECT_TRUE(receiver_.eventually([](const State& state) { return !state.unreachable.empty(); }));
-}
-
 TEST_F(BadSourceTest, GoesOnSendingAfterThePullHasGivenUp) {
   const Pull given_up = pull(25ms);
   RawPeer source = accept();

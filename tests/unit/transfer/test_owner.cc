@@ -130,18 +130,8 @@ TestOwner::State TestOwner::state() {
 
 void TestOwner::on_pulled(PullId id, PullResult result, Duration connecting) {
   locked([&] {
-    results_in_runs_[std::this_thread::get_id()].emplace_back(id, result);
+    POOLKV_CHECK(state_.results.emplace(id, result).second);
     state_.last_connecting = connecting;
-  });
-}
-
-// Only now, as in the daemon, so that a run without a lull fails its test.
-void TestOwner::on_lull() {
-  locked([&] {
-    for (const auto& [id, result] :
-         std::exchange(results_in_runs_[std::this_thread::get_id()], {})) {
-      POOLKV_CHECK(state_.results.emplace(id, result).second);
-    }
   });
 }
 

@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "transfer/tcp/tcp_transport.h"
 
@@ -58,7 +57,7 @@ class TestOwner : private TransportEvents {
   void on_served(ServeId id) override;
   void on_note(Incarnation sender, ByteSpan note) override;
   void on_unreachable(Incarnation peer) override;
-  void on_lull() override;
+  void on_lull() override {}
 
   void locked(const std::function<void()>& action);
   void answer(ServeId id, const Route& route);
@@ -71,7 +70,6 @@ class TestOwner : private TransportEvents {
   std::mutex mutex_;
   std::condition_variable changed_;
   State state_;
-  std::map<std::thread::id, std::vector<std::pair<PullId, PullResult>>> results_in_runs_;
   uint64_t next_offset_ = 0;
   uint64_t last_id_ = 0;
   std::unique_ptr<TcpTransport> transport_;

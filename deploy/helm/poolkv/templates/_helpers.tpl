@@ -31,14 +31,10 @@ app.kubernetes.io/component: {{ last . }}
 {{ include "poolkv.mebibytes" (list "owners.pool" .Values.owners.pool) }}
 {{- end }}
 
-{{- define "poolkv.diskMiB" -}}
-{{ with .Values.owners.disk.size }}{{ include "poolkv.mebibytes" (list "owners.disk.size" .) }}{{ else }}0{{ end }}
-{{- end }}
-
-{{/* Beside the pool come its page tables, the index, the records of memory and disk, and the sockets' buffers. */}}
+{{/* Beside the pool come its page tables, the index, the owner's records and its sockets' buffers. */}}
 {{- define "poolkv.ownerLimitMiB" -}}
 {{- $pool := include "poolkv.poolMiB" . -}}
-{{- $limit := add $pool (div $pool 16) 1024 (div (include "poolkv.diskMiB" .) 1024) -}}
+{{- $limit := add $pool (div $pool 16) 1024 -}}
 {{- with .Values.owners.memoryLimit -}}
 {{- $limit = int64 (include "poolkv.mebibytes" (list "owners.memoryLimit" .)) -}}
 {{- $least := add $pool (div $pool 32) 256 -}}

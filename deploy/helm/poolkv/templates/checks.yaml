@@ -8,12 +8,6 @@
 {{- if not (regexMatch "^/.*poolkv[^/]*$" .Values.owners.socketFolder) }}
 {{- fail "the owner takes owners.socketFolder over, so give an absolute path whose last part has \"poolkv\" in it, such as /run/poolkv" }}
 {{- end }}
-{{- if not (regexMatch "^/.*poolkv[^/]*$" .Values.owners.disk.folder) }}
-{{- fail "the owner takes owners.disk.folder over, so give an absolute path whose last part has \"poolkv\" in it, such as /mnt/nvme/poolkv" }}
-{{- end }}
-{{- if and .Values.owners.disk.writeLimit (not .Values.owners.disk.size) }}
-{{- fail "owners.disk.writeLimit needs owners.disk.size" }}
-{{- end }}
 {{- if and .Values.founding .Release.IsUpgrade }}
 {{- fail "a fleet is founded only once, by `helm install`; upgrade with --set founding=false" }}
 {{- end }}

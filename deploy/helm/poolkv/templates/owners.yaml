@@ -24,10 +24,10 @@ spec:
       dnsPolicy: ClusterFirstWithHostNet
       terminationGracePeriodSeconds: {{ add $owners.drainSeconds 30 }}
       initContainers:
-        # Kubernetes makes the folders for root. Only the owner may be able to put a socket or files in them.
-        - name: folders
+        # Kubernetes makes the folder for root. Only the owner may be able to put a socket in it.
+        - name: socket-folder
           {{- include "poolkv.image" . | nindent 10 }}
-          command: [chown, poolkv, /run/poolkv{{ if $owners.disk.size }}, /var/cache/poolkv{{ end }}]
+          command: [chown, poolkv, /run/poolkv]
           securityContext:
             runAsNonRoot: false
             runAsUser: 0
@@ -36,9 +36,6 @@ spec:
             capabilities: {drop: [ALL], add: [CHOWN]}
           volumeMounts:
             - {name: socket, mountPath: /run/poolkv}
-            {{- if $owners.disk.size }}
-            - {name: disk, mountPath: /var/cache/poolkv}
-            {{- end }}
       containers:
         - name: owner
           {{- include "poolkv.container" . | nindent 10 }}
@@ -54,13 +51,6 @@ spec:
             - --socket-group=poolkv
             - --pool={{ include "poolkv.poolMiB" . }}MiB
             - --drain-timeout={{ $owners.drainSeconds }}s
-            {{- if $owners.disk.size }}
-            - --disk=/var/cache/poolkv
-            - --disk-size={{ include "poolkv.diskMiB" . }}MiB
-            {{- end }}
-            {{- with $owners.disk.writeLimit }}
-            - --disk-write-limit={{ include "poolkv.mebibytes" (list "owners.disk.writeLimit" .) }}MiB
-            {{- end }}
           args: {{ toJson $owners.extraArgs }}
           env:
             - name: NODE_NAME
@@ -79,14 +69,7 @@ spec:
           volumeMounts:
             - {name: socket, mountPath: /run/poolkv}
             - {name: credentials, mountPath: /etc/poolkv/owner, readOnly: true}
-            {{- if $owners.disk.size }}
-            - {name: disk, mountPath: /var/cache/poolkv}
-            {{- end }}
       volumes:
-        {{- if $owners.disk.size }}
-        - name: disk
-          hostPath: {path: {{ quote $owners.disk.folder }}, type: DirectoryOrCreate}
-        {{- end }}
         - name: socket
           hostPath: {path: {{ quote $owners.socketFolder }}, type: DirectoryOrCreate}
         - name: credentials

@@ -41,6 +41,5 @@ class LoadAdmission:
         pages = 0
         for group in self._groups:
             kept = tokens if group.window is None else min(tokens, group.window + tokens_in_flight)
-            # Either end may be part of a page.
-            pages += group.state_pages or kept // group.page_tokens + 2
+            pages += kept // group.page_tokens + 2  # Either end may be part of a page.
         return pages

@@ -2,12 +2,9 @@
 
 from __future__ import annotations
 
-from contextlib import suppress
 from typing import Any
 
-from vllm.distributed import get_pp_group, get_tp_group
-from vllm.distributed.kv_transfer import get_kv_transfer_group
-from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+from vllm.distributed import get_tensor_model_parallel_rank
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
@@ -16,17 +13,10 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 from poolkv.integrations._cache import BlockCache
-from poolkv.integrations.vllm_connector._foreign import connectors_in
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report
-from poolkv.integrations.vllm_connector._metrics import PrometheusMetrics, Stats
-from poolkv.integrations.vllm_connector._refusals import (
-    check_config,
-    check_transfer_config,
-    require,
-)
+from poolkv.integrations.vllm_connector._refusals import check_config, require
 from poolkv.integrations.vllm_connector._scheduler import SchedulerSide
 from poolkv.integrations.vllm_connector._worker import WorkerSide
-from poolkv.integrations.vllm_weights.watcher import watcher_of
 
 
 class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
@@ -36,20 +26,11 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         settings = dict(self._kv_transfer_config.kv_connector_extra_config)
         threads = settings.pop("threads", 8)
         chunk_tokens = settings.pop("chunk_tokens", None)
-        staging = settings.pop("staging", True)
-        require(isinstance(staging, bool), "staging must be true or false")
         self._cache = BlockCache(**settings)
         if role == KVConnectorRole.SCHEDULER:
-            watcher = watcher_of(self._kv_transfer_config.engine_id)
-            check_transfer_config(watcher.config.kv_transfer_config)
-            self._scheduler = SchedulerSide(
-                vllm_config, watcher, self._cache, threads, chunk_tokens
-            )
-            # Not in vLLM's handshake, which in 0.32 can carry only one connector's word.
-            formats = watcher.call_workers(_format_of_worker)
-            watcher.after_attach = lambda: self._scheduler.start(formats)
+            self._scheduler = SchedulerSide(vllm_config, self._cache, threads, chunk_tokens)
         else:
-            self._worker = WorkerSide(self._cache, threads, staging, _own_rank())
+            self._worker = WorkerSide(self._cache, threads, get_tensor_model_parallel_rank())
 
     @property
     def requires_kv_delivery(self) -> bool:
@@ -57,28 +38,21 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
 
     def shutdown(self) -> None:
         self._cache.close()
-        self._own_side().close()
-
-    def get_kv_connector_stats(self) -> Stats | None:
-        return self._own_side().metrics.take()
-
-    def _own_side(self) -> SchedulerSide | WorkerSide:
-        return self._scheduler if self.role == KVConnectorRole.SCHEDULER else self._worker
-
-    # In the front end.
-
-    @classmethod
-    def build_kv_connector_stats(cls, data: Any = None) -> Stats:
-        return Stats.copy_of(data or {})
-
-    @classmethod
-    def build_prom_metrics(cls, *arguments: Any) -> PrometheusMetrics:
-        return PrometheusMetrics(*arguments)
+        (self._scheduler if self.role == KVConnectorRole.SCHEDULER else self._worker).close()
 
     # In the scheduler.
 
-    def set_xfer_handshake_metadata_pp_aware(self, metadata: Any) -> None:
-        """It is another connector's. The base class would refuse a pipeline."""
+    def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
+        super().bind_kv_cache_manager(kv_cache_manager)
+        self._scheduler.bind(kv_cache_manager)
+
+    def set_xfer_handshake_metadata(self, metadata: dict[int, Any]) -> None:
+        ranks = range(self._vllm_config.parallel_config.tensor_parallel_size)
+        require(
+            all(isinstance(metadata.get(rank), RankFormat) for rank in ranks),
+            "the workers' handshake is another connector's; list this one first in MultiConnector",
+        )
+        self._scheduler.start([metadata[rank] for rank in ranks])
 
     def may_load_async(self, request: Any) -> bool:
         return bool(self._kv_transfer_config.is_kv_consumer)
@@ -93,26 +67,27 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         self._scheduler.on_allocated(request, blocks.blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Orders:
-        return self._scheduler.take_orders(scheduler_output)
+        return self._scheduler.take_orders(scheduler_output.num_scheduled_tokens)
 
     def update_connector_output(self, connector_output: Any) -> None:
         self._scheduler.provenance.on_loaded(connector_output.finished_recving or ())
         if connector_output.kv_connector_worker_meta is not None:
-            self._scheduler.saves.on_report(connector_output.kv_connector_worker_meta)
+            self._scheduler.on_report(connector_output.kv_connector_worker_meta)
 
-    def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, dict[str, Any] | None]:
+    def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, None]:
         """Its pages need not wait: a save holds its own references."""
-        return False, self._scheduler.on_finished(request)
+        self._scheduler.forget(request)
+        return False, None
 
     request_finished_all_groups = request_finished
 
     def has_pending_push_work(self) -> bool:
         """Keeps an idle or pausing engine stepping, for workers report only with steps."""
-        return self._scheduler.saves.are_under_way() or self._scheduler.provenance.is_loading()
+        return self._scheduler.is_saving() or self._scheduler.provenance.is_loading()
 
     def has_pending_block_frees(self) -> bool:
         """Otherwise vLLM would preempt one request after another, and gain no page from any."""
-        return self._scheduler.saves.will_free_pages()
+        return self._scheduler.will_free_pages()
 
     def reset_cache(self) -> bool:
         """Nothing in the pool can be stale, since each key names the weights behind it."""
@@ -122,6 +97,9 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
         self._worker.register(self._vllm_config, self._kv_cache_config, kv_caches)
+
+    def get_handshake_metadata(self) -> RankFormat:
+        return self._worker.format
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         self._worker.start_loads(self._get_connector_metadata())
@@ -136,7 +114,6 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         self._worker.start_saves(self._get_connector_metadata())
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
-        self._worker.collect_saves()
         ended, failed = self._worker.take_loads()
         return KVConnectorTransferResults(finished_recving=ended, failed_recving=failed)
 
@@ -145,21 +122,3 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
 
     def build_connector_worker_meta(self) -> Report | None:
         return self._worker.take_report()
-
-
-# MultiConnector finds our stats only by this name. The user may have registered it already.
-with suppress(ValueError):
-    KVConnectorFactory.register_connector("PoolKVConnector", __name__, "PoolKVConnector")
-
-
-def _own_rank() -> int:
-    ranks = get_tp_group()
-    return int(get_pp_group().rank_in_group * ranks.world_size + ranks.rank_in_group)
-
-
-def _format_of_worker(_worker: Any) -> RankFormat:
-    """In each worker."""
-    connectors = connectors_in(get_kv_transfer_group())
-    ours = [each for each in connectors if isinstance(each, PoolKVConnector)]
-    require(len(ours) == 1, "MultiConnector lists it more than once")
-    return ours[0]._worker.layout.format

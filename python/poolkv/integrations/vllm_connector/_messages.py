@@ -6,32 +6,34 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorHandshakeMetadata,
     KVConnectorMetadata,
     KVConnectorWorkerMetadata,
 )
 
 
 @dataclass
-class RankFormat:
+class RankFormat(KVConnectorHandshakeMetadata):
     """From each worker, at the start."""
 
     fingerprint: str
-    # For each group that has layers on this rank.
-    page_bytes: dict[int, int]  # Over all those layers.
-    shards: dict[int, int]  # The first rank that has the same bytes.
+    page_bytes: list[int]  # For each group, over all its layers.
 
 
 @dataclass
 class Value:
-    """One group's pages of one chunk. Each of its shards has a key of its own."""
+    """One group's pages of one chunk. Each rank has a key of its own for it."""
 
     name: bytes
     group: int
     pages: list[int | None]  # A load drops the bytes for None.
 
+    def key(self, rank: int) -> bytes:
+        return key_of(self.name, rank)
 
-def key_of(name: bytes, shard: int) -> bytes:
-    return b"%b/%d" % (name, shard)
+
+def key_of(name: bytes, rank: int) -> bytes:
+    return b"%b/%d" % (name, rank)
 
 
 @dataclass

@@ -10,10 +10,8 @@ end, since vLLM would read an evicted one from its files again, whatever they ho
 
 from __future__ import annotations
 
-import hashlib
 import logging
 import uuid
-from array import array
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from types import SimpleNamespace
@@ -47,24 +45,16 @@ class Provenance:
         # Older CPU kernels give an adapter to all requests in a batch, if any of them has one.
         is_on_cpu = config.device_config.device_type == "cpu"
         self._adapters_leak = self._slots and is_on_cpu and vllm.__version_tuple__ < (0, 36)
+        self._has_other_connectors = config.kv_transfer_config.kv_connector != "PoolKVConnector"
         watcher.after_check = self._after_check
         watcher.before_step = self._name_adapters
         watcher.before_preempting_all = self._drop_loads
 
     def is_shared(self, request: Any) -> bool:
-        if not self._weights:
-            return False
+        if not self._weights or (self._has_other_connectors and self._watcher.is_mixed):
+            return False  # Another connector may bring back blocks of the old weights.
         # A streaming session can take back tokens that it has computed.
         return not (request.resumable or request.request_id in self._private)
-
-    def inputs_of(self, request: Any, tokens: int) -> str | None:
-        """Names all but the weights that decides the pages of its first tokens, even of a few."""
-        if not self.is_shared(request) or request.prompt_embeds is not None:
-            return None
-        ids = hashlib.sha256(array("q", request.prompt_token_ids[:tokens])).hexdigest()
-        images = [(each.identifier, each.mm_position.offset) for each in request.mm_features]
-        adapter = getattr(request._block_hasher, "adapter", None)
-        return fingerprint([ids, images, adapter, request.cache_salt])
 
     def is_loading(self) -> bool:
         return any(map(self._is_loading, self._scheduler.kv_holding_waiting))
@@ -156,8 +146,8 @@ class Provenance:
         )
 
     def _release(self, request: Any) -> None:
-        request.num_computed_tokens = 0  # First, or vLLM might cache a state as it frees it.
         self._tables.free(request)
+        request.num_computed_tokens = 0
 
     def _make_private(self, request: Any) -> None:
         self._private.add(request.request_id)

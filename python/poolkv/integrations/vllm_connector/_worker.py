@@ -1,56 +1,83 @@
-"""The half in each of vLLM's workers. It finds the pages, and has their bytes moved."""
+"""The half in each of vLLM's workers. It moves the bytes, on threads beside the model's."""
 
 from __future__ import annotations
 
+import logging
 from collections import Counter
-from concurrent.futures import Future
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import torch
 
-from poolkv.integrations import _paged
-from poolkv.integrations._cache import BlockCache
-from poolkv.integrations.vllm_connector._layout import Layout
-from poolkv.integrations.vllm_connector._messages import Orders, Report
-from poolkv.integrations.vllm_connector._metrics import Recorder
+from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
+from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report, Value
+from poolkv.integrations.vllm_connector._pages import as_pages, pages_of
+from poolkv.integrations.vllm_connector._refusals import require
+from poolkv.integrations.vllm_weights.facts import device_facts, plain
+
+# Each batch has a timeout of its own, so a long prefix is not cut short while a silent store is
+# soon given up. This also bounds what a thread stages.
+_BATCH_BYTES = 64 << 20
+
+_log = logging.getLogger("vllm.poolkv")
 
 
 class WorkerSide:
-    def __init__(self, cache: BlockCache, threads: int, staging: bool, rank: int) -> None:
-        self.metrics = Recorder()
+    def __init__(self, cache: BlockCache, threads: int, rank: int) -> None:
         self._cache = cache
         self._rank = rank
-        self._threads = threads
-        self._staging = staging
-        self._loads: dict[str, tuple[list[_paged.Value], Future[_paged.Outcome]]] = {}
-        self._saves: dict[int, Future[_paged.Outcome]] = {}
-        self._ended_saves: list[int] = []
+        # Apart, so that a request's load never queues behind saves.
+        self._loaders = ThreadPoolExecutor(threads, thread_name_prefix="poolkv-load")
+        self._savers = ThreadPoolExecutor(threads, thread_name_prefix="poolkv-save")
+        self._loads: dict[str, Future[list[Value]]] = {}
+        self._saves: dict[int, Future[None]] = {}
         self._keeps_partial_loads = False
         self._bad_pages: set[int] = set()
 
     def register(self, config: Any, kv_cache_config: Any, caches: dict[str, torch.Tensor]) -> None:
-        self.layout = Layout(config, kv_cache_config, caches, self._rank)
-        self._mover = _paged.Mover(self._cache, self.layout.groups, self._threads, self._staging)
+        groups: list[list[torch.Tensor]] = []
+        facts: list[object] = []
+        layers = config.compilation_config.static_forward_context
+        for index, group in enumerate(kv_cache_config.kv_cache_groups):
+            require(
+                index in kv_cache_config.prefix_cacheable_group_ids and not group.host_resident,
+                f"vLLM keeps layer {group.layer_names[0]} out of its own prefix cache",
+            )
+            distinct: dict[int, torch.Tensor] = {}
+            for name, spec in _specs_of(group).items():
+                tensor = caches[name]
+                # A layer may read another's cache.
+                distinct.setdefault(tensor.data_ptr(), as_pages(name, tensor, spec))
+                backend = layers[name].get_attn_backend().get_name()
+                inside = [tensor.dtype, tensor.shape[1:], tensor.stride()[1:]]
+                facts.append([index, name, spec, backend, inside])
+            groups.append(list(distinct.values()))
+        require(groups, "the model keeps no KV cache")
+        facts.append(device_facts(groups[0][0].device))
+        self._pages = pages_of(groups)
+        page_bytes = [sum(layer.shape[1] for layer in group) for group in groups]
+        self.format = RankFormat(fingerprint(plain(facts)), page_bytes)
 
     def start_loads(self, orders: Orders) -> None:
         self._keeps_partial_loads = orders.keeps_partial_loads
         for request_id, values in orders.loads.items():
-            own = self.layout.to_load(values)
-            self._loads[request_id] = own, self._mover.load(own)
+            self._loads[request_id] = self._loaders.submit(self._load, values, self._pages.fence())
 
     def start_saves(self, orders: Orders) -> None:
         """After the step's forward pass has been launched."""
         for number, values in orders.saves.items():
-            self._saves[number] = self._mover.save(self.layout.to_save(values))
+            # From now, so that saves which queue behind a silent store all end together.
+            deadline = Deadline(self._cache.timeout)
+            fence = self._pages.fence()
+            self._saves[number] = self._savers.submit(self._save, values, fence, deadline)
 
     def take_loads(self) -> tuple[set[str], set[str]]:
         """The requests whose loads have ended, and those among them that must start afresh."""
-        ended = {request_id for request_id, (_, load) in self._loads.items() if load.done()}
+        ended = {request_id for request_id, load in self._loads.items() if load.done()}
         failed = set()
         for request_id in ended:
-            values, load = self._loads.pop(request_id)
-            self.metrics.note_transfer("load", load.result())
-            missing = values[load.result().moved :]
+            missing = self._loads.pop(request_id).result()
             if self._keeps_partial_loads:
                 self._bad_pages.update(p for each in missing for p in each.pages if p is not None)
             elif missing:
@@ -61,16 +88,51 @@ class WorkerSide:
         pages, self._bad_pages = self._bad_pages, set()
         return pages
 
-    def collect_saves(self) -> None:
-        """vLLM 0.32 takes the metrics before the report, after which it may not step again."""
-        for number in [number for number, save in self._saves.items() if save.done()]:
-            self.metrics.note_transfer("save", self._saves.pop(number).result())
-            self._ended_saves.append(number)
-
     def take_report(self) -> Report | None:
-        ended, self._ended_saves = self._ended_saves, []
+        ended = [number for number, save in self._saves.items() if save.done()]
+        for number in ended:
+            if error := self._saves.pop(number).exception():
+                _log.error("a save failed", exc_info=error)
         return Report(Counter(ended)) if ended else None
 
     def close(self) -> None:
-        if hasattr(self, "_mover"):  # Unless the cache was refused.
-            self._mover.close()
+        self._loaders.shutdown(cancel_futures=True)
+        self._savers.shutdown(cancel_futures=True)
+
+    def _load(self, values: list[Value], fence: Any) -> list[Value]:
+        """Gives the values from the first that did not load."""
+        done = 0
+        try:
+            for batch in self._batches(values):
+                with self._pages.to_write(batch, fence) as blocks:
+                    deadline = Deadline(self._cache.timeout)
+                    loaded = self._cache.load(self._keys(batch), blocks, deadline)
+                if not all(loaded):
+                    return values[done + loaded.index(False) :]
+                done += len(batch)
+        except Exception:
+            _log.exception("a load failed")
+        return values[done:]
+
+    def _save(self, values: list[Value], fence: Any, deadline: Deadline) -> None:
+        # The pool keeps a chain's early blocks the longest, and each group is a chain of its own.
+        for group in sorted({value.group for value in values}):
+            for batch in self._batches([value for value in values if value.group == group]):
+                blocks = self._pages.to_read(batch, fence)
+                if not all(self._cache.save(self._keys(batch), blocks, deadline)):
+                    return
+                deadline = Deadline(self._cache.timeout)
+
+    def _keys(self, values: list[Value]) -> list[bytes]:
+        return [value.key(self._rank) for value in values]
+
+    def _batches(self, values: list[Value]) -> Iterator[list[Value]]:
+        largest = max(len(value.pages) * self.format.page_bytes[value.group] for value in values)
+        count = max(1, _BATCH_BYTES // largest)
+        return (values[first : first + count] for first in range(0, len(values), count))
+
+
+def _specs_of(group: Any) -> dict[str, Any]:
+    """By layer. vLLM 0.32 has one spec for a group, unless its layers differ."""
+    holder = getattr(group, "kv_cache_spec", group)
+    return getattr(holder, "kv_cache_specs", None) or dict.fromkeys(group.layer_names, holder)

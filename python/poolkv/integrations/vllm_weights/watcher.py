@@ -14,7 +14,7 @@ from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import digest_model
-from poolkv.integrations.vllm_weights.facts import length_facts, server_facts
+from poolkv.integrations.vllm_weights.facts import server_facts
 
 # Any other call to the workers may have changed the weights, whatever it is called.
 _READ_ONLY_CALLS = (
@@ -58,7 +58,6 @@ class Watcher:
         """The images, and the like, that other weights have left in the encoder's cache."""
         self.is_mixed = False
         """Whether other weights have run since the engine's and its connector's last reset."""
-        self.after_attach: Callable[[], None] = lambda: None
         self.after_check: Callable[[], None] = lambda: None
         self.before_step: Callable[[], None] = lambda: None
         self.before_preempting_all: Callable[[], None] = lambda: None
@@ -83,7 +82,6 @@ class Watcher:
         self._check()
         if self.name is None:
             raise ValueError("poolkv cannot read this model's weights; the workers have logged why")
-        self.after_attach()
 
     def _on_call(self, method: Any, *args: Any, **kwargs: Any) -> Any:
         self._is_suspect |= method not in _READ_ONLY_CALLS
@@ -159,10 +157,8 @@ class Watcher:
 def _digest_weights(worker: Any) -> object | None:
     """In each worker."""
     try:
-        models = [
-            each for each in (worker.get_model(), worker.get_draft_model()) if each is not None
-        ]
-        return [*map(digest_model, models), length_facts(worker.vllm_config, models)]
+        models = [worker.get_model(), worker.get_draft_model()]
+        return [digest_model(model) for model in models if model is not None]
     except Exception:
         _log.exception("going on without poolkv, which cannot read the weights")
         return None

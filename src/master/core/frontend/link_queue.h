@@ -27,8 +27,6 @@ class alignas(64) LinkQueue {
  public:
   LinkQueue(LinkId link, UrgentLinks& home) : link_(link), home_(home) {}
 
-  LinkId link() const { return link_; }
-
   void send(const protocol::FromMaster& message);
   // For what no read is waiting for. Like `send`, but lazy while the link's thread is crowded.
   void send_soon(const protocol::FromMaster& message);

@@ -3,26 +3,54 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
+
 namespace poolkv::master {
+namespace {
 
-static_assert(LoadShedder::kNoSavesFrom < LoadShedder::kLongestWait);
+// A longer lap finds more in each socket and answers it with one frame, so a thread gets more done
+// as it falls behind. Saves are shed only where that gain has run out, and then by degrees.
+constexpr Duration kAllSavesUpTo = 50ms;
+constexpr Duration kNoSavesFrom = 100ms;
 
-void LoadShedder::on_wait(Duration wait, Time now) {
-  shortest_ = std::min(shortest_, wait);
-  if (now < interval_began_ + kInterval) {
-    return;
+// Whoever comes first may use this much of a lap. The links have equal shares of the rest.
+constexpr Duration kAllReadsUpTo = 150ms;
+
+static_assert(kNoSavesFrom < kAllReadsUpTo && kAllReadsUpTo < LoadShedder::kLongestLap);
+
+}  // namespace
+
+void LoadShedder::begin_visit(uint64_t& last_lap, size_t links, Time now) {
+  begin_frame(now);
+  if (last_lap == lap_) {
+    end_lap();
   }
-  interval_began_ = now;
-  const Duration standing = std::clamp(std::exchange(shortest_, wait), kAllSavesUpTo, kNoSavesFrom);
-  const Percent bearable = kAll * (kNoSavesFrom - standing) / (kNoSavesFrom - kAllSavesUpTo);
-  if (!std::exchange(has_refused_, false)) {
-    admitted_saves_ = std::min<Percent>(bearable, admitted_saves_ + kRecoveryPerInterval);
-  }
+  last_lap = lap_;
+  visits_ = std::min(visits_ + 1, links);
+  reads_until_ = kAllReadsUpTo + (kLongestLap - kAllReadsUpTo) * visits_ / links;
 }
 
-void LoadShedder::on_refused_read() {
-  has_refused_ = true;
-  admitted_saves_ = 0;
+void LoadShedder::begin_frame(Time now, size_t bytes) {
+  end_round(now);
+  frame_began_ = now;
+  longest_frame_ = kLongestFrame * static_cast<int>(1 + bytes / kKiB);
+}
+
+void LoadShedder::end_round(Time now) {
+  const Time began = std::exchange(frame_began_, std::nullopt).value_or(now);
+  length_ += std::clamp<Duration>(now - began, 0s, longest_frame_);
+}
+
+// The median lap counts, since one long lap is no overload. But no save is worth a refused read.
+void LoadShedder::end_lap() {
+  last_lengths_[lap_++ % last_lengths_.size()] = std::exchange(length_, 0s);
+  visits_ = 0;
+  std::array lengths = last_lengths_;
+  std::ranges::sort(lengths);
+  const auto [shortest, median, longest] = lengths;
+  const Duration lap =
+      longest > kAllReadsUpTo ? kNoSavesFrom : std::clamp(median, kAllSavesUpTo, kNoSavesFrom);
+  admitted_saves_ = kAll * (kNoSavesFrom - lap) / (kNoSavesFrom - kAllSavesUpTo);
 }
 
 }  // namespace poolkv::master

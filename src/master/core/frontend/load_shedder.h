@@ -1,39 +1,46 @@
 #pragma once
 
+#include <array>
+#include <optional>
+
 #include "base/clock.h"
 #include "base/percent.h"
 
 namespace poolkv::master {
 
-// Decides what one link thread turns away, by the *standing wait* in its queue of reads. As in
-// CoDel, that is the shortest wait of a whole interval, so neither a burst nor a stall counts.
+// Decides what one link thread turns away. Its only queue is its sockets, where a request waits for
+// one *lap*: the time that the thread takes to come back to a link. Renewals wait there too, so
+// laps must stay short. Long ones shed saves, and very long ones are cut short by refusing reads.
+// Only the last few laps are remembered, so an overload ends within three short ones.
 class LoadShedder {
  public:
-  static constexpr Duration kInterval = 100ms;
-  // A longer wait brings larger frames, so a thread gets more done as it falls behind. Saves are
-  // shed only where that gain has run out, and then by degrees.
-  static constexpr Duration kAllSavesUpTo = 100ms;
-  static constexpr Duration kNoSavesFrom = 250ms;
-  static constexpr Duration kLongestWait = 400ms;
+  // No lap serves reads for longer. A renewal may wait for two, and has 800 ms to spare.
+  static constexpr Duration kLongestLap = 250ms;
+  // Any more for a frame, or for each KiB of a large one, is a stall and not work, so shedding
+  // would not cure it.
+  static constexpr Duration kLongestFrame = 25ms;
 
-  // Owners hear of a change only with their next renewal, and the evictions that their saves cause
-  // come later still. Any faster, and the load would swing from all saves to refused reads.
-  static constexpr Percent kRecoveryPerInterval = 10;
+  // The thread turns to one of its `links`. `last_lap` is kept for each, and starts at zero.
+  void begin_visit(uint64_t& last_lap, size_t links, Time now);
+  void begin_frame(Time now, size_t bytes = 0);
+  // The thread may now sleep, which is no part of a lap.
+  void end_round(Time now);
 
-  // At each poll: how long the next read has waited, or zero if there is none.
-  void on_wait(Duration wait, Time now);
-  // For whatever reason. A full queue moves fast, so its waits alone would let saves back in.
-  void on_refused_read();
-
+  // Those of the current frame.
+  bool admits_reads() const { return length_ <= reads_until_; }
   // How many of their saves owners should still make.
   Percent admitted_saves() const { return admitted_saves_; }
-  // Never while any save is admitted.
-  bool refuses_read(Duration wait) const { return wait > kLongestWait && admitted_saves_ == 0; }
 
  private:
-  Time interval_began_;
-  Duration shortest_{};       // In this interval.
-  bool has_refused_ = false;  // Likewise.
+  void end_lap();
+
+  uint64_t lap_ = 1;
+  size_t visits_ = 0;  // In this lap.
+  Duration length_{};  // Of this lap, up to the current frame.
+  std::optional<Time> frame_began_;
+  Duration longest_frame_{};
+  Duration reads_until_{};  // A length, for this visit.
+  std::array<Duration, 3> last_lengths_{};
   Percent admitted_saves_ = kAll;
 };
 

@@ -11,27 +11,6 @@ using protocol::MasterInfo;
 using protocol::Member;
 using protocol::OwnerState;
 
-namespace {
-
-// An owner that keeps crashing while it recovers must neither swell the roster nor put the repair
-// of its copies off for ever. Each shard remembers those of the other runs that its records name.
-constexpr size_t kMostAwaited = 4;
-
-// An incarnation is awaited from its fence on or never, so what is once gone stays gone.
-std::vector<Incarnation> awaited_by(const protocol::OwnerIdentity& heir, const Member& last) {
-  if (heir.disk_bytes == 0 || last.identity.disk_bytes == 0 || last.state == OwnerState::kRemoved) {
-    return {};
-  }
-  std::vector<Incarnation> awaited = last.awaited;
-  awaited.push_back(last.incarnation);
-  if (awaited.size() > kMostAwaited) {
-    awaited.erase(awaited.begin() + 1);
-  }
-  return awaited;
-}
-
-}  // namespace
-
 RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   const std::lock_guard lock(mutex_);
   facts_.version = index;
@@ -101,22 +80,13 @@ void FleetState::carry_out(const protocol::Register& request, RootEffect& effect
     effect.fenced = *member;
   }
   facts_.newest = successor(facts_.newest);
-  const bool is_overdue =
-      member->awaited.size() == kMostAwaited || (member->overdue && !member->awaited.empty());
-  *member = {.identity = request.identity,
-             .incarnation = facts_.newest,
-             .changed_at = facts_.version,
-             .awaited = awaited_by(request.identity, *member),
-             .overdue = is_overdue};
+  *member = {
+      .identity = request.identity, .incarnation = facts_.newest, .changed_at = facts_.version};
 }
 
 void FleetState::carry_out(const SetHealth& health, RootEffect& /*effect*/) {
   if (const auto found = positions_.find(health.owner); found != positions_.end()) {
-    Member& member = facts_.members[found->second];
-    set_health(member, health);
-    if (health.recovered && enforced(Safeguard::kEndRecovery)) {
-      member.awaited.clear();
-    }
+    set_health(facts_.members[found->second], health.silent, health.leaving);
   }
 }
 
@@ -161,11 +131,9 @@ std::string FleetState::change_owner(const protocol::Order& order, RootEffect& e
     return "";
   }
   if (order.action == Action::kDrainOwner) {
-    set_health(*member,
-               {.silent = member->state == OwnerState::kSilent, .leaving = true, .moving = true});
+    set_health(*member, member->state == OwnerState::kSilent, true);
   } else {
     member->state = OwnerState::kRemoved;
-    member->awaited.clear();
     member->changed_at = facts_.version;
     effect.fenced = *member;
   }
@@ -208,11 +176,9 @@ Member* FleetState::member_named(const std::string& name) {
   return found != facts_.members.end() ? &*found : nullptr;
 }
 
-void FleetState::set_health(Member& member, const SetHealth& health) const {
-  member.leaving |= health.leaving;
-  member.moving |= health.moving;
-  member.overdue |= health.overdue;
-  if (health.silent) {
+void FleetState::set_health(Member& member, bool silent, bool leaving) const {
+  member.leaving = member.leaving || leaving;
+  if (silent) {
     member.state = OwnerState::kSilent;
   } else {
     member.state = member.leaving ? OwnerState::kDraining : OwnerState::kLive;
@@ -231,16 +197,11 @@ void FleetState::index_members() {
     const Member& member = facts_.members[position];
     if (member.state != OwnerState::kRemoved) {
       positions_[member.incarnation] = position;
-      roster_.entries.push_back({member.incarnation, member.state,
-                                 crc32c(as_bytes(member.identity.machine)), member.moving,
-                                 member.overdue});
-      for (const Incarnation earlier : member.awaited) {
-        roster_.awaited.push_back({earlier, member.incarnation});
-      }
+      roster_.entries.push_back(
+          {member.incarnation, member.state, crc32c(as_bytes(member.identity.machine))});
     }
   }
   std::ranges::sort(roster_.entries, {}, &Roster::Entry::incarnation);
-  std::ranges::sort(roster_.awaited, {}, &Roster::Awaited::incarnation);
 }
 
 }  // namespace poolkv::master

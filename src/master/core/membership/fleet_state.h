@@ -44,9 +44,6 @@ struct SetHealth {
   Incarnation owner{};
   bool silent = false;
   bool leaving = false;
-  bool moving = false;
-  bool overdue = false;
-  bool recovered = false;  // It will reclaim nothing more.
 };
 
 // A log entry is a batch of these.
@@ -104,7 +101,7 @@ class FleetState {
   std::string change_masters(const protocol::Order& order);
 
   protocol::Member* member_named(const std::string& name);
-  void set_health(protocol::Member& member, const SetHealth& health) const;
+  void set_health(protocol::Member& member, bool silent, bool leaving) const;
   void index_members();
 
   std::atomic<protocol::FleetId> id_{};

@@ -1,7 +1,6 @@
 #include "master/core/membership/root.h"
 
 #include "base/check.h"
-#include "base/sabotage.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -148,20 +147,10 @@ void Root::review_health(Time now) {
     const bool heard = watch.last_heard && now - *watch.last_heard < protocol::kSilentAfter;
     const bool silent =
         !heard && (was_silent || now - leader_->listening_since >= protocol::kSilentAfter);
-    const protocol::OwnerReport& report = watch.heartbeat.report;
-    // Until a heartbeat has come to this leader, the report is blank.
-    const bool has_reported = watch.heartbeats > 0 || !enforced(Safeguard::kHearHeirOut);
-    const SetHealth news{
-        .owner = member.incarnation,
-        .silent = silent,
-        .leaving = report.leaving && !member.leaving,
-        .moving = report.leaving && !report.disk.keeps_copies && !member.moving,
-        .overdue = report.disk.is_overdue && !member.overdue,
-        .recovered = !member.awaited.empty() && has_reported && !report.disk.is_recovering};
-    if ((silent != was_silent || news.leaving || news.moving || news.overdue || news.recovered) &&
-        now >= watch.proposed_until) {
+    const bool asks_to_leave = watch.heartbeat.report.leaving && !member.leaving;
+    if ((silent != was_silent || asks_to_leave) && now >= watch.proposed_until) {
       watch.proposed_until = now + protocol::kRenewalInterval;
-      leader_->proposals.add(news);
+      leader_->proposals.add(SetHealth{member.incarnation, silent, asks_to_leave});
     }
   }
 }

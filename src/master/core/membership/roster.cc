@@ -1,9 +1,5 @@
 #include "master/core/membership/roster.h"
 
-#include <map>
-
-#include "base/sabotage.h"
-
 namespace poolkv::master {
 
 using protocol::Holders;
@@ -40,45 +36,12 @@ bool Roster::is_away(Incarnation owner) const {
   return entry != nullptr ? entry->state == protocol::OwnerState::kSilent : is_fenced(owner);
 }
 
-bool Roster::is_gone(Incarnation owner) const {
-  return is_fenced(owner) && (heir_of(owner) == Incarnation{} || !enforced(Safeguard::kAwaitHeirs));
-}
-
-Incarnation Roster::heir_of(Incarnation owner) const {
-  const auto found = std::ranges::lower_bound(awaited, owner, {}, &Awaited::incarnation);
-  return found != awaited.end() && found->incarnation == owner ? found->heir : Incarnation{};
-}
-
-const Roster::Entry* Roster::keeper_of(Incarnation holder) const {
-  const Entry* entry = find(holder);
-  return entry != nullptr ? entry : find(heir_of(holder));
-}
-
-void Roster::keep_awaiting(const Roster& before,
-                           const std::function<bool(Incarnation)>& has_copies) {
-  // Of the heirs before. Zero if the wait has ended.
-  std::map<Incarnation, Incarnation> successors;
-  std::map<Incarnation, Incarnation> left_out;
-  for (const auto [earlier, heir] : before.awaited) {
-    const Incarnation successor = successors.try_emplace(heir, heir_of(earlier)).first->second;
-    for (const Incarnation run : {earlier, heir}) {
-      if (successor != Incarnation{} && keeper_of(run) == nullptr && has_copies(run)) {
-        left_out[run] = successor;
-      }
-    }
-  }
-  for (const auto [run, heir] : left_out) {
-    awaited.push_back({run, heir});
-  }
-  std::ranges::sort(awaited, {}, &Awaited::incarnation);
-}
-
 bool Roster::is_degraded(const Holders& holders) const {
   return std::ranges::any_of(named(holders), [&](Incarnation owner) { return is_away(owner); });
 }
 
 bool Roster::is_lost(const Holders& holders) const {
-  return std::ranges::all_of(named(holders), [&](Incarnation owner) { return is_gone(owner); });
+  return std::ranges::all_of(named(holders), [&](Incarnation owner) { return is_fenced(owner); });
 }
 
 bool Roster::can_replace(const Holders& holders, Incarnation replaces, Incarnation owner) const {
@@ -87,23 +50,12 @@ bool Roster::can_replace(const Holders& holders, Incarnation replaces, Incarnati
     return false;
   }
   return std::ranges::all_of(named(holders), [&](Incarnation holder) {
-    if (holder == replaces || is_gone(holder)) {
+    if (holder == replaces || is_fenced(holder)) {
       return true;
     }
-    const Entry* staying = keeper_of(holder);
+    const Entry* staying = find(holder);
     return staying != nullptr && staying->machine != newcomer->machine;
   });
-}
-
-std::optional<Incarnation> Roster::place_of_heir(const Holders& holders, Incarnation heir) const {
-  for (const Incarnation holder : named(holders)) {
-    // The disk may have moved to a machine that has another of the copies.
-    if (heir_of(holder) == heir &&
-        (can_replace(holders, holder, heir) || !enforced(Safeguard::kReclaimApart))) {
-      return holder;
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace poolkv::master

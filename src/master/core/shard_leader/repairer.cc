@@ -23,10 +23,14 @@ void Repairer::review_owners(Time now) {
   absl::erase_if(silent_since_, [&](const auto& silent) {
     return !roster.is_away(silent.first) || roster.is_fenced(silent.first);
   });
-  reviewed_ = roster.version;
   going_.clear();
   for (const auto& [owner, count] : state_.copies()) {
-    if (is_going(owner, now)) {
+    const Roster::Entry* entry = roster.find(owner);
+    if (entry != nullptr && entry->state == OwnerState::kSilent) {
+      if (now - silent_since_.try_emplace(owner, now).first->second >= protocol::kRepairAfter) {
+        going_.push_back(owner);
+      }
+    } else if (entry != nullptr ? entry->state == OwnerState::kDraining : roster.is_fenced(owner)) {
       going_.push_back(owner);
     }
   }
@@ -39,25 +43,7 @@ void Repairer::review_owners(Time now) {
   }
 }
 
-bool Repairer::is_going(Incarnation holder, Time now) {
-  const Roster::Entry* keeper = state_.roster().keeper_of(holder);
-  if (keeper == nullptr) {
-    return state_.roster().is_fenced(holder);
-  }
-  if (keeper->overdue && keeper->incarnation != holder) {
-    return true;
-  }
-  if (keeper->state != OwnerState::kSilent) {
-    return keeper->moving;
-  }
-  const Time since = silent_since_.try_emplace(keeper->incarnation, now).first->second;
-  return now - since >= protocol::kRepairAfter;
-}
-
 void Repairer::step(Time now) {
-  if (!going_.empty() && reviewed_ != state_.roster().version) {
-    review_owners(now);  // One of them may have an heir now.
-  }
   if (going_.empty()) {
     return;
   }

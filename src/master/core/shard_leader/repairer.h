@@ -10,8 +10,7 @@
 namespace poolkv::master {
 
 // Walks a shard's records a few pages at a time, pinned values first, and has the copies of owners
-// that are fenced, moving or long silent made again elsewhere. It fills vacancies likewise. The
-// copies of an awaited incarnation go only when its heir's would, or once that is overdue.
+// that are fenced, draining or long silent made again elsewhere. It fills vacancies likewise.
 class Repairer {
  public:
   Repairer(const ShardState& state, Context& context, ServingLeases& leases,
@@ -25,7 +24,6 @@ class Repairer {
   void stop_waiting(const Digest& key) { under_way_.erase(key); }
 
  private:
-  bool is_going(Incarnation holder, Time now);
   bool must_go(Incarnation holder) const { return std::ranges::binary_search(going_, holder); }
   void scan_next_page(Time now);
   void repair(const Digest& key, Time now);
@@ -38,7 +36,6 @@ class Repairer {
 
   absl::btree_map<Incarnation, Time> silent_since_;
   std::vector<Incarnation> going_;  // Sorted. Only those that some record still names.
-  LogIndex reviewed_{};             // The roster that this is from.
 
   size_t next_page_ = 0;
   bool pinned_lap_ = true;

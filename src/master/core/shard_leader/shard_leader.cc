@@ -136,9 +136,7 @@ void ShardLeader::pass_on_touch(const Record& record, Incarnation reader, Time n
     return;
   }
   for (const Incarnation holder : named(record.holders)) {
-    if (const Incarnation heir = state_.roster().heir_of(holder); heir != Incarnation{}) {
-      leases_.send_soon(heir, protocol::Touch{record.value.key});  // It reclaims this copy first.
-    } else if (holder != reader) {
+    if (holder != reader) {
       leases_.send_lazily(holder, protocol::Touch{record.value.key});
     }
   }
@@ -155,8 +153,8 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.ended) {
     revoke_everywhere(*effect.ended, index, effect.evictor, now);
   }
-  if (leases_.is_open(effect.dismissed) && enforced(Safeguard::kGrantToDismissed)) {
-    // It may still be serving the value, now as a cache, and even if it is fenced.
+  if (effect.dismissed != Incarnation{}) {
+    // It may still be serving the value, now as a cache.
     const Record& record = *state_.records().find(key);
     grants_.grant(record, effect.dismissed);
     leases_.send(effect.dismissed, protocol::Released{key, record.value.id});
@@ -178,8 +176,6 @@ void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Incarn
   Grants::Owners owners = grants_.take(key);
   for (const Incarnation holder : named(record.holders)) {
     owners.push_back(holder);
-    // Only to spare it the reading: it serves nothing that it has not reclaimed.
-    leases_.revoke(state_.roster().heir_of(holder), record.value, false, false);
   }
   for (const Incarnation owner : owners) {
     if (leases_.revoke(owner, record.value, awaited, owner == evictor) && awaited) {
@@ -202,7 +198,7 @@ void ShardLeader::clear_debts(Time now) {
   ask_all(std::move(freed), now);
 }
 
-void ShardLeader::poll(Round& round, bool is_between_entries, Time now) {
+void ShardLeader::poll(Round& round, Time now) {
   sure_until_ = context_.groups.sure_until(shard_);
   if (!until_sure_.empty() && is_sure(now)) {
     ask_all(std::exchange(until_sure_, {}), now);
@@ -213,8 +209,7 @@ void ShardLeader::poll(Round& round, bool is_between_entries, Time now) {
     proposed_roster_ = roster.version;
     proposals_.add(roster);
   }
-  // In the midst of an entry, they could settle tombstones that are yet to come.
-  if (is_between_entries && chores_.due(now)) {
+  if (chores_.due(now)) {
     do_chores(now);
   }
   repairer_.step(now);
@@ -269,8 +264,7 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   }
   const Record* record = state_.records().find(question.key);
   if (record == nullptr) {
-    leases_.send(question.asker,
-                 protocol::Missing{question.key, state_.records().why_missing(question.key)});
+    leases_.send(question.asker, protocol::Missing{question.key});
     return;
   }
   const Roster& roster = state_.roster();

@@ -33,7 +33,7 @@ class ShardLeader {
   void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
 
   // For the consensus thread.
-  void poll(Round& round, bool is_between_entries, Time now);
+  void poll(Round& round, Time now);
 
  private:
   struct Renewal {

@@ -20,9 +20,8 @@ size_t ghost_index(const Digest& key) {
   return (key.high >> 16) * kGhostsPerQueue % RecordTable::Ghosts::kCount;
 }
 
-// Never zero, which is an empty place.
 uint16_t ghost_tag(const Digest& key) {
-  return std::max<uint16_t>(static_cast<uint16_t>(key.high), 1);
+  return static_cast<uint16_t>(key.high);
 }
 
 }  // namespace
@@ -57,10 +56,7 @@ MemoryRange RecordTable::to_prefetch(const Digest& key, int step) const {
     return {page.front(), kUsualTagBytes};
   }
   const Record* record = page.guess(key);
-  if (record == nullptr) {
-    return {&page.ghosts().tags[ghost_index(key)], kGhostsPerQueue * sizeof(uint16_t)};
-  }
-  return {record, sizeof(Record)};
+  return {record, record != nullptr ? sizeof(Record) : 0};
 }
 
 void RecordTable::prefetch_for_change(const Digest& key, int step) const {
@@ -87,25 +83,13 @@ void RecordTable::remember_evicted(const Digest& key, protocol::LastUse last_use
 }
 
 protocol::LastUse RecordTable::last_use_of_evicted(const Digest& key) const {
-  return find_ghost(key).value_or(protocol::LastUse::kUnknown);
-}
-
-protocol::Miss RecordTable::why_missing(const Digest& key) const {
-  const std::optional<protocol::LastUse> ghost = find_ghost(key);
-  if (!ghost) {
-    return protocol::Miss::kNeverSaved;
-  }
-  return ghost == protocol::LastUse::kUnknown ? protocol::Miss::kLost : protocol::Miss::kEvicted;
-}
-
-std::optional<protocol::LastUse> RecordTable::find_ghost(const Digest& key) const {
   const Ghosts& ghosts = pages_[page_of(key)]->ghosts();
   for (size_t index = ghost_index(key); index < ghost_index(key) + kGhostsPerQueue; ++index) {
     if (ghosts.tags[index] == ghost_tag(key)) {
       return ghosts.last_uses[index];
     }
   }
-  return std::nullopt;
+  return protocol::LastUse::kUnknown;
 }
 
 std::vector<std::shared_ptr<const RecordPage>> RecordTable::freeze() {

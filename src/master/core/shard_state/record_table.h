@@ -1,13 +1,11 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/prefetch.h"
 #include "master/core/shard_state/record_page.h"
-#include "protocol/miss.h"
 
 namespace poolkv::master {
 
@@ -37,10 +35,7 @@ class RecordTable {
   void prefetch_for_change(const Digest& key, int step) const;
 
   void remember_evicted(const Digest& key, protocol::LastUse last_use);
-  // An eviction always brings a last use, so a ghost without one stands for a loss.
-  void remember_lost(const Digest& key) { remember_evicted(key, protocol::LastUse::kUnknown); }
   protocol::LastUse last_use_of_evicted(const Digest& key) const;
-  protocol::Miss why_missing(const Digest& key) const;
 
   // Growth moves records only to a later page, so a walk in order misses none.
   size_t page_count() const { return pages_.size(); }
@@ -51,7 +46,6 @@ class RecordTable {
   void append_page(std::span<const protocol::Record> records, const Ghosts& ghosts);
 
  private:
-  std::optional<protocol::LastUse> find_ghost(const Digest& key) const;
   size_t page_of(const Digest& key) const;
   RecordPage& writable(size_t index);
   void split_next_page();

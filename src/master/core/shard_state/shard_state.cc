@@ -60,15 +60,6 @@ uint64_t ShardState::under_replicated() const {
   return std::min<uint64_t>(away, records_.size());
 }
 
-uint64_t ShardState::awaiting_repair() const {
-  uint64_t away = 0;
-  for (const auto& [owner, count] : copies_) {
-    const Roster::Entry* keeper = roster_.keeper_of(owner);
-    away += roster_.is_away(keeper != nullptr ? keeper->incarnation : owner) ? count : 0;
-  }
-  return std::min<uint64_t>(away, records_.size());
-}
-
 template <class Write>
 void ShardState::decide_once(WriteId id, const Digest& key, uint64_t floor, Effect& effect,
                              Write write) {
@@ -143,23 +134,6 @@ void ShardState::carry_out(const protocol::Adopt& adopt, Effect& effect) {
   });
 }
 
-// The record decides, so a disk may be as old or as wrong as it likes.
-void ShardState::carry_out(const protocol::Reclaim& reclaim, Effect& effect) {
-  decide_once(reclaim.id, reclaim.value.key, reclaim.floor, effect, [&] {
-    const Record* old = records_.find(reclaim.value.key);
-    if (old == nullptr || (old->value != reclaim.value && enforced(Safeguard::kReclaimSameValue))) {
-      return WriteOutcome::kTimedOut;
-    }
-    const Incarnation heir = reclaim.id.writer;
-    const std::optional<Incarnation> place = roster_.place_of_heir(old->holders, heir);
-    if (!place) {
-      return WriteOutcome::kTimedOut;
-    }
-    replace_holder(*old, *place, heir, effect);
-    return WriteOutcome::kApplied;
-  });
-}
-
 void ShardState::carry_out(const protocol::Disown& disown, Effect& effect) {
   decide_once(disown.id, disown.key, disown.floor, effect, [&] {
     const Incarnation holder = disown.id.writer;
@@ -168,9 +142,10 @@ void ShardState::carry_out(const protocol::Disown& disown, Effect& effect) {
         !protocol::names(record->holders, holder)) {
       return WriteOutcome::kTimedOut;
     }
-    const auto has_none = [&](Incarnation one) { return one == holder || roster_.is_gone(one); };
+    const auto has_none = [&](Incarnation one) { return one == holder || roster_.is_fenced(one); };
     if (std::ranges::all_of(named(record->holders), has_none)) {
-      lose_value(*record, effect);
+      end_value(*record, effect);
+      effect.event = EventKind::kLoss;
     } else {
       replace_holder(*record, holder, protocol::kVacancy, effect);
       effect.event = EventKind::kBadCopy;
@@ -199,7 +174,8 @@ void ShardState::carry_out(const Lose& lose, Effect& effect) {
   effect.key = lose.key;
   const Record* record = records_.find(lose.key);
   if (record != nullptr && roster_.is_lost(record->holders)) {
-    lose_value(*record, effect);
+    end_value(*record, effect);
+    effect.event = EventKind::kLoss;
   }
 }
 
@@ -210,8 +186,7 @@ void ShardState::carry_out(const Roster& roster, Effect& effect) {
   effect.fenced = std::ranges::any_of(roster_.entries, [&](const Roster::Entry& entry) {
     return roster.is_fenced(entry.incarnation);
   });
-  const Roster before = std::exchange(roster_, roster);
-  roster_.keep_awaiting(before, [&](Incarnation run) { return copies_.contains(run); });
+  roster_ = roster;
   dedup_.close_fenced(roster_);
 }
 
@@ -248,12 +223,6 @@ void ShardState::end_value(const Record& record, Effect& effect) {
   effect.ended = record;
   count_copies(record.holders, -1);
   records_.erase(*effect.key);
-}
-
-void ShardState::lose_value(const Record& record, Effect& effect) {
-  end_value(record, effect);
-  records_.remember_lost(*effect.key);
-  effect.event = EventKind::kLoss;
 }
 
 void ShardState::add_tombstone(const Tombstone& tombstone) {

@@ -32,7 +32,7 @@ struct StartEmpty {};
 // A log entry is a batch of these.
 using ShardCommand =
     std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
-                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Reclaim>;
+                 Lose, Roster, Settle, protocol::Disown, StartEmpty>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -73,7 +73,6 @@ class ShardState {
   // How many records name each incarnation.
   const ByOwner<uint64_t>& copies() const { return copies_; }
   uint64_t under_replicated() const;
-  uint64_t awaiting_repair() const;  // The same, but for the copies that a live heir may reclaim.
   uint64_t events() const { return events_; }
 
  private:
@@ -83,7 +82,6 @@ class ShardState {
   void carry_out(const protocol::Put& put, Effect& effect);
   void carry_out(const protocol::Delete& erase, Effect& effect);
   void carry_out(const protocol::Adopt& adopt, Effect& effect);
-  void carry_out(const protocol::Reclaim& reclaim, Effect& effect);
   void carry_out(const protocol::Disown& disown, Effect& effect);
   void carry_out(const protocol::Abort& abort, Effect& effect);
   void carry_out(const protocol::Evict& evict, Effect& effect);
@@ -98,7 +96,6 @@ class ShardState {
   protocol::WriteOutcome save(const protocol::Put& put, Effect& effect);
   void replace_holder(protocol::Record record, Incarnation from, Incarnation to, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
-  void lose_value(const protocol::Record& record, Effect& effect);
   void add_tombstone(const Tombstone& tombstone);
   void prefetch_copies(const protocol::Holders& holders) const;
   void count_copies(const protocol::Holders& holders, int change);

@@ -29,8 +29,6 @@ class Fleet {
   bool heeds(LinkId link) const;
 
   void leave() { leaving_ = true; }
-  // By its own wish, and not only because an operator is draining it.
-  bool is_stopping() const { return leaving_; }
   bool is_leaving() const;
 
   // Null if it is fenced, or not known yet.

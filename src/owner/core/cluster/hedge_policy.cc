@@ -66,10 +66,7 @@ Duration HedgePolicy::usual_round_trip() {
 
 void HedgePolicy::on_answer(LinkId master, Time asked, Time now) {
   on_sign_of_life(master, now);
-  on_round_trip(master, now - asked);
-}
-
-void HedgePolicy::on_round_trip(LinkId master, Duration round_trip) {
+  const Duration round_trip = now - asked;
   Duration& smoothed = masters_[master].round_trip;
   smoothed += smoothed == Duration{} ? round_trip : (round_trip - smoothed) / kSmoothing;
   usual_round_trip_.reset();

@@ -28,8 +28,6 @@ class HedgePolicy {
   std::optional<Time> overdue_since(LinkId master) const;
 
   void on_answer(LinkId master, Time asked, Time now);
-  // It is no sign of life: a leader that can answer no lookup still answers pings.
-  void on_round_trip(LinkId master, Duration round_trip);
   void on_overdue(LinkId master, Time now);
   void on_sign_of_life(LinkId master, Time now);
   void on_link_down(LinkId master) { masters_.erase(master); }

@@ -21,13 +21,9 @@ void AllocationQueue::poll() {
   for (Waiter& waiter : std::exchange(line_, {})) {
     const uint32_t size = waiter.copy->value.size;
     const bool is_wanted = waiter.copy->holds > 1 && context_.now < waiter.deadline;
-    const BlockState state = waiter.is_fetch ? BlockState::kCached : BlockState::kPending;
-    // A stream may have borrowed room for it meanwhile.
-    if (waiter.copy->extent ||
-        (is_wanted && size < smallest_failed && copies_.allocate(*waiter.copy))) {
+    if (is_wanted && size < smallest_failed && copies_.allocate(*waiter.copy)) {
       leaving.emplace_back(std::move(waiter), true);
-    } else if (!is_wanted ||
-               context_.now - waiter.since >= copies_.space().longest_wait(size, state)) {
+    } else if (!is_wanted || context_.now - waiter.since >= copies_.space().longest_wait(size)) {
       leaving.emplace_back(std::move(waiter), false);
     } else {
       smallest_failed = std::min(smallest_failed, size);

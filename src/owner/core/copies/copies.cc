@@ -27,8 +27,8 @@ void erase_if_names(absl::flat_hash_map<Key, SlotId>& index, const Key& key, Slo
 
 }  // namespace
 
-Copies::Copies(Context& context, MasterLinks& links, DiskCopies& disk)
-    : context_(context), links_(links), disk_(disk), space_(context.identity.pool_bytes, *this) {}
+Copies::Copies(Context& context, MasterLinks& links)
+    : context_(context), links_(links), space_(context.identity.pool_bytes, *this) {}
 
 const Copy* Copies::peek(WriteId value) const {
   const auto found = by_value_.find(value);
@@ -74,63 +74,19 @@ Hold Copies::granted(const Digest& key) {
   return has_current_grant(*copy) || !enforced(Safeguard::kVoidOldEpochs) ? copy : Hold{};
 }
 
-bool Copies::is_saved(WriteId value) const {
-  const Copy* copy = peek(value);
-  return copy != nullptr && copy->role == Role::kSaved;
-}
-
-bool Copies::is_kept_in_memory_elsewhere(const Copy& copy) const {
-  const Incarnation first = protocol::first_source(copy.holders, copy.value.id);
-  return first != Incarnation{} && first != context_.self;
-}
-
 bool Copies::has_current_grant(const Copy& copy) const {
   return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key));
 }
 
-bool Copies::is_served(const Copy& copy) const {
-  return copy.published && has_current_grant(copy) &&
-         links_.has_lease(context_.shard_of(copy.value.key), context_.now);
-}
-
-void Copies::remove_bookmark(WriteId value) {
-  if (--bookmarks_.at(value) == 0) {
-    bookmarks_.erase(value);
-    find(value);  // The end of that hold puts the copy up for review.
-  }
-}
-
-// A cached copy that is dropped now would take the news of its hits with it.
-void Copies::collect_hits_once() {
+bool Copies::allocate(Copy& copy) {
+  // A cached copy that is dropped now would take the news of its hits with it.
   if (std::exchange(allocated_at_, context_.now) != context_.now) {
     collect_hits();
   }
-}
-
-bool Copies::allocate(Copy& copy) {
-  collect_hits_once();
   copy.block_state = copy.role == Role::kCached ? BlockState::kCached : BlockState::kPending;
   copy.extent = space_.allocate(copy.slot, copy.value.size, copy.block_state, context_.now);
   refresh(copy);
   return copy.extent.has_value();
-}
-
-bool Copies::borrow_room(Copy& copy, Borrower borrower) {
-  if (!copy.extent && copy.role == Role::kCached) {
-    collect_hits_once();
-    copy.block_state = BlockState::kCached;
-    copy.extent = space_.borrow(copy.slot, copy.value.size, borrower, context_.now);
-    refresh(copy);
-  }
-  return copy.extent.has_value();
-}
-
-void Copies::give_back(Hold copy) {
-  const Copy& released = *copy;
-  copy = {};
-  if (released.whole) {
-    space_.give_back(released.slot, context_.now);
-  }
 }
 
 void Copies::seal(Copy& copy, const protocol::Value& value) {
@@ -157,7 +113,9 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
   copy.holders = record.holders;
   copy.pinned = record.pinned;
   if (protocol::names(record.holders, context_.self) && copy.whole) {
-    save(copy, record.last_use);
+    if (std::exchange(copy.role, Role::kSaved) != Role::kSaved) {
+      save(copy, record);
+    }
   } else if (copy.role == Role::kSaved) {
     copy.role = Role::kCached;
   }
@@ -176,55 +134,15 @@ void Copies::apply_record(Copy& copy, const protocol::Record& record, bool grant
   refresh(copy);
 }
 
-void Copies::save(Copy& copy, protocol::LastUse last_use) {
-  const DiskCopy* on_disk = disk_.is_saved(copy.value.id) ? disk_.find(copy.value.id) : nullptr;
-  // A pin that has left memory stays out, since other pins may have its room by now.
-  const bool stays_on_disk =
-      on_disk != nullptr && copy.role == Role::kCached &&
-      (on_disk->stage == DiskStage::kPinned || is_kept_in_memory_elsewhere(copy));
-  if (copy.role == Role::kSaved || stays_on_disk) {
-    return;
-  }
-  copy.role = Role::kSaved;
-  Origin origin{.is_own = copy.value.id.writer == context_.self, .is_pinned = copy.pinned};
+void Copies::save(Copy& copy, const protocol::Record& record) {
+  Origin origin{.is_own = copy.value.id.writer == context_.self, .is_pinned = record.pinned};
   // A copy that is made by repair is no new use of its key.
-  const auto position = std::exchange(copy.position, std::nullopt);
-  if (position) {
+  if (const auto position = std::exchange(copy.position, std::nullopt)) {
     origin.position = *position;
-    origin.last_use = last_use;
-  } else if (on_disk != nullptr) {
-    origin.last_use = on_disk->last_use;
+    origin.last_use = record.last_use;
   }
-  copy.chain_start = copy.value.id.sequence - origin.position.index;
-  copy.block_state = copy.pinned ? BlockState::kPinned : BlockState::kSaved;
+  copy.block_state = record.pinned ? BlockState::kPinned : BlockState::kSaved;
   space_.save(copy.slot, origin, context_.now);
-  const bool is_new = position && !copy.pinned && last_use == protocol::LastUse::kUnknown;
-  offer(copy, is_new ? Offer::Occasion::kNewKey : Offer::Occasion::kKnownKey);
-}
-
-void Copies::offer(const Copy& copy, Offer::Occasion occasion) {
-  if (context_.drive != nullptr && copy.role == Role::kSaved && !disk_.is_saved(copy.value.id)) {
-    offers_.push_back({copy.value, {copy.value.id.writer, copy.chain_start}, occasion});
-  }
-}
-
-void Copies::on_loaded(Copy& copy) {
-  copy.whole = true;
-  if (copy.role == Role::kCached && !copy.ended && disk_.is_saved(copy.value.id)) {
-    save(copy, protocol::LastUse::kUnknown);
-  }
-  refresh(copy);
-}
-
-bool Copies::demote(Copy& copy) {
-  if (disk_.is_saved(copy.value.id)) {
-    disk_.find(copy.value.id)->last_use = space_.policy().pack_last_use(copy.slot);
-  } else if (context_.drive == nullptr || enforced(Safeguard::kDemoteOnlyWritten)) {
-    return false;
-  }
-  copy.role = Role::kCached;
-  refresh(copy);
-  return true;
 }
 
 void Copies::end(Copy& copy) {
@@ -247,9 +165,7 @@ bool Copies::relocate(Copy& copy, Extent to) {
 void Copies::note_read(Copy& copy, bool tell_holders) {
   if (copy.extent && !copy.ended) {
     space_.touch(copy.slot, context_.now);
-    offer(copy, Offer::Occasion::kAgain);
   }
-  disk_.touch(copy.value.key);
   if (tell_holders && context_.now >= copy.quiet_until && has_current_grant(copy)) {
     copy.quiet_until = context_.now + space_.touch_interval();
     links_.send_lazily(context_.shard_of(copy.value.key), protocol::Touch{copy.value.key});
@@ -271,8 +187,7 @@ void Copies::sweep() {
   for (const SlotId slot : review_) {
     Copy& copy = copies_[raw(slot)];
     copy.in_review = false;
-    const bool is_worth_keeping = copy.whole || (!copy.extent && is_bookmarked(copy));
-    if (!copy.in_use || copy.holds > 0 || (is_worth_keeping && !copy.ended)) {
+    if (!copy.in_use || copy.holds > 0 || (copy.whole && !copy.ended)) {
       continue;
     }
     give_up_grant(copy);
@@ -321,11 +236,6 @@ bool Copies::try_drop(SlotId slot) {
   if (is_leased(slot)) {
     refresh(copy);
     return false;
-  }
-  if (is_bookmarked(copy) && !copy.ended) {
-    copy.extent.reset();
-    copy.whole = false;
-    return true;
   }
   give_up_grant(copy);
   unlist(copy);

@@ -7,28 +7,14 @@
 #include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
 #include "owner/core/copies/copy.h"
-#include "owner/core/disk/disk_copies.h"
 
 namespace poolkv::owner {
 
-// Every copy in this owner's pool. It keeps the shared index and the allocator in step with them,
-// and is the only code that frees bytes.
+// Every copy on this owner. It keeps the shared index and the allocator in step with them, and is
+// the only code that frees bytes.
 class Copies : private BlockUsage {
  public:
-  // A saved copy that is not on the disk.
-  struct Offer {
-    enum class Occasion : uint8_t {
-      kNewKey,
-      kKnownKey,  // It was wanted before, or is pinned, or has come by repair.
-      kAgain,     // It has been offered before.
-    };
-
-    protocol::Value value;
-    WriteId chain;  // Alike for the blocks of one save, on all their holders.
-    Occasion occasion{};
-  };
-
-  Copies(Context& context, MasterLinks& links, DiskCopies& disk);
+  Copies(Context& context, MasterLinks& links);
 
   Space& space() { return space_; }
   const Space& space() const { return space_; }
@@ -46,30 +32,14 @@ class Copies : private BlockUsage {
   // The key's copy, whole or on its way, if it may be served now.
   Hold granted(const Digest& key);
 
-  bool is_saved(WriteId value) const;
-  // Of a value's holders that have it on disk, only one keeps it in memory too: the one that a
-  // leader names to its first reader.
-  bool is_kept_in_memory_elsewhere(const Copy& copy) const;
   bool has_current_grant(const Copy& copy) const;
-  // Whether a worker would find it in the index now.
-  bool is_served(const Copy& copy) const;
-  bool is_bookmarked(const Copy& copy) const { return bookmarks_.contains(copy.value.id); }
-
   [[nodiscard]] bool allocate(Copy& copy);
-  // Room for a block that only passes through, unless it has some. Never waits, and never evicts.
-  [[nodiscard]] bool borrow_room(Copy& copy, Borrower borrower);
-  // If nobody else is using the copy, its room can be had again at once.
-  void give_back(Hold copy);
   // A filled reservation becomes a value.
   void seal(Copy& copy, const protocol::Value& value);
   // Call it after changing a copy's role, `whole` or `evicting`.
   void refresh(Copy& copy);
   // Takes in what the shard's leader has just said of the copy's value.
   void apply_record(Copy& copy, const protocol::Record& record, bool granted);
-  // Its bytes have come from this owner's disk.
-  void on_loaded(Copy& copy);
-  // Leaves the value to the disk, if that has it. The copy is then only a cache.
-  [[nodiscard]] bool demote(Copy& copy);
   void end(Copy& copy);
   // Before `end`, if the leader does not know of that end.
   void give_up_grant(const Copy& copy);
@@ -87,45 +57,33 @@ class Copies : private BlockUsage {
   void sweep_leased();
   // The grants that can be given up since the last call.
   std::vector<protocol::Forget> take_forgotten();
-  // Does nothing unless it is saved, and there is a disk that lacks it.
-  void offer(const Copy& copy, Offer::Occasion occasion);
-  std::vector<Offer> take_offers() { return std::exchange(offers_, {}); }
 
  private:
-  friend class Bookmark;
-
-  void add_bookmark(WriteId value) { ++bookmarks_[value]; }
-  void remove_bookmark(WriteId value);
-
   bool is_busy(SlotId slot) const override;
   bool is_leased(SlotId slot) const override;
   bool try_drop(SlotId slot) override;
   bool try_slide(SlotId slot, Extent to) override;
 
   Hold add();
-  void collect_hits_once();
-  void save(Copy& copy, protocol::LastUse last_use);
+  void save(Copy& copy, const protocol::Record& record);
   void unpublish(Copy& copy);
   void unlist(Copy& copy);
   void recycle(Copy& copy);
 
   Context& context_;
   MasterLinks& links_;
-  DiskCopies& disk_;
   Space space_;
 
   std::deque<Copy> copies_;  // By slot.
   std::vector<SlotId> free_slots_;
   absl::flat_hash_map<WriteId, SlotId> by_value_;
   absl::flat_hash_map<Digest, SlotId> by_key_;  // The copy that was last granted.
-  absl::flat_hash_map<WriteId, uint32_t> bookmarks_;
 
   std::vector<SlotId> review_;
   std::vector<SlotId> leased_;
   std::vector<SlotId> hits_;
   Time allocated_at_;
   std::vector<protocol::Forget> forgotten_;
-  std::vector<Offer> offers_;
 };
 
 }  // namespace poolkv::owner

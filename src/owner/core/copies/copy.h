@@ -9,7 +9,7 @@
 namespace poolkv::owner {
 
 enum class Role : uint8_t {
-  kCached,   // No record names this owner, or it has the value on its disk.
+  kCached,
   kPending,  // A write that may name it is undecided.
   kSaved,    // The record names it.
 };
@@ -41,8 +41,7 @@ struct Copy {
   bool is_from_quorum = false;  // No leader knows of it yet, so it is in no fan-out tree.
 
   std::optional<protocol::ChainPosition> position;  // Known if it came with its put.
-  uint64_t chain_start = 0;  // The sequence of the first put of that chain, or a guess.
-  Time quiet_until;          // Its holders have recently been told of a read.
+  Time quiet_until;  // Its holders have recently been told of a read.
 
   // Of its latest fetch: when it got its room, and how long it has waited for links since.
   Time fetch_had_room;

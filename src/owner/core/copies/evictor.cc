@@ -4,7 +4,7 @@
 
 namespace poolkv::owner {
 
-bool Evictor::poll() {
+void Evictor::poll() {
   Space& space = copies_.space();
   // Moves come first, since what they cannot give is left to evictions.
   for (const Move& move : space.plan_moves(context_.now)) {
@@ -12,41 +12,25 @@ bool Evictor::poll() {
     context_.counters.moved_bytes += move.from.size;
     context_.host.start_move(move);
   }
-  // All are chosen first, since Space knows when to stop by those that are still on their way.
-  std::vector<SlotId> victims;
   while (const std::optional<SlotId> victim = space.next_victim(context_.now)) {
-    victims.push_back(*victim);
-  }
-  bool has_demoted = false;
-  for (const SlotId victim : victims) {
-    Hold copy = copies_.at(victim);
+    const Hold copy = copies_.at(*victim);
+    copy->evicting = true;
     copy->block_state = BlockState::kLeaving;
-    if (copies_.demote(*copy)) {
-      copies_.give_back(std::move(copy));
-      has_demoted = true;
-    } else {
-      ask_shard(*copy);
-    }
+    asked_.insert(copy->value.id);
+    ++context_.counters.evictions;
+    const GroupId shard = context_.shard_of(copy->value.key);
+    unhurried_[copy->value.id] = shard;
+    const bool is_cold =
+        context_.now - space.policy().last_used(*victim) > 2 * protocol::kTouchUnderWay;
+    links_.send_lazily(
+        shard, protocol::Evict{copy->value.key, copy->value.id,
+                               space.policy().pack_last_use(*victim), context_.self, is_cold});
   }
   if (space.is_pressed()) {
     for (const auto& [value, shard] : std::exchange(unhurried_, {})) {
       links_.send(shard, protocol::Hurry{});
     }
   }
-  return has_demoted;
-}
-
-void Evictor::ask_shard(Copy& victim) {
-  const EvictionPolicy& policy = copies_.space().policy();
-  const protocol::Value& value = victim.value;
-  const GroupId shard = context_.shard_of(value.key);
-  victim.evicting = true;
-  asked_.insert(value.id);
-  unhurried_[value.id] = shard;
-  ++context_.counters.evictions;
-  const bool is_cold = context_.now - policy.last_used(victim.slot) > 2 * protocol::kTouchUnderWay;
-  links_.send_lazily(shard, protocol::Evict{value.key, value.id, policy.pack_last_use(victim.slot),
-                                            context_.self, is_cold});
 }
 
 void Evictor::on_moved(const Move& move) {

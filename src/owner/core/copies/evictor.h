@@ -13,8 +13,7 @@ class Evictor {
   Evictor(Context& context, MasterLinks& links, Copies& copies)
       : context_(context), links_(links), copies_(copies) {}
 
-  // Whether that has made room at once, by leaving values to the disk.
-  bool poll();
+  void poll();
 
   void on_moved(const Move& move);
   // The value has ended, or is no longer saved here.
@@ -24,8 +23,6 @@ class Evictor {
   void on_cut_off(GroupId shard);
 
  private:
-  void ask_shard(Copy& victim);
-
   Context& context_;
   MasterLinks& links_;
   Copies& copies_;

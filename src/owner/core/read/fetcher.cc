@@ -21,41 +21,12 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
   if (fetch == nullptr) {
     return;
   }
-  fetch->may_load = loader_.find(copy->value.id).has_value();
-  // Another holder's memory is nearer than this owner's disk.
-  const Incarnation first = protocol::first_source(copy->holders, copy->value.id);
-  if (fetch->may_load && (first == context_.self || fleet_.is_doubtful(first))) {
-    load(*fetch);
+  fetch->attempts = plan(*copy);
+  fetch->is_from_quorum = copy->is_from_quorum;
+  if (fetch->attempts.are_over()) {
+    finish(copy->slot, FetchResult::kNoSource);
   } else {
-    turn_to_peers(*fetch);
-  }
-}
-
-void Fetcher::fetch_from_disk(const Hold& copy, Done done) {
-  if (Fetch* fetch = join(copy, Urgency::kLargeRead, std::move(done))) {
-    load(*fetch);
-  }
-}
-
-void Fetcher::load(Fetch& fetch) {
-  fetch.may_load = false;
-  loader_.load(fetch.copy, [this, &fetch] {
-    if (fetch.copy->whole) {
-      finish(fetch.copy->slot, FetchResult::kWhole);
-    } else {
-      turn_to_peers(fetch);
-    }
-  });
-}
-
-void Fetcher::turn_to_peers(Fetch& fetch) {
-  const Copy& copy = *fetch.copy;
-  fetch.attempts = plan(copy);
-  fetch.is_from_quorum = copy.is_from_quorum;
-  if (fetch.attempts.are_over()) {
-    finish(copy.slot, FetchResult::kNoSource);
-  } else {
-    find_room(copy.slot);
+    find_room(copy->slot);
   }
 }
 
@@ -97,11 +68,6 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   if (fetch.is_from_quorum && !fetch.copy->is_from_quorum) {
     fetch.is_from_quorum = false;
     fetch.attempts = plan(*fetch.copy);
-  }
-  if (fetch.may_load) {
-    fetch.hedge = {};
-    load(fetch);
-    return;
   }
   budget_.on_retry();  // By the next source, or else by the reads, which share one new fetch.
   pull_next(fetch);

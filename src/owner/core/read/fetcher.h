@@ -4,7 +4,6 @@
 
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/allocation_queue.h"
-#include "owner/core/disk/loader.h"
 #include "owner/core/read/attempts.h"
 #include "owner/core/read/retry_budget.h"
 
@@ -20,13 +19,11 @@ class Fetcher {
   // The burst covers the pulls that a busy host has open at a source when that stops.
   static constexpr RetryBudget::Limits kBudget{.burst = 200, .attempts_per_retry = 10};
 
-  Fetcher(Context& context, Fleet& fleet, Copies& copies, AllocationQueue& room, Loader& loader)
-      : context_(context), fleet_(fleet), copies_(copies), allocations_(room), loader_(loader) {}
+  Fetcher(Context& context, Fleet& fleet, Copies& copies, AllocationQueue& room)
+      : context_(context), fleet_(fleet), copies_(copies), allocations_(room) {}
 
-  // From this owner's disk, the copy's `sources`, or failing those its holders. May call `done` at
-  // once.
+  // From the copy's `sources`, or failing that its holders. May call `done` at once.
   void fetch(const Hold& copy, transfer::Urgency urgency, Done done);
-  void fetch_from_disk(const Hold& copy, Done done);
   // From this peer alone, which the fleet may not have heard of yet.
   void fetch_from(const Hold& copy, transfer::Peer source, Done done);
 
@@ -41,15 +38,12 @@ class Fetcher {
     transfer::Urgency urgency{};
     Attempts attempts;
     bool is_from_quorum = false;
-    bool may_load = false;  // This owner's disk has it, and has not been tried.
     Alarms::Handle hedge;
     std::vector<Done> waiters;
   };
 
   // Null if a fetch was under way already, or none is needed.
   Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done);
-  void load(Fetch& fetch);
-  void turn_to_peers(Fetch& fetch);
   Attempts plan(const Copy& copy) const;
   void find_room(SlotId slot);
   void pull_next(Fetch& fetch);
@@ -59,7 +53,6 @@ class Fetcher {
   Fleet& fleet_;
   Copies& copies_;
   AllocationQueue& allocations_;
-  Loader& loader_;
   RetryBudget budget_{kBudget};
   absl::node_hash_map<SlotId, Fetch> fetches_;
   absl::flat_hash_map<transfer::PullId, SlotId> pulls_;

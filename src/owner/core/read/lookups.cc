@@ -157,8 +157,6 @@ void Lookups::on_verdict(const Digest& key, protocol::QuorumReadId id,
     const auto wants_bytes = [](const Waiter& waiter) { return waiter.lookup.wants_grant; };
     answer.copy = std::ranges::any_of(served, wants_bytes) ? copy_for_quorum(*present)
                                                            : copies_.find(present->value.id);
-  } else if (const auto* absent = std::get_if<protocol::Absent>(&verdict)) {
-    answer.why = absent->why;
   }
   for (const Waiter& waiter : served) {
     waiter.done(answer);

@@ -11,7 +11,6 @@ struct Answer {
   const protocol::Found* found = nullptr;  // Null if the key has no value, or with the next two.
   bool is_refused = false;                 // The master was too busy to say.
   bool is_unsettled = false;  // Only for those who take it. It says nothing of the key.
-  protocol::Miss why{};       // If the key has no value.
   // This owner's copy of that value. If a grant was wanted there is one, unless slots ran out.
   Hold copy;
 };
@@ -37,7 +36,7 @@ class Lookups {
   bool is_pending(const Digest& key) const { return pending_.contains(key); }
 
   void on_found(const protocol::Found& found);
-  void on_missing(const protocol::Missing& missing) { deliver(missing.key, {.why = missing.why}); }
+  void on_missing(const Digest& key) { deliver(key, {}); }
   void on_busy(const Digest& key) { deliver(key, {.is_refused = true}); }
   void on_unsettled(const protocol::Unsettled& unsettled);
   void on_cut_off(GroupId shard);

@@ -10,10 +10,6 @@ using protocol::ReadStatus;
 namespace {
 
 constexpr uint64_t kSmallReadBytes = 2 * kMiB;
-// The most that streams ask to have evicted at once, when not even a next block finds room.
-constexpr uint64_t kMostAwaitedBytes = 32 * kMiB;
-// A window in which no pull has ended for this long is probably full of a silent holder's values.
-constexpr Duration kWindowStallsAfter = 50ms;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kRetryPauseOverBudget = 400ms;
 // A restore can use a shorter prefix, while a get has nothing to show without its one value.
@@ -30,11 +26,6 @@ ReadStatus presence(const Answer& answer) {
   return answer.found->degraded ? ReadStatus::kDegraded : ReadStatus::kPresent;
 }
 
-bool is_late(ReadStatus status) {
-  return status == ReadStatus::kNoQuorum || status == ReadStatus::kOverloaded ||
-         status == ReadStatus::kNoSource || status == ReadStatus::kPoolFull;
-}
-
 }  // namespace
 
 void Reads::start(WorkerId worker, const protocol::Read& request) {
@@ -45,42 +36,19 @@ void Reads::start(WorkerId worker, const protocol::Read& request) {
   read.request = request;
   read.request.budget_bytes =
       std::min(request.budget_bytes, protocol::worker_budget(context_.identity.pool_bytes));
-  read.items = std::vector<Item>(request.keys.size());
-  if (request.is_streamed && !is_probe(request.mode)) {
-    read.has_window = true;
-    streams_[{worker, request.id}] = id;
-  }
+  read.items.resize(request.keys.size());
   read.deadline = context_.alarms.set(request.deadline, [this, id] { finish(id); });
   for (size_t index = 0; index < read.items.size(); ++index) {
-    if (Hold copy = is_probe(request.mode) ? Hold() : copies_.granted(request.keys[index])) {
+    Item& item = read.items[index];
+    if (!is_probe(request.mode) && (item.copy = copies_.granted(request.keys[index]))) {
+      item.stage = Stage::kFound;
       // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
-      copies_.note_read(*copy, true);
-      on_found(read, read.items[index], std::move(copy));
+      copies_.note_read(*item.copy, true);
     } else {
       ask({id, index});
     }
   }
   touch_read(id);
-}
-
-void Reads::on_taken(WorkerId worker, const protocol::Taken& taken) {
-  const auto stream = streams_.find({worker, taken.read});
-  if (stream == streams_.end()) {
-    return;
-  }
-  Read& read = *touch_read(stream->second);
-  for (const size_t index : taken.positions) {
-    if (index < read.items.size()) {
-      read.items[index].is_taken = true;
-    }
-  }
-  read.has_window = read.has_window && !taken.has_missed;
-}
-
-void Reads::cancel(WorkerId worker, protocol::RequestId request) {
-  if (const auto stream = streams_.find({worker, request}); stream != streams_.end()) {
-    finish(stream->second);
-  }
 }
 
 void Reads::locate(WorkerId worker, const protocol::Locate& request) {
@@ -110,11 +78,7 @@ void Reads::locate(WorkerId worker, const protocol::Locate& request) {
 }
 
 void Reads::on_worker_gone(WorkerId worker) {
-  for (auto next = reads_.begin(); next != reads_.end();) {
-    if (const Entry entry = next++; entry->second.worker == worker) {
-      remove(entry);
-    }
-  }
+  std::erase_if(reads_, [&](const auto& read) { return read.second.worker == worker; });
 }
 
 void Reads::poll() {
@@ -127,8 +91,9 @@ void Reads::poll() {
     read.changed = false;
     if (advance(id, read)) {
       finish(id);
-    } else if (read.request.is_streamed) {
-      announce_arrivals(read);
+    } else if (!read.arrived.empty()) {
+      context_.host.reply(read.worker,
+                          protocol::Arrived{read.request.id, std::exchange(read.arrived, {})});
     }
   }
 }
@@ -152,28 +117,19 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
   item.stage = Stage::kDone;
   if (answer.found == nullptr || is_probe(read->request.mode)) {
     item.status = presence(answer);
-    item.why_missing = answer.why;
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);
     }
   } else if (!answer.copy) {
     item.status = ReadStatus::kPoolFull;
   } else {
-    on_found(*read, item, answer.copy);
+    item.stage = Stage::kFound;
+    item.status = ReadStatus::kNoSource;
+    item.copy = answer.copy;
     if (!answer.found->granted) {
       item.takes_quorum = false;  // If these holders turn it away, only a leader knows of others.
-      auditor_.audit(*answer.copy);
+      auditor_.audit(*item.copy);
     }
-  }
-}
-
-void Reads::on_found(Read& read, Item& item, Hold copy) {
-  item.stage = Stage::kFound;
-  item.status = ReadStatus::kNoSource;
-  if (read.has_window) {
-    item.bookmark.emplace(copies_, copy->value.id);
-  } else {
-    item.copy = std::move(copy);
   }
 }
 
@@ -185,17 +141,13 @@ void Reads::on_fetched(Ticket ticket, FetchResult result) {
   Item& item = read->items[ticket.item];
   item.times += fetch_times(*item.copy, item.fetching_since, context_.now);
   read->last_fetched = ticket.item;
-  pulling_streams_ -= --read->pulls == 0 && read->request.is_streamed ? 1 : 0;
   if (result == FetchResult::kNoSource) {
     retry_or_fail(ticket, *read, item);
     return;
   }
   item.stage = Stage::kDone;
   item.status = result == FetchResult::kWhole ? ReadStatus::kFetched : ReadStatus::kPoolFull;
-  if (result == FetchResult::kNoRoom) {
-    // The worker will never take it, so it would stay in the window for good.
-    read->charged_bytes -= std::exchange(item.charged_bytes, 0);
-  }
+  note_arrival(*read, ticket.item);
 }
 
 // The value may have ended or moved since the lookup, so the way on is another lookup.
@@ -231,84 +183,20 @@ Reads::Read* Reads::touch_read(uint64_t id) {
 }
 
 bool Reads::advance(uint64_t id, Read& read) {
-  read.stall = {};
-  for (Item& item : read.items) {
-    if (item.is_taken && is_leased(item.status)) {
-      let_go(read, item);
-    }
-  }
   bool is_done = true;
-  const Item* head = nullptr;
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
-    if (item.bookmark && !enter_window({id, index}, read, item, head)) {
-      hold_back(id, read);
-      return false;
-    }
     if (item.stage == Stage::kFound) {
       start_fetch({id, index}, read, item);
     }
-    head = head == nullptr && item.charged_bytes > 0 ? &item : head;
     is_done = is_done && item.stage == Stage::kDone;
-    if (ends_prefix(read, item)) {
+    // A block is of no use without all those before it, so it is not fetched on a guess.
+    if (is_prefix(read.request.mode) &&
+        (item.stage == Stage::kAsking || (item.stage == Stage::kDone && !is_found(item.status)))) {
       break;
     }
   }
   return is_done;
-}
-
-// A prefix needs the blocks that it waits for. Any other read has a use for those behind them.
-void Reads::hold_back(uint64_t id, Read& read) {
-  read.first_held_back = read.first_held_back.value_or(context_.now);
-  if (read.pulls > 0 && !is_prefix(read.request.mode)) {
-    read.stall = context_.alarms.set(context_.now + kWindowStallsAfter,
-                                     [this, id] { touch_read(id)->has_window = false; });
-  }
-}
-
-// A block is of no use without all those before it, so it is not fetched on a guess.
-bool Reads::ends_prefix(const Read& read, const Item& item) {
-  return is_prefix(read.request.mode) &&
-         (item.stage == Stage::kAsking || (item.stage == Stage::kDone && !is_found(item.status)));
-}
-
-// The block that a stream needs next always enters, so no stream ever waits for another.
-bool Reads::enter_window(Ticket ticket, Read& read, Item& item, const Item* head) {
-  Hold copy = item.bookmark->open();
-  if (!copy) {
-    item.stage = Stage::kAsking;
-    ask(ticket);
-  } else if (read.has_window && head == nullptr) {
-    // If this fails, its fetch waits for room.
-    std::ignore = copies_.borrow_room(*copy, Borrower::kNextBlock);
-  } else if (read.has_window && !may_read_ahead(read, *copy, *head)) {
-    if (!is_stuck(read)) {
-      return false;
-    }
-    read.has_window = false;
-  }
-  item.copy = std::move(copy);
-  item.bookmark.reset();
-  return true;
-}
-
-bool Reads::may_read_ahead(const Read& read, Copy& copy, const Item& head) {
-  // If the head has to wait for an eviction after all, that one commit makes room for these too.
-  const bool waits_anyway = !head.copy->extent;
-  const uint64_t window = waits_anyway ? kMostAwaitedBytes : copies_.space().window_bytes();
-  const uint64_t share = window / (pulling_streams_ + (read.pulls == 0 ? 1 : 0));
-  if (read.charged_bytes + copy.value.size > std::min(share, read.request.budget_bytes)) {
-    return false;
-  }
-  return copies_.borrow_room(copy, Borrower::kReadAhead) || waits_anyway;
-}
-
-// A copy that no leader has granted is not in the index. The worker can have it only with the
-// answer, so it would keep the window from moving on.
-bool Reads::is_stuck(const Read& read) const {
-  return read.pulls == 0 && std::ranges::any_of(read.items, [&](const Item& item) {
-           return is_leased(item.status) && !item.is_announced && !copies_.is_served(*item.copy);
-         });
 }
 
 void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
@@ -322,45 +210,28 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   read.charged_bytes += size;
   if (item.copy->whole) {
     item.status = ReadStatus::kLocal;
+    note_arrival(read, ticket.item);
     return;
   }
-  read.fetched_bytes += size;
   item.stage = Stage::kFetching;
   item.fetching_since = context_.now;
   item.status = ReadStatus::kNoSource;
-  pulling_streams_ += ++read.pulls == 1 && read.request.is_streamed ? 1 : 0;
   const bool is_small = uint64_t{size} * read.items.size() <= kSmallReadBytes;
   fetcher_.fetch(Hold(item.copy),
                  is_small ? transfer::Urgency::kSmallRead : transfer::Urgency::kLargeRead,
                  [this, ticket](FetchResult result) { on_fetched(ticket, result); });
 }
 
-void Reads::let_go(Read& read, Item& item) {
-  count_hit(item);
-  item.status = ReadStatus::kTaken;
-  read.charged_bytes -= std::exchange(item.charged_bytes, 0);
-  copies_.give_back(std::move(item.copy));
-}
-
-void Reads::announce_arrivals(Read& read) {
-  protocol::Arrived arrived{read.request.id};
-  for (size_t index = 0; index < read.items.size(); ++index) {
-    Item& item = read.items[index];
-    if (ends_prefix(read, item)) {
-      break;
-    }
-    if (is_leased(item.status) && !item.is_announced && copies_.is_served(*item.copy)) {
-      item.is_announced = true;
-      arrived.positions.push_back(index);
-    }
-  }
-  if (!arrived.positions.empty()) {
-    context_.host.reply(read.worker, arrived);
+// A copy that no leader has granted is not in the index, and must wait for the answer.
+void Reads::note_arrival(Read& read, size_t index) {
+  if (read.request.wants_arrivals && read.items[index].copy->published) {
+    read.arrived.push_back(index);
   }
 }
 
 void Reads::finish(uint64_t id) {
-  const Read read = remove(reads_.find(id));
+  const auto entry = reads_.extract(id);
+  const Read& read = entry.mapped();
   protocol::ReadDone done{.id = read.request.id, .times = times_of(read), .answered = context_.now};
   done.results.reserve(read.items.size());
   for (const Item& item : read.items) {
@@ -373,16 +244,6 @@ void Reads::finish(uint64_t id) {
   context_.host.reply(read.worker, done);
 }
 
-Reads::Read Reads::remove(Entry entry) {
-  Read read = std::move(reads_.extract(entry).mapped());
-  if (read.request.is_streamed) {
-    streams_.erase({read.worker, read.request.id});
-    pulling_streams_ -= read.pulls > 0 ? 1 : 0;
-    copies_.space().note_stream(read.fetched_bytes);
-  }
-  return read;
-}
-
 // By the block that the read has waited for longest.
 protocol::ReadTimes Reads::times_of(const Read& read) const {
   protocol::ReadTimes times;
@@ -393,39 +254,24 @@ protocol::ReadTimes Reads::times_of(const Read& read) const {
   } else if (!read.items.empty()) {
     times = read.items[read.last_fetched].times;
   }
-  if (read.first_held_back) {
-    // Each block has waited for those before it.
-    for (const Item& item : read.items) {
-      times.room = std::max(times.room, item.times.room);
-    }
-    const Duration flowing = context_.now - *read.first_held_back;
-    times.transfer = std::max(flowing - times.room - times.connecting, Duration());
-  }
-  times.lookup = std::max(context_.now - read.began - total(times), Duration());
+  times.lookup = context_.now - read.began - total(times);
   return times;
 }
 
 protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   protocol::OwnerReport& counters = context_.counters;
   if (!is_leased(item.status)) {
-    if (item.status == ReadStatus::kMissing || is_late(item.status)) {
-      counters.misses.count(is_late(item.status) ? protocol::Miss::kLate : item.why_missing);
-    }
+    counters.misses += item.status == ReadStatus::kMissing ? 1 : 0;
     counters.unsettled_stops += item.status == ReadStatus::kUnsettled ? 1 : 0;
     return {item.status};
   }
   if (item.copy->integrity == Integrity::kDamaged) {
     return {ReadStatus::kNoSource};  // Found out while the read waited for its other keys.
   }
-  count_hit(item);
-  context_.shared_index.lend(worker, item.copy->slot);
-  return {item.status, item.copy->slot, *item.copy->extent};
-}
-
-void Reads::count_hit(const Item& item) {
-  protocol::OwnerReport& counters = context_.counters;
   ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
   copies_.note_read(*item.copy, !item.asked);
+  context_.shared_index.lend(worker, item.copy->slot);
+  return {item.status, item.copy->slot, *item.copy->extent};
 }
 
 }  // namespace poolkv::owner

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "owner/core/copies/bookmark.h"
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
 #include "owner/core/repair/auditor.h"
@@ -8,9 +7,6 @@
 namespace poolkv::owner {
 
 // Workers' reads: one round of lookups for all the keys, then all the fetches at once.
-//
-// A streamed read passes through a *window* instead. A block gets its room only when its pull can
-// start, and gives it up once the worker has taken it. docs/space.md has the rules.
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
@@ -23,8 +19,6 @@ class Reads {
         auditor_(auditor) {}
 
   void start(WorkerId worker, const protocol::Read& request);
-  void on_taken(WorkerId worker, const protocol::Taken& taken);
-  void cancel(WorkerId worker, protocol::RequestId request);
   void locate(WorkerId worker, const protocol::Locate& request);
   void on_worker_gone(WorkerId worker);
   // Starts the fetches that can start, and answers the reads that are done.
@@ -38,11 +32,7 @@ class Reads {
     Stage stage = Stage::kAsking;
     // What to answer if time ran out now.
     protocol::ReadStatus status = protocol::ReadStatus::kNoQuorum;
-    protocol::Miss why_missing{};
     Hold copy;
-    std::optional<Bookmark> bookmark;  // In place of that, until the window gets here.
-    bool is_announced = false;
-    bool is_taken = false;
     bool asked = false;  // Then the leader has told the holders of this read.
     bool takes_quorum = true;
     uint32_t charged_bytes = 0;
@@ -62,14 +52,8 @@ class Reads {
     Alarms::Handle deadline;
     Time began;
     size_t last_fetched = 0;
-
-    bool has_window = false;
-    size_t pulls = 0;
-    uint64_t fetched_bytes = 0;
-    std::optional<Time> first_held_back;  // By the window.
-    Alarms::Handle stall;
+    std::vector<uint16_t> arrived;  // Since the worker was last told, if it wants to be.
   };
-  using Entry = std::map<uint64_t, Read>::iterator;
 
   // Callbacks carry this, since the read may be over by the time they run.
   struct Ticket {
@@ -79,7 +63,6 @@ class Reads {
 
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
-  void on_found(Read& read, Item& item, Hold copy);
   void on_fetched(Ticket ticket, FetchResult result);
   void retry_or_fail(Ticket ticket, Read& read, Item& item);
   // Null if the read is over.
@@ -87,20 +70,11 @@ class Reads {
 
   // Whether there is nothing left to wait for.
   bool advance(uint64_t id, Read& read);
-  void hold_back(uint64_t id, Read& read);
-  static bool ends_prefix(const Read& read, const Item& item);
-  // False if it has to wait for the worker to take earlier blocks, of which `head` is the first.
-  bool enter_window(Ticket ticket, Read& read, Item& item, const Item* head);
-  bool may_read_ahead(const Read& read, Copy& copy, const Item& head);
-  bool is_stuck(const Read& read) const;
   void start_fetch(Ticket ticket, Read& read, Item& item);
-  void let_go(Read& read, Item& item);
-  void announce_arrivals(Read& read);
+  static void note_arrival(Read& read, size_t index);
   void finish(uint64_t id);
-  Read remove(Entry entry);
   protocol::ReadTimes times_of(const Read& read) const;
   protocol::ReadResult hand_over(WorkerId worker, const Item& item);
-  void count_hit(const Item& item);
 
   Context& context_;
   const Fleet& fleet_;
@@ -109,8 +83,6 @@ class Reads {
   Fetcher& fetcher_;
   Auditor& auditor_;
   std::map<uint64_t, Read> reads_;
-  absl::flat_hash_map<std::pair<WorkerId, protocol::RequestId>, uint64_t> streams_;
-  size_t pulling_streams_ = 0;  // They share the window. One that waits for its worker does not.
   std::map<uint64_t, Alarms::Handle> locates_;
   std::vector<uint64_t> changed_;
   uint64_t last_id_ = 0;

@@ -6,8 +6,7 @@
 namespace poolkv::owner {
 
 void Disowns::disown(const protocol::Value& value) {
-  if (disk_.is_saved(value.id) || !enforced(Safeguard::kDisown) ||
-      !under_way_.insert(value.id).second) {
+  if (!enforced(Safeguard::kDisown) || !under_way_.insert(value.id).second) {
     return;
   }
   ++context_.counters.disowned_copies;
@@ -15,17 +14,6 @@ void Disowns::disown(const protocol::Value& value) {
   const WriteId id = writes_.begin(value.key);
   writes_.submit(value.key, id, protocol::Disown{id, value.key, value.id},
                  [this, value](protocol::WriteOutcome /*outcome*/) { under_way_.erase(value.id); });
-}
-
-void Disowns::on_bad_disk_copy(DiskCopy& copy) {
-  const protocol::Value value = copy.entry.value;
-  const bool was_saved = copy.is_saved();
-  disk_.end(copy);
-  if (copies_.is_saved(value.id)) {
-    copies_.offer(*copies_.peek(value.id), Copies::Offer::Occasion::kAgain);
-  } else if (was_saved && enforced(Safeguard::kDisownDiskCopies)) {
-    disown(value);
-  }
 }
 
 void Disowns::on_record(const protocol::Record& record) {

@@ -10,13 +10,11 @@ namespace poolkv::owner {
 // Takes this owner off the records of values that it has no good copy of.
 class Disowns {
  public:
-  Disowns(Context& context, DiskCopies& disk, Copies& copies, Lookups& lookups, ShardWrites& writes)
-      : context_(context), disk_(disk), copies_(copies), lookups_(lookups), writes_(writes) {}
+  Disowns(Context& context, const Copies& copies, Lookups& lookups, ShardWrites& writes)
+      : context_(context), copies_(copies), lookups_(lookups), writes_(writes) {}
 
-  // The record has named this owner, whose copy in memory is gone.
+  // The record has named this owner, whose copy is gone.
   void disown(const protocol::Value& value);
-  // It could not be read, or did not match its checksum.
-  void on_bad_disk_copy(DiskCopy& copy);
   // A leader has just sent the record. If it names this owner, there must be a whole copy.
   void on_record(const protocol::Record& record);
   // A peer says that the key's record names this owner. The leader's answer goes to `on_record`.
@@ -26,8 +24,7 @@ class Disowns {
 
  private:
   Context& context_;
-  DiskCopies& disk_;
-  Copies& copies_;
+  const Copies& copies_;
   Lookups& lookups_;
   ShardWrites& writes_;
   std::set<WriteId> under_way_;

@@ -23,21 +23,13 @@ void Repairs::on_repair(const protocol::Repair& repair) {
 }
 
 void Repairs::poll() {
-  while (!orders_.empty() && can_start(orders_.front().repair)) {
+  while (!orders_.empty() && fetching_bytes_ < kFetchingBytes) {
     const Order order = orders_.front();
     orders_.pop_front();
     if (context_.now < order.expires) {
       start(order.repair);
     }
   }
-}
-
-// Unpinned copies that came faster than the disk takes them would push each other out of memory.
-bool Repairs::can_start(const protocol::Repair& repair) const {
-  const bool is_paced = context_.drive != nullptr && !repair.record.pinned;
-  const bool has_share = fetching_bytes_ < context_.identity.pool_bytes / kPoolPerDiskWindow;
-  return fetching_bytes_ < kFetchingBytes &&
-         (!is_paced || (has_share && !disk_.holds_up_repairs()));
 }
 
 void Repairs::start(const protocol::Repair& repair) {
@@ -82,10 +74,7 @@ void Repairs::adopt(const Hold& copy, Incarnation replaces) {
   const protocol::Value& value = copy->value;
   const WriteId id = writes_.begin(value.key);
   writes_.submit(value.key, id, protocol::Adopt{id, value.key, value.id, replaces},
-                 [this, copy](protocol::WriteOutcome /*outcome*/) {
-                   finish(*copy);
-                   disk_.on_repaired(copy);
-                 });
+                 [this, copy](protocol::WriteOutcome /*outcome*/) { finish(*copy); });
 }
 
 void Repairs::finish(Copy& copy) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "owner/core/disk/disk_tier.h"
 #include "owner/core/repair/auditor.h"
 #include "owner/core/repair/scrubber.h"
 #include "owner/core/write/replicas.h"
@@ -12,7 +11,7 @@ class Repairs {
  public:
   Repairs(Context& context, MasterLinks& links, Copies& copies, Fetcher& fetcher,
           ShardWrites& writes, Replicas& replicas, Auditor& auditor, const Disowns& disowns,
-          Scrubber& scrubber, DiskTier& disk)
+          Scrubber& scrubber)
       : context_(context),
         links_(links),
         copies_(copies),
@@ -21,8 +20,7 @@ class Repairs {
         replicas_(replicas),
         auditor_(auditor),
         disowns_(disowns),
-        scrubber_(scrubber),
-        disk_(disk) {}
+        scrubber_(scrubber) {}
 
   void on_repair(const protocol::Repair& repair);
   void poll();
@@ -33,7 +31,6 @@ class Repairs {
     Time expires;
   };
 
-  bool can_start(const protocol::Repair& repair) const;
   void start(const protocol::Repair& repair);
   void adopt(const Hold& copy, Incarnation replaces);
   void decline(const Digest& key);
@@ -48,7 +45,6 @@ class Repairs {
   Auditor& auditor_;
   const Disowns& disowns_;
   Scrubber& scrubber_;
-  DiskTier& disk_;
   std::deque<Order> orders_;
   std::set<WriteId> under_way_;
   uint64_t fetching_bytes_ = 0;

@@ -22,10 +22,8 @@ class Scrubber {
 
   // In bytes a second, for the laps of the whole pool. Zero stops all routine checks.
   void set_rate(uint64_t rate) { rate_ = rate; }
-  uint64_t rate() const { return rate_; }
 
-  // A worker here has just committed a slot that its caller filled, and may not have stopped
-  // writing to it.
+  // A worker here has just committed the value, and may not have stopped writing to it.
   void check_soon(WriteId value);
   // Has the value's copy rechecked. False if there is no whole copy.
   bool suspect(WriteId value);

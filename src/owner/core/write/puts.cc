@@ -39,7 +39,6 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
                .share = window_.take(copy->value.size),
                .receipt = receipts[index],
                .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
-               .was_lent = request.was_lent,
                .patience = kFirstPatience},
               request.deadline, worker);
   }
@@ -279,9 +278,6 @@ void Puts::finish(WriteId id, WriteOutcome outcome) {
         !(applied && protocol::names(put.commit.holders, target.owner))) {
       fleet_.post(target.owner, protocol::Discard{id});
     }
-  }
-  if (applied && put.was_lent) {
-    scrubber_.check_soon(id);
   }
   if (applied) {
     auditor_.keep_as_cache(*put.copy, Role::kPending);

@@ -2,7 +2,6 @@
 
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/repair/auditor.h"
-#include "owner/core/repair/scrubber.h"
 #include "owner/core/write/reservations.h"
 #include "owner/core/write/shard_writes.h"
 #include "owner/core/write/write_receipt.h"
@@ -13,8 +12,7 @@ namespace poolkv::owner {
 class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, Lookups& lookups,
-       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor,
-       Scrubber& scrubber)
+       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
@@ -23,8 +21,7 @@ class Puts {
         reservations_(reservations),
         window_(window),
         writes_(writes),
-        auditor_(auditor),
-        scrubber_(scrubber) {}
+        auditor_(auditor) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
@@ -50,7 +47,6 @@ class Puts {
     WriteWindow::Share share;  // Until it is submitted, so that a silent shard stops no others.
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
-    bool was_lent = false;
     bool submitted = false;
     std::vector<Target> targets;
     Duration patience{};
@@ -95,7 +91,6 @@ class Puts {
   WriteWindow& window_;
   ShardWrites& writes_;
   Auditor& auditor_;
-  Scrubber& scrubber_;
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };

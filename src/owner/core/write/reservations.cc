@@ -13,11 +13,11 @@ constexpr Duration kTimeToFill = 20ms;
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
-  window_.enter(message.deadline, [this, worker, message](bool is_admitted) {
+  window_.enter(message.deadline, [this, worker, message](bool in_time) {
     if (!workers_.contains(worker)) {
       return;
     }
-    if (is_admitted) {
+    if (in_time) {
       probe_holders(message);
       find_room(worker, message);
       return;

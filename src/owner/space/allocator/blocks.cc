@@ -103,7 +103,6 @@ void Blocks::count(const Block& block, int64_t sign) {
   }
   const bool is_kept = block.state == BlockState::kSaved || block.state == BlockState::kPinned;
   own_bytes_ += block.is_own && is_kept ? bytes : 0;
-  borrowed_bytes_ += block.is_borrowed && block.queue == Queue::kFetched ? bytes : 0;
 }
 
 }  // namespace poolkv::owner

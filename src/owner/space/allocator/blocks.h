@@ -29,7 +29,6 @@ struct Block {
   uint32_t footprint = 0;
   BlockState state = BlockState::kPending;
   Queue queue = Queue::kNone;
-  bool is_borrowed = false;  // Fetched for a stream.
   bool is_moving = false;
   bool is_own = false;  // Put by this owner's workers.
 
@@ -77,7 +76,6 @@ class Blocks {
   const Total& total(BlockState state) const { return by_state_[raw(state)]; }
   const Total& total(Queue queue) const { return by_queue_[raw(queue)]; }
   uint64_t own_bytes() const { return own_bytes_; }
-  uint64_t borrowed_bytes() const { return borrowed_bytes_; }  // Of those in Queue::kFetched.
   const Layout& layout() const { return layout_; }
   Layout& layout() { return layout_; }
 
@@ -96,7 +94,6 @@ class Blocks {
   std::array<Total, kStates> by_state_{};
   std::array<Total, kQueues> by_queue_{};
   uint64_t own_bytes_ = 0;
-  uint64_t borrowed_bytes_ = 0;
 };
 
 }  // namespace poolkv::owner

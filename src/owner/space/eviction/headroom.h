@@ -11,20 +11,15 @@ class Headroom {
  public:
   explicit Headroom(uint64_t pool_bytes) : pool_bytes_(pool_bytes) {}
 
-  void note_size(uint64_t size);                 // Of every block that is given room.
-  void note_allocated(uint64_t size, Time now);  // Of those whose room is not merely borrowed.
-  void note_stream(uint64_t bytes);              // All that one stream has fetched.
+  void note_allocated(uint64_t size, Time now);
 
   uint64_t bytes() const;
-  // The part of that which is for reads alone.
-  uint64_t reserve() const;
   // The bytes of fragments that are not worth moves.
   uint64_t tolerable_fragments() const;
   // A free range below this size is a *fragment*: too small for most blocks.
   uint64_t fragment_size() const;
   // The size for which free ranges are kept ready.
   uint64_t large_size() const;
-  uint64_t large_ranges() const;  // How many of them.
 
  private:
   struct Extremes {
@@ -35,8 +30,6 @@ class Headroom {
   uint64_t pool_bytes_;
   uint64_t allocations_ = 0;
   double mean_size_ = 0;
-  double mean_stream_ = 0;
-  uint64_t for_streams_ = 0;
   double bytes_per_second_ = 0;
   Time last_allocated_;
   Extremes this_round_;

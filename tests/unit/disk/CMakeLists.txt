@@ -1,1 +1,0 @@
-poolkv_test(disk_files_test SOURCES disk_files_test.cc file_drive_test.cc LIBRARIES poolkv_owner_disk)
