@@ -39,7 +39,7 @@ SERVING_JOBS ?= $(shell echo $$(( ($(TEST_JOBS) + 1) / 2 )))
 PYTEST = POOLKV_BUILD=$(CURDIR)/$(BUILD) $(1)/bin/pytest -q -ra
 PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 
-.PHONY: build demo test test-units test-e2e test-faults test-integrations lint format clean
+.PHONY: build demo test test-units test-e2e test-regressions test-faults test-integrations lint format clean
 .PHONY: bench-vllm fuzz fuzzers package compare peers small-peers
 .PHONY: programs python everything engines packages tools-test tools-lint
 .PHONY: wheel image chart test-deploy tools-wheel tools-deploy
@@ -51,13 +51,16 @@ demo: programs
 	$(BUILD)/bin/poolkv-bench replay --workload chat
 
 test: build
-	@$(MAKE) --no-print-directory -j1 test-units test-e2e test-faults
+	@$(MAKE) --no-print-directory -j1 test-units test-e2e test-regressions test-faults
 
 test-units: everything
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS) $(CTEST_FLAGS)
 
 test-e2e: programs python tools-test $(VENV)/bin/prometheus
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
+
+test-regressions: programs python tools-test
+	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/regressions
 
 test-faults: everything python
 	$(call PYTEST,$(VENV)) tests/faults

@@ -3,6 +3,8 @@ from contextlib import ExitStack, closing
 import pytest
 
 from harness import Cluster
+from hosts import Hosts
+from network import private_network
 
 
 @pytest.fixture
@@ -10,6 +12,19 @@ def start_cluster():
     """Starts clusters of the test's own, to fill or to break."""
     with ExitStack() as stack:
         yield lambda **shape: stack.enter_context(closing(Cluster(**shape)))
+
+
+@pytest.fixture
+def own_network():
+    """Name it before any fixture that starts processes."""
+    with private_network():
+        yield
+
+
+@pytest.fixture
+def hosts(own_network):
+    with closing(Hosts()) as started:
+        yield started
 
 
 @pytest.fixture(scope="module")

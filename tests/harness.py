@@ -140,6 +140,10 @@ class Node:
     def data_dir(self) -> Path:
         return Path(self.argv[self.argv.index("--data-dir") + 1])
 
+    def log(self) -> str:
+        """What it has written since a test first started it."""
+        return self._log.read_text(errors="replace")
+
     def is_running(self) -> bool:
         return not self._killed and _state_of(self.pid) != "Z"
 

@@ -1,0 +1,24 @@
+"""Tests of bugs that are still open. The README's known issues list the same numbers."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import pytest
+
+
+class BrokenPromise(AssertionError):
+    """The only failure that a known bug excuses."""
+
+
+@contextmanager
+def promise() -> Iterator[None]:
+    """Holds the assertions that the bug breaks, so that a failed set-up cannot pass for it."""
+    try:
+        yield
+    except AssertionError as error:
+        raise BrokenPromise(*error.args) from error
+
+
+def known_bug(number: int, *, by_a_race: bool = False) -> pytest.MarkDecorator:
+    """The test must fail inside `promise()`, unless the bug shows only in some runs."""
+    return pytest.mark.xfail(reason=f"bug {number}", raises=BrokenPromise, strict=not by_a_race)

@@ -1,0 +1,55 @@
+"""A network of one test's own, in which fixed ports are free and packets can be dropped."""
+
+import ctypes
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import pytest
+
+_CLONE_NEWNET = 0x40000000
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def needs_root(why: str) -> None:
+    """Skips the test, except in CI, which must run them all."""
+    (pytest.fail if os.environ.get("CI") else pytest.skip)(f"needs root, {why}")
+
+
+def _configure(*command: str, script: str | None = None) -> None:
+    path = f"{os.environ['PATH']}:/usr/sbin"
+    subprocess.run(command, input=script, text=True, check=True, env={"PATH": path})
+
+
+@contextmanager
+def private_network() -> Iterator[None]:
+    """Moves this thread there, and so every thread and process that it starts meanwhile."""
+    with open("/proc/thread-self/ns/net") as former:
+        if _libc.unshare(_CLONE_NEWNET) != 0:
+            needs_root("to make a network namespace")
+        try:
+            _configure("ip", "link", "set", "lo", "up")
+            yield
+        finally:
+            assert _libc.setns(former.fileno(), _CLONE_NEWNET) == 0
+
+
+@contextmanager
+def dropping(*rules: str) -> Iterator[None]:
+    """Drops the packets that match these rules of nftables."""
+    here, outside = (os.readlink(f"/proc/{who}/ns/net") for who in ("thread-self", os.getppid()))
+    assert here != outside, "drop packets only in a private network"
+    table = f"inet cut_{os.urandom(4).hex()}"
+    chain = "\n".join(["type filter hook input priority 0;", *(f"{rule} drop" for rule in rules)])
+    _configure("nft", "-f", "-", script=f"table {table} {{ chain input {{\n{chain}\n}}\n}}\n")
+    try:
+        yield
+    finally:
+        _configure("nft", "-f", "-", script=f"delete table {table}\n")
+
+
+def between(one: str, other: str) -> tuple[str, str]:
+    """The rules that cut two hosts apart, both ways. Each may be given with a port."""
+    one, other = (address.partition(":")[0] for address in (one, other))
+    return f"ip saddr {one} ip daddr {other}", f"ip saddr {other} ip daddr {one}"
