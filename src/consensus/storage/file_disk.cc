@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/codec.h"
@@ -11,8 +12,9 @@ namespace poolkv::consensus {
 namespace {
 
 // Raise it with every change to what is on disk: records, log entries or snapshots.
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 6;
 constexpr const char* kLabelFile = "label";
+constexpr const char* kLockFile = "lock";
 
 struct Label {
   uint32_t version = 0;
@@ -24,15 +26,33 @@ Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
+// With any folders above it that are missing, and durably.
+Result<> make_folder(const Path& folder) {
+  std::error_code error;
+  if (exists(folder, error) || !folder.has_relative_path()) {
+    return {};
+  }
+  const Path above = folder.has_parent_path() ? folder.parent_path() : ".";
+  if (const Result<> made = make_folder(above); !made) {
+    return made;
+  }
+  if (mkdir(folder.c_str(), 0755) != 0 && errno != EEXIST) {
+    return errno_error("cannot make the folder " + folder.string());
+  }
+  return sync_folder(above);
+}
+
+// Whoever can open a file can lock it, so the lock is a file that only this user can open.
 Result<Fd> lock_folder(const Path& folder) {
-  std::error_code seen_by_open;
-  std::filesystem::create_directories(folder, seen_by_open);
-  Fd lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (const Result<> made = make_folder(folder); !made) {
+    return made.error();
+  }
+  Result<Fd> lock = open_for_writing(folder / kLockFile);
   if (!lock) {
-    return errno_error("cannot open the data folder " + folder.string());
+    return lock;
   }
   // A run that has just been killed may take a moment to let go.
-  for (int tries = 0; flock(lock.get(), LOCK_EX | LOCK_NB) != 0; ++tries) {
+  for (int tries = 0; flock(lock->get(), LOCK_EX | LOCK_NB) != 0; ++tries) {
     if (tries == 100) {
       return invalid("another process is using " + folder.string() +
                      "; stop it, or give each master a data folder of its own");
@@ -119,18 +139,28 @@ Result<> set_aside(const Path& folder, std::vector<std::string> names) {
   return {};
 }
 
+// The last run may have died before it synced a file or its name, or after a sync had failed.
+Result<> settle_files(const Path& folder, std::vector<std::string> names) {
+  std::ranges::copy(data_files(folder), std::back_inserter(names));
+  for (const std::string& name : names) {
+    const Fd file(open((folder / name).c_str(), O_RDONLY | O_CLOEXEC));
+    // A file of another user, say, is not damaged, and the same slip may be on every master.
+    if (!file && errno != ENOENT && errno != EIO) {
+      return errno_error("cannot open " + (folder / name).string());
+    }
+    if (const Result<> settled = file ? settle(file) : Result<>(); !settled) {
+      return settled;
+    }
+  }
+  return sync_folder(folder);
+}
+
 Result<MasterId> identify(const Path& folder, const std::string& master_name,
                           const DiskEvents& events, const std::vector<std::string>& id_files) {
   std::vector<std::string> small_files{kLabelFile, kManifestFile};
   small_files.insert(small_files.end(), id_files.begin(), id_files.end());
-  // A file of another user, say, is not damaged, and the same slip may be on every master.
-  for (const std::vector<std::string>& names : {small_files, data_files(folder)}) {
-    for (const std::string& name : names) {
-      const Fd file(open((folder / name).c_str(), O_RDONLY | O_CLOEXEC));
-      if (!file && errno != ENOENT && errno != EIO) {
-        return errno_error("cannot open " + (folder / name).string());
-      }
-    }
+  if (const Result<> settled = settle_files(folder, small_files); !settled) {
+    return settled.error();
   }
   std::optional<std::string> damage;
   RecordReader reader(folder / kLabelFile);
@@ -174,11 +204,6 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(const Path& folder, const std::
   Result<Fd> manifest = open_for_writing(folder / kManifestFile);
   if (!manifest) {
     return manifest.error();
-  }
-  // The last run may have died before it made a file's name durable, and the manifest will count
-  // it.
-  if (fsync(lock->get()) != 0) {
-    return errno_error("cannot sync " + folder.string());
   }
   return std::unique_ptr<FileDisk>(
       new FileDisk(std::move(*lock), folder, *id, std::move(*manifest), events));

@@ -89,11 +89,13 @@ void FileLog::run(const std::stop_token& stop) {
     const auto now = steady_clock::now();
     sync_due = sync_due.value_or(now + kManifestSyncInterval);
     const bool syncs = now >= *sync_due || stop.stop_requested();
-    if (const Result<> updated = update_manifest(start, syncs); !updated) {
+    const Result<> updated = update_manifest(start, syncs);
+    if (!updated) {
       events_.on_trouble(updated.error());
     }
     if (syncs) {
-      sync_due.reset();
+      const bool tries_again = !updated && !stop.stop_requested();
+      sync_due = tries_again ? std::optional(now + kManifestSyncInterval) : std::nullopt;
     }
     appends.clear();
     lock.lock();
@@ -101,13 +103,13 @@ void FileLog::run(const std::stop_token& stop) {
 }
 
 bool FileLog::write_durably(const std::vector<Bytes>& appends, const std::stop_token& stop) {
-  Position end = durable_;
+  Position end = written_;
   records_.clear();
   for (const Bytes& bytes : appends) {
     append_record(end, bytes, records_);
     end += bytes.size();
   }
-  // After a failed sync the kernel may have dropped the pages, so they are written again too.
+  // After a failed sync the pages are gone, so they are written again too.
   for (Result<> written; !(written = write(records_));) {
     events_.on_trouble(written.error());
     if (stop.stop_requested()) {
@@ -122,7 +124,7 @@ bool FileLog::write_durably(const std::vector<Bytes>& appends, const std::stop_t
 // Nobody is told of a record before the manifest has it, and no segment goes before it has lost it.
 Result<> FileLog::update_manifest(Position start, bool durably) {
   Result<> result = write_manifest(manifest_, {start, written_, count_snapshots_()});
-  if (durable_.exchange(written_) != written_) {
+  if (result && durable_.exchange(written_) != written_) {
     events_.on_headway();
   }
   if (result && durably && (result = sync(manifest_))) {
@@ -133,7 +135,7 @@ Result<> FileLog::update_manifest(Position start, bool durably) {
 
 Result<> FileLog::write(ByteSpan records) {
   if (!segment_ || (offset_ > 0 && offset_ + records.size() > kSegmentBytes)) {
-    Result<Fd> next = stock_.begin_segment(durable_);
+    Result<Fd> next = stock_.begin_segment(written_);
     if (!next) {
       return next.error();
     }

@@ -23,6 +23,11 @@ uint32_t checksum_of(uint64_t place, ByteSpan payload) {
   return crc32c(payload, crc32c(std::as_bytes(std::span(context)))) | uint32_t{payload.empty()};
 }
 
+// After a failed write-back, Linux keeps the pages that the device lacks, and takes them for clean.
+void drop_cached_pages(const Fd& file) {
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+}
+
 }  // namespace
 
 void append_record(uint64_t place, ByteSpan payload, Bytes& out) {
@@ -32,8 +37,6 @@ void append_record(uint64_t place, ByteSpan payload, Bytes& out) {
 
 RecordReader::RecordReader(const Path& path) : file_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
   if (file_) {
-    // The last run may have died before syncing what is about to be believed.
-    fdatasync(file_.get());
     file_size_ = static_cast<uint64_t>(std::max<off_t>(lseek(file_.get(), 0, SEEK_END), 0));
   }
 }
@@ -77,23 +80,51 @@ Result<> write_at(const Fd& file, uint64_t offset, ByteSpan bytes) {
 
 Result<> sync(const Fd& file) {
   if (fdatasync(file.get()) != 0) {
-    return errno_error("cannot sync a file in the data folder");
+    const Error error = errno_error("cannot sync a file in the data folder");
+    drop_cached_pages(file);
+    return error;
+  }
+  return {};
+}
+
+Result<> write_back(const Fd& file, uint64_t offset, uint64_t size) {
+  if (sync_file_range(file.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0 &&
+      errno != ENOSYS) {
+    return errno_error("cannot write to the data folder");
+  }
+  return {};
+}
+
+Result<> settle(const Fd& file) {
+  // The first sync may tell of a write that failed long ago, and then flushes nothing.
+  Result<> synced = sync(file);
+  if (synced || (synced = sync(file))) {
+    drop_cached_pages(file);
+  }
+  return synced;
+}
+
+Result<> sync_folder(const Path& path) {
+  const Fd folder(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.get()) != 0) {
+    return errno_error("cannot sync the folder " + path.string());
   }
   return {};
 }
 
 Result<> rename_durably(const Path& from, const Path& to) {
-  const Fd folder(open(to.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || rename(from.c_str(), to.c_str()) != 0 || fsync(folder.get()) != 0) {
+  if (rename(from.c_str(), to.c_str()) != 0) {
     return errno_error("cannot make " + to.string());
   }
-  return {};
+  return sync_folder(to.parent_path());
 }
 
 Result<> replace_file(const Path& path, ByteSpan payload) {
   Bytes record;
   append_record(0, payload, record);
   const Path draft = path.string() + "-new";
+  unlink(draft.c_str());  // A write to it may have failed.
   const Result<Fd> file = open_for_writing(draft);
   if (!file) {
     return file.error();

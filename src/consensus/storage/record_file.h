@@ -33,7 +33,13 @@ class RecordReader {
 
 Result<Fd> open_for_writing(const Path& path);
 Result<> write_at(const Fd& file, uint64_t offset, ByteSpan bytes);
+// After a failure, all that was written since the last sync must be written again.
 Result<> sync(const Fd& file);
+// Sends the bytes to the device now. Linux tells of a failure only once, so no sync will repeat it.
+Result<> write_back(const Fd& file, uint64_t offset, uint64_t size);
+// For a file that an earlier run wrote. Afterwards, whatever is read from it is on the device.
+Result<> settle(const Fd& file);
+Result<> sync_folder(const Path& path);
 // Renames, and makes that durable.
 Result<> rename_durably(const Path& from, const Path& to);
 

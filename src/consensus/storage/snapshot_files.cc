@@ -1,6 +1,5 @@
 #include "consensus/storage/snapshot_files.h"
 
-#include <fcntl.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -14,12 +13,6 @@ constexpr std::string_view kPrefix = "snapshot-";
 // A record for each chunk, which is never empty, and an empty one at the end.
 uint64_t place_of(GroupId group, uint64_t chunks_before) {
   return uint64_t{raw(group)} << 32 | chunks_before;
-}
-
-// Sends the bytes on their way now. One large sync at the end would hold up the log's.
-void write_back(const Fd& file, uint64_t offset, uint64_t size) {
-  sync_file_range(file.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
-                  SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
 }
 
 }  // namespace
@@ -114,10 +107,11 @@ Result<uint64_t> SnapshotFiles::write(Job job, const Path& draft) const {
     POOLKV_CHECK(is_end || !chunk.empty());
     append_record(place_of(job.group, chunks), is_end ? ByteSpan() : chunk, records);
     if (is_end || records.size() >= 512 * kKiB) {
-      if (const auto written = write_at(*file, size, records); !written) {
+      // One large sync at the end would hold up the log's.
+      Result<> written = write_at(*file, size, records);
+      if (!written || !(written = write_back(*file, size, records.size()))) {
         return written.error();
       }
-      write_back(*file, size, records.size());
       size += records.size();
       records.clear();
     }
