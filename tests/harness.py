@@ -20,6 +20,8 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
+import numpy as np
+
 import poolkv
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -204,6 +206,38 @@ class Node:
 def metric(owner: Node, name: str) -> float:
     found = re.search(rf"^poolkv_owner_{name} (\S+)", owner.fetch("/metrics"), re.MULTILINE)
     return float(found[1])
+
+
+def address_of(buffer) -> int:
+    """A bare address, which holds no lease."""
+    return np.frombuffer(buffer, np.uint8).ctypes.data
+
+
+@contextmanager
+def back_door(owner: Node, address: int) -> Iterator[Callable[[bytes], object]]:
+    """Gives a way to write where this view or slot now lies in the owner's pool.
+
+    No mapping stops it, as none stops a late DMA or failing memory.
+    """
+    for line in Path("/proc/self/maps").read_text().splitlines():
+        span, _, offset, _, inode = line.split()[:5]
+        begin, end = (int(bound, 16) for bound in span.split("-"))
+        if begin <= address < end:
+            break
+    for path in Path(f"/proc/{owner.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if "poolkv-pool" in os.readlink(path) and path.stat().st_ino == int(inode):
+                break
+    else:
+        raise AssertionError(f"the address is not in {owner.name}'s pool")
+    with path.open("r+b") as pool:
+        yield lambda data: os.pwrite(pool.fileno(), data, int(offset, 16) + address - begin)
+
+
+def spoil(owner: Node, store: poolkv.Client, key: str) -> None:
+    """Changes the first 8 bytes of the owner's copy. `store` is a client of that owner."""
+    with store.get(key, timeout=PATIENCE) as view, back_door(owner, address_of(view)) as write:
+        write(b"spoiled!")
 
 
 class Events:

@@ -1,36 +1,25 @@
 """Copies whose bytes change behind their owner's back are found, dropped and made again."""
 
-import ctypes
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 
-import numpy as np
 import pytest
 
 import poolkv
-from harness import MIB, PATIENCE, metric, payload, put_eventually, read, wait_until
+from harness import (
+    MIB,
+    PATIENCE,
+    address_of,
+    back_door,
+    metric,
+    payload,
+    put_eventually,
+    read,
+    spoil,
+    wait_until,
+)
 
 VALUE = payload("value", MIB)
-
-
-def address_of(buffer) -> int:
-    return np.frombuffer(buffer, np.uint8).ctypes.data
-
-
-def spoil(store, key):
-    """Writes into the host's copy, as a worker's stray pointer would."""
-    store.reserve("opens the pool for writing", MIB).abort()
-    with store.get(key, timeout=PATIENCE) as view:
-        address = address_of(view)
-    mappings = []
-    for line in Path("/proc/self/maps").read_text().splitlines():
-        span, access, offset, _, inode = line.split()[:5]
-        begin, end = (int(bound, 16) for bound in span.split("-"))
-        mappings.append((range(begin, end), "w" in access, begin - int(offset, 16), inode))
-    origin, file = next((origin, inode) for span, _, origin, inode in mappings if address in span)
-    writable = next(start for _, writes, start, inode in mappings if writes and inode == file)
-    ctypes.memmove(writable + address - origin, b"spoiled!", 8)
 
 
 def restart_owners(cluster, scrub_rate):
@@ -63,7 +52,7 @@ def test_the_scrub_finds_a_bad_copy_and_it_is_made_again(start_cluster, owners):
     good, bad = holders_of(cluster, stores[0], "key")
 
     with cluster.following_events() as events:
-        spoil(stores[bad], "key")
+        spoil(cluster.owners[bad], stores[bad], "key")
         wait_until(lambda: kinds(events) == ["bad_copy", "repair"], "it is repaired")
         assert events()[0]["owner"] == cluster.owners[bad].name
 
@@ -87,10 +76,10 @@ def test_a_write_after_a_commit_is_found_without_waiting_for_a_lap(start_cluster
     def late_write_is_found() -> bool:
         checked = metric(cluster.owners[0], "scrubbed_bytes_total")
         slot = store.reserve("key", MIB)
-        address = address_of(slot)
-        ctypes.memmove(address, VALUE, MIB)
-        slot.commit()
-        ctypes.memmove(address, b"too late", 8)
+        with back_door(cluster.owners[0], address_of(slot)) as write:
+            write(VALUE)
+            slot.commit()
+            write(b"too late")
         wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") > checked, "a check")
         return try_read(store, "key") == VALUE
 
@@ -104,7 +93,7 @@ def test_a_failed_pull_has_the_source_recheck_its_copy(start_cluster):
     put_eventually(stores[0], "key", VALUE)
     holders = holders_of(cluster, stores[0], "key")
     bad = holders[0]
-    spoil(stores[bad], "key")
+    spoil(cluster.owners[bad], stores[bad], "key")
 
     # The first two readers are sent to one holder each.
     for reader in set(range(4)) - set(holders):
@@ -119,7 +108,7 @@ def test_a_put_of_the_right_bytes_mends_what_its_host_reads(start_cluster):
     restart_owners(cluster, scrub_rate="0")
     store = cluster.connect(0)
     put_eventually(store, "key", VALUE)
-    spoil(store, "key")
+    spoil(cluster.owners[0], store, "key")
     assert read(store, "key") != VALUE
 
     store.put("key", VALUE, timeout=PATIENCE)
@@ -173,7 +162,7 @@ def test_a_bad_cached_copy_is_dropped_and_the_record_is_left_alone(start_cluster
     stores[0].put("key", VALUE)
     holders = holders_of(cluster, stores[0], "key")
     cache = min(set(range(4)) - set(holders))
-    spoil(stores[cache], "key")
+    spoil(cluster.owners[cache], stores[cache], "key")
 
     wait_until(lambda: metric(cluster.owners[cache], "damaged_copies_total") == 1, "it is dropped")
     assert read(stores[cache], "key") == VALUE
@@ -188,7 +177,7 @@ def test_a_value_that_cannot_be_repaired_shows_in_status_and_save_replaces_it(st
     bad, good = holders_of(cluster, stores[0], "key")
 
     with cluster.owners[good].paused():
-        spoil(stores[bad], "key")
+        spoil(cluster.owners[bad], stores[bad], "key")
         wait_until(lambda: holders_of(cluster, stores[bad], "key") == [good], "it is disowned")
         assert cluster.status()["under_replicated"] == 1
         stores[bad].save(["key"], [VALUE], timeout=PATIENCE)
@@ -204,7 +193,8 @@ def test_a_value_with_no_good_copy_is_reported_lost_and_no_older_one_comes_back(
         assert read(stores[1], "key") == value
 
     with cluster.following_events() as events:
-        spoil(stores[holders_of(cluster, stores[0], "key")[0]], "key")
+        (holder,) = holders_of(cluster, stores[0], "key")
+        spoil(cluster.owners[holder], stores[holder], "key")
         wait_until(lambda: kinds(events) == ["loss"], "the loss is reported")
 
     assert [store.where("key") for store in stores] == [None, None]
@@ -216,14 +206,13 @@ def test_a_put_whose_bytes_change_before_they_are_copied_is_refused(start_cluste
     store, writer = cluster.connect(0), cluster.owners[0]
     store.put("key", b"before")
     slot = store.reserve("key", MIB)
-    address = address_of(slot)
     puts = metric(writer, r'puts_total\{result="saved"\}')
 
-    with ThreadPoolExecutor() as pool:
+    with ThreadPoolExecutor() as pool, back_door(writer, address_of(slot)) as write:
         with cluster.owners[1].paused():
             commit = pool.submit(slot.commit, timeout=PATIENCE)
             wait_until(lambda: metric(writer, r'puts_total\{result="saved"\}') > puts, "it began")
-            ctypes.memmove(address, b"too late", 8)
+            write(b"too late")
         with pytest.raises(poolkv.Refused, match="did not match their checksum"):
             commit.result()
 
