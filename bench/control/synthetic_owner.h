@@ -76,6 +76,7 @@ class SyntheticOwner : private net::LinkEvents {
   void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
 
   void transmit(LinkId link, ByteSpan batch);
+  void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);
   void on_answer(const Digest& digest, const protocol::Found* found);
@@ -109,6 +110,7 @@ class SyntheticOwner : private net::LinkEvents {
       }};
   net::Links links_;
 
+  std::vector<std::string> dialled_;
   LogIndex fleet_version_{};
   Incarnation predecessor_{};
   Ticker renewals_;

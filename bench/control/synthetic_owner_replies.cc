@@ -7,15 +7,20 @@ namespace poolkv::bench::control {
 using protocol::WriteOutcome;
 using State = KeyLedger::State;
 
-void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
-  if (update.version > fleet_version_) {
-    fleet_version_ = update.version;
-    std::vector<std::string> addresses;
-    for (const protocol::MasterInfo& master : update.masters) {
-      addresses.push_back(master.address);
-    }
-    links_.dial(addresses);
+void SyntheticOwner::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
+  masters_.on_affiliation(link, affiliation);
+  std::vector<std::string> addresses;
+  for (const protocol::MasterInfo& master : masters_.allegiance().masters()) {
+    addresses.push_back(master.address);
   }
+  if (!addresses.empty() && addresses != dialled_) {
+    dialled_ = addresses;
+    links_.dial(dialled_);
+  }
+}
+
+void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
+  fleet_version_ = std::max(fleet_version_, update.version);
   if (state_.self != Incarnation{}) {
     return;
   }

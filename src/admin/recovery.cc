@@ -227,6 +227,7 @@ Result<protocol::Reset> plan_reset(const std::vector<MasterStatus>& answers,
 
   protocol::Reset reset{earliest,      {},           as_seen(answers), known.settings,
                         known.masters, known.retired};
+  reset.origin = known.origin;
   for (MasterInfo& master : reset.masters) {
     if (const MasterStatus* answer = answer_of(answers, master);
         answer && answer->id != master.id) {

@@ -90,6 +90,7 @@ struct MasterStatus {
   uint64_t known_runs = 0;        // Changes whenever it hears that a master has started.
   std::vector<ReplicaStatus> groups;
   std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.
+  FleetId origin{};                              // See Affiliation.
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

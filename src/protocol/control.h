@@ -15,13 +15,20 @@ namespace poolkv::protocol {
 struct CheckIn {
   FleetId fleet{};           // Zero until the owner has chosen one.
   bool is_answered = false;  // The master has lately answered one, so the link works both ways.
+  LogIndex known_version{};  // Of the latest Affiliation that named the masters.
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
 // else from a link unless the last of these named its own fleet.
+//
+// Every master says where the others are, so an owner that reaches any of them finds the leaders.
 struct Affiliation {
   FleetId fleet{};  // Zero while the master does not know.
   bool leads_root = false;
+  // The rest is blank while the master has no committed state of the root.
+  FleetId origin{};                 // The fleet's id at its founding. A reset keeps this one.
+  LogIndex version{};               // Of the root's state. It grows through a reset too.
+  std::vector<MasterInfo> masters;  // Left out for an owner that knows this version.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

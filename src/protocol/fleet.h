@@ -116,7 +116,6 @@ struct Register {
 struct FleetUpdate {
   LogIndex version{};
   Settings settings;
-  std::vector<MasterInfo> masters;
   std::vector<Member> changed;  // Since the heartbeat's version.
   RetentionPlan retention;
 };

@@ -56,7 +56,7 @@ constexpr Generation generation_of(auto number) {
 }
 
 // These groups start again, empty. If the root is among them, so are all the shards, and the last
-// four fields found a new fleet.
+// five fields found a new fleet.
 struct Reset {
   struct Group {
     GroupId id{};
@@ -70,6 +70,7 @@ struct Reset {
   std::vector<MasterInfo> masters;
   std::vector<MasterId> retired;
   Incarnation newest{};  // The new fleet's incarnations come after this one.
+  FleetId origin{};      // The owners of the lost fleet know the new one by this.
 };
 
 }  // namespace poolkv::protocol

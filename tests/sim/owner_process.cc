@@ -93,7 +93,12 @@ void OwnerProcess::on_worker_died(WorkerId worker) {
 
 void OwnerProcess::on_start() {
   pool_ = std::make_shared<MemoryPool>(identity_.pool_bytes, cluster_.settings.shards);
+  owner::Allegiance::Addresses founders;
+  for (size_t index = 0; index < cluster_.founders; ++index) {
+    founders.insert(cluster_.masters[index]->name());
+  }
   core_.emplace(identity_, protocol::RunSecret{world_.random.next()},
+                owner::Allegiance(founders, std::exchange(successor_, {})),
                 owner::Environment{*this, *pool_, *this}, world_.random.next());
   core_->set_scrub_rate(world_.chance(0.5) ? kMiB : owner::kDefaultScrubRate);
   if (world_.chance(0.75)) {  // So that quorum reads are not rare.
@@ -134,7 +139,7 @@ void OwnerProcess::dial(MasterProcess& master) {
       world_.require(core_->on_master_batch(id, batch, clock()), "an owner could not read a batch");
     };
     links_[id] = {&master, master.accept(id, {this, on_down}, receive)};
-    core_->on_link_up(id, clock());
+    core_->on_link_up(id, {master.name(), master.name()}, clock());
   });
 }
 
@@ -204,9 +209,10 @@ void OwnerProcess::restart_soon() {
   });
 }
 
-void OwnerProcess::on_fleet_replaced() {
+void OwnerProcess::on_fleet_replaced(const protocol::Affiliation& successor) {
   world_.require(cluster_.oracle.was_replaced(incarnation_),
                  name() + " took its fleet for replaced");
+  successor_ = successor;
   restart_soon();
 }
 

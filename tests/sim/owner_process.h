@@ -60,7 +60,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_bad_copy(const protocol::Value& value, owner::BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;
-  void on_fleet_replaced() override;
+  void on_fleet_replaced(const protocol::Affiliation& successor) override;
 
   void pull(const transfer::Pull& pull) override;
   void withdraw_if_unheard(transfer::PullId id) override;
@@ -78,6 +78,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   std::set<Incarnation> incarnations_;
   std::shared_ptr<MemoryPool> pool_;
   std::optional<owner::Owner> core_;
+  protocol::Affiliation successor_;  // For the next run.
 
   std::map<LinkId, std::pair<MasterProcess*, std::shared_ptr<Link>>> links_;
   std::map<WorkerId, Receive> workers_;

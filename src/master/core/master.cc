@@ -43,7 +43,9 @@ void Master::apply_waiting() {
 }
 
 Time Master::poll(Time now) {
-  context_.owners.set_fleet(context_.fleet.id());
+  if (context_.fleet.id() != context_.owners.fleet()) {
+    context_.owners.change_fleet(affiliation_for({}));
+  }
   if (root_->take_masters_changed()) {
     follow_shard_map();
   }
@@ -138,6 +140,7 @@ protocol::MasterStatus Master::status(Time now) const {
       .strays = context_.owners.strays(),
       .retired = context_.groups.retired(),
       .known_runs = context_.groups.known_runs(),
+      .origin = facts.origin,
   };
   status.settings.secret = {};
   for (const auto& [group, has_leader, log] : context_.groups.replicas(now)) {
@@ -203,9 +206,22 @@ void Master::close(GroupId group) {
   context_.events.forget_reset(group);
 }
 
+protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in) const {
+  const FleetState::Facts& facts = context_.fleet.facts();
+  protocol::Affiliation affiliation{context_.fleet.id(), root_->leading_term().has_value()};
+  if (!context_.fleet.has_secret()) {
+    return affiliation;
+  }
+  affiliation.origin = facts.origin;
+  affiliation.version = facts.version;
+  if (check_in.fleet != affiliation.fleet || check_in.known_version < facts.version) {
+    affiliation.masters = facts.masters;
+  }
+  return affiliation;
+}
+
 void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now) {
-  context_.outbox.send(
-      link, protocol::Affiliation{context_.owners.fleet(), root_->leading_term().has_value()});
+  context_.outbox.send(link, affiliation_for(check_in));
   if (context_.owners.on_check_in(link, link_names_.at(link), check_in, now)) {
     greet(link);
   }

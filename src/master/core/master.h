@@ -37,6 +37,7 @@ class Master : public consensus::Application {
   void take(LinkId link, const protocol::ToMaster& message, Time now);
   Time next_round() const;
   void make_round(Time now);
+  protocol::Affiliation affiliation_for(const protocol::CheckIn& check_in) const;
   void take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now);
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);

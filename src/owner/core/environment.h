@@ -4,7 +4,7 @@
 
 #include "owner/space/space.h"
 #include "pool/shared_index_writer.h"
-#include "protocol/fleet.h"
+#include "protocol/control.h"
 #include "protocol/worker.h"
 #include "transfer/transport.h"
 
@@ -28,7 +28,8 @@ class Host {
 
   // A batch of protocol::ToMaster. It arrives in order, or the link goes down.
   virtual void send_to_master(LinkId link, ByteSpan batch) = 0;
-  // Keep a link to each of these, in place of the addresses that the owner was started with.
+  // Keep a link to each of these, and to the addresses that the owner was started with. End every
+  // link that is not at one of these, though: it may have served until now.
   virtual void set_masters(const std::vector<protocol::MasterInfo>& masters) = 0;
 
   virtual void reply(WorkerId worker, const protocol::WorkerReply& reply) = 0;
@@ -47,8 +48,8 @@ class Host {
   // A successor has registered, or an operator has removed this owner. The process should end.
   virtual void on_fenced() = 0;
   // Another fleet has taken the place of this one. The core serves nothing any more, and the
-  // process should start afresh.
-  virtual void on_fleet_replaced() = 0;
+  // process should start afresh, in that fleet.
+  virtual void on_fleet_replaced(const protocol::Affiliation& successor) = 0;
 };
 
 // Everything outside the core. The daemon gives it the real ones, and the simulator its own.

@@ -18,10 +18,10 @@ namespace poolkv::owner {
 // which saves a wake-up for each event.
 class Owner {
  public:
-  Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, Environment environment,
-        uint64_t seed);
+  Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, Allegiance allegiance,
+        Environment environment, uint64_t seed);
 
-  void on_link_up(LinkId link, Time now);
+  void on_link_up(LinkId link, DialledMaster master, Time now);
   void on_link_down(LinkId link, Time now);
   // False if the batch is garbage: close the link.
   [[nodiscard]] bool on_master_batch(LinkId link, ByteSpan batch, Time now);
@@ -57,7 +57,7 @@ class Owner {
   // Whether some worker's read waits for a master's answer.
   bool awaits_lookup() const { return lookups_.quorum().is_watching(); }
   protocol::OwnerReport report(Time now) const;
-  std::vector<LinkId> foreign_links() const { return links_.allegiance().foreign_links(); }
+  const Allegiance& allegiance() const { return links_.allegiance(); }
   const Copies& copies() const { return copies_; }
 
  private:

@@ -12,6 +12,8 @@ namespace poolkv::owner {
 namespace {
 
 constexpr Duration kChoreInterval = 100ms;
+constexpr Duration kUsualTimeToChooseFleet = 3s;
+constexpr Duration kReminderInterval = 1min;
 
 std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
   std::vector<transfer::Segment> segments;
@@ -36,7 +38,9 @@ Daemon::Daemon(const Options& options, Parts parts)
            .encrypt = options.encrypt_data,
            .congestion_control = options.congestion_control,
            .spin = options.daemon.spin})),
-      core_(parts_.identity, {entropy(), entropy()}, {*this, *parts_.pool, *transport_}, entropy()),
+      core_(parts_.identity, {entropy(), entropy()},
+            Allegiance({parts_.masters.begin(), parts_.masters.end()}, parts_.inherited_fleet),
+            {*this, *parts_.pool, *transport_}, entropy()),
       mover_thread_([this] {
         pthread_setname_np(pthread_self(), "mover");
         mover_.run();
@@ -84,7 +88,8 @@ void Daemon::act() {
 Daemon::Ending Daemon::run() {
   const service::StopSignals signals(loop_, [this] { on_stop_signal(); });
   const net::Timer chores(loop_, kChoreInterval, [this] { do_chores(); });
-  links_.dial(parts_.masters);
+  dial(parts_.inherited_fleet.masters);
+  next_word_on_fleet_ = Clock::now() + kUsualTimeToChooseFleet;
   loop_.after_each_round([this] {
     act();
     loop_.poll_until(awaits_lookup_ ? last_read_ + PollBudget::kLongestPoll : Time{});
@@ -103,7 +108,7 @@ void Daemon::collect(service::Metrics& metrics) {
   std::unique_lock lock(mutex_);
   const protocol::OwnerReport report = core_.report(Clock::now());
   const PullCounts pulls = pulls_;
-  const size_t foreign_masters = core_.foreign_links().size();
+  const size_t foreign_masters = core_.allegiance().foreign_links().size();
   lock.unlock();
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
   metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",
@@ -128,7 +133,7 @@ void Daemon::on_stop_signal() {
 
 void Daemon::report_foreign_masters() {
   std::vector<LinkId> foreign;
-  tell([&](Time) { foreign = core_.foreign_links(); });
+  tell([&](Time) { foreign = core_.allegiance().foreign_links(); });
   for (const LinkId link : foreign) {
     if (const auto master = unreported_masters_.extract(link)) {
       spdlog::error("{} is of another fleet, and is ignored; stop it, or start it on an empty disk",
@@ -137,8 +142,43 @@ void Daemon::report_foreign_masters() {
   }
 }
 
+void Daemon::report_lack_of_fleet() {
+  bool has_chosen = false;
+  tell([&](Time) { has_chosen = core_.allegiance().has_chosen(); });
+  if (!has_chosen && Clock::now() >= next_word_on_fleet_) {
+    next_word_on_fleet_ = Clock::now() + kReminderInterval;
+    spdlog::warn(
+        "waiting until most of the {} masters in --masters answer for one and the same fleet. If "
+        "some have moved or been retired, set --masters to the addresses that `poolkv status` "
+        "gives, and restart this owner",
+        parts_.masters.size());
+  }
+}
+
+// The configured addresses are never given up, since those that the root has may be mistaken.
+void Daemon::dial(const std::vector<protocol::MasterInfo>& masters) {
+  std::vector<std::string> addresses;
+  net::Links::Directory directory;
+  for (const protocol::MasterInfo& master : masters) {
+    addresses.push_back(master.address);
+    directory.emplace(master.name, master.address);
+  }
+  links_.dial(addresses);  // This ends the other links. Those that come back only bring news.
+  for (const std::string& address : parts_.masters) {
+    if (std::ranges::count(addresses, address) == 0) {
+      addresses.push_back(address);
+      for (const protocol::MasterInfo& master : masters) {
+        directory.emplace(master.name, address);
+      }
+    }
+  }
+  links_.dial(addresses);
+  links_.set_directory(std::move(directory));
+}
+
 void Daemon::do_chores() {
   report_foreign_masters();
+  report_lack_of_fleet();
   const WorkerFacts facts = parts_.gateway->facts();
   bool has_left = false;
   tell([&](Time) {
@@ -161,16 +201,7 @@ void Daemon::send_to_master(LinkId link, ByteSpan batch) {
 }
 
 void Daemon::set_masters(const std::vector<protocol::MasterInfo>& masters) {
-  loop_.post([this, masters] {
-    std::vector<std::string> addresses;
-    net::Links::Directory directory;
-    for (const protocol::MasterInfo& master : masters) {
-      addresses.push_back(master.address);
-      directory.emplace(master.name, master.address);
-    }
-    links_.dial(addresses);
-    links_.set_directory(std::move(directory));
-  });
+  loop_.post([this, masters] { dial(masters); });
 }
 
 void Daemon::reply(WorkerId worker, const protocol::WorkerReply& reply) {
@@ -225,12 +256,14 @@ void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& se
 }
 
 void Daemon::on_fenced() {
-  ending_ = Ending::kFenced;
+  ending_.is_fenced = true;
   loop_.stop();
 }
 
-void Daemon::on_fleet_replaced() {
-  ending_ = leave_by_ ? Ending::kStopped : Ending::kFleetReplaced;
+void Daemon::on_fleet_replaced(const protocol::Affiliation& successor) {
+  if (!leave_by_) {
+    ending_.successor = successor;
+  }
   loop_.stop();
 }
 
@@ -240,7 +273,7 @@ void Daemon::on_link_up(LinkId link, const net::Peer& peer) {
   spdlog::info("linked to {} at {}", peer.name, peer.address);
   ++master_links_;
   unreported_masters_[link] = peer.name + " at " + peer.address;
-  tell([&](Time now) { core_.on_link_up(link, now); });
+  tell([&](Time now) { core_.on_link_up(link, {peer.name, peer.address}, now); });
 }
 
 bool Daemon::on_frame(LinkId link, ByteSpan payload) {

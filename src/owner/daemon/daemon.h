@@ -27,9 +27,13 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
     Fd listening;
     std::unique_ptr<pool::Pool> pool;
     std::unique_ptr<Gateway> gateway;
+    protocol::Affiliation inherited_fleet;
   };
 
-  enum class Ending : uint8_t { kStopped, kFenced, kFleetReplaced };
+  struct Ending {
+    bool is_fenced = false;
+    std::optional<protocol::Affiliation> successor;  // If another fleet has replaced this one.
+  };
 
   Daemon(const Options& options, Parts parts);
   ~Daemon() override;
@@ -49,6 +53,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_stop_signal();
   void do_chores();
   void report_foreign_masters();
+  void report_lack_of_fleet();
+  void dial(const std::vector<protocol::MasterInfo>& masters);
 
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
@@ -59,7 +65,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_bad_copy(const protocol::Value& value, BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
   void on_fenced() override;
-  void on_fleet_replaced() override;
+  void on_fleet_replaced(const protocol::Affiliation& successor) override;
 
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
@@ -87,7 +93,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.
   std::atomic<uint32_t> master_links_ = 0;
-  std::atomic<Ending> ending_ = Ending::kStopped;
+  Time next_word_on_fleet_;
+  Ending ending_;
 
   std::unique_ptr<transfer::TcpTransport> transport_;
 

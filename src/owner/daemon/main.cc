@@ -1,17 +1,15 @@
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <filesystem>
 
 #include "net/io/socket.h"
 #include "owner/daemon/daemon.h"
+#include "owner/daemon/fresh_start.h"
 #include "service/monitor.h"
 #include "service/units.h"
 
 namespace poolkv::owner {
 namespace {
-
-// A supervisor should not restart after this: the two owners of one name would fence each other.
 
 // The pool comes last, since it takes long and the other mistakes should be told first.
 Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& endpoints) {
@@ -42,7 +40,8 @@ Result<Daemon::Parts> gather_parts(const Options& options, service::Endpoints& e
                        endpoints.credentials,
                        std::move(endpoints.listening),
                        std::move(*pool),
-                       std::move(*gateway)};
+                       std::move(*gateway),
+                       inherited_fleet()};
 }
 
 // Everything is given back by the time that it returns: the pool, the ports and the socket.
@@ -69,16 +68,15 @@ int run(const Options& options, char** argv) {
   if (!ending) {
     return service::complain(ending.error());
   }
-  if (*ending == Daemon::Ending::kFenced) {
+  if (ending->is_fenced) {
     spdlog::error(
         "fenced: another owner has registered under this name, or an operator has removed it; "
         "starting again joins with an empty pool");
     return service::kExitFenced;
   }
-  if (*ending == Daemon::Ending::kFleetReplaced) {
+  if (ending->successor) {
     spdlog::warn("the masters have founded another fleet; starting afresh, with an empty pool");
-    execv(program.c_str(), argv);
-    return service::complain(errno_error("cannot start " + program.string() + " again"));
+    return service::complain(start_afresh(program, argv, *ending->successor));
   }
   return 0;
 }

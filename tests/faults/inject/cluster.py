@@ -132,17 +132,24 @@ class Cluster:
         return self._addresses[master.name]
 
     def replace(self, old: Master, keeps_address: bool) -> Master:
-        """Either the address is led to the new host, as when a name in the DNS is moved, or every
-        configuration but the old host's is changed."""
+        """Either the address is led to the new host, as when a name in the DNS is moved, or the
+        new host has another. The other masters' configurations stay as they are."""
         new = self.spare_master(old.name)
         if not (keeps_address and self.network.divert(self.address_of(old), new.address)):
             self._addresses[new.name] = new.address
         self.masters[self.masters.index(old)] = new
         self._spares.append(old)
-        for daemon in self.daemons:
-            daemon.argv = with_flag(daemon.argv, "--masters", listing(self._addresses))
+        for owner in self.owners:
+            self._correct_if_outdated(owner)
         self.tool.arguments = self._common_flags("operator")
         return new
+
+    def _correct_if_outdated(self, owner: Owner):
+        """As late as the guide allows: once most of its addresses are no longer right."""
+        configured = owner.argv[owner.argv.index("--masters") + 1].split(",")
+        right = set(configured) & set(listing(self._addresses).split(","))
+        if 2 * len(right) <= len(configured):
+            owner.argv = with_flag(owner.argv, "--masters", listing(self._addresses))
 
     def add_worker(self, owner: Owner, *flags) -> Process:
         argv = [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]

@@ -1,7 +1,6 @@
 """More disks go than the masters can spare. Values may then be lost, but only on an order."""
 
 import contextlib
-import re
 import signal
 import time
 
@@ -38,20 +37,14 @@ def with_sleeper(rig: Rig):
         owner.signal(signal.SIGCONT)
 
 
-def restart_owners_left_behind(rig: Rig):
-    """The guide asks for this after `reset --without`, and only of those that the status names."""
+def await_owners(rig: Rig):
+    """They follow a reset by themselves, also those that had no link at the time."""
 
-    def complaint():
-        status = rig.cluster.tool.status() or {"problems": [], "owners": []}
-        named = re.findall(r"owners of another fleet: (.*)", "\n".join(status["problems"]))
-        names = re.findall(r"\w+", " ".join(named))
-        with dead([owner for owner in rig.cluster.owners if owner.name in names]):
-            live = sum(owner["state"] == "live" for owner in status["owners"])
-        if names:
-            rig.pause(2, 2)
-        return live < len(rig.cluster.owners) and str(status["problems"])
+    def have_joined(status: dict) -> bool:
+        live = sum(owner["state"] == "live" for owner in status["owners"])
+        return live >= len(rig.cluster.owners)
 
-    wait_for("every owner to join", complaint)
+    rig.await_status("every owner to join", have_joined)
 
 
 def reset(rig: Rig, store: RecordedStore, *flags: str):
@@ -78,7 +71,7 @@ def reset(rig: Rig, store: RecordedStore, *flags: str):
     wait_for("the reset", lambda: tool.order("reset", *flags) and is_stopped())
     tool.order("reset", *flags)  # The first seemed slow.
     if flags:
-        restart_owners_left_behind(rig)
+        await_owners(rig)
     audit.await_service(store)
     with audit.keeping_values(store):
         tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.

@@ -14,12 +14,29 @@ constexpr FleetId kTheirs{2};
 constexpr Time kStart{1s};
 constexpr Time kLater = kStart + 2 * Allegiance::kRootGoneAfter;
 
-// Of three masters, on links 1 to 3.
+const Allegiance::Addresses kConfigured{"1", "2", "3"};
+
+// Its masters are named as their addresses are.
+Affiliation of(FleetId fleet, bool leads_root = false, uint64_t version = 1,
+               const Allegiance::Addresses& addresses = kConfigured) {
+  Affiliation affiliation{fleet, leads_root, fleet, LogIndex{version}};
+  for (const std::string& address : addresses) {
+    affiliation.masters.push_back({.name = address, .address = address});
+  }
+  return affiliation;
+}
+
+// On a new link, to the address with that number.
+void hear(Allegiance& allegiance, uint64_t link, const Affiliation& affiliation, Time now) {
+  allegiance.on_link_up(LinkId{link}, {std::to_string(link), std::to_string(link)});
+  allegiance.on_affiliation(LinkId{link}, affiliation, now);
+}
+
 Allegiance joined() {
-  Allegiance allegiance;
-  allegiance.on_affiliation(LinkId{1}, {kOurs, true}, kStart);
-  allegiance.choose(kStart);
-  allegiance.set_master_count(3);
+  Allegiance allegiance(kConfigured);
+  hear(allegiance, 1, of(kOurs, true), kStart);
+  hear(allegiance, 2, of(kOurs), kStart);
+  EXPECT_TRUE(allegiance.choose(kStart));
   return allegiance;
 }
 
@@ -27,43 +44,79 @@ void tell(Rig& rig, LinkId link, const protocol::FromMaster& message) {
   ASSERT_TRUE(rig.owner(0).on_master_batch(link, encode(message), rig.now()));
 }
 
-TEST(Allegiance, GoesToTheSameFleetInWhateverOrderTheMastersAreHeard) {
-  const std::array<Affiliation, 4> masters{{{kOurs, true}, {kOurs}, {kTheirs, true}, {}}};
+TEST(Allegiance, GoesToTheSameFleetInWhateverOrderAndHoweverLateTheMastersAreHeard) {
+  const std::array masters{of(kOurs, true), of(kOurs), of(kTheirs, true), Affiliation{}};
   std::array<size_t, 4> order{0, 1, 2, 3};
   do {
-    Allegiance allegiance;
-    for (size_t link = 0; link < order.size(); ++link) {
-      allegiance.on_affiliation(LinkId{link + 1}, masters[order[link]], kStart);
-      EXPECT_FALSE(allegiance.is_own(LinkId{link + 1}));
+    Allegiance allegiance(kConfigured);
+    Time now = kStart;
+    for (const size_t place : order) {
+      hear(allegiance, place + 1, masters[place], now);
+      now += 1h;
+      allegiance.choose(now);
+      EXPECT_FALSE(allegiance.is_own(LinkId{3}));
     }
-    ASSERT_TRUE(allegiance.choose(kStart));
-    for (size_t link = 0; link < order.size(); ++link) {
-      EXPECT_EQ(allegiance.is_own(LinkId{link + 1}), masters[order[link]].fleet == kOurs);
+    for (const size_t place : order) {
+      EXPECT_EQ(allegiance.is_own(LinkId{place + 1}), masters[place].fleet == kOurs);
     }
   } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(Allegiance, AMasterThatAnswersAtTwoAddressesIsNoMajority) {
+  Allegiance allegiance(kConfigured);
+  hear(allegiance, 1, of(kTheirs, true), kStart);
+  allegiance.on_link_up(LinkId{2}, {"1", "2"});
+  allegiance.on_affiliation(LinkId{2}, of(kTheirs, true), kStart);
+  EXPECT_FALSE(allegiance.choose(kLater));
+}
+
+TEST(Allegiance, TakesTheLatestAddressesFromAnyMasterAndIsServedOnlyAtThose) {
+  Allegiance allegiance = joined();
+  const Affiliation moved = of(kOurs, false, 2, {"1", "2", "4"});
+  hear(allegiance, 3, moved, kStart);
+  hear(allegiance, 4, of(kOurs), kStart);
+  EXPECT_EQ(allegiance.masters(), moved.masters);
+  EXPECT_FALSE(allegiance.is_own(LinkId{3}));
+  EXPECT_FALSE(allegiance.check_in(LinkId{3}, kStart).is_answered);
+  EXPECT_TRUE(allegiance.is_own(LinkId{4}));
 }
 
 TEST(Allegiance, OutlastsItsRootWhileTheOtherFleetHasAMinorityOfTheMasters) {
   Allegiance allegiance = joined();
   allegiance.on_link_down(LinkId{1});
-  allegiance.on_affiliation(LinkId{3}, {kTheirs, true}, kLater);
-  EXPECT_FALSE(allegiance.is_replaced(kLater));
-  allegiance.on_affiliation(LinkId{2}, {kTheirs}, kLater);
-  EXPECT_TRUE(allegiance.is_replaced(kLater));
+  allegiance.on_link_down(LinkId{2});
+  hear(allegiance, 3, of(kTheirs, true), kLater);
+  EXPECT_FALSE(allegiance.successor(kLater));
+  hear(allegiance, 2, of(kTheirs), kLater);
+  EXPECT_TRUE(allegiance.successor(kLater));
 }
 
 TEST(Allegiance, HoldsWhileItsOwnRootAnswers) {
   Allegiance allegiance = joined();
-  allegiance.on_affiliation(LinkId{1}, {kOurs, true}, kLater);
-  allegiance.on_affiliation(LinkId{2}, {kTheirs}, kLater);
-  allegiance.on_affiliation(LinkId{3}, {kTheirs, true}, kLater);
-  EXPECT_FALSE(allegiance.is_replaced(kLater + 1s));
+  hear(allegiance, 1, of(kOurs, true), kLater);
+  hear(allegiance, 2, of(kTheirs), kLater);
+  hear(allegiance, 3, of(kTheirs, true), kLater);
+  EXPECT_FALSE(allegiance.successor(kLater + 1s));
+}
+
+TEST(Allegiance, FollowsAResetOnOneMastersWordAndNeverGoesBack) {
+  Allegiance allegiance = joined();
+  Affiliation reset = of(kTheirs, false, 1000);
+  reset.origin = kOurs;
+  hear(allegiance, 3, reset, kStart);
+  Allegiance next_run(kConfigured, allegiance.successor(kStart).value_or(Affiliation{}));
+
+  hear(next_run, 1, of(kOurs, true), kStart);
+  hear(next_run, 3, reset, kStart);
+  EXPECT_TRUE(next_run.is_own(LinkId{3}));
+  hear(next_run, 2, of(kOurs), kLater);
+  EXPECT_FALSE(next_run.successor(kLater));
 }
 
 TEST(Allegiance, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {
   for (const FleetId fleet : {kTheirs, FleetId{}}) {
     Rig rig;
-    rig.owner(0).on_link_up(LinkId{2}, rig.now());
+    rig.owner(0).on_link_up(LinkId{2}, {"m0", "m0"}, rig.now());
     tell(rig, LinkId{2}, Affiliation{fleet});
     tell(rig, LinkId{2}, protocol::Leading{GroupId{1}, Term{99}});
     tell(rig, LinkId{2}, protocol::FleetUpdate{.version = LogIndex{99}, .changed = {{{"0"}}}});
@@ -75,7 +128,8 @@ TEST(Allegiance, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {
 
 TEST(Allegiance, AnOwnerStopsServingAtOnceWhenItsMasterFoundsAnotherFleet) {
   Rig rig;
-  tell(rig, LinkId{1}, Affiliation{kTheirs});
+  tell(rig, LinkId{1},
+       Affiliation{kTheirs, false, rig.master().status(rig.now()).origin, LogIndex{1000}});
   EXPECT_TRUE(rig.is_replaced(0));
   EXPECT_FALSE(rig.owner(0).is_ready(rig.now()));
   rig.pass(1s);

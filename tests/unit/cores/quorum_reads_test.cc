@@ -37,12 +37,17 @@ class QuorumReadsTest : public testing::Test {
  protected:
   QuorumReadsTest() {
     for (uint64_t link = 1; link <= 7; ++link) {
-      links_.on_link_up(LinkId{link});
-      links_.allegiance().on_affiliation(LinkId{link}, {kFleet, link == 1}, state_.now);
+      link_up(LinkId{link});
     }
     EXPECT_TRUE(links_.allegiance().choose(state_.now));
     links_.on_leading(LinkId{1}, {kShard, Term{2}});
     links_.on_renewed(kShard, {state_.now});
+  }
+
+  void link_up(LinkId link) {
+    links_.on_link_up(link, {"m", "address"});
+    links_.on_affiliation(
+        link, {kFleet, link == LinkId{1}, kFleet, LogIndex{1}, {{.address = "address"}}});
   }
 
   // Returns the masters that are asked meanwhile, as digits.
@@ -92,6 +97,7 @@ class QuorumReadsTest : public testing::Test {
 
   LocalState state_{.now = Time{1s}, .self = Incarnation{1}, .settings = {.shards = 1}};
   MasterLinks links_{state_,
+                     owner::Allegiance({"address"}),
                      {.transmit = [this](LinkId link, ByteSpan batch) { transmit(link, batch); },
                       .show_lease = [](auto...) {},
                       .cut_off = [](GroupId) {},
@@ -255,8 +261,7 @@ TEST_F(QuorumReadsTest, AVoterThatComesBackIsAskedEvenIfNoLookupFillsTheBudget) 
   reads_.watch(kKey);
   ASSERT_EQ(pass(0s), "2367");
 
-  links_.on_link_up(LinkId{8});
-  links_.allegiance().on_affiliation(LinkId{8}, {kFleet}, state_.now);
+  link_up(LinkId{8});
   EXPECT_EQ(pass(1s), "8");
 }
 

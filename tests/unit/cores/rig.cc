@@ -26,7 +26,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
       : rig(rig),
         link{host + 1},
         core({std::to_string(host), std::to_string(host), "address", kPoolBytes}, secret_of(host),
-             {*this, *this, *this}, host) {}
+             owner::Allegiance({"m0"}), {*this, *this, *this}, host) {}
 
   void later(std::function<void()> event) { rig.under_way_.push_back(std::move(event)); }
   Node& other() { return *rig.nodes_[raw(link) % kOwners]; }
@@ -67,7 +67,9 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     self = incarnation;
   }
   void on_fenced() override {}
-  void on_fleet_replaced() override { is_replaced = true; }
+  void on_fleet_replaced(const protocol::Affiliation& /*successor*/) override {
+    is_replaced = true;
+  }
 
   void publish(const pool::IndexEntry& entry) override {
     check_slot(entry.slot);
@@ -159,7 +161,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
 
 Rig::Rig() : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
-  for (const auto& founding : master::bootstrap_groups(settings, {{founder_id("m0"), "m0"}})) {
+  for (const auto& founding :
+       master::bootstrap_groups(settings, {{founder_id("m0"), "m0", "m0"}})) {
     machines_.push_back(&master_.open(founding.group));
     machines_.back()->apply(last_index_, founding.first_entry, now_);
     machines_.back()->lead(Term{2}, now_);
@@ -167,7 +170,7 @@ Rig::Rig() : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   for (size_t host = 0; host < kOwners; ++host) {
     nodes_.push_back(std::make_unique<Node>(*this, host));
     frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
-    owner(host).on_link_up(LinkId{1}, now_);
+    owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, now_);
   }
   pass(500ms);
   POOLKV_CHECK(put_and_get({}));

@@ -52,7 +52,7 @@ std::vector<std::pair<GroupId, consensus::Foundation>> foundations(const protoco
   }
   const uint64_t number = first_number_of(reset.generation);
   const consensus::EntryId id{Term{number}, LogIndex{number}};
-  FoundFleet found{reset.settings, reset.masters, {}, reset.newest, reset.retired};
+  FoundFleet found{reset.settings, reset.masters, {}, reset.newest, reset.retired, reset.origin};
   found.settings.secret = {};  // The new root draws one, which an operator must not know.
   for (const protocol::Reset::Group& group : reset.groups) {
     found.shard_map.push_back({.voters = group.voters});

@@ -46,6 +46,7 @@ void FleetState::carry_out(const FoundFleet& found, RootEffect& effect) {
   facts_.retired = found.retired;
   facts_.shard_map = found.shard_map;
   facts_.newest = found.newest;
+  facts_.origin = found.origin;
   effect.masters_changed = true;
   effect.was_reset = found.newest != Incarnation{};
   if (effect.was_reset) {
@@ -65,6 +66,9 @@ void FleetState::carry_out(const SetShardMap& set, RootEffect& effect) {
 void FleetState::carry_out(const SetSecret& set, RootEffect& effect) {
   if (!has_secret()) {
     facts_.settings.secret = set.secret;
+    if (facts_.origin == protocol::FleetId{}) {
+      facts_.origin = fleet_id(facts_.settings);
+    }
     effect.masters_changed = true;
   }
 }

@@ -20,6 +20,7 @@ struct FoundFleet {
   ShardMap shard_map;
   Incarnation newest{};  // Not zero if it takes the place of a fleet whose root was lost.
   std::vector<MasterId> retired;
+  protocol::FleetId origin{};
 };
 
 // Another disk takes a master's name, and its place in the shard map. The predecessor is retired
@@ -70,6 +71,7 @@ class FleetState {
     std::vector<protocol::Member> members;  // One for each name.
     Incarnation newest{};
     uint64_t events = 0;
+    protocol::FleetId origin{};  // The id that the fleet had before any reset.
   };
 
   RootEffect apply(LogIndex index, const RootCommand& command);

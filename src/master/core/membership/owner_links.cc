@@ -8,13 +8,11 @@ namespace poolkv::master {
 
 using protocol::FleetId;
 
-void OwnerLinks::set_fleet(FleetId fleet) {
-  if (fleet == FleetId{} || std::exchange(fleet_, fleet) == fleet) {
-    return;
-  }
+void OwnerLinks::change_fleet(const protocol::Affiliation& affiliation) {
+  fleet_ = affiliation.fleet;
   for (auto& [id, link] : links_) {
     link.is_served = false;
-    outbox_.send(id, protocol::Affiliation{fleet_});
+    outbox_.send(id, affiliation);
   }
 }
 

@@ -13,8 +13,8 @@ class OwnerLinks {
   explicit OwnerLinks(Outbox& outbox) : outbox_(outbox) {}
 
   protocol::FleetId fleet() const { return fleet_; }
-  // Zero changes nothing: a master that loses its replica of the root is still of the same fleet.
-  void set_fleet(protocol::FleetId fleet);
+  // Tells every owner, and serves none until it has checked in again.
+  void change_fleet(const protocol::Affiliation& affiliation);
 
   // True if the link is served from now on, and was not before.
   bool on_check_in(LinkId link, const std::string& name, const protocol::CheckIn& check_in,

@@ -13,23 +13,23 @@ void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Tim
   if (affiliation.fleet == FleetId{}) {
     return;
   }
-  was_founded_anew_ = was_founded_anew_ || (is_own(link) && affiliation.fleet != fleet_);
-  links_[link] = {affiliation, now};
-  if (affiliation.fleet == fleet_ && affiliation.leads_root) {
+  links_.at(link).said = affiliation;
+  links_.at(link).heard = now;
+  if (root_heard_ == Time{} || (affiliation.fleet == own_.fleet && affiliation.leads_root)) {
     root_heard_ = now;
   }
+  take_news();
 }
 
 bool Allegiance::choose(Time now) {
-  if (fleet_ != FleetId{}) {
+  if (has_chosen()) {
     return false;
   }
-  for (const auto& [link, affiliation] : links_) {
-    const size_t size = masters_of(affiliation.fleet);
-    const auto is_larger = [&](const auto& other) { return masters_of(other.second.fleet) > size; };
-    if (affiliation.leads_root && std::ranges::none_of(links_, is_larger)) {
-      fleet_ = affiliation.fleet;
+  for (const auto& [id, link] : links_) {
+    if (link.said.fleet != FleetId{} && has_most_of(configured_, link.said.fleet)) {
+      own_.fleet = link.said.fleet;
       root_heard_ = now;
+      take_news();
       return true;
     }
   }
@@ -38,35 +38,73 @@ bool Allegiance::choose(Time now) {
 
 bool Allegiance::is_own(LinkId link) const {
   const auto found = links_.find(link);
-  return found != links_.end() && found->second.fleet == fleet_;
+  return found != links_.end() && found->second.is_at_masters_address &&
+         found->second.said.fleet == own_.fleet;
 }
 
-protocol::CheckIn Allegiance::check_in(LinkId link, Time now) const {
-  const auto found = links_.find(link);
-  return {fleet_, found != links_.end() && now - found->second.heard < protocol::kCheckInTimeout};
+protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
+  const Link& link = links_.at(id);
+  const bool is_answered =
+      link.said.fleet != FleetId{} && now - link.heard < protocol::kCheckInTimeout;
+  return {own_.fleet, is_answered && (link.is_at_masters_address || !has_chosen()), own_.version};
 }
 
 std::vector<LinkId> Allegiance::foreign_links() const {
   std::vector<LinkId> foreign;
-  for (const auto& [link, affiliation] : links_) {
-    if (fleet_ != FleetId{} && affiliation.fleet != fleet_) {
-      foreign.push_back(link);
+  for (const auto& [id, link] : links_) {
+    if (has_chosen() && link.said.fleet != FleetId{} && link.said.fleet != own_.fleet) {
+      foreign.push_back(id);
     }
   }
   return foreign;
 }
 
-bool Allegiance::is_replaced(Time now) const {
-  const auto leads_successor = [&](const auto& link) {
-    const Affiliation& other = link.second;
-    return other.leads_root && other.fleet != fleet_ && 2 * masters_of(other.fleet) > master_count_;
-  };
-  const bool is_root_gone = fleet_ != FleetId{} && now - root_heard_ > kRootGoneAfter;
-  return was_founded_anew_ || (is_root_gone && std::ranges::any_of(links_, leads_successor));
+std::optional<Affiliation> Allegiance::successor(Time now) const {
+  for (const LinkId id : foreign_links()) {
+    const Affiliation& other = links_.at(id).said;
+    const bool is_kin = own_.origin != FleetId{} && other.origin == own_.origin;
+    const bool is_by_founding = now - root_heard_ > kRootGoneAfter && other.leads_root &&
+                                has_most_of(addresses_of_masters(), other.fleet) &&
+                                !has_most_of(configured_, own_.fleet);
+    if (is_kin ? other.version > own_.version : is_by_founding) {
+      return other;
+    }
+  }
+  return std::nullopt;
 }
 
-size_t Allegiance::masters_of(FleetId fleet) const {
-  return std::ranges::count(links_, fleet, [](const auto& link) { return link.second.fleet; });
+void Allegiance::take_news() {
+  for (const auto& [id, link] : links_) {
+    if (link.said.fleet == own_.fleet && link.said.version > own_.version &&
+        !link.said.masters.empty()) {
+      own_ = link.said;
+    }
+  }
+  for (auto& [id, link] : links_) {
+    if (std::ranges::count(own_.masters, link.master.address, &protocol::MasterInfo::address) > 0) {
+      link.is_at_masters_address = true;
+    }
+  }
+}
+
+// The configured ones stand in until a master has told them.
+Allegiance::Addresses Allegiance::addresses_of_masters() const {
+  Addresses addresses;
+  for (const protocol::MasterInfo& master : own_.masters) {
+    addresses.insert(master.address);
+  }
+  return addresses.empty() ? configured_ : addresses;
+}
+
+// A master that answers at two of them counts once.
+bool Allegiance::has_most_of(const Addresses& addresses, FleetId fleet) const {
+  std::set<std::string_view> names;
+  for (const auto& [id, link] : links_) {
+    if (link.said.fleet == fleet && addresses.contains(link.master.address)) {
+      names.insert(link.master.name);
+    }
+  }
+  return 2 * names.size() > addresses.size();
 }
 
 }  // namespace poolkv::owner

@@ -1,46 +1,72 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 
 #include "base/clock.h"
 #include "protocol/control.h"
 
 namespace poolkv::owner {
 
-// Which fleet this run of the owner belongs to, and which of its links lead to that fleet. Masters
-// of an earlier or a later founding may answer at the same addresses, with the same credentials.
+// The other end of a link.
+struct DialledMaster {
+  std::string name;
+  std::string address;
+};
+
+// Which fleet this run of the owner belongs to, where its masters are, and which links lead to
+// them. Masters of another founding may answer at the same addresses, with the same credentials.
 class Allegiance {
  public:
+  using Addresses = std::set<std::string>;
+
   // Longer than an election, so that a fleet which still runs is not taken for gone.
   static constexpr Duration kRootGoneAfter = 3s;
 
+  // A run that follows its predecessor's fleet to a `successor` has nothing to choose.
+  explicit Allegiance(Addresses configured, protocol::Affiliation successor = {})
+      : configured_(std::move(configured)), own_(std::move(successor)) {}
+
+  void on_link_up(LinkId link, DialledMaster master) { links_[link] = {std::move(master)}; }
   void on_affiliation(LinkId link, const protocol::Affiliation& affiliation, Time now);
   void on_link_down(LinkId link) { links_.erase(link); }
-  void set_master_count(size_t masters) { master_count_ = masters; }
 
-  // Chooses, once, a fleet that has a root and that no other outnumbers. True if it just did.
+  // Chooses, once, the fleet that most of the configured masters name. Silence decides nothing,
+  // however long it lasts. True if it just did.
   bool choose(Time now);
+  bool has_chosen() const { return own_.fleet != protocol::FleetId{}; }
+  // The latest that any master of the fleet has told.
+  const std::vector<protocol::MasterInfo>& masters() const { return own_.masters; }
+
+  // Whether it leads to a master of the fleet, at that master's address. Any other link only brings
+  // news of the masters, so a master that is reached in two ways serves over one.
   bool is_own(LinkId link) const;
   protocol::CheckIn check_in(LinkId link, Time now) const;
   std::vector<LinkId> foreign_links() const;
 
-  // Whether another fleet has taken the place of this one: a master went over to it while it ran,
-  // or it has a root and most of this one's masters, and this one's root is gone. Two fleets cannot
-  // each have most of the other's masters, so an owner never goes back and forth between them.
-  bool is_replaced(Time now) const;
+  // The fleet that has taken the place of this one: a reset has made it out of this one, or it has
+  // a root and most of this one's addresses, and this one's root is gone. Resets have an order, and
+  // two fleets cannot each have most of the other's masters, so an owner never goes back and forth.
+  std::optional<protocol::Affiliation> successor(Time now) const;
 
  private:
-  struct Master : protocol::Affiliation {
+  struct Link {
+    DialledMaster master;
+    protocol::Affiliation said;
     Time heard;
+    // It stays so while the link lasts, since no message may be missed in the middle of a link.
+    bool is_at_masters_address = false;
   };
 
-  size_t masters_of(protocol::FleetId fleet) const;
+  void take_news();
+  Addresses addresses_of_masters() const;
+  bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;
 
-  std::map<LinkId, Master> links_;  // Of the masters that know their fleet.
-  protocol::FleetId fleet_{};
-  size_t master_count_ = 0;
+  Addresses configured_;
+  protocol::Affiliation own_;
+  std::map<LinkId, Link> links_;
   Time root_heard_;
-  bool was_founded_anew_ = false;
 };
 
 }  // namespace poolkv::owner

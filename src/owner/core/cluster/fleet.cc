@@ -25,16 +25,20 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   if (!update.changed.empty()) {
     list_live_owners();
   }
-  follow_masters(update.masters);
   check_own_place();
 }
 
 void Fleet::on_affiliation(LinkId link, const protocol::Affiliation& affiliation) {
   links_.on_affiliation(link, affiliation);
-  if (!fenced_ && links_.allegiance().is_replaced(context_.now)) {
+  if (fenced_) {
+    return;
+  }
+  if (const auto successor = links_.allegiance().successor(context_.now)) {
     fenced_ = true;
     links_.give_up_leases();
-    context_.host.on_fleet_replaced();
+    context_.host.on_fleet_replaced(*successor);
+  } else {
+    follow_masters();
   }
 }
 
@@ -106,13 +110,11 @@ void Fleet::list_live_owners() {
   live_machines_ = machines.size();
 }
 
-void Fleet::follow_masters(const std::vector<protocol::MasterInfo>& masters) {
-  if (masters == masters_) {
-    return;
+void Fleet::follow_masters() {
+  if (const auto& masters = links_.allegiance().masters(); masters != masters_) {
+    masters_ = masters;
+    context_.host.set_masters(masters_);
   }
-  links_.allegiance().set_master_count(masters.size());
-  masters_ = masters;
-  context_.host.set_masters(masters_);
 }
 
 void Fleet::check_own_place() {

@@ -23,7 +23,7 @@ class Fleet {
   // Registers this owner if it has not yet, and notices if it has been fenced.
   void on_update(const protocol::FleetUpdate& update);
 
-  // Notices if the masters have founded another fleet in place of this one.
+  // Notices if the masters have moved, or have founded another fleet in place of this one.
   void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
   // Whether anything else may be taken from the link.
   bool heeds(LinkId link) const;
@@ -50,7 +50,7 @@ class Fleet {
  private:
   void take_member(const protocol::Member& member);
   void list_live_owners();
-  void follow_masters(const std::vector<protocol::MasterInfo>& masters);
+  void follow_masters();
   void check_own_place();
 
   Context& context_;

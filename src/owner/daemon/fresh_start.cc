@@ -1,0 +1,39 @@
+#include "owner/daemon/fresh_start.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "base/codec.h"
+#include "base/system.h"
+
+namespace poolkv::owner {
+namespace {
+
+constexpr const char* kVariable = "POOLKV_SUCCESSOR_FLEET";
+
+}  // namespace
+
+Error start_afresh(const std::filesystem::path& program, char** argv,
+                   const protocol::Affiliation& successor) {
+  std::string text;
+  for (const std::byte byte : encode(successor)) {
+    text += fmt::format("{} ", std::to_integer<unsigned>(byte));
+  }
+  setenv(kVariable, text.c_str(), 1);
+  execv(program.c_str(), argv);
+  return errno_error("cannot start " + program.string() + " again");
+}
+
+protocol::Affiliation inherited_fleet() {
+  const char* text = std::getenv(kVariable);
+  std::istringstream numbers(text != nullptr ? text : "");
+  Bytes bytes;
+  for (unsigned number = 0; numbers >> number;) {
+    bytes.push_back(static_cast<std::byte>(number));
+  }
+  return decode<protocol::Affiliation>(bytes).value_or(protocol::Affiliation{});
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,19 @@
+// When its fleet is replaced, an owner starts its program again, and tells it which fleet to join.
+#pragma once
+
+#include <poolkv/result.h>
+
+#include <filesystem>
+
+#include "protocol/control.h"
+
+namespace poolkv::owner {
+
+// Returns only if it fails.
+Error start_afresh(const std::filesystem::path& program, char** argv,
+                   const protocol::Affiliation& successor);
+
+// Blank unless `start_afresh` has started this run.
+protocol::Affiliation inherited_fleet();
+
+}  // namespace poolkv::owner

@@ -1,0 +1,83 @@
+"""An owner serves only from the fleet that most of its configured masters name (bug 1)."""
+
+import time
+
+import pytest
+
+from harness import put_eventually, read, wait_until
+from hosts import masters_at
+
+OURS = masters_at("m0", "m1", "m2")
+STRAY = {"m0": OURS["m0"]}
+FEW_SHARDS = ("--shards", 6)
+
+
+def start_owners(hosts, *numbers, masters=OURS):
+    owners = [hosts.start_owner(number, masters) for number in numbers]
+    await_leases(*owners)
+    return owners
+
+
+def await_leases(*owners):
+    for owner in owners:
+        wait_until(owner.is_ready, f"{owner.name} has its leases")
+
+
+@pytest.mark.parametrize("silence", [0.2, 6], ids=["briefly", "for long"])
+def test_owners_do_not_join_a_stray_master_while_their_own_are_silent(hosts, silence):
+    m0, m1, m2 = hosts.found(OURS, *FEW_SHARDS)
+    elder = hosts.connect(start_owners(hosts, 0, 1)[0])
+    put_eventually(elder, "key", b"old", pin=True)
+    m0.kill()
+    hosts.format("m0", STRAY, *FEW_SHARDS, disk="stray")
+    stray = hosts.start_master("m0", STRAY, disk="stray")
+    wait_until(stray.is_ready, "the stray master leads")
+
+    with m1.paused(), m2.paused():
+        newcomers = [hosts.start_owner(number, OURS) for number in (2, 3)]
+        wait_until(lambda: all("linked to m0" in each.log() for each in newcomers), "they dial")
+        time.sleep(silence)
+        assert not any(owner.is_ready() for owner in newcomers)
+
+    await_leases(*newcomers)
+    newcomer = hosts.connect(newcomers[0])
+    assert read(newcomer, "key") == b"old"
+    put_eventually(newcomer, "key", b"new", pin=True)
+    assert read(elder, "key") == b"new"
+    stray.kill()
+    hosts.start_master("m0", OURS, disk="empty")
+    hosts.await_health(OURS)
+    assert read(newcomer, "key") == b"new"
+
+
+def test_an_owner_of_a_fleet_that_has_shrunk_names_the_step_that_brings_it_back(hosts):
+    _, *retired = hosts.found(OURS, *FEW_SHARDS)
+    restarted, _ = start_owners(hosts, 0, 1)
+    for master in retired:
+        assert hosts.tool(OURS, "remove-master", master.name).returncode == 0
+        master.kill()
+
+    restarted.restart()
+
+    wait_until(lambda: "set --masters" in restarted.log(), "it says what to do")
+    assert not restarted.is_ready()
+    restarted.restart(restarted.argv_with("--masters", OURS["m0"]))
+    await_leases(restarted)
+
+
+def test_an_owner_that_has_no_link_during_a_reset_follows_the_one_master_that_is_left(hosts):
+    m0, *gone = hosts.found(OURS, *FEW_SHARDS)
+    sleeper, _ = start_owners(hosts, 0, 1)
+    store = hosts.connect(sleeper)
+    put_eventually(store, "key", b"old", pin=True)
+
+    with sleeper.paused():
+        for master in gone:
+            master.kill()
+        m0.restart()
+        wait_until(lambda: hosts.status(OURS).get("masters"), "m0 answers")
+        done = hosts.tool(OURS, "reset", "--without", "m1,m2")
+        assert done.returncode == 0, done.stderr
+
+    put_eventually(store, "fresh", b"value")
+    assert read(store, "key") is None

@@ -1,0 +1,71 @@
+"""An owner that reaches any master of its fleet finds all the others (bug 31)."""
+
+from contextlib import nullcontext
+
+import pytest
+
+from harness import put_eventually, read, wait_until
+from hosts import master_address, masters_at
+
+FOUNDERS = masters_at("m0", "m1", "m2")
+
+
+def leads_root(hosts, masters, name):
+    listed = hosts.status(masters).get("masters", [])
+    return any(master["name"] == name and master["leads_root"] for master in listed)
+
+
+@pytest.mark.parametrize("absence", ["asleep", "restarted"])
+def test_an_owner_that_misses_the_move_of_the_roots_leader_finds_it(hosts, absence):
+    m0, *_ = hosts.found(FOUNDERS, "--shards", 6)
+    # With fewer, the one that is left behind would make the root's leader hand over.
+    absentee, *_ = owners = [hosts.start_owner(host, FOUNDERS, pool_mib=16) for host in range(6)]
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "the owners serve")
+    masters = FOUNDERS | {"m0": master_address(8)}
+
+    with absentee.paused() if absence == "asleep" else nullcontext():
+        m0.kill()
+        hosts.start_master("m0", masters, disk="successor")
+        done = hosts.tool(masters, "add-master", "m0", masters["m0"])
+        assert done.returncode == 0, done.stderr
+        wait_until(lambda: leads_root(hosts, masters, "m0"), "the successor leads the root")
+    if absence == "restarted":
+        absentee.restart()
+
+    hosts.await_health(masters, absentee.name)
+    put_eventually(hosts.connect(absentee), "key", b"value")
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_owners_hear_that_a_wrong_address_has_been_corrected(hosts, count):
+    masters = dict(list(FOUNDERS.items())[:count])
+    hosts.found(masters, "--shards", 6)
+    owner, _ = (hosts.start_owner(host, masters) for host in range(2))
+    wait_until(owner.is_ready, "the owner serves")
+    store = hosts.connect(owner)
+    put_eventually(store, "key", b"value", pin=True)
+
+    for name, address in masters.items():
+        wrong = address.replace("7100", "7101")
+        assert hosts.tool(masters, "add-master", name, wrong).returncode == 0
+        wait_until(lambda wrong=wrong: wrong in owner.log(), "the owner has tried that address")
+    wait_until(lambda: not owner.is_ready(), "its leases have ended")
+    for name, address in masters.items():
+        assert hosts.tool(masters, "add-master", name, address).returncode == 0
+
+    hosts.await_health(masters)
+    assert read(store, "key") == b"value"
+
+
+def test_an_owner_that_knows_its_masters_by_other_addresses_counts_once(hosts):
+    masters = {"m0": "127.0.0.1:7100"}
+    hosts.found(masters, "--shards", 6)
+    owners = [hosts.start_owner(host, {"m0": "localhost:7100"}) for host in range(2)]
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "the owners serve")
+
+    put_eventually(hosts.connect(owners[0]), "key", b"value")
+    for owner in owners:
+        wait_until(lambda owner=owner: "master_links 2" in owner.fetch("/metrics"), "it has both")
+    wait_until(
+        lambda: hosts.status(masters)["masters"][0]["owners_reached"] == 2, "each counts once"
+    )
