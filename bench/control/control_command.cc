@@ -139,7 +139,8 @@ class ControlCommand final : public Command {
                         .owners = 2,
                         .pools = {16 * kMiB},
                         .settings = {.shard_replicas = static_cast<uint8_t>(shard_replicas_),
-                                     .shards = static_cast<uint16_t>(shards_)},
+                                     .shards = static_cast<uint16_t>(shards_),
+                                     .accepts_loss_by_a_minority = true},
                         .tls = !no_tls_,
                         .master_flags = master_flags_,
                         .programs = programs_},
@@ -326,7 +327,7 @@ class ControlCommand final : public Command {
   bool shares_cores_ = false;
   uint32_t master_cores_ = 0;
   uint32_t master_count_ = 3;
-  uint32_t shard_replicas_ = protocol::Settings{}.shard_replicas;
+  uint32_t shard_replicas_ = protocol::kUsualVoters;
   std::vector<std::string> master_flags_;
   uint32_t shards_ = protocol::Settings{}.shards;
   bool no_tls_ = false;

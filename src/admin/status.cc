@@ -202,7 +202,7 @@ uint32_t spare_voters(size_t voters, size_t sound_voters) {
 }
 
 bool is_laid_out_for_failure(const protocol::Settings& settings, size_t masters) {
-  const size_t voters = std::min<size_t>(settings.shard_replicas, masters);
+  const size_t voters = protocol::voters_of_a_shard(settings, masters);
   return spare_voters(voters, voters) > 0;
 }
 

@@ -74,7 +74,10 @@ int up(Flags& flags, const Arguments& arguments) {
   flags.add("--replicas", settings.replicas, "copies of each value", 1, protocol::kMaxReplicas);
   flags.add("--detach", detach, "return once puts succeed, and leave the cluster running");
   flags.add("--shards", settings.shards, "how many shards", 1);
-  flags.add("--shard-replicas", settings.shard_replicas, "masters in each shard's group", 1);
+  flags.add("--shard-replicas", settings.shard_replicas,
+            "masters in each shard; 0 for the default");
+  flags.add("--accept-loss-by-a-minority", settings.accepts_loss_by_a_minority,
+            "allow too few --shard-replicas to outlive any minority of the masters");
   flags.add_size("--max-value", settings.max_value_bytes, "the largest value");
   flags.add("--no-tls", no_tls, "make no credentials");
   flags.add("--master-flags", master_flags, "more flags for each master, with spaces between");

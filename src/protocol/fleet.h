@@ -1,6 +1,7 @@
 // What the root group knows, and how owners join it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <vector>
@@ -15,11 +16,27 @@ namespace poolkv::protocol {
 // Fixed when the masters' disks are formatted.
 struct Settings {
   uint8_t replicas = 2;        // R: copies of each value.
-  uint8_t shard_replicas = 5;  // Masters in each shard's group, if there are that many.
+  uint8_t shard_replicas = 0;  // Zero for the default: see `voters_of_a_shard`.
   uint16_t shards = 48;
   uint32_t max_value_bytes = 64 * kMiB;
-  DigestSecret secret{};  // Drawn by the root's first leader.
+  DigestSecret secret{};                    // Drawn by the root's first leader.
+  bool accepts_loss_by_a_minority = false;  // Of the masters.
 };
+
+inline constexpr size_t kUsualVoters = 5;
+
+// The fewest voters that keep their majority, whichever minority of the masters fails.
+constexpr size_t voters_to_outlive_a_minority(size_t masters) {
+  return masters % 2 == 0 && masters > 0 ? masters - 1 : masters;
+}
+
+// Groups grow with the fleet, unless its operator has accepted what it risks if they do not.
+constexpr size_t voters_of_a_shard(const Settings& settings, size_t masters) {
+  const size_t asked = settings.shard_replicas > 0 ? settings.shard_replicas : kUsualVoters;
+  const size_t least =
+      settings.accepts_loss_by_a_minority ? 0 : voters_to_outlive_a_minority(masters);
+  return std::min(masters, std::max(asked, least));
+}
 
 // Tells a fleet from one that was founded later at the same addresses. Zero until it is known.
 enum class FleetId : uint64_t {};

@@ -50,6 +50,7 @@ def add_credentials(api, namespace, folder, *roles):
         ("owners.pools=1Gi", "'pools' not allowed"),
         ("masters.count=0", "'/masters/count': minimum: got 0, want 1"),
         ("fleet.replicas=5", "'/fleet/replicas': maximum: got 5, want 4"),
+        ("founding=true,masters.count=8,fleet.shardReplicas=5", "or at least 7"),
         ("founding=no", "'/founding': got string, want boolean"),
         ("monitoring.enabled=true", "needs the Prometheus Operator"),
     ],

@@ -110,7 +110,7 @@ def test_status_names_owners_that_cannot_exchange_values(start_cluster, mistake)
 
 def test_status_names_owners_that_lack_leases(start_cluster):
     # Too few voters to hand a shard to, and a root that outlives any one master.
-    cluster = start_cluster(owners=2, flags=("--shard-replicas", 1))
+    cluster = start_cluster(owners=2, flags=("--shard-replicas", 1, "--accept-loss-by-a-minority"))
     cluster.masters[2].kill()
     await_problem(cluster, "lack serving leases: o0 (16 shards), o1 (16 shards)")
     assert gauge(cluster.owners[0], "owner_unleased_shards") == 16

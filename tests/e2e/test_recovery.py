@@ -266,7 +266,7 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
 
 @pytest.mark.parametrize("disks_lost", [2, 3])
 def test_only_the_shards_that_lost_most_disks_are_reset(start_cluster, disks_lost):
-    cluster = start_cluster(masters=9, flags=("--shard-replicas", 3))
+    cluster = start_cluster(masters=9, flags=("--shard-replicas", 3, "--accept-loss-by-a-minority"))
     store, reader = cluster.connect(0), cluster.connect(1)
     put_all(store, b"old")
     group = cluster.masters[6:]  # They have shards in common, and no vote in the root.

@@ -591,7 +591,7 @@ void Nemesis::see_disaster_through() {
 
 // Counts the master among those that may have forgotten, if that leaves them a minority.
 bool Nemesis::may_spoil(const MasterProcess& master) {
-  const size_t voters = std::min<size_t>(cluster_.settings.shard_replicas, cluster_.founders);
+  const size_t voters = protocol::voters_of_a_shard(cluster_.settings, cluster_.founders);
   if (!in_disaster_ && spoiled_.size() < (voters - 1) / 2) {
     spoiled_.insert(master.name());
   }

@@ -14,7 +14,8 @@ constexpr Duration kTimeToGiveWay = 5s;
 protocol::Settings draw_settings(World& world) {
   return {.replicas = static_cast<uint8_t>(world.chance(0.7) ? 2 : 1 + world.random.below(3)),
           .shard_replicas = static_cast<uint8_t>(world.chance(0.5) ? 3 : 5),
-          .shards = static_cast<uint16_t>(1 + world.random.below(3))};
+          .shards = static_cast<uint16_t>(1 + world.random.below(3)),
+          .accepts_loss_by_a_minority = true};
 }
 
 std::vector<Digest> draw_keys(World& world, size_t count) {

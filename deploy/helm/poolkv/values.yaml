@@ -8,7 +8,8 @@ founding: false
 fleet:
   replicas: 2       # Copies of each value, on as many nodes.
   shards: 48
-  shardReplicas: 5  # Masters in each shard, if there are that many.
+  shardReplicas: 0  # Masters in each shard. 0 is five, or as many as outlive any minority.
+  acceptLossByAMinority: false  # If true, shardReplicas holds however many masters there are.
   maxValue: 64Mi
 
 image:

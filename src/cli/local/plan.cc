@@ -81,6 +81,9 @@ Node plan_format(const Node& master, const protocol::Settings& settings) {
   append(format.argv, {"--shards", std::to_string(settings.shards)});
   append(format.argv, {"--shard-replicas", std::to_string(settings.shard_replicas)});
   append(format.argv, {"--max-value", std::to_string(settings.max_value_bytes)});
+  if (settings.accepts_loss_by_a_minority) {
+    append(format.argv, {"--accept-loss-by-a-minority"});
+  }
   return format;
 }
 

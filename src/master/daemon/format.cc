@@ -1,5 +1,7 @@
 #include "master/daemon/format.h"
 
+#include <fmt/format.h>
+
 #include "consensus/raft/entry.h"
 #include "consensus/recovery/format.h"
 #include "consensus/storage/file_disk.h"
@@ -65,6 +67,13 @@ Result<> format_disk(const Options& options) {
     return invalid("--max-value must be from 1 byte to 1GiB");
   }
   protocol::Settings settings = options.settings;
+  const size_t voters = protocol::voters_of_a_shard(settings, masters->size());
+  if (settings.shard_replicas > 0 && voters > settings.shard_replicas) {
+    return invalid(fmt::format(
+        "with --shard-replicas {}, a minority of these {} masters could take values with them; "
+        "give at least {}, leave it out, or add --accept-loss-by-a-minority",
+        settings.shard_replicas, masters->size(), voters));
+  }
   settings.max_value_bytes = static_cast<uint32_t>(options.max_value_bytes);
   return write_disk(options, draw_cluster_id(settings, *masters, options.daemon.name),
                     bootstrap_groups(settings, *masters));

@@ -21,8 +21,13 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add("--replicas", settings.replicas, "with --format: copies of each value", 1,
             protocol::kMaxReplicas);
   flags.add("--shards", settings.shards, "with --format: Raft groups that share the keys", 1, 1024);
-  flags.add("--shard-replicas", settings.shard_replicas, "with --format: masters in each shard", 1,
-            9);
+  flags.add(
+      "--shard-replicas", settings.shard_replicas,
+      "with --format: masters in each shard; 0 for five, or for as many as outlive any minority", 0,
+      9);
+  flags.add("--accept-loss-by-a-minority", settings.accepts_loss_by_a_minority,
+            "with --format: keep to --shard-replicas in a fleet of any size, though a minority of "
+            "its masters may then take values with them");
   flags.add_size("--max-value", options.max_value_bytes, "with --format: the largest value");
 }
 

@@ -12,7 +12,8 @@
 namespace poolkv::master {
 namespace {
 
-constexpr protocol::Settings kSettings{.shard_replicas = 3, .shards = 48};
+constexpr protocol::Settings kSettings{
+    .shard_replicas = 3, .shards = 48, .accepts_loss_by_a_minority = true};
 
 std::vector<protocol::MasterInfo> masters(uint32_t count) {
   std::vector<protocol::MasterInfo> list;
@@ -56,6 +57,21 @@ TEST(ShardMap, StaysEvenAsMastersJoinAndMovesOnlyTheNewcomersShare) {
       }
     }
     EXPECT_LE(moved, 1.5 * 144 / count) << count;
+  }
+}
+
+TEST(ShardMap, EveryGroupOutlivesAnyMinorityAsAFleetGrowsAndShrinks) {
+  for (const uint8_t founded_with : {0, 1, 3, 5}) {
+    const protocol::Settings settings{.shard_replicas = founded_with};
+    ShardMap map;
+    for (const uint32_t count : {1, 2, 3, 4, 5, 6, 7, 8, 9, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3}) {
+      map = balance(map, settings, masters(count));
+      for (const consensus::GroupPlacement& group : map) {
+        const size_t voters = group.voters.size();
+        EXPECT_EQ(std::set(group.voters.begin(), group.voters.end()).size(), voters);
+        EXPECT_EQ((voters - 1) / 2, (count - 1) / 2) << count;
+      }
+    }
   }
 }
 

@@ -8,6 +8,11 @@
 {{- if not (regexMatch "^/.*poolkv[^/]*$" .Values.owners.socketFolder) }}
 {{- fail "the owner takes owners.socketFolder over, so give an absolute path whose last part has \"poolkv\" in it, such as /run/poolkv" }}
 {{- end }}
+{{- $enough := sub .Values.masters.count (mod (add1 .Values.masters.count) 2) }}
+{{- $voters := int .Values.fleet.shardReplicas }}
+{{- if and .Values.founding (gt $voters 0) (lt $voters $enough) (not .Values.fleet.acceptLossByAMinority) }}
+{{- fail (printf "a minority of the masters could take values with them; give fleet.shardReplicas 0 or at least %d, or set fleet.acceptLossByAMinority" $enough) }}
+{{- end }}
 {{- if and .Values.founding .Release.IsUpgrade }}
 {{- fail "a fleet is founded only once, by `helm install`; upgrade with --set founding=false" }}
 {{- end }}

@@ -36,6 +36,9 @@ spec:
         - --replicas={{ $.Values.fleet.replicas }}
         - --shards={{ $.Values.fleet.shards }}
         - --shard-replicas={{ $.Values.fleet.shardReplicas }}
+        {{- if $.Values.fleet.acceptLossByAMinority }}
+        - --accept-loss-by-a-minority
+        {{- end }}
         - --max-value={{ include "poolkv.mebibytes" (list "fleet.maxValue" $.Values.fleet.maxValue) }}MiB
       volumeMounts:
         - {name: data, mountPath: /var/lib/poolkv}

@@ -11,8 +11,6 @@ using consensus::GroupPlacement;
 
 namespace {
 
-constexpr size_t kRootVoters = 5;
-
 struct Load {
   MasterId master{};
   size_t count = 0;
@@ -32,6 +30,7 @@ void spread_replicas(std::span<GroupPlacement> shards, size_t replicas, std::vec
   const auto load_of = [&](MasterId id) { return std::ranges::find(loads, id, &Load::master); };
   for (GroupPlacement& shard : shards) {
     std::erase_if(shard.voters, [&](MasterId voter) { return load_of(voter) == loads.end(); });
+    shard.voters.resize(std::min(shard.voters.size(), replicas));
     for (const MasterId voter : shard.voters) {
       ++load_of(voter)->count;
     }
@@ -119,18 +118,21 @@ void spread_heirs(std::span<GroupPlacement> shards) {
 ShardMap balance(ShardMap map, const protocol::Settings& settings,
                  const std::vector<protocol::MasterInfo>& masters) {
   map.resize(size_t{settings.shards} + 1);
+  const size_t shard_voters = protocol::voters_of_a_shard(
+      settings, std::ranges::count(masters, false, &protocol::MasterInfo::leaving));
+  const size_t root_voters = std::max(shard_voters, protocol::kUsualVoters);
   // Every master follows the root, since that is how it learns the members and this map.
   GroupPlacement& root = map[raw(kRootGroup)] = {};
   std::vector<Load> loads;
   for (const protocol::MasterInfo& master : masters) {
-    const bool votes = !master.leaving && root.voters.size() < kRootVoters;
+    const bool votes = !master.leaving && root.voters.size() < root_voters;
     (votes ? root.voters : root.observers).push_back(master.id);
     if (!master.leaving) {
       loads.push_back({master.id});
     }
   }
   const auto shards = std::span(map).subspan(1);
-  spread_replicas(shards, std::min<size_t>(settings.shard_replicas, loads.size()), loads);
+  spread_replicas(shards, shard_voters, loads);
   spread_leaders(shards);
   spread_heirs(shards);
   return map;
