@@ -4,12 +4,13 @@ import os
 import uuid
 from contextlib import ExitStack
 from dataclasses import replace
+from operator import attrgetter
 from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
 import pytest
-from vllm.config import OffloadConfig, ParallelConfig
+from vllm.config import CacheConfig, KVTransferConfig, OffloadConfig, ParallelConfig
 from vllm.v1.kv_offload import config as offloading
 from vllm.v1.kv_offload.base import (
     LookupResult,
@@ -55,8 +56,13 @@ def offloading_config(extra_config, model, tp_size):
 
 def plain_server(engine_id):
     return SimpleNamespace(
-        kv_transfer_config=SimpleNamespace(engine_id=engine_id),
-        model_config=SimpleNamespace(is_moe=False),
+        kv_transfer_config=KVTransferConfig(
+            **documented_config("vllm-tier", ""), engine_id=engine_id
+        ),
+        model_config=SimpleNamespace(is_moe=False, is_diffusion=False),
+        cache_config=CacheConfig(),
+        compilation_config=SimpleNamespace(static_forward_context={}),
+        engram_config=None,
         parallel_config=ParallelConfig(),
         offload_config=OffloadConfig(),
         ec_transfer_config=None,
@@ -67,15 +73,27 @@ def plain_server(engine_id):
 class Engine:
     """Does to the manager what vLLM's scheduler does, and to the CPU tier what its workers do."""
 
-    def __init__(self, config, model, weights=0, tp_size=1, change=lambda config: config):
+    def __init__(
+        self,
+        config,
+        model,
+        weights=0,
+        tp_size=1,
+        change=lambda config: config,
+        change_server=lambda config: None,
+    ):
         plain = offloading_config(config["kv_connector_extra_config"], model, tp_size)
-        self.executor = Executor(plain_server(plain.engine_id), weights, tp_size)
+        server = plain_server(plain.engine_id)
+        change_server(server)
+        self.executor = Executor(server, weights, tp_size)
         watching = watcher.Watcher(self.executor)
         spec = OffloadingSpecFactory.create_spec(change(plain))
         self.manager = spec.get_manager()
         self.manager.on_workers_ready()
         self.scheduler = SimpleNamespace(
             schedule=lambda: None,
+            update_from_output=lambda plan: None,
+            running=[],
             has_unfinished_requests=lambda: True,
             reset_prefix_cache=self._reset,
             encoder_cache_manager=SimpleNamespace(cached={}),
@@ -93,17 +111,19 @@ class Engine:
         return np.asarray(self.manager.primary_tier.get_kv_memoryview()).view(np.uint8)
 
     def new_request(self):
-        self.scheduler.schedule()
+        self.scheduler.update_from_output(self.scheduler.schedule())
         request = ReqContext(str(uuid.uuid4()))
         self.manager.on_new_request(request)
         return request
 
     def step(self, request):
         """Whether transfers are still under way."""
+        self.scheduler.update_from_output(self.scheduler.schedule())
         return self.manager.on_schedule_end(ScheduleEndContext((), (), [request.req_id]))
 
-    def store(self, keys):
+    def store(self, keys, during_step=lambda: None):
         request, why = self.new_request(), StoreTrigger.ON_COMPUTE
+        during_step()
         plan = self.manager.prepare_store(keys, request, trigger=why)
         data = np.random.default_rng().integers(256, size=(len(keys), CHUNK_BYTES), dtype=np.uint8)
         self.chunks()[plan.store_spec.chunk_ids] = data
@@ -177,6 +197,53 @@ def test_after_an_update_it_stays_out_of_the_pool_until_all_caches_are_reset(clu
     assert updated.scheduler.reset_prefix_cache(reset_connector=True)
     assert len(updated.load(keys[:4])) == 0
     assert np.array_equal(updated.load(keys[6:8]), new[2:])
+
+
+def test_nothing_is_saved_after_a_write_that_comes_with_no_call(cluster, engine, keys):
+    written = engine(cluster.owners[0])
+    stored = written.store(keys[:4])
+    written.store(keys[4:], lambda: written.executor.workers[0].model.weight.data.add_(1))
+    assert np.array_equal(engine(cluster.owners[3]).load(keys), stored)
+
+
+def setting(path, value):
+    owner, _, name = path.rpartition(".")
+    return lambda server: setattr(attrgetter(owner)(server), name, value)
+
+
+def test_the_attention_backend_and_the_device_are_in_its_keys(cluster, engine, keys):
+    def with_backend(name):
+        layer = SimpleNamespace(get_attn_backend=lambda: SimpleNamespace(get_name=lambda: name))
+        change = setting("compilation_config.static_forward_context", {"layer": layer})
+        return engine(cluster.owners[0], change_server=change)
+
+    with_backend("FLASH_ATTN").store(keys)
+    assert len(with_backend("FLASH_ATTN").load(keys)) == len(keys)
+    assert len(with_backend("FLASHINFER").load(keys)) == 0
+    with mock.patch("torch.backends.cpu.get_cpu_capability", return_value="another"):
+        assert len(with_backend("FLASH_ATTN").load(keys)) == 0
+
+
+@pytest.mark.parametrize(
+    ("path", "value", "reason"),
+    [
+        ("cache_config.enable_prefix_caching", False, "may number images"),
+        ("cache_config.prefix_caching_hash_algo", "xxhash", "must be sha256"),
+        ("model_config.is_diffusion", True, "diffusion"),
+        ("kv_transfer_config.kv_connector", "MultiConnector", "another connector or tier"),
+        ("kv_transfer_config.kv_connector_extra_config", {"secondary_tiers": [{}, {}]}, "or tier"),
+    ],
+)
+def test_a_server_whose_chunks_it_cannot_name_is_refused(cluster, engine, path, value, reason):
+    with pytest.raises(ValueError, match=reason):
+        engine(cluster.owners[0], change_server=setting(path, value))
+
+
+def test_beside_another_connector_it_may_still_read(cluster, engine, keys):
+    stored = engine(cluster.owners[0]).store(keys)
+    beside = setting("kv_transfer_config.kv_connector", "MultiConnector")
+    reader = engine(cluster.owners[3], PATIENT | {"access_mode": "read"}, change_server=beside)
+    assert np.array_equal(reader.load(keys), stored)
 
 
 def with_field(path, value):

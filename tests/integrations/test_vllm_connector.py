@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing, contextmanager
 from unittest import mock
 
 import pytest
+from vllm.config import EngramConfig
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManager
 from vllm.v1.request import RequestStatus
@@ -35,10 +36,10 @@ def model(tmp_path_factory):
 
 @pytest.fixture
 def start(cluster, model, key):
-    def start_engine(owner, model=model, settings=PATIENT, transfer=(), **options):
+    def start_engine(owner, model=model, settings=PATIENT, transfer=(), wrap=dict, **options):
         settings = {"namespace": key, "chunk_tokens": CHUNK, **settings}
         config = documented_config("vllm", cluster.owners[owner].socket, **settings)
-        return stack.enter_context(closing(Engine(config | dict(transfer), model, **options)))
+        return stack.enter_context(closing(Engine(wrap(config | dict(transfer)), model, **options)))
 
     with ExitStack() as stack:
         yield start_engine
@@ -111,6 +112,21 @@ def test_engines_whose_bytes_differ_share_nothing(start, difference):
     start(0).run(TOKENS)
     assert start(3, **difference).run(TOKENS) == 0
     assert start(3, **difference).run(TOKENS) > 0
+
+
+def test_vllms_variables_part_engines_unless_they_only_say_where_things_are(start, monkeypatch):
+    start(0).run(TOKENS)
+    for name in ("VLLM_NIXL_SIDE_CHANNEL_PORT", "VLLM_DP_RANK_LOCAL", "VLLM_CPU_OMP_THREADS_BIND"):
+        monkeypatch.setenv(name, "0")
+    assert start(3).run(TOKENS) == 5 * CHUNK
+    monkeypatch.setenv("VLLM_MOE_ROUTING_SIMULATION_STRATEGY", "uniform_random")
+    assert start(3).run(TOKENS) == 0
+
+
+def test_engines_whose_layers_chose_otherwise_share_nothing(start):
+    start(0).run(TOKENS)
+    with mock.patch("vllm_worker.Worker.layer_settings", {"use_long_rope": True}):
+        assert start(3).run(TOKENS) == 0
 
 
 def test_a_hit_ends_before_another_image(start):
@@ -267,6 +283,7 @@ def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_st
             "ChunkedLocalAttentionManager",
         ),
         ({"change": lambda c: setattr(c.parallel_config, "enable_eplb", True)}, "moves experts"),
+        ({"change": lambda c: setattr(c, "engram_config", EngramConfig())}, "Engram's tables"),
     ],
 )
 def test_what_it_cannot_handle_is_refused_with_the_reason(start, options, reason):

@@ -21,6 +21,7 @@ ALL = 5 * CHUNK
 def without_audits(monkeypatch):
     """Or one could cover for a change that should have been noticed at once."""
     monkeypatch.setattr(watcher, "_MIN_AUDIT_SECONDS", float("inf"))
+    monkeypatch.setattr(watcher, "_SAVING_AUDIT_SHARE", 1e-9)
 
 
 def updated(engine):
@@ -68,7 +69,8 @@ def test_no_other_request_gets_the_blocks_of_one_that_spans_an_update(start, ove
     # The first makes the start of the prefix anew, from which the second could reach the rest.
     assert engine.run(TOKENS[:150]) == 0
     assert engine.run(TOKENS) == 144
-    assert start(3).run(TOKENS) == CHUNK
+    # A step that was still under way at the update could not be checked.
+    assert start(3).run(TOKENS) == (0 if overlap_steps else CHUNK)
     assert updated(start(3)).run(TOKENS) == ALL
 
 
@@ -109,18 +111,6 @@ def test_an_image_that_the_old_weights_encoded_stays_out_of_the_pool(start):
     with mock.patch("vllm.v1.request.Request.has_encoder_inputs", False):
         updated(engine).run(TOKENS, **image)
         assert updated(start(3)).run(TOKENS, **image) == 0
-
-
-def test_beside_another_connector_it_stays_out_of_the_pool_until_that_is_reset(start):
-    def beside_another(config):
-        config.kv_transfer_config.kv_connector = "one that holds several"
-
-    engine = start(0, before_handshake=beside_another)
-    engine.run(TOKENS[:100])
-    updated(engine).run(TOKENS)
-    assert updated(start(3)).run(TOKENS[:200]) == 0
-    assert engine.scheduler.reset_prefix_cache(reset_connector=True)
-    assert engine.run(TOKENS) == 3 * CHUNK
 
 
 @pytest.mark.parametrize("name", ["video_preprocessor_config.json", "helper.py"])

@@ -33,6 +33,20 @@ class Edits:
         tensors = (*model.named_parameters(), *model.named_buffers())
         next(each for path, each in tensors if path.endswith(name)).data[..., 0].neg_()
 
+    def negate_before_next_step(self, name: str) -> None:
+        """As a thread of a trainer's might, with no call that the scheduler could see."""
+        self._before_next_step(lambda: self.negate_one_column(name))
+
+    def _before_next_step(self, write) -> None:
+        def write_once(*_):
+            hook.remove()
+            write()
+
+        hook = self.get_model().model.layers[0].register_forward_pre_hook(write_once)
+
+    def negate_experts_of_second_engine_in_next_step(self) -> None:
+        self._before_next_step(self.negate_experts_of_second_engine)
+
     def negate_experts_of_second_engine(self) -> None:
         if self.parallel_config.data_parallel_rank == 1:
             for path, each in self.get_model().named_parameters():

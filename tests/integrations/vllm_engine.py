@@ -156,12 +156,26 @@ class Engine:
             {(0, i): rank.connector.get_handshake_metadata() for i, rank in enumerate(self.ranks)}
         )
 
-    def add(self, prompt, max_tokens=1, **options) -> Request:
-        sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True)
+    def add(
+        self,
+        prompt,
+        max_tokens=1,
+        transfer_params=None,
+        prompt_logprobs=None,
+        is_misled=False,
+        **options,
+    ) -> Request:
+        """One that `is_misled` may read wrong blocks, and all that it writes is wrong."""
+        sampling = SamplingParams(
+            max_tokens=max_tokens, ignore_eos=True, prompt_logprobs=prompt_logprobs
+        )
+        sampling.extra_args = {"kv_transfer_params": transfer_params}
         hasher = kv_cache_utils.get_request_block_hasher(PAGE_TOKENS, sha256)
         name = str(next(self._ids))
         request = Request(name, list(prompt), sampling, None, block_hasher=hasher, **options)
         self._tokens[name] = list(prompt)
+        if is_misled:
+            self._ran_on[name, 0].add("unknown weights")
         self.scheduler.add_request(request)
         return request
 

@@ -29,6 +29,7 @@ START_PATIENCE = 900
 REQUEST_PATIENCE = 240
 
 PROGRAMS = Path(sys.executable).parent
+VLLM = (PROGRAMS / "vllm",)
 ENVIRONMENT = {
     "HF_HUB_OFFLINE": "1",
     "TORCH_COMPILE_DISABLE": "1",
@@ -66,9 +67,11 @@ class Answer:
 class Server:
     """It chooses its own port, since another process could take ours during its long start."""
 
-    def __init__(self, model: Path, *flags: object, threads: int = 1) -> None:
+    def __init__(
+        self, model: Path, *flags: object, threads: int = 1, program: tuple = VLLM
+    ) -> None:
         self._folder = Path(tempfile.mkdtemp(prefix="poolkv-vllm-"))
-        command = [PROGRAMS / "vllm", "serve", model, "--served-model-name", "model"]
+        command = [*program, "serve", model, "--served-model-name", "model"]
         command += ["--host", "127.0.0.1", "--port", 0, "--disable-uvicorn-access-log"]
         command += ["--skip-tokenizer-init", "--enforce-eager", "--enable-prompt-tokens-details"]
         command += ["--kv-cache-memory-bytes", 64 * MIB, "--gpu-memory-utilization", 0.01]
@@ -139,7 +142,7 @@ class Server:
         )
 
     def finish_saves_and_forget(self) -> None:
-        """vLLM can empty its own cache only when no page is held, as each is by its save."""
+        """A reset waits for the saves, and succeeds once no request holds a page."""
         wait_until(
             lambda: json.loads(self.call("/reset_prefix_cache", {}))["success"],
             "the server holds no page",
@@ -187,11 +190,11 @@ def on_poolkv(owner: Node, **settings: object) -> list[str]:
 
 
 @contextmanager
-def serving(model: Path, *flags_of_each: list, threads: int = 1) -> Iterator[list[Server]]:
+def serving(model: Path, *flags_of_each: list, **options) -> Iterator[list[Server]]:
     """Starts the servers side by side."""
     with ExitStack() as stack:
         servers = [
-            stack.enter_context(closing(Server(model, *flags, threads=threads)))
+            stack.enter_context(closing(Server(model, *flags, **options)))
             for flags in flags_of_each
         ]
         for server in servers:

@@ -14,13 +14,17 @@ def number_in(folder, name) -> int:
 class Worker:
     """Its model is one number, and so is each adapter. It has slots for two of those."""
 
-    def __init__(self, weights: int):
+    layer_settings = ()
+
+    def __init__(self, config, rank: int, weights: int):
+        self.vllm_config, self.rank, self.device = config, rank, torch.device("cpu")
         self.model = torch.nn.Module()
+        vars(self.model).update(self.layer_settings)
         self.model.weight = torch.nn.Parameter(torch.tensor(weights), requires_grad=False)
-        self._slots = torch.zeros(2, dtype=torch.int64)
+        self.slots = torch.zeros(2, dtype=torch.int64)
         self._ids = [None, None]
         self._next_slots = [0, 1]
-        layers = {"layer": SimpleNamespace(lora_a_stacked=self._slots)}
+        layers = {"layer": SimpleNamespace(lora_a_stacked=self.slots)}
         manager = SimpleNamespace(modules=layers, lora_index_to_id=self._ids)
         self.model_runner = SimpleNamespace(lora_manager=SimpleNamespace(_adapter_manager=manager))
 
@@ -34,16 +38,16 @@ class Worker:
         is_there = lora.adapter_id in self._ids
         slot = self._ids.index(lora.adapter_id) if is_there else self._next_slots[0]
         if lora.load_inplace or not is_there:
-            self._slots[slot] = number_in(lora.lora_path, "adapter_model.safetensors")
+            self.slots[slot] = number_in(lora.lora_path, "adapter_model.safetensors")
             self._ids[slot] = lora.adapter_id
         self._next_slots = [1 - slot, slot]
-        return int(self._slots[slot])
+        return int(self.slots[slot])
 
 
 class Executor:
     def __init__(self, config, weights: int, ranks: int):
         self.vllm_config = config
-        self.workers = [Worker(weights) for _ in range(ranks)]
+        self.workers = [Worker(config, rank, weights) for rank in range(ranks)]
 
     def collective_rpc(self, method, args=()):
         return [method(worker, *args) for worker in self.workers]

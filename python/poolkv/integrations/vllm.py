@@ -15,6 +15,7 @@ from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, Tra
 from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
 from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
+from poolkv.integrations.vllm_weights.refusals import refuse_untrue_hashes
 from poolkv.integrations.vllm_weights.watcher import watcher_of
 
 # A key covers all of vLLM's offloading config but for what is listed here, so that a field which a
@@ -34,6 +35,22 @@ def _chunk_format(config: Any) -> dict[str, Any]:
         del facts["parallel"][name]
     del facts["model"]["name"]
     return facts
+
+
+def _refuse_unknown_sources(config: Any, can_save: bool) -> None:
+    """vLLM does not tell a tier which request a chunk is from, or what that request has loaded."""
+    transfer = config.kv_transfer_config
+    if config.lora_config:
+        raise ValueError(
+            "PoolKVTier cannot tell which adapter computed a chunk: "
+            "use PoolKVConnector with --enable-lora"
+        )
+    tiers = transfer.kv_connector_extra_config.get("secondary_tiers", ())
+    if can_save and (transfer.kv_connector != "OffloadingConnector" or len(tiers) != 1):
+        raise ValueError(
+            "PoolKVTier cannot tell which chunks came from another connector or tier, and so from "
+            'unknown weights: make it the only one, or give it "access_mode": "read"'
+        )
 
 
 class _Lookups(AsyncLookupManager):
@@ -63,11 +80,12 @@ class PoolKVTier(SecondaryTierManager):
         super().__init__(offloading_spec, parent_ctx, tier_type, backpressure_detector, access_mode)
         self._format = fingerprint([_chunk_format(offloading_spec.config), self.block_size_bytes])
         self._watcher = watcher_of(offloading_spec.config.engine_id)
-        if self._watcher.config.lora_config:
-            raise ValueError(
-                "vLLM does not tell PoolKVTier which adapter computed a chunk: "
-                "use PoolKVConnector with --enable-lora"
-            )
+        refuse_untrue_hashes(self._watcher.config)
+        _refuse_unknown_sources(self._watcher.config, self.access_mode.value != "read")
+        self._quarantine = self._watcher.quarantine
+        if self.access_mode.value != "read":
+            self._quarantine.on_passed = self._start_saves
+            self._quarantine.on_discarded = self._drop_saves
         self._watcher.after_check = self._warn_if_out
         self._cache = BlockCache(**settings)
         self._lookups = _Lookups(tier_type, self._contains)
@@ -84,10 +102,17 @@ class PoolKVTier(SecondaryTierManager):
         return LookupResult.HIT if found else LookupResult.MISS
 
     def submit_store(self, job_metadata: TransferJob) -> None:
-        self._submit(job_metadata, self._cache.save)
+        job_metadata.materialize()  # A store has its chunks from the start.
+        if self._is_in_pool():
+            self._quarantine.hold(job_metadata)
+        else:
+            self._drop_saves([job_metadata])
 
     def submit_load(self, job_metadata: TransferJob) -> None:
-        self._submit(job_metadata, self._cache.load)
+        if job_metadata.materialize():
+            self._submit(job_metadata, self._cache.load)
+        else:  # The CPU tier has no room, so the load moves nothing, and must report success.
+            self._jobs.submit((job_metadata, []), 0, list)
 
     def get_finished_jobs(self) -> Iterable[JobResult]:
         return [self._finish(job, keys, flags) for (job, keys), flags in self._jobs.take_finished()]
@@ -99,6 +124,7 @@ class PoolKVTier(SecondaryTierManager):
         self._lookups.cleanup(req_context.req_id)
 
     def drain_jobs(self) -> None:
+        self._quarantine.discard()
         self._jobs.wait_for_all()
 
     def shutdown(self) -> None:
@@ -124,13 +150,18 @@ class PoolKVTier(SecondaryTierManager):
             return [False] * len(keys)
         return self._cache.contains(self._names(keys), Deadline(self._cache.lookup_timeout))
 
+    def _start_saves(self, jobs: list[TransferJob]) -> None:
+        for job in jobs:
+            job.submit_time = time.monotonic()  # Or vLLM would take the wait for a slow store.
+            self._submit(job, self._cache.save)
+
+    def _drop_saves(self, jobs: list[TransferJob]) -> None:
+        for job in jobs:
+            self._submit(job, lambda names, _blocks, _deadline: [False] * len(names))
+
     def _submit(
         self, job: TransferJob, move: Callable[[list[bytes], list[Block], Deadline], list[bool]]
     ) -> None:
-        # A load for which the CPU tier has no room moves nothing, and must report success.
-        if not job.materialize():
-            self._jobs.submit((job, []), 0, list)
-            return
         keys = list(job.keys)
         chunks = [int(chunk) for chunk in job.chunk_ids]
         names, is_in_pool = self._names(keys), self._is_in_pool()

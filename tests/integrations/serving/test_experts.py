@@ -1,12 +1,15 @@
 """Servers whose experts are divided between two data-parallel engines."""
 
+from contextlib import suppress
 from urllib.error import HTTPError
 
 import pytest
+from test_sharing import keys_of
 
 from engines import PATIENT
+from harness import PATIENCE, wait_until
 from random_model import prompt, write_mixture
-from vllm_servers import on_poolkv, serving
+from vllm_servers import REQUEST_PATIENCE, on_poolkv, serving
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -15,7 +18,7 @@ FLAGS += ["--worker-extension-cls", "vllm_edits.Edits"]
 UPDATE = "/collective_rpc", {"method": "negate_experts_of_second_engine"}
 
 
-def test_a_name_covers_the_experts_of_all_engines(cluster, tmp_path):
+def test_a_name_covers_the_experts_of_all_engines(cluster, store, tmp_path):
     flags = (FLAGS + on_poolkv(cluster.owners[i], **PATIENT) for i in (0, 3))
     tokens = prompt("experts", 600)
 
@@ -43,3 +46,12 @@ def test_a_name_covers_the_experts_of_all_engines(cluster, tmp_path):
             first.complete(prompt("with no pause", 600), engine=0)
         assert "the weights changed outside a pause" in first.log()
         assert second.complete(prompt("with no pause", 600)).cached_tokens == 0
+
+        # After a write with no call, the first engine's own weights still pass every check.
+        assert run(second, 0, update=True) == (512, old)
+        assert store.match(keys_of(second, tokens), PATIENCE) == 2
+        second.call("/collective_rpc", {"method": "negate_experts_of_second_engine_in_next_step"})
+        with suppress(HTTPError, ConnectionError):
+            second.complete(prompt("with no call", 600), 1, engine=0)
+        wait_until(lambda: "outside a pause" in second.log(), "an engine stops", REQUEST_PATIENCE)
+        assert store.match(keys_of(second, prompt("with no call", 600)), PATIENCE) == 0

@@ -14,7 +14,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 
 from poolkv.integrations._cache import BlockCache
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report
-from poolkv.integrations.vllm_connector._refusals import check_config, require
+from poolkv.integrations.vllm_connector._refusals import require
 from poolkv.integrations.vllm_connector._scheduler import SchedulerSide
 from poolkv.integrations.vllm_connector._worker import WorkerSide
 
@@ -22,7 +22,6 @@ from poolkv.integrations.vllm_connector._worker import WorkerSide
 class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        check_config(vllm_config)
         settings = dict(self._kv_transfer_config.kv_connector_extra_config)
         threads = settings.pop("threads", 8)
         chunk_tokens = settings.pop("chunk_tokens", None)
@@ -30,7 +29,8 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         if role == KVConnectorRole.SCHEDULER:
             self._scheduler = SchedulerSide(vllm_config, self._cache, threads, chunk_tokens)
         else:
-            self._worker = WorkerSide(self._cache, threads, get_tensor_model_parallel_rank())
+            rank = get_tensor_model_parallel_rank()
+            self._worker = WorkerSide(vllm_config, self._cache, threads, rank)
 
     @property
     def requires_kv_delivery(self) -> bool:
@@ -72,7 +72,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     def update_connector_output(self, connector_output: Any) -> None:
         self._scheduler.provenance.on_loaded(connector_output.finished_recving or ())
         if connector_output.kv_connector_worker_meta is not None:
-            self._scheduler.on_report(connector_output.kv_connector_worker_meta)
+            self._scheduler.saves.on_report(connector_output.kv_connector_worker_meta)
 
     def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, None]:
         """Its pages need not wait: a save holds its own references."""
@@ -83,11 +83,11 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
 
     def has_pending_push_work(self) -> bool:
         """Keeps an idle or pausing engine stepping, for workers report only with steps."""
-        return self._scheduler.is_saving() or self._scheduler.provenance.is_loading()
+        return not self._scheduler.saves.is_empty() or self._scheduler.provenance.is_loading()
 
     def has_pending_block_frees(self) -> bool:
         """Otherwise vLLM would preempt one request after another, and gain no page from any."""
-        return self._scheduler.will_free_pages()
+        return self._scheduler.saves.will_free_pages()
 
     def reset_cache(self) -> bool:
         """Nothing in the pool can be stale, since each key names the weights behind it."""
@@ -96,7 +96,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     # In a worker.
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
-        self._worker.register(self._vllm_config, self._kv_cache_config, kv_caches)
+        self._worker.register(self._kv_cache_config, kv_caches)
 
     def get_handshake_metadata(self) -> RankFormat:
         return self._worker.format
@@ -108,10 +108,10 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         """A request is not scheduled until its load has ended."""
 
     def save_kv_layer(self, *args: Any, **kwargs: Any) -> None:
-        """A value has all its layers, so saves start after the forward pass."""
+        """A value has all its layers."""
 
     def wait_for_save(self) -> None:
-        self._worker.start_saves(self._get_connector_metadata())
+        """The scheduler starts a save, once it knows that the step computed the right bytes."""
 
     def get_transfer_results(self, finished_req_ids: set[str]) -> Any:
         ended, failed = self._worker.take_loads()

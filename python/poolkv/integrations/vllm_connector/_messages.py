@@ -41,7 +41,6 @@ class Orders(KVConnectorMetadata):
     """From the scheduler to every worker."""
 
     loads: dict[str, list[Value]] = field(default_factory=dict)  # By request.
-    saves: dict[int, list[Value]] = field(default_factory=dict)  # By the save's number.
     # Whether vLLM can go on from the pages before one that failed to load.
     keeps_partial_loads: bool = False
 

@@ -12,7 +12,8 @@ from __future__ import annotations
 
 import logging
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from types import SimpleNamespace
 from typing import Any
@@ -37,7 +38,11 @@ class Provenance:
         self._on_renamed = on_renamed
         self._weights = watcher.name
         self._private: set[str] = set()
+        self._own_loads: set[str] = set()  # Under way.
         self._stale_loads: set[str] = set()
+        self._dropped_loads: set[str] = (
+            set()
+        )  # Their pages are gone, but their end is not reported.
         self._adapters: dict[int, str] = {}  # The digests of some of those in the workers' slots.
         self._slot_holders: dict[str, Any] = {}  # Requests.
         config = watcher.config
@@ -48,18 +53,76 @@ class Provenance:
         self._has_other_connectors = config.kv_transfer_config.kv_connector != "PoolKVConnector"
         watcher.after_check = self._after_check
         watcher.before_step = self._name_adapters
-        watcher.before_preempting_all = self._drop_loads
+        # vLLM ignores a connector's "not yet" for some requests, such as those that score a prompt.
+        self._is_unblocked = self._scheduler._handle_blocked_waiting_request
+        self._scheduler._handle_blocked_waiting_request = self._may_start
 
     def is_shared(self, request: Any) -> bool:
-        if not self._weights or (self._has_other_connectors and self._watcher.is_mixed):
-            return False  # Another connector may bring back blocks of the old weights.
+        if not self._weights:
+            return False
         # A streaming session can take back tokens that it has computed.
         return not (request.resumable or request.request_id in self._private)
 
     def is_loading(self) -> bool:
         return any(map(self._is_loading, self._scheduler.kv_holding_waiting))
 
-    def must_wait(self, request: Any) -> bool:
+    def begin_load(self, request: Any) -> bool:
+        """False if a reset has taken its pages since vLLM gave them to it."""
+        self._own_loads.add(request.request_id)
+        return request.request_id not in self._dropped_loads
+
+    def on_loaded(self, request_ids: Collection[str]) -> None:
+        self._own_loads.difference_update(request_ids)
+        self._dropped_loads.difference_update(request_ids)
+        for request_id in self._stale_loads.intersection(request_ids):
+            self._stale_loads.remove(request_id)
+            self._release(self._scheduler.requests[request_id])
+
+    def drop_loads(self) -> None:
+        """For a reset, once the workers have ended every load of ours."""
+        for request_id, request in self._scheduler.requests.items():
+            # vLLM may have given a load its pages, and not yet have told a connector.
+            can_only_be_ours = not self._has_other_connectors and self._is_loading(request)
+            if request_id in self._own_loads or can_only_be_ours:
+                self._dropped_loads.add(request_id)
+                self._release(request)
+        for request in self._scheduler.kv_holding_waiting:
+            if not request.resumable:
+                self._drop_load(request)
+
+    def check_adapters(self) -> bool:
+        """Whether those in the slots are as they were named. If not, their blocks are given up."""
+        if not self._adapters:
+            return True
+        ranks = self._watcher.call_workers(_digest_adapters, args=([*self._adapters],))
+        if all(
+            fingerprint([rank.get(n) for rank in ranks]) == name
+            for n, name in self._adapters.items()
+        ):
+            return True
+        self._adapters.clear()
+        self._watcher.quarantine.discard()
+        self._forget_cached_pages()
+        return False
+
+    def forget(self, request_id: str) -> None:
+        self._private.discard(request_id)
+        self._stale_loads.discard(request_id)
+        if request_id not in self._own_loads:  # No load began, so none will be reported.
+            self._dropped_loads.discard(request_id)
+        holder = self._slot_holders.pop(request_id, None)
+        if holder and holder.lora_request and holder.lora_request.adapter_id not in self._adapters:
+            self._adapters.clear()  # Its step may have loaded what we could not, over another.
+
+    def _may_start(self, request: Any) -> bool:
+        if not self._is_unblocked(request):
+            return False
+        # The report of a failed load names its pages, so no other request may have them by then.
+        return request.num_computed_tokens > 0 or not (
+            self._dropped_loads or self._must_wait(request)
+        )
+
+    def _must_wait(self, request: Any) -> bool:
         """Before a request gets pages. It waits for a slot, and for a step after new hashes."""
         request_id, lora = request.request_id, request.lora_request
         if (lora or self._adapters_leak) and request_id not in self._slot_holders:
@@ -72,18 +135,6 @@ class Provenance:
         self._make_private(request)
         return True
 
-    def on_loaded(self, request_ids: Iterable[str]) -> None:
-        for request_id in self._stale_loads.intersection(request_ids):
-            self._stale_loads.remove(request_id)
-            self._release(self._scheduler.requests[request_id])
-
-    def forget(self, request_id: str) -> None:
-        self._private.discard(request_id)
-        self._stale_loads.discard(request_id)
-        holder = self._slot_holders.pop(request_id, None)
-        if holder and holder.lora_request and holder.lora_request.adapter_id not in self._adapters:
-            self._adapters.clear()  # Its step may have loaded what we could not, over another.
-
     def _has_slot_for(self, request: Any) -> bool:
         loras = [each.lora_request for each in (request, *self._slot_holders.values())]
         if not all(loras):
@@ -95,9 +146,12 @@ class Provenance:
         self._adapters.clear()
         if self._weights != self._watcher.name:
             self._weights = self._watcher.name
-            self._tables.evict_blocks(set(range(self._tables.block_pool.num_gpu_blocks)))
+            self._forget_cached_pages()
             for request in self._scheduler.requests.values():
                 self._leave_old_pages(request)
+
+    def _forget_cached_pages(self) -> None:
+        self._tables.evict_blocks(set(range(self._tables.block_pool.num_gpu_blocks)))
 
     def _name_adapters(self) -> None:
         """Loads all that the coming step may use, so that the step itself loads none."""
@@ -126,11 +180,6 @@ class Provenance:
             self._make_private(request)
         else:
             self._drop_load(request)
-
-    def _drop_loads(self) -> None:
-        for request in self._scheduler.kv_holding_waiting:
-            if not request.resumable:
-                self._drop_load(request)
 
     def _drop_load(self, request: Any) -> None:
         """A request that has not run since its load will start afresh, as if that had failed."""
@@ -161,6 +210,7 @@ class Provenance:
 
     def _activate(self, loras: list[Any]) -> None:
         if any(each.load_inplace or each.adapter_id not in self._adapters for each in loras):
+            self.check_adapters()  # Now, since one that is evicted cannot be checked.
             ranks = self._watcher.call_workers(_activate_adapters, args=(loras, [*self._adapters]))
             self._adapters = {
                 each: self._adapters[each]
@@ -207,6 +257,17 @@ def _activate_adapters(worker: Any, loras: list[Any], known: list[int]) -> dict[
             _log.exception("going on without poolkv for an adapter that it cannot read")
             digests.pop(number, None)
     return {number: each for number, each in digests.items() if number in slots}
+
+
+def _digest_adapters(worker: Any, numbers: list[int]) -> dict[int, str]:
+    """In each worker."""
+    manager = worker.model_runner.lora_manager._adapter_manager
+    digests = {}
+    for slot, number in enumerate(manager.lora_index_to_id):
+        if number in numbers:
+            with suppress(RuntimeError):  # It is changing as we read it.
+                digests[number] = digest(_slot(manager.modules, slot))
+    return digests
 
 
 def _slot(layers: dict[str, Any], slot: int) -> Iterable[tuple[str, Any]]:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import logging
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -13,14 +12,14 @@ from vllm.v1.request import RequestStatus
 from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
 from poolkv.integrations.vllm_connector._admission import LoadAdmission
 from poolkv.integrations.vllm_connector._chunks import Chunking, Group
-from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report, Value
+from poolkv.integrations.vllm_connector._foreign import ForeignPages
+from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Value
 from poolkv.integrations.vllm_connector._provenance import Provenance
-from poolkv.integrations.vllm_connector._refusals import require
+from poolkv.integrations.vllm_connector._refusals import check_config, require
+from poolkv.integrations.vllm_connector._saves import Saves
+from poolkv.integrations.vllm_connector._worker import wait_for_transfers
 from poolkv.integrations.vllm_weights.facts import plain
 from poolkv.integrations.vllm_weights.watcher import watcher_of
-
-# The share of vLLM's pages that saves may hold, so that a slow store cannot starve the engine.
-_MAX_HELD_SHARE = 0.5
 
 _log = logging.getLogger("vllm.poolkv")
 
@@ -39,13 +38,6 @@ class _Progress:
         return self.lookup.result() if self.lookup and self.lookup.done() else None
 
 
-@dataclass
-class _Save:
-    names: list[bytes]
-    held_pages: list[Any]
-    ranks_left: int
-
-
 class SchedulerSide:
     _chunking: Chunking
 
@@ -53,20 +45,18 @@ class SchedulerSide:
         self, config: Any, cache: BlockCache, threads: int, chunk_tokens: int | None
     ) -> None:
         self._watcher = watcher_of(config.kv_transfer_config.engine_id)
+        check_config(self._watcher.config)
         self._config = config
         self._cache = cache
         self._chunk_tokens = chunk_tokens
         self._lookups = ThreadPoolExecutor(threads, thread_name_prefix="poolkv-lookup")
         self._requests: dict[str, _Progress] = {}
         self._orders = Orders()
-        self._saves: dict[int, _Save] = {}
-        self._save_numbers = itertools.count()
-        self._being_saved: set[bytes] = set()
-        self._held_pages = 0
 
     def bind(self, kv_cache_manager: Any) -> None:
         self._tables = kv_cache_manager
         self._pool = kv_cache_manager.block_pool
+        self._foreign = ForeignPages(kv_cache_manager)
 
     def start(self, formats: list[RankFormat]) -> None:
         managers = self._tables.coordinator.single_type_managers
@@ -84,12 +74,14 @@ class SchedulerSide:
         self._format = fingerprint(plain([formats, groups, self._chunking.tokens]))
         if not hasattr(self, "provenance"):  # vLLM shakes hands again after each sleep.
             self.provenance = Provenance(self._watcher, self._drop_lookup)
+            self.saves = Saves(
+                self._watcher, self._pool, len(formats), self.provenance.check_adapters
+            )
+            self._watcher.before_reset = self._give_up_pages
         _log.info("poolkv's keys begin with %s", self._prefix().decode())
 
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
         """None until the lookup is back, and there is room for the load."""
-        if self.provenance.must_wait(request):
-            return None
         if not self.provenance.is_shared(request):
             return 0
         progress = self._requests.setdefault(request.request_id, _Progress(request))
@@ -122,6 +114,10 @@ class SchedulerSide:
         if external_tokens == 0:
             return
         progress.loaded_after = request.num_preemptions
+        if not self.provenance.begin_load(request):
+            self._orders.loads[request.request_id] = []  # vLLM still waits for its end.
+            return
+        self._foreign.on_own_load(request, external_tokens)
         end = progress.promised_chunks
         start = end * self._chunking.tokens - external_tokens
         self._orders.loads[request.request_id] = self._plan_load(request, tables, start, end)
@@ -136,30 +132,29 @@ class SchedulerSide:
         orders.keeps_partial_loads = [group.window for group in self._chunking.groups] == [None]
         return orders
 
-    def on_report(self, report: Report) -> None:
-        for number, ranks in report.ended_saves.items():
-            save = self._saves[number]
-            save.ranks_left -= ranks
-            if save.ranks_left == 0:
-                del self._saves[number]
-                self._being_saved.difference_update(save.names)
-                self._held_pages -= len(save.held_pages)
-                # vLLM reuses first what is freed first, and a prefix's tail is worth the least.
-                self._pool.free_blocks(reversed(save.held_pages))
-
     def forget(self, request: Any) -> None:
         self._drop_lookup(request.request_id)
         self._requests.pop(request.request_id, None)
         self.provenance.forget(request.request_id)
-
-    def is_saving(self) -> bool:
-        return bool(self._saves)
-
-    def will_free_pages(self) -> bool:
-        return any(page.ref_cnt == 1 for save in self._saves.values() for page in save.held_pages)
+        self._foreign.forget(request.request_id)
 
     def close(self) -> None:
         self._lookups.shutdown(cancel_futures=True)
+
+    def _give_up_pages(self, preempts_all: bool) -> None:
+        """Before a reset, which fails if any page is held, and cannot wait for a later step."""
+        scheduler = self._watcher.scheduler
+        if not preempts_all and (scheduler.running or scheduler.kv_holding_waiting):
+            return  # It will fail in any case.
+        self._watcher.call_workers(wait_for_transfers)
+        self.saves.on_workers_idle()
+        self._orders.loads = {request_id: [] for request_id in self._orders.loads}
+        self.provenance.drop_loads()
+        # For a connector's sake vLLM keeps pages until it has heard that their last step has ended.
+        for request in scheduler.running:
+            request.last_sched_seq = 0
+        while scheduler.deferred_frees:
+            self._pool.free_blocks(reversed(scheduler.deferred_frees.popleft()[1]))
 
     def _has_load(self, request_id: str) -> bool:
         """Whether vLLM has taken up a hit since the request last ran."""
@@ -218,13 +213,9 @@ class SchedulerSide:
         return values
 
     def _plan_save(self, progress: _Progress, scheduled_tokens: int) -> None:
-        """The chunks that will be whole after this step.
-
-        The save takes a reference to their pages now, so vLLM cannot reuse them even if the request
-        ends, is preempted or moves its window before every rank has copied them.
-        """
+        """The chunks that will be whole after this step."""
         request, chunking, hit = progress.request, self._chunking, progress.hit()
-        if hit is None:
+        if hit is None or self._foreign.are_used_by(request):
             return
         # Speculated tokens have no hashes.
         computed = request.num_computed_tokens + scheduled_tokens
@@ -233,7 +224,7 @@ class SchedulerSide:
         if not chunks:
             return
         tables = self._tables.get_blocks(request.request_id).blocks
-        room = _MAX_HELD_SHARE * self._pool.num_gpu_blocks - self._held_pages
+        room = self.saves.room()
         values: list[Value] = []
         held: list[Any] = []
         for chunk in chunks:
@@ -243,16 +234,11 @@ class SchedulerSide:
             for group, table in enumerate(tables):
                 name = chunking.name(self._prefix(), self._hash(request, chunk), group)
                 pages = [table[index] for index in chunking.page_indices(group, chunk)]
-                if name not in self._being_saved and not any(page.is_null for page in pages):
+                if not self.saves.has(name) and not any(page.is_null for page in pages):
                     values.append(Value(name, group, [page.block_id for page in pages]))
                     held += pages
         if values:
-            number = next(self._save_numbers)
-            self._pool.touch(held)
-            self._held_pages += len(held)
-            self._saves[number] = _Save([value.name for value in values], held, chunking.ranks)
-            self._being_saved.update(self._saves[number].names)
-            self._orders.saves[number] = values
+            self.saves.add(values, held)
 
 
 def _window_of(manager: Any) -> int | None:

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import logging
+import weakref
 from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
 
 import torch
@@ -14,17 +15,32 @@ from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report, Value
 from poolkv.integrations.vllm_connector._pages import as_pages, pages_of
 from poolkv.integrations.vllm_connector._refusals import require
-from poolkv.integrations.vllm_weights.facts import device_facts, plain
+from poolkv.integrations.vllm_weights.facts import plain
 
 # Each batch has a timeout of its own, so a long prefix is not cut short while a silent store is
 # soon given up. This also bounds what a thread stages.
 _BATCH_BYTES = 64 << 20
 
 _log = logging.getLogger("vllm.poolkv")
+_sides: weakref.WeakValueDictionary[tuple[str, int], WorkerSide] = weakref.WeakValueDictionary()
+
+
+def start_saves(worker: Any, saves: dict[int, list[Value]]) -> None:
+    """The scheduler calls this and the next in each worker, between steps."""
+    _side_of(worker).start_saves(saves)
+
+
+def wait_for_transfers(worker: Any) -> None:
+    _side_of(worker).wait_for_transfers()
+
+
+def _side_of(worker: Any) -> WorkerSide:
+    return _sides[worker.vllm_config.kv_transfer_config.engine_id, worker.rank]
 
 
 class WorkerSide:
-    def __init__(self, cache: BlockCache, threads: int, rank: int) -> None:
+    def __init__(self, config: Any, cache: BlockCache, threads: int, rank: int) -> None:
+        _sides[config.kv_transfer_config.engine_id, rank] = self
         self._cache = cache
         self._rank = rank
         # Apart, so that a request's load never queues behind saves.
@@ -35,10 +51,9 @@ class WorkerSide:
         self._keeps_partial_loads = False
         self._bad_pages: set[int] = set()
 
-    def register(self, config: Any, kv_cache_config: Any, caches: dict[str, torch.Tensor]) -> None:
+    def register(self, kv_cache_config: Any, caches: dict[str, torch.Tensor]) -> None:
         groups: list[list[torch.Tensor]] = []
         facts: list[object] = []
-        layers = config.compilation_config.static_forward_context
         for index, group in enumerate(kv_cache_config.kv_cache_groups):
             require(
                 index in kv_cache_config.prefix_cacheable_group_ids and not group.host_resident,
@@ -49,12 +64,10 @@ class WorkerSide:
                 tensor = caches[name]
                 # A layer may read another's cache.
                 distinct.setdefault(tensor.data_ptr(), as_pages(name, tensor, spec))
-                backend = layers[name].get_attn_backend().get_name()
                 inside = [tensor.dtype, tensor.shape[1:], tensor.stride()[1:]]
-                facts.append([index, name, spec, backend, inside])
+                facts.append([index, name, spec, inside])
             groups.append(list(distinct.values()))
         require(groups, "the model keeps no KV cache")
-        facts.append(device_facts(groups[0][0].device))
         self._pages = pages_of(groups)
         page_bytes = [sum(layer.shape[1] for layer in group) for group in groups]
         self.format = RankFormat(fingerprint(plain(facts)), page_bytes)
@@ -64,13 +77,20 @@ class WorkerSide:
         for request_id, values in orders.loads.items():
             self._loads[request_id] = self._loaders.submit(self._load, values, self._pages.fence())
 
-    def start_saves(self, orders: Orders) -> None:
-        """After the step's forward pass has been launched."""
-        for number, values in orders.saves.items():
+    def start_saves(self, saves: dict[int, list[Value]]) -> None:
+        """Right after a check of the weights, which has waited for the device to end its steps."""
+        for number, values in saves.items():
             # From now, so that saves which queue behind a silent store all end together.
             deadline = Deadline(self._cache.timeout)
             fence = self._pages.fence()
             self._saves[number] = self._savers.submit(self._save, values, fence, deadline)
+
+    def wait_for_transfers(self) -> None:
+        """Afterwards neither a thread nor a step that was under way touches a page."""
+        wait(self._loads.values())
+        wait(self._saves.values())
+        if fence := self._pages.fence():
+            fence.synchronize()
 
     def take_loads(self) -> tuple[set[str], set[str]]:
         """The requests whose loads have ended, and those among them that must start afresh."""
@@ -127,8 +147,8 @@ class WorkerSide:
         return [value.key(self._rank) for value in values]
 
     def _batches(self, values: list[Value]) -> Iterator[list[Value]]:
-        largest = max(len(value.pages) * self.format.page_bytes[value.group] for value in values)
-        count = max(1, _BATCH_BYTES // largest)
+        sizes = (len(value.pages) * self.format.page_bytes[value.group] for value in values)
+        count = max(1, _BATCH_BYTES // max(sizes, default=1))
         return (values[first : first + count] for first in range(0, len(values), count))
 
 

@@ -14,27 +14,48 @@ from typing import Any
 @functools.cache
 def register() -> None:
     from vllm.v1.core.sched.scheduler import Scheduler
+    from vllm.v1.engine.core import DPEngineCoreProc, EngineCore
     from vllm.v1.executor.abstract import Executor
     from vllm.v1.worker.worker_base import WorkerWrapperBase
 
     from poolkv.integrations._digest import watch_packing
-    from poolkv.integrations.vllm_weights.facts import file_facts
+    from poolkv.integrations.vllm_weights.facts import server_facts
     from poolkv.integrations.vllm_weights.watcher import Watcher, watcher_of
 
     start_executor, start_scheduler = Executor.__init__, Scheduler.__init__
+    end_step, meet_engines = EngineCore.post_step, DPEngineCoreProc._has_global_unfinished_reqs
 
     @functools.wraps(start_executor)
     def watch_executor(executor: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
-        files = file_facts(vllm_config) if _uses_poolkv(vllm_config) else None
+        # The layers are built from the configuration as it is now, and vLLM changes it later.
+        facts = server_facts(vllm_config) if _uses_poolkv(vllm_config) else None
         start_executor(executor, vllm_config, *args, **kwargs)
-        if files:
-            Watcher(executor, files)
+        if facts:
+            Watcher(executor, facts)
 
     @functools.wraps(start_scheduler)
     def watch_scheduler(scheduler: Any, *args: Any, **kwargs: Any) -> None:
         start_scheduler(scheduler, *args, **kwargs)
         if _uses_poolkv(scheduler.vllm_config):
-            watcher_of(scheduler.vllm_config.kv_transfer_config.engine_id).attach(scheduler)
+            watcher = watcher_of(scheduler.vllm_config.kv_transfer_config.engine_id)
+            watcher.attach(scheduler)
+            scheduler.poolkv_watcher = watcher
+
+    @functools.wraps(end_step)
+    def after_step(core: Any, *args: Any, **kwargs: Any) -> None:
+        end_step(core, *args, **kwargs)
+        # Only a subclass has a loop of its own. This one stops with its caller's last request.
+        watcher = type(core) is EngineCore and getattr(core.scheduler, "poolkv_watcher", None)
+        if watcher and not core.scheduler.has_unfinished_requests():
+            watcher.check_for_saves()
+
+    @functools.wraps(meet_engines)
+    def after_step_of_all_engines(core: Any, is_busy: bool) -> Any:
+        if watcher := getattr(core.scheduler, "poolkv_watcher", None):
+            if (core.step_counter + 1) % core.dp_sync_interval == 0:
+                watcher.check_with_other_engines(core.dp_group)
+            is_busy |= not watcher.quarantine.is_empty()
+        return meet_engines(core, is_busy)
 
     def load_model(wrapper: Any, *args: Any, **kwargs: Any) -> None:
         with watch_packing() if _uses_poolkv(wrapper.vllm_config) else nullcontext():
@@ -42,6 +63,8 @@ def register() -> None:
 
     Executor.__init__ = watch_executor
     Scheduler.__init__ = watch_scheduler
+    EngineCore.post_step = after_step
+    DPEngineCoreProc._has_global_unfinished_reqs = after_step_of_all_engines
     WorkerWrapperBase.load_model = load_model
 
 

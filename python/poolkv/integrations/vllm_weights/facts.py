@@ -5,13 +5,16 @@ from __future__ import annotations
 import dataclasses
 import os
 import platform
+import re
 from pathlib import Path
 from typing import Any
 
 import torch
 import transformers
 import vllm
+import vllm.envs
 
+from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._files import digest_files
 
 # These propose tokens without a model, and so keep no attention state of their own.
@@ -19,7 +22,15 @@ STATELESS_DRAFTS = ("ngram", "ngram_gpu", "suffix")
 
 # A key covers every field of these configurations but for those listed, so that a field which a
 # later vLLM adds costs hits until it is listed, and never gives a wrong block.
-_CONFIGS = ("model_config", "cache_config", "attention_config", "lora_config", "additional_config")
+_CONFIGS = (
+    "model_config",
+    "cache_config",
+    "attention_config",
+    "mamba_config",
+    "kernel_config",
+    "lora_config",
+    "additional_config",
+)
 _NOT_IN_KEYS = frozenset(
     {
         # Where the model came from.
@@ -61,12 +72,18 @@ _NOT_IN_KEYS = frozenset(
 )
 # Where a model came from, as transformers notes it in each part of its configuration.
 _HUB_SOURCE = ("_commit_hash", "_name_or_path")
+# A key also covers each variable by which vLLM says that it may compute otherwise. But its list has
+# some that differ from host to host, and only say where things are, or how long to wait.
+_VARIABLES_NOT_IN_KEYS = re.compile(
+    r"_(DIR|HOME|HOST|HOSTNAME|IPS|PATH|PORT|TIMEOUT|TIMEOUT_S)$"
+    r"|^VLLM_(BUILD|DP|EC|MOONCAKE|NIXL|P2P|RAY)_|_NIC_|_OMP_THREADS_|^RAY_"
+)
 
 
 def server_facts(config: Any) -> dict[str, object]:
     facts = {name: plain(getattr(config, name)) for name in _CONFIGS}
     facts["vllm"] = vllm.__version__
-    facts["files"] = file_facts(config)
+    facts["files"] = _file_facts(config)
     if config.model_config.multimodal_config:
         facts["images"] = plain(config.model_config.hf_image_processor_config)
         facts["preprocessors"] = [transformers.__version__, vllm.envs.VLLM_VIDEO_LOADER_BACKEND]
@@ -75,7 +92,7 @@ def server_facts(config: Any) -> dict[str, object]:
     return facts
 
 
-def file_facts(config: Any) -> list[str]:
+def _file_facts(config: Any) -> list[str]:
     model = config.model_config
     return [
         digest_files(source, model.revision, model.trust_remote_code, model.code_revision)
@@ -84,14 +101,33 @@ def file_facts(config: Any) -> list[str]:
     ]
 
 
-def device_facts(device: torch.device) -> object:
+def worker_facts(worker: Any) -> object:
+    """In each worker, once: what its layers chose as they were built, and where they run."""
+    config = worker.vllm_config
+    backends = {
+        name: layer.get_attn_backend().get_name()
+        for name, layer in config.compilation_config.static_forward_context.items()
+        if hasattr(layer, "get_attn_backend")
+    }
+    choices = [
+        {name: each for name, each in vars(layer).items() if type(each) is bool}
+        for layer in worker.get_model().modules()
+    ]
+    variables = {
+        name: os.environ[name]
+        for name in vllm.envs.compile_factors().keys() & os.environ.keys()
+        if not _VARIABLES_NOT_IN_KEYS.search(name)
+    }
+    return [backends, fingerprint(choices), variables, _device_facts(worker.device)]
+
+
+def _device_facts(device: torch.device) -> object:
     """Kernels arrange the inside of a page as suits the hardware."""
-    layout = {k: v for k, v in os.environ.items() if k.startswith("VLLM_") and "LAYOUT" in k}
     if device.type != "cpu":
-        return [torch.get_device_module(device).get_device_name(device), layout]
+        return torch.get_device_module(device).get_device_name(device)
     words = set(Path("/proc/cpuinfo").read_text().split())
     matrix_units = sorted(word for word in words if word.startswith(("amx", "i8mm", "bf16")))
-    return [platform.machine(), torch.backends.cpu.get_cpu_capability(), matrix_units, layout]
+    return [platform.machine(), torch.backends.cpu.get_cpu_capability(), matrix_units]
 
 
 def plain(value: Any) -> object:

@@ -1,10 +1,11 @@
-"""Knows, before each of an engine's steps, which weights will compute it."""
+"""Knows which weights will compute each of an engine's steps, and then checks that they did."""
 
 from __future__ import annotations
 
 import logging
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -14,7 +15,9 @@ from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import digest_model
-from poolkv.integrations.vllm_weights.facts import server_facts
+from poolkv.integrations.vllm_weights.facts import server_facts, worker_facts
+from poolkv.integrations.vllm_weights.quarantine import Quarantine
+from poolkv.integrations.vllm_weights.refusals import engines_behind_a_block, refuse_unseen_weights
 
 # Any other call to the workers may have changed the weights, whatever it is called.
 _READ_ONLY_CALLS = (
@@ -30,6 +33,8 @@ _READ_ONLY_CALLS = (
 # Against writes that come with no call, a busy engine spends this share of its time on audits.
 _AUDIT_SHARE = 0.005
 _MIN_AUDIT_SECONDS = 1.0
+# And this share while saves wait for one.
+_SAVING_AUDIT_SHARE = 0.05
 
 _log = logging.getLogger("vllm.poolkv")
 _by_engine: weakref.WeakValueDictionary[str, Watcher] = weakref.WeakValueDictionary()
@@ -49,33 +54,40 @@ class Watcher:
 
     scheduler: Any
 
-    def __init__(self, executor: Any, files_before_loading: object = None) -> None:
+    def __init__(self, executor: Any, facts_before_loading: object = None) -> None:
         self.config = executor.vllm_config
-        _refuse_unseen_weights(self.config)
+        refuse_unseen_weights(self.config)
         self.name: str | None = None
         """Of the configuration and of every rank's weights. None while they cannot be read."""
         self.stale_inputs: set[str] = set()
         """The images, and the like, that other weights have left in the encoder's cache."""
         self.is_mixed = False
         """Whether other weights have run since the engine's and its connector's last reset."""
+        self.quarantine = Quarantine()
         self.after_check: Callable[[], None] = lambda: None
         self.before_step: Callable[[], None] = lambda: None
-        self.before_preempting_all: Callable[[], None] = lambda: None
+        self.before_reset: Callable[[bool], None] = lambda preempts_all: None
         self.call_workers = executor.collective_rpc
-        self._engines = _engines_behind_a_block(self.config)
+        self._engines = engines_behind_a_block(self.config)
         self._agreed: tuple[str | None, str | None] | None = None  # Its own name, and theirs.
+        self._under_way: deque[Any] = deque()  # The plans of steps.
         self._is_suspect = False
-        self._has_run = False
-        self._audit_at = 0.0
-        self._files_before_loading = files_before_loading
+        self._has_run = self._has_run_since_check = False
+        self._audit_at = self._audit_for_saves_at = 0.0
+        self._facts_before_loading = facts_before_loading
         executor.collective_rpc = self._on_call
         _by_engine[self.config.kv_transfer_config.engine_id] = self
 
     def attach(self, scheduler: Any) -> None:
         self.scheduler = scheduler
-        self._facts = [server_facts(self.config), self._files_before_loading]
+        self._facts = [
+            self._facts_before_loading,
+            server_facts(self.config),
+            self.call_workers(worker_facts),
+        ]
         _log.debug("poolkv's keys cover %s", self._facts)
         self._schedule, scheduler.schedule = scheduler.schedule, self._on_schedule
+        self._update, scheduler.update_from_output = scheduler.update_from_output, self._on_output
         self._reset, scheduler.reset_prefix_cache = scheduler.reset_prefix_cache, self._on_reset
         if self._engines > 1:
             self._pause, scheduler.set_pause_state = scheduler.set_pause_state, self._on_pause
@@ -83,8 +95,24 @@ class Watcher:
         if self.name is None:
             raise ValueError("poolkv cannot read this model's weights; the workers have logged why")
 
+    def check_for_saves(self) -> None:
+        """When no step may follow, or none before the pages are needed."""
+        if self._engines == 1 and self.quarantine.awaits_check() and not self._is_suspect:
+            self._check()
+
+    def check_with_other_engines(self, group: Any) -> None:
+        """All that divide the experts call this after the same step."""
+        if _is_true_of_any(self._is_check_for_saves_due(), group):
+            self._check()
+            # An engine whose weights have changed has stopped instead of coming here.
+            torch.distributed.barrier(group)
+            self.quarantine.release()
+
     def _on_call(self, method: Any, *args: Any, **kwargs: Any) -> Any:
-        self._is_suspect |= method not in _READ_ONLY_CALLS
+        if method not in _READ_ONLY_CALLS:
+            if self._engines == 1 and self._has_unchecked_blocks() and not self._is_suspect:
+                self._check()  # The last chance to see the weights that computed them.
+            self._is_suspect = True
         if self._agreed and method == "synchronize_device":
             if self.scheduler.pause_state != PauseState.UNPAUSED:
                 self._agreed = None  # A pause is complete, on all engines.
@@ -99,21 +127,45 @@ class Watcher:
             self._check()
 
     def _on_reset(self, reset_running_requests: bool = False, reset_connector: bool = False) -> Any:
+        self.check_for_saves()
+        self.before_reset(reset_running_requests)
         self._is_suspect = True  # Whoever wrote to the weights directly must reset the cache too.
-        if reset_running_requests:
-            self.before_preempting_all()
         is_done = self._reset(reset_running_requests, reset_connector)
         if is_done and reset_connector:
             self.is_mixed = self._has_run = False
         return is_done
 
     def _on_schedule(self, *args: Any, **kwargs: Any) -> Any:
+        if self._engines == 1 and self._is_check_for_saves_due():
+            self._check()
         # A paused engine neither computes nor starts a load, and its weights may be asleep.
         if self.scheduler.has_unfinished_requests():
             self._check_if_due()
-            self._has_run = True
+            self._has_run = self._has_run_since_check = True
             self.before_step()
-        return self._schedule(*args, **kwargs)
+        self.quarantine.steps_planned += 1
+        self._under_way.append(None)  # It counts as a failed step if planning raises.
+        self._under_way[-1] = self._schedule(*args, **kwargs)
+        return self._under_way[-1]
+
+    def _on_output(self, plan: Any, *args: Any, **kwargs: Any) -> Any:
+        # A caller in the engine's process may go on after a step has raised, or was interrupted.
+        while self._under_way.popleft() is not plan:
+            _log.error("a step has failed: poolkv drops all that may have come from it")
+            self._rename(None)
+            self._is_suspect = True
+        self.quarantine.steps_ended = self.quarantine.steps_planned - len(self._under_way)
+        return self._update(plan, *args, **kwargs)
+
+    def _has_unchecked_blocks(self) -> bool:
+        return self._has_run_since_check or self.quarantine.awaits_check()
+
+    def _is_check_for_saves_due(self) -> bool:
+        if not self.quarantine.awaits_check():
+            return False
+        is_computing = self.scheduler.running and self.scheduler.has_unfinished_requests()
+        is_time = time.monotonic() >= self._audit_for_saves_at
+        return is_time or self.quarantine.is_urgent or not is_computing
 
     def _check_if_due(self) -> None:
         if self._is_suspect or time.monotonic() >= self._audit_at:
@@ -121,6 +173,7 @@ class Watcher:
 
     def _check(self) -> None:
         began = time.monotonic()
+        self._has_run_since_check = False
         ranks = self.call_workers(_digest_weights)
         name = None if None in ranks else fingerprint([self._facts, ranks])
         if self._engines > 1:
@@ -128,18 +181,30 @@ class Watcher:
         # New weights are hashed in full, which says nothing of what an audit costs.
         cost = (time.monotonic() - began) * self._engines if name == self.name else 0
         self._audit_at = time.monotonic() + max(_MIN_AUDIT_SECONDS, cost / _AUDIT_SHARE)
+        self._audit_for_saves_at = time.monotonic() + cost / _SAVING_AUDIT_SHARE
         if name != self.name:
-            _log.info("poolkv names these weights %s", name)
             if name and self.name and not self._is_suspect:
-                _log.error("the weights changed unannounced: poolkv may have saved wrong blocks")
-            self.stale_inputs = set(self.scheduler.encoder_cache_manager.cached)
-            self.is_mixed |= self._has_run
-        elif not self._is_suspect:
-            return
-        elif not self._has_run:
-            self.stale_inputs &= self.scheduler.encoder_cache_manager.cached.keys()
-        self.name, self._is_suspect = name, False
+                _log.error("the weights changed unannounced: poolkv drops its waiting saves")
+            self._rename(name)
+        else:
+            self._confirm()
+        self._is_suspect = False
+
+    def _rename(self, name: str | None) -> None:
+        _log.info("poolkv names these weights %s", name)
+        self.quarantine.discard()
+        self.stale_inputs = set(self.scheduler.encoder_cache_manager.cached)
+        self.is_mixed |= self._has_run
+        self.name = name
         self.after_check()
+
+    def _confirm(self) -> None:
+        if self._engines == 1:
+            self.quarantine.release()
+        if self._is_suspect:
+            if not self._has_run:
+                self.stale_inputs &= self.scheduler.encoder_cache_manager.cached.keys()
+            self.after_check()
 
     def _name_with_other_engines(self, own: str | None) -> str | None:
         """They can hear of each other only at the start and at the end of a pause."""
@@ -171,26 +236,7 @@ def _gather_from_engines(_worker: Any, own: str | None) -> list[str | None]:
     return names
 
 
-def _engines_behind_a_block(config: Any) -> int:
-    """Data-parallel engines each have a whole model, unless it has experts, which they divide."""
-    return int(config.parallel_config.data_parallel_size) if config.model_config.is_moe else 1
-
-
-def _refuse_unseen_weights(config: Any) -> None:
-    parallel = config.parallel_config
-    unseen = {
-        "an adapter's experts would be on other data-parallel engines": (
-            _engines_behind_a_block(config) > 1 and config.lora_config
-        ),
-        "--enable-fault-tolerance moves experts between engines": parallel.enable_fault_tolerance,
-        "--enable-eplb moves experts as it runs": parallel.enable_eplb,
-        "--offload-group-size swaps layers as it runs": (
-            config.offload_config.prefetch.offload_group_size
-        ),
-        "another server runs its encoder": config.ec_transfer_config,
-        "with an external launcher each engine sees only its own rank": (
-            parallel.distributed_executor_backend == "external_launcher"
-        ),
-    }
-    for reason in filter(unseen.get, unseen):
-        raise ValueError(f"poolkv cannot name this server's weights: {reason}")
+def _is_true_of_any(own: bool, group: Any) -> bool:
+    count = torch.tensor(int(own), device="cpu")
+    torch.distributed.all_reduce(count, group=group)
+    return bool(count)

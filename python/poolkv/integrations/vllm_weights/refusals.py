@@ -1,0 +1,56 @@
+"""Servers whose blocks no key could name. They are refused however they reach poolkv."""
+
+from __future__ import annotations
+
+from typing import Any
+
+
+def engines_behind_a_block(config: Any) -> int:
+    """Data-parallel engines each have a whole model, unless it has experts, which they divide."""
+    return int(config.parallel_config.data_parallel_size) if config.model_config.is_moe else 1
+
+
+def refuse_unseen_weights(config: Any) -> None:
+    parallel = config.parallel_config
+    elsewhere = ("cpu_offload", "disk_offload", "embedding_across_dp", "peer_group_size")
+    unseen = {
+        "an adapter's experts would be on other data-parallel engines": (
+            engines_behind_a_block(config) > 1 and config.lora_config
+        ),
+        "--enable-fault-tolerance moves experts between engines": parallel.enable_fault_tolerance,
+        "--enable-eplb moves experts as it runs": parallel.enable_eplb,
+        "--offload-group-size swaps layers as it runs": (
+            config.offload_config.prefetch.offload_group_size
+        ),
+        f"Engram's tables are elsewhere; turn off {', '.join(elsewhere)} in --engram-config": any(
+            getattr(config.engram_config, each, None) for each in elsewhere
+        ),
+        "another server runs its encoder": config.ec_transfer_config,
+        "with an external launcher each engine sees only its own rank": (
+            parallel.distributed_executor_backend == "external_launcher"
+        ),
+    }
+    _refuse("weights", unseen)
+
+
+def refuse_untrue_hashes(config: Any) -> None:
+    """For all that puts vLLM's hash of a block in a key."""
+    cache = config.cache_config
+    untrue = {
+        "prefix caching is off, and then vLLM may number images instead of hashing them": (
+            not cache.enable_prefix_caching
+        ),
+        "--prefix-caching-hash-algo must be sha256 or sha256_cbor, or blocks could collide": (
+            not cache.prefix_caching_hash_algo.startswith("sha256")
+        ),
+        "vLLM's cache of encoded images knows an adapter only by its name": (
+            config.lora_config and config.lora_config.enable_tower_connector_lora
+        ),
+        "a diffusion model rewrites blocks that are full": config.model_config.is_diffusion,
+    }
+    _refuse("blocks", untrue)
+
+
+def _refuse(what: str, reasons: dict[str, object]) -> None:
+    for reason in filter(reasons.get, reasons):
+        raise ValueError(f"poolkv cannot name this server's {what}: {reason}")

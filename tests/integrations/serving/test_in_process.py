@@ -1,0 +1,20 @@
+"""vLLM as a library."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+from engines import PATIENT, documented_config
+from random_model import write_model
+from vllm_servers import ENVIRONMENT
+
+pytestmark = pytest.mark.timeout(1800)
+
+
+def test_it_can_be_reset_and_put_to_sleep_right_after_a_request(cluster, tmp_path):
+    transfer = json.dumps(documented_config("vllm", cluster.owners[0].socket, **PATIENT))
+    command = [sys.executable, "-m", "vllm_in_process", write_model(tmp_path), transfer]
+    subprocess.run(command, env=os.environ | ENVIRONMENT, check=True)

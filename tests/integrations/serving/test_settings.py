@@ -1,0 +1,34 @@
+"""Servers whose layers were built from other settings than vLLM reports afterwards."""
+
+import pytest
+
+from engines import PATIENT
+from harness import MIB
+from random_model import prompt, write_model
+from vllm_servers import on_poolkv, serving
+
+pytestmark = pytest.mark.timeout(1800)
+
+FITTED = 1920
+
+
+def test_a_length_that_was_fitted_after_longrope_chose_its_factors(cluster, tmp_path):
+    rope = {"rope_type": "longrope", "rope_theta": 1e4, "original_max_position_embeddings": 2048}
+    rope |= {"short_factor": [1.0] * 32, "long_factor": [*map(float, range(1, 33))], "factor": 8.0}
+    model = write_model(tmp_path, rope_parameters=rope, max_position_embeddings=16384)
+    pooled = on_poolkv(cluster.owners[0], **PATIENT)
+    fitted, given = (
+        ["--max-model-len", length, "--kv-cache-memory-bytes", 8 * MIB]
+        for length in ("auto", FITTED)
+    )
+    tokens = prompt("longrope", 1100)
+    with serving(model, given, fitted + pooled, given + pooled) as (plain, first, victim):
+        assert f'"max_model_len":{FITTED}' in first.call("/v1/models")
+        reference = plain.complete(tokens)
+        assert first.complete(tokens).tokens != reference.tokens
+        first.finish_saves_and_forget()
+        for cached_tokens in (0, 1024):  # The second time it finds its own.
+            answer = victim.complete(tokens)
+            victim.finish_saves_and_forget()
+            answer.check_against(reference)
+            assert answer.cached_tokens == cached_tokens
