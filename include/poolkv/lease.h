@@ -20,7 +20,7 @@ using AttachmentHandle = std::unique_ptr<Attachment, KeepAttachment>;
 }  // namespace client
 
 // A read lease. Its bytes do not change until it is destroyed, whatever happens to the key, the
-// owner or the Client.
+// owner or the Client. Nothing compares them with their checksum, as the calls that copy do.
 class POOLKV_API View {
  public:
   View(View&& other) noexcept = default;
@@ -37,6 +37,7 @@ class POOLKV_API View {
   client::AttachmentHandle attachment_;
   ByteSpan bytes_;
   uint32_t slot_ = 0;
+  uint32_t checksum_ = 0;
   uint16_t segment_ = 0;
   bool was_local_ = false;
 };
@@ -50,7 +51,8 @@ class POOLKV_API Slot {
 
   MutableByteSpan buffer() const { return attachment_ ? buffer_ : MutableByteSpan(); }
 
-  // Returns once the value is saved. Whatever the result, the buffer is no longer the caller's.
+  // Returns once the value is saved. Whatever the result, the buffer is no longer the caller's,
+  // and to touch it faults.
   Result<> commit(PutOptions options = {}, Timeout timeout = kDefaultTimeout);
   // For a buffer that something may go on writing to. From now on a commit saves a copy, which
   // needs room in the pool but none in the budget, and the slot and its buffer stay the caller's.
@@ -61,7 +63,8 @@ class POOLKV_API Slot {
   Slot() = default;
 
   client::AttachmentHandle attachment_;
-  MutableByteSpan buffer_;
+  MutableByteSpan buffer_;  // A mapping of its own, until the slot is sealed.
+  ByteSpan in_pool_;        // The same bytes, read-only.
   uint32_t slot_ = 0;
   uint16_t segment_ = 0;
   bool is_kept_ = false;

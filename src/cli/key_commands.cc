@@ -122,9 +122,17 @@ int get(Flags& flags, const Arguments& arguments) {
   std::string path = "-";
   flags.add("FILE", path, "where to write the value, or - for standard output");
   return command.run(arguments, [&](Client& client) {
-    const auto view = client.get(command.key, command.timeout);
-    return view && *view ? exit_status(write_file(path, (*view)->bytes()))
-                         : command.report_absence(view);
+    const Result<Limits> limits = client.limits(command.timeout);
+    if (!limits) {
+      return exit_status(Result<>(limits.error()));
+    }
+    // A copy is verified, and a view is not. Only the pages that the value fills take memory.
+    const auto memory = std::make_unique_for_overwrite<std::byte[]>(limits->max_value_bytes);
+    const Scatter buffer{{memory.get(), limits->max_value_bytes}};
+    const Key key = command.key;
+    const auto size = client.get_many_into({&key, 1}, {&buffer, 1}, command.timeout).front();
+    return size && *size ? exit_status(write_file(path, buffer[0].first(**size)))
+                         : command.report_absence(size);
   });
 }
 

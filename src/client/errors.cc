@@ -142,6 +142,24 @@ Error as_refusal(Error error) {
   return error;
 }
 
+Error damaged_copy_error() {
+  return {ErrorCode::kRetry,
+          "this host's copy of the value does not match its checksum, and the owner has been told "
+          "to drop it; try again"};
+}
+
+Error changed_value_error() {
+  return refused(
+      "the value's bytes changed while they were being copied; wait for whatever writes to them, "
+      "and try again");
+}
+
+Error too_many_slots_error() {
+  return refused(
+      "this process has as many slots open as it can map; commit or abort some, or raise "
+      "vm.max_map_count");
+}
+
 Error lost_slot_error() {
   return refused("the slot's owner has ended, or its client was closed; reserve it again");
 }

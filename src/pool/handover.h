@@ -16,7 +16,7 @@
 namespace poolkv::pool {
 
 // Covers everything in shared memory, and protocol/worker.h. Raise it with any change to those.
-inline constexpr uint32_t kLayoutVersion = 7;
+inline constexpr uint32_t kLayoutVersion = 9;
 
 inline constexpr size_t kMaxMessageBytes = 32 * kKiB;
 

@@ -44,6 +44,7 @@ void Index::publish(const IndexEntry& published) {
   entry.offset = published.extent.offset;
   entry.size = published.extent.size;
   entry.epoch = published.epoch;
+  entry.checksum = published.checksum;
   entry.next = head.load();
   ++entry.version;
   head = raw(published.slot) + 1;

@@ -71,6 +71,7 @@ struct alignas(64) Index::Entry {
   std::atomic<uint64_t> offset;
   std::atomic<uint32_t> size;
   std::atomic<Epoch> epoch;
+  std::atomic<uint32_t> checksum;
   Link next;
 
   bool is_for(const Digest& key) const { return key_low == key.low && key_high == key.high; }
@@ -88,7 +89,9 @@ inline std::optional<Sighting> Index::find(const Digest& key) const {
     const Entry& entry = entries_[link - 1];
     const uint64_t version = entry.version;
     if (version % 2 == 1 && entry.is_for(key)) {
-      return Sighting{{key, SlotId{link - 1}, {entry.offset, entry.size}, entry.epoch}, version};
+      return Sighting{
+          {key, SlotId{link - 1}, {entry.offset, entry.size}, entry.epoch, entry.checksum},
+          version};
     }
     link = entry.next;
   }

@@ -23,7 +23,7 @@ constexpr uint32_t kHasArrivals = UINT32_MAX - 1;  // Empty, but the worker shou
 constexpr size_t kWordBits = 64;
 
 // Holds the reply to the largest batch. Only the pages that are written take memory.
-constexpr size_t kMailboxBytes = 20 * kKiB;
+constexpr size_t kMailboxBytes = 24 * kKiB;
 
 void wake(std::atomic<uint32_t>& futex) {
   syscall(SYS_futex, &futex, FUTEX_WAKE, 1);

@@ -76,9 +76,8 @@ void map_ahead(ByteSpan bytes) {
   }
 }
 
-Result<SharedMemory> share_memory(const char* name, uint64_t bytes, Writers writers,
-                                  unsigned extra_flags) {
-  Fd file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING | extra_flags));
+Result<SharedMemory> share_memory(const char* name, uint64_t bytes, Writers writers) {
+  Fd file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file || ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) {
     return errno_error("cannot create shared memory");
   }

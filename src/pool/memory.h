@@ -56,7 +56,6 @@ struct SharedMemory {
 enum class Writers { kCreatorOnly, kAnyone };
 
 // Nobody can change its size, so no mapping of it can lose its end.
-Result<SharedMemory> share_memory(const char* name, uint64_t bytes, Writers writers,
-                                  unsigned extra_flags = 0);
+Result<SharedMemory> share_memory(const char* name, uint64_t bytes, Writers writers);
 
 }  // namespace poolkv::pool

@@ -16,16 +16,14 @@ namespace poolkv::pool {
 namespace {
 
 constexpr int kMadviseCollapse = 25;  // MADV_COLLAPSE, which is newer than Debian 12's C library.
-constexpr unsigned kHugetlb2MiB = MFD_HUGETLB | (21U << 26);
 
 // What one thread backs at a time.
 constexpr uint64_t kStepBytes = 32 * kMiB;
 
-Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes, unsigned flags) {
+Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes) {
   std::vector<SharedMemory> segments;
   for (size_t i = 0; i < segment_count(pool_bytes); ++i) {
-    auto segment =
-        share_memory("poolkv-pool", segment_bytes(pool_bytes, i), Writers::kAnyone, flags);
+    auto segment = share_memory("poolkv-pool", segment_bytes(pool_bytes, i), Writers::kAnyone);
     if (!segment) {
       return segment.error();
     }
@@ -130,20 +128,10 @@ uint64_t segment_bytes(uint64_t pool_bytes, size_t segment) {
 }
 
 Result<Segments> create_segments(uint64_t pool_bytes, HugePages huge) {
-  if (huge == HugePages::kIfOffered) {
-    // Mapping these fails at once unless the operator has set enough of them aside.
-    if (auto reserved = share_segments(pool_bytes, kHugetlb2MiB)) {
-      Result<Segments> segments = back_in_parallel(*std::move(reserved), /*collapse=*/false);
-      if (segments) {
-        segments->huge_page_bytes = round_up(pool_bytes, kHugePageBytes);
-        return segments;
-      }
-    }
-  }
   if (Result<> enough = await_memory(pool_bytes); !enough) {
     return enough.error();
   }
-  auto segments = share_segments(pool_bytes, 0);
+  auto segments = share_segments(pool_bytes);
   if (!segments) {
     return segments.error();
   }

@@ -6,6 +6,8 @@
 
 namespace poolkv::pool {
 
+// Transparent ones. Reserved ones (hugetlbfs) are never used: they cannot be mapped a slot at a
+// time, and a worker that punched a hole in them could make the owner fault.
 enum class HugePages { kIfOffered, kNever };
 
 // The memory that holds the values.

@@ -14,13 +14,12 @@ namespace poolkv::pool {
 // The pool comes in segments of this size, the last one shorter. No extent crosses two.
 inline constexpr uint64_t kSegmentBytes = kGiB;
 
-// Blocks start at multiples of this, as DLPack asks.
-inline constexpr uint64_t kAlignment = 256;
+// The smallest page of any host. Blocks take whole pages, so that a slot can be mapped by itself.
+inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
 // The least that a value takes up, so that a pool runs out of bytes before it runs out of slots.
-// It is a page, but a small pool can afford more slots than it has pages.
-constexpr uint64_t smallest_block(uint64_t pool_bytes) {
-  return std::clamp(std::bit_ceil(pool_bytes / 65536), kAlignment, 4 * kKiB);
+constexpr uint64_t smallest_block(uint64_t /*pool_bytes*/) {
+  return kPageBytes;
 }
 
 // How many copies a pool can hold at once. Every SlotId is below this.
@@ -33,6 +32,7 @@ struct IndexEntry {
   SlotId slot{};
   Extent extent;
   Epoch epoch{};  // Workers use the entry only while this is its shard's epoch.
+  uint32_t checksum = 0;
 };
 
 // What the owner shows its workers, and what they hold of it. Used by one thread at a time.

@@ -72,6 +72,7 @@ struct ReadResult {
   ReadStatus status{};
   SlotId slot{};
   Extent extent;
+  uint32_t checksum = 0;
 };
 
 struct ReadDone {
@@ -153,7 +154,12 @@ struct Located {
   std::vector<std::string> owners;
 };
 
-using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate>;
+// The bytes of a leased slot did not match their checksum. Has no answer.
+struct Damaged {
+  SlotId slot{};
+};
+
+using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged>;
 using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived>;
 
 // No worker may hold more than this in reservations, nor more than this in read leases.

@@ -53,15 +53,15 @@ def test_pins_that_fill_the_pools_refuse_puts_until_one_goes(start_cluster):
     assert read(store, "8") == block(8, MIB)
 
 
-def test_tiny_pins_leave_a_small_pool_its_room_and_the_status_counts_their_padding(start_cluster):
+def test_tiny_pins_take_a_page_each_and_the_status_counts_their_padding(start_cluster):
     cluster = start_cluster(owners=2, pool_mib=32)
     store = cluster.connect(0)
-    keys = [f"{number}" for number in range(8192)]  # One for each page of the pool.
+    keys = [f"{number}" for number in range(1024)]
     assert not any(store.put_many(keys, [b"tiny"] * len(keys), pin=True, timeout=PATIENCE))
 
     put_eventually(store, "large", block(0, 8 * MIB))
 
-    wait_until(lambda: shares(cluster, "pinned_bytes") == [1 / 8] * 2, "each counts as 512 bytes")
+    wait_until(lambda: shares(cluster, "pinned_bytes") == [1 / 8] * 2, "each counts as a page")
 
 
 def scatter_pins(store):

@@ -33,7 +33,7 @@ void Worker::take_turn() {
     } else if (const Digest& key = keys_.hot[world_.random.below(keys_.hot.size())];
                const auto entry = pool_->hit(id_, key, owner_.clock())) {
       // Another thread of the same worker, which does not wait for the first.
-      hold_view(key, cluster_.oracle.seen(key), entry->slot, entry->extent);
+      hold_view(key, cluster_.oracle.seen(key), entry->slot, entry->extent, entry->checksum);
     }
   }
   const Duration pause = world_.now() < rush_ends_ ? 300us : mean_pause_.value_or(50ms);
@@ -108,7 +108,7 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
       succeeded_ = true;
       world_.require(!owner_.is_known_rot(pool_->bytes(entry->extent)),
                      "a copy was still served after its rot was found");
-      hold_view(keys[0], floors[0], entry->slot, entry->extent);
+      hold_view(keys[0], floors[0], entry->slot, entry->extent, entry->checksum);
       return;
     }
   }
@@ -142,7 +142,7 @@ void Worker::on_arrival(const Digest& key, Oracle::Version floor) {
   world_.after(world_.between(0us, world_.chance(0.1) ? 300ms : 100us), [=, this, id = id_] {
     if (const auto entry = id == id_ ? pool_->hit(id_, key, owner_.clock()) : std::nullopt) {
       ++world_.tally.streamed;
-      hold_view(key, floor, entry->slot, entry->extent);
+      hold_view(key, floor, entry->slot, entry->extent, entry->checksum);
     }
   });
 }
@@ -150,7 +150,7 @@ void Worker::on_arrival(const Digest& key, Oracle::Version floor) {
 void Worker::on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result) {
   const ReadStatus status = result.status;
   if (is_leased(status)) {
-    hold_view(key, floor, result.slot, result.extent);
+    hold_view(key, floor, result.slot, result.extent, result.checksum);
   } else if (status == ReadStatus::kMissing || status == ReadStatus::kPresent ||
              status == ReadStatus::kDegraded) {
     cluster_.oracle.saw_presence(key, floor, status != ReadStatus::kMissing);
@@ -159,17 +159,23 @@ void Worker::on_read(const Digest& key, Oracle::Version floor, const protocol::R
   }
 }
 
-void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent) {
+void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent,
+                       uint32_t expected) {
   ++world_.tally.hits;
   ++views_;
   const ByteSpan bytes = pool_->bytes(extent);
-  if (cluster_.oracle.is_rotten(bytes)) {
-    // Nothing checks a local hit. It must still be the right value, but for the rot.
-    Bytes mended(bytes.begin(), bytes.end());
-    Oracle::flip(mended);
-    cluster_.oracle.saw_bytes(key, floor, mended);
-  } else {
+  // As a call that copies: whatever matches the checksum goes to the caller, and is judged as it
+  // is.
+  if (crc32c(bytes) == expected) {
     cluster_.oracle.saw_bytes(key, floor, bytes);
+  } else {
+    world_.require(
+        cluster_.oracle.is_rotten(bytes) && Oracle::checksum_if_mended(bytes) == expected,
+        "a copy that nothing had harmed did not match its checksum");
+    succeeded_ = false;
+    if (owner_.run() == owner_run_) {
+      owner_.request(id_, protocol::Damaged{slot});
+    }
   }
   const bool is_stopped = mean_pause_ && world_.chance(0.02);
   world_.after(world_.between(0us, is_stopped ? 3s : 3ms),

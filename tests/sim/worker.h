@@ -46,7 +46,8 @@ class Worker {
   void call(protocol::WorkerRequest request, OnReply on_reply);
   void on_arrival(const Digest& key, Oracle::Version floor);
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
-  void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent);
+  void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent,
+                 uint32_t expected);
   void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts);
   std::vector<Oracle::Version> floors_of(const std::vector<Digest>& keys);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "client/attach/slot_mappings.h"
 #include "client/errors.h"
 #include "pool/read_lease.h"
 
@@ -17,7 +18,7 @@ Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
       leases_(std::move(handover.leases)) {
   channel_.emplace(std::move(handover.socket), std::move(handover.mailboxes), std::move(chores));
   for (size_t i = 0; i < segments_.size(); ++i) {
-    segments_[i].mappings = std::move(handover.segments[i]);
+    segments_[i].mapping = std::move(handover.segments[i]);
     POOLKV_CHECK(users_.enter());
   }
 }
@@ -40,7 +41,7 @@ void Attachment::retire() {
 }
 
 void Attachment::dispose_of(Segment& segment) {
-  segment.mappings = {};
+  segment.mapping = {};
   if (users_.leave()) {
     dispose();
   }
@@ -66,21 +67,36 @@ bool Attachment::is_served(const Digest& key) const {
   return index_->serving_epoch(shard_of(key, settings_.shards)) != Epoch{};
 }
 
-std::optional<Slot> Attachment::open_slot(const protocol::Reservation& reservation,
-                                          const Digest& key) {
+Result<Slot> Attachment::open_slot(const protocol::Reservation& reservation, const Digest& key) {
   const size_t segment = segment_of(reservation.extent);
   if (!segments_[segment].users.enter()) {
-    return std::nullopt;
+    return lost_slot_error();
   }
   Slot slot;
   slot.attachment_.reset(this);
-  slot.buffer_ = bytes_in(segments_[segment].mappings.writable, reservation.extent);
-  pool::map_ahead(slot.buffer_);  // Without huge pages, each page's first write would fault.
+  slot.in_pool_ = bytes_in(segments_[segment].mapping, reservation.extent);
   slot.slot_ = raw(reservation.slot);
   slot.segment_ = segment;
   slot.key_high_ = key.high;
   slot.key_low_ = key.low;
+  const Result<MutableByteSpan> buffer = map_slot(slot.in_pool_);
+  if (!buffer) {
+    return buffer.error();
+  }
+  slot.buffer_ = *buffer;
   return slot;
+}
+
+bool Attachment::verify(const View& view, uint32_t checksum) {
+  if (checksum != view.checksum_) {
+    view.attachment_->channel_->report_damage(SlotId{view.slot_});
+  }
+  return checksum == view.checksum_;
+}
+
+ByteSpan Attachment::seal(Slot& slot) {
+  unmap_slot(std::exchange(slot.buffer_, {}));
+  return slot.in_pool_;
 }
 
 Result<AttachmentGuard> Attachment::acquire_owner_of(const Slot& slot) {
@@ -107,6 +123,7 @@ void Attachment::surrender(Slot& slot) {
 
 void Attachment::abandon(Slot& slot) {
   if (slot.attachment_ && slot.attachment_->fork_guard_.is_this_process()) {
+    seal(slot);
     slot.attachment_->channel_->abandon(SlotId{slot.slot_});
     surrender(slot);
   }

@@ -51,28 +51,32 @@ class alignas(64) Attachment {
   // Whether the owner has been hearing from the leader of the key's shard.
   bool is_served(const Digest& key) const;
   // Turns a claim into a view, or else drops it: when over the budget, or retired.
-  std::optional<View> open_view(SlotId slot, Extent extent, bool was_local);
-  // Empty if retired.
-  std::optional<Slot> open_slot(const protocol::Reservation& reservation, const Digest& key);
+  std::optional<View> open_view(SlotId slot, Extent extent, uint32_t checksum, bool was_local);
+  // Maps a reservation for writing, or else gives it back.
+  Result<Slot> open_slot(const protocol::Reservation& reservation, const Digest& key);
   // Gives back what late replies brought. True if there is more to wait for.
   bool do_chores();
 
   // The insides of View and Slot.
 
   static void release(View& view);
+  // Whether the view's bytes should have this checksum. If not, its owner is told.
+  static bool verify(const View& view, uint32_t checksum);
+  // Takes away the right to write, and gives the bytes. It may be repeated.
+  static ByteSpan seal(Slot& slot);
   static void abandon(Slot& slot);
   static bool is_kept(const Slot& slot) { return slot.is_kept_; }
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
   static Result<AttachmentGuard> acquire_owner_of(const Slot& slot);
   static protocol::FilledSlot describe(const Slot& slot);
-  static void surrender(Slot& slot);  // It is the owner's from now on.
+  static void surrender(Slot& slot);  // It is sealed, and the owner's from now on.
 
  private:
   friend struct LeaveAttachment;
 
   struct alignas(64) Segment {
     ClosableRefCount users;  // Its views and slots.
-    SegmentMappings mappings;
+    pool::Mapping mapping;
   };
 
   Attachment(Handover handover, std::shared_ptr<const EventFd> chores);

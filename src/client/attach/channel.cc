@@ -149,6 +149,10 @@ void Channel::abandon(SlotId slot) {
   }
 }
 
+void Channel::report_damage(SlotId slot) {
+  try_send(encode(WorkerRequest(protocol::Damaged{slot})));
+}
+
 std::vector<WorkerReply> Channel::take_late_replies() {
   std::unique_lock lock(mutex_);
   const auto answered = std::ranges::partition(

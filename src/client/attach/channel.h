@@ -73,8 +73,10 @@ class Channel {
   // would get a mailbox.
   bool is_crowded() const { return mailboxes_in_use_ > pool::kMailboxes / 2; }
 
-  // Never waits.
+  // These never wait.
   void abandon(SlotId slot);
+  // Is dropped if the socket is full. The next read that meets the damage reports it again.
+  void report_damage(SlotId slot);
 
   // The chores.
   std::vector<protocol::WorkerReply> take_late_replies();

@@ -101,16 +101,15 @@ Result<std::vector<Fd>> receive_files(const Fd& socket, size_t count, Deadline& 
   return files;
 }
 
-Result<std::vector<SegmentMappings>> map_segments(std::span<const Fd> files, uint64_t pool_bytes) {
-  std::vector<SegmentMappings> segments;
+Result<std::vector<Mapping>> map_segments(std::span<const Fd> files, uint64_t pool_bytes) {
+  std::vector<Mapping> segments;
   for (size_t i = 0; i < pool::segment_count(pool_bytes); ++i) {
     const uint64_t bytes = pool::segment_bytes(pool_bytes, i);
-    Result<Mapping> readable = Mapping::of(files[i], bytes, Access::kReadOnly);
-    Result<Mapping> writable = Mapping::of(files[i], bytes, Access::kReadWrite);
-    if (!readable || !writable) {
-      return readable ? writable.error() : readable.error();
+    Result<Mapping> segment = Mapping::of(files[i], bytes, Access::kReadOnly);
+    if (!segment) {
+      return segment.error();
     }
-    segments.push_back({*std::move(readable), *std::move(writable)});
+    segments.push_back(*std::move(segment));
   }
   return segments;
 }

@@ -11,12 +11,6 @@
 
 namespace poolkv::client {
 
-// One segment of the pool. Views point into the first mapping, and slots into the second.
-struct SegmentMappings {
-  pool::Mapping readable;
-  pool::Mapping writable;
-};
-
 // All that an owner gives a worker, mapped.
 struct Handover {
   Fd socket;
@@ -25,7 +19,7 @@ struct Handover {
   pool::Index index;
   pool::LeaseTable leases;
   pool::Mailboxes mailboxes;
-  std::vector<SegmentMappings> segments;
+  std::vector<pool::Mapping> segments;  // Read-only.
 };
 
 // Fails at once if nothing listens, and waits for an owner that is still starting.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "client/errors.h"
 
 namespace poolkv::client {
@@ -28,6 +29,14 @@ Scatter first_bytes(const Scatter& buffers, size_t size) {
     }
   }
   return pieces;
+}
+
+uint32_t checksum_of(std::span<const Chunk> chunks) {
+  uint32_t checksum = 0;
+  for (const Chunk& chunk : chunks) {
+    checksum = crc32c_share(checksum, chunk.from.size()) ^ chunk.checksum;
+  }
+  return checksum;
 }
 
 }  // namespace
@@ -75,6 +84,8 @@ void Copier::copy(std::span<Finding> findings, std::span<const size_t> indexes) 
     const auto own = std::span(chunks).subspan(chunk, value.end_of_chunks - chunk);
     if (!std::ranges::all_of(own, &Chunk::is_copied)) {
       results_[value.index] = late_copy_error(ErrorCode::kRetry);
+    } else if (*results_[value.index] && !Attachment::verify(value.view, checksum_of(own))) {
+      results_[value.index] = damaged_copy_error();
     }
     chunk = value.end_of_chunks;
   }

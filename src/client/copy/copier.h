@@ -9,7 +9,7 @@ namespace poolkv::client {
 // Reads values into the caller's buffers, and copies each as it arrives, in any order.
 //
 // Each key's buffers are written once, from one view, and that decides the key's result. A second
-// look could find another put's value.
+// look could find another put's value. Only bytes that match their checksum count as read.
 class Copier {
  public:
   Copier(Connection& connection, Keys keys, std::span<const Scatter> buffers, Want want,

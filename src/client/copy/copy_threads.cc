@@ -1,5 +1,6 @@
 #include "client/copy/copy_threads.h"
 
+#include "base/checksum.h"
 #include "base/scheduling.h"
 #include "client/copy/uncached_copy.h"
 #include "client/threads.h"
@@ -23,6 +24,8 @@ size_t helpers_for(std::span<const Chunk> chunks) {
 
 void copy_chunk(Chunk& chunk) {
   copy_uncached(chunk.from, chunk.to);
+  // After the copy, so that it sees any damage that the copy saw. The target is in no cache.
+  chunk.checksum = crc32c(chunk.from);
   chunk.is_copied = true;
 }
 

@@ -13,6 +13,7 @@ struct Chunk {
   ByteSpan from;
   std::byte* to = nullptr;
   bool is_copied = false;
+  uint32_t checksum = 0;  // Of `from`, once it is copied.
 };
 
 // Short enough that threads end together, and that revoking a loan waits for less than one step.

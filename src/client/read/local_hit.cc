@@ -25,7 +25,7 @@ std::optional<View> Attachment::peek(const Digest& key, bool was_local) {
   if (!entry) {
     return std::nullopt;
   }
-  return open_view(entry->slot, entry->extent, was_local);
+  return open_view(entry->slot, entry->extent, entry->checksum, was_local);
 }
 
 std::optional<View> Attachment::hit(const Digest& key) {
@@ -36,7 +36,8 @@ std::optional<View> Attachment::hit(const Digest& key) {
   return view;
 }
 
-std::optional<View> Attachment::open_view(SlotId slot, Extent extent, bool was_local) {
+std::optional<View> Attachment::open_view(SlotId slot, Extent extent, uint32_t checksum,
+                                          bool was_local) {
   const size_t segment = segment_of(extent);
   if (!segments_[segment].users.enter()) {
     leases_->drop_claim(slot);
@@ -44,8 +45,9 @@ std::optional<View> Attachment::open_view(SlotId slot, Extent extent, bool was_l
   }
   View view;
   view.attachment_.reset(this);
-  view.bytes_ = bytes_in(segments_[segment].mappings.readable, extent);
+  view.bytes_ = bytes_in(segments_[segment].mapping, extent);
   view.slot_ = raw(slot);
+  view.checksum_ = checksum;
   view.segment_ = segment;
   view.was_local_ = was_local;
   const bool is_first = leases_->open_view(slot);

@@ -41,7 +41,8 @@ bool take_result(Attachment& owner, const Digest& key, protocol::ReadResult resu
                  Finding& finding) {
   using enum ReadStatus;
   if (is_leased(result.status)) {
-    finding.view = owner.open_view(result.slot, result.extent, result.status == kLocal);
+    finding.view =
+        owner.open_view(result.slot, result.extent, result.checksum, result.status == kLocal);
     if (!finding.view && owner.channel().is_closed()) {
       return false;
     }

@@ -111,7 +111,7 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
               should_ask_again(sizes.size() > first, found.is_beyond_budget, deadline);
       if (!size && !again) {
         verdict = check_end_of_prefix(found, sizes.size());
-      } else if (size && size->error().code != ErrorCode::kRetry) {  // Lateness only ends it.
+      } else if (size && size->error().code != ErrorCode::kRetry) {  // That only ends it.
         verdict = size->error();
       }
       break;

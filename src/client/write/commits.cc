@@ -28,7 +28,7 @@ Result<Filled> prepare(Attachment& owner, Slot& slot, size_t index, Deadline& de
     return copy_of(owner, slot, index, deadline);
   }
   Filled filled{index, std::move(slot), 0};
-  const ByteSpan value = filled.slot.buffer();
+  const ByteSpan value = Attachment::seal(filled.slot);
   const auto step = [&](size_t offset, size_t length) {
     filled.checksum = crc32c(value.subspan(offset, length), filled.checksum);
   };
@@ -57,12 +57,12 @@ bool Commits::start(Attachment& owner, std::span<Filled> window) {
   protocol::Commit request{.pin = options_.pin, .if_absent = options_.if_absent};
   std::vector<size_t> indexes;
   uint64_t bytes = 0;
-  for (const Filled& filled : window) {
+  for (Filled& filled : window) {
     request.slots.push_back(Attachment::describe(filled.slot));
     request.slots.back().checksum = filled.checksum;
     request.slots.back().position = position_of(filled.index);
     indexes.push_back(filled.index);
-    bytes += filled.slot.buffer().size();
+    bytes += Attachment::seal(filled.slot).size();
   }
   while (owner.channel().is_crowded() && finish_oldest()) {
   }

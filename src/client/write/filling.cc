@@ -1,6 +1,9 @@
 #include "client/write/filling.h"
 
+#include <cstring>
+
 #include "base/checksum.h"
+#include "client/attach/slot_mappings.h"
 #include "client/errors.h"
 
 namespace poolkv::client {
@@ -11,19 +14,26 @@ using protocol::WriteOutcome;
 // Small enough that the checksum finds in the cache what the copy has just brought there.
 constexpr size_t kChunkBytes = 32 * kKiB;
 
-uint32_t copy_with_checksum(ByteSpan from, std::byte* to, uint32_t checksum) {
+// False if the checksum may be of other bytes than those that were given. A DMA that is late for an
+// earlier slot can land in this one.
+bool copy_with_checksum(ByteSpan from, std::byte* to, uint32_t& checksum) {
   for (size_t offset = 0; offset < from.size(); offset += kChunkBytes) {
     const size_t length = std::min(from.size() - offset, kChunkBytes);
     copy_bytes(from.subspan(offset, length), to + offset);
     checksum = crc32c({to + offset, length}, checksum);
+    if (std::memcmp(from.data() + offset, to + offset, length) != 0) {
+      return false;
+    }
   }
-  return checksum;
+  return true;
 }
 
 }  // namespace
 
 std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reserve request,
                                               std::span<const Digest> keys, Deadline& deadline) {
+  // A copy replaces a slot, so it must be possible at the limit too.
+  const bool is_exempt = request.copies_slots;
   const auto reply = owner.channel().ask<protocol::Reserved>(std::move(request), deadline);
   std::vector<Room> rooms;
   for (size_t i = 0; i < keys.size(); ++i) {
@@ -33,8 +43,11 @@ std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reser
                given.outcome != WriteOutcome::kApplied) {
       rooms.push_back({write_result(given.outcome, owner.limits()).error(),
                        given.outcome == WriteOutcome::kOverBudget});
-    } else if (std::optional<Slot> slot = owner.open_slot(given, keys[i])) {
-      rooms.push_back({*std::move(slot)});
+    } else if (is_exempt || may_map_more_slots()) {
+      rooms.push_back({owner.open_slot(given, keys[i])});
+    } else {
+      owner.channel().abandon(given.slot);
+      rooms.push_back({too_many_slots_error(), /*over_budget=*/true});
     }
   }
   if (owner.channel().is_closed()) {
@@ -45,15 +58,19 @@ std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reser
 
 Result<uint32_t> fill(MutableByteSpan buffer, Pieces pieces, Deadline& deadline) {
   uint32_t checksum = 0;
+  bool is_exact = true;
   for (const ByteSpan piece : pieces) {
     const auto step = [&](size_t offset, size_t length) {
-      checksum =
-          copy_with_checksum(piece.subspan(offset, length), buffer.data() + offset, checksum);
+      is_exact = is_exact && copy_with_checksum(piece.subspan(offset, length),
+                                                buffer.data() + offset, checksum);
     };
     if (!deadline.copy_in_steps(piece.size(), step)) {
       return late_copy_error(ErrorCode::kRefused);
     }
     buffer = buffer.subspan(piece.size());
+  }
+  if (!is_exact) {
+    return changed_value_error();
   }
   return checksum;
 }

@@ -27,7 +27,8 @@ void add_flags(service::Flags& flags, Options& options) {
   flags.add("--machine", options.machine, "owners that share this never count as two copies");
   flags.add("--advertise", options.advertise, "HOST:PORT for other owners, if not --listen");
   flags.add("--encrypt-data", options.encrypt_data, "encrypt values between owners");
-  flags.add("--no-huge-pages", options.no_huge_pages, "leave the host's huge pages to others");
+  flags.add("--no-huge-pages", options.no_huge_pages,
+            "do not put the pool in transparent huge pages");
   flags.add("--transfer-threads", options.transfer_threads, "0 chooses by the number of cores", 0,
             kMaxTransferThreads);
   flags.add("--congestion-control", options.congestion_control,

@@ -123,7 +123,8 @@ void SocketGateway::read_request(Worker& worker) {
     return;
   }
   const std::optional<protocol::WorkerRequest> request = parse_request(*message);
-  const bool has_reply = request && !std::holds_alternative<protocol::Abandon>(*request);
+  const bool has_reply =
+      request && std::visit([](const auto& any) { return requires { any.id; }; }, *request);
   if (!request || (has_reply && ++worker.requests_in_flight > pool::kMailboxes)) {
     spdlog::warn("hung up on the worker with pid {}, which broke the protocol", worker.peer.pid);
     hang_up(worker);

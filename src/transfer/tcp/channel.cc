@@ -184,7 +184,7 @@ std::optional<size_t> Channel::write(const PoolRange& range) {
   if (!encrypts_) {
     auto offset = static_cast<off_t>(range.file_offset);
     const ssize_t moved = sendfile(socket(), range.memfd, &offset, range.bytes.size());
-    if (moved >= 0 || errno != EINVAL) {  // As it is for a pool in reserved huge pages.
+    if (moved >= 0 || errno != EINVAL) {  // Not every kernel can send from a memfd.
       return outcome(moved);
     }
   }

@@ -131,7 +131,8 @@ void LoneOwner::handle(WorkerId worker, const Read& read) {
     } else if ((bytes += extent_of(value->second).size) > read.budget_bytes) {
       result.status = ReadStatus::kOverBudget;
     } else {
-      result = {ReadStatus::kFetched, value->second, extent_of(value->second)};
+      result = {ReadStatus::kFetched, value->second, extent_of(value->second),
+                cells_[raw(value->second)].checksum};
       pool_->lend(worker, result.slot);
     }
   }
@@ -220,7 +221,8 @@ void LoneOwner::set_value(const Digest& key, SlotId slot) {
   end_value(key);
   values_[key] = slot;
   cells_[raw(slot)].has_value = true;
-  pool_->publish({key, slot, extent_of(slot), kEpoch});
+  cells_[raw(slot)].checksum = crc32c(pool_->bytes(extent_of(slot)));
+  pool_->publish({key, slot, extent_of(slot), kEpoch, cells_[raw(slot)].checksum});
 }
 
 void LoneOwner::end_value(const Digest& key) {

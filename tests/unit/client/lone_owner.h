@@ -46,6 +46,7 @@ class LoneOwner final : private owner::GatewayEvents {
     uint32_t size = 0;
     WorkerId reserved_by{};
     bool has_value = false;
+    uint32_t checksum = 0;
   };
 
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
@@ -57,6 +58,7 @@ class LoneOwner final : private owner::GatewayEvents {
   void handle(WorkerId worker, const protocol::Abandon& abandon);
   void handle(WorkerId worker, const protocol::Erase& erase);
   void handle(WorkerId worker, const protocol::Locate& locate);
+  void handle(WorkerId /*worker*/, const protocol::Damaged& /*damaged*/) {}
 
   std::optional<SlotId> free_slot() const;
   Extent extent_of(SlotId slot) const;

@@ -271,7 +271,7 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
   copies_.note_read(*item.copy, !item.asked);
   context_.shared_index.lend(worker, item.copy->slot);
-  return {item.status, item.copy->slot, *item.copy->extent};
+  return {item.status, item.copy->slot, *item.copy->extent, item.copy->value.checksum};
 }
 
 }  // namespace poolkv::owner

@@ -1,5 +1,7 @@
 #include "owner/space/allocator/layout.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -7,11 +9,10 @@
 
 namespace poolkv::owner {
 
-using pool::kAlignment;
-
 Layout::Layout(uint64_t pool_bytes)
-    : bytes_(pool_bytes / kAlignment * kAlignment),
-      smallest_block_(pool::smallest_block(pool_bytes)) {
+    : page_bytes_(getpagesize()),
+      bytes_(pool_bytes / page_bytes_ * page_bytes_),
+      smallest_block_(std::max(pool::smallest_block(pool_bytes), page_bytes_)) {
   for (uint64_t offset = 0; offset < bytes_; offset += pool::kSegmentBytes) {
     holes_.add(segment_at(offset));
     free_ranges_.add(segment_at(offset));
@@ -19,7 +20,7 @@ Layout::Layout(uint64_t pool_bytes)
 }
 
 uint32_t Layout::footprint(uint32_t size) const {
-  const uint64_t aligned = (size + kAlignment - 1) / kAlignment * kAlignment;
+  const uint64_t aligned = (size + page_bytes_ - 1) / page_bytes_ * page_bytes_;
   return static_cast<uint32_t>(std::clamp<uint64_t>(aligned, smallest_block_, UINT32_MAX));
 }
 

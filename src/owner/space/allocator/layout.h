@@ -41,6 +41,7 @@ class Layout {
     SlotId slot;
   };
 
+  uint64_t page_bytes_;  // No two blocks share a page, or a slot's mapping would reach both.
   uint64_t bytes_;
   uint64_t smallest_block_;
   absl::btree_map<uint64_t, Entry> by_end_;
