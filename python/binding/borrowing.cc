@@ -24,7 +24,7 @@ bool has_python_objects(nb::handle object, const char* format) {
 
 Result<MutableByteSpan> borrow_by_protocol(nb::handle object, bool for_writing, Loans& loans) {
   const int flags = for_writing ? PyBUF_WRITABLE : PyBUF_SIMPLE;
-  auto buffer = borrow_buffer(object, flags | PyBUF_ND | PyBUF_FORMAT);
+  auto buffer = borrow_buffer(object, flags | kBorrowedByACall);
   if (!buffer) {
     buffer = borrow_buffer(object, flags);  // NumPy has no format for dates, or for bfloat16.
   }

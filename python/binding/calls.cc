@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "binding/memoryviews.h"
 #include "binding/slot.h"
 
 namespace poolkv::python {
@@ -189,6 +190,7 @@ Client& Calls::client() {
   if (!client_) {
     raise_invalid("this client or queue is closed; connect again");
   }
+  end_unused_leases();  // They count against the budget.
   return *client_;
 }
 

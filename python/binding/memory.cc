@@ -2,7 +2,9 @@
 
 #include <nanobind/ndarray.h>
 
+#include "binding/borrowing.h"
 #include "binding/errors.h"
+#include "binding/memoryviews.h"
 
 namespace poolkv::python {
 namespace {
@@ -20,8 +22,9 @@ int get_buffer(PyObject* self, Py_buffer* buffer, int flags) {
   return -1;
 }
 
-// Without this slot, numpy.frombuffer would keep the object and let go of the buffer.
-void release_buffer(PyObject*, Py_buffer*) {}
+void release_buffer(PyObject* share, Py_buffer* buffer) {
+  nb::inst_ptr<Memory>(share)->take_back(buffer);
+}
 
 const PyType_Slot kBufferSlots[] = {
     {Py_bf_getbuffer, reinterpret_cast<void*>(get_buffer)},
@@ -53,22 +56,29 @@ nb::object Memory::share() const {
   return nb::cast(Memory(lease(), bytes_, writable_));
 }
 
+void Memory::release() {
+  lease_.reset();
+  end_unused_leases();
+}
+
 void Memory::lend(Py_buffer* buffer, int flags) {
+  const bool may_be_memoryview = flags == PyBUF_FULL_RO;
+  PyObject* const holder = may_be_memoryview ? find_holder(buffer) : nullptr;
   // torch.frombuffer releases the buffer at once and keeps only `buffer->obj`: hence a share.
   if (PyBuffer_FillInfo(buffer, share().ptr(), const_cast<std::byte*>(bytes_.data()),
                         static_cast<Py_ssize_t>(bytes_.size()), writable_ ? 0 : 1, flags) != 0) {
     throw nb::python_error();
   }
-  // numpy.ndarray(buffer=...), known by these flags, keeps only the object that it was given.
-  if ((flags & ~PyBUF_WRITABLE) == PyBUF_ANY_CONTIGUOUS) {
-    kept_for_numpy_ = lease_;
+  buffer->internal = holder;
+  // Others, such as numpy.ndarray(buffer=...) and an __array_interface__, release it at once too,
+  // and keep only the object that they were given.
+  if (!may_be_memoryview && (flags & ~PyBUF_WRITABLE) != kBorrowedByACall) {
+    kept_for_consumers_ = lease_;
   }
 }
 
-nb::object Memory::to_memoryview() const {
-  // torch.frombuffer keeps a memoryview and no export of it, so `with` can release it under the
-  // tensor. Hence a second share, which lasts as long as the object.
-  return share().attr("_memoryview_that_keeps_this")();
+void Memory::take_back(const Py_buffer* buffer) {
+  keep_while_referred_to(static_cast<PyObject*>(buffer->internal), buffer, lease_);
 }
 
 nb::object Memory::to_dlpack(const nb::kwargs& options) const {
@@ -78,13 +88,11 @@ nb::object Memory::to_dlpack(const nb::kwargs& options) const {
 }
 
 void bind_memory(nb::module_& module) {
+  check_memoryviews();
   nb::class_<Memory>(module, "Memory", "Bytes in the pool, for the buffer protocol and DLPack.",
                      nb::type_slots(kBufferSlots))
       .def("__len__", &Memory::size)
       .def("__bool__", [](const Memory&) { return true; })  // An empty value is still a hit.
-      .def(
-          "_memoryview_that_keeps_this", [](nb::handle self) { return nb::memoryview(self); },
-          nb::keep_alive<0, 1>())
       .def("__dlpack__", &Memory::to_dlpack)
       .def("__dlpack_device__",
            [](const Memory&) { return nb::make_tuple(nb::device::cpu::value, 0); });

@@ -18,11 +18,11 @@ class Memory {
   size_t size() const { return bytes_.size(); }
 
   // Gives up this object's share.
-  void release() { lease_.reset(); }
+  void release();
 
   // The buffer protocol, and DLPack.
   void lend(Py_buffer* buffer, int flags);
-  nb::object to_memoryview() const;
+  void take_back(const Py_buffer* buffer);
   nb::object to_dlpack(const nb::kwargs& options) const;
 
  protected:
@@ -36,7 +36,7 @@ class Memory {
   nb::object share() const;
 
   std::shared_ptr<void> lease_;
-  std::shared_ptr<void> kept_for_numpy_;
+  std::shared_ptr<void> kept_for_consumers_;  // Lasts as long as this object.
   ByteSpan bytes_;
   bool writable_;
   client::ForkGuard fork_guard_;

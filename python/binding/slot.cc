@@ -61,13 +61,15 @@ std::vector<Result<>> Commit::run(Client& client, PutOptions options, Timeout ti
 void bind_slot(nb::module_& module) {
   nb::class_<PySlot, Memory> slot(
       module, "Slot", "Room in the pool for one value. Leaving `with` without a commit aborts it.");
-  slot.def_prop_ro("buffer", &PySlot::to_memoryview, "A writable memoryview of the slot.");
+  slot.def_prop_ro(
+      "buffer", [](nb::handle self) { return nb::memoryview(self); },
+      "A writable memoryview of the slot.");
   slot.def("commit", &commit_one, "pin"_a = false, "if_absent"_a = false, timeout_argument(),
            R"(Returns once the value is saved. Whatever the result, the slot is used up.
 
 If a memoryview, array or tensor still refers to the slot, this costs a copy, and that object is
-left with bytes of its own. To avoid the copy, drop such objects first: releasing `buffer` is not
-enough.)");
+left with bytes of its own. To avoid the copy, drop such objects first: releasing a memoryview is
+not enough.)");
   slot.def("abort", &PySlot::release, "Gives the room back, once nothing refers to it.");
   bind_context_manager(slot, &PySlot::release);
 }

@@ -1,13 +1,15 @@
 """No array is copied, and none is ever left on recycled or published bytes."""
 
 import ctypes
+import gc
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import poolkv
 from arrays import assert_arrays_are_safe
-from harness import MIB, PATIENCE, payload, read
+from harness import MIB, PATIENCE, metric, payload, read, wait_until
 
 
 def after_its_memoryview_is_released(as_array):
@@ -18,7 +20,13 @@ def after_its_memoryview_is_released(as_array):
     return make
 
 
+def through_an_array_interface(memory):
+    interface = {"version": 3, "shape": (len(memory),), "typestr": "|u1", "data": memory}
+    return np.asarray(SimpleNamespace(__array_interface__=interface))
+
+
 AS_ARRAY = {
+    "array_interface": through_an_array_interface,
     "asarray": np.asarray,
     "frombuffer": lambda memory: np.frombuffer(memory, np.uint8),
     "from_dlpack": np.from_dlpack,
@@ -50,6 +58,41 @@ def keeping_only(lent: memoryview):
     at_address = (ctypes.c_uint8 * len(lent)).from_address(address)
     at_address.keeps = lent
     return np.frombuffer(at_address, np.uint8)
+
+
+def keeping_only_a_released_memoryview(memory):
+    with memoryview(memory) as lent:
+        return keeping_only(lent)
+
+
+def keeping_only_a_released_slice(memory):
+    with memoryview(memory) as whole, whole[:] as lent:
+        return keeping_only(lent)
+
+
+@pytest.mark.parametrize("threshold", [1, 700, 0], ids=["eager", "usual", "never"])
+def test_a_released_memoryview_keeps_its_bytes_until_it_is_gone(start_cluster, threshold):
+    cluster = start_cluster(owners=2, pool_mib=64)
+    ways = {"whole": keeping_only_a_released_memoryview, "slice": keeping_only_a_released_slice}
+    usual = gc.get_threshold()
+    gc.set_threshold(threshold)  # How often Python collects its young objects.
+    try:
+        assert_arrays_are_safe(cluster, ways)
+    finally:
+        gc.set_threshold(*usual)
+
+
+def test_a_released_memoryview_that_is_gone_ends_its_lease_with_no_further_call(start_cluster):
+    cluster = start_cluster(owners=2, pool_mib=64)
+    store, owner = cluster.connect(0), cluster.owners[0]
+    store.put("key", payload("key", MIB), timeout=PATIENCE)
+    with store.get("key", timeout=PATIENCE) as view, memoryview(view) as lent:
+        store.delete("key", timeout=PATIENCE)
+    wait_until(lambda: metric(owner, "passing_bytes") == MIB, "only the lease keeps it")
+
+    del lent
+
+    wait_until(lambda: metric(owner, "passing_bytes") == 0, "it is freed")
 
 
 def test_a_released_buffer_of_a_slot_keeps_its_bytes_until_it_is_gone(start_cluster):

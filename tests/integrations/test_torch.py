@@ -17,7 +17,19 @@ def through_a_slice_of_a_released_memoryview(memory):
         return torch.frombuffer(lent[:], dtype=torch.uint8)
 
 
+def through_a_released_memoryview(memory):
+    with memoryview(memory) as lent:
+        return torch.frombuffer(lent, dtype=torch.uint8)
+
+
+def through_a_released_slice(memory):
+    with memoryview(memory)[:] as lent:
+        return torch.frombuffer(lent, dtype=torch.uint8)
+
+
 AS_TENSOR = {
+    "released": through_a_released_memoryview,
+    "released slice": through_a_released_slice,
     "from_dlpack": torch.from_dlpack,
     "frombuffer": lambda memory: torch.frombuffer(memory, dtype=torch.uint8),
     "memoryview": lambda memory: torch.frombuffer(memoryview(memory), dtype=torch.uint8),

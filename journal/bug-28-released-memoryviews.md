@@ -1,0 +1,20 @@
+# Bug 28: a tensor or an array was left on recycled bytes
+
+**How it showed.** `torch.frombuffer(lent)`, where `lent` is a memoryview that is then released, showed other keys' bytes, or
+rewrote a saved value. So did an array made through `__array_interface__`.
+
+**Cause.** Both keep an object, and no export of it. The guard for the first wrote into a private struct of CPython, and was
+removed with its test. The binding knew consumers of the second kind only by the flags of `numpy.ndarray(buffer=...)`.
+
+**Fix.** A memoryview, its slices and its casts refer to one object, in which their `Py_buffer` lies. The binding finds it among
+`gc.get_objects(0)` by its address, and keeps the lease until nothing else refers to it (`python/binding/memoryviews`). Each call
+looks for such leases, and so does a thread while there are any. The import fails on a Python that is built otherwise. Every
+other consumer is now taken to keep the address, so the view or slot keeps its share until the object is gone.
+
+**Tests.** `test_a_released_memoryview_keeps_its_bytes_until_it_is_gone` and `test_arrays_outlive_their_views_and_slots` in
+`tests/e2e/test_python_memory.py`, and `tests/integrations/test_torch.py`.
+
+**Not taken.** A mapping for each view, to be taken away at its release, would turn the wrong bytes into a fault only until
+its addresses were used again, and a reader uses addresses too fast to leave them unused for ever.
+
+**Cost.** A view that was given to `hashlib` or a file holds its lease until the object is gone, and such a slot is copied at its commit.
