@@ -24,3 +24,16 @@ place becomes part of its value. A worker that means harm can make its mapping w
 
 **Cost.** The layout of shared memory is version 9. A tiny value takes 4 KiB also in pools of 128 MiB or less. A process can
 have 16,382 slots open by default. A host that relied on reserved huge pages must give them back as ordinary memory.
+
+Medians of two runs each, from Python, with two owners on one machine. **The machine was busy** (a load of 36 to 77 on 32 cores).
+
+| | 3b8f549 | With the fix |
+|---|---|---|
+| `save` of 16 blocks of 2 MiB | 8.0, 8.9 ms | 11.2, 12.7 ms |
+| `put` of 4 KiB | 1.01, 0.97 ms | 1.11, 1.19 ms |
+| `put_many` of 1,000 values of 4 KiB | 28, 25 ms | 36, 41 ms |
+| `restore_into` of 16 local blocks of 2 MiB | 0.69, 0.74 ms | 1.06, 1.26 ms |
+| A local hit, as a view | 0.6, 0.4 µs | 0.4, 0.4 µs |
+
+The checksum alone, on one core, took 267 µs for 2 MiB that were in no cache, and 44 µs for 2 MiB that had just been read. For
+256 KiB it took 33 and 4 µs. So a view of a block cannot be verified within the 20 µs of a local hit.

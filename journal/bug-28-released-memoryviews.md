@@ -18,3 +18,5 @@ other consumer is now taken to keep the address, so the view or slot keeps its s
 its addresses were used again, and a reader uses addresses too fast to leave them unused for ever.
 
 **Cost.** A view that was given to `hashlib` or a file holds its lease until the object is gone, and such a slot is copied at its commit.
+On a busy machine, a local hit with a memoryview took 1.5 µs, where 3b8f549 took 0.5 to 1.0. It took 5 µs with 600 young objects, and
+700 µs with the collector off and 100,000 of them. A hit alone, a save and a restore into buffers cost no more.

@@ -83,7 +83,7 @@ TEST_F(Lifetime, OfADeadOwnersPoolOnlyLeasedSegmentsStayMapped) {
   ASSERT_THAT(client_.put("key", value_, {}, kPatience), IsOk());
   auto view = client_.get("key");
   owner_.reset();
-  EXPECT_TRUE(eventually([] { return mappings_of("poolkv-pool") == 1; }));  // Of four.
+  EXPECT_TRUE(eventually([] { return mappings_of("poolkv-pool") == 1; }));  // Of two.
   EXPECT_TRUE(holds(view, value_));
   view->reset();
   EXPECT_TRUE(eventually([] { return mappings_of("poolkv") == 0; }));
