@@ -124,8 +124,10 @@ int credentials(Flags& flags, const Arguments& arguments) {
   }
   const Result<> issued = net::issue_credentials(folder, days);
   if (issued) {
-    fmt::print("Give {0}/master to the masters and {0}/owner to the owners. Keep {0}/operator.\n",
-               folder);
+    fmt::print(
+        "Give {0}/master to the masters, {0}/owner to the owners and {0}/monitor to Prometheus. "
+        "Keep {0}/operator.\n",
+        folder);
   }
   return exit_status(issued);
 }

@@ -35,10 +35,17 @@ HttpResponse not_found(const HttpRoutes& routes) {
   return response;
 }
 
+bool may_see_everything(const net::Stream& stream) {
+  return stream.peer_may_act_as(net::Role::kMonitor) ||
+         stream.peer_may_act_as(net::Role::kOperator);
+}
+
 HttpRoutes for_anonymous_clients(HttpRoutes routes) {
   for (auto& [path, handler] : routes) {
     if (std::ranges::count(kProbePaths, path) == 0) {
-      handler = [] { return HttpResponse{403, "This page needs a certificate of the fleet.\n"}; };
+      handler = [] {
+        return HttpResponse{403, "This page needs the monitor's or the operator's certificate.\n"};
+      };
     }
   }
   return routes;
@@ -123,7 +130,7 @@ uint32_t HttpServer::advance(Exchange& exchange) {
       return 0;
     }
     exchange.request += as_text(std::span(buffer).first(*size));
-    const HttpRoutes& routes = exchange.stream.peer_is_anonymous() ? anonymous_routes_ : routes_;
+    const HttpRoutes& routes = may_see_everything(exchange.stream) ? routes_ : anonymous_routes_;
     exchange.unsent = answer_http(exchange.request, routes);
     if (!exchange.unsent) {
       return EPOLLIN;

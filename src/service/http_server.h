@@ -24,8 +24,8 @@ std::optional<std::string> answer_http(std::string_view request, const HttpRoute
 // Answers one GET on each connection. No client can hold it up, or make it keep much.
 class HttpServer {
  public:
-  // With credentials, it speaks TLS. A client without a certificate of the fleet gets only the
-  // routes of kProbePaths.
+  // With credentials, it speaks TLS. A client that is no monitor, operator or master gets only
+  // the routes of kProbePaths.
   HttpServer(net::EventLoop& loop, Fd socket, net::Credentials credentials, HttpRoutes routes);
   ~HttpServer();
 

@@ -22,7 +22,7 @@ image:
 credentials:
   master: poolkv-master
   owner: poolkv-owner
-  operator: poolkv-operator  # Only monitoring needs it.
+  monitor: poolkv-monitor  # Only monitoring needs it.
 
 clusterDomain: cluster.local
 

@@ -64,7 +64,8 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
   }
   node_.start(master_, Clock::now());
   set_masters(listed_);
-  links_.accept_from(std::move(endpoints.listening));
+  reception_.emplace(name_, endpoints.credentials, std::move(endpoints.listening),
+                     std::bind_front(&Server::place, this));
 }
 
 Time Server::poll() {
@@ -87,9 +88,9 @@ const protocol::MasterInfo* Server::record_of(MasterId master) const {
   return found != masters_.end() ? &*found : nullptr;
 }
 
-net::Links* Server::home_for(const net::Peer& peer) {
+net::Links& Server::place(const net::Peer& peer) {
   if (peer.role == net::Role::kMaster) {
-    return nullptr;
+    return links_;
   }
   size_t links = 0;
   for (const LinkThread& thread : link_threads_) {
@@ -97,7 +98,7 @@ net::Links* Server::home_for(const net::Peer& peer) {
   }
   const auto in_use =
       std::views::take(link_threads_, static_cast<std::ptrdiff_t>(links / links_per_thread_ + 1));
-  return &std::ranges::min_element(in_use, {}, &LinkThread::link_count)->home_for_one_more();
+  return std::ranges::min_element(in_use, {}, &LinkThread::link_count)->home_for_one_more();
 }
 
 void Server::on_link_up(LinkId link, const net::Peer& peer) {

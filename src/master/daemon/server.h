@@ -9,11 +9,12 @@
 #include "master/daemon/apply_threads.h"
 #include "master/daemon/cluster_id.h"
 #include "master/daemon/link_thread.h"
+#include "master/daemon/reception.h"
 
 namespace poolkv::master {
 
 // Joins the master's core and its consensus node to the other masters and the clock, on the calling
-// thread. It also accepts every link, and moves those from owners and operators to link threads.
+// thread. Of the links that come in, it keeps the masters', and gives the rest to link threads.
 class Server final : net::LinkEvents, consensus::Network, Host {
  public:
   Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
@@ -27,7 +28,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   std::string name_of(MasterId master) const;
 
  private:
-  net::Links* home_for(const net::Peer& peer) override;
+  net::Links& place(const net::Peer& peer);  // On the reception's thread.
   void on_link_up(LinkId link, const net::Peer& peer) override;
   bool on_frame(LinkId link, ByteSpan payload) override;
   void on_link_down(LinkId link) override;
@@ -74,6 +75,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   ApplyThreads apply_threads_;
   std::deque<LinkThread> link_threads_;
   const size_t links_per_thread_;  // Before another thread is brought in.
+  std::optional<Reception> reception_;
 };
 
 }  // namespace poolkv::master

@@ -42,7 +42,7 @@ Result<Greeting> decode_greeting(ByteSpan payload) {
                      "; run releases with the same wire version on both"};
   }
   Greeting greeting;
-  if (!decoder.read(greeting) || !decoder.done() || raw(greeting.role) >= kRoles.size() ||
+  if (!decoder.read(greeting) || !decoder.done() || greeting.role > Role::kOperator ||
       !std::ranges::all_of(greeting.name, is_printable)) {
     return foreign;
   }

@@ -38,7 +38,11 @@ Links::Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents
       dialer_(loop,
               [this](const std::string& address, Result<Fd> socket) {
                 const Peer peer{Side::kDialer, address};
-                socket ? add(std::move(*socket), peer) : report(peer, socket.error());
+                if (socket) {
+                  add(std::move(*socket), peer);
+                } else {
+                  report(peer, socket.error());
+                }
               }),
       ticker_(loop, kTick, [this] { tick(); }),
       finisher_(loop, [this] {
@@ -121,16 +125,18 @@ void Links::admit(Fd socket, const Address& from) {
     report(peer, trouble("there are too many links"));
     return;
   }
-  add(std::move(socket), peer);
-  strangers_.insert(last_id_);
+  strangers_.insert(add(std::move(socket), peer));
 }
 
-void Links::add(Fd socket, Peer peer) {
-  const LinkId id = last_id_ = successor(last_id_);
+LinkId Links::add(Fd socket, Peer peer) {
+  // One count for the whole process, since a link keeps its id when it moves.
+  static std::atomic<uint64_t> links_made = 0;
+  const LinkId id{++links_made};
   const auto link =
       std::make_shared<Link>(Stream(std::move(socket), peer.side, credentials_), peer.side);
   insert(id, {link, std::move(peer)});
   link->send(greeting_);
+  return id;
 }
 
 void Links::insert(LinkId id, Entry entry) {

@@ -30,7 +30,7 @@ class LinkEvents {
   virtual ~LinkEvents() = default;
 
   // If a peer that has greeted is given another home, its link moves there with its id, and only
-  // that one's events hear of it. Such a home must have no links but those from here.
+  // that one's events hear of it.
   virtual Links* home_for(const Peer& /*peer*/) { return nullptr; }
 
   virtual void on_link_up(LinkId link, const Peer& peer) = 0;
@@ -76,7 +76,7 @@ class Links {
   };
 
   void admit(Fd socket, const Address& from);
-  void add(Fd socket, Peer peer);
+  LinkId add(Fd socket, Peer peer);
   void insert(LinkId id, Entry entry);
   Entry extract(LinkId id);
   void move_away(LinkId id);
@@ -98,7 +98,6 @@ class Links {
   std::shared_mutex mutex_;  // Only the loop's thread changes `entries_`, so it reads without.
   absl::node_hash_map<LinkId, Entry> entries_;
   std::set<LinkId> strangers_;  // Accepted and not yet up, oldest first.
-  LinkId last_id_{};
   Time next_report_;
 
   std::optional<Listener> listener_;

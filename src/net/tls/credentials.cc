@@ -50,7 +50,8 @@ void parse_extensions(SSL_CTX* context) {
 }  // namespace
 
 std::string_view name_of(Role role) {
-  constexpr std::array<std::string_view, kRoles.size()> kNames = {"master", "owner", "operator"};
+  constexpr std::array<std::string_view, kRoles.size()> kNames = {"master", "owner", "operator",
+                                                                  "monitor"};
   return kNames.at(static_cast<size_t>(role));
 }
 

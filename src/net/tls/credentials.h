@@ -13,9 +13,10 @@ struct ssl_ctx_st;
 
 namespace poolkv::net {
 
-enum class Role : uint8_t { kMaster, kOwner, kOperator };
+// A monitor only reads the HTTP pages, and has no links.
+enum class Role : uint8_t { kMaster, kOwner, kOperator, kMonitor };
 
-inline constexpr std::array kRoles = {Role::kMaster, Role::kOwner, Role::kOperator};
+inline constexpr std::array kRoles = {Role::kMaster, Role::kOwner, Role::kOperator, Role::kMonitor};
 
 // The common name of the role's certificate, and the name of its folder.
 std::string_view name_of(Role role);
@@ -40,8 +41,8 @@ class Credentials {
   std::shared_ptr<ssl_ctx_st> context_;
 };
 
-// Makes a new fleet's credentials in `folder`/master, /owner and /operator. The authority's key is
-// then forgotten, so nobody can add to them.
+// Makes a new fleet's credentials, in a folder for each role within `folder`. The authority's key
+// is then forgotten, so nobody can add to them.
 Result<> issue_credentials(const std::string& folder, int days = 3650);
 
 }  // namespace poolkv::net

@@ -72,8 +72,7 @@ Result<uint32_t> Stream::handshake() {
   const int result = SSL_do_handshake(tls_.get());
   if (result == 1) {
     const X509* certificate = SSL_get0_peer_certificate(tls_.get());
-    peer_is_anonymous_ = certificate == nullptr;
-    peer_role_ = peer_is_anonymous_ ? std::nullopt : role_in(certificate);
+    peer_role_ = certificate == nullptr ? std::nullopt : role_in(certificate);
     return 0U;
   }
   const int kind = SSL_get_error(tls_.get(), result);

@@ -31,7 +31,6 @@ class Stream {
   // Once the handshake is over. Without credentials a peer may act in any role.
   bool peer_may_act_as(Role role) const;
   bool is_authenticated() const { return authenticated_; }
-  bool peer_is_anonymous() const { return peer_is_anonymous_; }
 
   // A secret that only this connection's two ends know, and another for each label (RFC 8446, 7.5).
   // Between the handshake and `drop_encryption`. Without credentials it leaves `key` as it is.
@@ -57,7 +56,6 @@ class Stream {
   OpenSslPointer<ssl_st> tls_;
   bool authenticated_;
   bool has_read_ = false;  // So both sides have accepted each other's certificate.
-  bool peer_is_anonymous_ = false;
   std::optional<Role> peer_role_;
 };
 

@@ -23,7 +23,7 @@
   {{- range $role, $secret := .Values.credentials }}
     {{- $files := (lookup "v1" "Secret" $.Release.Namespace $secret).data | default dict }}
     {{- $whole := and (get $files "ca.pem") (get $files "cert.pem") (get $files "key.pem") }}
-    {{- if and (not $whole) (or (ne $role "operator") $.Values.monitoring.enabled) }}
+    {{- if and (not $whole) (or (ne $role "monitor") $.Values.monitoring.enabled) }}
     {{- fail (printf "the Secret %s must hold ca.pem, cert.pem and key.pem; run `poolkv credentials fleet` once for the fleet, and then `kubectl --namespace %s create secret generic %s --from-file fleet/%s`" $secret $.Release.Namespace $secret $role) }}
     {{- end }}
   {{- end }}

@@ -3,7 +3,7 @@
 {{- fail "monitoring needs the Prometheus Operator; install it first, or set monitoring.enabled=false" }}
 {{- end }}
 {{- $labels := include "poolkv.selector" (list . "monitoring") | fromYaml | merge (deepCopy .Values.monitoring.labels) }}
-{{- $secret := quote .Values.credentials.operator }}
+{{- $secret := quote .Values.credentials.monitor }}
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:

@@ -1,0 +1,17 @@
+#include "master/daemon/reception.h"
+
+#include <pthread.h>
+
+namespace poolkv::master {
+
+Reception::Reception(const std::string& name, const net::Credentials& credentials, Fd socket,
+                     Homes homes)
+    : homes_(std::move(homes)), links_(loop_, {net::Role::kMaster, name}, credentials, *this) {
+  links_.accept_from(std::move(socket));
+  thread_ = std::jthread([this] {
+    pthread_setname_np(pthread_self(), "reception");
+    loop_.run();
+  });
+}
+
+}  // namespace poolkv::master

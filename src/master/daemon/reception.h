@@ -1,0 +1,31 @@
+#pragma once
+
+#include <thread>
+
+#include "net/links/links.h"
+
+namespace poolkv::master {
+
+// Accepts links and shakes hands on a thread of its own, since strangers decide what that costs.
+// A peer that has proved its role and greeted moves on to its home.
+class Reception final : net::LinkEvents {
+ public:
+  using Homes = std::function<net::Links&(const net::Peer&)>;  // Called on this thread.
+
+  Reception(const std::string& name, const net::Credentials& credentials, Fd socket, Homes homes);
+  ~Reception() override { loop_.stop(); }
+
+ private:
+  net::Links* home_for(const net::Peer& peer) override { return &homes_(peer); }
+  // No link stays long enough for these.
+  void on_link_up(LinkId /*link*/, const net::Peer& /*peer*/) override {}
+  bool on_frame(LinkId /*link*/, ByteSpan /*payload*/) override { return false; }
+  void on_link_down(LinkId /*link*/) override {}
+
+  const Homes homes_;
+  net::EventLoop loop_;
+  net::Links links_;
+  std::jthread thread_;
+};
+
+}  // namespace poolkv::master
