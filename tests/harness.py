@@ -99,9 +99,24 @@ def worker(script: str, *arguments: object):
     return running(sys.executable, "-u", "-c", script, *arguments, stdout=subprocess.PIPE)
 
 
+# Above those that the kernel lends to outgoing connections, and those of `poolkv up`.
+_SPARE_PORTS = range(61000, 65536)
+_claims_on_ports: list[socket.socket] = []
+
+
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    """No other call gives the same one, in any process, for as long as this process runs."""
+    for port in random.SystemRandom().sample(_SPARE_PORTS, 1000):
+        claim = socket.socket(socket.AF_UNIX)
+        try:
+            claim.bind(f"\0poolkv-port-{port}")
+            socket.create_server(("", port)).close()
+        except OSError:
+            claim.close()
+            continue
+        _claims_on_ports.append(claim)
+        return port
+    raise AssertionError("no port is free")
 
 
 def accepts_connections(port: int) -> bool:

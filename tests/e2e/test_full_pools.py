@@ -116,9 +116,12 @@ def test_leases_that_fill_a_pool_refuse_puts_until_they_end(start_cluster):
     readers = [cluster.connect(0) for _ in range(8)]
     views = []
     with pytest.raises(poolkv.Refused, match="full"):
-        for number in range(33):
+        while len(views) <= 32:
+            number = len(views)
             writer.put(f"{number}", block(number, MIB), timeout=PATIENCE)
-            views.append(readers[number % 8].get(f"{number}", timeout=PATIENCE))
+            # In a pool that is all but full of leases, a new value may be evicted at once.
+            if (view := readers[number % 8].get(f"{number}", timeout=PATIENCE)) is not None:
+                views.append(view)
 
     for view in views:
         view.release()

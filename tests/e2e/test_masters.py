@@ -2,7 +2,6 @@
 
 import itertools
 import shutil
-import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +15,7 @@ from harness import (
     PATIENCE,
     Node,
     complaint,
+    free_port,
     output_of,
     payload,
     put_eventually,
@@ -27,8 +27,7 @@ SHARDS = 48
 
 
 def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return f"127.0.0.1:{probe.getsockname()[1]}"
+    return f"127.0.0.1:{free_port()}"
 
 
 def add_master(cluster, name):

@@ -38,6 +38,8 @@ def page():
 
 
 def test_alerts_and_dashboard_use_metrics_that_promtool_accepts(cluster):
+    # A master has some of its metrics only once it leads a group.
+    wait_until(lambda: "master_spare_masters" in cluster.masters[0].fetch("/metrics"), "it leads")
     pages = [node.fetch("/metrics") for node in (cluster.masters[0], cluster.owners[0])]
     for text in pages:
         promtool("check", "metrics", text=text)
