@@ -1,11 +1,8 @@
 #include "admin/event_stream.h"
 
-#include "admin/status.h"
-
 namespace poolkv::admin {
 namespace {
 
-constexpr Duration kReviewInterval = 500ms;
 constexpr int kReviewsBeforeAskingAgain = 2;
 constexpr int kReviewsBeforeGivingUp = 10;
 
@@ -25,6 +22,14 @@ void EventMerger::on_event(const protocol::Event& event) {
   if (event.sequence > group.told) {
     group.early.emplace(event.sequence, event);
     tell_those_due(group);
+  }
+}
+
+void EventMerger::on_founding(size_t shards) {
+  sink_(Founding{});
+  groups_.clear();
+  for (size_t group = 0; group <= shards; ++group) {
+    learn(static_cast<GroupId>(group), 0, 0);
   }
 }
 
@@ -66,38 +71,6 @@ void EventMerger::tell_those_due(Group& group) {
     ++group.told;
     group.reviews_without_progress = 0;
   }
-}
-
-Result<> follow_events(const Access& access, const EventMerger::Sink& sink,
-                       const std::function<bool()>& flush,
-                       const std::function<void()>& on_following) {
-  const Result<FleetStatus> status = fetch_status(access);
-  if (!status) {
-    return status.error();
-  }
-  Session session(access);
-  EventMerger merger(sink);
-  session.on_connected = [&](LinkId link) {
-    session.send(link, merger.subscription());
-    session.send(link, protocol::AskStatus{});  // Its answer names the other masters.
-  };
-  session.on_message = [&](LinkId, const protocol::FromMaster& message) {
-    const size_t groups_before = merger.groups();
-    if (const auto* event = std::get_if<protocol::Event>(&message)) {
-      merger.on_event(*event);
-    } else if (const auto* count = std::get_if<protocol::EventCount>(&message)) {
-      merger.on_count(*count);
-    }
-    if (merger.groups() > groups_before && groups_before == status->settings.shards) {
-      on_following();
-    }
-  };
-  while (!session.run_until([&] { return !flush(); }, Clock::now() + kReviewInterval)) {
-    if (merger.review()) {
-      session.send_to_all(merger.subscription());
-    }
-  }
-  return {};
 }
 
 }  // namespace poolkv::admin

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <variant>
 
-#include "admin/session.h"
+#include "protocol/admin.h"
 
 namespace poolkv::admin {
 
@@ -12,7 +14,10 @@ struct Gap {
   uint64_t events = 0;
 };
 
-using EventOrGap = std::variant<protocol::Event, Gap>;
+// The masters have been formatted anew. Every value is gone, and events are numbered from 1 again.
+struct Founding {};
+
+using EventOrGap = std::variant<protocol::Event, Gap, Founding>;
 
 // Merges what several replicas report into one stream, in which each group's events come once and
 // in order, and none is left out in silence.
@@ -25,6 +30,7 @@ class EventMerger {
   // The first word about a group says where its stream starts.
   void on_count(const protocol::EventCount& count);
   void on_event(const protocol::Event& event);
+  void on_founding(size_t shards);
 
   // Call at intervals. Gives up on events that stay missing, and is true if it is worth asking for
   // some again.
@@ -47,11 +53,5 @@ class EventMerger {
   Sink sink_;
   std::map<GroupId, Group> groups_;
 };
-
-// Follows every master, through their restarts, until `flush` is false. That is called after each
-// burst. `on_following` is called once every group's stream has begun. Fails if no master answers.
-Result<> follow_events(const Access& access, const EventMerger::Sink& sink,
-                       const std::function<bool()>& flush,
-                       const std::function<void()>& on_following);
 
 }  // namespace poolkv::admin

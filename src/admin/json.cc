@@ -105,6 +105,9 @@ std::string to_json(const EventOrGap& item) {
   if (const auto* gap = std::get_if<Gap>(&item)) {
     return text_of({{"event", "gap"}, {"group", raw(gap->group)}, {"missed", gap->events}}, -1);
   }
+  if (std::holds_alternative<Founding>(item)) {
+    return text_of({{"event", "founding"}}, -1);
+  }
   const auto& event = std::get<protocol::Event>(item);
   Json json = {{"event", name_of(event.kind)},
                {"group", raw(event.group)},

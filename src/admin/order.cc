@@ -1,14 +1,31 @@
 #include "admin/order.h"
 
+#include "admin/status.h"
+
 namespace poolkv::admin {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
+// An order that is on its way may work, so its answer is worth a failover or two more.
+constexpr Duration kPatienceWithAnswer = 30s;
+
+Error no_leader(const std::string& trouble) {
+  return {ErrorCode::kRefused, "found no master that leads; a majority must run" + trouble};
+}
+
+// The one that `poolkv status` shows. A stray master leads a root too. Zero if none is known.
+protocol::FleetId intended_fleet(const Access& access) {
+  const auto answers = fetch_answers(access);
+  return answers ? std::ranges::max_element(*answers, {}, &protocol::MasterStatus::fleet)->fleet
+                 : protocol::FleetId{};
+}
 
 }  // namespace
 
 Result<> give_order(const Access& access, protocol::Order order, Duration patience) {
   order.nonce = entropy();
+  Time deadline = Clock::now() + patience;
+  protocol::FleetId fleet = intended_fleet(access);
   Session session(access);
   bool sent = false;
   std::optional<std::string> verdict;
@@ -16,21 +33,24 @@ Result<> give_order(const Access& access, protocol::Order order, Duration patien
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
     const auto* status = std::get_if<protocol::MasterStatus>(&message);
     const auto* result = std::get_if<protocol::OrderResult>(&message);
-    if (status != nullptr && status->leads_root) {
+    if (status != nullptr && status->leads_root && status->fleet == fleet) {
       session.send(link, order);
-      sent = true;
+      if (!std::exchange(sent, true)) {
+        deadline = std::max(deadline, Clock::now() + kPatienceWithAnswer);
+      }
     } else if (result != nullptr && result->nonce == order.nonce && !verdict) {
       verdict = result->error;
     }
   };
-  const Time deadline = Clock::now() + patience;
   while (!session.run_until([&] { return verdict.has_value(); }, Clock::now() + kRetryInterval)) {
     if (Clock::now() >= deadline) {
       return sent ? Error{ErrorCode::kOutcomeUnknown,
-                          "the masters did not confirm in time; `poolkv status` shows whether it "
-                          "has taken effect"}
-                  : Error{ErrorCode::kRefused,
-                          "found no master that leads; a majority must run" + session.trouble()};
+                          "the masters did not confirm in time, and the order may yet take effect; "
+                          "see `poolkv status`, or run this again"}
+                  : no_leader(session.trouble());
+    }
+    if (!sent) {
+      fleet = intended_fleet(access);
     }
     session.send_to_all(protocol::AskStatus{});
   }

@@ -140,7 +140,10 @@ Result<> insist(const Access& access, const protocol::ToMaster& order,
       }
     }
   };
-  session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
+  session.on_connected = [&](LinkId link) {
+    session.send(link, order);
+    session.send(link, protocol::AskStatus{});
+  };
   const Time deadline = Clock::now() + patience;
   while (!session.run_until([&] { return waiting.empty(); }, Clock::now() + kRepeatInterval)) {
     if (recovered) {

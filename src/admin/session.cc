@@ -40,6 +40,7 @@ std::string Session::trouble() const {
 
 void Session::on_link_up(LinkId link, const net::Peer& peer) {
   up_[link] = peer;
+  failures_.erase(peer.address);
   on_connected(link);
 }
 
@@ -54,6 +55,7 @@ bool Session::on_frame(LinkId link, ByteSpan payload) {
 
 void Session::on_link_down(LinkId link) {
   up_.erase(link);
+  disks_.erase(link);
 }
 
 void Session::on_trouble(const net::Peer& peer, const std::string& reason) {

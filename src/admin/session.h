@@ -9,6 +9,7 @@ namespace poolkv::admin {
 struct Access {
   std::vector<std::string> masters;
   net::Credentials credentials;
+  std::string credentials_folder;
 };
 
 // An operator's links to every master, run by the calling thread.
@@ -28,6 +29,7 @@ class Session : private net::LinkEvents {
   }
 
   const std::string& address_of(LinkId link) const { return up_.at(link).address; }
+  bool is_up(LinkId link) const { return up_.contains(link); }
   size_t connected() const { return up_.size(); }
   bool has_tried_all() const;   // Each master is connected, or has failed to.
   std::string trouble() const;  // Those failures, one on each line.

@@ -62,13 +62,14 @@ void sum_copies(const std::vector<MasterStatus>& answers,
   }
 }
 
-// Keeps the fleet that an owner would join: the one with most masters, or else with a root.
+// Keeps the fleet that an owner would join: the one with most masters that answer, or else the
+// larger one, or else one with a root.
 std::set<std::string> drop_foreign(std::vector<MasterStatus>& answers) {
   const auto weight = [&](const MasterStatus& answer) {
     // One that was dismissed from the root still names its fleet, but knows nothing of it.
     return std::tuple(answer.fleet != protocol::FleetId{}, !answer.masters.empty(),
                       std::ranges::count(answers, answer.fleet, &MasterStatus::fleet),
-                      answer.leads_root);
+                      answer.masters.size(), answer.leads_root);
   };
   const protocol::FleetId fleet = std::ranges::max_element(answers, {}, weight)->fleet;
   std::set<std::string> foreign;
@@ -136,8 +137,10 @@ Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duratio
   const Time start = Clock::now();
   const auto is_done = [&] {
     const bool heard_all = session.has_tried_all() && answered.size() >= session.connected();
-    return (heard_all || Clock::now() > start + kPatienceWithFollowers) && !answers.empty() &&
-           combine(answers).is_complete();
+    // A stray master's status is complete too, so a minority's is not hurried to.
+    const bool heard_most = 2 * answers.size() > access.masters.size();
+    return (heard_all || (heard_most && Clock::now() > start + kPatienceWithFollowers)) &&
+           !answers.empty() && combine(answers).is_complete();
   };
   while (!session.run_until(is_done, Clock::now() + kAskInterval) &&
          Clock::now() < start + patience) {

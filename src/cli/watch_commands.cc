@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/event_follower.h"
 #include "admin/json.h"
 #include "cli/commands.h"
 #include "cli/status_text.h"
@@ -75,8 +76,9 @@ int events(Flags& flags, const Arguments& arguments) {
   const auto print = [](const admin::EventOrGap& item) { std::puts(admin::to_json(item).c_str()); };
   const auto flush = [] { return std::fflush(stdout) == 0; };
   const auto announce = [] { fmt::print(stderr, "poolkv: following every shard\n"); };
+  const auto warn = [](const std::string& why) { fmt::print(stderr, "poolkv: {}\n", why); };
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    return admin::follow_events(access, print, flush, announce);
+    return admin::follow_events(access, {print, flush, announce, warn});
   });
 }
 

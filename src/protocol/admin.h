@@ -36,7 +36,7 @@ struct Order {
   Action action{};
   std::string name;
   std::string address;  // Of a new master.
-  uint64_t nonce = 0;
+  uint64_t nonce = 0;   // If it is not zero, a second copy does nothing, and is answered alike.
 };
 
 struct OrderResult {

@@ -17,16 +17,18 @@ TIME_TO_OBEY = 2
 @contextlib.contextmanager
 def late_reset(cluster: Cluster):
     """The tool runs on a host of its own, and is stopped once its order has been turned back.
-    Gives a function that wakes it, after which it sends that order again, unless it notices first
-    that there is no need."""
+    Gives a function that wakes it, and sees it send that order again."""
     network, host = cluster.network, cluster.new_host("operator")
     paths = [(host, master.host) for master in cluster.masters]
     command = [*network.launcher(host), *cluster.tool.command("reset", "--timeout", "10m")]
 
+    def await_order(packets):
+        wait_for("the tool to send its order", lambda: not packets() and f"status {tool.poll()}")
+
     def deliver():
         with network.treat(paths, COUNT_ORDERS) as passed:
             tool.send_signal(signal.SIGCONT)
-            wait_for("the late order", lambda: not passed() and tool.poll() is None and "none yet")
+            await_order(passed)
         with contextlib.suppress(subprocess.TimeoutExpired):
             tool.wait(TIME_TO_OBEY)
         tool.kill()
@@ -35,7 +37,7 @@ def late_reset(cluster: Cluster):
         with network.treat(paths, f"{COUNT_ORDERS} reject with tcp reset") as refused:
             tool = at_end.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL))
             at_end.callback(tool.kill)
-            wait_for("the order", lambda: not refused() and f"the tool has status {tool.poll()}")
+            await_order(refused)
             tool.send_signal(signal.SIGSTOP)
             time.sleep(IN_FLIGHT)
         yield deliver

@@ -46,7 +46,6 @@ def change_credentials(rig: Rig):
         for change in (trust_both, present_the_new, trust_only_the_new):
             for role in ROLES:
                 change(role)
-            cluster.tool.follow_again()
             for daemon in rig.random.sample(daemons, len(daemons)):
                 restart(rig, daemon)
     shutil.rmtree(new)
@@ -134,7 +133,6 @@ def take_over(rig: Rig, old: Master) -> Master:
     if rig.cluster.address_of(new) != address:
         rig.order("add-master", new.name, new.address)
     rig.order("wait", new.name, "--timeout", "20s")
-    rig.cluster.tool.follow_again()
     return new
 
 
@@ -156,7 +154,6 @@ def move_master_with_disk(rig: Rig):
         new.start()
         rig.order("add-master", new.name, new.address)
         rig.order("wait", new.name, "--timeout", "20s")
-        rig.cluster.tool.follow_again()
     yield [new]
 
 

@@ -192,7 +192,7 @@ def format_all_disks(rig: Rig):
             found_anew(rig, rig.cluster.masters)
         rig.await_service(avoiding=[])
         rig.cluster.await_health()
-        rig.cluster.tool.follow_new_fleet()
+        rig.cluster.tool.await_word_of_founding()
         audit.write_setup(rig.stores[0], rig.cluster.shape.replicas)
         yield daemons
 
@@ -221,7 +221,7 @@ def miss_masters_in_founding(rig: Rig):
         for owner in owners:
             owner.start()
             rig.pause(0.3, 0.3)
-        cluster.tool.follow_new_fleet(wait=False)
+        cluster.tool.await_word_of_founding()
         saved = []
         for store in rig.stores:
             keys = rig.random.sample(COLD, 200)
@@ -235,5 +235,4 @@ def miss_masters_in_founding(rig: Rig):
                 master.disk.wipe(rig.random)
         rig.log.write("stopped", keys=[])  # Their shards never had a value in this fleet.
         rig.order("reset")
-        cluster.tool.follow_new_fleet()
         audit.write_setup(rig.stores[0], cluster.shape.replicas)

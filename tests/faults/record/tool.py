@@ -41,6 +41,7 @@ class Tool:
         self._follower: Follower | None = None
         self._heard: dict[int, set[int]] = defaultdict(set)  # Each group's sequence numbers.
         self._start: dict[int, int] = {}  # Where each shard's were when the following began.
+        self._foundings = threading.Semaphore(0)  # Told, and not yet awaited.
         self.retired: set[str] = set()  # Nodes that are meant to stay removed.
         self.told: dict[str, set] = defaultdict(set)  # The digests in each kind of event so far.
 
@@ -78,11 +79,13 @@ class Tool:
 
     @contextlib.contextmanager
     def following_events(self, log: Log):
-        """Enter it before the first call, and leave it after the last. If the record then has every
-        shard's every event in between, it says so."""
+        """Enter it before the first call, and leave it after the last. One `poolkv events` runs
+        throughout. If the record then has every shard's every event in between, it says so."""
         self._log = log
+        self._follower = Follower(self.command("events"), self._take)
         try:
-            self.follow_new_fleet()
+            self._follower.await_start()
+            self._start = self._latest_events()
             yield
             asked = log.clock.earliest()
             self._catch_up()
@@ -90,24 +93,9 @@ class Tool:
         finally:
             self._follower.stop()
 
-    def follow_new_fleet(self, wait: bool = True):
-        """It numbers its events afresh. If this waits, it misses no event from then on."""
-        if self._follower:
-            self._follower.stop()
-        self._heard.clear()
-        self._follower = Follower(self.command("events"), self._take)
-        if wait:
-            self._follower.await_start()
-            self._start = self._latest_events()
-
-    def follow_again(self):
-        """With the addresses and credentials as they are now. It misses no event."""
-        earlier, self._follower = self._follower, Follower(self.command("events"), self._take)
-        try:
-            self._follower.await_start()
-            self._catch_up()
-        finally:
-            earlier.stop()
+    def await_word_of_founding(self):
+        if not self._foundings.acquire(timeout=PATIENCE):
+            raise Stuck("`poolkv events` does not tell that the fleet has been founded anew")
 
     def _latest_events(self) -> dict[int, int]:
         latest = {}
@@ -137,6 +125,11 @@ class Tool:
     def _take(self, event: dict):
         self._log.write("event", event=event)
         self.told[event["event"]].add(event.get("digest"))
+        if event["event"] == "founding":  # The new fleet numbers its events from 1.
+            self._heard.clear()
+            self._start = dict.fromkeys(self._start, 0)
+            self._foundings.release()
+            return
         self._heard[event["group"]].add(event.get("sequence"))
         if event["event"] == "reset":  # It ends every value, and the numbers jump.
             self._start[event["group"]] = event["sequence"]

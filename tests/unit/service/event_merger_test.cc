@@ -18,6 +18,10 @@ class EventMergerTest : public testing::Test {
   static constexpr GroupId kShard{7};
   std::vector<std::string> told_;
   EventMerger merger_{[&](const EventOrGap& item) {
+    if (std::holds_alternative<Founding>(item)) {
+      told_.emplace_back("founding");
+      return;
+    }
     const auto* gap = std::get_if<Gap>(&item);
     told_.push_back(gap != nullptr ? "gap of " + std::to_string(gap->events)
                                    : std::to_string(std::get<protocol::Event>(item).sequence));
@@ -40,6 +44,14 @@ TEST_F(EventMergerTest, AsksAgainAndThenNamesWhatIsMissing) {
   }
   EXPECT_EQ(asks, 2);
   EXPECT_THAT(told_, ElementsAre("1", "gap of 2", "4", "gap of 5"));
+}
+
+TEST_F(EventMergerTest, TellsAFoundingAndThenTheNewFleetsEventsFromTheFirst) {
+  receive({8});
+  merger_.on_founding(raw(kShard));
+  merger_.on_count({kShard, 2});
+  receive({2, 1});
+  EXPECT_THAT(told_, ElementsAre("8", "founding", "1", "2"));
 }
 
 }  // namespace

@@ -11,6 +11,13 @@ using protocol::MasterInfo;
 using protocol::Member;
 using protocol::OwnerState;
 
+namespace {
+
+// The tool repeats an order for half a minute, in which every owner of a fleet might be drained.
+constexpr size_t kRememberedOrders = 1024;
+
+}  // namespace
+
 RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   const std::lock_guard lock(mutex_);
   facts_.version = index;
@@ -95,9 +102,19 @@ void FleetState::carry_out(const SetHealth& health, RootEffect& /*effect*/) {
 }
 
 void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
+  std::vector<protocol::OrderResult>& latest = facts_.latest_orders;
+  if (const auto earlier = std::ranges::find(latest, order.nonce, &protocol::OrderResult::nonce);
+      earlier != latest.end() && order.nonce != 0) {
+    effect.result = *earlier;
+    return;
+  }
   const bool about_owner =
       order.action == Action::kDrainOwner || order.action == Action::kRemoveOwner;
   effect.result = {order.nonce, about_owner ? change_owner(order, effect) : change_masters(order)};
+  if (latest.size() == kRememberedOrders) {
+    latest.erase(latest.begin());
+  }
+  latest.push_back(*effect.result);
   effect.masters_changed = !about_owner && effect.result->error.empty();
   if (effect.masters_changed) {
     facts_.map_is_due = facts_.version;
@@ -155,6 +172,10 @@ std::string FleetState::change_masters(const protocol::Order& order) {
   if (order.action == Action::kAddMaster) {
     MasterInfo& added = master != masters.end() ? *master : masters.emplace_back(MasterInfo{id});
     added = {added.id, order.name, order.address};
+    std::erase(facts_.former_masters, order.name);
+    return "";
+  }
+  if (std::ranges::count(facts_.former_masters, order.name) > 0) {
     return "";
   }
   if (master == masters.end()) {
@@ -168,6 +189,7 @@ std::string FleetState::change_masters(const protocol::Order& order) {
   }
   if (order.action == Action::kForgetMaster) {
     masters.erase(master);
+    facts_.former_masters.push_back(order.name);
   } else {
     master->leaving = true;
   }

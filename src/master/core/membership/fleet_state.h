@@ -72,6 +72,9 @@ class FleetState {
     Incarnation newest{};
     uint64_t events = 0;
     protocol::FleetId origin{};  // The id that the fleet had before any reset.
+    std::vector<protocol::OrderResult>
+        latest_orders;  // So that one that is sent again gets the same answer.
+    std::vector<std::string> former_masters;
   };
 
   RootEffect apply(LogIndex index, const RootCommand& command);

@@ -101,13 +101,10 @@ void Root::on_register(const protocol::Register& request) {
 }
 
 void Root::on_order(LinkId link, const protocol::Order& order) {
-  if (!leader_) {
-    context_.outbox.send(
-        link, protocol::OrderResult{order.nonce, "this master does not lead the root; try again"});
-    return;
+  if (leader_) {  // Otherwise the tool sends it again, to the next leader.
+    leader_->orders[order.nonce] = link;
+    leader_->proposals.add(order);
   }
-  leader_->orders[order.nonce] = link;
-  leader_->proposals.add(order);
 }
 
 void Root::poll(Time now) {
