@@ -47,7 +47,7 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   // Resolved here, once: an address belongs to one incarnation, and peers never wait for a name.
   const Result<net::Address> resolved = net::resolve_address(address);
   if (!resolved) {
-    return Error{ErrorCode::kInvalidArgument, "--advertise: " + resolved.error().message};
+    return Error{resolved.error().code, "--advertise: " + resolved.error().message};
   }
   // Debian gives a host's own name a loopback address.
   if (resolved->is_loopback() && !listening.is_loopback() && !net::parse_address(address)) {
