@@ -1,4 +1,5 @@
-add_library(poolkv_local STATIC local/cluster.cc local/launch.cc local/plan.cc local/ports.cc local/process.cc)
+add_library(poolkv_local STATIC local/cluster.cc local/folder.cc local/launch.cc local/plan.cc
+                                local/ports.cc local/process.cc)
 target_link_libraries(poolkv_local PUBLIC poolkv_admin poolkv_client_static
                                    PRIVATE nlohmann_json::nlohmann_json)
 

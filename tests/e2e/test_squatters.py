@@ -102,13 +102,13 @@ def test_at_a_dead_masters_port_it_cannot_keep_owners_from_its_return(start_clus
     assert all(is_all_tls(bytes(stream)) for stream in streams)
 
 
-def test_an_owner_warns_if_anybody_could_take_its_workers_socket(start_cluster):
+def test_an_owner_refuses_a_socket_that_anybody_could_take(start_cluster):
     cluster = start_cluster(masters=1, owners=2)
-    assert "pass for this owner" not in next(cluster.dir.rglob("o0.log")).read_text()
     shared = cluster.dir / "shared"
     shared.mkdir()
     shared.chmod(0o1777)
     owner = cluster.owners[0]
     owner.restart(owner.argv_with("--socket", shared / "o0.sock"))
-    wait_until(owner.is_ready, "it has joined")
-    assert "pass for this owner" in (cluster.dir / "o0.restarted.log").read_text()
+    assert owner.exit_status() == 2
+    assert f"another user can write to {shared}" in owner.log()
+    assert not any(shared.iterdir())

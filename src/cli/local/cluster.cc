@@ -3,6 +3,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/private_path.h"
+
 namespace poolkv::local {
 namespace {
 
@@ -56,10 +58,18 @@ Result<admin::Access> Cluster::access() const {
 
 Result<Cluster> read_cluster(const std::string& dir) {
   const std::string path = dir + "/cluster.json";
-  std::ifstream file(path);
-  if (!file) {
-    Error error = errno_error("cannot read " + path);
-    error.message += "; give the --dir of an earlier `poolkv up`";
+  // It names programs to run, processes to kill and folders to delete.
+  Result<> trusted = check_private(dir);
+  if (trusted) {
+    trusted = check_private(path);
+  }
+  std::ifstream file;
+  if (trusted) {
+    file.open(path);
+  }
+  if (!file.is_open()) {
+    Error error = trusted ? errno_error("cannot read " + path) : trusted.error();
+    error.message += "; give the --dir of an earlier `poolkv up` of your own";
     return error;
   }
   try {
@@ -78,6 +88,7 @@ Result<> write_cluster(const Cluster& cluster) {
                      {"owners", describe(cluster.owners)}};
   const std::string path = cluster.dir + "/cluster.json";
   const std::string draft = path + ".new";  // So that nobody ever reads half of it.
+  std::remove(draft.c_str());
   std::ofstream file(draft);
   file << json.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
   file.close();

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 #include <poolkv/client.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <thread>
 
 #include "admin/status.h"
+#include "cli/local/folder.h"
 
 namespace poolkv::local {
 namespace {
@@ -16,27 +18,6 @@ namespace fs = std::filesystem;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr const char* kProbeKey = "poolkv up";
-
-Result<> clear_out(const std::string& dir) {
-  const Result<Cluster> old = read_cluster(dir);
-  if (!old) {
-    return {};
-  }
-  if (!find_processes(old->nodes()).empty()) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("a cluster is running in {0}; stop it with `poolkv down --dir {0}`, "
-                             "or choose another --dir",
-                             dir)};
-  }
-  std::error_code shows_in_the_next_step;
-  fs::remove_all(dir + "/credentials", shows_in_the_next_step);
-  for (const Node& master : old->masters) {
-    if (fs::path(master.data_dir).parent_path() == dir) {
-      fs::remove_all(master.data_dir, shows_in_the_next_step);
-    }
-  }
-  return {};
-}
 
 Result<> format_disks(const Cluster& cluster, const protocol::Settings& settings) {
   std::vector<Node> formats;
@@ -118,10 +99,7 @@ Result<> await(const Cluster& cluster, Time deadline, const std::function<Result
 
 Result<> bring_up(Cluster& cluster, const LaunchOptions& options) {
   const Time deadline = Clock::now() + options.patience;
-  Result<> done = write_cluster(cluster);  // First, so that a failed start can be cleared out.
-  if (done && options.tls) {
-    done = net::issue_credentials(cluster.dir + "/credentials");
-  }
+  Result<> done = furnish_folder(cluster);
   if (done) {
     done = format_disks(cluster, options.settings);
   }
@@ -150,15 +128,11 @@ Result<Cluster> launch(LaunchOptions options) {
                              "raise --owners from {}, or lower --replicas",
                              options.settings.replicas, options.owners)};
   }
-  std::error_code error;
-  fs::create_directories(options.dir, error);
-  if (error) {
-    return Error{ErrorCode::kSystem, "cannot create " + options.dir + ": " + error.message()};
+  umask(umask(0) | S_IWGRP | S_IWOTH);  // Nothing that the cluster makes is for others to change.
+  if (auto prepared = prepare_folder(options.dir); !prepared) {
+    return prepared.error();
   }
   options.dir = fs::canonical(options.dir);
-  if (auto cleared = clear_out(options.dir); !cleared) {
-    return cleared.error();
-  }
   PortPicker ports;
   Cluster cluster = plan_cluster(options, ports);
   if (auto done = bring_up(cluster, options); !done) {
@@ -170,10 +144,8 @@ Result<Cluster> launch(LaunchOptions options) {
 
 Result<> stop(const Cluster& cluster) {
   Result<> killed = kill_nodes(cluster.nodes());
-  for (const Node& owner : cluster.owners) {
-    if (std::error_code ignored; killed && fs::is_socket(owner.socket, ignored)) {
-      fs::remove(owner.socket, ignored);
-    }
+  if (killed) {
+    remove_sockets(cluster);
   }
   return killed;
 }

@@ -48,7 +48,7 @@ std::vector<std::string> common_argv(const Node& node, net::Role role, const Clu
 std::string socket_path(const std::string& dir, const std::string& name) {
   const std::string path = fmt::format("{}/{}.sock", dir, name);
   const bool fits = path.size() < sizeof sockaddr_un::sun_path;
-  return fits ? path : fmt::format("/tmp/poolkv-{:016x}-{}.sock", entropy(), name);
+  return fits ? path : fmt::format("/tmp/poolkv-{:016x}/{}.sock", entropy(), name);
 }
 
 }  // namespace

@@ -71,7 +71,8 @@ Result<> start_node(Node& node, Lifetime lifetime) {
   if (access(node.argv.front().c_str(), X_OK) != 0) {
     return errno_error("cannot run " + node.argv.front());
   }
-  const Fd log(open(node.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  const Fd log(
+      open(node.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_CLOEXEC, 0644));
   if (!log) {
     return errno_error("cannot write " + node.log);
   }

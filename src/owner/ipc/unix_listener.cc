@@ -1,6 +1,5 @@
 #include "owner/ipc/unix_listener.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -8,6 +7,7 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "base/private_path.h"
 #include "pool/handover.h"
 
 namespace poolkv::owner {
@@ -38,18 +38,16 @@ Result<> remove_stale_socket(const std::string& path, const pool::SocketAddress&
   return {};
 }
 
-// Workers trust whoever listens at the path, and go back to it by themselves. It is no error, since
-// a volume that only one pod can see is often open to all.
-void warn_if_others_can_take(const std::string& path) {
-  const std::filesystem::path folder = std::filesystem::path(path).parent_path() / ".";
-  struct stat status {};
-  if (stat(folder.c_str(), &status) == 0 &&
-      ((status.st_mode & S_IWOTH) != 0 || (status.st_uid != 0 && status.st_uid != geteuid()))) {
-    spdlog::warn(
-        "another user can write to the folder of {}, and so pass for this owner while it is down; "
-        "give --socket a folder of the owner's own",
-        path);
+// Workers trust whoever listens at the path, and go back to it by themselves. So whoever could take
+// it while the owner is down would read what they put, and choose what they get.
+Result<> check_folder_of(const std::string& path) {
+  const Result<> checked = check_private(std::filesystem::path(path).parent_path() / ".");
+  if (!checked) {
+    return Error{checked.error().code,
+                 "cannot create the socket " + path + ": " + checked.error().message +
+                     "; give --socket a folder that only root and the owner's user can change"};
   }
+  return {};
 }
 
 }  // namespace
@@ -59,6 +57,9 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path
   const Result<pool::SocketAddress> address = pool::SocketAddress::of(path);
   if (!address) {
     return address.error();
+  }
+  if (Result<> checked = check_folder_of(path); !checked) {
+    return checked.error();
   }
   if (Result<> removed = remove_stale_socket(path, *address); !removed) {
     return removed.error();
@@ -78,7 +79,6 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path
       listen(door->socket().get(), SOMAXCONN) != 0) {
     return errno_error("cannot listen on the socket " + path);
   }
-  warn_if_others_can_take(path);
   return door;
 }
 

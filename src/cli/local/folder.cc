@@ -1,0 +1,118 @@
+#include "cli/local/folder.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "base/private_path.h"
+#include "cli/local/process.h"
+
+namespace poolkv::local {
+namespace {
+
+namespace fs = std::filesystem;
+
+// `poolkv credentials` makes folders that look the same, and those must never be deleted.
+constexpr const char* kMarkOfUp = "made-by-poolkv-up";
+
+fs::path credentials_in(const std::string& dir) {
+  return fs::path(dir) / "credentials";
+}
+
+bool is_there(const fs::path& path) {
+  std::error_code counts_as_absent;
+  return fs::exists(fs::symlink_status(path, counts_as_absent));
+}
+
+Result<> clear_out(const Cluster& old) {
+  if (!find_processes(old.nodes()).empty()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("a cluster is running in {0}; stop it with `poolkv down --dir {0}`, "
+                             "or choose another --dir",
+                             old.dir)};
+  }
+  std::error_code shows_in_the_next_step;
+  if (is_there(credentials_in(old.dir) / kMarkOfUp)) {
+    fs::remove_all(credentials_in(old.dir), shows_in_the_next_step);
+  }
+  for (size_t number = 0; number < old.masters.size(); ++number) {
+    const fs::path disk = fmt::format("{}/m{}", old.dir, number);
+    if (old.masters[number].data_dir == disk) {
+      fs::remove_all(disk, shows_in_the_next_step);
+    }
+  }
+  return {};
+}
+
+Result<> check_nothing_is_in_the_way(const Cluster& cluster) {
+  std::vector<fs::path> wanted;
+  if (!cluster.credentials.empty()) {
+    wanted.push_back(credentials_in(cluster.dir));
+  }
+  for (const Node& master : cluster.masters) {
+    wanted.emplace_back(master.data_dir);
+  }
+  if (const auto taken = std::ranges::find_if(wanted, is_there); taken != wanted.end()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 taken->string() +
+                     " is in the way, and `poolkv up` did not make it; move it, or choose another "
+                     "--dir"};
+  }
+  return {};
+}
+
+Result<> make_credentials(const fs::path& folder) {
+  if (Result<> made = make_private_folder(folder); !made) {
+    return made;
+  }
+  std::ofstream(folder / kMarkOfUp) << "The next `poolkv up` deletes this folder.\n";
+  return net::issue_credentials(folder);
+}
+
+}  // namespace
+
+Result<> prepare_folder(const std::string& dir) {
+  if (const Result<> made = make_private_folder(dir); !made) {
+    return Error{made.error().code,
+                 made.error().message + "; give --dir a folder that only you can change"};
+  }
+  if (!is_there(dir + "/cluster.json")) {
+    return {};
+  }
+  const Result<Cluster> old = read_cluster(fs::canonical(dir));
+  return old ? clear_out(*old)
+             : Error{old.error().code, old.error().message + "; move it, or choose another --dir"};
+}
+
+Result<> furnish_folder(const Cluster& cluster) {
+  Result<> done = check_nothing_is_in_the_way(cluster);
+  if (done) {
+    done = write_cluster(cluster);  // First, so that a failed start can be cleared out.
+  }
+  if (done && !cluster.credentials.empty()) {
+    done = make_credentials(credentials_in(cluster.dir));
+  }
+  for (size_t i = 0; done && i < cluster.owners.size(); ++i) {
+    done = make_private_folder(fs::path(cluster.owners[i].socket).parent_path());
+  }
+  return done;
+}
+
+// Sockets whose paths would be too long have a folder elsewhere, which goes once it is empty.
+void remove_sockets(const Cluster& cluster) {
+  for (const Node& owner : cluster.owners) {
+    const fs::path folder = fs::path(owner.socket).parent_path();
+    std::error_code ignored;
+    if (!check_private(folder)) {
+      continue;
+    }
+    if (fs::is_socket(owner.socket, ignored)) {
+      fs::remove(owner.socket, ignored);
+    }
+    if (!fs::equivalent(folder, cluster.dir, ignored)) {
+      fs::remove(folder, ignored);
+    }
+  }
+}
+
+}  // namespace poolkv::local
