@@ -14,7 +14,8 @@ LeaseTable::LeaseTable(Mapping memory, uint32_t slots)
       counts_(memory_.at<std::atomic<uint64_t>>(sizeof(Header))) {}
 
 bool LeaseTable::holds(SlotId slot) const {
-  return counts_[raw(slot)] != 0;
+  // The word is read again, since a claim may have become a view just before the worker closed.
+  return counts_[raw(slot)] != 0 && (!has_closed() || counts_[raw(slot)] % kClaim != 0);
 }
 
 void LeaseTable::collect_hits(std::vector<SlotId>& slots) {
@@ -44,6 +45,14 @@ bool LeaseTable::arrive() {
 
 bool LeaseTable::turn_away() {
   return decide(Presence::kDeparted);
+}
+
+void LeaseTable::close() {
+  header_->presence = Presence::kClosed;
+}
+
+bool LeaseTable::has_closed() const {
+  return header_->presence == Presence::kClosed;
 }
 
 void LeaseTable::depart() {

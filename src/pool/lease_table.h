@@ -30,6 +30,9 @@ class LeaseTable {
   void drop_claim(SlotId slot);
   bool open_view(SlotId slot);   // True for the first.
   bool close_view(SlotId slot);  // True for the last.
+  // A slot that is mapped for writing counts as a view of it.
+  void open_slot(SlotId slot) { counts_[raw(slot)] += kView; }
+  void close_slot(SlotId slot) { counts_[raw(slot)] -= kView; }
   bool holds(SlotId slot) const;
 
   // The hits that the owner has not collected in time are overwritten.
@@ -43,6 +46,10 @@ class LeaseTable {
   // without arriving. Only one of the two succeeds.
   bool arrive();
   bool turn_away();
+  // The worker's word that it will open no more views or slots. From then on only those that are
+  // open hold anything, whatever the owner has claimed or reserved for it.
+  void close();
+  bool has_closed() const;
   // The worker's word that it will never again read or write the pool. It needs no socket, as a
   // view can outlive that.
   void depart();
@@ -58,7 +65,7 @@ class LeaseTable {
   static constexpr uint64_t kClaim = uint64_t{1} << 32;
   static constexpr uint32_t kHitsKept = 4096;
 
-  enum class Presence : uint32_t { kExpected, kArrived, kDeparted };
+  enum class Presence : uint32_t { kExpected, kArrived, kDeparted, kClosed };
   struct Header;
 
   bool decide(Presence outcome);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
 #include "client/attach/slot_mappings.h"
 #include "client/errors.h"
 #include "pool/read_lease.h"
@@ -15,11 +14,11 @@ Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
               protocol::worker_budget(handover.pool_bytes)},
       settings_(handover.settings),
       index_(std::move(handover.index)),
-      leases_(std::move(handover.leases)) {
+      leases_(std::move(handover.leases)),
+      parts_(segments_.size() + 1) {
   channel_.emplace(std::move(handover.socket), std::move(handover.mailboxes), std::move(chores));
   for (size_t i = 0; i < segments_.size(); ++i) {
     segments_[i].mapping = std::move(handover.segments[i]);
-    POOLKV_CHECK(users_.enter());
   }
 }
 
@@ -32,7 +31,9 @@ std::shared_ptr<Attachment> Attachment::make(Handover handover,
 
 void Attachment::retire() {
   channel_->close();
-  POOLKV_CHECK(!users_.close());  // The segments have yet to leave.
+  if (calls_.close()) {
+    end_calls();
+  }
   for (Segment& segment : segments_) {
     if (segment.users.close()) {
       dispose_of(segment);
@@ -42,12 +43,19 @@ void Attachment::retire() {
 
 void Attachment::dispose_of(Segment& segment) {
   segment.mapping = {};
-  if (users_.leave()) {
-    dispose();
-  }
+  end_part();
 }
 
-void Attachment::dispose() {
+// Nobody is left to give back what a late reply brings.
+void Attachment::end_calls() {
+  leases_->close();
+  end_part();
+}
+
+void Attachment::end_part() {
+  if (--parts_ > 0) {
+    return;
+  }
   const std::shared_ptr<Attachment> last = std::move(self_);
   leases_->depart();
   channel_.reset();
@@ -84,6 +92,9 @@ Result<Slot> Attachment::open_slot(const protocol::Reservation& reservation, con
     return buffer.error();
   }
   slot.buffer_ = *buffer;
+  if (!buffer->empty()) {
+    leases_->open_slot(reservation.slot);
+  }
   return slot;
 }
 
@@ -95,7 +106,10 @@ bool Attachment::verify(const View& view, uint32_t checksum) {
 }
 
 ByteSpan Attachment::seal(Slot& slot) {
-  unmap_slot(std::exchange(slot.buffer_, {}));
+  if (!slot.buffer_.empty()) {
+    unmap_slot(std::exchange(slot.buffer_, {}));
+    slot.attachment_->leases_->close_slot(SlotId{slot.slot_});
+  }
   return slot.in_pool_;
 }
 

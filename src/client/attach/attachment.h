@@ -30,7 +30,7 @@ class alignas(64) Attachment {
   // Empty once retired.
   AttachmentGuard acquire() {
     prefetch_lines(this, kLinesForHit);
-    return AttachmentGuard(users_.enter() ? this : nullptr);
+    return AttachmentGuard(calls_.enter() ? this : nullptr);
   }
   void retire();
 
@@ -94,12 +94,13 @@ class alignas(64) Attachment {
   // Any of these may be the end of this object.
   void leave_segment(size_t segment);
   void dispose_of(Segment& segment);
-  void dispose();
+  void end_calls();
+  void end_part();
 
   static constexpr size_t kLinesForHit = 4;
 
   // A local hit needs everything down to `leases_`, so that is kept together.
-  ClosableRefCount users_;                 // Guards, and segments that are mapped.
+  ClosableRefCount calls_;                 // Guards.
   std::atomic<int64_t> viewed_bytes_ = 0;  // Each slot counts once, however many views it has.
   const ForkGuard fork_guard_;
   std::vector<Segment> segments_;
@@ -108,13 +109,14 @@ class alignas(64) Attachment {
   std::optional<pool::Index> index_;
   std::optional<pool::LeaseTable> leases_;
 
+  std::atomic<size_t> parts_;  // The segments that are mapped, and the calls as one.
   std::optional<Channel> channel_;
   std::shared_ptr<Attachment> self_;
 };
 
 inline void LeaveAttachment::operator()(Attachment* attachment) const {
-  if (attachment->users_.leave()) {
-    attachment->dispose();
+  if (attachment->calls_.leave()) {
+    attachment->end_calls();
   }
 }
 

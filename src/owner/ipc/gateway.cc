@@ -33,6 +33,7 @@ class SocketGateway final : public Gateway {
   void read_request(Worker& worker);
   void hang_up(Worker& worker);
   void disown(Worker& worker);
+  void report_gone(Worker& worker);
   void remove(Worker& worker);
   void survey();
 
@@ -153,6 +154,12 @@ void SocketGateway::disown(Worker& worker) {
   }
 }
 
+void SocketGateway::report_gone(Worker& worker) {
+  if (!std::exchange(worker.is_gone, true)) {
+    events_->on_worker_gone(worker.id);
+  }
+}
+
 void SocketGateway::remove(Worker& worker) {
   const WorkerId id = worker.id;
   if (worker.socket) {
@@ -160,7 +167,7 @@ void SocketGateway::remove(Worker& worker) {
   }
   loop_->unwatch(worker.peer.pidfd.get());
   pool_->remove_worker(id);
-  events_->on_worker_gone(id);
+  report_gone(worker);
   std::unique_lock lock(mutex_);
   const auto last_reference = workers_.extract(id);
   lock.unlock();  // Unmapping takes a while.
@@ -179,6 +186,9 @@ void SocketGateway::survey() {
     if (!worker.leases->is_intact()) {
       disown(worker);
       continue;
+    }
+    if (!worker.socket && worker.leases->has_closed()) {
+      report_gone(worker);
     }
     const auto seconds = worker.watch.oldest(*worker.leases, pool_->slots_used(), now) / 1s;
     if (seconds > facts.oldest_lease_seconds) {

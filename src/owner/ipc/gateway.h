@@ -35,7 +35,7 @@ class GatewayEvents {
   virtual ~GatewayEvents() = default;
 
   virtual void on_request(WorkerId worker, const protocol::WorkerRequest& request) = 0;
-  // It can no longer touch the pool, and its read leases have ended.
+  // Once. It will ask nothing more, and can touch the pool only where its lease table says.
   virtual void on_worker_gone(WorkerId worker) = 0;
 };
 

@@ -21,6 +21,7 @@ struct Worker {
   Fd socket;
   std::atomic<uint32_t> requests_in_flight = 0;
   LeaseWatch watch;
+  bool is_gone = false;  // The core has been told.
 };
 
 // Makes the worker's own shared memory, adds it to the pool, and hands everything over. A client

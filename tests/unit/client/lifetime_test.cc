@@ -45,12 +45,13 @@ TEST_F(Lifetime, AViewOutlivesItsValueAndItsClient) {
   EXPECT_TRUE(eventually([&] { return owner_->facts().workers == 1; }));
 }
 
-TEST_F(Lifetime, ASlotStaysReservedAfterItsClientCloses) {
+TEST_F(Lifetime, ASlotKeepsItsRoomAfterItsClientCloses) {
   std::optional<Slot> slot = *Client::connect(socket_)->reserve("key", 10);
   ASSERT_THAT(client_.put("other", value_), IsOk());
-  EXPECT_EQ(owner_->reserved(), 1);
+  ASSERT_TRUE(eventually([&] { return owner_->reserved() == 0; }));
+  EXPECT_EQ(owner_->leased(), 1) << "the lease table keeps it from then on";
   EXPECT_THAT(slot->commit(), FailsWith(kRefused, "closed"));
-  EXPECT_TRUE(eventually([&] { return owner_->reserved() == 0; }));
+  EXPECT_EQ(owner_->leased(), 0);
 }
 
 TEST_F(Lifetime, CallsCarryOnWithTheNextOwner) {
@@ -103,7 +104,7 @@ TEST_F(Lifetime, AForkedChildLeavesItsParentsLeasesAlone) {
     return refused && mappings_of("poolkv") == 0 ? 0 : 1;
   });
   EXPECT_EQ(child.wait(), 0);
-  EXPECT_EQ(owner_->leased(), 1);
+  EXPECT_EQ(owner_->leased(), 2) << "the view and the slot";
   EXPECT_THAT(slot->commit(), IsOk());
 }
 
@@ -141,7 +142,8 @@ TEST(Worker, KeepsWhatItHoldsWhileStoppedAndLosesItByDying) {
   const LoneOwner owner(folder / "socket");
   ASSERT_TRUE(eventually([&] { return owner.facts().oldest_lease_seconds >= 1; }));
   EXPECT_EQ(owner.facts().oldest_lease_pid, worker.pid());
-  EXPECT_TRUE(eventually([&] { return owner.leased() == 1 && owner.reserved() == 1; }));
+  EXPECT_TRUE(eventually(
+      [&] { return owner.leased() == 2 && owner.reserved() == 1; }));  // A slot is in both.
   worker.signal(SIGKILL);
   EXPECT_TRUE(eventually([&] { return owner.leased() + owner.reserved() == 0; }));
 }

@@ -1,0 +1,51 @@
+"""What is closed, or forked off, holds nothing and keeps nobody waiting (bugs 34, 36 and 44)."""
+
+import poolkv
+from harness import MIB, PATIENCE, metric, payload, put_eventually, read, wait_until
+
+BLOCKS = [f"block {number}" for number in range(20)]
+
+
+def test_a_closed_client_keeps_only_its_views_of_what_it_was_lent(start_cluster):
+    cluster = start_cluster(masters=1, owners=3)
+    owner, writer, store = cluster.owners[0], cluster.connect(1), cluster.connect(0)
+    for key in BLOCKS:
+        put_eventually(writer, key, payload(key, MIB))
+    view = store.get(BLOCKS[0], timeout=PATIENCE)
+    reader = cluster.connect(0)
+    wait_until(lambda: len(reader.restore(BLOCKS, timeout=PATIENCE)) == 20, "all are here")
+    # A key that is not here yet makes the stream ask the owner for all that follow it.
+    first = next(key for key in map(str, range(1000)) if lies_elsewhere(writer, owner, key))
+
+    with owner.paused():
+        stream = store.restore_stream([first, *BLOCKS], timeout=PATIENCE)
+        stream.close()
+        store.close()
+    reader.get(first, timeout=PATIENCE).release()
+    assert not any(writer.delete_many([first, *BLOCKS], timeout=PATIENCE))
+
+    wait_until(lambda: metric(owner, "passing_bytes") == MIB, "only the view is held", 20)
+    assert bytes(view) == payload(BLOCKS[0], MIB)
+
+
+def lies_elsewhere(store, owner, key):
+    put_eventually(store, key, b"value")
+    return owner.name not in store.where(key, timeout=PATIENCE).owners
+
+
+def test_a_closed_client_keeps_no_room_that_came_too_late(start_cluster):
+    cluster = start_cluster(masters=1, owners=2, pool_mib=64)
+    owner, store = cluster.owners[0], cluster.connect(0)
+    put_eventually(store, "held", b"held")
+    view = store.get("held", timeout=PATIENCE)
+    slot = store.reserve("aborted", MIB, timeout=PATIENCE)
+    with owner.paused():
+        late = store.reserve_many(BLOCKS, [MIB] * len(BLOCKS), timeout=0.1)
+        assert all(isinstance(each, poolkv.Refused) for each in late)
+        slot.abort()
+        store.close()
+    other = cluster.connect(0)
+    put_eventually(other, "after", b"after")
+
+    wait_until(lambda: metric(owner, "passing_bytes") == 0, "nothing is reserved", 20)
+    assert bytes(view) == read(other, "held")
