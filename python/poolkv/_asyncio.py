@@ -7,6 +7,7 @@ that, since a task that is being cancelled may never get to await again.
 from __future__ import annotations
 
 import asyncio
+import os
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
@@ -23,9 +24,10 @@ class _Watcher:
     def __init__(self, queue: Queue) -> None:
         self.loop = asyncio.get_running_loop()
         self._queue = queue
-        self._fd = queue.fileno()
+        # Its own, since another thread may close the queue, and the number be given to another file.
+        self._fd = os.dup(queue.fileno())
         self._waiters: dict[int, list[asyncio.Future[None]]] = {}
-        self.loop.add_reader(self._fd, lambda: self._wake(queue.drain()))
+        self.loop.add_reader(self._fd, self._drain)
 
     def watch(self, ticket: int) -> list[asyncio.Future[None]]:
         return self._waiters.setdefault(ticket, [])
@@ -37,19 +39,29 @@ class _Watcher:
         )
 
     def stop(self) -> None:
+        """On the loop's thread, unless the loop is not running. It may be repeated."""
         if self.loop.is_closed():
-            del _watchers[self._queue]
-        else:
-            self._wake(list(self._waiters))
+            self._waiters.clear()
+        self.wake(list(self._waiters))
 
-    def _wake(self, tickets: Iterable[int]) -> None:
+    def _drain(self) -> None:
+        try:
+            tickets = self._queue.drain()
+        except InvalidArgument:  # Another thread is closing the queue, and then stops this.
+            self.loop.remove_reader(self._fd)
+        else:
+            self.wake(tickets)
+
+    def wake(self, tickets: Iterable[int]) -> None:
         for ticket in tickets:
             for waiter in self._waiters.pop(ticket, []):
                 if not waiter.done():
                     waiter.set_result(None)
-        if not self._waiters:
-            self.loop.remove_reader(self._fd)
+        if not self._waiters and _watchers.get(self._queue) is self:
             del _watchers[self._queue]
+            if not self.loop.is_closed():
+                self.loop.remove_reader(self._fd)
+            os.close(self._fd)
 
 
 _watchers: dict[Queue, _Watcher] = {}
@@ -70,6 +82,8 @@ def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
     watcher = _watcher_of(pending.queue)
     waiter: asyncio.Future[None] = watcher.loop.create_future()
     watcher.watch(pending.ticket).append(waiter)
+    if pending.done():  # The queue was closed meanwhile, and may have found no watcher to stop.
+        watcher.loop.call_soon(watcher.wake, [pending.ticket])
     return waiter
 
 
@@ -123,5 +137,12 @@ def throw(pending: Pending[Any], kind: Any, value: Any = None, traceback: Any = 
 
 
 def on_closed(queue: Queue) -> None:
-    if queue in _watchers:
-        _watchers[queue].stop()
+    """On any thread, or in a signal handler, once all of the queue's calls are done."""
+    watcher = _watchers.get(queue)
+    if watcher is None:
+        return
+    if watcher.loop.is_running():
+        with suppress(RuntimeError):  # The loop has just been closed.
+            watcher.loop.call_soon_threadsafe(watcher.stop)
+            return
+    watcher.stop()

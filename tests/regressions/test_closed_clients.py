@@ -1,7 +1,11 @@
 """What is closed, or forked off, holds nothing and keeps nobody waiting (bugs 34, 36 and 44)."""
 
+import signal
+
+import pytest
+
 import poolkv
-from harness import MIB, PATIENCE, metric, payload, put_eventually, read, wait_until
+from harness import MIB, PATIENCE, metric, payload, put_eventually, read, wait_until, worker
 
 BLOCKS = [f"block {number}" for number in range(20)]
 
@@ -49,3 +53,37 @@ def test_a_closed_client_keeps_no_room_that_came_too_late(start_cluster):
 
     wait_until(lambda: metric(owner, "passing_bytes") == 0, "nothing is reserved", 20)
     assert bytes(view) == read(other, "held")
+
+
+AWAITER = """
+import asyncio, signal, sys, threading, poolkv
+queue = poolkv.connect(sys.argv[1], timeout=60).queue()
+
+async def main():
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(lambda _, context: print(context))
+    print("connected")
+    signal.sigwait([signal.SIGUSR1])
+    if sys.argv[2] == "thread":
+        threading.Timer(0.3, queue.close).start()
+    else:
+        signal.signal(signal.SIGALRM, lambda *_: queue.close())
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+    try:
+        await queue.get("key", timeout=None)
+    except poolkv.Error:
+        print("ended")
+
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+asyncio.run(main())
+"""
+
+
+@pytest.mark.parametrize("closer", ["thread", "signal handler"])
+def test_closing_a_queue_from_outside_its_loop_ends_every_await(start_cluster, closer):
+    owner = start_cluster(masters=1, owners=2, pool_mib=16).owners[0]
+    with worker(AWAITER, owner.socket, closer) as awaiter:
+        assert awaiter.stdout.readline() == "connected\n"
+        with owner.paused():
+            awaiter.send_signal(signal.SIGUSR1)
+            assert awaiter.communicate(timeout=PATIENCE / 2)[0] == "ended\n"

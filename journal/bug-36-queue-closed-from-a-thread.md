@@ -1,0 +1,12 @@
+# Bug 36: closing a queue from outside its loop left its awaiters asleep
+
+**How it showed.** A task awaited a call, and another thread or a signal handler closed the queue. The task slept on beyond its timeout.
+
+**Cause.** The waiters' futures were completed from outside the event loop, which nothing woke.
+
+**Fix.** The closer asks the loop to do that, by `call_soon_threadsafe`. The loop watches a duplicate of the queue's descriptor, since
+the queue's own is closed before the loop hears of it, and its number could be given to another file.
+
+**Test.** `test_closing_a_queue_from_outside_its_loop_ends_every_await`, in `tests/regressions/test_closed_clients.py`.
+
+**Cost.** Two more system calls each time that a queue goes from having no awaiter to having one.
