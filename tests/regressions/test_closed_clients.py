@@ -87,3 +87,34 @@ def test_closing_a_queue_from_outside_its_loop_ends_every_await(start_cluster, c
         with owner.paused():
             awaiter.send_signal(signal.SIGUSR1)
             assert awaiter.communicate(timeout=PATIENCE / 2)[0] == "ended\n"
+
+
+FORKER = """
+import contextlib, os, sys, threading, poolkv
+
+def has_pool():
+    names = [open("/proc/self/maps").read()]
+    for number in os.listdir("/proc/self/fd"):
+        with contextlib.suppress(OSError):
+            names.append(os.readlink(f"/proc/self/fd/{number}"))
+    return any("memfd:poolkv" in name for name in names)
+
+def attach_again_and_again():
+    for _ in range(300):
+        poolkv.connect(sys.argv[1], timeout=60).close()
+    print("attached")
+
+attacher = threading.Thread(target=attach_again_and_again)
+attacher.start()
+holders = 0
+while attacher.is_alive():
+    if (child := os.fork()) == 0:
+        os._exit(has_pool())
+    holders += os.waitpid(child, 0)[1] != 0
+print(holders)
+"""
+
+
+def test_a_child_that_is_forked_during_an_attach_gets_none_of_the_pool(cluster):
+    with worker(FORKER, cluster.owners[0].socket) as forker:
+        assert forker.communicate(timeout=3 * PATIENCE)[0].split() == ["attached", "0"]

@@ -1,10 +1,13 @@
 #include "client/attach/handshake.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <cerrno>
 
 #include "base/codec.h"
 #include "client/threads.h"
+#include "pool/fork_fence.h"
 #include "pool/handover.h"
 #include "pool/segments.h"
 
@@ -88,58 +91,89 @@ Result<> check_same_clock(const pool::Greeting& greeting, Time dialled_at) {
   return {};
 }
 
-Result<std::vector<Fd>> receive_files(const Fd& socket, size_t count, Deadline& deadline) {
-  std::vector<Fd> files;
-  while (files.size() < count) {
+// By the file's place in the handover.
+Result<Mapping> map_file(const Fd& file, size_t place, uint64_t pool_bytes) {
+  const uint32_t slots = pool::slot_limit(pool_bytes);
+  switch (place) {
+    case 0:
+      return Mapping::of(file, pool::Index::bytes_for(slots), Access::kReadOnly);
+    case 1:
+      return Mapping::of(file, pool::LeaseTable::bytes_for(slots), Access::kReadWrite);
+    case 2:
+      return Mapping::of(file, pool::Mailboxes::bytes(), Access::kReadWrite);
+    default:
+      return Mapping::of(file, pool::segment_bytes(pool_bytes, place - kFilesBeforeSegments),
+                         Access::kReadOnly);
+  }
+}
+
+// Each message's files are closed again before the next is awaited.
+Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_bytes,
+                                              Deadline& deadline) {
+  const size_t count = kFilesBeforeSegments + pool::segment_count(pool_bytes);
+  std::vector<Mapping> mappings;
+  while (mappings.size() < count) {
     if (Result<> ready = await_message(socket, deadline); !ready) {
       return ready.error();
     }
+    const auto no_forks = pool::hold_off_forks();
+    std::vector<Fd> files;
     if (!pool::receive_files(socket, files)) {
       return errno_error("cannot receive the pool from the owner");
     }
-  }
-  return files;
-}
-
-Result<std::vector<Mapping>> map_segments(std::span<const Fd> files, uint64_t pool_bytes) {
-  std::vector<Mapping> segments;
-  for (size_t i = 0; i < pool::segment_count(pool_bytes); ++i) {
-    const uint64_t bytes = pool::segment_bytes(pool_bytes, i);
-    Result<Mapping> segment = Mapping::of(files[i], bytes, Access::kReadOnly);
-    if (!segment) {
-      return segment.error();
+    for (size_t i = 0; i < files.size() && mappings.size() < count; ++i) {
+      Result<Mapping> mapping = map_file(files[i], mappings.size(), pool_bytes);
+      if (!mapping) {
+        return mapping.error();
+      }
+      mappings.push_back(*std::move(mapping));
     }
-    segments.push_back(*std::move(segment));
   }
-  return segments;
+  return mappings;
 }
 
-Result<Handover> map(Fd socket, const pool::Greeting& greeting, std::span<const Fd> files) {
+Handover assemble(Fd socket, const pool::Greeting& greeting, std::vector<Mapping> mappings) {
   const uint32_t slots = pool::slot_limit(greeting.pool_bytes);
-  auto index = Mapping::of(files[0], pool::Index::bytes_for(slots), Access::kReadOnly);
-  auto leases = Mapping::of(files[1], pool::LeaseTable::bytes_for(slots), Access::kReadWrite);
-  auto mailboxes = Mapping::of(files[2], pool::Mailboxes::bytes(), Access::kReadWrite);
-  for (const Result<Mapping>* mapping : {&index, &leases, &mailboxes}) {
-    if (!*mapping) {
-      return mapping->error();
-    }
-  }
-  auto segments = map_segments(files.subspan(kFilesBeforeSegments), greeting.pool_bytes);
-  if (!segments) {
-    return segments.error();
-  }
   Handover handover{std::move(socket),
                     greeting.pool_bytes,
                     greeting.settings,
-                    pool::Index(*std::move(index), slots),
-                    pool::LeaseTable(*std::move(leases), slots),
-                    pool::Mailboxes(*std::move(mailboxes), greeting.spin),
-                    *std::move(segments)};
+                    pool::Index(std::move(mappings[0]), slots),
+                    pool::LeaseTable(std::move(mappings[1]), slots),
+                    pool::Mailboxes(std::move(mappings[2]), greeting.spin),
+                    {std::move_iterator(mappings.begin() + kFilesBeforeSegments),
+                     std::move_iterator(mappings.end())}};
   const uint32_t likely_slots =
       std::min(greeting.pool_bytes / kSmallBlockBytes, kMostSlotsPopulated);
   handover.index.populate(greeting.settings.shards, likely_slots);
   handover.leases.populate(likely_slots);
   return handover;
+}
+
+// Takes the socket only if it has received all the files.
+Result<Handover> receive_handover(Fd& socket, Time dialled_at, Deadline& deadline) {
+  const Result<pool::Greeting> greeting = receive_greeting(socket, deadline);
+  if (!greeting) {
+    return greeting.error();
+  }
+  if (const Result<> same = check_same_clock(*greeting, dialled_at); !same) {
+    return same.error();
+  }
+  Result<std::vector<Mapping>> mappings = receive_mappings(socket, greeting->pool_bytes, deadline);
+  if (!mappings) {
+    return mappings.error();
+  }
+  Handover handover = assemble(std::move(socket), *greeting, *std::move(mappings));
+  if (!handover.leases.arrive()) {
+    return Error{ErrorCode::kRetry, "the owner hung up before it let this worker in"};
+  }
+  return handover;
+}
+
+// A child that was forked meanwhile has the socket too, and would keep the files that wait in it.
+void drop_unread_files(const Fd& socket) {
+  shutdown(socket.get(), SHUT_RDWR);
+  for (char byte = 0; recv(socket.get(), &byte, 1, MSG_DONTWAIT) > 0;) {
+  }
 }
 
 }  // namespace
@@ -150,21 +184,9 @@ Result<Handover> shake_hands(const std::string& socket_path, Deadline& deadline)
   if (!socket) {
     return socket.error();
   }
-  const Result<pool::Greeting> greeting = receive_greeting(*socket, deadline);
-  if (!greeting) {
-    return greeting.error();
-  }
-  if (const Result<> same = check_same_clock(*greeting, dialled_at); !same) {
-    return same.error();
-  }
-  const size_t count = kFilesBeforeSegments + pool::segment_count(greeting->pool_bytes);
-  const Result<std::vector<Fd>> files = receive_files(*socket, count, deadline);
-  if (!files) {
-    return files.error();
-  }
-  Result<Handover> handover = map(*std::move(socket), *greeting, *files);
-  if (handover && !handover->leases.arrive()) {
-    return Error{ErrorCode::kRetry, "the owner hung up before it let this worker in"};
+  Result<Handover> handover = receive_handover(*socket, dialled_at, deadline);
+  if (*socket) {
+    drop_unread_files(*socket);
   }
   return handover;
 }
