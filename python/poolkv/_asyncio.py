@@ -24,7 +24,7 @@ class _Watcher:
     def __init__(self, queue: Queue) -> None:
         self.loop = asyncio.get_running_loop()
         self._queue = queue
-        # Its own, since another thread may close the queue, and the number be given to another file.
+        # Its own, since another thread may close the queue, and the number be given out again.
         self._fd = os.dup(queue.fileno())
         self._waiters: dict[int, list[asyncio.Future[None]]] = {}
         self.loop.add_reader(self._fd, self._drain)

@@ -14,7 +14,7 @@ namespace poolkv {
 // One fleet's key for digests. Nobody outside the fleet can make two keys collide.
 using DigestSecret = std::array<uint64_t, 2>;
 
-// Stands for a key everywhere beyond the client. Every bit is uniform.
+// Stands for a key everywhere beyond the client. Every bit is uniform, unless a worker made it up.
 struct Digest {
   uint64_t high = 0;
   uint64_t low = 0;
@@ -23,7 +23,8 @@ struct Digest {
 
   template <class Hash>
   friend Hash AbslHashValue(Hash hash, const Digest& digest) {
-    return Hash::combine(std::move(hash), digest.low);
+    // Both halves, since a worker sends digests and can choose them.
+    return Hash::combine(std::move(hash), digest.high, digest.low);
   }
 };
 

@@ -33,12 +33,23 @@ void Index::populate(uint16_t shards, uint32_t slots) const {
   memory_.populate(heads_, heads_ + head_mask_ + 1);
 }
 
+bool Index::is_full(const Link& head) const {
+  int length = 0;
+  for (uint32_t link = head; link != 0; link = entries_[link - 1].next) {
+    ++length;
+  }
+  return length == kLongestChain;
+}
+
 void Index::publish(const IndexEntry& published) {
   POOLKV_CHECK(raw(published.slot) < slots_);
   unpublish(published.key);
   Entry& entry = entries_[raw(published.slot)];
   POOLKV_CHECK(entry.version % 2 == 0);
   Link& head = head_of(published.key);
+  if (is_full(head)) {
+    return;
+  }
   entry.key_high = published.key.high;
   entry.key_low = published.key.low;
   entry.offset = published.extent.offset;

@@ -47,7 +47,12 @@ class Index {
   struct Entry;
   using Link = std::atomic<uint32_t>;  // A slot plus one. Zero ends a chain.
 
+  // Chains are a few entries long, unless a worker chooses digests that collide. An entry beyond
+  // this is left out, and its readers ask the owner.
+  static constexpr int kLongestChain = 64;
+
   Link& head_of(const Digest& key) const;
+  bool is_full(const Link& head) const;
 
   Mapping memory_;
   uint32_t slots_;
@@ -82,10 +87,9 @@ inline Index::Link& Index::head_of(const Digest& key) const {
 }
 
 inline std::optional<Sighting> Index::find(const Digest& key) const {
-  // Chains are a few entries long, but a reader that is overtaken can be led from one into another.
-  constexpr int kLongestWalk = 64;
+  // A reader that is overtaken can be led from one chain into another.
   uint32_t link = head_of(key);
-  for (int step = 0; link != 0 && step < kLongestWalk; ++step) {
+  for (int step = 0; link != 0 && step < kLongestChain; ++step) {
     const Entry& entry = entries_[link - 1];
     const uint64_t version = entry.version;
     if (version % 2 == 1 && entry.is_for(key)) {

@@ -40,6 +40,18 @@ TEST_F(ShardStateTest, APutThatIsSentAgainDoesNotUndoALaterOne) {
   EXPECT_EQ(record().value.id.sequence, 2);
 }
 
+TEST_F(ShardStateTest, DigestsThatAreChosenToCollideCannotMakeAPageLong) {
+  const auto put_of = [](uint64_t sequence, Digest key) {
+    return protocol::Put{{key, {kA, sequence}}, {kA, kB}};
+  };
+  for (uint64_t number = 1; number <= 2000; ++number) {
+    ASSERT_EQ(outcome(put_of(number, {number, 0})),
+              number <= 1024 ? WriteOutcome::kApplied : WriteOutcome::kOverloaded);
+  }
+  EXPECT_EQ(outcome(put_of(2001, {1, 0})), WriteOutcome::kApplied) << "an overwrite adds nothing";
+  EXPECT_EQ(outcome(put_of(2002, {1, 1})), WriteOutcome::kApplied) << "it has another page";
+}
+
 TEST_F(ShardStateTest, AnAbortedPutNeverApplies) {
   apply(protocol::Abort{{kA, 1}, kKey, kB});
   EXPECT_EQ(outcome(put(1)), WriteOutcome::kTimedOut);

@@ -102,6 +102,16 @@ TEST_F(PoolTest, CollidingKeysComeAndGoAsInAMap) {
   }
 }
 
+TEST_F(PoolTest, DigestsThatAreChosenToCollideCannotMakeAChainLong) {
+  for (uint32_t number = 0; number < 1000; ++number) {
+    pool_->publish({{number, 0}, SlotId{number}, {}, Epoch{1}});
+  }
+  for (uint32_t number = 0; number < 1000; ++number) {
+    ASSERT_EQ(index_.find({number, 0}).has_value(), number < 64) << number;
+    pool_->unpublish({number, 0});
+  }
+}
+
 TEST_F(PoolTest, HitsAreCollectedOnceAndNonsenseIsDropped) {
   leases_.record_hit(kSlot);
   leases_.record_hit(SlotId{kSlots});

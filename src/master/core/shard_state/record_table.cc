@@ -10,6 +10,7 @@ using protocol::Record;
 namespace {
 
 constexpr size_t kMeanRecordsPerPage = 64;
+constexpr size_t kMostRecordsPerPage = 1024;  // A page that is next to be split has about 128.
 constexpr size_t kUsualTagBytes = 160;
 
 // A key's ghost lies in a short queue, newest first, so that all are forgotten at about the same
@@ -34,6 +35,10 @@ RecordTable RecordTable::blank() {
 
 const Record* RecordTable::find(const Digest& key) const {
   return pages_[page_of(key)]->find(key);
+}
+
+bool RecordTable::has_room_for(const Digest& key) const {
+  return pages_[page_of(key)]->records().size() < kMostRecordsPerPage;
 }
 
 void RecordTable::put(const Record& record) {

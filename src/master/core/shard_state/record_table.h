@@ -23,6 +23,9 @@ class RecordTable {
 
   // The pointer lasts until the next change.
   const protocol::Record* find(const Digest& key) const;
+  // False only if a worker has chosen digests that all fall into the key's page. Every search of a
+  // page reads all of it, so a new key must then be refused.
+  bool has_room_for(const Digest& key) const;
   void put(const protocol::Record& record);
   void erase(const Digest& key);
 

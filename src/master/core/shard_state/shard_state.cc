@@ -103,6 +103,8 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
     }
     record.pinned = put.pin || (put.if_absent && old->pinned);
     end_value(*old, effect);
+  } else if (!records_.has_room_for(put.value.key)) {
+    return WriteOutcome::kOverloaded;
   } else {
     record.last_use = records_.last_use_of_evicted(put.value.key);
   }
