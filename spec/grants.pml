@@ -2,7 +2,8 @@
  *
  * The key's versions are numbered in the order of the log. `told` is the newest that anybody, on
  * any host, has heard of. The key is linearizable if no get returns a version older than `told` was
- * when the get began. The other owners appear only as those who are told.
+ * when the get began. The other owners appear only as those who are told. To keep the
+ * search small, the owner is a holder, and drops copies, only for the first value in its first epoch.
  *
  *   BREAK=1   nothing is told until every grant on an ended value is confirmed or has run out
  *   BREAK=2   a new leader waits for the leases of its predecessors
@@ -22,6 +23,7 @@
  *   BREAK=16  a clearing covers a fence only once that owner's leases have run out
  *   BREAK=17  a leader renews only owners that are in the roster in its log
  *   BREAK=18  a renewal reaches the owner behind the revocations that were sent before it
+ *   BREAK=19  a former holder cannot give up its grant, since a Saved may still be on its way
  */
 #ifndef BREAK
 #define BREAK 0
@@ -35,7 +37,7 @@
 #define HAS_VALUE(v) (v % 3 != 0) /* absent, put, overwritten, deleted or evicted, put again */
 
 /* Epochs alternate between two links, so a message can arrive after those of the next epoch. */
-mtype = { Lookup, Answer, Revoke, Confirm };
+mtype = { Lookup, Answer, Revoke, Confirm, Saved, Forget };
 chan to_leader[2] = [2] of { mtype, byte, byte }; /* kind, epoch, version */
 chan to_owner[2] = [2] of { mtype, byte, byte };
 
@@ -45,6 +47,7 @@ byte told;
 byte version;
 byte tombstone; /* the version that last ended a value, or 0 */
 bool enrolled, fenced, fence_cleared;
+bool holds; /* the record names the owner */
 byte clearing = NONE; /* proposed and not yet applied: the newest version that it covers, */
 bool clearing_fence;  /* and whether it covers the fence */
 
@@ -55,6 +58,7 @@ byte session;        /* the owner's epoch, as last heard */
 bool session_leased;
 byte granted = NONE; /* the version on which the owner has a grant */
 bool revoking;
+bool was_holder;
 byte deposed_version; /* what the last leader knew; kept only where rule 6 is left out */
 
 /* The renewal under way. It may overtake anything but a revocation. */
@@ -87,7 +91,8 @@ inline forget_renewal() {
 
 inline forget_grants() {
   granted = NONE;
-  revoking = false
+  revoking = false;
+  was_holder = false
 }
 
 /* Time passes, until every lease already given in a term below `bound` has run out. */
@@ -101,6 +106,7 @@ inline outlive_leases(bound) {
 
 inline start_epoch() {
   epoch++;
+  holds = false;
   leased = false;
   looking = false;
   joined = NONE;
@@ -121,10 +127,14 @@ end:
   do
   :: d_step { version < LAST_VERSION ->
        version++;
+       holds = (version == 1 && epoch == 1);
        if
        :: HAS_VALUE((version - 1)) -> tombstone = version
        :: else -> tombstone = (RULE(5) -> tombstone : 0)
        fi }
+  :: d_step { holds -> /* a drain, a repair or a Disown */
+       holds = false;
+       was_holder = (granted == version) }
   :: d_step { !enrolled -> enrolled = true }
   :: d_step { enrolled && !fenced ->
        fenced = true;
@@ -164,6 +174,15 @@ inline leader_receives(link) {
        fi;
        its_epoch = 0;
        its_version = 0 }
+  :: atomic { to_leader[link] ? [Forget, _, _] ->
+       to_leader[link] ? _, its_epoch, its_version;
+       if
+       :: its_epoch == session && its_version == version && granted == version && !holds &&
+          (!was_holder || !RULE(19)) -> forget_grants()
+       :: else
+       fi;
+       its_epoch = 0;
+       its_version = 0 }
   fi
 }
 
@@ -177,6 +196,9 @@ end:
        renewal_is_later = false;
        lease_is_later = false;
        to_owner[session % 2] ! Revoke, session, granted }
+  :: d_step { holds && session_leased && empty(to_owner[session % 2]) -> /* an unasked grant */
+       granted = version;
+       to_owner[session % 2] ! Saved, session, version }
   :: d_step { clearing == NONE && SETTLED && (tombstone != 0 || (fenced && !fence_cleared)) ->
        clearing = tombstone;
        clearing_fence = fenced && (!MAY_HOLD_LEASE || !RULE(16)) }
@@ -232,6 +254,11 @@ inline owner_receives(link) {
        fi;
        its_epoch = 0;
        its_version = 0 }
+  :: atomic { to_owner[link] ? [Saved, _, _] -> /* it fits any copy, such as one from a quorum read */
+       to_owner[link] ? _, its_epoch, its_version;
+       published = (its_epoch == epoch && fetching == NONE -> its_version : published);
+       its_epoch = 0;
+       its_version = 0 }
   :: atomic { to_owner[link] ? [Revoke, eval(epoch), _] && nfull(to_leader[link]) ->
        to_owner[link] ? _, _, its_version;
        published = (published == its_version -> NONE : published);
@@ -266,6 +293,9 @@ end:
   :: d_step { !looking && fetching == NONE && published == NONE && nfull(to_leader[epoch % 2]) ->
        looking = true;
        to_leader[epoch % 2] ! Lookup, epoch, 0 }
+  :: d_step { published == 1 && epoch == 1 && !looking && empty(to_leader[1]) -> /* it drops its copy */
+       to_leader[1] ! Forget, epoch, published;
+       published = NONE }
   :: owner_receives(0)
   :: owner_receives(1)
   :: d_step { fetching != NONE ->

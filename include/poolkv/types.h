@@ -27,8 +27,10 @@ inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(5);
 
 struct PutOptions {
-  bool pin = false;        // Never evict the value.
-  bool if_absent = false;  // Leave a value that is there, if it has all its copies.
+  bool pin = false;  // Never evict the value.
+  // Leave a value that is there, once its holders have verified their copies. One that is short of
+  // copies is evicted for the new one, unless it is pinned: then the put waits for its repair.
+  bool if_absent = false;
 };
 
 struct LookupOptions {

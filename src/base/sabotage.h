@@ -6,20 +6,26 @@ namespace poolkv {
 
 enum class Safeguard {
   kNone,
-  kAwaitRevocations,  // A change is visible only after every holder has confirmed.
-  kAwaitOldLeases,    // A new leader waits out its predecessor's serving leases.
-  kLeaderLease,       // Only a leader that is sure of its place answers.
-  kVoidOldEpochs,     // Grants end with their epoch.
-  kFreshNotFound,     // A get never takes not-found from a lookup that was sent before it.
-  kAwaitAllCopies,    // A put commits only with its R-th copy in place.
-  kApplyOnce,         // A retried write applies once.
-  kKeepUndecided,     // A copy stays until the shard has decided its put.
-  kCheckIncarnation,  // A commit that names a fenced incarnation is refused.
-  kCheckRoute,        // A source sends only the very value that was asked for.
-  kHonourReadLeases,  // Leased bytes are not freed.
-  kWithholdVote,      // A restarted master does not vote until it has caught up.
-  kScrub,             // Every copy is checked against its checksum now and then.
-  kDisown,            // A holder without a good copy comes off the record.
+  kAwaitRevocations,   // A change is visible only after every holder has confirmed.
+  kAwaitOldLeases,     // A new leader waits out its predecessor's serving leases.
+  kLeaderLease,        // Only a leader that is sure of its place answers.
+  kVoidOldEpochs,      // Grants end with their epoch.
+  kFreshNotFound,      // A get never takes not-found from a lookup that was sent before it.
+  kAwaitAllCopies,     // A put commits only with its R-th copy in place.
+  kApplyOnce,          // A retried write applies once.
+  kKeepUndecided,      // A copy stays until the shard has decided its put.
+  kCheckIncarnation,   // A commit that names a fenced incarnation is refused.
+  kCheckRoute,         // A source sends only the very value that was asked for.
+  kHonourReadLeases,   // Leased bytes are not freed.
+  kWithholdVote,       // A restarted master does not vote until it has caught up.
+  kScrub,              // Every copy is checked against its checksum now and then.
+  kDisown,             // A holder without a good copy comes off the record.
+  kKeepFormerHolders,  // A former holder is told of the value's end, whatever it has given up.
+  // Writes that find a value.
+  kAskHolders,      // One that leaves it is acknowledged only on the word of every holder,
+  kVerifyBytes,     // who has read its copy again.
+  kKeepPinned,      // `if_absent` never ends a pinned value,
+  kEvictToReplace,  // and ends another only as an eviction.
   // Which disk is a master.
   kNewDiskNewId,      // An empty disk never stands for the one that it replaces.
   kRetireForGood,     // A disk that has been succeeded never gets its name back.

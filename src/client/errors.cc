@@ -114,6 +114,11 @@ Result<> write_result(protocol::WriteOutcome outcome, const Limits& limits) {
           "copies; try again, and see `poolkv status`");
     case kHolderFenced:
       return refused("an owner that held a copy restarted during the write; try again");
+    case kKeyTaken:
+    case kUnverified:
+      return refused(
+          "the key has a value, but not all of its holders could show a good copy in time; try "
+          "again once it is repaired (see `poolkv status`), or replace it with a plain put");
     case kTimedOut:
       return refused("the write timed out before it could be committed; try again");
     case kOverloaded:

@@ -58,6 +58,7 @@ inline bool acts_for_its_owner(const ShardRequest& request) {
       [&](const Delete& erase) { return erase.id.writer; },
       [&](const Adopt& adopt) { return adopt.id.writer; },
       [&](const Disown& disown) { return disown.id.writer; },
+      [&](const Pin& pin) { return pin.id.writer; },
       [&](const Decline&) { return owner; },
       [&](const Abort& abort) { return abort.asker; },
       [&](const Evict& evict) { return evict.asker; },
@@ -77,6 +78,8 @@ inline Incarnation sender_of(const PeerNote& note) {
       [](const Probe& probe) { return probe.sender; },
       [](const Discard& discard) { return discard.value.writer; },
       [](const Suspect& suspect) { return suspect.sender; },
+      [](const Verify& verify) { return verify.sender; },
+      [](const Verified& verified) { return verified.sender; },
   };
   return std::visit(sender, note);
 }

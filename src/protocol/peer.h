@@ -43,6 +43,22 @@ struct Suspect {
   Incarnation sender{};
 };
 
-using PeerNote = std::variant<Store, Stored, Discard, Probe, Suspect>;
+enum class VerificationId : uint64_t {};
+
+// From a writer that would leave this value in place: read your copy, and say whether it is good.
+struct Verify {
+  VerificationId id{};
+  Digest key;
+  WriteId value;
+  Incarnation sender{};
+};
+
+struct Verified {
+  VerificationId id{};
+  bool ok = false;
+  Incarnation sender{};
+};
+
+using PeerNote = std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified>;
 
 }  // namespace poolkv::protocol

@@ -57,6 +57,14 @@ struct Disown {
   uint64_t floor = 0;
 };
 
+// Pins a value that an `if_absent` put has verified and leaves, unless that value has ended.
+struct Pin {
+  WriteId id;
+  Digest key;
+  WriteId value;
+  uint64_t floor = 0;
+};
+
 // A Repair has failed here, so the leader need not wait for it.
 struct Decline {
   Digest key;
@@ -102,7 +110,7 @@ struct ShardRequest {
   Incarnation owner{};
   Epoch epoch{};
   std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch,
-               Hurry, Disown>
+               Hurry, Disown, Pin>
       body;
 };
 

@@ -64,7 +64,7 @@ struct ChainPosition {
 
 enum class WriteOutcome : uint8_t {
   kApplied,
-  kAlreadyThere,  // An `if_absent` put found a value with all its copies.
+  kAlreadyThere,  // An `if_absent` put found a value, and its holders have verified their copies.
   kUnknown,       // Timed out, and may yet take effect.
   kShardReset,    // Its shard was restarted empty. It may have taken effect before that.
   // The rest did not and will not take effect.
@@ -78,6 +78,8 @@ enum class WriteOutcome : uint8_t {
   kTimedOut,
   kOverloaded,
   kBytesChanged,  // The slot no longer matched its checksum when it was to be copied.
+  kKeyTaken,      // From a shard: it has left a value in place, whose copies it cannot vouch for.
+  kUnverified,    // An `if_absent` put could neither verify the value that is there nor replace it.
 };
 
 }  // namespace poolkv::protocol

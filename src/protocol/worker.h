@@ -24,10 +24,12 @@ enum class ReadMode : uint8_t {
   kPrefix,       // Up to the first key that cannot be had. Those after it are kSkipped.
   kProbe,        // Only whether each is saved: no bytes and no lease.
   kProbePrefix,  // The same, up to the first key that is not.
+  kProbeCopies,  // As kProbe, but a value is kPresent only once its holders have verified it.
 };
 
 constexpr bool is_probe(ReadMode mode) {
-  return mode == ReadMode::kProbe || mode == ReadMode::kProbePrefix;
+  return mode == ReadMode::kProbe || mode == ReadMode::kProbePrefix ||
+         mode == ReadMode::kProbeCopies;
 }
 
 constexpr bool is_prefix(ReadMode mode) {

@@ -94,16 +94,24 @@ def test_a_failed_pull_has_the_source_recheck_its_copy(start_cluster):
     holders = holders_of(cluster, stores[0], "key")
     bad = holders[0]
     spoil(cluster.owners[bad], stores[bad], "key")
+    reader = stores[min(set(range(4)) - set(holders))]
 
-    # The first two readers are sent to one holder each.
-    for reader in set(range(4)) - set(holders):
-        assert read(stores[reader], "key") == VALUE
+    def is_disowned() -> bool:
+        with suppress(poolkv.Retry):
+            reader.get("key", timeout=0.2)
+            raise AssertionError("a get was answered while there was no good copy to be had")
+        return metric(cluster.owners[bad], "disowned_copies_total") == 1
 
-    wait_until(lambda: metric(cluster.owners[bad], "disowned_copies_total") == 1, "it is disowned")
+    # A reader that has a good source may withdraw its pull from the bad one before that has failed.
+    with cluster.owners[holders[1]].paused():
+        wait_until(is_disowned, "it is disowned")
+
+    assert read(reader, "key") == VALUE
     assert read(stores[bad], "key") == VALUE
 
 
-def test_a_put_of_the_right_bytes_mends_what_its_host_reads(start_cluster):
+@pytest.mark.parametrize("call", ["put_many", "save"])
+def test_a_write_of_the_right_bytes_mends_what_its_host_reads(start_cluster, call):
     cluster = start_cluster(owners=2)
     restart_owners(cluster, scrub_rate="0")
     store = cluster.connect(0)
@@ -111,13 +119,13 @@ def test_a_put_of_the_right_bytes_mends_what_its_host_reads(start_cluster):
     spoil(cluster.owners[0], store, "key")
     assert read(store, "key") != VALUE
 
-    store.put("key", VALUE, timeout=PATIENCE)
+    assert getattr(store, call)(["key"], [VALUE], timeout=PATIENCE) == [None]
 
     assert read(store, "key") == VALUE
 
 
 def save_again_and_again(store):
-    """As engines do with a prefix that is there. Checks of it would delay all the others."""
+    """As engines do with a prefix that is there. Their checks must not delay any other."""
     keys = [f"block {number}" for number in range(8)]
     for key in keys:
         put_eventually(store, key, VALUE)
@@ -170,17 +178,22 @@ def test_a_bad_cached_copy_is_dropped_and_the_record_is_left_alone(start_cluster
     assert holders_of(cluster, stores[0], "key") == holders
 
 
-def test_a_value_that_cannot_be_repaired_shows_in_status_and_save_replaces_it(start_cluster):
+@pytest.mark.parametrize("pin", [False, True])
+def test_a_value_that_cannot_be_repaired_shows_in_status_and_can_be_replaced(start_cluster, pin):
     cluster = start_cluster(owners=3)
     stores = cluster.connect_to_all()
-    stores[0].put("key", VALUE, pin=True)
+    stores[0].put("key", VALUE, pin=pin)
     bad, good = holders_of(cluster, stores[0], "key")
 
     with cluster.owners[good].paused():
         spoil(cluster.owners[bad], stores[bad], "key")
         wait_until(lambda: holders_of(cluster, stores[bad], "key") == [good], "it is disowned")
         assert cluster.status()["under_replicated"] == 1
-        stores[bad].save(["key"], [VALUE], timeout=PATIENCE)
+        (refusal,) = stores[bad].save(["key"], [VALUE], timeout=PATIENCE)
+        if pin:
+            assert "replace it with a plain put" in str(refusal)
+            assert holders_of(cluster, stores[bad], "key") == [good]
+            stores[bad].put("key", VALUE, pin=True, timeout=PATIENCE)
         assert good not in holders_of(cluster, stores[bad], "key")
         assert read(stores[bad], "key") == VALUE
 

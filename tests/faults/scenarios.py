@@ -199,7 +199,7 @@ def overload(rig: Rig, seconds: float):
 
 
 def dead_holders(rig: Rig, seconds: float):
-    """A put with `if_absent` must not count on a copy whose owner is known to be silent."""
+    """A put with `if_absent` neither counts on a dead holder nor replaces a pinned value."""
     for _ in rounds(rig, seconds):
         for fault in (process.kill_machine, process.stop_owner, network.isolate_owner):
             keys = rig.random.sample(COLD, 100)
@@ -210,6 +210,7 @@ def dead_holders(rig: Rig, seconds: float):
             with rig.inject(fault) as victims:
                 if victims:
                     names = {victim.name for victim in victims}
+                    audit.save_at_once(rig.store(victims), keys)
                     audit.check_saves_avoid(names, rig.store(victims), rig.cluster.tool, keys)
             rig.await_recovery()
 

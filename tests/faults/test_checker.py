@@ -35,8 +35,24 @@ def note(what, at, **fields):
     return [{"what": what, "t": at * SECOND, **fields}]
 
 
-def event(at, how, size):
-    return note("event", at, event={"event": how, "digest": "d", "size": size})
+def event(at, how, size, **fields):
+    return note("event", at, event={"event": how, "digest": "d", "size": size, **fields})
+
+
+def displacement(at, size):
+    return event(at, "eviction", size, owner="o0")
+
+
+def count(at, events):
+    return note("counted", at, since=at * SECOND, events={"1": events})
+
+
+def death(start, end):
+    return note("dead", end, since=start * SECOND, nodes=["o1"])
+
+
+def placed(start, end, size, *owners):
+    return note("placed", end, since=start * SECOND, key="k", size=size, owners=owners)
 
 
 def lose(at, machine):
@@ -90,10 +106,22 @@ GOOD = {
     ],
     "if_absent that leaves": [FIRST, put(3, 4, B, if_absent=True), get(5, 6, A)],
     "if_absent that replaces after a fault": [
-        *(FIRST, note("fault", 3)),
+        *(FIRST, note("fault", 3), displacement(5, 10)),
         *(put(4, 5, B, if_absent=True), get(6, 7, B)),
     ],
-    "if_absent that replaces an unseen put": [*REPLACED_AND_EVICTED, put(3, 4, B, "unknown")],
+    "if_absent that replaces an unseen put": [
+        *REPLACED_AND_EVICTED,
+        *(put(3, 4, B, "unknown"), displacement(7, 20)),
+    ],
+    "an eviction that is told late": [
+        *(FIRST, get(3, 4, "absent"), count(5, 7)),
+        event(90, "eviction", 10, group=1, sequence=7),
+    ],
+    "a save whose holder dies during the call": [FIRST, death(4, 9), placed(3, 5, 10, "o0", "o1")],
+    "a put from before a death that lands after a save": [
+        *(put(1, 2, A, "unknown"), death(3, 9)),
+        placed(4, 5, 10, "o0", "o1"),
+    ],
     "a read just after an eviction's commit": [FIRST, event(3, "eviction", 10), get(4, 5, A)],
     "a slow call of a stopped worker": [get(1, 200, "retry"), note("stalled", 199, since=SECOND)],
     "a reset of a stopped shard": [PINNED, reset(3, "k"), get(6, 7, "absent")],
@@ -148,8 +176,28 @@ BAD = {
     "if_absent that replaces": (ORDER, [FIRST, put(3, 4, B, if_absent=True), get(5, 6, B)]),
     "if_absent that replaces after the repair": (
         ORDER,
-        [FIRST, note("fault", 3), note("repaired", 4), put(5, 6, B, if_absent=True), get(7, 8, B)],
+        [
+            *(FIRST, note("fault", 3), note("repaired", 4)),
+            *(put(5, 6, B, if_absent=True), displacement(6, 10), get(7, 8, B)),
+        ],
     ),
+    "if_absent that replaces, and nobody is told": (
+        ORDER,
+        [FIRST, note("fault", 3), put(4, 5, B, if_absent=True), get(6, 7, B)],
+    ),
+    "if_absent that replaces a pinned value after a fault": (
+        ORDER,
+        [PINNED, note("fault", 3), put(4, 5, B, if_absent=True), displacement(5, 10), get(6, 7, B)],
+    ),
+    "a pin dropped beside an unknown put": (
+        ORDER,
+        [*REPLACED_AND_EVICTED, put(3, 4, B, "unknown")],
+    ),
+    "a not-found long before its eviction": (
+        ORDER,
+        [FIRST, get(3, 4, "absent"), count(5, 6), event(90, "eviction", 10, group=1, sequence=7)],
+    ),
+    "a save on a dead holder": ("copies", [FIRST, death(3, 9), placed(4, 5, 10, "o0", "o1")]),
     "if_absent that drops a pin": (ORDER, REPLACED_AND_EVICTED),
     "a pin dropped before an unseen put": (
         ORDER,

@@ -14,6 +14,7 @@ if(POOLKV_SABOTAGE)
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
                     new-disk-new-id retire-for-good predecessor-first reset-as-seen
+                    ask-holders verify-bytes keep-pinned evict-to-replace
                     abort-after-reset abstain-unapplied abstain-unsettled abstain-below-floor
                     apply-first quorum-majority quorum-members quorum-runs fresh-quorum)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)

@@ -118,15 +118,20 @@ void Oracle::for_each_record(const std::function<void(const protocol::Record&)>&
 void Oracle::apply(Group& group, LogIndex index, const master::ShardCommand& command) {
   const master::Effect effect = group.state.apply(index, command);
   if (const auto* disown = std::get_if<protocol::Disown>(&command); disown && effect.event) {
-    on_disowned(*disown);
+    on_disowned(*disown, effect.ended ? *effect.ended : *group.state.records().find(disown->key));
   }
   const protocol::Record* record = effect.key ? group.state.records().find(*effect.key) : nullptr;
   const auto* put = std::get_if<protocol::Put>(&command);
   if (put != nullptr && effect.record_changed &&
       effect.decided.outcome == protocol::WriteOutcome::kApplied) {
+    if (put->if_absent && effect.ended) {
+      on_displaced(effect);
+    }
     on_put(*put, group.state.roster());
+  } else if (std::holds_alternative<protocol::Pin>(command) && effect.record_changed) {
+    puts_[keys_[*effect.key].versions.back()].pin = true;
   } else if (effect.ended) {
-    on_ended(effect);
+    on_ended(effect, effect.asker);
   } else if (effect.event == EventKind::kRepair) {
     ++world_.tally.repairs;
     check_holders(record->holders, group.state.roster());
@@ -156,7 +161,16 @@ void Oracle::on_put(const protocol::Put& command, const master::Roster& roster) 
   world_.log(name_of(value.key) + " version " + std::to_string(*put.version) + " is put");
 }
 
-void Oracle::on_ended(const master::Effect& effect) {
+// The value must end as it could have without the put, which then finds the key empty.
+void Oracle::on_displaced(const master::Effect& effect) {
+  const bool is_told = effect.event == EventKind::kEviction || effect.event == EventKind::kLoss;
+  world_.require(is_told, "`if_absent` replaced a value, and no event told of its end");
+  if (is_told) {
+    on_ended(effect, /*disowner=*/Incarnation{});
+  }
+}
+
+void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
   Key& key = keys_[*effect.key];
   if (effect.event == EventKind::kEviction) {
     ++world_.tally.evictions;
@@ -164,8 +178,7 @@ void Oracle::on_ended(const master::Effect& effect) {
                    "a pinned value was evicted");
   } else if (effect.event == EventKind::kLoss) {
     const auto has_none = [&](Incarnation holder) {
-      // The asker has disowned it.
-      return holder == effect.asker || facts_.is_gone(holder) || was_removed(holder) ||
+      return holder == disowner || facts_.is_gone(holder) || was_removed(holder) ||
              was_replaced(holder);
     };
     world_.require(std::ranges::all_of(named(effect.ended->holders), has_none),
@@ -177,10 +190,10 @@ void Oracle::on_ended(const master::Effect& effect) {
   key.versions.push_back(kAbsent);
 }
 
-void Oracle::on_disowned(const protocol::Disown& disown) {
+void Oracle::on_disowned(const protocol::Disown& disown, const protocol::Record& record) {
   ++world_.tally.disowns;
   world_.log(name_of(disown.key) + " is disowned by " + std::to_string(raw(disown.id.writer)));
-  const auto damage = damages_.find({disown.id.writer, disown.value});
+  const auto damage = damages_.find({disown.id.writer, record.value.checksum});
   world_.require(damage != damages_.end(), "a holder came off a record, with no harm to its copy");
   if (damage != damages_.end()) {
     damages_.erase(damage);
@@ -188,12 +201,12 @@ void Oracle::on_disowned(const protocol::Disown& disown) {
 }
 
 void Oracle::on_damaged(Incarnation owner, const protocol::Value& value) {
-  damages_.emplace(owner, value.id);
+  damages_.emplace(owner, value.checksum);
   damaged_checksums_.insert(value.checksum);
 }
 
-bool Oracle::may_lack(Incarnation owner, WriteId value) const {
-  return damages_.contains({owner, value});
+bool Oracle::may_lack(Incarnation owner, const protocol::Value& value) const {
+  return damages_.contains({owner, value.checksum});
 }
 
 uint32_t Oracle::checksum_if_mended(ByteSpan bytes) {
@@ -251,6 +264,36 @@ void Oracle::saw_saved(Tag tag, Version floor) {
   const Put& put = puts_[tag];
   world_.require(put.version.has_value(), "a put was seen that is not committed");
   saw(put.key, floor, put.version.value_or(floor));
+}
+
+void Oracle::saw_put_acknowledged(Tag tag, Version floor, Duration began) {
+  saw_saved(tag, floor + 1);
+  world_.require(had_all_copies(tag, began),
+                 "a put of " + name_of(puts_[tag].key) + " was acknowledged short of copies");
+}
+
+void Oracle::saw_value_left(const Digest& key, Version floor, Duration began, bool pin) {
+  const std::vector<Tag>& versions = keys_[key].versions;
+  for (Version version = floor; version < versions.size(); ++version) {
+    const Tag tag = versions[version];
+    if (tag != kAbsent && had_all_copies(tag, began) && (puts_[tag].pin || !pin)) {
+      saw(key, floor, version);
+      return;
+    }
+  }
+  world_.require(false, "a save of " + name_of(key) +
+                            " was acknowledged for no value that had its copies, and its pin");
+}
+
+bool Oracle::had_all_copies(Tag tag, Duration since) {
+  const Put& put = puts_[tag];
+  const auto& copies = keys_[put.key].good_copies;
+  size_t machines = 0;
+  for (auto copy = copies.lower_bound({put.checksum, ""});
+       copy != copies.end() && copy->first.first == put.checksum; ++copy) {
+    machines += copy->second >= since ? 1 : 0;
+  }
+  return machines >= replicas_;
 }
 
 void Oracle::saw_refusal(Tag tag) {

@@ -40,9 +40,14 @@ class Oracle {
 
   // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.
   void on_damaged(Incarnation owner, const protocol::Value& value);
-  bool may_lack(Incarnation owner, WriteId value) const;
+  bool may_lack(Incarnation owner, const protocol::Value& value) const;
   // Whether these are the bytes of a copy that the nemesis has rotted.
   bool is_rotten(ByteSpan bytes) const;
+
+  // The machine has a good copy at this moment.
+  void on_good_copy(const std::string& machine, const Digest& key, uint32_t checksum) {
+    keys_[key].good_copies[{checksum, machine}] = world_.now();
+  }
 
   // An operator has ordered this.
   void on_reset(const protocol::Reset& order);
@@ -59,7 +64,10 @@ class Oracle {
 
   void saw_bytes(const Digest& key, Version floor, ByteSpan bytes);
   void saw_presence(const Digest& key, Version floor, bool present);
-  void saw_saved(Tag tag, Version floor);
+  // A call that began at `began` has been acknowledged: with its own value, or for one that it
+  // left.
+  void saw_put_acknowledged(Tag tag, Version floor, Duration began);
+  void saw_value_left(const Digest& key, Version floor, Duration began, bool pin);
   void saw_refusal(Tag tag);
 
  private:
@@ -78,6 +86,8 @@ class Oracle {
     std::vector<Tag> versions{kAbsent};
     Version seen = 0;
     std::vector<Tag> puts;
+    // When each machine was last seen with a good copy, by the value's checksum.
+    std::map<std::pair<uint32_t, std::string>, Duration> good_copies;
   };
 
   struct Reset {
@@ -97,9 +107,12 @@ class Oracle {
   void apply_to_root(LogIndex index, ByteSpan entry);
   void apply(Group& group, LogIndex index, const master::ShardCommand& command);
   void on_put(const protocol::Put& put, const master::Roster& roster);
-  void on_ended(const master::Effect& effect);
-  void on_disowned(const protocol::Disown& disown);
+  void on_displaced(const master::Effect& effect);
+  void on_ended(const master::Effect& effect, Incarnation disowner);
+  void on_disowned(const protocol::Disown& disown, const protocol::Record& record);
   void check_holders(const protocol::Holders& holders, const master::Roster& roster);
+  void saw_saved(Tag tag, Version floor);
+  bool had_all_copies(Tag tag, Duration since);
   void saw(const Digest& key, Version floor, Version version);
 
   World& world_;
@@ -109,7 +122,8 @@ class Oracle {
   std::map<Digest, Key> keys_;
   std::vector<Put> puts_{Put{}};  // By tag.
   std::set<WriteId> deletes_;
-  std::multiset<std::pair<Incarnation, WriteId>> damages_;  // That no Disown has answered yet.
+  // That no Disown has answered yet. By checksum, since a put may go on under another id.
+  std::multiset<std::pair<Incarnation, uint32_t>> damages_;
   std::set<uint32_t> damaged_checksums_;
   master::FleetState fleet_;
   std::set<Incarnation> removed_incarnations_;

@@ -27,6 +27,17 @@ bool OwnerProcess::has(const protocol::Value& value) const {
   return copy != nullptr && copy->whole && crc32c(pool_->bytes(*copy->extent)) == value.checksum;
 }
 
+void OwnerProcess::show_good_copies(const Digest& key) const {
+  if (!core_) {
+    return;
+  }
+  for (const owner::Copy& copy : core_->copies().by_slot()) {
+    if (copy.value.key == key && copy.whole && !copy.ended && is_intact(copy)) {
+      cluster_.oracle.on_good_copy(machine(), key, copy.value.checksum);
+    }
+  }
+}
+
 bool OwnerProcess::is_intact(const owner::Copy& copy) const {
   return crc32c(pool_->bytes(*copy.extent)) == copy.value.checksum;
 }
@@ -79,6 +90,11 @@ bool OwnerProcess::has_rotten_copy() const {
 
 void OwnerProcess::request(WorkerId worker, protocol::WorkerRequest request) {
   after(kSocketLatency, [this, worker, request = std::move(request)] {
+    if (const auto* commit = std::get_if<protocol::Commit>(&request)) {
+      for (const protocol::FilledSlot& filled : commit->slots) {
+        cluster_.oracle.on_good_copy(machine(), filled.key, filled.checksum);
+      }
+    }
     core_->on_request(worker, request, clock());
   });
 }
@@ -182,9 +198,8 @@ void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
 }
 
 void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what) {
-  world_.require(
-      what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(incarnation_, value.id),
-      name() + " took a good copy for a damaged one");
+  world_.require(what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(incarnation_, value),
+                 name() + " took a good copy for a damaged one");
   if (what == owner::BadCopy::kDamaged) {
     known_rot_.insert(value.checksum);
   }
@@ -303,6 +318,7 @@ void OwnerProcess::receive(PullId id, ByteSpan bytes) {
   world_.require(crc32c(bytes) == pull.value.checksum, "a source sent other bytes than were asked");
   std::ranges::copy(bytes.first(std::min<size_t>(bytes.size(), pull.into.size)),
                     pool_->bytes(pull.into).begin());
+  cluster_.oracle.on_good_copy(machine(), pull.value.key, pull.value.checksum);
   end_pull(id, PullResult::kComplete);
 }
 

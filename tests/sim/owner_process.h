@@ -21,6 +21,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
 
   // Whether the value's exact bytes are here.
   bool has(const protocol::Value& value) const;
+  // Tells the oracle which of the key's values have a good copy here. It hears of later ones too.
+  void show_good_copies(const Digest& key) const;
 
   // Each harms one of its whole copies, if it has any.
   void rot_a_copy();

@@ -136,7 +136,7 @@ void Simulation::watch_saved_copies() {
     for (const Incarnation holder : protocol::named(record.holders)) {
       const OwnerProcess* owner = running_as(holder);
       if (owner != nullptr && !owner->has(record.value) &&
-          !oracle_.may_lack(holder, record.value.id)) {
+          !oracle_.may_lack(holder, record.value)) {
         world_.require(false,
                        owner->name() + " lacks its saved copy of " + to_hex(record.value.key));
       }

@@ -49,7 +49,11 @@ void Worker::make_random_call() {
   if (kind < (is_hot ? 0.2 : 0.5)) {
     const bool pin = is_hot && world_.chance(0.3);
     const bool if_absent = world_.chance(0.3);
-    put(draw_batch(keys, 0.1), pin, if_absent, timeout);
+    if (if_absent && !pin && world_.chance(0.5)) {
+      save(draw_batch(keys, 0.1), timeout);
+    } else {
+      put(draw_batch(keys, 0.1), pin, if_absent, timeout);
+    }
   } else if (kind > 0.94) {
     erase(draw_batch(keys, 0.1), timeout);
   } else {
@@ -188,13 +192,46 @@ void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Ex
                });
 }
 
+// The client's shortcut: what a probe reports as present is acknowledged without a write.
+void Worker::save(const std::vector<Digest>& keys, Duration timeout) {
+  show_good_copies(keys);
+  const protocol::Read request{
+      .deadline = owner_.clock() + timeout / 4, .mode = ReadMode::kProbeCopies, .keys = keys};
+  call(request, [=, this, floors = floors_of(keys),
+                 began = world_.now()](const WorkerReply& reply) {
+    std::vector<Digest> rest;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (std::get<protocol::ReadDone>(reply).results.at(index).status == ReadStatus::kPresent) {
+        cluster_.oracle.saw_value_left(keys[index], floors[index], began, /*pin=*/false);
+      } else {
+        rest.push_back(keys[index]);
+      }
+    }
+    if (!rest.empty()) {
+      put(rest, /*pin=*/false, /*if_absent=*/true, timeout * 3 / 4);
+    }
+  });
+}
+
+void Worker::show_good_copies(const std::vector<Digest>& keys) {
+  for (const OwnerProcess* owner : cluster_.owners) {
+    for (const Digest& key : keys) {
+      owner->show_good_copies(key);
+    }
+  }
+}
+
 void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout) {
+  if (if_absent) {
+    show_good_copies(keys);
+  }
   protocol::Reserve request{{}, owner_.clock() + timeout};
   for (size_t index = 0; index < keys.size(); ++index) {
     // A few sizes only, so that a recycled slot is likely to be refilled with one of the same size.
     request.sizes.push_back(world_.chance(0.5) ? 4096 : 8 + 1500 * world_.random.below(9));
   }
-  call(request, [=, this, floors = floors_of(keys)](const WorkerReply& reply) {
+  call(request, [=, this, floors = floors_of(keys),
+                 began = world_.now()](const WorkerReply& reply) {
     protocol::Commit filled{{}, request.deadline, pin, if_absent};
     std::vector<Attempt> attempts;
     for (size_t index = 0; index < keys.size(); ++index) {
@@ -213,12 +250,13 @@ void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Dura
       }
     }
     if (!attempts.empty()) {
-      commit(filled, attempts);
+      commit(filled, attempts, began);
     }
   });
 }
 
-void Worker::commit(const protocol::Commit& request, const std::vector<Attempt>& attempts) {
+void Worker::commit(const protocol::Commit& request, const std::vector<Attempt>& attempts,
+                    Duration began) {
   call(request, [=, this](const WorkerReply& reply) {
     succeeded_ = true;
     for (size_t index = 0; index < attempts.size(); ++index) {
@@ -226,14 +264,14 @@ void Worker::commit(const protocol::Commit& request, const std::vector<Attempt>&
       const WriteOutcome outcome = std::get<protocol::WriteDone>(reply).outcomes.at(index);
       succeeded_ &= outcome == WriteOutcome::kApplied || outcome == WriteOutcome::kAlreadyThere;
       if (outcome == WriteOutcome::kApplied) {
-        cluster_.oracle.saw_saved(tag, floor + 1);
+        cluster_.oracle.saw_put_acknowledged(tag, floor, began);
       } else if (outcome == WriteOutcome::kShardReset) {
         world_.require(world_.tally.resets > 0, "a put was lost to a reset that nobody ordered");
       } else if (outcome != WriteOutcome::kUnknown) {
         cluster_.oracle.saw_refusal(tag);
       }
       if (outcome == WriteOutcome::kAlreadyThere) {
-        cluster_.oracle.saw_presence(request.slots[index].key, floor, true);
+        cluster_.oracle.saw_value_left(request.slots[index].key, floor, began, request.pin);
       }
     }
   });

@@ -48,7 +48,10 @@ class Worker {
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent,
                  uint32_t expected);
-  void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts);
+  void save(const std::vector<Digest>& keys, Duration timeout);
+  void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts,
+              Duration began);
+  void show_good_copies(const std::vector<Digest>& keys);
   std::vector<Oracle::Version> floors_of(const std::vector<Digest>& keys);
 
   Cluster& cluster_;

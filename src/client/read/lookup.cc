@@ -16,6 +16,8 @@ ReadMode mode_for(Want want) {
       return ReadMode::kPrefix;
     case Want::kUsablePrefix:
       return ReadMode::kProbePrefix;
+    case Want::kCopies:
+      return ReadMode::kProbeCopies;
     default:
       return ReadMode::kProbe;
   }

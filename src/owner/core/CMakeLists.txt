@@ -27,6 +27,7 @@ add_library(poolkv_owner_core STATIC
   read/sender.cc
   write/shard_writes.cc
   copies/allocation_queue.cc
+  write/verifier.cc
   write/write_window.cc
 )
 target_link_libraries(poolkv_owner_core PUBLIC poolkv_protocol poolkv_owner_space absl::btree

@@ -83,14 +83,15 @@ class Owner {
   ShardWrites writes_{context_, links_};
   Disowns disowns_{context_, copies_, lookups_, writes_};
   Scrubber scrubber_{context_, copies_, disowns_};
+  Verifier verifier_{context_, fleet_, copies_, disowns_, scrubber_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
   Sender sender_{context_, copies_, lookups_};
-  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, auditor_};
+  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, auditor_, verifier_};
   WriteWindow window_{context_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
   Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_};
-  Puts puts_{context_,      fleet_,  placer_, copies_, lookups_,
-             reservations_, window_, writes_, auditor_};
+  Puts puts_{context_,      fleet_,  placer_, copies_,  lookups_,
+             reservations_, window_, writes_, auditor_, verifier_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_,  links_,   copies_,  fetcher_, writes_,

@@ -10,27 +10,49 @@ class Excuses:
         keys = history.keys_by_digest
         # When the operator last heard of such an end for a value of that key and size.
         self.ends = {"eviction": defaultdict(int), "loss": defaultdict(int)}
+        self._evictions = defaultdict(list)
+        self._counts = history.notes["counted"]
         for note in history.notes["event"]:
             event = note["event"]
             if (ends := self.ends.get(event["event"])) is not None:
                 value = keys[event["digest"]], event["size"]
                 ends[value] = max(ends[value], note["t"])
+                if event["event"] == "eviction":
+                    self._evictions[value].append(note)
         self.disasters = disasters(history)
         self._emptied = emptied(history)
         self._troubles = troubles(history)
 
-    def was_evicted(self, key: str, put: Operation) -> bool:
-        return self._ended("eviction", key, put)
+    def evicted_from(self, key: str, put: Operation) -> int:
+        """The earliest time at which the value can have been evicted for its room."""
+        notes = (note for note in self._evictions_of(key, put) if "owner" not in note["event"])
+        return min(map(self._earliest_commit, notes), default=NEVER)
+
+    def displaced_from(self, key: str, put: Operation) -> int:
+        """The same, for an `if_absent` put. Such an eviction names that put's owner."""
+        notes = (note for note in self._evictions_of(key, put) if "owner" in note["event"])
+        return min(map(self._earliest_commit, notes), default=NEVER)
 
     def was_lost(self, key: str, put: Operation) -> bool:
         if put.call < self._emptied[key]:
             return True
         return any(put.call < end for end in self.disasters) and self._ended("loss", key, put)
 
-    def may_replace(self, put: Operation) -> bool:
-        """`if_absent` may replace a value one of whose holders has failed."""
+    def may_displace(self, put: Operation) -> bool:
+        """`if_absent` may evict a value only if one of its holders has failed."""
         overlaps = (start < put.returned and put.call < end for start, end in self._troubles)
         return put.result != "ok" or any(overlaps)
+
+    def _evictions_of(self, key: str, put: Operation) -> list[dict]:
+        notes = self._evictions.get((key, size_of(put.value)), [])
+        return [note for note in notes if note["t"] > put.call]
+
+    def _earliest_commit(self, told: dict) -> int:
+        """An event may be told long after its commit, but is later than any count that lacks it."""
+        shard, sequence = str(told["event"].get("group")), told["event"].get("sequence", 0)
+        counts = (count for count in self._counts if count["t"] < told["t"])
+        lacking = (count for count in counts if count["events"].get(shard, NEVER) < sequence)
+        return max((count["since"] for count in lacking), default=0)
 
     def _ended(self, how: str, key: str, put: Operation) -> bool:
         return self.ends[how].get((key, size_of(put.value)), 0) > put.call

@@ -81,6 +81,26 @@ def false_endings(history: History, excuses: Excuses):
                     yield f"{key} was read long after its {how} was told: {op}"
 
 
+def copies(history: History):
+    """No write is acknowledged on a holder that was dead during the whole call."""
+    repairs = defaultdict(int)
+    keys = history.keys_by_digest
+    for note in history.notes["event"]:
+        if (event := note["event"])["event"] == "repair":
+            repairs[keys.get(event["digest"]), event.get("owner")] = note["t"]
+    for note in history.notes["placed"]:
+        key, since = note["key"], note["since"]
+        spans = (d for d in history.notes["dead"] if d["since"] < since and note["t"] < d["t"])
+        dead = {owner for span in spans for owner in span["nodes"]}.intersection(note["owners"])
+        # A repair or a put from before the death may have been committed just after this call.
+        if any(repairs[key, owner] < since for owner in dead) and not any(
+            op.call < since and (op.returned > since or op.result == "unknown")
+            for op in history.operations[key]
+            if op.op == "put" and size_of(op.value) == note["size"]
+        ):
+            yield f"a write of {key} was acknowledged on {sorted(dead)}, who were dead: {note}"
+
+
 def linearizability(history: History, excuses: Excuses, program: Path):
     # A key that gave wrong bytes has failed already, and proving it again can take minutes.
     keys = ((key, ops) for key, ops in history.operations.items() if not wrong_reads(ops))
@@ -131,6 +151,7 @@ def violations(history: History, program: Path) -> dict[str, list[str]]:
         "errors": errors(history),
         "timeouts": timeouts(history),
         "endings": [*endings(history, excuses), *false_endings(history, excuses)],
+        "copies": copies(history),
         "linearizability": linearizability(history, excuses, program),
         "status": status(history),
         "completeness": completeness(history),

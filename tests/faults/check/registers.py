@@ -6,7 +6,7 @@ Every step keeps a linearizable history linearizable, so none can raise a false 
 from collections import Counter, defaultdict
 
 from faults.check.excuses import Excuses
-from faults.check.history import Operation
+from faults.check.history import NEVER, Operation
 
 
 def narrowest(answers: list[Operation]) -> list[Operation]:
@@ -31,7 +31,7 @@ def register(key: str, operations: list[Operation], excuses: Excuses) -> dict:
             # Bytes that several puts wrote, as with an empty value, name none of them.
             answers["present" if writers[op.result] > 1 else op.result].append(op)
 
-    entries, erasers, fillers, unpinners, first_seen = [], [], [], [], {}
+    entries, erasers, fillers, first_seen = [], [], [], {}
     for result, alike in answers.items():
         alike = narrowest(alike)
         if result in ("absent", "present"):
@@ -48,16 +48,18 @@ def register(key: str, operations: list[Operation], excuses: Excuses) -> dict:
             else:
                 erasers.append(op.call)
             continue
-        evicted, lost = excuses.was_evicted(key, op), excuses.was_lost(key, op)
+        ends = {
+            "evicted_from": excuses.evicted_from(key, op),
+            "displaced_from": excuses.displaced_from(key, op),
+            "lost_from": 0 if excuses.was_lost(key, op) else NEVER,
+        }
         if op.result != "ok" and op.value not in first_seen:
             fillers.append(op.call)
-            if not op.pin and not op.if_absent:
-                unpinners.append(op.call)
-            if evicted or lost:
-                erasers.append(op.call)
+            if (earliest_end := min(ends.values())) < NEVER:
+                erasers.append(max(op.call, earliest_end))
             continue
         put = entry("put_if_absent" if op.if_absent else "put", op, value=op.value, pin=op.pin)
-        put.update(evicted=evicted, lost=lost, may_replace=excuses.may_replace(op))
+        put.update(ends, may_displace=excuses.may_displace(op))
         if op.result != "ok":
             put["return"] = max(op.call, first_seen[op.value])
         entries.append(put)
@@ -67,5 +69,4 @@ def register(key: str, operations: list[Operation], excuses: Excuses) -> dict:
         "operations": entries,
         "erasers": sorted(erasers),
         "fillers": sorted(fillers),
-        "unpinners": sorted(unpinners),
     }

@@ -80,7 +80,9 @@ def kill_machine(rig: Rig):
     with rig.claim(owners):
         rig.lose_pool(owners[0])
         with dead(owners):
+            since = rig.log.clock.latest()
             yield owners
+            rig.log.write("dead", since=since, nodes=[owner.name for owner in owners])
 
 
 def stop_owner(rig: Rig):

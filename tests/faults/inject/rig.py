@@ -165,5 +165,6 @@ class Rig:
             self.has_ballast = False
         self.cluster.await_health()
         self.log.write("repaired")
+        self.cluster.tool.count_events(self.log)
         self._lost_machines.clear()
         self._damaged_disks.clear()

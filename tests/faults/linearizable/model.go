@@ -14,9 +14,8 @@ type history struct {
 	// Writes with an unknown outcome that nobody saw may take effect at any time after their call.
 	// As open-ended operations they would make the search exponential, so they are tokens that a
 	// step spends when it needs one, oldest first. These are their calls, in order.
-	Erasers   []int64 // can leave the key with no value
-	Fillers   []int64 // can give it one
-	Unpinners []int64 // can give it one that is not pinned, in place of one that is
+	Erasers []int64 // can leave the key with no value
+	Fillers []int64 // can give it one
 }
 
 type operation struct {
@@ -24,17 +23,20 @@ type operation struct {
 	Call, Return int64
 	Value        string
 	Pin          bool
-	Evicted      bool // an eviction of the value that this put wrote was committed
-	Lost         bool // the value may have gone with too many machines
-	MayReplace   bool `json:"may_replace"` // a holder of the value that is there may have failed
-	Turn         int  // for absent and present: its place among the operations of its kind
+	// From when on the value that this put wrote may have ended: by an eviction for its room, by one
+	// for an if_absent put, or with too many machines.
+	EvictedFrom   int64 `json:"evicted_from"`
+	DisplacedFrom int64 `json:"displaced_from"`
+	LostFrom      int64 `json:"lost_from"`
+	MayDisplace   bool  `json:"may_displace"` // a holder of the value that is there may have failed
+	Turn          int   // for absent and present: its place among the operations of its kind
 }
 
 // world is one way in which the operations so far can be explained.
 type world struct {
-	writer                      *operation // nil: no value
-	pinned                      bool
-	erasers, fillers, unpinners int // tokens spent
+	writer           *operation // nil: no value
+	pinned           bool
+	erasers, fillers int // tokens spent
 }
 
 type state struct {
@@ -42,16 +44,25 @@ type state struct {
 	absent, present int // whose turn it is
 }
 
-var unseenPut = &operation{Value: "unseen"}
+const never = 1 << 62
+
+var unseenPut = &operation{Value: "unseen", EvictedFrom: never, DisplacedFrom: never, LostFrom: never}
 
 func (w world) holding(writer *operation, pinned bool) world {
 	w.writer, w.pinned = writer, pinned
 	return w
 }
 
+// mayHaveEnded says whether a committed event accounts for the value's end before op returned.
+func (w world) mayHaveEnded(op *operation) bool {
+	evicted := w.writer.EvictedFrom <= op.Return
+	displaced := op.Kind == "put_if_absent" && op.MayDisplace && w.writer.DisplacedFrom <= op.Return
+	return w.writer.LostFrom <= op.Return || (!w.pinned && (evicted || displaced))
+}
+
 // emptied explains how the key came to have no value by the time that op returned, if anything can.
 func (h *history) emptied(w world, op *operation) (world, bool) {
-	if w.writer == nil || w.writer.Lost || (w.writer.Evicted && !w.pinned) {
+	if w.writer == nil || w.mayHaveEnded(op) {
 		return w.holding(nil, false), true
 	}
 	if w.erasers < len(h.Erasers) && h.Erasers[w.erasers] <= op.Return {
@@ -73,13 +84,6 @@ func (h *history) successors(w world, op *operation) (next []world) {
 		}
 		if w.writer != nil {
 			next = append(next, w.holding(w.writer, w.pinned || op.Pin))
-			if op.MayReplace {
-				next = append(next, w.holding(op, w.pinned || op.Pin))
-				if w.pinned && !op.Pin && w.unpinners < len(h.Unpinners) && h.Unpinners[w.unpinners] <= op.Return {
-					w.unpinners++
-					next = append(next, w.holding(op, false))
-				}
-			}
 		}
 	case "read":
 		if w.writer != nil && w.writer.Value == op.Value {
@@ -112,13 +116,11 @@ func (w world) value() string {
 // cheapest drops each world that another matches with no more tokens spent.
 func cheapest(worlds []world) (kept []world) {
 	slices.SortStableFunc(worlds, func(a, b world) int {
-		return cmp.Or(cmp.Compare(a.value(), b.value()), a.erasers-b.erasers, a.fillers-b.fillers,
-			a.unpinners-b.unpinners)
+		return cmp.Or(cmp.Compare(a.value(), b.value()), a.erasers-b.erasers, a.fillers-b.fillers)
 	})
 	for _, w := range worlds {
 		covers := func(k world) bool {
-			return k.writer == w.writer && k.pinned == w.pinned && k.fillers <= w.fillers &&
-				k.unpinners <= w.unpinners
+			return k.writer == w.writer && k.pinned == w.pinned && k.fillers <= w.fillers
 		}
 		if !slices.ContainsFunc(kept, covers) {
 			kept = append(kept, w)

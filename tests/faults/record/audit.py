@@ -153,8 +153,17 @@ def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str
     wait_for("R copies of every value", complaint)
 
 
+def save_at_once(store: RecordedStore, keys: list[str]):
+    """Before a failure is known. It may be refused, but the checker sees where the rest are."""
+    since = store.log.clock.earliest()
+    for key, word in zip(keys, store.save(keys, [fresh_value(64) for _ in keys]), strict=True):
+        if word == "ok":
+            store.note_placement(key, since)
+
+
 def check_saves_avoid(silent: set[str], store: RecordedStore, tool: Tool, keys: list[str]):
-    """Once those owners are known to be silent, a save moves each value off them, pin and all."""
+    """Once those owners are known to be silent, a save succeeds only when the pinned value has been
+    repaired. The reads afterwards show the checker that it is still the same value."""
 
     def heard():
         states = [o["state"] for o in tool.status()["owners"] if o["name"] in silent]
@@ -174,6 +183,7 @@ def check_saves_avoid(silent: set[str], store: RecordedStore, tool: Tool, keys: 
         if not place or not place.pinned or silent.intersection(place.owners):
             text = f"{key} was pinned, saved again while {silent} were silent, and is now {place}"
             store.log.write("violation", promise="copies", text=text)
+    read(store, keys)
 
 
 def check_light_reads_resume(store: RecordedStore, keys: list[str]):

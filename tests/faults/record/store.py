@@ -12,6 +12,8 @@ from faults.record.buffers import Buffers
 from faults.record.log import Log
 
 NOISE = random.Random(0).randbytes(9 << 20)
+PLACEMENT_SHARE = 0.05  # Of the acknowledged writes, whose holders are then written down.
+PLACEMENT_TIMEOUT = 0.05
 ERRORS = {poolkv.Retry: "retry", poolkv.Refused: "refused", poolkv.OutcomeUnknown: "unknown"}
 
 
@@ -258,8 +260,18 @@ class RecordedStore:
         with view:
             self.log.write("held", key=key, was=name, now=name_of(bytes(view) if copy else view))
 
+    def note_placement(self, key: str, since: int) -> None:
+        """For a write that began at `since`, and has just been acknowledged."""
+        with contextlib.suppress(poolkv.Retry):
+            if place := self.client.where(key, timeout=PLACEMENT_TIMEOUT):
+                self.log.write("placed", key=key, since=since, size=place.size, owners=place.owners)
+
     def _write(self, op: str, keys: list[str], send, **fields) -> list[str]:
+        since = self.log.clock.earliest()
         results = self._call(op, keys, send, lambda error: outcome(error, "ok"), **fields)
+        saved = [key for key, (word, _) in zip(keys, results, strict=False) if word == "ok"]
+        if op == "put" and saved and random.random() < PLACEMENT_SHARE:
+            self.note_placement(random.choice(saved), since)
         return [word for word, _ in results]
 
     def _call(self, op: str, keys: list[str], send, describe, **fields):

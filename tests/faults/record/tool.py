@@ -97,6 +97,12 @@ class Tool:
         if not self._foundings.acquire(timeout=PATIENCE):
             raise Stuck("`poolkv events` does not tell that the fleet has been founded anew")
 
+    def count_events(self, log: Log):
+        """Writes down how many each shard has had, so that the later ones excuse nothing so far."""
+        asked = log.clock.earliest()
+        if (status := self.status()) and status["healthy"]:
+            log.write("counted", since=asked, events=status["latest_events"])
+
     def _latest_events(self) -> dict[int, int]:
         latest = {}
 

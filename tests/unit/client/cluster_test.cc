@@ -112,7 +112,7 @@ WorkerRequest nonsense(Random& random) {
   const Digest key{random.below(4) << 62, random.below(4)};
   switch (random.below(6)) {
     case 0:
-      return Read{id, deadline, ReadMode(random.below(5)), random.next(), std::vector(count, key)};
+      return Read{id, deadline, ReadMode(random.below(6)), random.next(), std::vector(count, key)};
     case 1:
       return Reserve{id, deadline, std::vector(count, number)};
     case 2: {

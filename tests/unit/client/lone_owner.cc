@@ -126,7 +126,7 @@ void LoneOwner::handle(WorkerId worker, const Read& read) {
       result.status = ReadStatus::kSkipped;
     } else if (value == values_.end()) {
       result.status = ReadStatus::kMissing;
-    } else if (read.mode == ReadMode::kProbe) {
+    } else if (read.mode == ReadMode::kProbe || read.mode == ReadMode::kProbeCopies) {
       result.status = ReadStatus::kPresent;
     } else if ((bytes += extent_of(value->second).size) > read.budget_bytes) {
       result.status = ReadStatus::kOverBudget;

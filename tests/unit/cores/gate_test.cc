@@ -83,6 +83,7 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
       request(attacker_, Delete{theirs}),
       request(attacker_, Adopt{theirs}),
       request(attacker_, Disown{theirs}),
+      request(attacker_, Pin{theirs}),
       request(attacker_, Abort{.asker = victim_}),
       request(attacker_, Evict{.asker = victim_}),
       Hello{Rig::secret_of(1)},

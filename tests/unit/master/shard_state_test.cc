@@ -27,6 +27,9 @@ class ShardStateTest : public testing::Test {
     apply(Roster{successor(index_), kBesideA, std::move(entries)});
   }
   static protocol::Put put(uint64_t sequence) { return {{kKey, {kA, sequence}}, {kA, kB}}; }
+  static protocol::Put put_if_absent(uint64_t sequence) {
+    return {{kKey, {kA, sequence}}, {kA, kB}, /*pin=*/false, /*if_absent=*/true};
+  }
   const protocol::Record& record() const { return *state_.records().find(kKey); }
 
   ShardState state_;
@@ -94,17 +97,45 @@ TEST_F(ShardStateTest, TheLastHolderToDisownEndsTheValueAndIsToldOfThat) {
   EXPECT_TRUE(state_.copies().empty());
 }
 
-TEST_F(ShardStateTest, IfAbsentReplacesOnlyADegradedValueAndKeepsItsPin) {
-  protocol::Put first = put(1);
-  first.pin = true;
-  apply(first);
-  protocol::Put again = put(2);
-  again.if_absent = true;
-  EXPECT_EQ(outcome(again), WriteOutcome::kAlreadyThere);
+TEST_F(ShardStateTest, IfAbsentEndsOnlyADegradedValueAndAsAnEviction) {
+  apply(put(1));
+  EXPECT_EQ(outcome(put_if_absent(2)), WriteOutcome::kKeyTaken);
 
   set_roster({{kA, {}, 1}, {kB, OwnerState::kSilent, 2}});
-  again.value.id.sequence = 3;
-  EXPECT_EQ(outcome(again), WriteOutcome::kApplied);
+  const Effect effect = apply(put_if_absent(3));
+  EXPECT_EQ(effect.decided.outcome, WriteOutcome::kApplied);
+  EXPECT_EQ(effect.event, protocol::EventKind::kEviction);
+  EXPECT_EQ(effect.ended.value().value.id.sequence, 1);
+}
+
+TEST_F(ShardStateTest, IfAbsentEndsAPinnedValueOnlyOnceThatIsLost) {
+  apply(protocol::Put{{kKey, {kB, 1}}, {kB, kBesideA}, /*pin=*/true});
+  protocol::Put again{{kKey, {kA, 1}}, {kA}, /*pin=*/true, /*if_absent=*/true};
+  set_roster({{kA, {}, 1}, {kB, OwnerState::kSilent, 2}});
+  EXPECT_EQ(outcome(again), WriteOutcome::kKeyTaken);
+
+  set_roster({{kA, {}, 1}});
+  again.value.id.sequence = 2;
+  EXPECT_EQ(apply(again).event, protocol::EventKind::kLoss);
+  EXPECT_EQ(record().value.id, again.value.id);
+}
+
+TEST_F(ShardStateTest, APutThatIsTurnedDownPinsNothingHoweverOftenItIsSent) {
+  apply(put(1));
+  protocol::Put again = put_if_absent(2);
+  again.pin = true;
+  EXPECT_EQ(outcome(again), WriteOutcome::kKeyTaken);
+  EXPECT_FALSE(record().pinned);
+  apply(protocol::Delete{{kB, 1}, kKey});
+  EXPECT_EQ(outcome(again), WriteOutcome::kKeyTaken);
+}
+
+TEST_F(ShardStateTest, APinIsOnlyForTheValueThatItNames) {
+  apply(put(1));
+  apply(put(2));
+  EXPECT_EQ(outcome(protocol::Pin{{kB, 1}, kKey, {kA, 1}}), WriteOutcome::kTimedOut);
+  EXPECT_FALSE(record().pinned);
+  EXPECT_EQ(outcome(protocol::Pin{{kB, 2}, kKey, {kA, 2}}), WriteOutcome::kApplied);
   EXPECT_TRUE(record().pinned);
 }
 

@@ -24,6 +24,13 @@ protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owne
   return {caches[parent], sibling != parent ? caches[sibling] : holders[0]};
 }
 
+void Grants::keep_former_holder(const Digest& key, Incarnation owner) {
+  Owners& owners = former_holders_of(key)[key];
+  if (std::ranges::count(owners, owner) == 0) {
+    owners.push_back(owner);
+  }
+}
+
 void Grants::forget(const Digest& key, WriteId value, Incarnation owner) {
   Table& table = table_of(key);
   const auto found = table.find(key);
@@ -39,7 +46,11 @@ void Grants::forget(const Digest& key, WriteId value, Incarnation owner) {
 
 Grants::Owners Grants::take(const Digest& key) {
   auto entry = table_of(key).extract(key);
-  return entry ? std::move(entry.mapped().caches) : Owners{};
+  Owners owners = entry ? std::move(entry.mapped().caches) : Owners{};
+  if (const auto former = former_holders_of(key).extract(key)) {
+    owners.insert(owners.end(), former.mapped().begin(), former.mapped().end());
+  }
+  return owners;
 }
 
 }  // namespace poolkv::master

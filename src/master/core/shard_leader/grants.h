@@ -16,6 +16,9 @@ class Grants {
   // Says where `owner` should fetch the value from, so that a hot one spreads as a tree: see
   // journal/fan-out.md. No owner is named to more than four others.
   protocol::Sources grant(const protocol::Record& record, Incarnation owner);
+  // `Saved` is a grant that nobody asked for, so one may still be on its way to a former holder,
+  // and cross its Forget. That owner therefore counts as a cache until the value ends.
+  void keep_former_holder(const Digest& key, Incarnation owner);
   // Does nothing if the key has another value by now.
   void forget(const Digest& key, WriteId value, Incarnation owner);
   Owners take(const Digest& key);
@@ -28,10 +31,15 @@ class Grants {
   };
 
   using Table = absl::flat_hash_map<Digest, Entry>;
+  using FormerHolders = absl::flat_hash_map<Digest, Owners>;
 
   Table& table_of(const Digest& key) { return tables_[key.high % tables_.size()]; }
+  FormerHolders& former_holders_of(const Digest& key) {
+    return former_holders_[key.high % former_holders_.size()];
+  }
 
   std::array<Table, 64> tables_;  // Many, so that growing one is a small step.
+  std::array<FormerHolders, 64> former_holders_;
 };
 
 }  // namespace poolkv::master

@@ -153,10 +153,14 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.ended) {
     revoke_everywhere(*effect.ended, index, effect.evictor, now);
   }
-  if (effect.dismissed != Incarnation{}) {
+  if (leases_.is_open(effect.dismissed)) {
     // It may still be serving the value, now as a cache.
     const Record& record = *state_.records().find(key);
-    grants_.grant(record, effect.dismissed);
+    if (enforced(Safeguard::kKeepFormerHolders)) {
+      grants_.keep_former_holder(key, effect.dismissed);
+    } else {
+      grants_.grant(record, effect.dismissed);
+    }
     leases_.send(effect.dismissed, protocol::Released{key, record.value.id});
   }
   if (effect.asker != Incarnation{}) {
@@ -247,7 +251,7 @@ void ShardLeader::ask(const Question& question, Time now) {
   } else if (const auto* lookup = std::get_if<protocol::Lookup>(&question.about)) {
     answer_lookup(question, *lookup, now);
   } else {
-    tell_decision(question, std::get<protocol::Decided>(question.about), now);
+    tell_decision(question, std::get<protocol::Decided>(question.about));
   }
 }
 
@@ -288,18 +292,13 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   }
 }
 
-void ShardLeader::tell_decision(const Question& question, const protocol::Decided& decided,
-                                Time now) {
+void ShardLeader::tell_decision(const Question& question, const protocol::Decided& decided) {
   // From the record as it is now, not as the write left it: that makes it safe as a grant.
   if (const Record* record = state_.records().find(question.key)) {
     for (const Incarnation holder : named(record->holders)) {
       if (question.tell_holders || holder == question.asker) {
         leases_.send_lazily(holder, protocol::Saved{*record});
       }
-    }
-    // The block is wanted again, with the rest of a chain that has just been saved.
-    if (decided.outcome == protocol::WriteOutcome::kAlreadyThere) {
-      pass_on_touch(*record, Incarnation{}, now);
     }
   }
   leases_.send_soon(question.asker, decided);

@@ -59,7 +59,7 @@ class ShardLeader {
   void ask(const Question& question, Time now);
   void ask_all(std::vector<Question> questions, Time now);
   void answer_lookup(const Question& question, const protocol::Lookup& lookup, Time now);
-  void tell_decision(const Question& question, const protocol::Decided& decided, Time now);
+  void tell_decision(const Question& question, const protocol::Decided& decided);
 
   GroupId shard_;
   Term term_;

@@ -92,16 +92,9 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
   }
   Record record{put.value, put.holders, put.pin};
   if (const Record* old = records_.find(put.value.key)) {
-    if (put.if_absent && !roster_.is_degraded(old->holders)) {
-      if (put.pin && !old->pinned) {
-        Record pinned = *old;
-        pinned.pinned = true;
-        records_.put(pinned);
-        effect.record_changed = true;
-      }
-      return WriteOutcome::kAlreadyThere;
+    if (put.if_absent && !gives_way(*old, effect)) {
+      return WriteOutcome::kKeyTaken;
     }
-    record.pinned = put.pin || (put.if_absent && old->pinned);
     end_value(*old, effect);
   } else if (!records_.has_room_for(put.value.key)) {
     return WriteOutcome::kOverloaded;
@@ -112,6 +105,36 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
   count_copies(record.holders, +1);
   effect.record_changed = true;
   return WriteOutcome::kApplied;
+}
+
+// Only as it could have ended without the put. An equal checksum would not show equal bytes, so it
+// is no reason to replace a pinned value.
+bool ShardState::gives_way(const Record& record, Effect& effect) const {
+  if (roster_.is_lost(record.holders)) {
+    effect.event = EventKind::kLoss;
+    return true;
+  }
+  if (!roster_.is_degraded(record.holders) || (record.pinned && enforced(Safeguard::kKeepPinned))) {
+    return false;
+  }
+  if (enforced(Safeguard::kEvictToReplace)) {
+    effect.event = EventKind::kEviction;
+  }
+  return true;
+}
+
+void ShardState::carry_out(const protocol::Pin& pin, Effect& effect) {
+  decide_once(pin.id, pin.key, pin.floor, effect, [&] {
+    const Record* record = records_.find(pin.key);
+    if (record == nullptr || record->value.id != pin.value) {
+      return WriteOutcome::kTimedOut;
+    }
+    Record pinned = *record;
+    pinned.pinned = true;
+    records_.put(pinned);
+    effect.record_changed = true;
+    return WriteOutcome::kApplied;
+  });
 }
 
 void ShardState::carry_out(const protocol::Delete& erase, Effect& effect) {

@@ -32,7 +32,7 @@ struct StartEmpty {};
 // A log entry is a batch of these.
 using ShardCommand =
     std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
-                 Lose, Roster, Settle, protocol::Disown, StartEmpty>;
+                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -83,6 +83,7 @@ class ShardState {
   void carry_out(const protocol::Delete& erase, Effect& effect);
   void carry_out(const protocol::Adopt& adopt, Effect& effect);
   void carry_out(const protocol::Disown& disown, Effect& effect);
+  void carry_out(const protocol::Pin& pin, Effect& effect);
   void carry_out(const protocol::Abort& abort, Effect& effect);
   void carry_out(const protocol::Evict& evict, Effect& effect);
   void carry_out(const Lose& lose, Effect& effect);
@@ -94,6 +95,8 @@ class ShardState {
   template <class Write>
   void decide_once(WriteId id, const Digest& key, uint64_t floor, Effect& effect, Write write);
   protocol::WriteOutcome save(const protocol::Put& put, Effect& effect);
+  // Whether the value may end for an `if_absent` put. If so, the effect says by which event.
+  bool gives_way(const protocol::Record& record, Effect& effect) const;
   void replace_holder(protocol::Record record, Incarnation from, Incarnation to, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
   void add_tombstone(const Tombstone& tombstone);

@@ -90,6 +90,7 @@ bool Copies::allocate(Copy& copy) {
 }
 
 void Copies::seal(Copy& copy, const protocol::Value& value) {
+  erase_if_names(by_value_, copy.value.id, copy.slot);
   copy.value = value;
   copy.whole = true;
   by_value_[value.id] = copy.slot;

@@ -34,7 +34,7 @@ class Copies : private BlockUsage {
 
   bool has_current_grant(const Copy& copy) const;
   [[nodiscard]] bool allocate(Copy& copy);
-  // A filled reservation becomes a value.
+  // A filled reservation becomes a value. So does the copy of a put that its shard has turned down.
   void seal(Copy& copy, const protocol::Value& value);
   // Call it after changing a copy's role, `whole` or `evicting`.
   void refresh(Copy& copy);

@@ -120,6 +120,9 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);
     }
+    if (read->request.mode == ReadMode::kProbeCopies && item.status == ReadStatus::kPresent) {
+      verify(ticket, item, answer.found->record);
+    }
   } else if (!answer.copy) {
     item.status = ReadStatus::kPoolFull;
   } else {
@@ -131,6 +134,18 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
       auditor_.audit(*item.copy);
     }
   }
+}
+
+void Reads::verify(Ticket ticket, Item& item, const protocol::Record& record) {
+  item.stage = Stage::kAsking;
+  item.status = ReadStatus::kDegraded;
+  verifier_.verify(record, [this, ticket](bool has_all_copies) {
+    if (Read* read = touch_read(ticket.read)) {
+      Item& verified = read->items[ticket.item];
+      verified.stage = Stage::kDone;
+      verified.status = has_all_copies ? ReadStatus::kPresent : ReadStatus::kDegraded;
+    }
+  });
 }
 
 void Reads::on_fetched(Ticket ticket, FetchResult result) {

@@ -3,6 +3,7 @@
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
 #include "owner/core/repair/auditor.h"
+#include "owner/core/write/verifier.h"
 
 namespace poolkv::owner {
 
@@ -10,13 +11,14 @@ namespace poolkv::owner {
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
-        Auditor& auditor)
+        Auditor& auditor, Verifier& verifier)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lookups_(lookups),
         fetcher_(fetcher),
-        auditor_(auditor) {}
+        auditor_(auditor),
+        verifier_(verifier) {}
 
   void start(WorkerId worker, const protocol::Read& request);
   void locate(WorkerId worker, const protocol::Locate& request);
@@ -63,6 +65,7 @@ class Reads {
 
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
+  void verify(Ticket ticket, Item& item, const protocol::Record& record);
   void on_fetched(Ticket ticket, FetchResult result);
   void retry_or_fail(Ticket ticket, Read& read, Item& item);
   // Null if the read is over.
@@ -82,6 +85,7 @@ class Reads {
   Lookups& lookups_;
   Fetcher& fetcher_;
   Auditor& auditor_;
+  Verifier& verifier_;
   std::map<uint64_t, Read> reads_;
   std::map<uint64_t, Alarms::Handle> locates_;
   std::vector<uint64_t> changed_;

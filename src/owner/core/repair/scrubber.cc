@@ -19,6 +19,8 @@ constexpr Duration kFreshDelay = 100ms;
 constexpr Duration kFreshSlack = 25ms;
 constexpr size_t kMostFresh = 65536;  // Any more are left to the lap.
 
+constexpr size_t kMostWaiters = 65536;  // Any more must ask again.
+
 bool can_check(const Copy* copy) {
   return copy != nullptr && copy->whole && !copy->ended;
 }
@@ -56,6 +58,19 @@ void Scrubber::recheck(const Hold& copy, std::function<void()> done) {
   rechecks_.push_back({copy->value.id, copy, std::move(done)});
 }
 
+void Scrubber::verify(WriteId value, Time expires, std::function<void()> done) {
+  if (waiters_ == kMostWaiters) {
+    return;
+  }
+  ++waiters_;
+  const auto [wanted, is_new] = wanted_.try_emplace(value);
+  wanted->second.waiters.push_back(std::move(done));
+  wanted->second.expires = expires;
+  if (is_new) {
+    wanted_order_.push_back(value);
+  }
+}
+
 void Scrubber::poll() {
   if (!batch_.items.empty()) {
     return;
@@ -66,6 +81,10 @@ void Scrubber::poll() {
     add_next_of_lap();
   } else if (!fresh_.empty() && context_.now >= fresh_.front().first + kFreshSlack) {
     add_fresh();
+  }
+  batch_.is_for_saves = batch_.items.empty();
+  if (batch_.is_for_saves) {
+    add_wanted();
   }
   if (!batch_.items.empty()) {
     context_.host.start_checks(batch_.checks);
@@ -103,6 +122,26 @@ void Scrubber::add_fresh() {
   }
 }
 
+void Scrubber::add_wanted() {
+  while (!wanted_order_.empty() && !batch_.is_full()) {
+    const WriteId value = wanted_order_.front();
+    wanted_order_.pop_front();
+    Wanted wanted = std::move(wanted_.extract(value).mapped());
+    waiters_ -= wanted.waiters.size();
+    auto tell_all = [waiters = std::move(wanted.waiters)] {
+      for (const auto& done : waiters) {
+        done();
+      }
+    };
+    if (!can_check(copies_.peek(value))) {
+      tell_all();
+    } else if (context_.now < wanted.expires) {
+      const Hold copy = copies_.find(value);
+      batch_.add(*copy, {value, copy, std::move(tell_all)});
+    }
+  }
+}
+
 void Scrubber::on_checked(const std::vector<size_t>& mismatches) {
   const Batch batch = std::exchange(batch_, {});
   for (const size_t index : mismatches) {
@@ -113,13 +152,14 @@ void Scrubber::on_checked(const std::vector<size_t>& mismatches) {
     }
   }
   for (const Check& check : batch.checks) {
-    context_.counters.scrubbed_bytes += check.extent.size;
+    context_.counters.scrubbed_bytes += batch.is_for_saves ? 0 : check.extent.size;
   }
   for (const Item& item : batch.items) {
     if (!item.copy) {
       continue;
     }
-    if (item.copy->integrity == Integrity::kSuspected) {
+    // A save's check may have begun before the suspicion, whose own recheck is still to come.
+    if (item.copy->integrity == Integrity::kSuspected && !batch.is_for_saves) {
       item.copy->integrity = Integrity::kTrusted;
     }
     item.done();

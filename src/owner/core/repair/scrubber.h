@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "owner/core/repair/disowns.h"
@@ -29,6 +31,9 @@ class Scrubber {
   bool suspect(WriteId value);
   // Calls `done`, never at once, when the whole copy has been found good or has been ended.
   void recheck(const Hold& copy, std::function<void()> done);
+  // The same for a save, which waits behind every other check, and holds nothing in place
+  // meanwhile. `done` is dropped if the check has not begun by `expires`.
+  void verify(WriteId value, Time expires, std::function<void()> done);
 
   void poll();
   void on_checked(const std::vector<size_t>& mismatches);
@@ -36,14 +41,21 @@ class Scrubber {
  private:
   struct Item {
     WriteId value;
-    Hold copy;  // Only a recheck has these two.
+    Hold copy;  // A routine check has neither of these two.
     std::function<void()> done;
+  };
+
+  // All who wait for one copy share one reading of it.
+  struct Wanted {
+    std::vector<std::function<void()>> waiters;
+    Time expires;
   };
 
   struct Batch {
     std::vector<Item> items;
     std::vector<Check> checks;  // One for each item.
     uint64_t cost = 0;
+    bool is_for_saves = false;
 
     void add(const Copy& copy, Item item);
     bool is_full() const;
@@ -52,6 +64,7 @@ class Scrubber {
   void add_rechecks();
   void add_next_of_lap();
   void add_fresh();
+  void add_wanted();
   void condemn(Copy& copy);
 
   Context& context_;
@@ -61,6 +74,9 @@ class Scrubber {
 
   std::deque<Item> rechecks_;
   std::deque<std::pair<Time, WriteId>> fresh_;  // With when each is due.
+  absl::flat_hash_map<WriteId, Wanted> wanted_;
+  std::deque<WriteId> wanted_order_;
+  size_t waiters_ = 0;
   size_t next_slot_ = 0;
   Time lap_resumes_;
   Alarms::Handle wake_up_;

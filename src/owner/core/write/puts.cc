@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kFirstPatience = 300ms;  // Doubles, so that a busy fleet is not made busier.
 constexpr size_t kMostTargets = 16;
 constexpr Duration kLongestLook = 20ms;  // A silent shard must not keep the window full.
+constexpr Duration kPauseBetweenLooks = 50ms;
+// Time enough for a failed holder to be called silent, and for its copy to be made again.
+constexpr Duration kLongestWaitForCopies = 10s;
 
 }  // namespace
 
@@ -35,56 +38,142 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     }
     copies_.seal(*copy, {filled.key, writes_.begin(filled.key), copy->value.size, filled.checksum});
     copy->position = filled.position;
-    start_one({.copy = copy,
-               .share = window_.take(copy->value.size),
-               .receipt = receipts[index],
-               .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
-               .patience = kFirstPatience},
-              request.deadline, worker);
+    Put& put =
+        add({.copy = copy,
+             .share = window_.take(copy->value.size),
+             .receipt = receipts[index],
+             .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
+             .worker = worker,
+             .deadline = request.deadline});
+    runs_.try_emplace(worker);
+    if (request.if_absent && window_.has_line()) {
+      look_first(put);
+    } else {
+      place(put);
+    }
   }
 }
 
-void Puts::start_one(Put fresh, Time deadline, WorkerId worker) {
-  const WriteId id = fresh.commit.value.id;
+Puts::Put& Puts::add(Put fresh) {
+  const WriteId id = fresh.id();
   Put& put = puts_[id] = std::move(fresh);
-  put.deadline = context_.alarms.set(deadline, [this, &put] {
-    give_up(put, put.submitted ? WriteOutcome::kNoQuorum : WriteOutcome::kTimedOut);
+  put.timeout = context_.alarms.set(put.deadline, [this, &put] {
+    const bool is_verifying = put.found_value && put.targets.empty();
+    const WriteOutcome unsent = is_verifying ? WriteOutcome::kUnverified : WriteOutcome::kTimedOut;
+    give_up(put, put.submitted ? WriteOutcome::kNoQuorum : unsent);
   });
-  Run& run = runs_[worker];
-  if (put.commit.if_absent && !put.commit.pin && window_.has_line()) {
-    look_first(put, worker);
-  } else {
-    place(put, run);
-  }
+  return put;
 }
 
 // Writers that are behind save much that others have saved meanwhile. To send it all the same would
 // put them further behind: see journal/overload.md.
-void Puts::look_first(Put& put, WorkerId worker) {
-  const auto go_on = [this, worker, id = put.commit.value.id](bool is_there) {
-    const auto found = puts_.find(id);
-    if (found == puts_.end() || !found->second.targets.empty()) {
-      return;
-    }
-    if (is_there) {
-      give_up(found->second, WriteOutcome::kAlreadyThere);
-    } else {
-      Run own;
-      place(found->second, runs_.contains(worker) ? runs_.at(worker) : own);
-    }
-  };
-  const Time deadline = context_.now + kLongestLook;
-  put.reminder = context_.alarms.set(deadline, [go_on] { go_on(false); });
-  lookups_.ask({.key = put.commit.value.key, .is_use = true}, deadline,
-               [this, go_on](const Answer& answer) {
+void Puts::look_first(Put& put) {
+  put.reminder = context_.alarms.set(context_.now + kLongestLook, [this, &put] { place(put); });
+  look(put);
+}
+
+void Puts::look(Put& put) {
+  lookups_.ask({.key = put.commit.value.key, .is_use = true}, put.deadline,
+               [this, id = put.id()](const Answer& answer) {
                  if (answer.copy) {
                    copies_.note_read(*answer.copy, false);
                  }
-                 go_on(answer.found && !answer.found->degraded);
+                 if (Put* unplaced = find_unplaced(id)) {
+                   on_looked(*unplaced, answer);
+                 }
                });
 }
 
-void Puts::place(Put& put, Run& run) {
+void Puts::on_looked(Put& put, const Answer& answer) {
+  put.reminder = {};
+  const protocol::Found* found = answer.found;
+  if (answer.is_refused && put.found_value) {
+    look_later(put);
+    return;
+  }
+  if (found == nullptr || (found->degraded && !found->record.pinned)) {
+    place(put);  // The shard decides whether the value gives way.
+    return;
+  }
+  put.share = {};
+  put.found_value = put.found_value.value_or(context_.now);
+  if (found->degraded) {
+    look_later(put);  // Only a repair can give a pinned value its copies back.
+    return;
+  }
+  verifier_.verify(found->record,
+                   [this, id = put.id(), record = found->record](bool has_all_copies) {
+                     if (Put* unplaced = find_unplaced(id)) {
+                       on_verified(*unplaced, record, has_all_copies);
+                     }
+                   });
+}
+
+void Puts::on_verified(Put& put, const protocol::Record& record, bool has_all_copies) {
+  if (!has_all_copies) {
+    look_later(put);
+    return;
+  }
+  if (!put.commit.pin || record.pinned) {
+    give_up(put, WriteOutcome::kAlreadyThere);
+    return;
+  }
+  put.submitted = true;
+  const WriteId id = put.id();
+  const protocol::Pin pin{id, record.value.key, record.value.id};
+  writes_.submit(pin.key, id, pin, [this, id](WriteOutcome outcome) {
+    if (outcome == WriteOutcome::kTimedOut) {
+      start_again(id);  // The value has ended meanwhile.
+    } else {
+      finish(id, outcome == WriteOutcome::kApplied ? WriteOutcome::kAlreadyThere : outcome);
+    }
+  });
+}
+
+void Puts::look_later(Put& put) {
+  if (context_.now - *put.found_value >= kLongestWaitForCopies) {
+    give_up(put, WriteOutcome::kUnverified);
+  } else {
+    put.reminder =
+        context_.alarms.set(context_.now + kPauseBetweenLooks, [this, &put] { look(put); });
+  }
+}
+
+// The shard has decided this write, with no effect, and would give it the same answer again. So the
+// put goes on under a new id.
+void Puts::start_again(WriteId id) {
+  Put& last = puts_.at(id);
+  const Time found_value = last.found_value.value_or(context_.now);
+  const bool is_late =
+      last.receipt.is_answered() || context_.now >= found_value + kLongestWaitForCopies;
+  if (is_late || last.copy->ended) {
+    finish(id, is_late ? WriteOutcome::kUnverified : WriteOutcome::kBytesChanged);
+    return;
+  }
+  discard_copies(last, {});
+  protocol::Value value = last.commit.value;
+  value.id = writes_.begin(value.key);
+  copies_.seal(*last.copy, value);
+  Put& put = add({.copy = last.copy,
+                  .receipt = last.receipt,
+                  .commit = {.value = value, .pin = last.commit.pin, .if_absent = true},
+                  .worker = last.worker,
+                  .deadline = last.deadline,
+                  .found_value = found_value});
+  puts_.erase(id);
+  look(put);
+}
+
+Puts::Put* Puts::find_unplaced(WriteId id) {
+  const auto found = puts_.find(id);
+  return found != puts_.end() && found->second.targets.empty() ? &found->second : nullptr;
+}
+
+void Puts::place(Put& put) {
+  put.share = window_.take(put.commit.value.size);
+  put.patience = kFirstPatience;
+  Run own;  // If its worker has gone.
+  Run& run = runs_.contains(put.worker) ? runs_.at(put.worker) : own;
   if (run.bytes >= placer_.run_bytes()) {
     run = {};
   }
@@ -251,8 +340,13 @@ void Puts::submit(Put& put) {
   put.share = {};
   put.reminder = {};
   const protocol::Value& value = put.commit.value;
-  writes_.submit(value.key, value.id, put.commit,
-                 [this, id = value.id](WriteOutcome outcome) { finish(id, outcome); });
+  writes_.submit(value.key, value.id, put.commit, [this, id = value.id](WriteOutcome outcome) {
+    if (outcome == WriteOutcome::kKeyTaken) {
+      start_again(id);
+    } else {
+      finish(id, outcome);
+    }
+  });
 }
 
 void Puts::give_up(Put& put, WriteOutcome reason) {
@@ -273,16 +367,19 @@ void Puts::finish(WriteId id, WriteOutcome outcome) {
   }
   const bool applied = outcome == WriteOutcome::kApplied;
   context_.counters.refused_puts += applied || outcome == WriteOutcome::kAlreadyThere ? 0 : 1;
-  for (const Target& target : put.targets) {
-    if (target.owner != context_.self &&
-        !(applied && protocol::names(put.commit.holders, target.owner))) {
-      fleet_.post(target.owner, protocol::Discard{id});
-    }
-  }
+  discard_copies(put, applied ? put.commit.holders : protocol::Holders{});
   if (applied) {
     auditor_.keep_as_cache(*put.copy, Role::kPending);
   } else {
     copies_.end(*put.copy);
+  }
+}
+
+void Puts::discard_copies(const Put& put, const protocol::Holders& kept) {
+  for (const Target& target : put.targets) {
+    if (target.owner != context_.self && !protocol::names(kept, target.owner)) {
+      fleet_.post(target.owner, protocol::Discard{put.id()});
+    }
   }
 }
 

@@ -4,15 +4,18 @@
 #include "owner/core/repair/auditor.h"
 #include "owner/core/write/reservations.h"
 #include "owner/core/write/shard_writes.h"
+#include "owner/core/write/verifier.h"
 #include "owner/core/write/write_receipt.h"
 
 namespace poolkv::owner {
 
-// The writer's side of a put: have R machines hold the bytes, then commit their names.
+// The writer's side of a put: have R machines hold the bytes, then commit their names. An
+// `if_absent` put that finds a value has that value's holders verify their copies instead.
 class Puts {
  public:
   Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, Lookups& lookups,
-       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor)
+       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor,
+       Verifier& verifier)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
@@ -21,7 +24,8 @@ class Puts {
         reservations_(reservations),
         window_(window),
         writes_(writes),
-        auditor_(auditor) {}
+        auditor_(auditor),
+        verifier_(verifier) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
@@ -44,15 +48,20 @@ class Puts {
 
   struct Put {
     Hold copy;
-    WriteWindow::Share share;  // Until it is submitted, so that a silent shard stops no others.
+    WriteWindow::Share
+        share;  // While its bytes are on their way, so that no other wait stops others.
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
+    WorkerId worker{};
+    Time deadline;
+    std::optional<Time> found_value;  // When it first learned that the key is taken.
     bool submitted = false;
     std::vector<Target> targets;
     Duration patience{};
     Alarms::Handle reminder;
-    Alarms::Handle deadline;
+    Alarms::Handle timeout;
 
+    WriteId id() const { return commit.value.id; }
     size_t count(Standing standing) const;
   };
 
@@ -62,9 +71,19 @@ class Puts {
     uint64_t bytes = 0;
   };
 
-  void start_one(Put put, Time deadline, WorkerId worker);
-  void look_first(Put& put, WorkerId worker);
-  void place(Put& put, Run& run);
+  Put& add(Put fresh);
+
+  // An `if_absent` put goes round these until it has verified a value, or has made one.
+  void look_first(Put& put);
+  void look(Put& put);
+  void on_looked(Put& put, const Answer& answer);
+  void on_verified(Put& put, const protocol::Record& record, bool has_all_copies);
+  void look_later(Put& put);
+  void start_again(WriteId id);
+  // Null if the put has ended, or has begun to place its own copies.
+  Put* find_unplaced(WriteId id);
+
+  void place(Put& put);
   void join(Run& run, Put& put);
   // Asks more owners, commits, or gives up: whichever the put's targets now call for.
   void advance(Put& put);
@@ -81,6 +100,7 @@ class Puts {
   // Ends a put that has not been sent to its shard. One that has is answered, but goes on.
   void give_up(Put& put, protocol::WriteOutcome reason);
   void finish(WriteId id, protocol::WriteOutcome outcome);
+  void discard_copies(const Put& put, const protocol::Holders& kept);
 
   Context& context_;
   Fleet& fleet_;
@@ -91,6 +111,7 @@ class Puts {
   WriteWindow& window_;
   ShardWrites& writes_;
   Auditor& auditor_;
+  Verifier& verifier_;
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };

@@ -14,7 +14,7 @@ namespace poolkv::owner {
 class ShardWrites {
  public:
   using Write = std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Disown,
-                             protocol::Abort>;
+                             protocol::Pin, protocol::Abort>;
   using Done = std::function<void(protocol::WriteOutcome)>;
 
   ShardWrites(const LocalState& state, MasterLinks& links) : state_(state), links_(links) {}

@@ -33,6 +33,7 @@ class WriteReceipt {
       }
     }
   }
+  bool is_answered() const { return batch_ == nullptr; }
 
  private:
   struct Batch {
