@@ -31,6 +31,10 @@ class RawWorker:
         for file in self.files:
             os.close(file)
 
+    def arrive(self) -> None:
+        """From now on the owner keeps it for as long as this process lives."""
+        os.pwrite(self.leases, struct.pack("<I", 1), 8)
+
     def read(self, request: int, digests: Sequence[tuple[int, int]]) -> None:
         keys = b"".join(struct.pack("<QQ", high, low) for high, low in digests)
         self._send(0, request, struct.pack("<BQI", 0, 1 << 40, len(digests)) + keys + b"\1\0")

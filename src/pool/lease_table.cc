@@ -1,5 +1,7 @@
 #include "pool/lease_table.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace poolkv::pool {
@@ -61,6 +63,10 @@ void LeaseTable::depart() {
 
 bool LeaseTable::has_departed() const {
   return header_->presence == Presence::kDeparted;
+}
+
+void LeaseTable::free_memory() const {
+  memory_.free_from(getpagesize());
 }
 
 bool LeaseTable::is_intact() const {

@@ -55,6 +55,9 @@ class LeaseTable {
   void depart();
   bool has_departed() const;
 
+  // Once the worker has departed, died or been turned away. Which of those stays as it is.
+  void free_memory() const;
+
   // False once something has written over the table's ends, which no client does. Such a
   // table holds nothing.
   bool is_intact() const;

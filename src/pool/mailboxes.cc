@@ -38,8 +38,8 @@ struct Mailboxes::Mailbox {
   std::array<std::byte, kMailboxBytes - sizeof(uint64_t) - sizeof arrivals> reply;
 };
 
-uint64_t Mailboxes::bytes() {
-  return kMailboxes * sizeof(Mailbox);
+uint64_t Mailboxes::bytes(uint32_t mailboxes) {
+  return mailboxes * sizeof(Mailbox);
 }
 
 Mailboxes::Mailbox& Mailboxes::at(uint32_t mailbox) const {

@@ -21,13 +21,14 @@ constexpr uint32_t mailbox_of(protocol::RequestId id) {
 
 class Mailboxes {
  public:
-  static uint64_t bytes();
+  static uint64_t bytes(uint32_t mailboxes = kMailboxes);
 
   // `wait` polls for `spin` before it sleeps.
   explicit Mailboxes(Mapping memory, Duration spin = {})
       : memory_(std::move(memory)), spin_(spin) {}
 
   void deliver(const protocol::WorkerReply& reply);
+  void free_memory() const { memory_.free_from(0); }  // Once the worker will read no more.
 
   // The worker empties a mailbox before it sends a request that names it.
   void empty(uint32_t mailbox);

@@ -62,6 +62,10 @@ void Mapping::populate(const void* start, const void* end) const {
   madvise(at<void>(first_page), to - first_page, MADV_POPULATE_READ);
 }
 
+void Mapping::free_from(uint64_t offset) const {
+  madvise(at<void>(offset), bytes_.size() - offset, MADV_REMOVE);
+}
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) {
     remove_fork_fence(bytes_);

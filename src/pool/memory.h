@@ -32,6 +32,9 @@ class Mapping {
   // Backs and maps the pages in this range now, as far as the kernel will.
   void populate(const void* start, const void* end) const;
 
+  // Frees the pages from `offset` on for every process that maps them, and leaves zeros.
+  void free_from(uint64_t offset) const;
+
   template <class T>
   T* at(uint64_t offset) const {
     return reinterpret_cast<T*>(bytes_.data() + offset);

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "pool/available_memory.h"
-#include "pool/shared_index_writer.h"
+#include "pool/overhead.h"
 
 namespace poolkv::pool {
 namespace {
@@ -34,17 +34,16 @@ Result<std::vector<SharedMemory>> share_segments(uint64_t pool_bytes) {
 
 // Waits only while memory is coming back, as it does from the pool of an owner that has just ended.
 Result<> await_memory(uint64_t pool_bytes) {
-  // Page tables and the owner's own records come on top of the pool.
-  const uint64_t needed = pool_bytes + pool_bytes / 64;
+  const uint64_t needed = pool_bytes + overhead(pool_bytes);
   AvailableMemory available = available_memory();
   while (available.bytes < needed) {
     std::this_thread::sleep_for(500ms);
     const uint64_t before = std::exchange(available, available_memory()).bytes;
     if (available.bytes < std::min(needed, before + 4 * kStepBytes)) {
       return Error{ErrorCode::kSystem,
-                   "not enough memory: the pool needs " + std::to_string(needed / kMiB) +
-                       " MiB, and " + available.limited_by + " has " +
-                       std::to_string(available.bytes / kMiB) +
+                   "not enough memory: with its records and workers, the pool needs " +
+                       std::to_string(needed / kMiB) + " MiB, and " + available.limited_by +
+                       " has " + std::to_string(available.bytes / kMiB) +
                        " MiB available; give a smaller --pool, or free some memory"};
     }
   }

@@ -18,8 +18,9 @@ inline constexpr uint64_t kSegmentBytes = kGiB;
 inline constexpr uint64_t kPageBytes = 4 * kKiB;
 
 // The least that a value takes up, so that a pool runs out of bytes before it runs out of slots.
-constexpr uint64_t smallest_block(uint64_t /*pool_bytes*/) {
-  return kPageBytes;
+// It grows with the pool, since each slot costs memory beside it (pool/overhead.h).
+constexpr uint64_t smallest_block(uint64_t pool_bytes) {
+  return std::clamp(std::bit_ceil(pool_bytes / 262144), kPageBytes, 32 * kKiB);
 }
 
 // How many copies a pool can hold at once. Every SlotId is below this.

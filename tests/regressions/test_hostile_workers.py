@@ -1,13 +1,15 @@
 """A worker can neither block its owner nor take it beyond its memory (bugs 39 and 51 to 53)."""
 
+import os
 import random
-from contextlib import ExitStack, closing
+import re
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
-from raw_worker import MOST_KEYS, RawWorker
+from raw_worker import MAILBOXES, MOST_KEYS, RawWorker
 
-from harness import put_eventually, read, wait_until
+from harness import MIB, PATIENCE, complaint, metric, put_eventually, read, wait_until
 
 
 @pytest.fixture
@@ -41,3 +43,69 @@ def test_digests_that_collide_cost_an_owner_no_more_than_others(start_cluster, c
     assert ticks_for(lambda: (draw(64), 0)) < 10 * usual + 100  # It was hundreds of times as much.
     wait_until(owner.is_ready, "the owner serves")
     assert read(neighbour, "key") == b"value"
+
+
+def resident_mib(node):
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    return sum(map(int, re.findall(r"^Rss(?:Anon|Shmem):\s+(\d+)", status, re.MULTILINE))) / 1024
+
+
+def test_the_smallest_values_take_no_more_of_a_large_pool_than_its_owner_asks_for(start_cluster):
+    """It measures a slot's cost in a small pool, and goes by the footprint in a large one."""
+    small = start_cluster(masters=1, owners=1, replicas=1, pool_mib=256)
+    owner, stores = small.owners[0], [small.connect(0) for _ in range(24)]
+    before = resident_mib(owner)
+    for batch in range(70):
+        keys = [f"{batch}/{index}" for index in range(1000)]
+        stores[0].put_many(keys, [b"value"] * len(keys), timeout=PATIENCE)
+    values = metric(owner, "saved_bytes") / len(b"value")
+    assert values > 40_000
+    slot_bytes = (resident_mib(owner) - before) * MIB / values
+
+    large = start_cluster(masters=1, owners=1, replicas=1, pool_mib=4100)
+    put_eventually(large.connect(0), "key", b"value", pin=True)
+    wait_until(lambda: metric(large.owners[0], "pinned_bytes") > 0, "it is counted")
+    share_taken = slot_bytes / metric(large.owners[0], "pinned_bytes")
+
+    owner.kill()
+    huge_mib = 8_000_000
+    said = complaint("poolkv-owner", *owner.argv_with("--pool", f"{huge_mib}MiB")[1:])
+    share_asked = int(re.search(r"needs (\d+) MiB", said)[1]) / huge_mib - 1
+    assert share_taken < share_asked < 1 / 16  # Which is what the chart allows.
+
+
+def fill_mailboxes(worker):
+    """With the longest replies, and none of the pool. False if it was hung up on."""
+    with suppress(ConnectionError):
+        for request in range(MAILBOXES):
+            worker.reserve(request, [0xFFFFFFFF] * MOST_KEYS)
+        return True
+    return False
+
+
+def test_the_mailboxes_of_many_connections_stay_within_an_owners_memory(start_cluster, connect_raw):
+    cluster = start_cluster(masters=1, owners=2, pool_mib=16)
+    owner, neighbour = cluster.owners[0], cluster.connect(0)
+    before = resident_mib(owner)
+    workers = [connect_raw(owner) for _ in range(12)]
+    for worker in workers:
+        worker.arrive()
+
+    filled = [fill_mailboxes(worker) for worker in workers]
+
+    assert filled[0]
+    wait_until(lambda: workers[0].has_reply(MAILBOXES - 1), "the first has all its replies")
+    assert resident_mib(owner) - before < 512
+    put_eventually(neighbour, "key", b"value")
+    assert read(cluster.connect(0), "key") == b"value"
+
+
+def test_a_worker_that_has_left_cannot_keep_the_owners_pages(start_cluster, connect_raw):
+    owner = start_cluster(masters=1, owners=2, pool_mib=16).owners[0]
+    worker = connect_raw(owner)
+    assert fill_mailboxes(worker)
+    wait_until(lambda: worker.has_reply(MAILBOXES - 1), "it has all its replies")
+
+    worker.socket.close()
+
+    wait_until(lambda: os.fstat(worker.mailboxes).st_blocks == 0, "its mailboxes are freed", 20)

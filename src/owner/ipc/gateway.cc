@@ -44,6 +44,7 @@ class SocketGateway final : public Gateway {
   GatewayEvents* events_ = nullptr;
   protocol::Settings settings_;
 
+  std::optional<WorkerMemory> memory_;
   std::optional<net::Timer> surveys_;
   WorkerId last_id_{};
   Bytes buffer_ = Bytes(pool::kMaxMessageBytes);
@@ -65,6 +66,7 @@ void SocketGateway::admit(net::EventLoop& loop, pool::Pool& pool,
   pool_ = &pool;
   events_ = &events;
   settings_ = settings;
+  memory_.emplace(pool.size());
   loop_->watch(listener_->socket().get(), EPOLLIN, [this](uint32_t) { accept_worker(); });
   surveys_.emplace(loop, kSurveyInterval, [this] { survey(); });
 }
@@ -90,8 +92,8 @@ Result<> SocketGateway::attach(Fd& socket) {
   if (!peer) {
     return peer.error();
   }
-  if (workers_.size() >= options_.max_workers) {
-    return Error{ErrorCode::kSystem, "the owner has " + std::to_string(options_.max_workers) +
+  if (workers_.size() >= options_.max_workers || !memory_->has_room_for_a_worker()) {
+    return Error{ErrorCode::kSystem, "the owner has " + std::to_string(workers_.size()) +
                                          " clients already; threads can share one"};
   }
   last_id_ = successor(last_id_);
@@ -102,6 +104,7 @@ Result<> SocketGateway::attach(Fd& socket) {
   }
   Worker& worker = **welcomed;
   worker.socket = std::move(socket);
+  memory_->add_worker();
   loop_->watch(worker.socket.get(), EPOLLIN, [this, &worker](uint32_t) { read_request(worker); });
   loop_->watch(worker.peer.pidfd.get(), EPOLLIN, [this, &worker](uint32_t) {
     // The loop can wake a handler for nothing, and this must never be a guess.
@@ -124,10 +127,17 @@ void SocketGateway::read_request(Worker& worker) {
     return;
   }
   const std::optional<protocol::WorkerRequest> request = parse_request(*message);
-  const bool has_reply =
-      request && std::visit([](const auto& any) { return requires { any.id; }; }, *request);
-  if (!request || (has_reply && ++worker.requests_in_flight > pool::kMailboxes)) {
+  const std::optional<uint32_t> mailbox = request ? mailbox_for(*request) : std::nullopt;
+  if (!request || (mailbox && ++worker.requests_in_flight > pool::kMailboxes)) {
     spdlog::warn("hung up on the worker with pid {}, which broke the protocol", worker.peer.pid);
+    hang_up(worker);
+    return;
+  }
+  if (mailbox && !memory_->cover(*mailbox, worker.mailboxes_charged)) {
+    spdlog::warn(
+        "hung up on the worker with pid {}: the workers have more calls in flight than the owner "
+        "has memory for; give them fewer threads",
+        worker.peer.pid);
     hang_up(worker);
     return;
   }
@@ -168,6 +178,8 @@ void SocketGateway::remove(Worker& worker) {
   loop_->unwatch(worker.peer.pidfd.get());
   pool_->remove_worker(id);
   report_gone(worker);
+  memory_->remove_worker(worker.mailboxes_charged);
+  worker.is_removed = true;
   std::unique_lock lock(mutex_);
   const auto last_reference = workers_.extract(id);
   lock.unlock();  // Unmapping takes a while.

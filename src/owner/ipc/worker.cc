@@ -21,6 +21,16 @@ size_t batch_size(const protocol::WorkerRequest& request) {
   return std::visit(size, request);
 }
 
+// The pages would stay on the owner's account for as long as the worker kept their files. No reply
+// can be on its way to them now.
+void destroy(Worker* worker) {
+  if (worker->is_removed) {
+    worker->leases->free_memory();
+    worker->mailboxes.free_memory();
+  }
+  delete worker;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
@@ -33,9 +43,11 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
   if (!leases || !mailboxes) {
     return leases ? mailboxes.error() : leases.error();
   }
-  std::shared_ptr<Worker> worker(new Worker{
-      id, std::move(peer), std::make_shared<LeaseTable>(std::move(leases->mapping), slots),
-      Mailboxes(std::move(mailboxes->mapping))});
+  std::shared_ptr<Worker> worker(
+      new Worker{id, std::move(peer),
+                 std::make_shared<LeaseTable>(std::move(leases->mapping), slots),
+                 Mailboxes(std::move(mailboxes->mapping))},
+      destroy);
   pool.add_worker(id, worker->leases);
 
   std::vector<const Fd*> files = {&pool.index_file(), &leases->file, &mailboxes->file};
@@ -53,6 +65,17 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
     return error;
   }
   return worker;
+}
+
+std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request) {
+  const auto mailbox = [](const auto& any) -> std::optional<uint32_t> {
+    if constexpr (requires { any.id; }) {
+      return pool::mailbox_of(any.id);
+    } else {
+      return std::nullopt;
+    }
+  };
+  return std::visit(mailbox, request);
 }
 
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message) {

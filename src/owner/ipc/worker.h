@@ -5,6 +5,7 @@
 
 #include "owner/ipc/lease_watch.h"
 #include "owner/ipc/peer.h"
+#include "owner/ipc/worker_memory.h"
 #include "pool/mailboxes.h"
 #include "pool/pool.h"
 #include "protocol/fleet.h"
@@ -21,7 +22,9 @@ struct Worker {
   Fd socket;
   std::atomic<uint32_t> requests_in_flight = 0;
   LeaseWatch watch;
+  uint32_t mailboxes_charged = WorkerMemory::kFirstMailboxes;
   bool is_gone = false;  // The core has been told.
+  bool is_removed = false;
 };
 
 // Makes the worker's own shared memory, adds it to the pool, and hands everything over. A client
@@ -29,6 +32,9 @@ struct Worker {
 Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& socket,
                                         pool::Pool& pool, const protocol::Settings& settings,
                                         Duration spin);
+
+// The mailbox that the answer goes to, if the request has one.
+std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request);
 
 // Empty if the message is not one that the client would ever send.
 std::optional<protocol::WorkerRequest> parse_request(ByteSpan message);

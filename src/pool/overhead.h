@@ -1,0 +1,30 @@
+// The memory that an owner can come to need beside its pool, whatever its workers do.
+#pragma once
+
+#include "pool/shared_index_writer.h"
+
+namespace poolkv::pool {
+
+// A copy's records and its entry in the index. They were measured at about 470 bytes, and hash
+// tables take more while they grow.
+inline constexpr uint64_t kRecordBytesPerSlot = 640;
+
+// For all workers' lease tables and mailboxes, whose pages the owner may be the first to touch. The
+// gateway keeps to it.
+constexpr uint64_t workers_allowance(uint64_t pool_bytes) {
+  return 512 * kMiB + pool_bytes / 32;
+}
+
+constexpr uint64_t overhead(uint64_t pool_bytes) {
+  const uint64_t page_tables = pool_bytes / 256;
+  return page_tables + slot_limit(pool_bytes) * kRecordBytesPerSlot + workers_allowance(pool_bytes);
+}
+
+// The Helm chart allows a sixteenth and 1 GiB, of which the program itself needs some.
+constexpr bool fits_the_chart(uint64_t pool_bytes) {
+  return overhead(pool_bytes) + 256 * kMiB <= pool_bytes / 16 + kGiB;
+}
+static_assert(fits_the_chart(kMiB) && fits_the_chart(kGiB) && fits_the_chart(8 * kGiB) &&
+              fits_the_chart(64 * kGiB) && fits_the_chart(8192 * kGiB));
+
+}  // namespace poolkv::pool
