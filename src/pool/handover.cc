@@ -86,6 +86,18 @@ std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer
   return std::nullopt;
 }
 
+std::optional<ByteSpan> receive_message_without_files(const Fd& socket, MutableByteSpan buffer) {
+  msghdr header{};
+  if (recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_PEEK) < 0) {
+    return std::nullopt;
+  }
+  if ((header.msg_flags & MSG_CTRUNC) != 0) {
+    errno = EPROTO;
+    return std::nullopt;
+  }
+  return receive_message(socket, buffer);
+}
+
 bool send_files(const Fd& socket, std::span<const Fd* const> files) {
   while (!files.empty()) {
     const size_t count = std::min(files.size(), kFilesInAMessage);

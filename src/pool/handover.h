@@ -55,6 +55,9 @@ class SocketAddress {
 bool send_message(const Fd& socket, ByteSpan message);
 // A message too long for `buffer` is a failure. Files that were sent with it are dropped.
 std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer);
+// The same, but a message with files is a failure, and stays in the socket. Dropping a file can
+// block.
+std::optional<ByteSpan> receive_message_without_files(const Fd& socket, MutableByteSpan buffer);
 bool send_files(const Fd& socket, std::span<const Fd* const> files);
 // Appends those of one message, which may not be all that were sent.
 bool receive_files(const Fd& socket, std::vector<Fd>& files);

@@ -1,8 +1,14 @@
 """A worker can neither block its owner nor take it beyond its memory (bugs 39 and 51 to 53)."""
 
+import ctypes
+import errno
 import os
+import platform
 import random
 import re
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
@@ -62,7 +68,7 @@ def test_the_smallest_values_take_no_more_of_a_large_pool_than_its_owner_asks_fo
     assert values > 40_000
     slot_bytes = (resident_mib(owner) - before) * MIB / values
 
-    large = start_cluster(masters=1, owners=1, replicas=1, pool_mib=4100)
+    large = start_cluster(masters=1, owners=1, replicas=1, pool_mib=2100)
     put_eventually(large.connect(0), "key", b"value", pin=True)
     wait_until(lambda: metric(large.owners[0], "pinned_bytes") > 0, "it is counted")
     share_taken = slot_bytes / metric(large.owners[0], "pinned_bytes")
@@ -109,3 +115,70 @@ def test_a_worker_that_has_left_cannot_keep_the_owners_pages(start_cluster, conn
     worker.socket.close()
 
     wait_until(lambda: os.fstat(worker.mailboxes).st_blocks == 0, "its mailboxes are freed", 20)
+
+
+SO_PASSRIGHTS = 83
+
+
+def restart_without_so_passrights(owner):
+    """As on a kernel before 6.16. On a later one the bug cannot show without this."""
+    setsockopt = {"x86_64": 54, "aarch64": 208}[platform.machine()]
+    load, skip_unless, give = 0x20, 0x15, 0x06
+    checks = [(0, setsockopt), (24, socket.SOL_SOCKET), (32, SO_PASSRIGHTS)]
+    program = []
+    for number, (field, value) in enumerate(checks):
+        program += [(load, 0, 0, field), (skip_unless, 0, 5 - 2 * number, value)]
+    program += [(give, 0, 0, 0x50000 | errno.ENOPROTOOPT), (give, 0, 0, 0x7FFF0000)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *line) for line in program))
+    header = ctypes.create_string_buffer(struct.pack("HP", len(program), ctypes.addressof(code)))
+
+    def restart():
+        no_new_privileges, seccomp, by_filter = 38, 22, 2
+        prctl = ctypes.CDLL(None).prctl
+        assert prctl(no_new_privileges, 1, 0, 0, 0) == 0
+        assert prctl(seccomp, by_filter, header, 0, 0) == 0
+        owner.restart()
+
+    with ThreadPoolExecutor() as thread:  # The filter binds only it, and what it starts.
+        thread.submit(restart).result()
+    wait_until(owner.is_ready, "the owner is back")
+
+
+def lingering_socket(deaf):
+    """Its last close blocks for as long as `deaf` is open."""
+    stuffed = socket.create_connection(deaf.getsockname())
+    stuffed.setblocking(False)
+    with suppress(BlockingIOError):
+        while stuffed.send(bytes(65536)):
+            pass
+    stuffed.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 3600))
+    return stuffed
+
+
+ABANDON_NOTHING = struct.pack("<BI", 3, 0)
+
+
+@pytest.mark.parametrize(
+    ("before", "message"),
+    [([], ABANDON_NOTHING), ([], b""), ([b"garbage"], ABANDON_NOTHING)],
+    ids=["in a request", "in an empty message", "behind garbage"],
+)
+def test_a_file_that_does_not_close_blocks_no_owner(start_cluster, connect_raw, before, message):
+    cluster = start_cluster(masters=1, owners=2, pool_mib=16)
+    owner = cluster.owners[0]
+    restart_without_so_passrights(owner)
+    neighbour, worker = cluster.connect(0), connect_raw(owner)
+    put_eventually(neighbour, "key", b"before")
+
+    with socket.create_server(("127.0.0.1", 0)) as deaf:
+        # The owner is stopped, so that its close is the last. A refusal of the file fails the test.
+        with owner.paused(), lingering_socket(deaf) as stuffed:
+            for earlier in before:
+                worker.socket.send(earlier)
+            socket.send_fds(worker.socket, [message], [stuffed.fileno()])
+
+        for value in (b"after", b"and again"):
+            put_eventually(neighbour, "key", value)
+        assert read(cluster.connect(0), "key") == b"and again"
+        with suppress(ConnectionResetError):
+            assert worker.socket.recv(1) == b"", "the owner hangs up"

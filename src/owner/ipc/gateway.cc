@@ -57,7 +57,10 @@ class SocketGateway final : public Gateway {
 
 SocketGateway::~SocketGateway() {
   // The socket goes first, so that no worker that is hung up on connects to it again.
-  listener_.reset();
+  listener_->stop();
+  for (const auto& [id, worker] : workers_) {
+    listener_->close(std::move(worker->socket));
+  }
 }
 
 void SocketGateway::admit(net::EventLoop& loop, pool::Pool& pool,
@@ -72,6 +75,11 @@ void SocketGateway::admit(net::EventLoop& loop, pool::Pool& pool,
 }
 
 void SocketGateway::accept_worker() {
+  if (listener_->is_backed_up()) {
+    spdlog::warn("cannot accept a worker: some worker has sent files that do not close; end it");
+    loop_->rewatch(listener_->socket().get(), 0);  // Until the next survey.
+    return;
+  }
   Fd socket(accept4(listener_->socket().get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) {
     if (errno == EMFILE || errno == ENFILE) {
@@ -84,6 +92,7 @@ void SocketGateway::accept_worker() {
     const pool::Greeting refusal{.refusal = attached.error().message};
     spdlog::debug("refused a worker: {}", refusal.refusal);
     pool::send_message(socket, encode(refusal));
+    listener_->close(std::move(socket));
   }
 }
 
@@ -119,7 +128,7 @@ Result<> SocketGateway::attach(Fd& socket) {
 
 // One request for each turn of the loop, so that no worker can starve the others.
 void SocketGateway::read_request(Worker& worker) {
-  const std::optional<ByteSpan> message = pool::receive_message(worker.socket, buffer_);
+  const std::optional<ByteSpan> message = listener_->receive(worker.socket, buffer_);
   if (!message) {
     if (errno != EAGAIN) {
       hang_up(worker);
@@ -146,7 +155,7 @@ void SocketGateway::read_request(Worker& worker) {
 
 void SocketGateway::hang_up(Worker& worker) {
   loop_->unwatch(worker.socket.get());
-  worker.socket = {};
+  listener_->close(std::move(worker.socket));
   if (worker.leases->turn_away() || worker.leases->has_departed()) {
     remove(worker);
   }
@@ -174,6 +183,7 @@ void SocketGateway::remove(Worker& worker) {
   const WorkerId id = worker.id;
   if (worker.socket) {
     loop_->unwatch(worker.socket.get());
+    listener_->close(std::move(worker.socket));
   }
   loop_->unwatch(worker.peer.pidfd.get());
   pool_->remove_worker(id);

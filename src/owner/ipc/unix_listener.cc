@@ -1,11 +1,14 @@
 #include "owner/ipc/unix_listener.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <filesystem>
+#include <system_error>
+#include <thread>
 
 #include "base/private_path.h"
 #include "pool/handover.h"
@@ -13,11 +16,13 @@
 namespace poolkv::owner {
 namespace {
 
-// Closing a file that a worker has sent can block, so take none, where the kernel can see to that.
-void refuse_files(const Fd& socket) {
+constexpr size_t kMostClosing = 256;
+
+// False if the kernel cannot.
+bool refuse_files(const Fd& socket) {
   constexpr int kPassRights = 83;  // SO_PASSRIGHTS, from Linux 6.16.
   const int off = 0;
-  setsockopt(socket.get(), SOL_SOCKET, kPassRights, &off, sizeof off);
+  return setsockopt(socket.get(), SOL_SOCKET, kPassRights, &off, sizeof off) == 0;
 }
 
 Result<> remove_stale_socket(const std::string& path, const pool::SocketAddress& address) {
@@ -65,11 +70,11 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path
     return removed.error();
   }
   Fd socket = pool::make_socket();
-  refuse_files(socket);
+  const bool refuses_files = refuse_files(socket);
   if (!address->bind(socket)) {
     return errno_error("cannot create the socket " + path + " (--socket needs a writable folder)");
   }
-  std::unique_ptr<UnixListener> door(new UnixListener(path, std::move(socket)));
+  std::unique_ptr<UnixListener> door(new UnixListener(path, std::move(socket), refuses_files));
   if (group && chown(path.c_str(), -1, *group) != 0) {
     return errno_error("cannot give the socket " + path + " to the group " +
                        std::to_string(*group));
@@ -82,8 +87,37 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path
   return door;
 }
 
-UnixListener::~UnixListener() {
-  unlink(path_.c_str());
+void UnixListener::stop() {
+  if (socket_) {
+    unlink(path_.c_str());
+    close(std::move(socket_));  // Those who wait to be accepted can have sent files too.
+  }
+}
+
+std::optional<ByteSpan> UnixListener::receive(const Fd& socket, MutableByteSpan buffer) const {
+  return refuses_files_ ? pool::receive_message(socket, buffer)
+                        : pool::receive_message_without_files(socket, buffer);
+}
+
+void UnixListener::close(Fd socket) {
+  if (refuses_files_ || !socket) {
+    return;
+  }
+  shutdown(socket.get(), SHUT_RDWR);  // The worker need not wait for the thread.
+  ++*closing_;
+  auto* const to_close = new Fd(std::move(socket));
+  try {
+    std::thread([to_close, closing = closing_] {
+      delete to_close;
+      --*closing;
+    }).detach();
+  } catch (const std::system_error& error) {
+    spdlog::warn("left a worker's socket open, for want of a thread: {}", error.what());
+  }
+}
+
+bool UnixListener::is_backed_up() const {
+  return *closing_ >= kMostClosing;
 }
 
 }  // namespace poolkv::owner

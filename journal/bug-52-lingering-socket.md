@@ -1,0 +1,14 @@
+# Bug 52: a worker hung its owner with a file that does not close
+
+**How it showed.** A worker sent a socket with unsent bytes and `SO_LINGER`. The owner's `recv` dropped it, and that last close blocked its main
+thread for as long as the worker liked.
+
+**Cause.** The owner relied on `SO_PASSRIGHTS`, which came with Linux 6.16, and did nothing where that failed.
+
+**Fix.** Where it fails, the owner peeks at each message, and hangs up without reading one that has files. Since files can also wait behind
+other messages, it then closes every worker's socket on a thread of its own. While 256 are still closing, it accepts no more workers.
+
+**Test.** `test_a_file_that_does_not_close_blocks_no_owner`, in `tests/regressions/test_hostile_workers.py`. The bug cannot show on Linux 6.16 or
+later, so the test makes that one option fail with a seccomp filter. It has run only so, and never on an older kernel.
+
+**Cost.** Before Linux 6.16, one more system call for each request, and a thread for each disconnection.
