@@ -3,8 +3,9 @@
  * them. Every disk runs for ever, however slowly, so a replaced one can act at any later moment.
  *
  * No committed entry may ever be replaced: only the latest leader commits, and each has all that
- * was committed before it. And whenever two names have disks that have caught up, a leader can be
- * elected, whichever of the other disks are lost.
+ * was committed before it. And while two names are whole, a leader can be elected though a host of
+ * the third is lost. A predecessor that is connected has a host of its own, so its name stays whole.
+ * Any other may be lost along with its successor, and its name is whole once that has caught up.
  *
  * A change takes effect when it is applied, and that is written down only with the next entry. So
  * whenever a replica acts, it may or may not have restarted and forgotten that its last change is
@@ -14,9 +15,12 @@
  *
  *   BREAK=1  an empty disk has a new id
  *   BREAK=2  a retired disk never gets its name back
- *   BREAK=3  the predecessor is demoted before the successor is promoted
- *   BREAK=4  the predecessor stays as a learner until the successor votes
+ *   BREAK=3  a predecessor that is not connected is demoted before the successor is promoted
+ *   BREAK=4  and stays as a learner until the successor votes
  *   BREAK=5  an entry is written together with what is committed before it
+ *   BREAK=6  a predecessor that is connected keeps its vote until the successor has one
+ *   BREAK=7  and then leaves as a learner, like every voter
+ *   BREAK=8  a replica without a leader applies a change that another says it has applied
  */
 #ifndef BREAK
 #define BREAK 0
@@ -26,6 +30,7 @@
 #define N 5
 #define CHANGES 8
 #define EVENTS 3 /* elections and replacements, together */
+#define SAVED 1  /* fewer of them once a predecessor is connected; 0 takes ten times as long */
 
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
@@ -68,7 +73,8 @@ byte last_name;
 byte formatted = 3;        /* how many disks the root has seen */
 byte newest = FOUNDERS;    /* the last disk of each name */
 byte placed = FOUNDERS;    /* the disks that the root wants as voters */
-byte caught_up = FOUNDERS; /* those of the newest that have been seen without a predecessor */
+byte needed = FOUNDERS;    /* the disks of the whole names, less those that may be switched off */
+byte connected;            /* the predecessors that are */
 
 byte last_term = 1;
 byte committed = LOG(1, 0);
@@ -79,7 +85,7 @@ hidden short members;
 hidden byte i, j, ids, new_term, best, floor, can_elect;
 
 #define APPLIED(m) ((HAS(has_applied, m) -> d[m].next : d[m].saved))
-#define HAS_ROOM(term) (term - 1 + formatted - 3 < EVENTS)
+#define HAS_ROOM(term) (term - 1 + formatted - 3 + (connected -> SAVED : 0) < EVENTS)
 #define CAN_CAMPAIGN(m) HAS(APPLIED(m), ID(m))
 #define LEADERS_VIEW ((d[n].role == IdleLeader -> d[n].next : d[n].saved))
 
@@ -87,7 +93,7 @@ inline note_if_caught_up(disk) {
   members = (d[disk].may_apply -> d[disk].next : d[disk].saved);
   if
   :: HAS(newest, disk) && !(EVERYONE(members) & NAMESAKES(disk)) ->
-       caught_up = caught_up | BIT(disk)
+       needed = (needed & ~NAMESAKES(disk)) | BIT(disk)
   :: else
   fi
 }
@@ -167,7 +173,7 @@ inline propose(is_voter, is_learner) {
 #define IS_READY(set) ((set) & placed & (MEMBERS >> N) & KEEPING_UP)
 #define KEEPS_UP(m) ((TERM_OF(d[m].log) == d[n].term) << m)
 #define KEEPING_UP (KEEPS_UP(0) | KEEPS_UP(1) | KEEPS_UP(2) | KEEPS_UP(3) | KEEPS_UP(4))
-#define ONE_HAS_TO_MAKE_WAY RULE(3)
+#define MAKE_WAY ((RULE(3) -> ~connected : 0) | (RULE(6) -> 0 : connected))
 #define SUCCESSOR_VOTES(m) (NAMESAKES(m) & placed & MEMBERS)
 
 /* What leader n does about disk m. */
@@ -175,20 +181,30 @@ inline move() {
   if
   :: m == n /* It has to hand over first. */
   :: HAS(MISSING, m) -> propose(false, true)
-  :: !MISSING && IS_READY(BIT(m)) && !(ONE_HAS_TO_MAKE_WAY && (NAMESAKES(m) & MEMBERS)) ->
+  :: !MISSING && IS_READY(BIT(m)) && !(MAKE_WAY & NAMESAKES(m) & VOTERS(MEMBERS)) ->
        propose(true, false)
-  :: !MISSING && !HAS(placed, m) && HAS(EVERYONE(MEMBERS), m) && SUCCESSOR_VOTES(m) ->
+  :: !MISSING && !HAS(placed, m) && HAS(MEMBERS >> N, m) && SUCCESSOR_VOTES(m) ->
        propose(false, false)
-  :: !MISSING && HAS(MEMBERS, m) && ONE_HAS_TO_MAKE_WAY && COUNT(MEMBERS) > 2 &&
+  :: !MISSING && HAS(MEMBERS & MAKE_WAY, m) && COUNT(MEMBERS) > 2 &&
      IS_READY(NAMESAKES(m)) ->
        if :: RULE(4) -> propose(false, true) :: else -> propose(false, false) fi
-  :: !MISSING && !HAS(placed, m) && HAS(MEMBERS, m) && COUNT(MEMBERS) > 3 -> propose(false, false)
+  :: !MISSING && !HAS(placed, m) && HAS(MEMBERS, m) && SUCCESSOR_VOTES(m) ->
+       if :: RULE(7) -> propose(false, true) :: else -> propose(false, false) fi
   :: else
   fi
 }
 
 /* The census among the disks that are present gives a floor, and one of them can then win. */
 inline check_election() {
+  EACH(i) {
+    EACH(j) {
+      if
+      :: RULE(8) && HAS(present, i) && HAS(present, j) && d[i].may_apply &&
+         APPLIED(j) == d[i].next -> has_applied = has_applied | BIT(i)
+      :: else
+      fi
+    }
+  }
   floor = 0; best = N;
   EACH(i) {
     if
@@ -217,8 +233,8 @@ inline check_election() {
 inline give_name() {
   printf("%d gets its name\n", m);
   formatted++;
+  needed = (connected & newest & NAMESAKES(m) -> needed | BIT(m) : needed & ~NAMESAKES(m));
   newest = (newest & ~NAMESAKES(m)) | BIT(m);
-  caught_up = caught_up & newest;
   if
   :: RULE(1) -> placed = newest; propose(false, true)
   :: else
@@ -232,6 +248,7 @@ inline give_name() {
         2 * COUNT(present) <= COUNT(APPLIED(n)) -> present = present | BIT(m) :: true fi
 #define MAY_SURVIVE(m) \
   if :: !HAS(present, m) && d[m].log != 0 -> present = present | BIT(m) :: true fi; MAY_APPLY(m)
+#define IS_WHOLE(name) (needed & DISKS_OF(name))
 #define IS_IDLE (d[n].role == IdleLeader && CHANGES_IN(d[n].log) < CHANGES)
 #define REACH(disk) :: disk < formatted && HAS(EVERYONE(LEADERS_VIEW), ID(disk)) && \
                       d[n].term >= d[disk].term && d[n].log != d[disk].log -> m = disk
@@ -265,19 +282,27 @@ end:
        :: IS_IDLE -> if :: m = 0 :: m = 1 :: m = 2 :: m = 3 :: m = 4 fi; d_step { move() }
        :: IS_IDLE && formatted < N && HAS_ROOM(last_term) ->
             if :: true :: formatted == 4 -> last_name = 1 fi;
-            d_step { m = formatted; give_name() }
+            m = formatted;
+            /* A succession that overtakes another of the same name is of the same kind. */
+            if
+            :: COUNT(needed & NAMESAKES(m)) < 2
+            :: (needed & NAMESAKES(m)) && (connected || HAS_ROOM(last_term + SAVED)) ->
+                 connected = connected | (newest & NAMESAKES(m))
+            fi;
+            d_step { give_name() }
        :: else
        fi;
        CLEAR
      }
   /* This only looks. It knows disks by their own ids, so BREAK=1 has to lose an entry. */
   :: atomic { RULE(1) ->
-       if :: m = 0 :: m = 1 :: m = 2 fi;
-       present = caught_up & ~DISKS_OF(m);
+       if :: m = 0 :: m = 1 :: m = 2 :: HAS(needed, 3) -> m = 3 :: HAS(needed, 4) -> m = 4 fi;
+       present = needed & ~(HAS(needed, m) -> BIT(m) : DISKS_OF(NAME(m)));
        if
-       :: COUNT(present) == 2 ->
+       :: IS_WHOLE((NAME(m) + 1) % 3) && IS_WHOLE((NAME(m) + 2) % 3) &&
+          (HAS(needed, m) || !IS_WHOLE(NAME(m))) ->
             MAY_SURVIVE(0); MAY_SURVIVE(1); MAY_SURVIVE(2); MAY_SURVIVE(3); MAY_SURVIVE(4);
-            printf("name %d fails: set %d is left, and set %d has applied all\n",
+            printf("disk %d fails: set %d is left, and set %d has applied all\n",
                    m, present, has_applied);
             d_step { check_election() }
        :: else

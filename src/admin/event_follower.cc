@@ -193,11 +193,12 @@ class EventFollower {
 }  // namespace
 
 Result<> follow_events(const Access& access, const EventListener& listener) {
-  const auto answers = fetch_answers(access);
-  if (!answers) {
-    return answers.error();
+  const auto survey = fetch_survey(access);
+  if (!survey) {
+    return survey.error();
   }
-  EventFollower(access, listener, *std::ranges::max_element(*answers, {}, &MasterStatus::version))
+  EventFollower(access, listener,
+                *std::ranges::max_element(survey->answers, {}, &MasterStatus::version))
       .run();
   return {};
 }

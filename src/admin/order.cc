@@ -15,9 +15,10 @@ Error no_leader(const std::string& trouble) {
 
 // The one that `poolkv status` shows. A stray master leads a root too. Zero if none is known.
 protocol::FleetId intended_fleet(const Access& access) {
-  const auto answers = fetch_answers(access);
-  return answers ? std::ranges::max_element(*answers, {}, &protocol::MasterStatus::fleet)->fleet
-                 : protocol::FleetId{};
+  const auto survey = fetch_survey(access);
+  return survey
+             ? std::ranges::max_element(survey->answers, {}, &protocol::MasterStatus::fleet)->fleet
+             : protocol::FleetId{};
 }
 
 }  // namespace

@@ -31,7 +31,17 @@ bool is_present(const OwnerStatus& owner) {
 }
 
 void check_groups(const FleetStatus& status, Problems& found) {
-  if (const std::vector<GroupId>& lost = status.lost_groups; !lost.empty()) {
+  const std::vector<GroupId>& lost = status.lost_groups;
+  if (!status.to_give_up.empty()) {
+    found.push_back(fmt::format(
+        "restarted masters wait for the disks of {0}; start every master on its own disk, or only "
+        "if those are gone for good run `poolkv recover --without {0}`",
+        fmt::join(status.to_give_up, ",")));
+  } else {
+    name_some("masters that have not been heard, and may have what the stopped groups lack",
+              status.unheard, found);
+  }
+  if (!lost.empty() && status.unheard.empty()) {
     const bool has_root = lost.front() == kRootGroup;
     found.push_back(fmt::format(
         "{} shards{} have stopped, because most of their masters have empty disks; put the right "

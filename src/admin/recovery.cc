@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "admin/status.h"
+#include "base/sabotage.h"
 #include "consensus/recovery/census.h"
 
 namespace poolkv::admin {
 namespace {
 
+using consensus::has_name_of;
 using protocol::MasterInfo;
 using protocol::MasterStatus;
 using protocol::ReplicaStatus;
@@ -37,9 +38,7 @@ bool has_leader(const std::vector<MasterStatus>& answers, GroupId group) {
   });
 }
 
-// The masters' own rule, applied from outside, since a master with no replica says nothing.
-bool is_lost(const std::vector<MasterStatus>& answers, const std::set<MasterId>& gone,
-             GroupId group) {
+consensus::Logs logs_of(const std::vector<MasterStatus>& answers, GroupId group) {
   consensus::Logs logs;
   for (const MasterStatus& answer : answers) {
     consensus::LogSummary& log = logs[answer.id];
@@ -51,17 +50,62 @@ bool is_lost(const std::vector<MasterStatus>& answers, const std::set<MasterId>&
              .is_intact = replica->is_intact};
     }
   }
+  return logs;
+}
+
+// The masters' own rule, applied from outside, since a master with no replica says nothing.
+bool is_lost(const std::vector<MasterStatus>& answers, const std::vector<MasterId>& gone,
+             GroupId group) {
   // A name that is no master's counts too: a replica that was down may not know of its removal.
   const std::vector<MasterInfo>& masters = newest(answers).masters;
   const auto is_gone = [&](MasterId disk) {
     return std::ranges::none_of(masters, [&](const MasterInfo& master) {
-      return have_same_name(master.id, disk) && !gone.contains(master.id) &&
+      return have_same_name(master.id, disk) && !has_name_of(gone, disk) &&
              answer_of(answers, master) == nullptr;
     });
   };
-  const consensus::Census census = take_census(logs, is_gone);
+  const consensus::Census census = take_census(logs_of(answers, group), is_gone);
   return census.voters.empty() ? std::ranges::all_of(masters, is_gone, &MasterInfo::id)
                                : census.is_lost;
+}
+
+// A disk that is no recorded master's may be that of a removed one, or of one that was added later.
+void note_silent(const std::vector<MasterStatus>& answers, MasterId disk, Diagnosis& diagnosis) {
+  const std::vector<MasterInfo>& masters = newest(answers).masters;
+  const auto master = std::ranges::find_if(
+      masters, [&](const MasterInfo& info) { return have_same_name(info.id, disk); });
+  if (master == masters.end()) {
+    diagnosis.unheard.insert(label_of(disk));
+  } else {
+    (answer_of(answers, *master) ? diagnosis.displaced : diagnosis.unheard).insert(master->name);
+  }
+}
+
+// The owners have the values, and so are still there whenever there is something to lose.
+std::set<std::string> strangers_in(const Survey& survey) {
+  const MasterStatus& known = newest(survey.answers);
+  const auto version_of = [](const MasterStatus& answer) { return answer.hearsay.version; };
+  const protocol::Hearsay& hearsay =
+      std::ranges::max_element(survey.answers, {}, version_of)->hearsay;
+  std::set<std::string> strangers = survey.strangers;
+  for (const MasterInfo& master : hearsay.masters) {
+    const auto is_it = [&](const MasterStatus& answer) {
+      return answer.id == master.id || (answer.name == master.name && !answer.groups.empty() &&
+                                        master.id == vacant_id(master.name));
+    };
+    if (hearsay.version > known.version && std::ranges::none_of(survey.answers, is_it) &&
+        std::ranges::count(known.masters, master.id, &MasterInfo::id) == 0) {
+      strangers.insert(master.name);
+    }
+  }
+  return strangers;
+}
+
+Error refused_for_want_of(const std::set<std::string>& names) {
+  return refused(fmt::format(
+      "{0} does not answer with its own disk, and may have what the others lack, even if they know "
+      "nothing of it; bring it back, or only if it is gone for good add --without {0}",
+      fmt::join(names, ",")));
 }
 
 std::vector<protocol::SeenMaster> as_seen(const std::vector<MasterStatus>& answers) {
@@ -73,16 +117,36 @@ std::vector<protocol::SeenMaster> as_seen(const std::vector<MasterStatus>& answe
   return seen;
 }
 
-Result<std::set<MasterId>> given_up(const std::vector<MasterStatus>& answers,
-                                    const std::vector<std::string>& names) {
+// Its successor may answer, and the root may have forgotten the name.
+bool has_silent_voter(const std::vector<MasterStatus>& answers, MasterId name) {
+  const auto is_it = [&](MasterId voter) {
+    return have_same_name(voter, name) &&
+           std::ranges::count(answers, voter, &MasterStatus::id) == 0;
+  };
+  return std::ranges::any_of(answers, [&](const MasterStatus& answer) {
+    return std::ranges::any_of(answer.groups, [&](const ReplicaStatus& replica) {
+      return std::ranges::any_of(replica.voters, is_it) ||
+             std::ranges::any_of(replica.next_voters, is_it);
+    });
+  });
+}
+
+Result<std::vector<MasterId>> given_up(const Survey& survey,
+                                       const std::vector<std::string>& names) {
+  const std::vector<MasterStatus>& answers = survey.answers;
   const std::vector<MasterInfo>& masters = newest(answers).masters;
   if (masters.empty()) {
     return refused(
         "no master has anything on its disk, so there is no fleet to recover; found a new one with "
         "`poolkv-master --format`");
   }
-  std::set<MasterId> ids;
+  std::vector<MasterId> ids;
   for (const std::string& name : names) {
+    const MasterId id = ids.emplace_back(id_called(name));
+    if (name == label_of(id) || strangers_in(survey).contains(name) ||
+        has_silent_voter(answers, id)) {
+      continue;
+    }
     const auto master = std::ranges::find(masters, name, &MasterInfo::name);
     if (master == masters.end()) {
       return Error{ErrorCode::kInvalidArgument,
@@ -94,7 +158,6 @@ Result<std::set<MasterId>> given_up(const std::vector<MasterStatus>& answers,
         answer && !answer->groups.empty()) {
       return refused(name + " answers, so it is not gone; leave it out of --without");
     }
-    ids.insert(master->id);
   }
   return ids;
 }
@@ -173,30 +236,68 @@ protocol::Generation generation_by_the_clock() {
 
 }  // namespace
 
-Diagnosis diagnose(const std::vector<MasterStatus>& answers, const std::set<MasterId>& gone) {
+Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
+  const std::vector<MasterStatus>& answers = survey.answers;
   Diagnosis diagnosis;
   for (size_t number = 0; number < newest(answers).shard_map.size(); ++number) {
-    if (const auto group = static_cast<GroupId>(number); !has_leader(answers, group)) {
-      diagnosis.stopped.push_back(group);
-      if (is_lost(answers, gone, group)) {
-        diagnosis.lost.push_back(group);
-      }
+    const auto group = static_cast<GroupId>(number);
+    if (has_leader(answers, group)) {
+      continue;
+    }
+    diagnosis.stopped.push_back(group);
+    if (is_lost(answers, gone, group)) {
+      diagnosis.lost.push_back(group);
+    }
+    const auto never = [](MasterId) { return false; };
+    for (const MasterId voter : take_census(logs_of(answers, group), never).awaited) {
+      note_silent(answers, voter, diagnosis);
     }
   }
+  if (diagnosis.stopped.empty()) {
+    return diagnosis;
+  }
+  for (const MasterInfo& master : newest(answers).masters) {
+    const MasterStatus* answer = answer_of(answers, master);
+    if (answer == nullptr || (answer->id != master.id && answer->groups.empty())) {
+      note_silent(answers, master.id, diagnosis);
+    }
+  }
+  if (enforced(Safeguard::kHearEveryMaster)) {
+    diagnosis.unheard.merge(strangers_in(survey));
+  }
+  const auto is_named = [&](const std::string& name) { return has_name_of(gone, id_called(name)); };
+  std::erase_if(diagnosis.unheard, is_named);
+  std::erase_if(diagnosis.displaced, is_named);
   return diagnosis;
 }
 
-Result<protocol::Recover> plan_recovery(const std::vector<MasterStatus>& answers,
+std::set<std::string> whom_to_give_up(const Survey& survey) {
+  const auto is_rejoining = [](const MasterStatus& answer) {
+    return !answer.caught_up && !answer.groups.empty();
+  };
+  Diagnosis diagnosis = diagnose(survey);
+  std::set<std::string> names = std::move(diagnosis.unheard);
+  names.merge(diagnosis.displaced);
+  const bool is_advised = !names.empty() && strangers_in(survey).empty() &&
+                          std::ranges::any_of(survey.answers, is_rejoining) &&
+                          plan_recovery(survey, {names.begin(), names.end()});
+  return is_advised ? names : std::set<std::string>();
+}
+
+Result<protocol::Recover> plan_recovery(const Survey& survey,
                                         const std::vector<std::string>& without) {
-  const Result<std::set<MasterId>> gone = given_up(answers, without);
+  const Result<std::vector<MasterId>> gone = given_up(survey, without);
   if (!gone) {
     return gone.error();
   }
-  const Diagnosis diagnosis = diagnose(answers, *gone);
+  const Diagnosis diagnosis = diagnose(survey, *gone);
   if (diagnosis.stopped.empty()) {
     return refused(
         "every group has a leader, so there is nothing to recover; `poolkv remove-master` retires "
         "a master that is gone");
+  }
+  if (!diagnosis.unheard.empty()) {
+    return refused_for_want_of(diagnosis.unheard);
   }
   if (diagnosis.stopped == diagnosis.lost) {
     return refused(fmt::format(
@@ -204,26 +305,25 @@ Result<protocol::Recover> plan_recovery(const std::vector<MasterStatus>& answers
         "writes; bring a master back, or restart the groups empty with `poolkv reset`",
         diagnosis.lost.size()));
   }
-  return protocol::Recover{{gone->begin(), gone->end()}, as_seen(answers)};
+  if (!diagnosis.displaced.empty()) {
+    return refused_for_want_of(diagnosis.displaced);
+  }
+  return protocol::Recover{*gone, as_seen(survey.answers)};
 }
 
-Result<protocol::Reset> plan_reset(const std::vector<MasterStatus>& answers,
-                                   const std::vector<std::string>& without,
+Result<protocol::Reset> plan_reset(const Survey& survey, const std::vector<std::string>& without,
                                    protocol::Generation earliest) {
-  const Result<std::set<MasterId>> gone = given_up(answers, without);
+  const Result<std::vector<MasterId>> gone = given_up(survey, without);
   if (!gone) {
     return gone.error();
   }
-  const MasterStatus& known = newest(answers);
-  for (const MasterInfo& master : known.masters) {
-    if (answer_of(answers, master) == nullptr && !gone->contains(master.id)) {
-      return refused(fmt::format(
-          "{0} does not answer, and may have what the others lack; bring it back, or if it is gone "
-          "for good add --without {0}",
-          master.name));
-    }
+  const Diagnosis diagnosis = diagnose(survey, *gone);
+  if (!diagnosis.unheard.empty()) {
+    return refused_for_want_of(diagnosis.unheard);
   }
-  const std::vector<GroupId> lost = diagnose(answers, *gone).lost;
+  const std::vector<MasterStatus>& answers = survey.answers;
+  const MasterStatus& known = newest(answers);
+  const std::vector<GroupId>& lost = diagnosis.lost;
   if (lost.empty()) {
     return refused("no group has lost most of its disks, so nothing was reset");
   }
@@ -259,21 +359,22 @@ Result<protocol::Reset> plan_reset(const std::vector<MasterStatus>& answers,
 }
 
 Result<> recover(const Access& access, const std::vector<std::string>& without, Duration patience) {
-  const auto answers = fetch_answers(access);
-  const auto order = answers ? plan_recovery(*answers, without) : answers.error();
+  const auto survey = fetch_survey(access);
+  const auto order = survey ? plan_recovery(*survey, without) : survey.error();
   if (!order) {
     return order.error();
   }
-  auto [groups, lost] = diagnose(*answers, {order->without.begin(), order->without.end()});
-  std::erase_if(groups, [&](GroupId group) { return std::ranges::binary_search(lost, group); });
+  const Diagnosis diagnosis = diagnose(*survey, order->without);
+  std::vector<GroupId> groups;
+  std::ranges::set_difference(diagnosis.stopped, diagnosis.lost, std::back_inserter(groups));
   return insist(access, *order, groups, Term{}, patience);
 }
 
 Result<std::vector<GroupId>> reset(const Access& access, const std::vector<std::string>& without,
                                    Duration patience) {
-  const auto answers = fetch_answers(access);
+  const auto survey = fetch_survey(access);
   const auto order =
-      answers ? plan_reset(*answers, without, generation_by_the_clock()) : answers.error();
+      survey ? plan_reset(*survey, without, generation_by_the_clock()) : survey.error();
   if (!order) {
     return order.error();
   }

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "admin/session.h"
+#include "admin/status.h"
 
 namespace poolkv::admin {
 
@@ -12,18 +12,23 @@ struct Diagnosis {
   // Those of them that lack a majority of their disks, so that nobody can vouch for the last
   // writes. Only a reset starts them again.
   std::vector<GroupId> lost;
+  // The masters that may know better, if any group has stopped. No order is given until each has
+  // been heard, or named as gone.
+  std::set<std::string> unheard;
+  // Those whose own disks are missing, though another answers. `poolkv recover` must name them too.
+  std::set<std::string> displaced;
 };
 
-// `gone` are masters that the operator has given up, which count as having forgotten.
-Diagnosis diagnose(const std::vector<protocol::MasterStatus>& answers,
-                   const std::set<MasterId>& gone = {});
+// `gone` has an id of each name that the operator has given up. Those count as having forgotten.
+Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone = {});
+// Whom `poolkv recover` has to name. Empty if it would not help, or is not to be advised.
+std::set<std::string> whom_to_give_up(const Survey& survey);
 
 // These refuse an order that the masters' answers do not call for, and say why.
-Result<protocol::Recover> plan_recovery(const std::vector<protocol::MasterStatus>& answers,
+Result<protocol::Recover> plan_recovery(const Survey& survey,
                                         const std::vector<std::string>& without);
 // The generation is at least `earliest`, which stands in for what no disk remembers.
-Result<protocol::Reset> plan_reset(const std::vector<protocol::MasterStatus>& answers,
-                                   const std::vector<std::string>& without,
+Result<protocol::Reset> plan_reset(const Survey& survey, const std::vector<std::string>& without,
                                    protocol::Generation earliest);
 
 // Each returns once the groups have leaders. `reset` says which it has emptied.

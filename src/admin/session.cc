@@ -65,9 +65,11 @@ void Session::on_trouble(const net::Peer& peer, const std::string& reason) {
 // The address that the operator gave may be that of a master's predecessor.
 void Session::discover(LinkId from, const protocol::MasterStatus& status) {
   disks_[from] = status.id;
-  std::ranges::copy_if(status.masters, std::back_inserter(masters_), [&](const auto& master) {
-    return std::ranges::count(masters_, master) == 0;
-  });
+  for (const auto* masters : {&status.masters, &status.hearsay.masters}) {
+    std::ranges::copy_if(*masters, std::back_inserter(masters_), [&](const auto& master) {
+      return std::ranges::count(masters_, master) == 0;
+    });
+  }
   for (const protocol::MasterInfo& master : masters_) {
     const auto is_it = [&](const auto& link) {
       const auto disk = disks_.find(link.first);

@@ -103,10 +103,33 @@ void count_spare_masters(const std::vector<MasterId>& voters, const std::vector<
   status.spare_masters = std::min(status.spare_masters, spare_voters(voters.size(), usable));
 }
 
+using FoundAt = std::set<std::pair<MasterId, std::string>>;
+
+// The operator's list is on no master's disk, so it does not go back in time with one.
+std::set<std::string> find_strangers(const std::vector<std::string>& listed,
+                                     std::vector<MasterStatus> answers, const FoundAt& found_at) {
+  drop_foreign(answers);
+  const MasterStatus& newest = *std::ranges::max_element(answers, {}, &MasterStatus::version);
+  std::set<std::string> strangers;
+  for (const std::string& address : listed) {
+    const auto answer = std::ranges::find_if(answers, [&](const MasterStatus& any) {
+      return found_at.contains({any.id, address});
+    });
+    if (answer == answers.end()) {
+      if (std::ranges::count(newest.masters, address, &protocol::MasterInfo::address) == 0) {
+        strangers.insert(address);
+      }
+    } else if (answer->groups.empty() &&
+               std::ranges::count(newest.masters, answer->name, &protocol::MasterInfo::name) == 0) {
+      strangers.insert(answer->name);
+    }
+  }
+  return strangers;
+}
+
 // A new disk stands for a master only at that master's address, as it does for the root. One on a
 // former host says nothing of the master's own disk, and must not pass for proof that it is lost.
-void drop_clones(std::vector<MasterStatus>& answers,
-                 const std::set<std::pair<MasterId, std::string>>& found_at) {
+void drop_clones(std::vector<MasterStatus>& answers, const FoundAt& found_at) {
   std::vector<MasterStatus> kin = answers;
   drop_foreign(kin);
   const MasterStatus& newest = *std::ranges::max_element(kin, {}, &MasterStatus::version);
@@ -117,11 +140,11 @@ void drop_clones(std::vector<MasterStatus>& answers,
   });
 }
 
-Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duration patience) {
+Result<Survey> ask_every_master(const Access& access, Duration patience) {
   Session session(access);
   std::vector<MasterStatus> answers;
   std::set<LinkId> answered;
-  std::set<std::pair<MasterId, std::string>> found_at;
+  FoundAt found_at;
   session.on_connected = [&](LinkId link) { session.send(link, protocol::AskStatus{}); };
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
     if (const auto* answer = std::get_if<MasterStatus>(&message)) {
@@ -151,8 +174,9 @@ Result<std::vector<MasterStatus>> ask_every_master(const Access& access, Duratio
                  "no master answers; check that they run, their addresses and the credentials" +
                      session.trouble()};
   }
+  std::set<std::string> strangers = find_strangers(access.masters, answers, found_at);
   drop_clones(answers, found_at);
-  return answers;
+  return Survey{std::move(answers), std::move(strangers)};
 }
 
 }  // namespace
@@ -209,7 +233,7 @@ bool is_laid_out_for_failure(const protocol::Settings& settings, size_t masters)
   return spare_voters(voters, voters) > 0;
 }
 
-FleetStatus combine(std::vector<MasterStatus> answers) {
+FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> strangers) {
   std::set<std::string> foreign_masters = drop_foreign(answers);
   const MasterStatus& newest = *std::ranges::max_element(
       answers, {}, [](const auto& answer) { return std::pair(answer.leads_root, answer.version); });
@@ -218,7 +242,11 @@ FleetStatus combine(std::vector<MasterStatus> answers) {
                      .foreign_masters = std::move(foreign_masters),
                      .root_has_leader = newest.leads_root};
   sum_copies(answers, status.owners);
-  status.lost_groups = diagnose(answers).lost;
+  const Survey survey{answers, std::move(strangers)};
+  Diagnosis diagnosis = diagnose(survey);
+  status.lost_groups = std::move(diagnosis.lost);
+  status.unheard = std::move(diagnosis.unheard);
+  status.to_give_up = whom_to_give_up(survey);
   gather_strays(answers, status);
   std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {
     const std::string& name = owner.member.identity.name;
@@ -263,16 +291,16 @@ FleetStatus combine(std::vector<MasterStatus> answers) {
 }
 
 Result<FleetStatus> fetch_status(const Access& access, Duration patience) {
-  const auto answers = ask_every_master(access, patience);
-  return answers ? Result<FleetStatus>(combine(*answers)) : answers.error();
+  const auto survey = ask_every_master(access, patience);
+  return survey ? Result<FleetStatus>(combine(survey->answers, survey->strangers)) : survey.error();
 }
 
-Result<std::vector<MasterStatus>> fetch_answers(const Access& access, Duration patience) {
-  auto answers = ask_every_master(access, patience);
-  if (answers) {
-    drop_foreign(*answers);
+Result<Survey> fetch_survey(const Access& access, Duration patience) {
+  auto survey = ask_every_master(access, patience);
+  if (survey) {
+    drop_foreign(survey->answers);
   }
-  return answers;
+  return survey;
 }
 
 }  // namespace poolkv::admin

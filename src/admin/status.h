@@ -7,6 +7,14 @@ namespace poolkv::admin {
 
 enum class MasterState : uint8_t { kLive, kCatchingUp, kUnreachable, kRetired, kForeign };
 
+// What the masters have answered.
+struct Survey {
+  std::vector<protocol::MasterStatus> answers;
+  // The masters on the operator's list that no answer knows of, and whose disks were not heard: by
+  // name if an empty disk answered there, and otherwise by address.
+  std::set<std::string> strangers;
+};
+
 struct MasterSummary {
   protocol::MasterInfo info;
   MasterState state = MasterState::kUnreachable;
@@ -30,6 +38,8 @@ struct FleetStatus {
   uint32_t lagging_shards = 0;           // Have yet to hear of the latest change of members.
   uint32_t leaderless_shards = 0;
   std::vector<GroupId> lost_groups;  // See Diagnosis.
+  std::set<std::string> unheard;     // Likewise.
+  std::set<std::string> to_give_up;  // Whom `poolkv recover` has to name, if it is called for.
   uint64_t values = 0;               // These three leave the leaderless shards out.
   uint64_t under_replicated = 0;
   std::map<GroupId, uint64_t> latest_events;  // Each shard's sequence number.
@@ -57,13 +67,13 @@ uint32_t spare_voters(size_t voters, size_t sound_voters);
 // Whether every group would have a master to spare, if all were well.
 bool is_laid_out_for_failure(const protocol::Settings& settings, size_t masters);
 
-FleetStatus combine(std::vector<protocol::MasterStatus> answers);
+FleetStatus combine(std::vector<protocol::MasterStatus> answers,
+                    std::set<std::string> strangers = {});
 
 // Waits for `patience` at most for a complete status, and then gives what it has. It fails only if
 // no master has answered.
 Result<FleetStatus> fetch_status(const Access& access, Duration patience = 2s);
 // What it is put together from, without the masters of other fleets.
-Result<std::vector<protocol::MasterStatus>> fetch_answers(const Access& access,
-                                                          Duration patience = 2s);
+Result<Survey> fetch_survey(const Access& access, Duration patience = 2s);
 
 }  // namespace poolkv::admin

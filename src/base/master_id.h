@@ -3,6 +3,7 @@
 // whom it succeeds. The low half tells the disks of one name apart.
 #pragma once
 
+#include <string>
 #include <string_view>
 
 #include "base/ids.h"
@@ -15,6 +16,11 @@ MasterId founder_id(std::string_view name);
 MasterId vacant_id(std::string_view name);
 // For an empty disk.
 MasterId new_disk_id(std::string_view name, uint64_t random);
+
+// What a disk is called where its master's name is not known.
+std::string label_of(MasterId disk);
+// Some id of the name that an operator means by a name or by such a label.
+MasterId id_called(std::string_view name_or_label);
 
 constexpr bool have_same_name(MasterId one, MasterId other) {
   return raw(one) >> 32 == raw(other) >> 32;

@@ -29,13 +29,21 @@ enum class Safeguard {
   // Which disk is a master.
   kNewDiskNewId,      // An empty disk never stands for the one that it replaces.
   kRetireForGood,     // A disk that has been succeeded never gets its name back.
-  kPredecessorFirst,  // A group never has two voters of one name.
+  kPredecessorFirst,  // A predecessor that is not connected loses its vote before its successor
+                      // votes,
+  kSuccessorFirst,    // and one that is connected only afterwards.
+  kLeaveAsLearner,    // A voter becomes a learner before it is removed.
+  kSealChanges,       // A change of voters is followed by an entry, and is not over before that.
+  kShareCommits,      // A replica without a leader applies a change that another has applied.
   kFenceOldRuns,      // Of two copies of one disk, only the later process is heeded.
   // Lost groups.
   kCountEmptyDisks,  // A group stops unless a majority of its voters can vouch for their logs.
-  kResetAsSeen,      // A master obeys a reset only while its log is as the operator saw it,
-  kConfirmReset,     // and a reset counts only once all of the new voters have obeyed it.
-  kAbortAfterReset,  // A write is not sent again to a shard that was restarted empty.
+  kAwaitOrder,       // Only the operator gives a voter up, and never an empty disk at its address.
+  kHearEveryMaster,  // The tool gives no order while a master is neither heard nor named as gone,
+  kHearWhomToolHeard,  // and no voter is given up in a census that lacks a master which it heard.
+  kResetAsSeen,        // A master obeys a reset only while its log is as the operator saw it,
+  kConfirmReset,       // and a reset counts only once all of the new voters have obeyed it.
+  kAbortAfterReset,    // A write is not sent again to a shard that was restarted empty.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

@@ -7,7 +7,8 @@ namespace poolkv::cli {
 namespace {
 
 constexpr Duration kElectionPatience = 30s;
-constexpr const char* kWithout = "masters that are gone for good; make sure that they are off";
+constexpr const char* kWithout =
+    "masters whose disks are gone for good; make sure that those are off";
 constexpr const char* kTimeout = "how long to wait for the groups to elect leaders";
 
 }  // namespace
@@ -20,7 +21,7 @@ int recover(Flags& flags, const Arguments& arguments) {
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
     Result<> done = admin::recover(access, without, patience);
     if (done) {
-      fmt::print("Recovered. Now replace {}, or run `poolkv remove-master`.\n",
+      fmt::print("Recovered. Unless that is done, replace {}, or run `poolkv remove-master`.\n",
                  fmt::join(without, " and "));
     }
     return done;

@@ -105,6 +105,12 @@ struct Seen {
   EntryId last;
 };
 
+// The operator's word that the disks of some names are gone for good, unless they answer.
+struct Waiver {
+  std::vector<MasterId> gone;   // Any disk of each name.
+  std::vector<MasterId> heard;  // By the operator. Each may know of voters that the others do not.
+};
+
 struct ReplicaReport {
   GroupId group{};
   bool has_leader = false;
@@ -123,7 +129,8 @@ class Groups {
   virtual Time sure_until(GroupId group) const = 0;
   bool is_sure_leader(GroupId group, Time now) const { return now < sure_until(group); }
 
-  // As far as the replica here has applied. Empty if there is none.
+  // As far as the replica here has applied. Empty if there is none. A leader also counts one that
+  // has just lost its vote, as long as the others would after a restart.
   virtual std::vector<MasterId> voters(GroupId group) const = 0;
 
   // Those that a commit could count on: they have lately kept up, on disks that work. Empty unless
@@ -151,9 +158,8 @@ class Groups {
 
   // An operator's orders. Each does nothing if `known_runs` is no longer what the operator saw.
   //
-  // The masters of these names are gone for good, so the replicas that are rejoining now need not
-  // hear from them.
-  virtual void recover_without(uint64_t seen_runs, const std::vector<MasterId>& masters) = 0;
+  // The replicas that are rejoining now need not hear from those that are gone.
+  virtual void recover_without(uint64_t seen_runs, const Waiver& waiver) = 0;
   // At the next poll, gives up all that this master knows of the group, unless the lost
   // group's log has changed. The foundation counts only once all its voters have done so.
   virtual void reset(GroupId group, const Seen& seen, Foundation foundation) = 0;

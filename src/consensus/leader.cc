@@ -35,7 +35,9 @@ Leader::Leader(Context& context, GroupId group, StateMachine& machine, ReplicaSt
       term_(state.term()),
       elected_(now),
       give_up_at_(now + kLongestPause),
-      applied_at_last_beat_(state.applied().index) {
+      applied_at_last_beat_(state.applied().index),
+      voters_(state.membership().voters),
+      former_voters_(voters_) {
   ++context_.counters.terms_led;
   beat(now);
 }
@@ -52,9 +54,19 @@ bool Leader::has_heir(Time now) const {
                              [&](MasterId voter) { return could_lead(voter, {}, now); });
 }
 
+std::vector<MasterId> Leader::possible_voters() const {
+  std::vector<MasterId> voters = voters_;
+  std::ranges::copy_if(former_voters_, std::back_inserter(voters),
+                       [&](MasterId voter) { return !contains(voters_, voter); });
+  return voters;
+}
+
 std::vector<MasterId> Leader::sound_voters(Time now) const {
-  std::vector<MasterId> voters = state_.membership().voters;
+  std::vector<MasterId> voters = voters_;
   std::erase_if(voters, [&](MasterId voter) {
+    if (!contains(former_voters_, voter)) {
+      return true;
+    }
     if (voter == context_.options.self) {
       return !context_.would_lead;
     }
@@ -156,7 +168,23 @@ void Leader::forget(MasterId follower) {
   raft_.forget(follower);
 }
 
+// That an entry is committed reaches a disk only with a later entry. Until then a restart finds the
+// former voters, and an idle group would stay so for ever.
+void Leader::seal_changes() {
+  if (state_.membership().voters != voters_) {
+    former_voters_ = std::exchange(voters_, state_.membership().voters);
+    seal_after_ = state_.last().index;
+    if (enforced(Safeguard::kSealChanges)) {
+      raft_.propose({});
+    }
+  }
+  if (state_.applied().index > seal_after_ || !enforced(Safeguard::kSealChanges)) {
+    former_voters_ = voters_;
+  }
+}
+
 void Leader::on_applied(Time now) {
+  seal_changes();
   renew_lease();  // The voters may have changed, and a lone voter's lease has no end.
   // The voters that elected this replica had all waited out their promises to the last leader.
   if (phase_ == Phase::kElected && state_.applied().term == term_) {
@@ -271,14 +299,17 @@ void Leader::move_toward_placement(Time now) {
   if (!context_.placements_are_current || placement == context_.placements.end()) {
     return;
   }
+  std::vector<MasterId> connected = context_.network.connected();
+  connected.push_back(context_.options.self);
   std::vector<MasterId> keeping_up{context_.options.self};
   for (const auto& [master, follower] : followers_) {
-    if (follower.keeps_up && now < follower.promised + kLeaderLease) {
+    if (follower.keeps_up && now < follower.promised + kLeaderLease &&
+        contains(connected, master)) {
       keeping_up.push_back(master);
     }
   }
-  const auto change =
-      next_change(state_.membership(), placement->second, context_.options.self, keeping_up);
+  const auto change = next_change(state_.membership(), placement->second, context_.options.self,
+                                  keeping_up, connected);
   if (change) {
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }

@@ -20,6 +20,8 @@ class Leader {
   Time sure_until() const;
   bool is_handing_over() const { return phase_ == Phase::kHandingOver; }
   bool has_heir(Time now) const;
+  // These two allow for the voters from before a change, until a majority's disks know of it.
+  std::vector<MasterId> possible_voters() const;
   std::vector<MasterId> sound_voters(Time now) const;
   [[nodiscard]] bool propose(ByteSpan entry);
 
@@ -64,6 +66,7 @@ class Leader {
   // The latest time that a quorum has reached, this replica being at `own`.
   Time quorum_time(Time Follower::*which, Time own);
   void renew_lease();
+  void seal_changes();
   bool is_at_rest() const;
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
@@ -91,6 +94,9 @@ class Leader {
   std::optional<Time> poor_reach_since_;
   Time last_beat_;
   LogIndex applied_at_last_beat_;
+  std::vector<MasterId> voters_;
+  std::vector<MasterId> former_voters_;  // The same, once an entry after `seal_after_` is applied.
+  LogIndex seal_after_{};
 };
 
 }  // namespace poolkv::consensus

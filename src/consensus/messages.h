@@ -51,7 +51,6 @@ struct Query {
   LifeId life{};
   uint64_t round = 0;
   bool admitted = false;
-  std::vector<MasterId> successors;  // The disks that it finds at other voters' addresses.
 };
 
 // From the leader: `marker` was committed after the query came, and without the asker.
@@ -65,7 +64,6 @@ struct Answer {
   LifeId life{};
   uint64_t round = 0;
   LogSummary summary;
-  std::vector<MasterId> successors;  // Those of the query's that it finds there too.
 };
 
 // From the leader: the asker is no member.

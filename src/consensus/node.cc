@@ -259,6 +259,9 @@ Time Node::sure_until(GroupId group) const {
 
 std::vector<MasterId> Node::voters(GroupId group) const {
   Replica* replica = find(group);
+  if (replica && replica->leader()) {
+    return replica->leader()->possible_voters();
+  }
   return replica ? replica->state().membership().voters : std::vector<MasterId>();
 }
 
@@ -293,10 +296,10 @@ uint64_t Node::known_runs() const {
   return sum;
 }
 
-void Node::recover_without(uint64_t seen_runs, const std::vector<MasterId>& masters) {
+void Node::recover_without(uint64_t seen_runs, const Waiver& waiver) {
   for (const auto& [group, replica] : replicas_) {
     if (seen_runs == known_runs()) {
-      replica->do_without(masters);
+      replica->waive(waiver);
     }
   }
 }
@@ -364,18 +367,36 @@ NodeStatus Node::status(Time now) const {
   for (const auto& [group, replica] : replicas_) {
     status.leads += replica->leader() ? 1 : 0;
     status.rejoining += replica->caught_up() ? 0 : 1;
-    if (replica->has_leader(now)) {
-      continue;
-    }
-    status.lost += replica->rejoin().is_lost() ? 1 : 0;
-    for (const MasterId master : replica->rejoin().awaited()) {
-      if (!replica->rejoin().floor() && !contains(context_.network.connected(), master) &&
-          !contains(status.awaited, master)) {
-        status.awaited.push_back(master);
-      }
+  }
+  add_what_stops_groups(status, now);
+  return status;
+}
+
+void Node::add_what_stops_groups(NodeStatus& status, Time now) const {
+  std::vector<MasterId> connected = context_.network.connected();
+  connected.push_back(context_.options.self);
+  const auto add_silent = [&](const std::vector<MasterId>& disks, std::vector<MasterId>& silent) {
+    std::ranges::copy_if(disks, std::back_inserter(silent), [&](MasterId disk) {
+      return !contains(connected, disk) && !contains(silent, disk);
+    });
+  };
+  for (const auto& [group, replica] : replicas_) {
+    const Rejoin& rejoin = replica->rejoin();
+    status.lost += !replica->has_leader(now) && rejoin.is_lost() ? 1 : 0;
+    if (replica->awaits_census(now)) {
+      add_silent(rejoin.awaited(), status.awaited);
+      add_silent(rejoin.dispensable(connected), status.to_give_up);
     }
   }
-  return status;
+  if (const auto root = context_.placements.find(kRootGroup); root != context_.placements.end()) {
+    add_silent(root->second.voters, status.unheard);
+    add_silent(root->second.observers, status.unheard);
+  }
+  if (!status.to_give_up.empty()) {
+    add_silent(status.awaited, status.to_give_up);
+    add_silent(status.unheard, status.to_give_up);
+  }
+  std::erase_if(status.unheard, [&](MasterId disk) { return has_name_of(connected, disk); });
 }
 
 Replica* Node::find(GroupId group) const {

@@ -34,6 +34,10 @@ struct NodeStatus {
   Counters counters;
   // Those that must answer before some group can recover from the restart of its majority.
   std::vector<MasterId> awaited;
+  // Whom an order to recover has to name: those, and every other master's disk that has not been
+  // heard, since it may know better. Empty if no group could go on without them.
+  std::vector<MasterId> to_give_up;
+  std::vector<MasterId> unheard;  // The masters of whose names no disk at all is connected.
   uint32_t lost = 0;  // Groups that have stopped, for want of a majority of their disks.
 };
 
@@ -76,7 +80,7 @@ class Node final : public Groups {
   std::vector<MasterId> retired() const override;
   std::optional<MasterId> successor_of(MasterId master) const override;
   uint64_t known_runs() const override;
-  void recover_without(uint64_t seen_runs, const std::vector<MasterId>& masters) override;
+  void recover_without(uint64_t seen_runs, const Waiver& waiver) override;
   void reset(GroupId group, const Seen& seen, Foundation foundation) override;
   std::vector<ReplicaReport> replicas(Time now) const override;
   bool caught_up() const override;
@@ -93,6 +97,7 @@ class Node final : public Groups {
   void on_new_runs(const std::vector<Run>& runs, Time now);
   void check_own_run();
   void tell_the_retired();
+  void add_what_stops_groups(NodeStatus& status, Time now) const;
   void carry_out_resets(Time now);
   void tick(Time now);
   void run_stirred(Time now);

@@ -13,15 +13,19 @@ bool leaves_a_quorum(Membership members, const MemberChange& change,
   return 2 * static_cast<size_t>(working) > members.voters.size();
 }
 
-// If both disks of one name voted, the loss of that one host could leave half of the voters, who
-// could never elect anybody. So the predecessor gives up its vote first, unless that leaves just
-// one.
+// A predecessor that is connected has a host of its own, and the group may need its vote at any
+// moment. Any other may have been on its successor's host. If both voted, the loss of that host
+// would leave half of the voters, who could never elect anybody. So that one gives up its vote
+// first, unless that leaves just one.
 std::optional<MasterId> vote_in_the_way(const Membership& members, const Membership& placed,
-                                        MasterId learner) {
-  const std::optional<MasterId> predecessor = members.namesake_of(learner);
-  const bool is_in_the_way = predecessor && contains(members.voters, *predecessor) &&
-                             placed.voters.size() > 2 && enforced(Safeguard::kPredecessorFirst);
-  return is_in_the_way ? predecessor : std::nullopt;
+                                        MasterId learner, const std::vector<MasterId>& connected) {
+  const auto predecessor = std::ranges::find_if(members.voters, [&](MasterId voter) {
+    const bool goes_first = contains(connected, voter) ? !enforced(Safeguard::kSuccessorFirst)
+                                                       : enforced(Safeguard::kPredecessorFirst);
+    return have_same_name(voter, learner) && goes_first;
+  });
+  const bool is_in_the_way = predecessor != members.voters.end() && placed.voters.size() > 2;
+  return is_in_the_way ? std::optional(*predecessor) : std::nullopt;
 }
 
 // A predecessor leaves last. So a log that has it no more also knows that its successor votes.
@@ -30,10 +34,23 @@ bool awaits_successor(const Membership& members, const Membership& placed, Maste
   return successor && members.role_of(*successor) != placed.role_of(*successor);
 }
 
+// One vote too many may be the second of some name, and then only that name's predecessor may go.
+bool is_spare(const Membership& members, const Membership& placed, MasterId voter) {
+  if (const auto successor = placed.namesake_of(voter);
+      successor && contains(placed.voters, *successor)) {
+    return contains(members.voters, *successor);
+  }
+  std::vector<MasterId> names;
+  std::ranges::copy_if(members.voters, std::back_inserter(names),
+                       [&](MasterId any) { return !has_name_of(names, any); });
+  return names.size() > placed.voters.size();
+}
+
 }  // namespace
 
 std::optional<MemberChange> next_change(const Membership& members, const GroupPlacement& placement,
-                                        MasterId leader, const std::vector<MasterId>& keeping_up) {
+                                        MasterId leader, const std::vector<MasterId>& keeping_up,
+                                        const std::vector<MasterId>& connected) {
   const Membership placed{placement.voters, placement.observers};
   const auto is_safe = [&](const MemberChange& change) {
     return change.master != leader && leaves_a_quorum(members, change, keeping_up);
@@ -52,7 +69,8 @@ std::optional<MemberChange> next_change(const Membership& members, const GroupPl
       return MemberChange{role, learner};
     }
     if (role == Role::kVoter && contains(keeping_up, learner)) {
-      const std::optional<MasterId> predecessor = vote_in_the_way(members, placed, learner);
+      const std::optional<MasterId> predecessor =
+          vote_in_the_way(members, placed, learner, connected);
       if (!predecessor) {
         return MemberChange{role, learner};
       }
@@ -66,11 +84,10 @@ std::optional<MemberChange> next_change(const Membership& members, const GroupPl
     return makes_way;
   }
   for (const MasterId voter : members.voters) {
-    const MemberChange change{placed.role_of(voter), voter};
-    const std::optional<MasterId> successor = placed.namesake_of(voter);
-    const bool is_spare = members.voters.size() > placed.voters.size() ||
-                          (successor && contains(members.voters, *successor));
-    if (change.role != Role::kVoter && is_spare && is_safe(change)) {
+    // It keeps its log as a learner, until the others have it on disk that it has no vote.
+    const Role role = placed.role_of(voter);
+    const MemberChange change{enforced(Safeguard::kLeaveAsLearner) ? Role::kLearner : role, voter};
+    if (role != Role::kVoter && is_spare(members, placed, voter) && is_safe(change)) {
       return change;
     }
   }

@@ -67,11 +67,7 @@ void Replica::on(MasterId from, const Query& query, Time now) {
     leader_->on_query(from, query);
   } else if (!context_.runs.awaits_disk() &&
              !(awaits_save_ && is_reset_foundation(state_.last()))) {
-    Answer answer{query.life, query.round, summary(), query.successors};
-    std::erase_if(answer.successors, [this](MasterId disk) {
-      return context_.network.disk_at_address_of(disk) != disk || context_.retired.contains(disk);
-    });
-    context_.peers.send(from, {group_, std::move(answer)});
+    context_.peers.send(from, {group_, Answer{query.life, query.round, summary()}});
   }
 }
 
@@ -80,8 +76,26 @@ void Replica::on(MasterId /*from*/, const Admit& admit, Time now) {
   start_raft_if_allowed(now);
 }
 
-void Replica::on(MasterId from, const Answer& answer, Time /*now*/) {
+void Replica::on(MasterId from, const Answer& answer, Time now) {
   rejoin_.on_answer(from, answer);
+  if (state_.is_changing_members() && enforced(Safeguard::kShareCommits)) {
+    apply_without_leader(answer.summary.applied, now);
+  }
+}
+
+// A voter that has just been demoted may have the longest log. It can neither campaign nor vote for
+// the others, who would wait for its vote until they knew that the demotion is committed. Raft
+// takes that news only from a leader, so it is started afresh.
+void Replica::apply_without_leader(EntryId committed, Time now) {
+  run(now);
+  if (leader_ || committed <= state_.applied() || !state_.has(committed) || awaits_save_) {
+    return;
+  }
+  raft_.reset();
+  held_.clear();
+  apply(committed.index, now);
+  update_seat();
+  start_raft_if_allowed(now);
 }
 
 void Replica::on(MasterId from, const Chunk& chunk, Time now) {
@@ -185,15 +199,11 @@ void Replica::query(Time now) {
   if (rejoin_.floor() && !timer_.is_leaderless(now)) {
     return;
   }
-  const auto is_given_up = [this](MasterId voter) {
-    const auto is_named = [&](MasterId master) { return have_same_name(master, voter); };
-    return !caught_up_ && std::ranges::any_of(given_up_, is_named);
-  };
   const auto successor_of = [this](MasterId voter) {
     const std::optional<MasterId> successor = context_.successor_of(voter);
     return successor && !contains(context_.network.connected(), voter) ? successor : std::nullopt;
   };
-  rejoin_.tally(summary(), has_reached_floor(), is_given_up, successor_of);
+  rejoin_.tally(summary(), has_reached_floor(), caught_up_ ? Waiver{} : waiver_, successor_of);
   context_.peers.broadcast({group_, rejoin_.query()});
 }
 

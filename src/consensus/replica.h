@@ -26,6 +26,10 @@ class Replica {
   Rejoin& rejoin() { return rejoin_; }
   bool caught_up() const { return caught_up_; }
   bool has_leader(Time now) const { return caught_up_ && (leader_ || !timer_.is_leaderless(now)); }
+  // It has no floor, or one that no leader is left to bring it up to.
+  bool awaits_census(Time now) const {
+    return !rejoin_.floor() || (!has_reached_floor() && timer_.is_leaderless(now));
+  }
   LogSummary summary() const;
 
   // In the place of reading the disk.
@@ -46,8 +50,8 @@ class Replica {
   // It has obeyed a reset, and the group has recovered after all.
   bool is_voided_by(const Admit& admit) const;
 
-  // Until it has caught up, the masters of these names count as gone, unless they answer.
-  void do_without(const std::vector<MasterId>& masters) { given_up_ = masters; }
+  // It holds until this replica has caught up.
+  void waive(const Waiver& waiver) { waiver_ = waiver; }
 
   void tick(bool is_beat, Time now);
   // Does all that events, ticks and proposals have made due.
@@ -75,6 +79,7 @@ class Replica {
   void release_durable();
   void handle(RaftOutput output, Time now);
   void apply(LogIndex committed, Time now);
+  void apply_without_leader(EntryId committed, Time now);
   void update_seat();
   void answer_beat(Time now);
   void take_snapshot();
@@ -91,7 +96,7 @@ class Replica {
   std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
   std::optional<Leader> leader_;
   MasterId known_leader_{};
-  std::vector<MasterId> given_up_;
+  Waiver waiver_;
   Seat seat_;
   std::deque<Held> held_;
   std::optional<Unanswered> unanswered_;

@@ -69,6 +69,12 @@ struct StrayOwner {
   friend bool operator==(const StrayOwner&, const StrayOwner&) = default;
 };
 
+// The latest list of the masters that any owner has told a master of.
+struct Hearsay {
+  LogIndex version{};  // Of the root's state.
+  std::vector<MasterInfo> masters;
+};
+
 struct MasterStatus {
   std::string name;
   MasterId id{};
@@ -91,6 +97,7 @@ struct MasterStatus {
   std::vector<ReplicaStatus> groups;
   std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.
   FleetId origin{};                              // See Affiliation.
+  Hearsay hearsay;                               // Blank unless it is later than `version`.
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

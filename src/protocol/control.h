@@ -16,6 +16,8 @@ struct CheckIn {
   FleetId fleet{};           // Zero until the owner has chosen one.
   bool is_answered = false;  // The master has lately answered one, so the link works both ways.
   LogIndex known_version{};  // Of the latest Affiliation that named the masters.
+  // Those masters, if this one has said an earlier version. Its disk may have missed a change.
+  std::vector<MasterInfo> masters;
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing

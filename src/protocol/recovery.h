@@ -35,7 +35,8 @@ struct SeenMaster {
   std::vector<ReplicaStatus> groups;
 };
 
-// These masters are gone for good, so the replicas that are recovering now need not hear from them.
+// The disks of these names that were not seen are gone for good. So the replicas that are
+// recovering now need not hear from them, but only from the masters that were seen.
 struct Recover {
   std::vector<MasterId> without;
   std::vector<SeenMaster> seen;

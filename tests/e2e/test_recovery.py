@@ -198,6 +198,10 @@ def test_an_empty_disk_at_another_address_does_not_answer_for_a_master_that_is_d
     assert b"poolkv reset" not in run("poolkv", "status", *access).stdout
 
     m1.restart()
+    wait_until(
+        lambda: "--without m2`" in str(cluster.status()["problems"]), "an order is asked for"
+    )
+    cluster.tool("recover", "--without", "m2")
     cluster.tool("wait")
     assert values(cluster.connect(1)) == {b"kept"}
 

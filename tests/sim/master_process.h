@@ -28,6 +28,7 @@ class MasterProcess : public Process,
   void set_lookup_cost(Duration cost) { lookup_cost_ = cost; }
   bool is_caught_up() const { return is_running() && node_->caught_up(); }
   bool is_retired() const { return is_running() && node_->status(clock()).is_retired; }
+  consensus::NodeStatus node_status() const { return node_->status(clock()); }  // As it logs.
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
   void give(const protocol::ToMaster& order);

@@ -34,16 +34,60 @@ void Operator::order(protocol::Action action, const std::string& owner) {
   }
 }
 
-bool Operator::recover_without(const MasterProcess& master) {
-  const std::vector<protocol::MasterStatus> all = answers();
-  if (all.empty()) {
-    return false;
+void Operator::recover_without(const MasterProcess& master) {
+  const auto is_named = [&](MasterId disk) { return have_same_name(disk, master.id()); };
+  recover_if_asked(is_named);
+}
+
+// Only as a master's log asks, and only if all the disks that it names are gone.
+void Operator::recover_if_asked(const std::function<bool(MasterId)>& is_gone) {
+  for (const MasterProcess* master : cluster_.masters) {
+    const std::vector<MasterId> disks =
+        answers_the_tool(master) ? master->node_status().to_give_up : std::vector<MasterId>();
+    if (disks.empty() || !std::ranges::all_of(disks, is_gone)) {
+      continue;
+    }
+    std::vector<std::string> names;
+    std::ranges::transform(disks, std::back_inserter(names),
+                           [this](MasterId disk) { return name_of(disk); });
+    admin::Survey all = survey();
+    // The tool asks after a predecessor that still runs, and is given its address.
+    MasterProcess* twin = cluster_.twin;
+    const bool hears_twin =
+        twin != nullptr && answers_the_tool(twin) &&
+        std::ranges::count(all.answers, twin->id(), &protocol::MasterStatus::id) == 0;
+    if (hears_twin) {
+      all.answers.push_back(twin->status());
+    }
+    add_whom_the_tool_asks_after(all, names);
+    if (const auto order = admin::plan_recovery(all, names)) {
+      world_.log("recover without " + names.front());
+      tell_every_master(*order);
+      if (hears_twin) {
+        twin->give(*order);
+      }
+      return;
+    }
   }
-  const auto order = admin::plan_recovery(all, {master.name()});
-  if (order) {
-    tell_every_master(*order);
+}
+
+// It knows of a disk that does not answer. That is gone if its master answers on another.
+void Operator::add_whom_the_tool_asks_after(const admin::Survey& all,
+                                            std::vector<std::string>& names) const {
+  for (const std::string& name : admin::diagnose(all).unheard) {
+    if (answers_the_tool(&master_named(name_of(id_called(name))))) {
+      names.push_back(name);
+    }
   }
-  return static_cast<bool>(order);
+}
+
+// The order gives up every silent disk of the name, so the host that is in service has to answer.
+bool Operator::is_gone_for_good(MasterId disk) const {
+  const auto runs_it = [&](const MasterProcess* host) {
+    return host->is_running() && host->id() == disk;
+  };
+  return std::ranges::none_of(cluster_.master_hosts(), runs_it) &&
+         answers_the_tool(&master_named(name_of(disk)));
 }
 
 bool Operator::reset() {
@@ -55,8 +99,8 @@ bool Operator::reset() {
 }
 
 std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> without) {
-  const std::vector<protocol::MasterStatus> all = answers();
-  if (all.empty()) {
+  const admin::Survey all = survey();
+  if (all.answers.empty()) {
     return std::nullopt;
   }
   const protocol::Generation by_the_clock{static_cast<uint64_t>(world_.now() / 1ms)};
@@ -66,6 +110,7 @@ std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> wit
       without.push_back(master->name());
     }
   }
+  add_whom_the_tool_asks_after(all, without);
   const auto order = admin::plan_reset(all, without, by_the_clock);
   if (!order) {
     return std::nullopt;
@@ -76,7 +121,13 @@ std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> wit
   return *order;
 }
 
-void Operator::wipe_retired_disks() {
+void Operator::follow_advice() {
+  wipe_retired_disk();
+  recover_if_asked([this](MasterId disk) { return is_gone_for_good(disk); });
+  world_.after(world_.between(500ms, 2s), [this] { follow_advice(); });
+}
+
+void Operator::wipe_retired_disk() {
   const auto is_in_place = [&](const MasterProcess* master) {
     if (is_spare(*master) || master->is_caught_up() || master->is_retired()) {
       return true;
@@ -93,21 +144,26 @@ void Operator::wipe_retired_disks() {
     (*retired)->kill();
     (*retired)->disk() = {};
     (*retired)->start();
-  } else if (retired != cluster_.masters.end()) {
-    // The others may be stopped for want of its successor, and their logs then ask for this.
-    recover_without(**retired);
   }
-  world_.after(world_.between(500ms, 2s), [this] { wipe_retired_disks(); });
 }
 
-std::vector<protocol::MasterStatus> Operator::answers() const {
-  std::vector<protocol::MasterStatus> all;
+admin::Survey Operator::survey() const {
+  admin::Survey all;
   for (const MasterProcess* master : cluster_.masters) {
     if (answers_the_tool(master)) {
-      all.push_back(master->status());
+      all.answers.push_back(master->status());
+    } else if (!is_spare(*master)) {
+      all.strangers.insert(master->name());  // Whether or not the others know of it.
     }
   }
   return all;
+}
+
+std::string Operator::name_of(MasterId disk) const {
+  const auto has_name = [&](const MasterProcess* master) {
+    return have_same_name(vacant_id(master->name()), disk);
+  };
+  return (*std::ranges::find_if(cluster_.masters, has_name))->name();
 }
 
 void Operator::tell_every_master(const protocol::ToMaster& order) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/status.h"
 #include "sim/master_process.h"
 
 namespace poolkv::sim {
@@ -19,18 +20,24 @@ class Operator {
   void replace(const MasterProcess& master);
   // Once, to whichever master leads the root now, if one does.
   void order(protocol::Action action, const std::string& owner);
-  // These do nothing if the tool would refuse.
-  bool recover_without(const MasterProcess& master);
+  // These do nothing if the tool would refuse, and the first only what a master's log asks for.
+  void recover_without(const MasterProcess& master);
   bool reset();
   // The two halves of that, for a tool that is held up between them.
   std::optional<protocol::Reset> plan_reset(std::vector<std::string> without = {});
   void tell_every_master(const protocol::ToMaster& order);
 
-  // As the status asks, and from now on.
-  void wipe_retired_disks();
+  // Does what the status and the logs ask for, from now on.
+  void follow_advice();
 
  private:
-  std::vector<protocol::MasterStatus> answers() const;
+  void wipe_retired_disk();
+  void recover_if_asked(const std::function<bool(MasterId)>& is_gone);
+  void add_whom_the_tool_asks_after(const admin::Survey& all,
+                                    std::vector<std::string>& names) const;
+  bool is_gone_for_good(MasterId disk) const;
+  admin::Survey survey() const;
+  std::string name_of(MasterId disk) const;
   MasterProcess& master_named(const std::string& name) const;
   void go_on();
   void take_step(MasterProcess& root_leader, const protocol::MasterStatus& status);

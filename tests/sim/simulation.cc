@@ -49,7 +49,7 @@ Simulation::Simulation(uint64_t seed, bool verbose)
 const World& Simulation::run() {
   watch_saved_copies();
   count_quorum_reads();
-  operator_.wipe_retired_disks();
+  operator_.follow_advice();
   for (Worker& worker : workers_) {
     worker.start_traffic(world_.between(5ms, 60ms));
   }

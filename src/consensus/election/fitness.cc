@@ -16,7 +16,6 @@ constexpr Duration kMostDebt = 1s;
 // A master that leads nothing may only look well, and the only test is to try it again.
 constexpr Duration kFirstHoldDown = 5s;
 constexpr int kHoldDownGrowth = 4;
-constexpr Duration kLongestHoldDown = 320s;
 constexpr Duration kForgivenAfter = 60s;  // Of being steady.
 
 constexpr Duration kBetweenSnapshots = 2s;  // At most, for a master that is being filled.

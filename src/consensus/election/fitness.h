@@ -9,6 +9,8 @@ namespace poolkv::consensus {
 // that had to give them up waits longer each time before it gets any back.
 class Fitness {
  public:
+  static constexpr Duration kLongestHoldDown = 320s;
+
   // `cpu_time` is what the process has used in all, on all its threads.
   void on_tick(Duration lateness, Duration cpu_time);
   // It has lost a group, or handed it over, because it could not serve it.

@@ -49,6 +49,10 @@ inline bool contains(const std::vector<MasterId>& masters, MasterId master) {
   return std::ranges::find(masters, master) != masters.end();
 }
 
+inline bool has_name_of(const std::vector<MasterId>& masters, MasterId master) {
+  return std::ranges::any_of(masters, [&](MasterId any) { return have_same_name(any, master); });
+}
+
 struct Membership {
   std::vector<MasterId> voters;
   std::vector<MasterId> learners;

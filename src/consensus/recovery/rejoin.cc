@@ -21,7 +21,6 @@ void Rejoin::on_admit(const Admit& admit) {
 void Rejoin::on_answer(MasterId from, const Answer& answer) {
   if (answer.life == life_ && answer.round == round_) {
     answers_[from] = answer.summary;
-    found_by_[from] = answer.successors;
   }
 }
 
@@ -31,34 +30,33 @@ void Rejoin::start_over() {
   answers_.clear();
 }
 
-bool Rejoin::is_found_by_most(MasterId successor, const std::vector<MasterId>& voters) const {
-  const size_t finders = std::ranges::count_if(voters, [&](MasterId voter) {
-    return voter == self_ || (answers_.contains(voter) && contains(found_by_.at(voter), successor));
-  });
-  return 2 * finders > voters.size();
+std::vector<MasterId> Rejoin::dispensable(const std::vector<MasterId>& connected) const {
+  const auto is_silent = [&](MasterId voter) { return !contains(connected, voter); };
+  if (std::ranges::none_of(awaited_, is_silent) || take_census(answers_, is_silent).is_lost) {
+    return {};
+  }
+  std::vector<MasterId> voters = take_census(answers_, [](MasterId) { return false; }).awaited;
+  std::erase_if(voters, std::not_fn(is_silent));
+  return voters;
 }
 
-// A new disk at a voter's address is as good as an operator's word that the voter's own is gone.
-// But it must answer in that one's stead, since it may long have had the vote. And to go on, most
-// voters must find it there, since the address on an old disk may be one that the voter has left.
-void Rejoin::tally(LogSummary own, bool has_reached_floor,
-                   const std::function<bool(MasterId)>& is_given_up,
+// Another disk at a voter's address is reason enough to stop, but never to go on: the voter's own
+// disk may only be unmounted or on its way elsewhere, with writes that no other has.
+void Rejoin::tally(LogSummary own, bool has_reached_floor, const Waiver& waiver,
                    const std::function<std::optional<MasterId>(MasterId)>& successor_of) {
   answers_[self_] = std::move(own);
-  successors_.clear();
-  const auto seems_gone = [&](MasterId voter) {
-    const std::optional<MasterId> successor = successor_of(voter);
-    if (successor && !contains(successors_, *successor)) {
-      successors_.push_back(*successor);
-    }
-    return is_given_up(voter) || (successor && answers_.contains(*successor));
+  const auto has_answered = [&](MasterId master) { return answers_.contains(master); };
+  const bool is_waived =
+      std::ranges::all_of(waiver.heard, has_answered) || !enforced(Safeguard::kHearWhomToolHeard);
+  const auto is_given_up = [&](MasterId voter) {
+    return is_waived && has_name_of(waiver.gone, voter);
   };
-  Census census = take_census(answers_, seems_gone);
-  if (census.awaited.empty() && !census.is_lost) {
-    census = take_census(answers_, [&](MasterId voter) {
-      return is_given_up(voter) ||
-             (seems_gone(voter) && is_found_by_most(*successor_of(voter), census.voters));
-    });
+  Census census = take_census(answers_, [&](MasterId voter) {
+    const std::optional<MasterId> successor = successor_of(voter);
+    return is_given_up(voter) || (successor && has_answered(*successor));
+  });
+  if (!(census.is_lost && census.awaited.empty()) && enforced(Safeguard::kAwaitOrder)) {
+    census = take_census(answers_, is_given_up);
   }
   awaited_ = census.awaited;
   is_lost_ = census.is_lost && awaited_.empty();

@@ -3,16 +3,16 @@
 // position at least as high as all that it may have promised. There are two ways to get one:
 //
 // - A leader commits a marker, after the replica asked and without its help. That is the floor.
-// - Failing that, every voter that is not gone says where it stands, and the best of them is the
-//   floor. If the census finds the group *lost*, there is none, and the group stops.
+// - Failing that, every voter says where it stands, unless the operator has given it up, and the
+//   best of them is the floor. If the census finds the group *lost*, there is none, and it stops.
 //
 // From then on it follows like any other, but helps elect nobody whose log is below the floor.
-// spec/rejoin.pml checks this.
+// spec/rejoin.pml and spec/recover.pml check this.
 #pragma once
 
 #include <optional>
 
-#include "consensus/messages.h"
+#include "consensus/groups.h"
 
 namespace poolkv::consensus {
 
@@ -28,7 +28,7 @@ class Rejoin {
 
   LifeId life() const { return life_; }
   const std::optional<Floor>& floor() const { return floor_; }
-  Query query() const { return {life_, round_, floor_.has_value(), successors_}; }
+  Query query() const { return {life_, round_, floor_.has_value()}; }
 
   void on_admit(const Admit& admit);
   void on_answer(MasterId from, const Answer& answer);
@@ -36,24 +36,21 @@ class Rejoin {
   void start_over();
 
   // Ends the round if all have answered. Once the replica has reached its floor, that only tells
-  // whom the group waits for, and whether it is lost. Of a silent voter, it asks whether the
-  // operator has given it up, and which other disk is at its address.
-  void tally(LogSummary own, bool has_reached_floor,
-             const std::function<bool(MasterId)>& is_given_up,
+  // whom the group waits for, and whether it is lost. Of a silent voter, it asks which other disk
+  // is at its address.
+  void tally(LogSummary own, bool has_reached_floor, const Waiver& waiver,
              const std::function<std::optional<MasterId>(MasterId)>& successor_of);
   const std::vector<MasterId>& awaited() const { return awaited_; }
   bool is_lost() const { return is_lost_; }
+  // The voters that are not connected, if it waits for some and could go on without them all.
+  std::vector<MasterId> dispensable(const std::vector<MasterId>& connected) const;
 
  private:
-  bool is_found_by_most(MasterId successor, const std::vector<MasterId>& voters) const;
-
   MasterId self_;
   LifeId life_;
   uint64_t round_ = 0;
   bool is_first_round_ = true;
   Logs answers_;
-  std::vector<MasterId> successors_;
-  std::map<MasterId, std::vector<MasterId>> found_by_;  // The successors in each one's last answer.
   std::vector<MasterId> awaited_;
   bool is_lost_ = false;
   std::optional<Floor> floor_;

@@ -143,6 +143,9 @@ protocol::MasterStatus Master::status(Time now) const {
       .origin = facts.origin,
   };
   status.settings.secret = {};
+  if (context_.owners.hearsay().version > facts.version) {
+    status.hearsay = context_.owners.hearsay();
+  }
   for (const auto& [group, has_leader, log] : context_.groups.replicas(now)) {
     status.groups.push_back({group,
                              has_leader,
@@ -256,9 +259,16 @@ void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
 
 void Master::recover(const protocol::Recover& order) {
   const auto seen = std::ranges::find(order.seen, shared_.self, &protocol::SeenMaster::id);
-  if (seen != order.seen.end()) {
-    context_.groups.recover_without(seen->known_runs, order.without);
+  if (seen == order.seen.end()) {
+    return;
   }
+  consensus::Waiver waiver{.gone = order.without};
+  for (const protocol::SeenMaster& master : order.seen) {
+    if (!master.groups.empty()) {
+      waiver.heard.push_back(master.id);
+    }
+  }
+  context_.groups.recover_without(seen->known_runs, waiver);
 }
 
 void Master::reset(const protocol::Reset& order) {

@@ -1,5 +1,6 @@
 #include "master/daemon/health_reporter.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/status.h"
@@ -10,11 +11,46 @@ namespace {
 constexpr Duration kUpdateInterval = 250ms;
 constexpr Duration kComplaintInterval = 5s;
 
-void explain_wait(const Server& server, const consensus::NodeStatus& node) {
-  std::string names;
-  for (const MasterId master : node.awaited) {
-    names += (names.empty() ? "" : ",") + server.name_of(master);
+std::string names_of(const Server& server, const std::vector<MasterId>& masters) {
+  std::set<std::string> names;
+  for (const MasterId master : masters) {
+    names.insert(server.name_of(master));
   }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+// This disk may have missed a change of members, so no order is advised over the head of a master
+// that could know better.
+void explain_stop(const Server& server, const consensus::NodeStatus& node,
+                  const protocol::Hearsay& hearsay) {
+  if (const auto strangers = server.unheard_strangers(hearsay); !strangers.empty()) {
+    spdlog::warn(
+        "groups have stopped, and this disk may be out of date: it knows nothing of {}, which "
+        "--masters or the owners name. Start every master. If they all run, `poolkv status` says "
+        "what to do",
+        fmt::join(strangers, ","));
+  } else if (!node.to_give_up.empty()) {
+    spdlog::warn(
+        "no quorum is left that did not restart, so recovery waits for {}. Start every master on "
+        "its own disk, since an empty one cannot speak for it. Only if the disks that do not "
+        "answer "
+        "are gone for good, run `poolkv recover --without {}`",
+        names_of(server, node.awaited), names_of(server, node.to_give_up));
+  } else if (node.lost > 0 && node.unheard.empty()) {
+    spdlog::error(
+        "{} groups have stopped, because most of their masters have empty disks; put "
+        "the right disks back, or restart the groups empty with `poolkv reset`",
+        node.lost);
+  } else {
+    spdlog::warn(
+        "groups have stopped, and cannot go on without {}. Start every master on its own disk. If "
+        "that cannot be done, see \"When masters are lost\" in the operator's guide",
+        names_of(server, node.awaited.empty() ? node.unheard : node.awaited));
+  }
+}
+
+void explain_wait(const Server& server, const consensus::NodeStatus& node,
+                  const protocol::Hearsay& hearsay) {
   if (node.is_retired) {
     spdlog::warn(
         "this disk is retired, and keeps its votes only until its successor can take them");
@@ -23,16 +59,8 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node) {
         "the disk is empty, and no group has called for it. A new fleet needs --format first. A "
         "new "
         "master, or a successor at a new address, needs `poolkv add-master NAME HOST:PORT`");
-  } else if (node.lost > 0) {
-    spdlog::error(
-        "{} groups have stopped, because most of their masters have empty disks; put "
-        "the right disks back, or restart the groups empty with `poolkv reset`",
-        node.lost);
-  } else if (!names.empty()) {
-    spdlog::warn(
-        "no quorum is left that did not restart, so recovery waits for {0}; only if that is gone "
-        "for good, run `poolkv recover --without {0}`",
-        names);
+  } else if (node.lost > 0 || !node.awaited.empty()) {
+    explain_stop(server, node, hearsay);
   } else {
     spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);
   }
@@ -126,7 +154,7 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
     next_complaint_.reset();
   } else if (!next_complaint_ || now >= *next_complaint_) {
     if (next_complaint_) {
-      explain_wait(server, node);
+      explain_wait(server, node, status_.hearsay);
     }
     next_complaint_ = now + kComplaintInterval;
   }

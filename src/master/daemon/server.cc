@@ -79,7 +79,25 @@ Time Server::poll() {
 
 std::string Server::name_of(MasterId master) const {
   const protocol::MasterInfo* record = record_of(master);
-  return record != nullptr ? record->name : fmt::format("disk {:016x}", raw(master));
+  return record != nullptr ? record->name : label_of(master);
+}
+
+std::set<std::string> Server::unheard_strangers(const protocol::Hearsay& hearsay) const {
+  std::vector<MasterId> heard = connected();
+  heard.push_back(self_);
+  std::set<std::string> names;
+  for (const protocol::MasterInfo& master : listed_) {
+    if (record_of(master.id) == nullptr && !consensus::has_name_of(heard, master.id)) {
+      names.insert(master.name);
+    }
+  }
+  for (const protocol::MasterInfo& master : hearsay.masters) {
+    if (std::ranges::count(masters_, master.id, &protocol::MasterInfo::id) == 0 &&
+        !consensus::contains(heard, master.id)) {
+      names.insert(master.name);
+    }
+  }
+  return names;
 }
 
 const protocol::MasterInfo* Server::record_of(MasterId master) const {

@@ -26,6 +26,8 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   consensus::Node& node() { return node_; }
   const Master& master() const { return master_; }
   std::string name_of(MasterId master) const;
+  // The masters that the command line or the owners know of, but neither the disk nor any link.
+  std::set<std::string> unheard_strangers(const protocol::Hearsay& hearsay) const;
 
  private:
   net::Links& place(const net::Peer& peer);  // On the reception's thread.

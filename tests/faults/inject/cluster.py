@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import mmap
+import re
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -167,9 +168,19 @@ class Cluster:
             for process in self.daemons + self.workers:
                 process.check_alive()
             unready = [daemon.name for daemon in self.daemons if daemon.page("/readyz") is None]
+            if unready:
+                self.recover_if_asked()
             return f"{unready} not ready" if unready else self.tool.ailment()
 
         wait_for("health", complaint)
+
+    def recover_if_asked(self):
+        """Only as the status asks, and only if every master runs. Then the disks that it names have
+        been wiped or replaced, and are gone for good."""
+        if all(master.page("/healthz") is not None for master in self.masters):
+            problems = str((self.tool.status() or {}).get("problems"))
+            if advice := re.search(r"`poolkv (recover --without \S+)`", problems):
+                self.tool.order(*advice[1].split(), "--timeout", "10s")
 
     def leaders(self) -> list[Master]:
         """The masters, from the one that leads most."""

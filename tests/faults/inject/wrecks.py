@@ -117,7 +117,12 @@ def with_disk_mislaid(rig: Rig):
     await_call_for_reset(rig)
     yield
     wipe(rig, [found], Disk.roll_back)
-    wait_for("the empty disk to catch up", lambda: lost.page("/readyz") is None and "not ready")
+
+    def complaint():
+        rig.cluster.recover_if_asked()
+        return lost.page("/readyz") is None and "not ready"
+
+    wait_for("the empty disk to catch up", complaint)
     wipe_if_retired(rig, found)  # The last leader may have seen its successor.
     rig.cluster.await_health()
 

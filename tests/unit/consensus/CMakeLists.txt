@@ -3,7 +3,8 @@ target_include_directories(poolkv_memory_disk PUBLIC ${PROJECT_SOURCE_DIR}/tests
 target_link_libraries(poolkv_memory_disk PUBLIC poolkv_base)
 
 poolkv_test(consensus_test
-  SOURCES chaos_test.cc file_disk_test.cc fleet.cc history.cc node_test.cc placement_test.cc
+  SOURCES chaos_test.cc file_disk_test.cc fleet.cc history.cc members_test.cc node_test.cc
+          placement_test.cc
   LIBRARIES poolkv_consensus poolkv_file_disk poolkv_memory_disk)
 
 # In the simulator, a disk that is put back always displaces a voter of the reset.
@@ -11,4 +12,12 @@ if(POOLKV_SABOTAGE)
   add_test(NAME consensus_without_confirm-reset COMMAND consensus_test --gtest_filter=ResetTest.*)
   set_tests_properties(consensus_without_confirm-reset PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=confirm-reset)
+  # The simulator seldom strikes at the very moment that these need.
+  foreach(safeguard successor-first leave-as-learner seal-changes share-commits await-order
+                    hear-whom-tool-heard)
+    add_test(NAME consensus_without_${safeguard}
+             COMMAND consensus_test --gtest_filter=MembersTest.*:PlacementTest.*)
+    set_tests_properties(consensus_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
 endif()

@@ -27,7 +27,7 @@ class Chaos {
       }
       fleet_.heal();
       fleet_.set_writing(false);
-      if (!fleet_.run_until([&] { return wipe_retired_disks(), fleet_.is_settled(); })) {
+      if (!settles()) {
         const std::string& violation = fleet_.history().violation;
         return violation.empty() ? "it did not settle" + fleet_.describe() : violation;
       }
@@ -84,6 +84,19 @@ class Chaos {
       std::swap(disk, old_disks_[victim]);  // The first time, an empty one.
     }
     fleet_.start(victim);
+  }
+
+  // A master that has failed as a leader again and again is held down, by design. So the groups may
+  // take longer to go back to their first voters, but for nothing else.
+  bool settles() {
+    const auto is_in_order = [&] {
+      wipe_retired_disks();
+      fleet_.recover_if_asked();
+      return fleet_.is_in_place();
+    };
+    return fleet_.run_until(is_in_order) &&
+           fleet_.run_until([&] { return is_in_order() && fleet_.is_settled(); },
+                            Fitness::kLongestHoldDown);
   }
 
   // An old disk may be from before one that has succeeded it. The guide then asks for this.

@@ -174,6 +174,32 @@ void Fleet::heal() {
   }
 }
 
+void Fleet::recover_without(const std::vector<MasterId>& gone) {
+  Waiver waiver{.gone = gone};
+  for (int master = 0; master < size(); ++master) {
+    if (machines_[master].node && !replicas(master).empty()) {
+      waiver.heard.push_back(machines_[master].id);
+    }
+  }
+  for (const Machine& machine : machines_) {
+    if (machine.node) {
+      machine.node->recover_without(machine.node->known_runs(), waiver);
+    }
+  }
+}
+
+void Fleet::recover_if_asked() {
+  const auto runs = [](const Machine& machine) { return machine.node != nullptr; };
+  if (!std::ranges::all_of(machines_, runs)) {
+    return;
+  }
+  for (int master = 0; master < size(); ++master) {
+    if (const std::vector<MasterId> gone = status(master).to_give_up; !gone.empty()) {
+      return recover_without(gone);
+    }
+  }
+}
+
 void Fleet::run(Duration span) {
   run_until([] { return false; }, span);
 }
@@ -207,14 +233,25 @@ uint64_t Fleet::total(uint64_t Counters::*counter) const {
 
 bool Fleet::is_settled() const {
   for (size_t number = 0; number < placements_.size(); ++number) {
+    const auto leader = sure_leader(GroupId{static_cast<uint16_t>(number)});
+    if (!leader || id_of(*leader) != placements_[number].voters.front()) {
+      return false;
+    }
+  }
+  return is_in_place();
+}
+
+bool Fleet::is_in_place() const {
+  for (size_t number = 0; number < placements_.size(); ++number) {
     const GroupId group{static_cast<uint16_t>(number)};
     const auto leader = sure_leader(group);
-    if (!leader || id_of(*leader) != placements_[number].voters.front()) {
+    if (!leader) {
       return false;
     }
     // A disk that is gone has no replica to show that it still has a vote.
     if (!std::ranges::is_permutation(machines_[*leader].node->voters(group),
-                                     placements_[number].voters)) {
+                                     placements_[number].voters) ||
+        !std::ranges::is_permutation(sound_voters(*leader, group), placements_[number].voters)) {
       return false;
     }
     for (int master = 0; master < size(); ++master) {

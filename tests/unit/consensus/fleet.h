@@ -50,6 +50,11 @@ class Fleet {
   void set_weather(double loss, Duration longest_delay);
   void heal();  // Everything, and starts those that are down.
 
+  // As the tool does, which hears every master that runs.
+  void recover_without(const std::vector<MasterId>& gone);
+  // If a master's log asks for that order, and every master runs.
+  void recover_if_asked();
+
   void set_writing(bool writing) { is_writing_ = writing; }
   void run(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit = 30s);
@@ -66,8 +71,9 @@ class Fleet {
   }
   size_t committed(GroupId group) { return history_.groups[group].size(); }
   uint64_t total(uint64_t Counters::*counter) const;
-  // Every group is where it is placed, led by its first voter, and current on all its members.
-  bool is_settled() const;
+  // Every group is where it is placed, has a leader, and is current on all its members.
+  bool is_in_place() const;
+  bool is_settled() const;  // And each is led by its first voter.
   std::string describe() const;
 
  private:

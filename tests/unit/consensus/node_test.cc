@@ -48,10 +48,7 @@ class NodeTest : public testing::Test {
 
   void recover_without_master_2() {
     fleet_->run(1s);
-    for (const int master : {0, 1}) {
-      Node& node = *machine(master).node;
-      node.recover_without(node.known_runs(), {fleet_->id_of(2)});
-    }
+    fleet_->recover_without({fleet_->id_of(2)});
   }
 
   Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
@@ -351,8 +348,14 @@ TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
   fleet_->start(1);
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_THAT(fleet_->status(1).awaited, testing::ElementsAre(fleet_->id_of(2)));
+  EXPECT_THAT(fleet_->status(1).awaited,
+              testing::UnorderedElementsAre(fleet_->id_of(0), fleet_->id_of(2)));
+  fleet_->recover_without({fleet_->id_of(0)});
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
   fleet_->start(2);
+  fleet_->run(1s);
+  fleet_->recover_if_asked();
   EXPECT_TRUE(settles());
 }
 
@@ -391,7 +394,7 @@ TEST_F(NodeTest, AnOrderToRecoverThatIsFromAnEarlierIncidentIsIgnored) {
   }
   for (const int master : {0, 1}) {
     fleet_->start(master);
-    machine(master).node->recover_without(seen[master], {fleet_->id_of(2)});
+    machine(master).node->recover_without(seen[master], {.gone = {fleet_->id_of(2)}});
   }
   EXPECT_FALSE(commits(1, 10s));
 }
@@ -515,7 +518,8 @@ TEST_F(NodeTest, OnceASuccessorHasCaughtUpAnotherDiskMayGoWithThePower) {
     machine(replaced).disk = {};
     fleet_->set_writing(false);
     fleet_->heal();
-    ASSERT_TRUE(fleet_->run_until([&] { return machine(replaced).node->caught_up(); }));
+    ASSERT_TRUE(fleet_->run_until(
+        [&] { return fleet_->recover_if_asked(), machine(replaced).node->caught_up(); }));
     for (int master = 0; master < 3; ++master) {
       fleet_->crash(master);
     }
@@ -540,7 +544,8 @@ TEST_F(NodeTest, AReplacedDiskCountsForNothingHoweverManyEntriesItHadAlone) {
   fleet_->heal();
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_THAT(fleet_->status(0).awaited, testing::ElementsAre(fleet_->id_of(1)));
+  EXPECT_THAT(fleet_->status(0).awaited,
+              testing::UnorderedElementsAre(fleet_->id_of(1), fleet_->id_of(2)));
 }
 
 TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack) {
@@ -558,6 +563,8 @@ TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack)
   fleet_->crash(1);
   machine(1).disk = good_disk;
   fleet_->start(1);
+  fleet_->run(1s);
+  fleet_->recover_if_asked();
   EXPECT_TRUE(settles());
 }
 

@@ -16,7 +16,7 @@ class PlacementTest : public testing::Test {
     Membership members{std::move(voters)};
     const GroupPlacement placement{std::move(placed)};
     std::vector<std::pair<size_t, size_t>> sizes;
-    while (const auto change = next_change(members, placement, a_, keeping_up)) {
+    while (const auto change = next_change(members, placement, a_, keeping_up, connected_)) {
       members.apply(*change);
       sizes.emplace_back(members.voters.size(), members.learners.size());
     }
@@ -27,15 +27,22 @@ class PlacementTest : public testing::Test {
   const MasterId b_ = founder_id("b");
   const MasterId c_ = founder_id("c");
   const MasterId new_c_ = new_disk_id("c", 7);
+  std::vector<MasterId> connected_{a_, b_, new_c_};
 };
 
 TEST_F(PlacementTest, AnotherMasterVotesBeforeTheOneThatItReplacesGoes) {
   const MasterId d = founder_id("d");
   EXPECT_THAT(steps({a_, b_, c_}, {a_, b_, d}, {a_, b_, d}),
-              ElementsAre(std::pair(3, 1), std::pair(4, 0), std::pair(3, 0)));
+              ElementsAre(std::pair(3, 1), std::pair(4, 0), std::pair(3, 1), std::pair(3, 0)));
 }
 
-TEST_F(PlacementTest, APredecessorGivesUpItsVoteFirstAndLeavesLast) {
+TEST_F(PlacementTest, APredecessorThatIsConnectedKeepsItsVoteUntilItsSuccessorHasOneEvenIfItLags) {
+  connected_.push_back(c_);
+  EXPECT_THAT(steps({a_, b_, c_}, {a_, b_, new_c_}, {a_, b_, new_c_}),
+              ElementsAre(std::pair(3, 1), std::pair(4, 0), std::pair(3, 1), std::pair(3, 0)));
+}
+
+TEST_F(PlacementTest, AnyOtherPredecessorGivesUpItsVoteFirstAndLeavesLast) {
   EXPECT_THAT(steps({a_, b_, c_}, {a_, b_, new_c_}, {a_, b_, new_c_}),
               ElementsAre(std::pair(3, 1), std::pair(2, 2), std::pair(3, 1), std::pair(3, 0)));
 }
@@ -48,15 +55,26 @@ TEST_F(PlacementTest, APredecessorKeepsItsVoteWhileTheGroupNeedsIt) {
 
 TEST_F(PlacementTest, TwoSuccessionsTakeTurns) {
   const MasterId new_b = new_disk_id("b", 7);
+  connected_ = {a_, new_b, new_c_};
   for (const auto& [voters, learners] :
        steps({a_, b_, c_}, {a_, new_b, new_c_}, {a_, b_, c_, new_b, new_c_})) {
     EXPECT_THAT(voters, testing::AnyOf(2, 3));
   }
 }
 
+TEST_F(PlacementTest, OneSuccessorsVoteLetsNoOtherVoterGo) {
+  connected_.push_back(c_);
+  for (const MasterId lagging : {new_disk_id("b", 7), founder_id("d")}) {
+    for (const auto& [voters, learners] :
+         steps({a_, b_, c_}, {a_, lagging, new_c_}, {a_, b_, c_, new_c_})) {
+      EXPECT_GE(voters, 3);
+    }
+  }
+}
+
 TEST_F(PlacementTest, NoSuccessionLeavesALoneVoter) {
   EXPECT_THAT(steps({a_, c_}, {a_, new_c_}, {a_, c_, new_c_}),
-              ElementsAre(std::pair(2, 1), std::pair(3, 0), std::pair(2, 0)));
+              ElementsAre(std::pair(2, 1), std::pair(3, 0), std::pair(2, 1), std::pair(2, 0)));
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ class Rig : private master::Host, private consensus::Groups {
   std::vector<MasterId> retired() const override { return {}; }
   std::optional<MasterId> successor_of(MasterId /*master*/) const override { return std::nullopt; }
   uint64_t known_runs() const override { return 0; }
-  void recover_without(uint64_t /*seen_runs*/, const std::vector<MasterId>& /*masters*/) override {}
+  void recover_without(uint64_t /*seen_runs*/, const consensus::Waiver& /*waiver*/) override {}
   void reset(GroupId /*group*/, const consensus::Seen& /*seen*/,
              consensus::Foundation /*foundation*/) override {}
   std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }

@@ -130,7 +130,7 @@ TEST(FleetStatus, ASurvivingVoterIsAmongThoseOfAResetWhereverTheMapPutsTheGroup)
                         .is_intact = true,
                         .last = {Term{2}},
                         .voters = {all[1], all[2], all[3]}}};
-  const auto order = plan_reset(answers, {}, protocol::Generation{1});
+  const auto order = plan_reset({answers}, {}, protocol::Generation{1});
   ASSERT_TRUE(order);
   EXPECT_THAT(order->groups.at(0).voters, testing::Contains(all[3]));
 }

@@ -10,6 +10,7 @@ using protocol::FleetId;
 
 void OwnerLinks::change_fleet(const protocol::Affiliation& affiliation) {
   fleet_ = affiliation.fleet;
+  hearsay_ = {};
   for (auto& [id, link] : links_) {
     link.is_served = false;
     outbox_.send(id, affiliation);
@@ -21,6 +22,9 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
   const bool is_served = fleet_ != FleetId{} && check_in.fleet == fleet_;
   const Time works_until = check_in.is_answered ? now + protocol::kCheckInTimeout : now;
   const Link before = std::exchange(links_[link], {name, check_in.fleet, is_served, works_until});
+  if (is_served && !check_in.masters.empty() && check_in.known_version > hearsay_.version) {
+    hearsay_ = {check_in.known_version, check_in.masters};
+  }
   return is_served && !before.is_served;
 }
 

@@ -27,6 +27,7 @@ class OwnerLinks {
   uint32_t reach(Time now) const;
   void announce(const protocol::Leading& leading);
   std::vector<protocol::StrayOwner> strays() const;
+  const protocol::Hearsay& hearsay() const { return hearsay_; }
 
  private:
   struct Link {
@@ -42,6 +43,7 @@ class OwnerLinks {
 
   Outbox& outbox_;
   protocol::FleetId fleet_{};
+  protocol::Hearsay hearsay_;
   std::map<LinkId, Link> links_;
 };
 

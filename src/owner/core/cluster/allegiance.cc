@@ -46,7 +46,12 @@ protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
   const Link& link = links_.at(id);
   const bool is_answered =
       link.said.fleet != FleetId{} && now - link.heard < protocol::kCheckInTimeout;
-  return {own_.fleet, is_answered && (link.is_at_masters_address || !has_chosen()), own_.version};
+  protocol::CheckIn check_in{
+      own_.fleet, is_answered && (link.is_at_masters_address || !has_chosen()), own_.version};
+  if (link.said.fleet == own_.fleet && link.said.version < own_.version) {
+    check_in.masters = own_.masters;
+  }
+  return check_in;
 }
 
 std::vector<LinkId> Allegiance::foreign_links() const {

@@ -1,0 +1,15 @@
+# Bug 19: the tool refused the `recover` that the masters asked for
+
+**How it showed.** The masters waited for a predecessor's disk, and the tool refused since the successor answered to that name.
+Or they waited for a master that the root had forgotten, and advised a name that the tool did not take.
+
+**The cause.** The tool went by the root's names, and the masters by the voters in their logs.
+
+**The fix.** A name stands for each disk of that name that does not answer, and the tool takes it if any log has such a voter.
+A voter whose name is not known is called `disk:` and its id, which the tool takes too. A successor is never given up by mistake, since the
+masters must [hear all whom the tool heard](bug-17-advice-from-stale-masters.md). And `remove-master` no longer returns
+[before the disks know](bug-14-removed-voter-counts.md), so a power loss just after it needs no order at all.
+
+**Tests.** The last two in `tests/regressions/test_giving_masters_up.py`, and `OrdersTest`.
+
+**The cost.** None.

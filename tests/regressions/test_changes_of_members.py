@@ -1,0 +1,155 @@
+"""A change of members leaves no group weaker than it seems (bugs 13 and 14)."""
+
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from changing_fleet import ChangingFleet
+
+from harness import PATIENCE, wait_until
+
+SLOW_SYNC = b"""
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int fd) { usleep(100000); return syscall(SYS_fdatasync, fd); }
+"""
+
+
+def await_outcome(fleet):
+    """Gives the one order that the status may ask for, since a disk is indeed gone for good."""
+
+    def is_over():
+        status = fleet.status()
+        assert not status.get("lost_groups"), status["problems"]
+        for problem in status.get("problems", []):
+            if "poolkv recover" in problem:
+                fleet.tool(*problem.split("`")[1].split()[1:])
+        return status.get("healthy")
+
+    wait_until(is_over, "the fleet is healthy")
+
+
+def recover_without(fleet, names):
+    def has_leaders():
+        assert "poolkv reset" not in fleet.tool("recover", "--without", names).stderr
+        return fleet.status().get("leaderless_shards") == 0
+
+    wait_until(has_leaders, "every shard has a leader")
+
+
+@pytest.mark.parametrize("delay", [0, 0.15])
+def test_another_disk_may_be_lost_while_a_healthy_master_is_replaced(hosts, delay):
+    fleet = ChangingFleet(hosts, shards=48)
+    fleet.put("saved")
+    fleet.start_on_new_host("c2")
+    fleet.announce("c")
+    fleet.await_replicas("c2")
+    time.sleep(delay)
+
+    fleet.wipe("b")
+    time.sleep(2)  # Its leaders count on it for a while yet.
+    fleet.start("b")
+
+    await_outcome(fleet)
+    fleet.assert_serves("saved")
+    assert fleet.nodes["c"].exit_status() == 3
+
+
+def test_another_host_may_fall_silent_while_a_slow_master_is_replaced(hosts, monkeypatch):
+    fleet = ChangingFleet(hosts, shards=48)
+    library = hosts.dir / "slow.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_SYNC, check=True
+    )
+    fleet.kill("c")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library), prepend=":")
+        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+        fleet.start("c")
+    fleet.await_health("c")
+    fleet.put("saved")
+    with fleet.saving("saved"):
+        fleet.start_on_new_host("c2")
+        fleet.announce("c")
+        fleet.await_replicas("c2")
+        os.kill(fleet.nodes["b"].pid, signal.SIGSTOP)
+        time.sleep(2)
+    fleet.wipe("b")
+    fleet.start("b")
+
+    await_outcome(fleet)
+    fleet.assert_serves("saved")
+    assert fleet.nodes["c"].exit_status() == 3
+
+
+def test_a_dead_master_whose_groups_have_moved_on_is_no_lost_disk_after_a_power_loss(hosts):
+    fleet = ChangingFleet(hosts)
+    fleet.put("saved")
+    fleet.kill("c")
+    fleet.start_on_new_host("d")
+    fleet.kill("d")
+    fleet.announce("d")
+    # It runs out of time, so no later entry goes to the shards when they have moved.
+    wait_until(
+        lambda: "still leaving" in fleet.tool("remove-master", "c", "--timeout", "1s").stderr,
+        "c is leaving",
+    )
+    del fleet.listed["c"]
+    fleet.start("d")
+    wait_until(lambda: fleet.status().get("spare_masters") == 1, "one more master may fail")
+
+    fleet.cut_power()
+    fleet.wipe("b")
+    fleet.start("a", "b", "d")
+
+    recover_without(fleet, "b,c")
+    fleet.assert_serves("saved")
+
+
+@pytest.mark.parametrize("loses_a_disk", [False, True])
+def test_a_replaced_host_counts_for_nothing_after_a_power_loss(hosts, loses_a_disk):
+    fleet = ChangingFleet(hosts)
+    fleet.put("saved")
+    fleet.replace_host("b")
+    fleet.await_health()
+
+    fleet.cut_power()
+    if loses_a_disk:
+        fleet.wipe("c")
+    fleet.start("a", "b2", "c")
+
+    if loses_a_disk:
+        recover_without(fleet, "c")
+    fleet.await_health()
+    fleet.assert_serves("saved")
+
+
+def test_a_fleet_that_has_shrunk_to_one_master_can_grow_again(hosts):
+    fleet = ChangingFleet(hosts)
+    fleet.kill("b", "c")
+    wait_until(lambda: fleet.status()["leaderless_shards"] == 8, "every shard has stopped")
+    wait_until(lambda: fleet.tool("reset", "--without", "b,c").returncode == 0, "it is reset")
+    fleet.remove("b")
+    fleet.remove("c")
+
+    fleet.add("d")
+    fleet.add("e")
+
+    wait_until(lambda: fleet.status().get("spare_masters") == 1, "a master may fail")
+
+
+def test_two_dead_masters_of_five_are_replaced_under_new_names(hosts):
+    fleet = ChangingFleet(hosts, "abcde")
+    fleet.put("saved")
+    fleet.kill("d", "e")
+
+    for name in "fg":
+        fleet.start_on_new_host(name)
+        fleet.announce(name)
+    for name in "de":
+        fleet.order("remove-master", name, "--timeout", f"{PATIENCE}s")
+
+    fleet.await_health()
+    fleet.assert_serves("saved")

@@ -1,0 +1,125 @@
+// When the tool gives an order to stopped groups, and when the status advises one.
+#include <gmock/gmock.h>
+
+#include "admin/recovery.h"
+#include "base/master_id.h"
+
+namespace poolkv::admin {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+
+// The masters a, b and c have restarted. The fleet has only its root.
+class OrdersTest : public testing::Test {
+ protected:
+  protocol::MasterStatus& hear(const std::string& name) {
+    const std::vector voters{founder_id("a"), founder_id("b"), founder_id("c")};
+    return survey_.answers.emplace_back(
+        protocol::MasterStatus{.name = name,
+                               .id = founder_id(name),
+                               .version = LogIndex{1},
+                               .masters = {{voters[0], "a"}, {voters[1], "b"}, {voters[2], "c"}},
+                               .groups = {{.is_intact = true, .last = {Term{2}}, .voters = voters}},
+                               .shard_map = {voters}});
+  }
+
+  void hear_empty(const std::string& name) {
+    survey_.answers.push_back({.name = name, .id = new_disk_id(name, 7)});
+  }
+
+  std::string refusal_to_recover(const std::vector<std::string>& without) const {
+    const auto order = plan_recovery(survey_, without);
+    return order ? "" : order.error().message;
+  }
+
+  std::string refusal_to_reset(const std::vector<std::string>& without) const {
+    const auto order = plan_reset(survey_, without, protocol::Generation{1});
+    return order ? "" : order.error().message;
+  }
+
+  std::vector<std::string> problems() const {
+    return combine(survey_.answers, survey_.strangers).problems();
+  }
+
+  Survey survey_;
+};
+
+TEST_F(OrdersTest, AnEmptyDiskCallsForAnOrderThatTheToolTakes) {
+  hear("a");
+  hear("b");
+  hear_empty("c");
+  EXPECT_THAT(problems(), Contains(HasSubstr("`poolkv recover --without c`")));
+  EXPECT_EQ(refusal_to_recover({"c"}), "");
+  EXPECT_THAT(refusal_to_recover({"b", "c"}), HasSubstr("b answers"));
+}
+
+TEST_F(OrdersTest, APredecessorCanBeGivenUpWhileItsSuccessorAnswers) {
+  hear("a");
+  hear("b");
+  hear("c").id = new_disk_id("c", 7);
+  EXPECT_THAT(problems(), Contains(HasSubstr("`poolkv recover --without c`")));
+  EXPECT_EQ(refusal_to_recover({"c"}), "");
+}
+
+TEST_F(OrdersTest, AVoterThatTheRootHasForgottenIsGivenUpByItsNameOrItsLabel) {
+  for (const char* name : {"a", "b", "c"}) {
+    hear(name).groups[0].voters.push_back(founder_id("d"));
+  }
+  const std::string label = label_of(founder_id("d"));
+  EXPECT_THAT(problems(), Contains(HasSubstr("`poolkv recover --without " + label)));
+  EXPECT_EQ(refusal_to_recover({label}), "");
+  EXPECT_EQ(refusal_to_recover({"d"}), "");
+  EXPECT_THAT(refusal_to_recover({"e"}), HasSubstr("no master named"));
+}
+
+TEST_F(OrdersTest, NoRecoveryPassesOverAMasterThatOnlyTheOperatorKnows) {
+  hear("b");
+  hear("c");
+  survey_.strangers = {"host:7100"};
+  EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
+  EXPECT_THAT(refusal_to_recover({"a"}), HasSubstr("host:7100 does not answer"));
+  EXPECT_EQ(refusal_to_recover({"a", "host:7100"}), "");
+}
+
+TEST_F(OrdersTest, NoResetPassesOverAMasterThatOnlyTheOperatorKnows) {
+  hear("a");
+  hear_empty("b");
+  hear_empty("c");
+  EXPECT_THAT(problems(), Contains(HasSubstr("poolkv reset")));
+  survey_.strangers = {"host:7100"};
+  EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
+  EXPECT_THAT(refusal_to_reset({}), HasSubstr("host:7100 does not answer"));
+  EXPECT_EQ(refusal_to_reset({"host:7100"}), "");
+}
+
+TEST_F(OrdersTest, NoOrderPassesOverAMasterThatOnlyTheOwnersKnow) {
+  hear("b");
+  hear("c").hearsay = {LogIndex{2}, {{founder_id("b"), "b"}, {new_disk_id("d", 7), "d"}}};
+  EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
+  EXPECT_THAT(refusal_to_recover({"a"}), HasSubstr("d does not answer"));
+  EXPECT_THAT(refusal_to_reset({"a"}), HasSubstr("d does not answer"));
+  EXPECT_EQ(refusal_to_recover({"a", "d"}), "");
+}
+
+TEST_F(OrdersTest, NoResetPassesOverAVoterThatOnlyALogKnows) {
+  hear("a").groups[0].voters[2] = founder_id("d");
+  hear_empty("b");
+  hear_empty("c");
+  EXPECT_THAT(refusal_to_reset({}), HasSubstr(label_of(founder_id("d")) + " does not answer"));
+  EXPECT_EQ(refusal_to_reset({"d"}), "");
+}
+
+TEST_F(OrdersTest, NoRecoveryPassesOverAMasterThatMayHaveGainedAVoteUnseen) {
+  for (const char* name : {"b", "c"}) {
+    hear(name).masters.push_back({founder_id("d"), "d"});
+  }
+  EXPECT_THAT(refusal_to_recover({"a"}), HasSubstr("d does not answer"));
+  hear_empty("d");
+  EXPECT_THAT(refusal_to_recover({"a"}), HasSubstr("d does not answer"));
+  EXPECT_EQ(refusal_to_recover({"a", "d"}), "");
+}
+
+}  // namespace
+}  // namespace poolkv::admin
