@@ -3,8 +3,9 @@
 namespace poolkv::transfer {
 namespace {
 
-// Only a peer that has stopped reading lets this much wait.
-constexpr size_t kMaxOutboxBytes = 512 * kKiB;
+// It only bounds memory, and lies well above the notes of a full write window. A peer that has
+// stopped reading is found out sooner, by the ClogDetector.
+constexpr size_t kMaxOutboxBytes = 8 * kMiB;
 
 }  // namespace
 

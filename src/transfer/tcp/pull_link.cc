@@ -8,6 +8,11 @@ namespace {
 // Small enough that the checksum finds the bytes still in the core's own cache.
 constexpr size_t kBytesPerRead = 256 * kKiB;
 
+// If the peer's end closes unheard in the midst of the handshake, ours has nothing left to send, so
+// TCP never finds out. These are 8 s, by when a peer that runs has answered or closed the link.
+// Sweeps are counted, and not time, so that a pause of our own proves nothing.
+constexpr int kMostSweepsToConnect = 16;
+
 // For bytes that were already on their way when their piece was abandoned.
 MutableByteSpan wastebasket() {
   thread_local Bytes basket(64 * kKiB);
@@ -49,8 +54,9 @@ void PullLink::retire() {
 void PullLink::retire_if_clogged() {
   // An idle owner has thousands of links, and should not ask the kernel about each.
   const bool may_have_requests = Clock::now() - last_used() < context_.options.lease;
-  if (clogs_.is_clogged(is_within_chunk(), bytes_received_,
-                        may_have_requests ? send_progress() : std::nullopt)) {
+  const bool is_mute = is_connecting() && ++sweeps_connecting_ > kMostSweepsToConnect;
+  if (is_mute || clogs_.is_clogged(is_within_chunk(), bytes_received_,
+                                   may_have_requests ? send_progress() : std::nullopt)) {
     retire();
   }
 }
@@ -84,11 +90,13 @@ bool PullLink::prepare() {
 }
 
 Link::Next PullLink::exchange() {
+  send_asks();
   const Next after_writing = write_outbox();
   if (after_writing == Next::kClose) {
     return Next::kClose;
   }
-  return std::max(after_writing, read_replies());
+  const Next after_reading = read_replies();
+  return std::max({after_writing, after_reading, can_ask() ? Next::kMoreToDo : Next::kAwaitInput});
 }
 
 void PullLink::wind_up() {
@@ -109,13 +117,31 @@ void PullLink::take_asks() {
     last_ask_ = successor(last_ask_);
     receipts_.emplace(last_ask_, Receipt{piece, deadline});
     due_ = std::min(due_.load(), deadline);
-    append_request(Ask{last_ask_, piece.route, piece.offset, size}, outbox_);
   }
   new_pieces_.clear();
+  send_asks();
   outbox_.insert(outbox_.end(), new_requests_.begin(), new_requests_.end());
   new_requests_.clear();
   lock.unlock();
   set_busy(!receipts_.empty());
+}
+
+// The source closes a link that has too many asks open, so the rest of a burst waits here.
+// The margin is for those that were given up here, and that a relay has yet to answer.
+bool PullLink::can_ask() const {
+  return last_sent_ask_ < last_ask_ && open_asks_ < kMaxOpenAsks / 4;
+}
+
+void PullLink::send_asks() {
+  while (can_ask()) {
+    last_sent_ask_ = successor(last_sent_ask_);
+    if (const auto found = receipts_.find(last_sent_ask_); found != receipts_.end()) {
+      const Piece& piece = found->second.piece;
+      const auto size = static_cast<uint32_t>(piece.into.size());
+      append_request(Ask{last_sent_ask_, piece.route, piece.offset, size}, outbox_);
+      ++open_asks_;
+    }
+  }
 }
 
 void PullLink::take_abandoned() {
@@ -225,8 +251,11 @@ void PullLink::end_piece(AskId ask, PullResult result) {
   const Receipt receipt = receipts_.extract(ask).mapped();
   set_busy(!receipts_.empty());
   bytes_awaited_ -= receipt.piece.into.size();
-  if (result != PullResult::kDeclined) {
-    append_request(Done{ask}, outbox_);
+  if (ask <= last_sent_ask_) {
+    --open_asks_;
+    if (result != PullResult::kDeclined) {
+      append_request(Done{ask}, outbox_);
+    }
   }
   listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum);
 }

@@ -66,6 +66,8 @@ class PullLink : public Link {
   void wind_up() override;
 
   void take_asks();
+  bool can_ask() const;
+  void send_asks();
   void take_abandoned();
   Next read_replies();
   bool start_reply(const Reply& reply);
@@ -82,6 +84,7 @@ class PullLink : public Link {
   std::atomic<bool> is_retired_ = false;
 
   ClogDetector clogs_;
+  int sweeps_connecting_ = 0;
 
   std::mutex inbox_mutex_;
   std::vector<Piece> new_pieces_;
@@ -93,6 +96,8 @@ class PullLink : public Link {
   bool has_closed_ = false;
   Time first_heard_ = Time::max();
   AskId last_ask_{};
+  AskId last_sent_ask_{};
+  size_t open_asks_ = 0;
   absl::flat_hash_map<AskId, Receipt> receipts_;
   ReplyBytes reply_bytes_{};
   size_t reply_bytes_read_ = 0;

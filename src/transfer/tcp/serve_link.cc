@@ -4,8 +4,7 @@ namespace poolkv::transfer {
 namespace {
 
 constexpr Duration kHelloTimeout = 5s;
-constexpr size_t kMaxServices = 16384;
-constexpr size_t kMaxWaitingReplyBytes = 2 * kMaxServices * sizeof(ReplyBytes);
+constexpr size_t kMaxWaitingReplyBytes = 2 * kMaxOpenAsks * sizeof(ReplyBytes);
 constexpr int kReadsPerTurn = 16;
 
 }  // namespace
@@ -120,7 +119,7 @@ bool ServeLink::handle(const Hello& hello) {
 }
 
 bool ServeLink::handle(const Ask& ask) {
-  if (ask.id == AskId{} || services_.contains(ask.id) || services_.size() == kMaxServices ||
+  if (ask.id == AskId{} || services_.contains(ask.id) || services_.size() == kMaxOpenAsks ||
       uint64_t{ask.offset} + ask.size > ask.route.size) {
     return false;
   }

@@ -10,6 +10,7 @@ namespace poolkv::transfer {
 
 inline constexpr size_t kMaxNoteBytes = 4 * kKiB;
 inline constexpr size_t kMaxChunkBytes = kMiB;
+inline constexpr size_t kMaxOpenAsks = 16384;  // On one link.
 
 enum class AskId : uint64_t {};  // Chosen by the receiver, never twice on a link. Zero is none.
 

@@ -104,6 +104,11 @@ TEST_F(BadSourceTest, IsSlowOverItsHandshakeAndMayOnlyBeBusy) {
   ASSERT_EQ(receiver_.result_of(of_a_relay), PullResult::kComplete);
 }
 
+TEST_F(BadSourceTest, NeverEndsItsHandshakeAndLosesTheLink) {
+  receiver_.post(source_.second, as_bytes("queued behind the handshake"));
+  EXPECT_TRUE(receiver_.eventually([](const State& state) { return !state.unreachable.empty(); }));
+}
+
 TEST_F(BadSourceTest, Trickles) {
   const Pull slow = pull(300ms);
   RawPeer source = accept();

@@ -49,6 +49,23 @@ TEST_P(PullTest, BringsEverySizeOnEveryLane) {
   }
 }
 
+TEST(BurstTest, MorePullsThanASourceTakesAtOnceFailNoLink) {
+  const TcpOptions patient{.threads = 1, .lease = 1h};
+  TestOwner source(patient);
+  TestOwner receiver(patient);
+  const protocol::Value value = source.store(8);
+  source.delay(value);
+  std::vector<Pull> pulls(24'000);
+  std::ranges::generate(
+      pulls, [&] { return receiver.pull(source.peer(), value, Urgency::kSmallRead, 1h); });
+  ASSERT_TRUE(source.eventually([](const State& state) { return state.asked > 0; }));
+  source.answer_late_asks(value);
+  for (const Pull& pull : pulls) {
+    ASSERT_EQ(receiver.result_of(pull), PullResult::kComplete);
+  }
+  EXPECT_EQ(source.counters().protocol_errors, 0);
+}
+
 TEST_P(PullTest, OpensLinksOnlyWhenNeededAndKeepsThem) {
   EXPECT_EQ(receiver_.counters().connections, 0);
   for (int i = 0; i < 20; ++i) {
