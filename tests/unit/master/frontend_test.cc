@@ -87,6 +87,25 @@ TEST(LoadShedder, TheTimeOfALargeFrameIsWorkAndNotAStall) {
   EXPECT_FALSE(shedder.admits_reads());
 }
 
+TEST(LoadShedder, ALapIsCutShortInTheMidstOfAFrame) {
+  constexpr Duration kReadCost = 200us;
+  LoadShedder shedder;
+  uint64_t last_lap = 0;
+  Time now{1s};
+  for (const int reads : {100, 100, 100, 10'000}) {
+    const Time began = now;
+    shedder.begin_visit(last_lap, 1, now);
+    shedder.begin_frame(now, reads * 32);
+    int served = 0;
+    for (; served < reads && shedder.admits_reads(); ++served) {
+      shedder.count_reads(1);
+      now += kReadCost;
+    }
+    EXPECT_GE(served, 100);
+    EXPECT_LE(now - began, LoadShedder::kLongestLap + kReadCost);
+  }
+}
+
 class LinkQueueTest : public testing::Test {
  protected:
   static protocol::Leading message(uint64_t number) { return {.term = Term{number}}; }

@@ -99,6 +99,7 @@ void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now
   const bool is_read = lookup != nullptr || std::holds_alternative<protocol::Touch>(request.body);
   if (!is_read || shedder_.admits_reads()) {
     admitted_.push_back(request);
+    shedder_.count_reads(is_read ? 1 : 0);
   } else if (lookup != nullptr) {
     ++refused_reads_;
     link.queue->send(
@@ -136,6 +137,7 @@ void Frontend::answer_quorum_lookups(Link& link) {
       answer.master = shared_.self;
       link.queue->send(std::move(answer));
     }
+    shedder_.count_reads(shedder_.admits_reads() ? few.size() : 0);
     rest = rest.subspan(few.size());
   }
   quorum_lookups_.clear();

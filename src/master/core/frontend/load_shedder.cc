@@ -16,6 +16,9 @@ constexpr Duration kNoSavesFrom = 100ms;
 // Whoever comes first may use this much of a lap. The links have equal shares of the rest.
 constexpr Duration kAllReadsUpTo = 150ms;
 
+// In a frame with fewer, the frame itself costs more than they do.
+constexpr int kReadsThatShowTheirCost = 16;
+
 static_assert(kNoSavesFrom < kAllReadsUpTo && kAllReadsUpTo < LoadShedder::kLongestLap);
 
 }  // namespace
@@ -38,7 +41,12 @@ void LoadShedder::begin_frame(Time now, size_t bytes) {
 
 void LoadShedder::end_round(Time now) {
   const Time began = std::exchange(frame_began_, std::nullopt).value_or(now);
-  length_ += std::clamp<Duration>(now - began, 0s, longest_frame_);
+  const Duration frame = std::clamp<Duration>(now - began, 0s, longest_frame_);
+  length_ += frame;
+  if (const int reads = std::exchange(reads_in_frame_, 0); reads >= kReadsThatShowTheirCost) {
+    std::shift_right(last_read_costs_.begin(), last_read_costs_.end(), 1);
+    last_read_costs_.front() = frame / reads;
+  }
 }
 
 // The median lap counts, since one long lap is no overload. But no save is worth a refused read.

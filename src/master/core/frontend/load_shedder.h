@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -26,19 +27,25 @@ class LoadShedder {
   // The thread may now sleep, which is no part of a lap.
   void end_round(Time now);
 
-  // Those of the current frame.
-  bool admits_reads() const { return length_ <= reads_until_; }
+  // The next ones of the current frame. The clock is read only between frames, so within one the
+  // lap's length goes by what reads have lately cost.
+  bool admits_reads() const { return length_ + reads_in_frame_ * read_cost() <= reads_until_; }
+  void count_reads(size_t served) { reads_in_frame_ += static_cast<int>(served); }
   // How many of their saves owners should still make.
   Percent admitted_saves() const { return admitted_saves_; }
 
  private:
   void end_lap();
+  // The least of several, since a frame may have been slow for other reasons.
+  Duration read_cost() const { return std::ranges::min(last_read_costs_); }
 
   uint64_t lap_ = 1;
   size_t visits_ = 0;  // In this lap.
   Duration length_{};  // Of this lap, up to the current frame.
   std::optional<Time> frame_began_;
   Duration longest_frame_{};
+  int reads_in_frame_ = 0;
+  std::array<Duration, 3> last_read_costs_{};
   Duration reads_until_{};  // A length, for this visit.
   std::array<Duration, 3> last_lengths_{};
   Percent admitted_saves_ = kAll;
