@@ -30,6 +30,9 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
       const Queue queue = state == BlockState::kCached ? Queue::kFetched : Queue::kNone;
       blocks_.add(slot, {*offset, now, size, needed, state, queue});
       headroom_.note_allocated(needed, now);
+      if (needed >= demand_.first_size) {
+        slid_before_demand_ = slider_.bytes_passed();
+      }
       has_changed_ = true;
       return Extent{*offset, size};
     }
@@ -75,6 +78,13 @@ Duration Space::longest_wait(uint32_t size) const {
   }
   const bool is_blocked = compactor_.is_blocked(needed) || is_blocked_by_pins(needed);
   return is_blocked ? kWaitWhileBlocked : kLongestWait;
+}
+
+void Space::set_demand(Demand demand) {
+  if (demand.first_size != demand_.first_size) {
+    slid_before_demand_ = slider_.bytes_passed();
+  }
+  demand_ = demand;
 }
 
 void Space::release(SlotId slot) {
@@ -215,7 +225,10 @@ bool Space::is_short() const {
   const bool needs_more =
       (obstacle_ != Obstacle::kNone && !is_blocked_by_pins(demand_.first_size)) ||
       would_starve_fetches(demand_.first_size);
-  return needs_more && asked < std::min(demand_.bytes, pool_bytes() / kMostEvictedAhead);
+  const bool is_among_pins = obstacle_ == Obstacle::kPinned && has_slid_in_vain();
+  const uint64_t at_once =
+      std::max(demand_.bytes, is_among_pins ? free_ranges().bytes() / kGrowthAmongPins : 0);
+  return needs_more && asked < std::min(at_once, pool_bytes() / kMostEvictedAhead);
 }
 
 bool Space::has_evicted_far_ahead() const {
@@ -225,6 +238,18 @@ bool Space::has_evicted_far_ahead() const {
 // Evictions have had their chance to make a place for the pins that are in the way.
 bool Space::must_slide() const {
   return obstacle_ == Obstacle::kPinned && (policy_.empty() || has_evicted_far_ahead());
+}
+
+// A slide gathers the free bytes that it passes, so its length goes by their share of the pool.
+bool Space::is_short_slide_worth_trying() const {
+  const double free_share = 1.0 * free_ranges().bytes() / pool_bytes();
+  const double length = std::min(kShortSlide, pool_bytes());
+  return obstacle_ == Obstacle::kPinned && length * free_share >= demand_.first_size &&
+         !has_slid_in_vain();
+}
+
+bool Space::has_slid_in_vain() const {
+  return slider_.bytes_passed() - slid_before_demand_ > 2 * std::min(kShortSlide, pool_bytes());
 }
 
 bool Space::is_blocked_by_pins(uint64_t size) const {
@@ -278,7 +303,8 @@ Compactor::Search Space::search(Time now) {
     set_queue(slot, Queue::kBusy, now);
   }
   obstacle_ = lacking ? found.obstacle : Obstacle::kNone;
-  if (demand_.bytes > 0 && must_slide() && slider_.advance(demand_.first_size)) {
+  if (demand_.bytes > 0 && (must_slide() || is_short_slide_worth_trying()) &&
+      slider_.advance(demand_.first_size)) {
     obstacle_ = Obstacle::kNone;
   }
   next_search_ = found.relocations.empty() ? now + kSearchAgainAfter : now;

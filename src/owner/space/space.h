@@ -48,7 +48,7 @@ class Space {
   std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now);
   // For how long, in all, an allocation that has failed is worth trying again.
   Duration longest_wait(uint32_t size) const;
-  void set_demand(Demand demand) { demand_ = demand; }
+  void set_demand(Demand demand);
   void release(SlotId slot);
 
   // The block has become one of its value's saved copies.
@@ -93,6 +93,8 @@ class Space {
   bool is_short() const;
   bool has_evicted_far_ahead() const;
   bool must_slide() const;
+  bool is_short_slide_worth_trying() const;
+  bool has_slid_in_vain() const;
   bool is_blocked_by_pins(uint64_t size) const;
   uint64_t fragment_bytes() const;
   std::optional<Compactor::Goal> lacking_ranges() const;
@@ -108,6 +110,7 @@ class Space {
   Compactor compactor_{blocks_};
   Slider slider_{blocks_};
   Demand demand_;
+  uint64_t slid_before_demand_ = 0;  // How far the slider had gone when the first waiter came.
   Time reviewed_at_;
 
   Range window_;  // Being emptied, so that nothing is allocated in it.

@@ -48,6 +48,12 @@ inline constexpr double kLeastYield = 0.1;
 // A search looks at windows beside this many fragments, and at as many again along the pool.
 inline constexpr int kWindowsToTry = 16;
 inline constexpr Duration kSearchAgainAfter = 1ms;
+// Sliding is tried before more is evicted if it should win a waiter its room within this many
+// bytes, which take about a tenth of a second. It has twice as many to do so.
+inline constexpr uint64_t kShortSlide = 256 * kMiB;
+// If that fails, each round of evictions adds this share to the free bytes. So the number of rounds
+// does not grow with the pool.
+inline constexpr uint64_t kGrowthAmongPins = 4;
 
 // ---- How long an allocation waits for room.
 

@@ -244,6 +244,43 @@ TEST(Space, PinsSlideWhenNoGapHoldsOne) {
   EXPECT_TRUE(pool.add(96 * kMiB, BlockState::kSaved)) << "it is all that is not pinned";
 }
 
+// A block of 36 KiB fits none of the gaps, and neither does a pin. Gives the pins.
+std::vector<SlotId> scatter_small_pins(TestPool& pool) {
+  pool.masters_answer = false;
+  std::vector<SlotId> pins;
+  while (const auto pin = pool.try_add(24 * kKiB, BlockState::kPinned)) {
+    pins.push_back(*pin);
+    for (int count = 0; count < 4; ++count) {
+      pool.try_add(4 * kKiB, BlockState::kSaved);
+    }
+  }
+  // The end of the pool was kept for fetches.
+  while (const auto rest = pool.try_add(4 * kKiB, BlockState::kCached)) {
+    pool.space().save(*rest, {.is_pinned = true}, {});
+  }
+  pool.masters_answer = true;
+  return pins;
+}
+
+TEST(Space, InALargePoolASmallBlockAmongPinsCostsFewEvictions) {
+  TestPool pool(kGiB);
+  scatter_small_pins(pool);
+  const double saved = pool.share(BlockState::kSaved);
+  for (int block = 0; block < 20; ++block) {
+    ASSERT_TRUE(pool.add(36 * kKiB, BlockState::kPinned));
+  }
+  EXPECT_GT(pool.share(BlockState::kSaved), saved - 0.05);
+}
+
+TEST(Space, InALargePoolABlockAmongPinsAndManyLeasesGetsItsRoomInTime) {
+  TestPool pool(kGiB);
+  const std::vector<SlotId> pins = scatter_small_pins(pool);
+  for (size_t index = 0; index < pins.size(); index += 4) {
+    pool.set_busy(pins[index], true);
+  }
+  EXPECT_TRUE(pool.add(52 * kKiB, BlockState::kPinned));
+}
+
 // Nobody announces a lease, so the copy counts as free until a pin is about to slide over it.
 TEST(Space, APinSlidesUpToACachedCopyThatIsLeasedAfterAll) {
   TestPool pool(13 * kMiB);

@@ -37,6 +37,7 @@ bool Slider::is_kept_for_a_reader(SlotId slot) const {
 
 void Slider::pass(uint64_t end, bool is_room) {
   const Layout& layout = blocks_.layout();
+  bytes_passed_ += end - at_;
   room_ += is_room ? end - at_ : 0;
   most_room_ = std::max(most_room_, room_);
   if (end == layout.segment_at(at_).end) {

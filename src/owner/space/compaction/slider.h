@@ -18,6 +18,8 @@ class Slider {
   bool advance(uint64_t size);
   // Whether, over the latest lap, no stretch between two leases had this many bytes besides pins.
   bool is_blocked(uint64_t size) const { return size > std::max(most_room_, most_room_before_); }
+  // How far it has gone, in all its laps.
+  uint64_t bytes_passed() const { return bytes_passed_; }
 
  private:
   bool is_kept_for_a_reader(SlotId slot) const;
@@ -26,6 +28,7 @@ class Slider {
 
   Blocks& blocks_;
   uint64_t at_ = 0;
+  uint64_t bytes_passed_ = 0;
   uint64_t room_ = 0;       // Passed since the last lease or the segment's start, and not pinned.
   uint64_t most_room_ = 0;  // In this lap.
   uint64_t most_room_before_ = UINT64_MAX;
