@@ -60,6 +60,29 @@ struct ToPython {
     return result ? (*this)(*std::move(result)) : to_exception(result.error());
   }
 
+  // Keys that fail alike in a row share one exception. To make one for each key that a timeout has
+  // left over would take longer than many a timeout.
+  template <class T>
+  nb::object operator()(std::vector<Result<T>> results) const {
+    nb::list list;
+    const Error* last_error = nullptr;
+    nb::object exception;
+    for (Result<T>& result : results) {
+      if (result) {
+        list.append((*this)(*std::move(result)));
+        continue;
+      }
+      const Error& error = result.error();
+      if (last_error == nullptr || error.code != last_error->code ||
+          error.message != last_error->message) {
+        exception = to_exception(error);
+      }
+      last_error = &error;
+      list.append(exception);
+    }
+    return list;
+  }
+
   template <class T>
   nb::object operator()(std::vector<T> values) const {
     nb::list list;
