@@ -66,7 +66,9 @@ Error read_error(protocol::ReadStatus status, const Limits& limits) {
               "the key's shard did not answer in time, and may have no quorum; try again, and see "
               "`poolkv status`"};
     case kOverloaded:
-      return {ErrorCode::kRetry, "the masters are overloaded; try again, or add masters"};
+      return {ErrorCode::kRetry,
+              "the masters are overloaded, or this host has more reads waiting than they answer; "
+              "try again, and see `poolkv status`"};
     case kPoolFull:
       return {ErrorCode::kRetry,
               "the pool is full of pinned or leased values, and has no room to fetch this one; "

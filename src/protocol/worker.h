@@ -60,6 +60,7 @@ enum class ReadStatus : uint8_t {
   kOverloaded,
   kPoolFull,
   kOverBudget,
+  kNextRound,  // The read was answered early, to give up its room. Ask again at once.
 };
 
 constexpr bool is_leased(ReadStatus status) {
@@ -161,7 +162,12 @@ struct Damaged {
   SlotId slot{};
 };
 
-using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged>;
+// Nobody waits for these any more, so their deadlines come now. It has no answer of its own.
+struct Cancel {
+  std::vector<RequestId> requests;
+};
+
+using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged, Cancel>;
 using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived>;
 
 // No worker may hold more than this in reservations, nor more than this in read leases.

@@ -331,7 +331,7 @@ def slides(rig: Rig, seconds: float):
 
 
 def long_streams(rig: Rig, seconds: float):
-    """A chain passes through smaller pools, while faults strike."""
+    """A chain passes through smaller pools: whole while all is well, and then under faults."""
     faults = [process.stop_owner, process.kill_leader, process.stop_worker, process.kill_machine]
 
     def pin_block(keys: list[str]):
@@ -341,6 +341,9 @@ def long_streams(rig: Rig, seconds: float):
     for _ in rounds(rig, seconds):
         for key in LONG_CHAIN:
             audit.insist("a block to be pinned", [key], pin_block)
+        rig.await_recovery()
+        for store in rig.stores:
+            audit.check_chain_comes_whole(store, LONG_CHAIN, LONG_CHAIN_BLOCKS[1])
         for fault in faults:
             rig.pause(1, 2)
             with rig.inject(fault):

@@ -308,10 +308,23 @@ void Simulation::drain_all_but_one() {
   await([this] { return what_is_unhealed(); });
 }
 
+// They are more than the reader's pool holds. The second time, it is full of the chain's far end.
+void Simulation::stream_every_value() {
+  Worker& worker = workers_[world_.random.below(workers_.size())];
+  for (int time = 0; time < 2; ++time) {
+    std::vector<Digest> chain;
+    oracle_.for_each_record(
+        [&](const protocol::Record& record) { chain.push_back(record.value.key); });
+    worker.stream(chain, kCalmTimeout);
+    await_success(worker, "a stream of every value");
+  }
+}
+
 void Simulation::use_and_empty_the_store() {
   world_.log("healed");
   // Long enough for every owner to hear of every other.
   world_.run_for(3 * protocol::kRenewalInterval);
+  stream_every_value();
   std::vector<Digest> keys = keys_.hot;
   keys.insert(keys.end(), keys_.cold.begin(), keys_.cold.end());
   for (size_t index = 0; index < keys.size() && world_.failure().empty(); ++index) {

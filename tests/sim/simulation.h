@@ -29,6 +29,7 @@ class Simulation {
   void await_success(Worker& worker, const std::string& call);
   void serve_without_a_master();
   void drain_all_but_one();
+  void stream_every_value();
   void use_and_empty_the_store();
 
   void add_readers(double overload);

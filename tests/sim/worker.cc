@@ -30,6 +30,8 @@ void Worker::take_turn() {
   if (mean_pause_ && pool_) {
     if (!on_reply_) {
       make_random_call();
+    } else if (world_.chance(0.002) && owner_.run() == owner_run_) {
+      owner_.request(id_, protocol::Cancel{{protocol::RequestId{}}});  // It has no other id.
     } else if (const Digest& key = keys_.hot[world_.random.below(keys_.hot.size())];
                const auto entry = pool_->hit(id_, key, owner_.clock())) {
       // Another thread of the same worker, which does not wait for the first.
@@ -137,6 +139,35 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
       world_.require(!request.is_exact || result.status != ReadStatus::kUnsettled,
                      "an exact read stopped at a key that was unsettled");
       on_read(keys[index], floors[index], result);
+    }
+  });
+}
+
+void Worker::stream(std::vector<Digest> chain, Duration timeout) {
+  const protocol::Read request{.deadline = owner_.clock() + timeout,
+                               .mode = ReadMode::kPrefix,
+                               .budget_bytes = kGiB,
+                               .keys = chain};
+  call(request, [=, this, floors = floors_of(chain)](const WorkerReply& reply) {
+    const std::vector<protocol::ReadResult>& results = std::get<protocol::ReadDone>(reply).results;
+    size_t given = 0;
+    for (; given < chain.size() && is_leased(results.at(given).status); ++given) {
+      on_read(chain[given], floors[given], results[given]);
+    }
+    succeeded_ = given == chain.size();
+    if (succeeded_) {
+      return;
+    }
+    const ReadStatus end = results[given].status;
+    // Its own fetches may have had a block evicted, which leaves the rest to be read.
+    const bool has_ended = end == ReadStatus::kMissing;
+    if (has_ended) {
+      on_read(chain[given], floors[given], results[given]);
+    }
+    if (has_ended || end == ReadStatus::kNextRound ||
+        (end == ReadStatus::kOverBudget && given > 0)) {
+      const auto rest = chain.begin() + static_cast<ptrdiff_t>(given + (has_ended ? 1 : 0));
+      stream({rest, chain.end()}, request.deadline - owner_.clock());
     }
   });
 }

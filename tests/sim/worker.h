@@ -29,6 +29,8 @@ class Worker {
   bool succeeded() const { return succeeded_; }
 
   void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout);
+  // In rounds, each of which begins where the last one ended. It succeeds only with every block.
+  void stream(std::vector<Digest> chain, Duration timeout);
   void put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout);
   void erase(const std::vector<Digest>& keys, Duration timeout);
 

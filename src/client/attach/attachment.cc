@@ -63,8 +63,9 @@ void Attachment::end_part() {
   index_.reset();
 }
 
-uint64_t Attachment::budget_left() const {
-  return std::max<int64_t>(static_cast<int64_t>(limits_.budget_bytes) - viewed_bytes_, 0);
+uint64_t Attachment::budget_left(uint64_t overdraft) const {
+  const auto budget = static_cast<int64_t>(limits_.budget_bytes);
+  return std::clamp<int64_t>(budget + static_cast<int64_t>(overdraft) - viewed_bytes_, 0, budget);
 }
 
 bool Attachment::has_locally(const Digest& key) {

@@ -36,7 +36,7 @@ class alignas(64) Attachment {
 
   const Limits& limits() const { return limits_; }
   Digest digest(Key key) const { return digest_of(key, settings_.secret); }
-  uint64_t budget_left() const;
+  uint64_t budget_left(uint64_t overdraft) const;
 
   // These need an AttachmentGuard.
 
@@ -51,7 +51,8 @@ class alignas(64) Attachment {
   // Whether the owner has been hearing from the leader of the key's shard.
   bool is_served(const Digest& key) const;
   // Turns a claim into a view, or else drops it: when over the budget, or retired.
-  std::optional<View> open_view(SlotId slot, Extent extent, uint32_t checksum, bool was_local);
+  std::optional<View> open_view(SlotId slot, Extent extent, uint32_t checksum, bool was_local,
+                                uint64_t overdraft = 0);
   // Maps a reservation for writing, or else gives it back.
   Result<Slot> open_slot(const protocol::Reservation& reservation, const Digest& key);
   // Gives back what late replies brought. True if there is more to wait for.

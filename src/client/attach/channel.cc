@@ -17,7 +17,7 @@ using protocol::WorkerRequest;
 
 Call::~Call() {
   if (channel_ != nullptr) {
-    channel_->leave_unread(mailbox_);
+    channel_->leave_unread(id_);
   }
 }
 
@@ -91,9 +91,12 @@ void Channel::give_back(uint32_t mailbox) {
   mailbox_freed_.notify_one();
 }
 
-void Channel::leave_unread(uint32_t mailbox) {
+void Channel::leave_unread(RequestId id) {
   const std::lock_guard lock(mutex_);
-  unread_mailboxes_.push_back(mailbox);
+  unread_mailboxes_.push_back(pool::mailbox_of(id));
+  if (!mailboxes_.is_answered(pool::mailbox_of(id))) {
+    cancelled_.push_back(id);
+  }
   chores_->signal();
 }
 
@@ -110,7 +113,7 @@ std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, De
     give_back(pool::mailbox_of(id));
     return std::nullopt;
   }
-  return Call(*this, pool::mailbox_of(id));
+  return Call(*this, id);
 }
 
 bool Channel::try_send(ByteSpan message) {
@@ -171,17 +174,23 @@ std::vector<WorkerReply> Channel::take_late_replies() {
   return replies;
 }
 
-void Channel::send_abandoned() {
-  const std::lock_guard lock(mutex_);
-  while (!abandoned_.empty()) {
-    const size_t count = std::min(abandoned_.size(), protocol::kMaxBatchKeys);
-    const auto first = abandoned_.end() - static_cast<ptrdiff_t>(count);
-    const WorkerRequest request = protocol::Abandon{{first, abandoned_.end()}};
+template <class Message, class Id>
+void Channel::send_in_batches(std::vector<Id>& ids) {
+  while (!ids.empty()) {
+    const size_t count = std::min(ids.size(), protocol::kMaxBatchKeys);
+    const auto first = ids.end() - static_cast<ptrdiff_t>(count);
+    const WorkerRequest request = Message{{first, ids.end()}};
     if (!pool::send_message(socket_, encode(request))) {
       return;
     }
-    abandoned_.erase(first, abandoned_.end());
+    ids.erase(first, ids.end());
   }
+}
+
+void Channel::send_abandoned() {
+  const std::lock_guard lock(mutex_);
+  send_in_batches<protocol::Cancel>(cancelled_);
+  send_in_batches<protocol::Abandon>(abandoned_);
 }
 
 bool Channel::has_chores() const {

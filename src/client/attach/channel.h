@@ -15,12 +15,16 @@ namespace poolkv::client {
 
 class Channel;
 
-// A request that was sent. If it is dropped unanswered, its reply becomes one of the late ones.
+// A request that was sent. If it is dropped unanswered, it is cancelled, and its reply becomes one
+// of the late ones.
 class Call {
  public:
-  Call(Channel& channel, uint32_t mailbox) : channel_(&channel), mailbox_(mailbox) {}
+  Call(Channel& channel, protocol::RequestId id)
+      : channel_(&channel), id_(id), mailbox_(pool::mailbox_of(id)) {}
   Call(Call&& other) noexcept
-      : channel_(std::exchange(other.channel_, nullptr)), mailbox_(other.mailbox_) {}
+      : channel_(std::exchange(other.channel_, nullptr)),
+        id_(other.id_),
+        mailbox_(other.mailbox_) {}
   ~Call();
 
   // Empty if the time ran out or the channel closed. Once only.
@@ -42,6 +46,7 @@ class Call {
   std::optional<protocol::WorkerReply> wait_for_any(Deadline& deadline);
 
   Channel* channel_;
+  protocol::RequestId id_;
   uint32_t mailbox_;
   std::optional<Time> polled_at_;
 };
@@ -80,7 +85,7 @@ class Channel {
 
   // The chores.
   std::vector<protocol::WorkerReply> take_late_replies();
-  void send_abandoned();
+  void send_abandoned();  // Slots and requests.
   bool has_chores() const;
 
   int socket() const { return socket_.get(); }
@@ -92,9 +97,11 @@ class Channel {
 
   std::optional<protocol::RequestId> take_mailbox(Deadline& deadline);
   void give_back(uint32_t mailbox);
-  void leave_unread(uint32_t mailbox);
+  void leave_unread(protocol::RequestId id);
   std::optional<Call> send(protocol::RequestId id, const protocol::WorkerRequest& request,
                            Deadline& deadline);
+  template <class Message, class Id>
+  void send_in_batches(std::vector<Id>& ids);
   bool try_send(ByteSpan message);
   bool send_when_there_is_room(ByteSpan message, Duration longest);
 
@@ -114,6 +121,7 @@ class Channel {
   std::vector<uint32_t> free_mailboxes_;  // Last in, first out, so that few pages are ever used.
   std::vector<uint32_t> unread_mailboxes_;
   std::vector<SlotId> abandoned_;
+  std::vector<protocol::RequestId> cancelled_;
 };
 
 }  // namespace poolkv::client

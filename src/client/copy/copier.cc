@@ -11,6 +11,10 @@ namespace {
 // Below this, hearing of each arrival costs more than the overlap gains.
 constexpr size_t kLeastBytesToCopyEarly = 2 * kMiB;
 
+// Their pauses come to 12 ms. Views that fill the budget for longer are the caller's own, and not
+// those of other threads' copies.
+constexpr int kMostIdleRounds = 5;
+
 size_t room_in(const Scatter& buffers) {
   size_t room = 0;
   for (const MutableByteSpan buffer : buffers) {
@@ -42,11 +46,15 @@ uint32_t checksum_of(std::span<const Chunk> chunks) {
 }  // namespace
 
 std::vector<Finding> Copier::read(std::span<const size_t> indexes) {
-  const Meanwhile copy_arrivals = [&](std::span<Finding> findings) { copy(findings, indexes); };
-  std::vector<Finding> findings = look_up(connection_, pick(keys_, indexes), want_, deadline_,
-                                          is_worth_overlapping(indexes) ? copy_arrivals : nullptr);
-  copy(findings, indexes);
-  return findings;
+  const ViewTaker taker{.take = [&](std::span<Finding> findings) { copy(findings, indexes); },
+                        .options = {.wants_arrivals = is_worth_overlapping(indexes),
+                                    .may_overdraw = idle_rounds_ > kMostIdleRounds}};
+  return look_up(connection_, pick(keys_, indexes), want_, deadline_, taker);
+}
+
+bool Copier::should_ask_again(bool made_progress, bool is_beyond_budget) {
+  idle_rounds_ += made_progress ? 0 : 1;
+  return client::should_ask_again(made_progress, is_beyond_budget, deadline_);
 }
 
 bool Copier::is_worth_overlapping(std::span<const size_t> indexes) const {

@@ -24,6 +24,8 @@ class Copier {
   // Looks up at most protocol::kMaxBatchKeys of the keys, and copies what it finds. The findings
   // have no views left.
   std::vector<Finding> read(std::span<const size_t> indexes);
+  // After a round in which some value did not fit the budget.
+  bool should_ask_again(bool made_progress, bool is_beyond_budget);
   // The value's size, or why it is not in its buffers. Empty unless the key has had a view.
   const std::optional<Result<size_t>>& result(size_t index) const { return results_[index]; }
 
@@ -41,6 +43,7 @@ class Copier {
   std::vector<std::optional<Result<size_t>>> results_;
   std::map<const std::byte*, size_t> written_;  // Starts and lengths, in the caller's memory.
   size_t end_ = SIZE_MAX;                       // A prefix cannot go beyond this key.
+  int idle_rounds_ = 0;
 };
 
 }  // namespace poolkv::client

@@ -37,7 +37,7 @@ std::optional<View> Attachment::hit(const Digest& key) {
 }
 
 std::optional<View> Attachment::open_view(SlotId slot, Extent extent, uint32_t checksum,
-                                          bool was_local) {
+                                          bool was_local, uint64_t overdraft) {
   const size_t segment = segment_of(extent);
   if (!segments_[segment].users.enter()) {
     leases_->drop_claim(slot);
@@ -51,7 +51,8 @@ std::optional<View> Attachment::open_view(SlotId slot, Extent extent, uint32_t c
   view.segment_ = segment;
   view.was_local_ = was_local;
   const bool is_first = leases_->open_view(slot);
-  if (is_first && (viewed_bytes_ += extent.size) > static_cast<int64_t>(limits_.budget_bytes)) {
+  if (is_first &&
+      (viewed_bytes_ += extent.size) > static_cast<int64_t>(limits_.budget_bytes + overdraft)) {
     return std::nullopt;
   }
   return view;

@@ -40,11 +40,11 @@ bool find_locally(Attachment& owner, const Digest& key, Want want, Finding& find
 
 // False if the attachment was retired under it, which leaves the finding open.
 bool take_result(Attachment& owner, const Digest& key, protocol::ReadResult result,
-                 Finding& finding) {
+                 uint64_t overdraft, Finding& finding) {
   using enum ReadStatus;
   if (is_leased(result.status)) {
-    finding.view =
-        owner.open_view(result.slot, result.extent, result.checksum, result.status == kLocal);
+    finding.view = owner.open_view(result.slot, result.extent, result.checksum,
+                                   result.status == kLocal, overdraft);
     if (!finding.view && owner.channel().is_closed()) {
       return false;
     }
@@ -61,18 +61,19 @@ bool take_result(Attachment& owner, const Digest& key, protocol::ReadResult resu
 // The owner charges every block to the budget, even those that another thread has paid for in the
 // meantime. So its refusal stands only once a round brings nothing, and the block is not at hand.
 bool take_results(Attachment& owner, const protocol::ReadDone& reply, std::span<const Digest> keys,
-                  Want want, std::span<Finding* const> findings) {
+                  Want want, uint64_t overdraft, std::span<Finding* const> findings) {
   bool is_complete = true;
   bool has_gained = false;
   for (size_t i = 0; i < findings.size(); ++i) {
     const protocol::ReadResult& result = reply.results.at(i);
-    if (result.status == ReadStatus::kOverBudget &&
-        (has_gained || find_locally(owner, keys[i], want, *findings[i]))) {
+    if (result.status == ReadStatus::kNextRound ||
+        (result.status == ReadStatus::kOverBudget &&
+         (has_gained || find_locally(owner, keys[i], want, *findings[i])))) {
       is_complete = false;
       if (want == Want::kPrefix) {
         break;
       }
-    } else if (!take_result(owner, keys[i], result, *findings[i])) {
+    } else if (!take_result(owner, keys[i], result, overdraft, *findings[i])) {
       is_complete = false;
     }
     has_gained = has_gained || findings[i]->view;
@@ -81,21 +82,28 @@ bool take_results(Attachment& owner, const protocol::ReadDone& reply, std::span<
 }
 
 bool inquire(AttachmentGuard owner, Keys keys, Want want, Deadline& deadline,
-             const Meanwhile& meanwhile, std::span<Finding> findings) {
-  Inquiry inquiry(std::move(owner), keys, want, meanwhile != nullptr, deadline, findings);
-  if (meanwhile && inquiry.has_asked()) {
+             const ViewTaker& taker, std::span<Finding> findings) {
+  Inquiry inquiry(std::move(owner), keys, want, taker.options, deadline, findings);
+  if (taker.options.wants_arrivals && inquiry.has_asked()) {
     do {
-      meanwhile(findings);
+      taker.take(findings);
     } while (inquiry.await_arrivals());
   }
-  return inquiry.finish();
+  const bool is_complete = inquiry.finish();
+  if (taker.take) {
+    taker.take(findings);
+  }
+  return is_complete;
 }
 
 }  // namespace
 
-Inquiry::Inquiry(AttachmentGuard owner, Keys keys, Want want, bool wants_arrivals,
-                 Deadline& deadline, std::span<Finding> findings)
-    : owner_(std::move(owner)), want_(want), deadline_(deadline) {
+Inquiry::Inquiry(AttachmentGuard owner, Keys keys, Want want, Options options, Deadline& deadline,
+                 std::span<Finding> findings)
+    : owner_(std::move(owner)),
+      want_(want),
+      overdraft_(options.may_overdraw ? owner_->limits().budget_bytes : 0),
+      deadline_(deadline) {
   for (size_t i = 0; i < keys.size(); ++i) {
     if (!findings[i].is_open()) {
       continue;
@@ -106,19 +114,19 @@ Inquiry::Inquiry(AttachmentGuard owner, Keys keys, Want want, bool wants_arrival
     if (!may_hit || !find_locally(*owner_, key, want, findings[i])) {
       digests_.push_back(key);
       asked_.push_back(&findings[i]);
-      was_local_.push_back(wants_arrivals && owner_->has_locally(key));
+      was_local_.push_back(options.wants_arrivals && owner_->has_locally(key));
     }
   }
   if (asked_.empty()) {
     return;
   }
   sent_ = Clock::now();
-  budget_ = owner_->budget_left();
+  budget_ = owner_->budget_left(overdraft_);
   protocol::Read request{.mode = mode_for(want),
                          .budget_bytes = budget_,
                          .keys = digests_,
                          .is_exact = is_exact(want),
-                         .wants_arrivals = wants_arrivals};
+                         .wants_arrivals = options.wants_arrivals};
   if (std::optional<Call> call = owner_->channel().start(std::move(request), deadline)) {
     call_.emplace(*std::move(call));
   }
@@ -150,7 +158,7 @@ bool Inquiry::finish() {
       asked_[i]->is_beyond_budget = budget_ == owner_->limits().budget_bytes &&
                                     reply->results.at(i).status == ReadStatus::kOverBudget;
     }
-    return take_results(*owner_, *reply, digests_, want_, asked_);
+    return take_results(*owner_, *reply, digests_, want_, overdraft_, asked_);
   }
   if (owner_->channel().is_closed()) {
     return false;
@@ -163,7 +171,7 @@ bool Inquiry::finish() {
 }
 
 std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline,
-                             const Meanwhile& meanwhile) {
+                             const ViewTaker& taker) {
   std::vector<Finding> findings(keys.size());
   for (size_t i = 0; i < keys.size(); ++i) {
     if (const Result<> valid = check_key(keys[i]); !valid) {
@@ -171,7 +179,7 @@ std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadl
     }
   }
   Result<AttachmentGuard> owner = connection.acquire(deadline);
-  while (owner && !inquire(std::move(*owner), keys, want, deadline, meanwhile, findings)) {
+  while (owner && !inquire(std::move(*owner), keys, want, deadline, taker, findings)) {
     owner = connection.acquire(deadline);
   }
   for (Finding& finding : findings) {

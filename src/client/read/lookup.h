@@ -29,7 +29,12 @@ struct Finding {
 // Settles the open findings that are local hits, and asks the owner about the rest in one request.
 class Inquiry {
  public:
-  Inquiry(AttachmentGuard owner, Keys keys, Want want, bool wants_arrivals, Deadline& deadline,
+  struct Options {
+    bool wants_arrivals = false;
+    bool may_overdraw = false;  // The answer's views may take a second budget, being short-lived.
+  };
+
+  Inquiry(AttachmentGuard owner, Keys keys, Want want, Options options, Deadline& deadline,
           std::span<Finding> findings);
 
   bool has_asked() const { return call_.has_value(); }
@@ -44,6 +49,7 @@ class Inquiry {
  private:
   const AttachmentGuard owner_;
   const Want want_;
+  const uint64_t overdraft_;
   Deadline& deadline_;
   // For each key of the request.
   std::vector<Digest> digests_;
@@ -55,12 +61,15 @@ class Inquiry {
   std::optional<Call> call_;
 };
 
-// Takes the views that are at hand while the owner works on the rest.
-using Meanwhile = std::function<void(std::span<Finding>)>;
+// Takes the views that are at hand after each round, so that the next has their room.
+struct ViewTaker {
+  std::function<void(std::span<Finding>)> take;
+  Inquiry::Options options;  // With arrivals, also while the owner works on the rest.
+};
 
 // For at most protocol::kMaxBatchKeys. Starts again with the next owner if this one ends.
 std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline,
-                             const Meanwhile& meanwhile = {});
+                             const ViewTaker& taker = {});
 
 // A prefix that stops here is a good answer, unless it is empty and something is wrong.
 Result<> check_end_of_prefix(const Finding& end, size_t length);

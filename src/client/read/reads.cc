@@ -108,7 +108,7 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
         continue;
       }
       again = !size && found.status == ReadStatus::kOverBudget &&
-              should_ask_again(sizes.size() > first, found.is_beyond_budget, deadline);
+              copier.should_ask_again(sizes.size() > first, found.is_beyond_budget);
       if (!size && !again) {
         verdict = check_end_of_prefix(found, sizes.size());
       } else if (size && size->error().code != ErrorCode::kRetry) {  // That only ends it.
@@ -155,7 +155,7 @@ std::vector<Result<std::optional<size_t>>> Client::get_many_into(Keys keys,
       }
     }
     again = !waiting.empty() &&
-            should_ask_again(waiting.size() < round.size(), is_beyond_budget, deadline);
+            copier.should_ask_again(waiting.size() < round.size(), is_beyond_budget);
   }
   return results;
 }

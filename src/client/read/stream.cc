@@ -82,8 +82,8 @@ void PrefixReader::start_round() {
   findings_ = std::vector<Finding>(keys.size());
   Result<AttachmentGuard> owner = connection_->acquire(deadline_);
   if (owner) {
-    inquiry_.emplace(*std::move(owner), keys, Want::kPrefix, /*wants_arrivals=*/true, deadline_,
-                     findings_);
+    inquiry_.emplace(*std::move(owner), keys, Want::kPrefix,
+                     Inquiry::Options{.wants_arrivals = true}, deadline_, findings_);
     if (inquiry_->has_asked()) {
       connection_->start_tending(*this);
     }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <deque>
 #include <map>
 
 #include "base/codec.h"
@@ -15,6 +16,9 @@ namespace poolkv::owner {
 namespace {
 
 constexpr Duration kSurveyInterval = 500ms;
+// Of requests: a few of the largest. Then the loop turns to the masters' links, since a renewal
+// must not wait for as many requests as there are workers.
+constexpr size_t kBytesPerTurn = 64 * kKiB;
 
 class SocketGateway final : public Gateway {
  public:
@@ -30,6 +34,8 @@ class SocketGateway final : public Gateway {
  private:
   void accept_worker();
   Result<> attach(Fd& socket);
+  void on_readable(Worker& worker);
+  void take_next_turn();
   void read_request(Worker& worker);
   void hang_up(Worker& worker);
   void disown(Worker& worker);
@@ -48,6 +54,8 @@ class SocketGateway final : public Gateway {
   std::optional<net::Timer> surveys_;
   WorkerId last_id_{};
   Bytes buffer_ = Bytes(pool::kMaxMessageBytes);
+  size_t bytes_in_turn_ = 0;
+  std::deque<WorkerId> line_;  // Their sockets are not watched while they wait for a turn.
 
   // Only the loop's thread changes these, so it alone may read them without the lock.
   mutable std::mutex mutex_;
@@ -114,7 +122,7 @@ Result<> SocketGateway::attach(Fd& socket) {
   Worker& worker = **welcomed;
   worker.socket = std::move(socket);
   memory_->add_worker();
-  loop_->watch(worker.socket.get(), EPOLLIN, [this, &worker](uint32_t) { read_request(worker); });
+  loop_->watch(worker.socket.get(), EPOLLIN, [this, &worker](uint32_t) { on_readable(worker); });
   loop_->watch(worker.peer.pidfd.get(), EPOLLIN, [this, &worker](uint32_t) {
     // The loop can wake a handler for nothing, and this must never be a guess.
     if (has_died(worker.peer)) {
@@ -126,6 +134,33 @@ Result<> SocketGateway::attach(Fd& socket) {
   return {};
 }
 
+void SocketGateway::on_readable(Worker& worker) {
+  if (line_.empty() && bytes_in_turn_ < kBytesPerTurn) {
+    read_request(worker);
+    return;
+  }
+  if (line_.empty()) {
+    loop_->post([this] { take_next_turn(); });
+  }
+  if (std::ranges::count(line_, worker.id) == 0) {  // A hang-up is reported in any case.
+    loop_->rewatch(worker.socket.get(), 0);
+    line_.push_back(worker.id);
+  }
+}
+
+void SocketGateway::take_next_turn() {
+  for (bytes_in_turn_ = 0; !line_.empty() && bytes_in_turn_ < kBytesPerTurn; line_.pop_front()) {
+    if (const auto found = workers_.find(line_.front());
+        found != workers_.end() && found->second->socket) {
+      loop_->rewatch(found->second->socket.get(), EPOLLIN);
+      read_request(*found->second);
+    }
+  }
+  if (!line_.empty()) {
+    loop_->post([this] { take_next_turn(); });
+  }
+}
+
 // One request for each turn of the loop, so that no worker can starve the others.
 void SocketGateway::read_request(Worker& worker) {
   const std::optional<ByteSpan> message = listener_->receive(worker.socket, buffer_);
@@ -135,6 +170,7 @@ void SocketGateway::read_request(Worker& worker) {
     }
     return;
   }
+  bytes_in_turn_ += message->size();
   const std::optional<protocol::WorkerRequest> request = parse_request(*message);
   const std::optional<uint32_t> mailbox = request ? mailbox_for(*request) : std::nullopt;
   if (!request || (mailbox && ++worker.requests_in_flight > pool::kMailboxes)) {

@@ -14,6 +14,8 @@ size_t batch_size(const protocol::WorkerRequest& request) {
       return any.slots.size();
     } else if constexpr (requires { any.sizes; }) {
       return any.sizes.size();
+    } else if constexpr (requires { any.requests; }) {
+      return any.requests.size();
     } else {
       return 1;
     }

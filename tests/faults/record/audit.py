@@ -130,6 +130,33 @@ def check_pins_make_way(store: RecordedStore, sizes):
     delete(store, TILES)
 
 
+def check_chain_comes_whole(store: RecordedStore, keys: list[str], largest: int):
+    """A prefix of pinned blocks may end early only at one that is being replaced."""
+
+    def value_of(key: str) -> str:
+        words = []
+
+        def attempt(one: list[str]) -> list[str]:
+            words[:] = [word for word, _ in store.get(one)]
+            return words
+
+        insist("a get to be answered", [key], attempt)
+        return words[0]
+
+    def stream() -> int:
+        return sum(value is not None for _, value in store.stream(keys, len(keys)))
+
+    def copy_out() -> int:
+        is_written = [any(buffer) for _, buffer in store.restore_into(keys, largest)]
+        return [*is_written, False].index(False)
+
+    for restore in (stream, copy_out):
+        before = [*map(value_of, keys)]
+        length = restore()
+        if length < len(keys) and value_of(keys[length]) == before[length]:
+            raise Stuck(f"a restore ended after {length} of {len(keys)} pinned blocks")
+
+
 def check_copies(store: RecordedStore, tool: Tool, replicas: int, keys: list[str]):
     """Every value has R holders on distinct machines, and the owners hold exactly those bytes."""
 

@@ -200,7 +200,7 @@ class RecordedStore:
 
         return self._call("get", keys, send, reading)
 
-    def stream(self, keys: list[str], most: int) -> None:
+    def stream(self, keys: list[str], most: int) -> list[tuple[str, object]]:
         """Releases each block as it comes, and drops the stream after `most` of them."""
 
         def send():
@@ -213,7 +213,7 @@ class RecordedStore:
                         copies.append(bytes(view))
             return copies
 
-        self._call("get", keys, send, reading)
+        return self._call("get", keys, send, reading)
 
     def match(self, keys: list[str], exact: bool = True) -> None:
         def send():

@@ -167,6 +167,23 @@ TEST_F(Copies, AKeyThatNeverComesLeavesTimeForThoseThatAreHere) {
   EXPECT_THAT(std::vector(sizes.begin() + 1, sizes.end()), Each(IsOk()));
 }
 
+TEST_F(Copies, GoOnThoughViewsFillTheBudget) {
+  const Chain viewed("viewed", kBlocksInBudget, kBlock);
+  const Chain chain("block", kBlocksInBudget + 3, kBlock);
+  ASSERT_THAT(client_.save(viewed.keys, viewed.blocks, kPatience), Each(IsOk()));
+  ASSERT_THAT(client_.save(chain.keys, chain.blocks, kPatience), Each(IsOk()));
+  const auto views = client_.restore(viewed.keys, kPatience);
+  ASSERT_EQ(views->size(), kBlocksInBudget);
+
+  Buffers buffers(chain.keys.size(), kBlock);
+  EXPECT_THAT(client_.get_many_into(chain.keys, buffers.scatters, kPatience), Each(IsOk()));
+  EXPECT_TRUE(buffers.begins_with(chain.keys.size() - 1, chain.blocks.back()));
+  const auto sizes = client_.restore_into(chain.keys, buffers.scatters, kPatience);
+  ASSERT_THAT(sizes, IsOk());
+  EXPECT_EQ(sizes->size(), chain.keys.size());
+  EXPECT_THAT(client_.get(chain.keys.back()), FailsWith(kRetry, "over budget"));
+}
+
 TEST_F(Copies, AValueLargerThanTheBudgetIsNotWaitedFor) {
   owner_.emplace(socket_, LoneOwner::Options{.slot_bytes = 12 * kMiB});
   Client client = *Client::connect(socket_, kPatience);

@@ -98,7 +98,7 @@ size_t LoneOwner::leased() const {
 
 void LoneOwner::on_request(WorkerId worker, const WorkerRequest& request) {
   const std::lock_guard lock(mutex_);
-  ++requests_;
+  requests_ += std::holds_alternative<Cancel>(request) ? 0 : 1;
   if (stalled_) {
     held_back_.emplace_back(worker, request);
   } else {

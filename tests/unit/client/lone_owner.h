@@ -59,6 +59,7 @@ class LoneOwner final : private owner::GatewayEvents {
   void handle(WorkerId worker, const protocol::Erase& erase);
   void handle(WorkerId worker, const protocol::Locate& locate);
   void handle(WorkerId /*worker*/, const protocol::Damaged& /*damaged*/) {}
+  void handle(WorkerId /*worker*/, const protocol::Cancel& /*cancel*/) {}  // It answers at once.
 
   std::optional<SlotId> free_slot() const;
   Extent extent_of(SlotId slot) const;

@@ -1,29 +1,49 @@
 #include "owner/core/copies/allocation_queue.h"
 
 namespace poolkv::owner {
+namespace {
+
+constexpr Duration kStalledAfter = 40ms;
+// A worker that copies a fetched block out releases it within this time, even on a busy host.
+constexpr Duration kTimeToRelease = 2s;
+
+// A poll walks the whole line, and comes with every event. So a long line rests between polls, for
+// several times as long as the walk takes.
+constexpr size_t kLongLine = 256;
+constexpr Duration kRestPerWaiter = 500ns;
+
+}  // namespace
 
 void AllocationQueue::enter(Hold copy, Time deadline, Done done) {
-  if (copy->extent || copies_.allocate(*copy)) {
+  if (copy->extent || allocate(*copy)) {
     done(true);
     return;
   }
   ++context_.counters.waits_for_room;
   const auto is_fetch = [](const Waiter& waiter) { return waiter.is_fetch; };
   const bool is_for_reader = copy->role == Role::kCached;
-  line_.insert(is_for_reader ? std::ranges::partition_point(line_, is_fetch) : line_.end(),
-               {std::move(copy), is_for_reader, context_.now, deadline, std::move(done)});
+  line_.insert(
+      is_for_reader ? std::ranges::partition_point(line_, is_fetch) : line_.end(),
+      {std::move(copy), is_for_reader, context_.now, context_.now, deadline, std::move(done)});
 }
 
 void AllocationQueue::poll() {
+  if (context_.now < next_poll_) {
+    return;
+  }
   std::vector<std::pair<Waiter, bool>> leaving;
   Demand demand;
   uint32_t smallest_failed = UINT32_MAX;
+  bool has_moved = false;
   for (Waiter& waiter : std::exchange(line_, {})) {
     const uint32_t size = waiter.copy->value.size;
-    const bool is_wanted = waiter.copy->holds > 1 && context_.now < waiter.deadline;
-    if (is_wanted && size < smallest_failed && copies_.allocate(*waiter.copy)) {
+    if (has_moved && waiter.is_fetch) {
+      waiter.deadline += context_.now - std::exchange(waiter.since, context_.now);
+    }
+    if (is_wanted(waiter) && size < smallest_failed && allocate(*waiter.copy)) {
+      has_moved = true;
       leaving.emplace_back(std::move(waiter), true);
-    } else if (!is_wanted || context_.now - waiter.since >= copies_.space().longest_wait(size)) {
+    } else if (!is_wanted(waiter) || has_waited_enough(waiter)) {
       leaving.emplace_back(std::move(waiter), false);
     } else {
       smallest_failed = std::min(smallest_failed, size);
@@ -32,9 +52,36 @@ void AllocationQueue::poll() {
     }
   }
   copies_.space().set_demand(demand);
+  next_poll_ =
+      line_.size() < kLongLine ? Time{} : context_.now + std::ssize(line_) * kRestPerWaiter;
   for (const auto& [waiter, has_room] : leaving) {
     waiter.done(has_room);
   }
+}
+
+bool AllocationQueue::is_stalled() const {
+  return std::ranges::any_of(
+      line_, [&](const Waiter& waiter) { return context_.now - waiter.entered >= kStalledAfter; });
+}
+
+bool AllocationQueue::allocate(Copy& copy) {
+  const bool has_room = copies_.allocate(copy);
+  if (has_room && copy.role == Role::kCached) {
+    readers_release_until_ = context_.now + kTimeToRelease;
+  }
+  return has_room;
+}
+
+// The waiter holds its copy, and so does a fetch. Any further hold is of someone who wants it.
+bool AllocationQueue::is_wanted(const Waiter& waiter) const {
+  return waiter.copy->holds > (waiter.is_fetch ? 2 : 1) && context_.now < waiter.deadline;
+}
+
+// Leases that are in the way look as lasting as pins, but those on fresh blocks are soon released.
+bool AllocationQueue::has_waited_enough(const Waiter& waiter) const {
+  const Duration longest = copies_.space().longest_wait(waiter.copy->value.size);
+  const bool expects_releases = waiter.is_fetch && context_.now < readers_release_until_;
+  return longest == 0s || (context_.now - waiter.since >= longest && !expects_releases);
 }
 
 }  // namespace poolkv::owner

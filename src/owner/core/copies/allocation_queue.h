@@ -5,7 +5,7 @@
 namespace poolkv::owner {
 
 // Copies that wait for room in the pool. Fetches go before puts, and a copy that fits never waits
-// for one that does not.
+// for one that does not. A reader's fetch is given up only when the line ahead of it stands still.
 class AllocationQueue {
  public:
   using Done = std::function<void(bool has_room)>;
@@ -16,19 +16,28 @@ class AllocationQueue {
   void enter(Hold copy, Time deadline, Done done);
   void poll();
   bool empty() const { return line_.empty(); }
+  // Whether some copy has waited for longer than evictions take.
+  bool is_stalled() const;
 
  private:
   struct Waiter {
     Hold copy;
     bool is_fetch = false;
-    Time since;
+    Time entered;
+    Time since;  // Its patience counts from here.
     Time deadline;
     Done done;
   };
 
+  bool allocate(Copy& copy);
+  bool is_wanted(const Waiter& waiter) const;
+  bool has_waited_enough(const Waiter& waiter) const;
+
   Context& context_;
   Copies& copies_;
   std::deque<Waiter> line_;  // In the order in which they are served.
+  Time next_poll_;
+  Time readers_release_until_;
 };
 
 }  // namespace poolkv::owner

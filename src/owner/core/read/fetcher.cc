@@ -14,6 +14,10 @@ constexpr Duration kLongestWaitForRoom = 2s;
 // It may only have been waiting for a core. If not, the leaders name it last before this is over.
 constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
 
+bool is_for_a_read(Urgency urgency) {
+  return urgency <= Urgency::kLargeRead;
+}
+
 }  // namespace
 
 void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
@@ -80,6 +84,7 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done) {
   }
   const auto [entry, is_new] = fetches_.try_emplace(copy->slot, Fetch{copy, urgency});
   entry->second.waiters.push_back(std::move(done));
+  fetches_for_reads_ += is_new && is_for_a_read(urgency) ? 1 : 0;
   return is_new ? &entry->second : nullptr;
 }
 
@@ -131,7 +136,7 @@ void Fetcher::pull_next(Fetch& fetch) {
                            fetch.urgency, fetch.attempts.patience(),
                            fetch.attempts.patience_if_busy(), context_.self, fetch.is_from_quorum});
   fetch.hedge = {};
-  if (const auto delay = fetch.attempts.hedge(); delay && fetch.urgency <= Urgency::kLargeRead) {
+  if (const auto delay = fetch.attempts.hedge(); delay && is_for_a_read(fetch.urgency)) {
     fetch.hedge = context_.alarms.set(context_.now + *delay, [this, id = last_pull_] {
       context_.transport.withdraw_if_unheard(id);
     });
@@ -140,6 +145,7 @@ void Fetcher::pull_next(Fetch& fetch) {
 
 void Fetcher::finish(SlotId slot, FetchResult result) {
   const auto fetch = fetches_.extract(slot);
+  fetches_for_reads_ -= is_for_a_read(fetch.mapped().urgency) ? 1 : 0;
   for (const Done& done : fetch.mapped().waiters) {
     done(result);
   }

@@ -31,6 +31,7 @@ class Fetcher {
 
   // Whether the budget allows a fetch that has failed to be started again soon.
   bool allows_retry() const { return budget_.allows_retry(); }
+  size_t fetches_for_reads() const { return fetches_for_reads_; }
 
  private:
   struct Fetch {
@@ -57,6 +58,7 @@ class Fetcher {
   absl::node_hash_map<SlotId, Fetch> fetches_;
   absl::flat_hash_map<transfer::PullId, SlotId> pulls_;
   transfer::PullId last_pull_{};
+  size_t fetches_for_reads_ = 0;
 };
 
 }  // namespace poolkv::owner

@@ -8,6 +8,8 @@ namespace {
 // An overwrite settles within a round trip unless an owner has failed, and its value is worth that.
 constexpr Duration kWaitForLaterValue = 2ms;
 
+constexpr size_t kMostLoad = 65536;
+
 }  // namespace
 
 Lookups::Lookups(Context& context, MasterLinks& links, Copies& copies)
@@ -17,14 +19,36 @@ Lookups::Lookups(Context& context, MasterLinks& links, Copies& copies)
       quorum_(context, links, std::bind_front(&Lookups::on_verdict, this)) {}
 
 void Lookups::ask(const protocol::Lookup& lookup, Time deadline, Done done, Options options) {
-  Pending& pending = pending_[lookup.key];
+  Pending& pending = shards_[context_.shard_of(lookup.key)].pending[lookup.key];
   pending.waiters.push_back({lookup, options, deadline, std::move(done), quorum_.next_id()});
+  add_load(lookup.key, 1);
   send(lookup.key, pending);
   if (pending.withheld_from) {
     schedule_stop(lookup.key, pending);
   } else if (options.takes_quorum) {
     quorum_.watch(lookup.key);
   }
+}
+
+bool Lookups::is_pending(const Digest& key) const {
+  const auto shard = shards_.find(context_.shard_of(key));
+  return shard != shards_.end() && shard->second.pending.contains(key);
+}
+
+bool Lookups::is_full(const Digest& key) const {
+  if (load_ < kMostLoad) {
+    return false;
+  }
+  const auto shard = shards_.find(context_.shard_of(key));
+  return shard != shards_.end() && shard->second.load >= kMostLoad / context_.settings.shards;
+}
+
+size_t Lookups::load_on_leaders() const {
+  size_t load = 0;
+  for (const auto& [id, shard] : shards_) {
+    load += shard.load > 0 && links_.can_ask(id) ? shard.load : 0;
+  }
+  return load;
 }
 
 void Lookups::on_found(const protocol::Found& found) {
@@ -42,11 +66,11 @@ void Lookups::on_found(const protocol::Found& found) {
 
 // The followers have the same tombstone, so there is no use in asking them.
 void Lookups::on_unsettled(const protocol::Unsettled& unsettled) {
-  const auto found = pending_.find(unsettled.key);
-  if (found == pending_.end() || !found->second.sent || found->second.withheld_from) {
+  Pending* const found = find(unsettled.key);
+  if (found == nullptr || !found->sent || found->withheld_from) {
     return;
   }
-  Pending& pending = found->second;
+  Pending& pending = *found;
   quorum_.on_leader_replied(context_.shard_of(unsettled.key), *pending.sent);
   quorum_.unwatch(unsettled.key);
   pending.withheld_from = context_.now + (unsettled.has_value ? kWaitForLaterValue : 0s);
@@ -62,11 +86,8 @@ void Lookups::schedule_stop(const Digest& key, Pending& pending) {
 }
 
 void Lookups::on_cut_off(GroupId shard) {
-  for (auto& [key, pending] : pending_) {
-    if (context_.shard_of(key) != shard) {
-      continue;
-    }
-    pending = {.waiters = std::move(pending.waiters)};
+  for (auto& [key, pending] : shards_[shard].pending) {
+    forget_lookup(key, pending);
     if (wants_quorum(pending)) {
       quorum_.watch(key);
     }
@@ -74,24 +95,44 @@ void Lookups::on_cut_off(GroupId shard) {
 }
 
 void Lookups::on_serving(GroupId shard) {
-  for (auto& [key, pending] : pending_) {
-    if (context_.shard_of(key) == shard) {
-      send(key, pending);
-    }
+  for (auto& [key, pending] : shards_[shard].pending) {
+    send(key, pending);
   }
 }
 
 void Lookups::drop_expired() {
-  for (auto entry = pending_.begin(); entry != pending_.end();) {
-    auto& [key, pending] = *entry++;
-    // A leader that has failed since would keep the key from a quorum for as long as its link
-    // lasts.
-    if (pending.withheld_from && !links_.can_ask(context_.shard_of(key))) {
-      pending = {.waiters = std::move(pending.waiters), .sent = pending.sent};
-      quorum_.watch(key);
+  const auto has_expired = [&](const Waiter& waiter) {
+    const auto& asker = waiter.options.asker;
+    return context_.now >= waiter.deadline || (asker && asker->expired());
+  };
+  for (auto& [id, shard] : shards_) {
+    for (auto entry = shard.pending.begin(); entry != shard.pending.end();) {
+      auto& [key, pending] = *entry++;
+      // A leader that has failed since would keep the key from a quorum for as long as its link
+      // lasts.
+      if (pending.withheld_from && !links_.can_ask(id)) {
+        pending = {.waiters = std::move(pending.waiters), .sent = pending.sent};
+        if (wants_quorum(pending)) {
+          quorum_.watch(key);
+        }
+      }
+      if ((pending.waiters.empty() && !pending.sent) ||
+          std::ranges::any_of(pending.waiters, has_expired)) {
+        take(Digest(key), has_expired);
+      }
     }
-    take(Digest(key), [&](const Waiter& waiter) { return context_.now >= waiter.deadline; });
   }
+}
+
+Lookups::Pending* Lookups::find(const Digest& key) {
+  auto& pending = shards_[context_.shard_of(key)].pending;
+  const auto found = pending.find(key);
+  return found != pending.end() ? &found->second : nullptr;
+}
+
+void Lookups::add_load(const Digest& key, ptrdiff_t change) {
+  shards_[context_.shard_of(key)].load += change;
+  load_ += change;
 }
 
 void Lookups::send(const Digest& key, Pending& pending) {
@@ -106,28 +147,34 @@ void Lookups::send(const Digest& key, Pending& pending) {
     waiter.is_covered = true;
   }
   pending.sent = context_.now;
+  add_load(key, 1);
   links_.send(shard, lookup);
 }
 
+void Lookups::forget_lookup(const Digest& key, Pending& pending) {
+  add_load(key, pending.sent ? -1 : 0);
+  pending = {.waiters = std::move(pending.waiters)};
+}
+
 void Lookups::deliver(const Digest& key, const Answer& answer) {
-  const auto found = pending_.find(key);
-  if (found == pending_.end() || !found->second.sent) {
+  Pending* const found = find(key);
+  if (found == nullptr || !found->sent) {
     return;
   }
-  Pending& pending = found->second;
+  Pending& pending = *found;
   if (!pending.withheld_from) {
     quorum_.on_leader_replied(context_.shard_of(key), *pending.sent);
   }
-  pending = {.waiters = std::move(pending.waiters)};
+  forget_lookup(key, pending);
   // The answer may be older than those who came after the lookup was sent. A grant that holds now
   // shows that it is still true. Without one, they need a lookup of their own.
   const bool is_still_true = answer.found != nullptr ? answer.found->granted && copies_.granted(key)
                                                      : !enforced(Safeguard::kFreshNotFound);
   const std::vector<Waiter> served =
       take(key, [&](const Waiter& waiter) { return waiter.is_covered || is_still_true; });
-  if (const auto later = pending_.find(key); later != pending_.end()) {
-    send(key, later->second);
-    if (wants_quorum(later->second)) {
+  if (Pending* const later = find(key)) {
+    send(key, *later);
+    if (wants_quorum(*later)) {
       quorum_.watch(key);
     }
   }
@@ -144,7 +191,7 @@ void Lookups::on_verdict(const Digest& key, protocol::QuorumReadId id,
     const bool is_fresh = waiter.first_quorum_read <= id || !enforced(Safeguard::kFreshQuorum);
     return waiter.options.takes_quorum && (is_ending ? waiter.options.takes_unsettled : is_fresh);
   });
-  if (const auto rest = pending_.find(key); rest != pending_.end() && wants_quorum(rest->second)) {
+  if (const Pending* rest = find(key); rest != nullptr && wants_quorum(*rest)) {
     is_ending ? quorum_.watch_after_pause(key) : quorum_.watch(key);
   }
   context_.counters.quorum_reads += served.size();
@@ -178,11 +225,11 @@ Hold Lookups::copy_for_quorum(const protocol::Present& present) {
 
 std::vector<Lookups::Waiter> Lookups::take(const Digest& key,
                                            const std::function<bool(const Waiter&)>& is_served) {
-  const auto found = pending_.find(key);
-  if (found == pending_.end()) {
+  Pending* const found = find(key);
+  if (found == nullptr) {
     return {};
   }
-  Pending& pending = found->second;
+  Pending& pending = *found;
   std::vector<Waiter> served;
   if (std::ranges::all_of(pending.waiters, is_served)) {
     served.swap(pending.waiters);
@@ -190,11 +237,12 @@ std::vector<Lookups::Waiter> Lookups::take(const Digest& key,
   for (Waiter& waiter : std::exchange(pending.waiters, {})) {
     (is_served(waiter) ? served : pending.waiters).push_back(std::move(waiter));
   }
+  add_load(key, -std::ssize(served));
   if (!wants_quorum(pending)) {
     quorum_.unwatch(key);
   }
   if (pending.waiters.empty() && !pending.sent) {
-    pending_.erase(found);
+    shards_[context_.shard_of(key)].pending.erase(key);
   }
   return served;
 }

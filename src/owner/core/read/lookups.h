@@ -23,6 +23,7 @@ class Lookups {
   struct Options {
     bool takes_quorum = false;     // If the leader is late. That answer brings no grant.
     bool takes_unsettled = false;  // Rather than wait until the key's last value is revoked.
+    std::optional<std::weak_ptr<void>> asker;  // Once that is gone, the deadline has passed.
   };
 
   Lookups(Context& context, MasterLinks& links, Copies& copies);
@@ -33,7 +34,13 @@ class Lookups {
   void ask(const protocol::Lookup& lookup, Time deadline, Done done) {
     ask(lookup, deadline, std::move(done), {});
   }
-  bool is_pending(const Digest& key) const { return pending_.contains(key); }
+  bool is_pending(const Digest& key) const;
+
+  // The load is the waiters and the lookups in flight. Several calls walk them, and must end well
+  // within a lease. A shard that is silent can fill only its own share beyond the common part.
+  bool is_full(const Digest& key) const;
+  // The part that leaders are working on, and that will therefore fall by itself.
+  size_t load_on_leaders() const;
 
   void on_found(const protocol::Found& found);
   void on_missing(const Digest& key) { deliver(key, {}); }
@@ -66,7 +73,15 @@ class Lookups {
     Alarms::Handle stop;
   };
 
+  struct Shard {
+    std::map<Digest, Pending> pending;
+    size_t load = 0;
+  };
+
+  Pending* find(const Digest& key);
+  void add_load(const Digest& key, ptrdiff_t change);
   void send(const Digest& key, Pending& pending);
+  void forget_lookup(const Digest& key, Pending& pending);
   void deliver(const Digest& key, const Answer& answer);
   void on_verdict(const Digest& key, protocol::QuorumReadId id, const protocol::Vote& verdict);
   Hold copy_for_quorum(const protocol::Present& present);
@@ -79,7 +94,8 @@ class Lookups {
   MasterLinks& links_;
   Copies& copies_;
   QuorumReads quorum_;
-  std::map<Digest, Pending> pending_;
+  std::map<GroupId, Shard> shards_;
+  size_t load_ = 0;
 };
 
 }  // namespace poolkv::owner

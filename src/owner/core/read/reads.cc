@@ -9,6 +9,11 @@ using protocol::ReadStatus;
 
 namespace {
 
+// Of lookups' load, fetches and verifications. More would keep no master or link busier, and would only
+// lengthen the steps that a renewal may have to wait for.
+constexpr size_t kMostUnderWay = 16384;
+constexpr size_t kMostKeysBegunAtOnce = 4096;
+
 constexpr uint64_t kSmallReadBytes = 2 * kMiB;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kRetryPauseOverBudget = 400ms;
@@ -36,14 +41,39 @@ void Reads::start(WorkerId worker, const protocol::Read& request) {
   read.request = request;
   read.request.budget_bytes =
       std::min(request.budget_bytes, protocol::worker_budget(context_.identity.pool_bytes));
+  read.deadline = context_.alarms.set(deadline_of(worker, request), [this, id] { finish(id); });
+  if (line_.empty() && has_room()) {
+    begin(id);
+  } else if (!line_.join(worker, id)) {
+    finish(id);
+  }
+}
+
+void Reads::take_on_more() {
+  for (size_t keys = 0; keys < kMostKeysBegunAtOnce && !line_.empty() && has_room();) {
+    const uint64_t id = line_.take_next();
+    keys += reads_.at(id).request.keys.size();
+    begin(id);
+  }
+}
+
+bool Reads::has_room() const {
+  return lookups_.load_on_leaders() + fetcher_.fetches_for_reads() + verifier_.under_way() < kMostUnderWay;
+}
+
+void Reads::begin(uint64_t id) {
+  Read& read = reads_.at(id);
+  const protocol::Read& request = read.request;
   read.items.resize(request.keys.size());
-  read.deadline = context_.alarms.set(request.deadline, [this, id] { finish(id); });
+  read.lifetime = std::make_shared<bool>();
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
     if (!is_probe(request.mode) && (item.copy = copies_.granted(request.keys[index]))) {
       item.stage = Stage::kFound;
       // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
       copies_.note_read(*item.copy, true);
+    } else if (lookups_.is_full(request.keys[index])) {
+      item = {.stage = Stage::kDone, .status = ReadStatus::kOverloaded};
     } else {
       ask({id, index});
     }
@@ -52,16 +82,21 @@ void Reads::start(WorkerId worker, const protocol::Read& request) {
 }
 
 void Reads::locate(WorkerId worker, const protocol::Locate& request) {
+  if (lookups_.is_full(request.key)) {
+    context_.host.reply(worker, protocol::Located{request.id, ReadStatus::kOverloaded});
+    return;
+  }
   const uint64_t id = ++last_id_;
   const auto reply = [this, id, worker](const protocol::Located& located) {
     if (locates_.erase(id) > 0) {
       context_.host.reply(worker, located);
     }
   };
-  locates_[id] = context_.alarms.set(request.deadline, [=] {
-    reply({request.id, ReadStatus::kNoQuorum});
-  });
-  lookups_.ask({request.key}, request.deadline, [=, this](const Answer& answer) {
+  const auto time_out = [=] { reply({request.id, ReadStatus::kNoQuorum}); };
+  const auto deadline =
+      std::make_shared<Alarms::Handle>(context_.alarms.set(deadline_of(worker, request), time_out));
+  locates_[id] = deadline;
+  const auto report = [=, this](const Answer& answer) {
     protocol::Located located{request.id, presence(answer)};
     if (answer.found != nullptr) {
       const protocol::Record& record = answer.found->record;
@@ -74,11 +109,57 @@ void Reads::locate(WorkerId worker, const protocol::Locate& request) {
       }
     }
     reply(located);
-  });
+  };
+  lookups_.ask({request.key}, request.deadline, report, {.asker = deadline});
 }
 
 void Reads::on_worker_gone(WorkerId worker) {
-  std::erase_if(reads_, [&](const auto& read) { return read.second.worker == worker; });
+  std::erase_if(reads_, [&](const auto& entry) {
+    line_.leave(worker, entry.first);
+    return entry.second.worker == worker;
+  });
+}
+
+void Reads::give_way() {
+  for (auto& [id, read] : reads_) {
+    if (is_prefix(read.request.mode) ? cut_prefix_short(read) : put_off_waiting_keys(read)) {
+      touch_read(id);
+    }
+  }
+}
+
+bool Reads::cut_prefix_short(Read& read) {
+  if (std::ranges::none_of(read.items, &Item::holds_room)) {
+    return false;
+  }
+  auto end = std::ranges::find_if_not(read.items, &Item::holds_room);
+  if (end == read.items.begin()) {
+    // With nothing to hand over, it goes on waiting, but for nothing that it holds itself.
+    end = std::ranges::find_if(read.items, &Item::holds_room);
+  } else if (end != read.items.end() && end->has_failed()) {
+    ++end;
+  }
+  let_go(read, {end, read.items.end()}, ReadStatus::kNextRound);
+  return end != read.items.end();
+}
+
+bool Reads::put_off_waiting_keys(Read& read) {
+  if (read.charged_bytes == 0 || std::ranges::none_of(read.items, &Item::holds_room)) {
+    return false;
+  }
+  for (Item& item : read.items) {
+    if (item.stage != Stage::kDone && !item.holds_room()) {
+      let_go(read, {&item, 1}, ReadStatus::kNextRound);
+    }
+  }
+  return true;
+}
+
+void Reads::let_go(Read& read, std::span<Item> items, ReadStatus status) {
+  for (Item& item : items) {
+    read.charged_bytes -= item.charged_bytes;
+    item = {.stage = Stage::kDone, .status = status, .times = item.times};
+  }
 }
 
 void Reads::poll() {
@@ -104,12 +185,14 @@ void Reads::ask(Ticket ticket) {
   lookups_.ask(
       {.key = request.keys[ticket.item], .wants_grant = !is_probe(request.mode), .is_use = true},
       request.deadline, [this, ticket](const Answer& answer) { on_answer(ticket, answer); },
-      {.takes_quorum = read.items[ticket.item].takes_quorum, .takes_unsettled = !request.is_exact});
+      {.takes_quorum = read.items[ticket.item].takes_quorum,
+       .takes_unsettled = !request.is_exact,
+       .asker = read.lifetime});
 }
 
 void Reads::on_answer(Ticket ticket, const Answer& answer) {
   Read* read = touch_read(ticket.read);
-  if (read == nullptr) {
+  if (read == nullptr || read->items[ticket.item].stage != Stage::kAsking) {
     return;
   }
   Item& item = read->items[ticket.item];
@@ -150,7 +233,7 @@ void Reads::verify(Ticket ticket, Item& item, const protocol::Record& record) {
 
 void Reads::on_fetched(Ticket ticket, FetchResult result) {
   Read* read = touch_read(ticket.read);
-  if (read == nullptr) {
+  if (read == nullptr || read->items[ticket.item].stage != Stage::kFetching) {
     return;
   }
   Item& item = read->items[ticket.item];
@@ -158,11 +241,12 @@ void Reads::on_fetched(Ticket ticket, FetchResult result) {
   read->last_fetched = ticket.item;
   if (result == FetchResult::kNoSource) {
     retry_or_fail(ticket, *read, item);
-    return;
+  } else if (result == FetchResult::kNoRoom) {
+    let_go(*read, {&item, 1}, ReadStatus::kPoolFull);
+  } else {
+    item.stage = Stage::kDone;
+    item.status = ReadStatus::kFetched;
   }
-  item.stage = Stage::kDone;
-  item.status = result == FetchResult::kWhole ? ReadStatus::kFetched : ReadStatus::kPoolFull;
-  note_arrival(*read, ticket.item);
 }
 
 // The value may have ended or moved since the lookup, so the way on is another lookup.
@@ -198,16 +282,22 @@ Reads::Read* Reads::touch_read(uint64_t id) {
 }
 
 bool Reads::advance(uint64_t id, Read& read) {
+  const bool is_a_prefix = is_prefix(read.request.mode);
   bool is_done = true;
+  // A stream keeps the blocks that it is told of, so they must not take the room of earlier ones.
+  bool may_announce = read.request.wants_arrivals;
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
     if (item.stage == Stage::kFound) {
       start_fetch({id, index}, read, item);
     }
     is_done = is_done && item.stage == Stage::kDone;
+    may_announce = may_announce && !(is_a_prefix && item.awaits_room());
+    if (may_announce) {
+      note_arrival(read, index);
+    }
     // A block is of no use without all those before it, so it is not fetched on a guess.
-    if (is_prefix(read.request.mode) &&
-        (item.stage == Stage::kAsking || (item.stage == Stage::kDone && !is_found(item.status)))) {
+    if (is_a_prefix && (item.stage == Stage::kAsking || item.has_failed())) {
       break;
     }
   }
@@ -218,14 +308,14 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   const uint32_t size = item.copy->value.size;
   item.stage = Stage::kDone;
   if (read.charged_bytes + size > read.request.budget_bytes) {
-    item.status = ReadStatus::kOverBudget;
+    const size_t count = is_prefix(read.request.mode) ? std::dynamic_extent : 1;
+    let_go(read, std::span(read.items).subspan(ticket.item, count), ReadStatus::kOverBudget);
     return;
   }
   item.charged_bytes = size;
   read.charged_bytes += size;
   if (item.copy->whole) {
     item.status = ReadStatus::kLocal;
-    note_arrival(read, ticket.item);
     return;
   }
   item.stage = Stage::kFetching;
@@ -239,7 +329,8 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
 
 // A copy that no leader has granted is not in the index, and must wait for the answer.
 void Reads::note_arrival(Read& read, size_t index) {
-  if (read.request.wants_arrivals && read.items[index].copy->published) {
+  Item& item = read.items[index];
+  if (is_leased(item.status) && item.copy->published && !std::exchange(item.is_announced, true)) {
     read.arrived.push_back(index);
   }
 }
@@ -247,6 +338,7 @@ void Reads::note_arrival(Read& read, size_t index) {
 void Reads::finish(uint64_t id) {
   const auto entry = reads_.extract(id);
   const Read& read = entry.mapped();
+  line_.leave(read.worker, id);
   protocol::ReadDone done{.id = read.request.id, .times = times_of(read), .answered = context_.now};
   done.results.reserve(read.items.size());
   for (const Item& item : read.items) {
@@ -255,7 +347,9 @@ void Reads::finish(uint64_t id) {
       break;
     }
   }
-  done.results.resize(read.items.size(), {ReadStatus::kSkipped});
+  const bool had_its_turn = !read.items.empty();
+  done.results.resize(read.request.keys.size(),
+                      {had_its_turn ? ReadStatus::kSkipped : ReadStatus::kOverloaded});
   context_.host.reply(read.worker, done);
 }
 

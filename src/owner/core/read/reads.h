@@ -2,12 +2,14 @@
 
 #include "owner/core/read/fetcher.h"
 #include "owner/core/read/lookups.h"
+#include "owner/core/read/read_line.h"
 #include "owner/core/repair/auditor.h"
 #include "owner/core/write/verifier.h"
 
 namespace poolkv::owner {
 
-// Workers' reads: one round of lookups for all the keys, then all the fetches at once.
+// Workers' reads: one round of lookups for all the keys, then all the fetches at once. Only so
+// many keys are under way, and further reads stand in line.
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
@@ -23,6 +25,12 @@ class Reads {
   void start(WorkerId worker, const protocol::Read& request);
   void locate(WorkerId worker, const protocol::Locate& request);
   void on_worker_gone(WorkerId worker);
+  // Begins as many of the reads in line as there is room for.
+  void take_on_more();
+  bool has_line() const { return !line_.empty(); }
+  // For when room is lacking. A read keeps its blocks until it is answered, so reads could wait for
+  // each other, or for themselves. Now those that hold room wait for nothing but their transfers.
+  void give_way();
   // Starts the fetches that can start, and answers the reads that are done.
   void poll();
   bool has_work() const { return !changed_.empty(); }
@@ -37,18 +45,24 @@ class Reads {
     Hold copy;
     bool asked = false;  // Then the leader has told the holders of this read.
     bool takes_quorum = true;
+    bool is_announced = false;
     uint32_t charged_bytes = 0;
     WriteId failing;  // The value that could not be fetched, and since when.
     Time failing_since;
     Alarms::Handle retry;
     Time fetching_since;
     protocol::ReadTimes times;  // Of its fetches that are over.
+
+    bool holds_room() const { return copy && copy->extent; }
+    bool awaits_room() const { return stage == Stage::kFetching && !holds_room(); }
+    bool has_failed() const { return stage == Stage::kDone && !is_found(status); }
   };
 
   struct Read {
     WorkerId worker{};
     protocol::Read request;
-    std::vector<Item> items;
+    std::vector<Item> items;         // Empty while it stands in line.
+    std::shared_ptr<void> lifetime;  // Its lookups are wanted while this lasts.
     uint64_t charged_bytes = 0;
     bool changed = false;
     Alarms::Handle deadline;
@@ -63,6 +77,8 @@ class Reads {
     uint64_t item : 16;
   };
 
+  bool has_room() const;
+  void begin(uint64_t id);
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
   void verify(Ticket ticket, Item& item, const protocol::Record& record);
@@ -75,6 +91,10 @@ class Reads {
   bool advance(uint64_t id, Read& read);
   void start_fetch(Ticket ticket, Read& read, Item& item);
   static void note_arrival(Read& read, size_t index);
+  // Each tells whether it has left anything to a later round.
+  static bool cut_prefix_short(Read& read);
+  static bool put_off_waiting_keys(Read& read);
+  static void let_go(Read& read, std::span<Item> items, protocol::ReadStatus status);
   void finish(uint64_t id);
   protocol::ReadTimes times_of(const Read& read) const;
   protocol::ReadResult hand_over(WorkerId worker, const Item& item);
@@ -87,7 +107,8 @@ class Reads {
   Auditor& auditor_;
   Verifier& verifier_;
   std::map<uint64_t, Read> reads_;
-  std::map<uint64_t, Alarms::Handle> locates_;
+  ReadLine line_;
+  std::map<uint64_t, std::shared_ptr<Alarms::Handle>> locates_;
   std::vector<uint64_t> changed_;
   uint64_t last_id_ = 0;
 };

@@ -16,7 +16,8 @@ void Deletes::start(WorkerId worker, const protocol::Erase& request) {
     const auto time_out = [this, key, id] {
       answer(id, writes_.withdraw(key, id) ? WriteOutcome::kNoQuorum : WriteOutcome::kUnknown);
     };
-    unanswered_[id] = {receipts[index], context_.alarms.set(request.deadline, time_out)};
+    unanswered_[id] = {receipts[index],
+                       context_.alarms.set(deadline_of(worker, request), time_out)};
     writes_.submit(key, id, protocol::Delete{id, key},
                    [this, id](WriteOutcome outcome) { answer(id, outcome); });
   }

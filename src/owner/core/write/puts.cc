@@ -43,10 +43,9 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
              .share = window_.take(copy->value.size),
              .receipt = receipts[index],
              .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
-             .worker = worker,
-             .deadline = request.deadline});
+             .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
-    if (request.if_absent && window_.has_line()) {
+    if (request.if_absent && window_.has_line() && !lookups_.is_full(filled.key)) {
       look_first(put);
     } else {
       place(put);
@@ -73,15 +72,17 @@ void Puts::look_first(Put& put) {
 }
 
 void Puts::look(Put& put) {
-  lookups_.ask({.key = put.commit.value.key, .is_use = true}, put.deadline,
-               [this, id = put.id()](const Answer& answer) {
-                 if (answer.copy) {
-                   copies_.note_read(*answer.copy, false);
-                 }
-                 if (Put* unplaced = find_unplaced(id)) {
-                   on_looked(*unplaced, answer);
-                 }
-               });
+  const auto on_answer = [this, id = put.id()](const Answer& answer) {
+    if (answer.copy) {
+      copies_.note_read(*answer.copy, false);
+    }
+    if (Put* unplaced = find_unplaced(id)) {
+      on_looked(*unplaced, answer);
+    }
+  };
+  put.looking = std::make_shared<bool>();
+  lookups_.ask({.key = put.commit.value.key, .is_use = true}, put.deadline.at, on_answer,
+               {.asker = put.looking});
 }
 
 void Puts::on_looked(Put& put, const Answer& answer) {
@@ -157,7 +158,6 @@ void Puts::start_again(WriteId id) {
   Put& put = add({.copy = last.copy,
                   .receipt = last.receipt,
                   .commit = {.value = value, .pin = last.commit.pin, .if_absent = true},
-                  .worker = last.worker,
                   .deadline = last.deadline,
                   .found_value = found_value});
   puts_.erase(id);
@@ -173,7 +173,8 @@ void Puts::place(Put& put) {
   put.share = window_.take(put.commit.value.size);
   put.patience = kFirstPatience;
   Run own;  // If its worker has gone.
-  Run& run = runs_.contains(put.worker) ? runs_.at(put.worker) : own;
+  const WorkerId worker = put.deadline.worker;
+  Run& run = runs_.contains(worker) ? runs_.at(worker) : own;
   if (run.bytes >= placer_.run_bytes()) {
     run = {};
   }
@@ -188,15 +189,17 @@ void Puts::place(Put& put) {
 }
 
 void Puts::join(Run& run, Put& put) {
-  for (size_t index = 0; put.targets.size() < context_.settings.replicas; ++index) {
-    if (index == run.holders.size()) {
-      if (!ask_another(put)) {
-        return;
-      }
+  const auto needs_more = [&] { return put.targets.size() < context_.settings.replicas; };
+  for (const Incarnation holder : run.holders) {
+    if (needs_more() && can_hold(put, holder) && fleet_.is_live(holder) &&
+        !fleet_.is_doubtful(holder)) {
+      ask(put, holder);
+    }
+  }
+  while (needs_more() && ask_another(put)) {
+    // A doubtful holder may be chosen again for want of another, by each of thousands of puts.
+    if (std::ranges::count(run.holders, put.targets.back().owner) == 0) {
       run.holders.push_back(put.targets.back().owner);
-    } else if (can_hold(put, run.holders[index]) && fleet_.is_live(run.holders[index]) &&
-               !fleet_.is_doubtful(run.holders[index])) {
-      ask(put, run.holders[index]);
     }
   }
 }
@@ -312,6 +315,7 @@ void Puts::remind_later(Put& put) {
 }
 
 void Puts::remind(Put& put) {
+  put.share = window_.take_while_waiting(put.commit.value.size);  // The others may lack room.
   for (Target& target : put.targets) {
     if (target.standing != Standing::kAsked && target.standing != Standing::kSlow) {
       continue;

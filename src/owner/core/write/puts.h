@@ -52,13 +52,13 @@ class Puts {
         share;  // While its bytes are on their way, so that no other wait stops others.
     WriteReceipt receipt;
     protocol::Put commit;  // Its holders are filled in when it is submitted.
-    WorkerId worker{};
-    Time deadline;
+    Deadline deadline;
     std::optional<Time> found_value;  // When it first learned that the key is taken.
     bool submitted = false;
     std::vector<Target> targets;
     Duration patience{};
     Alarms::Handle reminder;
+    std::shared_ptr<void> looking;  // Its lookup is wanted while this lasts.
     Alarms::Handle timeout;
 
     WriteId id() const { return commit.value.id; }

@@ -13,7 +13,8 @@ constexpr Duration kTimeToFill = 20ms;
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
-  window_.enter(message.deadline, [this, worker, message](bool in_time) {
+  const uint32_t largest = message.sizes.empty() ? 0 : std::ranges::max(message.sizes);
+  window_.enter(deadline_of(worker, message), largest, [this, worker, message](bool in_time) {
     if (!workers_.contains(worker)) {
       return;
     }
@@ -90,7 +91,7 @@ WriteOutcome Reservations::admit(Worker& worker, uint32_t size, uint64_t limit, 
     return WriteOutcome::kPoolFull;
   }
   worker.bytes += charge_for(size);
-  worker.slots[copy->slot] = {copy, window_.take(size)};
+  worker.slots[copy->slot] = {copy, window_.take_while_waiting(size)};
   return WriteOutcome::kApplied;
 }
 
@@ -112,6 +113,7 @@ void Reservations::start_filling(WorkerId id, SlotId slot_id) {
   const auto worker = workers_.find(id);
   if (worker != workers_.end() && worker->second.slots.contains(slot_id)) {
     Slot& slot = worker->second.slots.at(slot_id);
+    slot.share = window_.take(slot.copy->value.size);
     slot.filled = context_.alarms.set(context_.now + kTimeToFill, [&slot] { slot.share = {}; });
   }
 }

@@ -1,0 +1,107 @@
+"""Reads that need more room than their host's pool has go on in rounds, and leave none out."""
+
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+
+from harness import KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until
+from hosts import masters_at
+
+POOL_MIB = 64
+BLOCK = 256 * KIB
+
+
+def blocks_in(share_of_pool: float) -> int:
+    return int(share_of_pool * POOL_MIB * MIB) // BLOCK
+
+
+def value_of(key: str) -> bytes:
+    return key.encode().ljust(16) * (BLOCK // 16)
+
+
+class Fleet:
+    """The keys are saved on another owner than the reader, whose pool has only that many pins."""
+
+    def __init__(self, hosts, keys: list[str], pinned_share: float = 0) -> None:
+        masters = masters_at("m0")
+        (self._master,) = hosts.found(masters, "--replicas", 1)
+        self.reader = hosts.start_owner(0, masters, pool_mib=POOL_MIB)
+        hosts.await_health(masters, "o0")
+        store = hosts.connect(self.reader)
+        for index in range(blocks_in(pinned_share)):
+            put_eventually(store, f"pin {index}", bytes(BLOCK), pin=True)
+        holder = hosts.start_owner(1, masters, pool_mib=8 * POOL_MIB)
+        hosts.await_health(masters, "o1")
+        writer = hosts.connect(holder)
+        for key in keys:
+            put_eventually(writer, key, value_of(key), pin=True)
+        assert read(store, keys[0])
+
+    def _hitches(self) -> tuple[float, ...]:
+        refused = re.search(r"^\w+refused_reads\w* (\S+)", self._master.fetch("/metrics"), re.M)
+        pulls = (f'pulls_total{{result="{result}"}}' for result in ("unreachable", "declined"))
+        return float(refused[1]), *(metric(self.reader, name) for name in pulls)
+
+    def undisturbed(self, action):
+        """Repeats it if a busy machine has had a lookup or a pull fail, which may end a prefix."""
+        outcomes = []
+
+        def has_no_hitch() -> bool:
+            before = self._hitches()
+            outcomes.append(action())
+            return self._hitches() == before
+
+        wait_until(has_no_hitch, "no lookup and no pull fails")
+        return outcomes[-1]
+
+
+def by_a_stream(store, keys: list[str]) -> list[bytes]:
+    blocks = []
+    for view in store.restore_stream(keys, timeout=PATIENCE):
+        with view:
+            blocks.append(bytes(view))
+    return blocks
+
+
+def by_copies(store, keys: list[str]) -> list[bytearray]:
+    buffers = [bytearray(BLOCK) for _ in keys]
+    return buffers[: len(store.restore_into(keys, buffers, timeout=PATIENCE))]
+
+
+def by_a_batch(store, keys: list[str]) -> list[bytearray]:
+    buffers = [bytearray(BLOCK) for _ in keys]
+    sizes = store.get_many_into(keys, buffers, timeout=PATIENCE)
+    return [buffer for buffer, size in zip(buffers, sizes, strict=True) if size == BLOCK]
+
+
+def count_right(way, store, keys: list[str]) -> int:
+    blocks = way(store, keys)
+    return sum(block == value_of(key) for block, key in zip(blocks, keys, strict=False))
+
+
+@pytest.mark.parametrize(("chain_share", "pinned_share"), [(1.5, 0), (1, 0.4), (0.3, 0.75)])
+def test_a_chain_larger_than_the_room_comes_whole_every_time(hosts, chain_share, pinned_share):
+    keys = [f"block {index}" for index in range(blocks_in(chain_share))]
+    fleet = Fleet(hosts, keys, pinned_share)
+    store = hosts.connect(fleet.reader)
+    for way in 2 * (by_a_stream, by_copies, by_a_batch):
+        assert fleet.undisturbed(partial(count_right, way, store, keys)) == len(keys), way
+
+
+@pytest.mark.parametrize("way", [by_a_batch, by_copies, by_a_stream])
+def test_concurrent_reads_do_not_wait_for_each_others_room(hosts, way):
+    batches = [[f"{worker}/{index}" for index in range(blocks_in(0.2))] for worker in range(20)]
+    fleet = Fleet(hosts, [key for keys in batches for key in keys])
+    stores = [hosts.connect(fleet.reader) for _ in batches]
+
+    def read_all_at_once() -> list[int]:
+        with ThreadPoolExecutor(len(batches)) as threads, fleet.reader.paused():
+            counts = threads.map(partial(count_right, way), stores, batches)
+            time.sleep(0.3)  # So that the owner finds most requests waiting.
+        return list(counts)
+
+    for _ in range(3):
+        assert fleet.undisturbed(read_all_at_once) == [len(keys) for keys in batches]
