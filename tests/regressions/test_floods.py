@@ -1,20 +1,29 @@
 """However much its workers ask at once, an owner works it off and goes on serving."""
 
+import sys
+import textwrap
 from contextlib import ExitStack
+from subprocess import PIPE
 
 import pytest
 
-from harness import PATIENCE, metric, put_eventually, read, wait_until, worker
+from harness import PATIENCE, metric, put_eventually, read, running, wait_until
 
-WORKERS = 8
-THREADS = 96
+WORKERS = 24
+THREADS = 48
 
 FLOOD = """
     import itertools, sys, threading, poolkv
     from concurrent.futures import ThreadPoolExecutor
 
     socket, name, call, threads = *sys.argv[1:4], int(sys.argv[4])
-    store, together = poolkv.connect(socket, timeout=60), threading.Barrier(threads)
+    store = poolkv.connect(socket, timeout=60)
+
+    def await_the_start():
+        print("ready")
+        sys.stdin.read()
+
+    together = threading.Barrier(threads, await_the_start)
 
     def make_call(thread):
         keys = [f"{name}/{thread}/{index}" for index in range(1024)]
@@ -31,8 +40,13 @@ FLOOD = """
 
 
 def flood(stack: ExitStack, owner, call: str) -> list:
-    commands = [(FLOOD, owner.socket, index, call, THREADS) for index in range(WORKERS)]
-    return [stack.enter_context(worker(*command)) for command in commands]
+    python = sys.executable, "-u", "-c", textwrap.dedent(FLOOD)
+    commands = [(*python, owner.socket, index, call, THREADS) for index in range(WORKERS)]
+    workers = [stack.enter_context(running(*one, stdin=PIPE, stdout=PIPE)) for one in commands]
+    assert all(worker.stdout.readline() == "ready\n" for worker in workers)
+    for worker in workers:
+        worker.stdin.close()
+    return workers
 
 
 @pytest.fixture

@@ -26,8 +26,8 @@ class Fleet:
     """The keys are saved on another owner than the reader, whose pool has only that many pins."""
 
     def __init__(self, hosts, keys: list[str], pinned_share: float = 0) -> None:
-        masters = masters_at("m0")
-        (self._master,) = hosts.found(masters, "--replicas", 1)
+        masters = masters_at("m0", "m1", "m2")  # So that lookups are answered out of order.
+        self._masters = hosts.found(masters, "--replicas", 1)
         self.reader = hosts.start_owner(0, masters, pool_mib=POOL_MIB)
         hosts.await_health(masters, "o0")
         store = hosts.connect(self.reader)
@@ -41,9 +41,10 @@ class Fleet:
         assert read(store, keys[0])
 
     def _hitches(self) -> tuple[float, ...]:
-        refused = re.search(r"^\w+refused_reads\w* (\S+)", self._master.fetch("/metrics"), re.M)
+        metrics = "".join(master.fetch("/metrics") for master in self._masters)
+        refused = re.findall(r"^\w+refused_reads\w* (\S+)", metrics, re.MULTILINE)
         pulls = (f'pulls_total{{result="{result}"}}' for result in ("unreachable", "declined"))
-        return float(refused[1]), *(metric(self.reader, name) for name in pulls)
+        return *map(float, refused), *(metric(self.reader, name) for name in pulls)
 
     def undisturbed(self, action):
         """Repeats it if a busy machine has had a lookup or a pull fail, which may end a prefix."""

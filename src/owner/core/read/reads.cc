@@ -9,8 +9,8 @@ using protocol::ReadStatus;
 
 namespace {
 
-// Of lookups' load, fetches and verifications. More would keep no master or link busier, and would only
-// lengthen the steps that a renewal may have to wait for.
+// Of lookups' load, fetches and verifications. More would keep no master or link busier, and would
+// only lengthen the steps that a renewal may have to wait for.
 constexpr size_t kMostUnderWay = 16384;
 constexpr size_t kMostKeysBegunAtOnce = 4096;
 
@@ -58,7 +58,8 @@ void Reads::take_on_more() {
 }
 
 bool Reads::has_room() const {
-  return lookups_.load_on_leaders() + fetcher_.fetches_for_reads() + verifier_.under_way() < kMostUnderWay;
+  return lookups_.load_on_leaders() + fetcher_.fetches_for_reads() + verifier_.under_way() <
+         kMostUnderWay;
 }
 
 void Reads::begin(uint64_t id) {
