@@ -9,14 +9,17 @@ removed with its test. The binding knew consumers of the second kind only by the
 **Fix.** A memoryview, its slices and its casts refer to one object, in which their `Py_buffer` lies. The binding finds it among
 `gc.get_objects(0)` by its address, and keeps the lease until nothing else refers to it (`python/binding/memoryviews`). Each call
 looks for such leases, and so does a thread while there are any. The import fails on a Python that is built otherwise. Every
-other consumer is now taken to keep the address, so the view or slot keeps its share until the object is gone.
+other consumer that asks to write, or for a shape, is now taken to keep the address, so the view or slot keeps its share until the object is gone.
 
 **Tests.** `test_a_released_memoryview_keeps_its_bytes_until_it_is_gone` and `test_arrays_outlive_their_views_and_slots` in
 `tests/e2e/test_python_memory.py`, and `tests/integrations/test_torch.py`.
 
+**Tried first.** Taking every consumer to keep the address. A released view that had been through `bytes.startswith` then held its lease
+for as long as a variable named it, and `test_sliding.py` failed.
+
 **Not taken.** A mapping for each view, to be taken away at its release, would turn the wrong bytes into a fault only until
 its addresses were used again, and a reader uses addresses too fast to leave them unused for ever.
 
-**Cost.** A view that was given to `hashlib` or a file holds its lease until the object is gone, and such a slot is copied at its commit.
+**Cost.** A view that was given to `torch.frombuffer` holds its lease until the view too is gone. A slot that was given to `file.readinto` is copied at its commit.
 On a busy machine, a local hit with a memoryview took 1.5 µs, where 3b8f549 took 0.5 to 1.0. It took 5 µs with 600 young objects, and
 700 µs with the collector off and 100,000 of them. A hit alone, a save and a restore into buffers cost no more.

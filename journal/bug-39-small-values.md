@@ -11,3 +11,4 @@ that is checked against the chart's limit when it is compiled (`pool/overhead.h`
 
 **Cost.** A pool of 64 GiB holds two million values, where it held sixteen million, and a value under 32 KiB wastes the rest. An owner starts only
 if its pool, about an 18th more, and 512 to 690 MiB are available, though it takes the extra only as needed.
+A pool of 1 GiB still takes a value for each 4 KiB, and was measured at 162 MiB beyond it. Its owner now asks for 718 MiB beyond it.

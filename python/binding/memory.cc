@@ -32,6 +32,14 @@ const PyType_Slot kBufferSlots[] = {
     {0, nullptr},
 };
 
+// numpy.ndarray(buffer=...) and an __array_interface__ release the buffer at once, and keep the
+// address and the object that they were given. Whatever makes an array must ask whether it may
+// write, or for a shape, and what only reads the bytes, as a hash or a file does, asks for neither.
+bool may_keep_only_the_object(int flags) {
+  return flags != PyBUF_SIMPLE && flags != PyBUF_FULL_RO &&
+         (flags & ~PyBUF_WRITABLE) != kBorrowedByACall;
+}
+
 template <class Byte>
 nb::object to_array(ByteSpan bytes, nb::handle owner) {
   using Array = nb::ndarray<nb::array_api, Byte, nb::ndim<1>, nb::device::cpu>;
@@ -62,19 +70,16 @@ void Memory::release() {
 }
 
 void Memory::lend(Py_buffer* buffer, int flags) {
-  const bool may_be_memoryview = flags == PyBUF_FULL_RO;
-  PyObject* const holder = may_be_memoryview ? find_holder(buffer) : nullptr;
+  PyObject* const holder = flags == PyBUF_FULL_RO ? find_holder(buffer) : nullptr;
+  if (may_keep_only_the_object(flags)) {
+    kept_for_consumers_ = lease();  // Also if this request fails, since they then ask for less.
+  }
   // torch.frombuffer releases the buffer at once and keeps only `buffer->obj`: hence a share.
   if (PyBuffer_FillInfo(buffer, share().ptr(), const_cast<std::byte*>(bytes_.data()),
                         static_cast<Py_ssize_t>(bytes_.size()), writable_ ? 0 : 1, flags) != 0) {
     throw nb::python_error();
   }
   buffer->internal = holder;
-  // Others, such as numpy.ndarray(buffer=...) and an __array_interface__, release it at once too,
-  // and keep only the object that they were given.
-  if (!may_be_memoryview && (flags & ~PyBUF_WRITABLE) != kBorrowedByACall) {
-    kept_for_consumers_ = lease_;
-  }
 }
 
 void Memory::take_back(const Py_buffer* buffer) {

@@ -143,5 +143,6 @@ def test_a_released_view_gives_its_bytes_back(start_cluster):
         store.put("key", value, timeout=PATIENCE)
         with store.get("key") as view, memoryview(view) as lent:
             assert np.frombuffer(view, np.uint8)[-1] == lent[-1] == value[-1]
+            assert value.startswith(view)
         released.append(view)
     assert read(store, "key") == value
