@@ -124,6 +124,18 @@ def test_nothing_is_saved_after_a_write_to_an_adapter(start, tmp_path, is_evicte
     assert start(3, enable_lora=True, max_loras=2).run(TOKENS, **adapter(tuned)) == CHUNK
 
 
+def test_a_call_during_a_step_does_not_hide_a_write_to_its_adapter(start, tmp_path):
+    tuned = adapter(write_adapter(tmp_path, seed=1))
+    engine = start(0, enable_lora=True, overlap_steps=True)
+    engine.run(TOKENS[:9], **tuned)
+    engine.executor.workers[0].slots.add_(1)
+    request = engine.add(TOKENS, **tuned)
+    engine.step_until(lambda: request.request_id in engine.cached_tokens, "its step is under way")
+    engine.executor.collective_rpc(lambda worker: None)
+    engine.drain()
+    assert start(3, enable_lora=True).run(TOKENS, **tuned) == 0
+
+
 def test_blocks_of_a_write_that_a_call_then_undoes_are_not_extended(start):
     engine = start(0)
     engine.run(TOKENS[:9])

@@ -26,6 +26,8 @@ def main(model: str, transfer: str) -> None:
         return reply.num_cached_tokens, reply.outputs[0].token_ids
 
     _, tokens = generate("before a reset")
+    watcher = engine.llm_engine.engine_core.engine_core.scheduler.poolkv_watcher
+    assert watcher.quarantine.is_empty(), "its saves wait for a step that may never come"
     assert engine.reset_prefix_cache()
     assert generate("before a reset") == (512, tokens)
     _, tokens = generate("before a sleep")

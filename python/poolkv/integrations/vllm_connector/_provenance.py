@@ -44,6 +44,7 @@ class Provenance:
             set()
         )  # Their pages are gone, but their end is not reported.
         self._adapters: dict[int, str] = {}  # The digests of some of those in the workers' slots.
+        self._are_adapters_suspect = False
         self._slot_holders: dict[str, Any] = {}  # Requests.
         config = watcher.config
         self._slots = config.lora_config.max_loras if config.lora_config else 0
@@ -112,7 +113,8 @@ class Provenance:
             self._dropped_loads.discard(request_id)
         holder = self._slot_holders.pop(request_id, None)
         if holder and holder.lora_request and holder.lora_request.adapter_id not in self._adapters:
-            self._adapters.clear()  # Its step may have loaded what we could not, over another.
+            # Its step may have loaded what we could not, over another.
+            self._are_adapters_suspect = True
 
     def _may_start(self, request: Any) -> bool:
         if not self._is_unblocked(request):
@@ -143,7 +145,7 @@ class Provenance:
 
     def _after_check(self) -> None:
         """Some call may have changed any adapter, even if the weights are as they were."""
-        self._adapters.clear()
+        self._are_adapters_suspect = True
         if self._weights != self._watcher.name:
             self._weights = self._watcher.name
             self._forget_cached_pages()
@@ -155,6 +157,11 @@ class Provenance:
 
     def _name_adapters(self) -> None:
         """Loads all that the coming step may use, so that the step itself loads none."""
+        if self._are_adapters_suspect:
+            if not self._watcher.quarantine.is_empty():
+                self.check_adapters()  # Those saves have the old names.
+            self._adapters.clear()
+            self._are_adapters_suspect = False
         requests = [each for each in self._slot_holders.values() if each.lora_request]
         self._activate([each.lora_request for each in requests])
         for request in requests:

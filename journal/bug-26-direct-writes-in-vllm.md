@@ -1,0 +1,32 @@
+# Bug 26, in vLLM: weights that were written with no call poisoned other servers
+
+**How it showed.** A thread wrote to one server's weights. Until its next audit it saved blocks under the old name, and a second server gave wrong tokens.
+
+**The cause.** The weights were checked before a step, and its blocks were saved on the strength of that.
+
+**The fix.** Saves of the connector and of the tier wait in a `Quarantine`. One leaves when its step has ended and a check that began later has found the same
+weights, and adapters, on every rank. A check that finds a change drops them all. There is also a check before any call that may change the weights, so that
+an update costs only the steps that are under way. Engines that divide experts make the check together, where vLLM has them compare their queues, and keep
+stepping until they have. An engine in its caller's process checks after its last request, since it may never step again.
+
+On a GPU a save's deadline used to run during the forward pass. It now starts after the check, which waits for the device. That has not run on a GPU.
+
+**What cannot be fixed.** A write that is undone between two checks. The two checks read the same bytes as if there had been none, however close together
+they are, since the write can fall within one step. Nothing else records it: torch's version counter stayed at 0 through the write above, and a kernel or
+another process never touches it. Only memory that refuses writes would do, and the engine, which owns that memory, updates it in place.
+
+**The tests.** `test_nothing_is_saved_after_a_write_that_comes_with_no_call` is in tests/integrations/serving/test_unproven_blocks.py for real servers,
+in test_vllm_unproven.py for each rank, and in test_vllm.py for the tier. serving/test_experts.py ends with a write to another engine's experts. They fail
+at 3b8f549. `test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check` is marked as a known bug.
+
+**The cost.** A save holds its pages until a check, which on a busy engine comes every 20 times its own length, or sooner if pages run short. These are
+medians of 20 prompts of 1,100 tokens, with the tests' tiny model on a crowded machine, so only the second row is beyond the noise. A check reads all the
+weights, so that row grows with the model.
+
+| ms | 3b8f549 | Now |
+|---|---|---|
+| A cold request | 131 | 144 |
+| From its reply until its blocks are in the pool | 0 | 11 |
+| A request that restores from the pool | 30 | 30 |
+| One that hits vLLM's own cache | 26 | 23 |
+| 24 cold requests, four at a time (median of 3) | 1,923 | 1,997 |

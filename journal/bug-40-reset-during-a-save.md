@@ -1,0 +1,16 @@
+# Bug 40: vLLM could not sleep or reset while a save held pages
+
+**How it showed.** In its caller's process, `sleep()` after `generate` raised an error. On a busy server a reset of running requests answered 500.
+
+**The cause.** A save gave its pages back only when a later step reported its end, and a reset takes no step. Loads held theirs likewise. With overlapping
+steps vLLM itself also keeps a preempted request's pages for a connector's sake.
+
+**The fix.** Before a reset that could otherwise succeed, the scheduler asks the workers to wait for their transfers and their device, and then takes back
+all those pages. A request whose load is dropped starts afresh. No request gets pages until that load has been reported, since the report of a failure names
+pages. A first version waited for ever if such a request was aborted before its load had begun, which was found by reading.
+
+**The tests.** tests/integrations/serving/test_in_process.py, `test_running_requests_can_be_reset_while_they_load_and_save` in test_unproven_blocks.py, and
+`test_running_requests_can_be_reset_after_any_step` in test_vllm_unproven.py. They fail at 3b8f549.
+
+**The cost.** A reset blocks the scheduler until the transfers have ended, which a silent store puts off until they time out. It drops the saves that no
+check has yet passed.
