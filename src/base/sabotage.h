@@ -44,6 +44,12 @@ enum class Safeguard {
   kResetAsSeen,        // A master obeys a reset only while its log is as the operator saw it,
   kConfirmReset,       // and a reset counts only once all of the new voters have obeyed it.
   kAbortAfterReset,    // A write is not sent again to a shard that was restarted empty.
+  // Who knows which owners are alive.
+  kLeadInStep,      // A master that has lost touch with the root's leader gives up its shards.
+  kStoreWithLease,  // An owner takes no copies for a shard that it alone cannot hear.
+  kReadyWhenWhole,  // It is ready only once its predecessor's copies have been made again,
+  kKeepLastCopies,  // and outstays its drain's timeout while it has a value's last copy.
+  kAwaitFence,      // A fence is said to hold only once the fenced owner's leases are over.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

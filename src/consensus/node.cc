@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/sabotage.h"
+#include "consensus/election/reach.h"
 #include "consensus/replica.h"
 #include "consensus/timing.h"
 
@@ -233,6 +234,8 @@ void Node::tick(Time now) {
   const Replica* root = find(kRootGroup);
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
   context_.placements_are_current = root && root->caught_up();
+  context_.reach =
+      weigh_reach(callers_, (root && root->is_in_step(now)) || !enforced(Safeguard::kLeadInStep));
 
   context_.peers.tick();
   tell_the_retired();

@@ -75,7 +75,7 @@ class Node final : public Groups {
   std::vector<MasterId> voters(GroupId group) const override;
   std::vector<MasterId> sound_voters(GroupId group, Time now) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
-  void set_reach(uint32_t callers) override { context_.reach = callers; }
+  void set_reach(uint32_t callers) override { callers_ = callers; }
   void retire(const std::vector<MasterId>& disks) override;
   std::vector<MasterId> retired() const override;
   std::optional<MasterId> successor_of(MasterId master) const override;
@@ -114,6 +114,7 @@ class Node final : public Groups {
   std::map<GroupId, std::pair<Seen, Foundation>> resets_;
   std::set<uint64_t> outbid_;  // The nonces of those runs.
   bool is_superseded_ = false;
+  uint32_t callers_ = 0;
   Time next_tick_;
   uint64_t ticks_ = 0;
   bool leaving_ = false;

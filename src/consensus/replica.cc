@@ -169,6 +169,7 @@ void Replica::start_raft_if_allowed(Time now) {
 void Replica::tick(bool is_beat, Time now) {
   update_seat();  // After a snapshot, or news of another master's run.
   if (leader_) {
+    last_in_step_ = now < leader_->sure_until() ? now : last_in_step_;
     leader_->tick(now);
     if (is_beat) {
       leader_->beat(now);
@@ -323,6 +324,9 @@ void Replica::answer_beat(Time now) {
     timer_.on_beat(from, now);
   }
   const LogIndex applied = state_.applied().index;
+  if (binds && applied >= beat.expected) {
+    last_in_step_ = now;
+  }
   // A leader that has yet to hear of the succession must not give a retired disk its vote back.
   const MasterId self = context_.options.self;
   const bool may_count =

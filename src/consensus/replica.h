@@ -30,6 +30,8 @@ class Replica {
   bool awaits_census(Time now) const {
     return !rejoin_.floor() || (!has_reached_floor() && timer_.is_leaderless(now));
   }
+  // Whether it has lately had all that a working leader had committed.
+  bool is_in_step(Time now) const { return now < last_in_step_ + kLeaderless + context_.patience; }
   LogSummary summary() const;
 
   // In the place of reading the disk.
@@ -97,6 +99,7 @@ class Replica {
   std::optional<Leader> leader_;
   MasterId known_leader_{};
   Waiver waiver_;
+  Time last_in_step_ = Time::min();
   Seat seat_;
   std::deque<Held> held_;
   std::optional<Unanswered> unanswered_;

@@ -141,7 +141,7 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
   if (node.counters.reliefs != node_.counters.reliefs) {
     spdlog::warn(
         "this master cannot serve its groups, so it hands them over; check its cores, its disk, "
-        "its firewall, and the address that owners know it by");
+        "its firewall, its links to the other masters, and the address that owners know it by");
   }
   if (node.leads != node_.leads) {
     spdlog::info("leads {} groups", node.leads);
