@@ -14,6 +14,7 @@ namespace poolkv::protocol {
 struct Store {
   Value value;
   ChainPosition position;
+  bool shard_is_up = false;  // The writer has a serving lease on the value's shard.
 };
 
 struct Stored {

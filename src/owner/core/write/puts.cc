@@ -305,8 +305,9 @@ void Puts::ask(Put& put, Incarnation owner) {
 }
 
 void Puts::send_store(const Put& put, Incarnation target) {
-  fleet_.post(target, protocol::Store{put.commit.value,
-                                      put.copy->position.value_or(protocol::ChainPosition{})});
+  const protocol::Value& value = put.commit.value;
+  fleet_.post(target, protocol::Store{value, put.copy->position.value_or(protocol::ChainPosition{}),
+                                      writes_.can_send(value.key)});
 }
 
 void Puts::remind_later(Put& put) {

@@ -18,18 +18,18 @@ void Replicas::on_store(const protocol::Store& store) {
   if (id.writer == context_.self) {
     return;
   }
-  const protocol::Member* writer = fleet_.find(id.writer);
-  if (writer == nullptr) {
-    await_writer(store);
+  if (is_early(store)) {
+    keep_for_later(store);
     return;
   }
+  const protocol::Member* writer = fleet_.find(id.writer);
   if (const Hold known = copies_.find(id)) {
     if (known->whole && waiting_.contains(id)) {
       answer(store, true);  // The first answer may have been lost.
     }
     return;
   }
-  const bool can_take = !fleet_.is_leaving() && !waiting_.contains(id) &&
+  const bool can_take = !fleet_.is_leaving() && !waiting_.contains(id) && !is_deaf_to(store) &&
                         store.value.size <= context_.settings.max_value_bytes;
   const Hold copy = can_take ? copies_.find_or_add(store.value) : Hold{};
   if (!copy) {
@@ -49,24 +49,38 @@ void Replicas::on_store(const protocol::Store& store) {
   });
 }
 
+// The put would be decided, and its value ended in time, without this owner hearing of either. The
+// copy could then never be freed. Where the writer has no lease either, it will say `Discard`.
+bool Replicas::is_deaf_to(const protocol::Store& store) const {
+  return store.shard_is_up && !writes_.can_send(store.value.key) &&
+         enforced(Safeguard::kStoreWithLease);
+}
+
 // An owner may write as soon as it has registered, which others hear of only at their heartbeats.
-void Replicas::await_writer(const protocol::Store& store) {
+// It may also be the first to have a lease from a new leader.
+bool Replicas::is_early(const protocol::Store& store) const {
+  return fleet_.find(store.value.id.writer) == nullptr ||
+         (is_deaf_to(store) && !writes_.is_long_cut_off(store.value.key));
+}
+
+void Replicas::keep_for_later(const protocol::Store& store) {
   const WriteId id = store.value.id;
   if (early_stores_.size() >= kMostEarlyStores) {
     return;
   }
   const auto earlier = early_stores_.lower_bound({id.writer, 0});
-  if (earlier == early_stores_.end() || earlier->first.writer != id.writer) {
+  const bool is_first = earlier == early_stores_.end() || earlier->first.writer != id.writer;
+  if (is_first && fleet_.find(id.writer) == nullptr) {
     fleet_.want_news();
   }
   early_stores_[id] = {store, context_.alarms.set(context_.now + kEarlyStoreLifetime,
                                                   [this, id] { early_stores_.erase(id); })};
 }
 
-void Replicas::on_fleet_update() {
+void Replicas::resume_early_stores() {
   std::vector<protocol::Store> ready;
   for (const auto& [id, early] : early_stores_) {
-    if (fleet_.find(id.writer) != nullptr) {
+    if (!is_early(early.store)) {
       ready.push_back(early.store);
     }
   }

@@ -14,8 +14,8 @@ class Replicas {
       : context_(context), fleet_(fleet), copies_(copies), fetcher_(fetcher), writes_(writes) {}
 
   void on_store(const protocol::Store& store);
-  // Takes up the stores that were waiting for the masters to name their writers.
-  void on_fleet_update();
+  // Takes up the stores that were waiting for the masters to name their writers, or for a lease.
+  void resume_early_stores();
   // No record names the copy, and its put can no longer make one do so.
   void discard(WriteId value);
   // The shard has spoken of the value, so the copy's fate no longer hangs on its put.
@@ -32,7 +32,9 @@ class Replicas {
     Alarms::Handle expiry;
   };
 
-  void await_writer(const protocol::Store& store);
+  bool is_deaf_to(const protocol::Store& store) const;
+  bool is_early(const protocol::Store& store) const;
+  void keep_for_later(const protocol::Store& store);
   void answer(const protocol::Store& store, bool ok);
   void on_lease_expired(WriteId value);
 

@@ -56,6 +56,10 @@ bool ShardWrites::is_overloaded(const Digest& key) {
   return is_falling_behind || is_shed(id) || shard.undecided.size() >= kBacklog;
 }
 
+bool ShardWrites::is_long_cut_off(const Digest& key) const {
+  return state_.now > links_.served_until(state_.shard_of(key)) + protocol::kServingLease;
+}
+
 // For a part of each period and not by lot, so that a chain's blocks, which come together, are
 // mostly all saved or all refused. Owners are at different points of the period.
 bool ShardWrites::is_shed(GroupId id) const {

@@ -30,6 +30,11 @@ class ShardWrites {
   // Whether a new write should be refused: its leader is shedding them, or too many wait here.
   bool is_overloaded(const Digest& key);
 
+  // Whether this owner has a lease on the key's shard, and a link to its leader.
+  bool can_send(const Digest& key) const { return links_.can_ask(state_.shard_of(key)); }
+  // Whether it has lacked those for longer than a change of leader explains.
+  bool is_long_cut_off(const Digest& key) const;
+
   void on_decided(GroupId id, const protocol::Decided& decided);
   void on_cut_off(GroupId id);
   void on_serving(GroupId id);
