@@ -48,7 +48,7 @@ struct ShardStatus {
   GroupId shard{};
   Term term{};
   uint64_t values = 0;
-  uint64_t under_replicated = 0;  // Counts a value twice if two of its holders are away.
+  uint64_t under_replicated = 0;  // Those of them that have a holder that is fenced or silent.
   LogIndex roster_version{};      // How much it has heard of the root's state.
   std::vector<MasterId> voters;
   std::vector<MasterId> sound_voters;  // Those of them that keep up, on disks that work.

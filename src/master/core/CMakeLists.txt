@@ -21,6 +21,7 @@ add_library(poolkv_master_core STATIC
   shard_leader/revocation_tracker.cc
   shard.cc
   shard_leader/shard_leader.cc
+  shard_leader/shortfall.cc
   membership/shard_map.cc
   shard_state/shard_snapshot.cc
   shard_state/shard_state.cc

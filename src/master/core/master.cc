@@ -164,12 +164,8 @@ protocol::MasterStatus Master::status(Time now) const {
     if (!shard.leading_term() || !context_.groups.is_sure_leader(id, now)) {
       continue;
     }
-    const ShardState& state = shard.state();
-    status.shards.push_back({id, *shard.leading_term(), state.records().size(),
-                             state.under_replicated(), state.roster().version,
-                             context_.groups.voters(id), context_.groups.sound_voters(id, now),
-                             state.events()});
-    for (const auto& [owner, count] : state.copies()) {
+    status.shards.push_back(shard.status(now));
+    for (const auto& [owner, count] : shard.state().copies()) {
       copies[owner] += count;
     }
   }

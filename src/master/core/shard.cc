@@ -95,6 +95,19 @@ std::optional<Term> Shard::leading_term() const {
   return leader_ ? std::optional(leader_->term()) : std::nullopt;
 }
 
+// What it reads of the leader changes only on this thread.
+protocol::ShardStatus Shard::status(Time now) {
+  finish_applying();
+  return {.shard = id_,
+          .term = leader_->term(),
+          .values = state_.records().size(),
+          .under_replicated = leader_->under_replicated(),
+          .roster_version = state_.roster().version,
+          .voters = context_.groups.voters(id_),
+          .sound_voters = context_.groups.sound_voters(id_, now),
+          .events = state_.events()};
+}
+
 void Shard::poll(Round& round, Time now) {
   if (leader_) {
     finish_applying();  // In the midst of an entry, it could settle tombstones that are yet to

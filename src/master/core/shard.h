@@ -35,6 +35,7 @@ class Shard : public consensus::StateMachine {
 
   const ShardState& state();
   std::optional<Term> leading_term() const;
+  protocol::ShardStatus status(Time now);  // Only while it leads.
   void poll(Round& round, Time now);
   // Makes it as new. It is never destroyed instead, since a link thread may have just found it.
   void clear();

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "master/core/shard_leader/shortfall.h"
 #include "master/core/shard_state/shard_snapshot.h"
 
 namespace poolkv::master {
@@ -64,11 +65,38 @@ TEST_F(ShardStateTest, AnAbortedPutNeverApplies) {
 TEST_F(ShardStateTest, ADisownedCopyNoLongerCounts) {
   apply(put(1));
   EXPECT_EQ(apply(protocol::Disown{{kB, 1}, kKey, {kA, 1}}).event, protocol::EventKind::kBadCopy);
-  EXPECT_EQ(state_.under_replicated(), 1);
+  EXPECT_EQ(state_.missing_copies(), 1);
   protocol::Put again = put(2);
   again.if_absent = true;
   EXPECT_EQ(outcome(again), WriteOutcome::kApplied);
-  EXPECT_EQ(state_.under_replicated(), 0);
+  EXPECT_EQ(state_.missing_copies(), 0);
+}
+
+TEST_F(ShardStateTest, AValueThatLacksTwoCopiesIsOneValueShort) {
+  constexpr uint64_t kValues = 30'000;  // More than one step walks.
+  for (uint64_t index = 1; index <= kValues; ++index) {
+    const Digest key = digest_of(std::to_string(index), {});
+    const std::array<protocol::Holders, 3> holders{{{kA, kB}, {kBesideA, kB}, {kBesideA}}};
+    apply(protocol::Put{{key, {kA, index}}, holders[index % 3]});
+  }
+  Shortfall shortfall(state_);
+  shortfall.step();
+  EXPECT_TRUE(shortfall.is_none());
+  EXPECT_EQ(shortfall.values(), 0);
+
+  set_roster({{kA, OwnerState::kSilent, 1}, {kB, OwnerState::kSilent, 2}, {kBesideA, {}, 1}});
+  EXPECT_FALSE(shortfall.is_none());
+  EXPECT_EQ(state_.missing_copies(), kValues);
+  for (int step = 0; step < 20; ++step) {
+    EXPECT_EQ(shortfall.values(), kValues * 2 / 3);
+    shortfall.step();
+  }
+
+  set_roster({{kA, OwnerState::kSilent, 1}, {kB, {}, 2}, {kBesideA, OwnerState::kSilent, 1}});
+  for (int step = 0; step < 40; ++step) {
+    shortfall.step();
+  }
+  EXPECT_EQ(shortfall.values(), kValues);
 }
 
 TEST_F(ShardStateTest, ADisownThatIsSentAgainLeavesTheSameOwnersRepairAlone) {

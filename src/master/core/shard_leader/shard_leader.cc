@@ -229,6 +229,7 @@ void ShardLeader::do_chores(Time now) {
   clear_debts(now);
   if (settling_.due(now)) {
     repairer_.review_owners(now);
+    shortfall_.step();
     if (const std::optional<Settle> settle = revocations_.progress(now)) {
       proposals_.add(*settle);
     }

@@ -5,6 +5,7 @@
 #include "master/core/shard_leader/recent_touches.h"
 #include "master/core/shard_leader/repairer.h"
 #include "master/core/shard_leader/revocation_tracker.h"
+#include "master/core/shard_leader/shortfall.h"
 
 namespace poolkv::master {
 
@@ -34,6 +35,7 @@ class ShardLeader {
 
   // For the consensus thread.
   void poll(Round& round, Time now);
+  uint64_t under_replicated() const { return shortfall_.values(); }
 
  private:
   struct Renewal {
@@ -72,6 +74,7 @@ class ShardLeader {
   Grants grants_;
   RevocationTracker revocations_;
   Repairer repairer_;
+  Shortfall shortfall_{state_};
   RecentTouches touches_;
 
   std::vector<Digest> cleared_;  // Debts that are paid, and not yet passed to the settlement.

@@ -52,12 +52,12 @@ void ShardState::prefetch_copies(const protocol::Holders& holders) const {
   }
 }
 
-uint64_t ShardState::under_replicated() const {
+uint64_t ShardState::missing_copies() const {
   uint64_t away = 0;
   for (const auto& [owner, count] : copies_) {
     away += roster_.is_away(owner) ? count : 0;
   }
-  return std::min<uint64_t>(away, records_.size());
+  return away;
 }
 
 template <class Write>

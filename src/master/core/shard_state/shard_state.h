@@ -72,7 +72,8 @@ class ShardState {
   }
   // How many records name each incarnation.
   const ByOwner<uint64_t>& copies() const { return copies_; }
-  uint64_t under_replicated() const;
+  // How many of those copies are with owners that are fenced or silent.
+  uint64_t missing_copies() const;
   uint64_t events() const { return events_; }
 
  private:
