@@ -70,7 +70,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} runs, but does not serve."
+          summary: "{{ $labels.instance }} runs, but is not ready."
 
       - alert: PoolkvMasterDiskStalled
         expr: poolkv_master_disk_stalled == 1

@@ -121,6 +121,7 @@ struct Renewed {
   // An overloaded leader decides all that it is sent, but wants only this part of the owner's new
   // writes until the next renewal. The rest are refused before their bytes have moved.
   Percent admitted_saves = kAll;
+  bool is_whole = false;  // Every value of the shard has all its copies.
 };
 
 // The leader does not know this epoch, or counts it as over.

@@ -289,7 +289,7 @@ void Simulation::drain_all_but_one() {
   }
   await([&]() -> std::string {
     for (OwnerProcess* owner : leaving) {
-      if (owner->is_running() && owner->core().has_left()) {
+      if (owner->is_running() && owner->core().departure().is_complete()) {
         owner->kill();
       }
     }

@@ -46,6 +46,7 @@ owners:
   hostNetwork: false         # If true, values bypass the pods' network, on ports 7200 and 9200.
   hostPID: true              # Before Linux 6.5, an owner needs it to see that a worker has died.
   drainSeconds: 60           # How long an owner that is stopped may move its values away.
+  lastCopySeconds: 86400     # And how much longer, while it has some value's last copy.
   nodeSelector: {}
   tolerations:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}

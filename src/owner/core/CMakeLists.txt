@@ -7,6 +7,7 @@ add_library(poolkv_owner_core STATIC
   copies/evictor.cc
   read/fetcher.cc
   cluster/allegiance.cc
+  cluster/departure.cc
   cluster/fleet.cc
   cluster/link_warmer.cc
   read/lookups.cc

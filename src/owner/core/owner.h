@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ticker.h"
+#include "owner/core/cluster/departure.h"
 #include "owner/core/cluster/prober.h"
 #include "owner/core/copies/evictor.h"
 #include "owner/core/read/reads.h"
@@ -45,15 +46,16 @@ class Owner {
   Time poll(Time now);
 
   // Asks the masters to move this owner's values away.
-  void leave() { fleet_.leave(); }
-  // Whether nothing is saved here any more, or nothing that would be lost and can still be moved.
-  bool has_left() const;
+  void leave() { departure_.begin(); }
+  const Departure& departure() const { return departure_; }
 
   void set_least_hedge_delay(Duration delay) { links_.hedge_policy().set_least_delay(delay); }
   void set_scrub_rate(uint64_t bytes_per_second) { scrubber_.set_rate(bytes_per_second); }
   void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);
-  // Whether it has a serving lease on every shard.
+  // Whether it has a serving lease on every shard, and each has at some time since had all its
+  // copies. So whatever its predecessor held has been made again, and the next owner may stop.
   bool is_ready(Time now) const;
+  const MasterLinks& links() const { return links_; }
   // Whether some worker's read waits for a master's answer.
   bool awaits_lookup() const { return lookups_.quorum().is_watching(); }
   protocol::OwnerReport report(Time now) const;
@@ -76,6 +78,7 @@ class Owner {
   Fleet fleet_{context_, links_};
   Prober prober_{context_, fleet_};
   Copies copies_{context_, links_};
+  Departure departure_{context_, links_, fleet_, copies_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, copies_};

@@ -125,7 +125,7 @@ void Daemon::on_stop_signal() {
     loop_.stop();
     return;
   }
-  spdlog::info("moving values away for {} at most; a second signal stops at once",
+  spdlog::info("moving values away for {}, and last copies for longer; a second signal stops at once",
                service::format_duration(drain_timeout_));
   leave_by_ = Clock::now() + drain_timeout_;
   tell([&](Time) { core_.leave(); });
@@ -180,18 +180,58 @@ void Daemon::do_chores() {
   report_foreign_masters();
   report_lack_of_fleet();
   const WorkerFacts facts = parts_.gateway->facts();
-  bool has_left = false;
   tell([&](Time) {
     core_.set_worker_facts(facts.workers, facts.oldest_lease_pid, facts.oldest_lease_seconds);
-    has_left = leave_by_ && core_.has_left();
   });
-  if (has_left) {
-    spdlog::info("stopping: nothing is left to move");
-    loop_.stop();
-  } else if (leave_by_ && Clock::now() >= *leave_by_) {
-    spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");
-    loop_.stop();
+  if (leave_by_) {
+    stop_when_drained();
+  } else {
+    explain_unreadiness();
   }
+}
+
+void Daemon::explain_unreadiness() {
+  size_t short_shards = 0;
+  tell([&](Time now) {
+    short_shards = core_.links().has_every_lease(now) ? core_.links().shards_never_whole() : 0;
+  });
+  if (short_shards > 0 && Clock::now() > started_ + kComplaintInterval &&
+      complaints_.due(Clock::now())) {
+    spdlog::warn(
+        "serving, but not ready until {} shards have all their copies again; stop no other owner "
+        "meanwhile. If the count in `poolkv status` does not fall, bring back or remove the silent "
+        "owners, or add a machine with room",
+        short_shards);
+  }
+}
+
+void Daemon::stop_when_drained() {
+  const bool is_overdue = Clock::now() >= *leave_by_;
+  std::unique_lock lock(mutex_);
+  const Departure& departure = core_.departure();
+  const bool is_complete = departure.is_complete();
+  const bool stops = is_complete || (is_overdue && !departure.must_stay());
+  if (!stops && !(Clock::now() > *leave_by_ + 1s && complaints_.due(Clock::now()))) {
+    return;
+  }
+  const size_t last_copies = departure.last_copies();
+  lock.unlock();
+  if (!stops) {
+    spdlog::warn(
+        "staying beyond the --drain-timeout, since {} values have no other live copy. Another "
+        "machine must have room for them; a second signal stops at once, and gives them up",
+        last_copies);
+    return;
+  }
+  if (last_copies > 0) {
+    spdlog::error("stopping with the last live copies of {} values, since {}", last_copies,
+                  is_complete ? "no other owner is live" : "the masters are out of reach");
+  } else if (is_complete) {
+    spdlog::info("stopping: nothing is left to move");
+  } else {
+    spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");
+  }
+  loop_.stop();
 }
 
 // What the core asks for, under its lock.

@@ -52,6 +52,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   void on_stop_signal();
   void do_chores();
+  void explain_unreadiness();
+  void stop_when_drained();
   void report_foreign_masters();
   void report_lack_of_fleet();
   void dial(const std::vector<protocol::MasterInfo>& masters);
@@ -81,7 +83,10 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_unreachable(Incarnation peer) override;
   void on_lull() override { act(); }
 
+  static constexpr Duration kComplaintInterval = 5s;
+
   const Duration drain_timeout_;
+  const Time started_ = Clock::now();
   Parts parts_;
 
   net::EventLoop loop_;
@@ -89,6 +94,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   Outbox outbox_;
   net::Timer core_timer_;
   std::optional<Time> leave_by_;
+  Ticker complaints_{kComplaintInterval};
   Time last_read_;
   std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.

@@ -118,11 +118,13 @@ startupProbe:
   periodSeconds: 2
   timeoutSeconds: 2
   failureThreshold: 300
+  terminationGracePeriodSeconds: 30
 livenessProbe:
   httpGet: {path: /healthz, port: http, scheme: HTTPS}
   periodSeconds: 10
   timeoutSeconds: 5
   failureThreshold: 6
+  terminationGracePeriodSeconds: 30  # A daemon that hangs has nothing to hand over.
 readinessProbe:
   httpGet: {path: /readyz, port: http, scheme: HTTPS}
   periodSeconds: 2

@@ -9,6 +9,7 @@ metadata:
   labels: {{- $selector | nindent 4 }}
 spec:
   # The old owner must be gone first: its successor needs its name, its socket and its memory.
+  # That is ready, and the next goes, only once every value has all its copies again.
   updateStrategy:
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   minReadySeconds: 5
@@ -22,7 +23,7 @@ spec:
       hostPID: {{ $owners.hostPID }}
       hostNetwork: {{ $owners.hostNetwork }}
       dnsPolicy: ClusterFirstWithHostNet
-      terminationGracePeriodSeconds: {{ add $owners.drainSeconds 30 }}
+      terminationGracePeriodSeconds: {{ add $owners.drainSeconds $owners.lastCopySeconds }}
       initContainers:
         # Kubernetes makes the folder for root. Only the owner may be able to put a socket in it.
         - name: socket-folder
@@ -63,6 +64,9 @@ spec:
             - {name: fleet, containerPort: 7200}
             - {name: http, containerPort: 9200}
           {{- include "poolkv.probes" . | nindent 10 }}
+            # Once ready, it stays so. An upgrade deletes every unready pod at once, and an outage of
+            # the masters would make all of them unready.
+            failureThreshold: 1000000000
           resources:
             requests: {cpu: {{ quote $owners.cpu }}, memory: {{ $memory }}}
             limits: {memory: {{ $memory }}}
