@@ -122,7 +122,7 @@ void check_members(const FleetStatus& status, Problems& found) {
   }
 }
 
-void check_reports(const FleetStatus& status, Problems& found) {
+void check_reports(const FleetStatus& status, Duration proof_within, Problems& found) {
   std::vector<std::string> unheard;
   std::vector<std::string> unleased;
   std::vector<std::string> pinned;
@@ -131,7 +131,8 @@ void check_reports(const FleetStatus& status, Problems& found) {
       continue;
     }
     const protocol::OwnerIdentity& identity = owner.member.identity;
-    if (owner.report.incarnation != owner.member.incarnation) {
+    if (owner.report.incarnation != owner.member.incarnation ||
+        owner.since_proof_of_life > proof_within) {
       unheard.push_back(identity.name);
     }
     if (const size_t shards = owner.report.unleased_shards.size(); shards > 0) {
@@ -169,7 +170,7 @@ void check_data_ports(const FleetStatus& status, Problems& found) {
 
 }  // namespace
 
-std::vector<std::string> FleetStatus::problems() const {
+std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
   if (masters.empty()) {
     return {
         "no master has anything on its disk; put the disks back, or found a new fleet with "
@@ -180,7 +181,7 @@ std::vector<std::string> FleetStatus::problems() const {
   check_masters(*this, found);
   check_members(*this, found);
   if (root_has_leader) {
-    check_reports(*this, found);
+    check_reports(*this, proof_within, found);
     check_data_ports(*this, found);
   }
   if (under_replicated > 0) {

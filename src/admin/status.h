@@ -50,8 +50,9 @@ struct FleetStatus {
     return root_has_leader && leaderless_shards == 0 && lagging_shards == 0;
   }
 
-  // What an operator should look into, in sentences. None means healthy.
-  std::vector<std::string> problems() const;
+  // What an operator should look into, in sentences. None means healthy. Each owner must have
+  // given proof of life, over a link that still stands, and no longer ago than `proof_within`.
+  std::vector<std::string> problems(Duration proof_within = 1h) const;
 };
 
 std::string_view name_of(MasterState state);

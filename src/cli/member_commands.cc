@@ -19,7 +19,7 @@ constexpr Duration kPollInterval = 100ms;
 using Obstacle = std::string (*)(const admin::FleetStatus& status, const std::string& name);
 
 std::string copies_left(const admin::FleetStatus& status, const std::string& name) {
-  for (const auto& [member, report, copies] : status.owners) {
+  for (const auto& [member, report, copies, since_proof_of_life] : status.owners) {
     if (member.identity.name != name) {
       continue;
     }

@@ -59,7 +59,7 @@ std::string tolerance(const admin::FleetStatus& status) {
 std::string totals(const admin::FleetStatus& status) {
   uint64_t pool_bytes = 0;
   OwnerReport sum;
-  for (const auto& [member, report, copies] : status.owners) {
+  for (const auto& [member, report, copies, since_proof_of_life] : status.owners) {
     if (member.state != protocol::OwnerState::kLive &&
         member.state != protocol::OwnerState::kDraining) {
       continue;
@@ -100,7 +100,7 @@ std::string masters(const admin::FleetStatus& status) {
 
 std::string owners(const admin::FleetStatus& status) {
   Table table = {{"OWNER", "STATE", "POOL", "FULL", "COPIES", "HITS", "WORKERS", "OLDEST LEASE"}};
-  for (const auto& [member, report, copies] : status.owners) {
+  for (const auto& [member, report, copies, since_proof_of_life] : status.owners) {
     const uint64_t pool_bytes = member.identity.pool_bytes;
     const std::string oldest_lease =
         fmt::format("{} s, by pid {}", report.oldest_lease_seconds, report.oldest_lease_pid);

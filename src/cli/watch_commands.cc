@@ -12,6 +12,9 @@ namespace poolkv::cli {
 
 namespace {
 
+// The root's leader answers the owners of a large fleet only once a second, and it takes two answers.
+constexpr Duration kTimeForProofs = 3s;
+
 bool is_live(const admin::FleetStatus& status, const std::string& name) {
   const auto is_that_owner = [&](const protocol::OwnerStatus& owner) {
     return owner.member.identity.name == name && owner.member.state == protocol::OwnerState::kLive;
@@ -23,12 +26,15 @@ bool is_live(const admin::FleetStatus& status, const std::string& name) {
          std::ranges::any_of(status.masters, is_that_master);
 }
 
-Result<> check_health(const admin::Access& access, const std::string& name) {
+// An owner that died just before the wait began counts as live for a while yet, and its values as
+// whole. So every owner must prove that it has run since.
+Result<> check_health(const admin::Access& access, const std::string& name, Time began) {
+  const Duration waited = Clock::now() - began;
   const Result<admin::FleetStatus> status = admin::fetch_status(access);
   if (!status) {
     return status.error();
   }
-  std::vector<std::string> problems = status->problems();
+  std::vector<std::string> problems = status->problems(waited);
   if (!name.empty() && !is_live(*status, name)) {
     problems.push_back("there is no live node named " + name);
   }
@@ -60,13 +66,14 @@ int wait(Flags& flags, const Arguments& arguments) {
   std::string name;
   Duration patience = 10min;
   flags.add("NAME", name, "a master or an owner");
-  flags.add("--timeout", patience, "how long to wait");
+  flags.add("--timeout", patience, "how long to wait; at least 3s");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    const Time deadline = Clock::now() + patience;
-    Result<> health = check_health(access, name);
+    const Time began = Clock::now();
+    const Time deadline = began + std::max(patience, kTimeForProofs);
+    Result<> health = check_health(access, name, began);
     while (!health && Clock::now() < deadline) {
       std::this_thread::sleep_for(100ms);
-      health = check_health(access, name);
+      health = check_health(access, name, began);
     }
     return health;
   });

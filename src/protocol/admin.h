@@ -59,6 +59,8 @@ struct OwnerStatus {
   Member member;
   OwnerReport report;   // Known to the root's leader only.
   uint64_t copies = 0;  // Named by the records of the shards that this master leads.
+  // How long ago the root's leader had proof that this very incarnation ran.
+  Duration since_proof_of_life = Duration::max();
 };
 
 // An owner that has a link to a master, and is not served by it.

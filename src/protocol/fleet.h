@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "base/digest.h"
 #include "base/ids.h"
 #include "protocol/reuse.h"
@@ -121,6 +122,7 @@ struct Heartbeat {
   LogIndex known_version{};
   OwnerReport report;  // Its incarnation is zero until the owner has registered.
   ReuseCounts reuse;
+  Time echo;  // The stamp of the latest FleetUpdate, which proves that the owner ran after that.
 };
 
 // Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a
@@ -135,6 +137,7 @@ struct FleetUpdate {
   Settings settings;
   std::vector<Member> changed;  // Since the heartbeat's version.
   RetentionPlan retention;
+  Time stamp;  // On the leader's clock; only echoed.
 };
 
 }  // namespace poolkv::protocol

@@ -170,8 +170,8 @@ protocol::MasterStatus Master::status(Time now) const {
     }
   }
   for (const protocol::Member& member : facts.members) {
-    status.owners.push_back(
-        {member, root_->report_of(member.incarnation), copies[member.incarnation]});
+    status.owners.push_back(root_->status_of(member, now));
+    status.owners.back().copies = copies[member.incarnation];
   }
   return status;
 }

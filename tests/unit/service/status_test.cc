@@ -15,7 +15,8 @@ protocol::MasterStatus answer_of(std::string name, std::vector<protocol::ShardSt
   const auto owner = [](const std::string& owner_name, uint32_t incarnation) {
     return protocol::OwnerStatus{.member = {{owner_name, owner_name}, Incarnation{incarnation}},
                                  .report = {.incarnation = Incarnation{incarnation}},
-                                 .copies = incarnation};
+                                 .copies = incarnation,
+ .since_proof_of_life = 300ms};
   };
   return {.name = name,
           .id = founder_id(name),
@@ -38,6 +39,14 @@ TEST(FleetStatus, CountsEachShardOnceByItsNewestLeader) {
   EXPECT_EQ(status.owners[0].member.identity.name, "o9");
   EXPECT_EQ(status.owners[0].copies, 18);
   EXPECT_THAT(status.problems(), ElementsAre());
+}
+
+TEST(FleetStatus, AnOwnerMustHaveProvedThatItStillRuns) {
+  FleetStatus status = combine({answer_of("m0", {{GroupId{1}}, {GroupId{2}}}), answer_of("m1", {})});
+  EXPECT_THAT(status.problems(300ms), ElementsAre());
+  EXPECT_THAT(status.problems(299ms), ElementsAre(HasSubstr("root's leader: o9, o10")));
+  status.owners[0].since_proof_of_life = Duration::max();
+  EXPECT_THAT(status.problems(), ElementsAre(testing::EndsWith("root's leader: o9")));
 }
 
 TEST(FleetStatus, SaysWhatItCouldNotSee) {

@@ -60,11 +60,18 @@ std::optional<Term> Root::leading_term() const {
   return leader_ ? std::optional(leader_->term) : std::nullopt;
 }
 
-protocol::OwnerReport Root::report_of(Incarnation owner) const {
-  if (!leader_ || !leader_->watches.contains(owner)) {
-    return {};
+// A dead owner counts as live until it is silent. Its last report must not speak for it meanwhile.
+protocol::OwnerStatus Root::status_of(const Member& member, Time now) const {
+  protocol::OwnerStatus status{member};
+  if (!leader_ || !leader_->watches.contains(member.incarnation)) {
+    return status;
   }
-  return leader_->watches.at(owner).heartbeat.report;
+  const Watch& watch = leader_->watches.at(member.incarnation);
+  status.report = watch.heartbeat.report;
+  if (watch.ran_after && context_.owners.serves(watch.link)) {
+    status.since_proof_of_life = now - *watch.ran_after;
+  }
+  return status;
 }
 
 void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now) {
@@ -74,10 +81,18 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   }
   const Incarnation owner = heartbeat.report.incarnation;
   const FleetState::Facts& facts = fleet.facts();
+  Time stamp;
   if (fleet.find(owner) != nullptr) {
     Watch& watch = leader_->watches[owner];
     watch.last_heard = now;
     watch.heartbeat = heartbeat;
+    watch.link = link;
+    if (watch.stamp == Time{}) {
+      watch.stamp = now;
+    } else if (heartbeat.echo == watch.stamp) {
+      watch.ran_after = std::exchange(watch.stamp, now);
+    }
+    stamp = watch.stamp;
     leader_->retention.add(heartbeat.reuse);
     const size_t turns = 1 + (facts.members.size() - 1) / kUpdatesPerRenewal;
     if ((raw(owner) + ++watch.heartbeats) % turns != 0 &&
@@ -85,7 +100,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       return;
     }
   }
-  protocol::FleetUpdate update{facts.version, facts.settings, {}, leader_->retention.plan(now)};
+  protocol::FleetUpdate update{facts.version, facts.settings, {}, leader_->retention.plan(now), stamp};
   if (heartbeat.known_version < facts.version) {
     std::ranges::copy_if(
         facts.members, std::back_inserter(update.changed),

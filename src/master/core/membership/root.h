@@ -17,7 +17,7 @@ class Root : public consensus::StateMachine {
       : context_(context), fresh_secret_(fresh_secret) {}
 
   std::optional<Term> leading_term() const;
-  protocol::OwnerReport report_of(Incarnation owner) const;
+  protocol::OwnerStatus status_of(const protocol::Member& member, Time now) const;
   // Whether the masters or the shard map have changed since the last call.
   bool take_masters_changed() { return std::exchange(masters_changed_, false); }
 
@@ -36,7 +36,10 @@ class Root : public consensus::StateMachine {
   struct Watch {
     std::optional<Time> last_heard;
     protocol::Heartbeat heartbeat;
+    LinkId link{};  // By which that came.
     uint64_t heartbeats = 0;
+    Time stamp;  // The one that the owner has yet to echo.
+    std::optional<Time> ran_after;
     Time proposed_until;  // Its health has just been proposed; give that time to apply.
   };
 

@@ -8,7 +8,7 @@ using protocol::Member;
 using protocol::OwnerState;
 
 void Fleet::send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse) {
-  links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse)});
+  links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse), stamp_});
 }
 
 void Fleet::on_update(const protocol::FleetUpdate& update) {
@@ -19,6 +19,7 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
     context_.settings = update.settings;
   }
   version_ = update.version;
+  stamp_ = update.stamp;
   for (const Member& member : update.changed) {
     take_member(member);
   }

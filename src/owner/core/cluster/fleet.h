@@ -56,6 +56,7 @@ class Fleet {
   Context& context_;
   MasterLinks& links_;
   LogIndex version_{};
+  Time stamp_;
   bool wants_news_ = false;
   bool leaving_ = false;
   bool fenced_ = false;
