@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "admin/fence_delay.h"
 #include "admin/status.h"
 #include "base/ticker.h"
 
@@ -87,6 +88,9 @@ class EventFollower {
     if (known_.origin == FleetId{} || (is_kin(status) && status.version > known_.version)) {
       known_ = status;
     }
+    if (is_kin(status)) {
+      fences_.on_status(status);
+    }
     if (is_kin(status) && (!was_heeded || !has_begun_)) {
       session_->send(link, merger_.subscription());
     }
@@ -113,6 +117,7 @@ class EventFollower {
     }
     if (successor != nullptr) {
       known_ = *successor;
+      fences_.on_founding();
       merger_.on_founding(known_.settings.shards);
       subscribe_again();
     }
@@ -181,7 +186,8 @@ class EventFollower {
   MasterStatus known_;  // The latest of the fleet that is followed.
   std::vector<std::filesystem::file_time_type> credentials_written_ =
       times_of_credentials(access_.credentials_folder);
-  EventMerger merger_{listener_.take};
+  FenceDelay fences_{listener_.take};
+  EventMerger merger_{std::bind_front(&FenceDelay::pass, &fences_)};
   std::optional<Session> session_;
   std::map<LinkId, MasterStatus> statuses_;
   Ticker asks_{kStatusInterval};

@@ -33,6 +33,13 @@ std::string copies_left(const admin::FleetStatus& status, const std::string& nam
   return "";
 }
 
+std::string leases_left(const admin::FleetStatus& status, const std::string& name) {
+  const auto may_serve = [&](const protocol::OwnerStatus& owner) {
+    return owner.member.identity.name == name && owner.member.changed_at > status.fences_hold_through;
+  };
+  return std::ranges::any_of(status.owners, may_serve) ? "its serving leases have yet to end" : "";
+}
+
 std::string replicas_left(const admin::FleetStatus& status, const std::string& name) {
   for (const admin::MasterSummary& master : status.masters) {
     if (master.info.name == name && master.votes > 0) {
@@ -90,8 +97,10 @@ int drain(Flags& flags, const Arguments& arguments) {
 int remove_owner(Flags& flags, const Arguments& arguments) {
   protocol::Order order{.action = Action::kRemoveOwner};
   flags.add("NAME", order.name, "the owner; values that only it holds are lost").required();
+  Duration patience = kOrderPatience;
+  flags.add("--timeout", patience, "how long to wait until it can serve nothing any more");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    return admin::give_order(access, order, kOrderPatience);
+    return order_and_wait(access, order, leases_left, patience);
   });
 }
 

@@ -53,6 +53,8 @@ struct ShardStatus {
   std::vector<MasterId> voters;
   std::vector<MasterId> sound_voters;  // Those of them that keep up, on disks that work.
   uint64_t events = 0;                 // The sequence number of its latest Event.
+  // No incarnation that was fenced by this version of the root can still serve its keys.
+  LogIndex fences_hold_through{};
 };
 
 struct OwnerStatus {

@@ -83,7 +83,9 @@ protocol::Vote Shard::vote(const protocol::QuorumLookup& lookup) const {
   if (!is_settled || roster.is_lost(record->holders)) {
     return protocol::Abstains{};
   }
-  return protocol::Present{record->value, record->holders, roster.is_degraded(record->holders)};
+  protocol::Present present{record->value, record->holders, roster.is_degraded(record->holders)};
+  roster.hide_fenced(present.holders);
+  return present;
 }
 
 const ShardState& Shard::state() {
@@ -105,7 +107,8 @@ protocol::ShardStatus Shard::status(Time now) {
           .roster_version = state_.roster().version,
           .voters = context_.groups.voters(id_),
           .sound_voters = context_.groups.sound_voters(id_, now),
-          .events = state_.events()};
+          .events = state_.events(),
+ .fences_hold_through = leader_->fences_hold_through()};
 }
 
 void Shard::poll(Round& round, Time now) {

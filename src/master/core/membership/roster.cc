@@ -36,6 +36,12 @@ bool Roster::is_away(Incarnation owner) const {
   return entry != nullptr ? entry->state == protocol::OwnerState::kSilent : is_fenced(owner);
 }
 
+void Roster::hide_fenced(std::span<Incarnation> owners) const {
+  std::ranges::replace_if(
+      owners, [&](Incarnation owner) { return owner != Incarnation{} && is_fenced(owner); },
+      protocol::kVacancy);
+}
+
 bool Roster::is_degraded(const Holders& holders) const {
   return std::ranges::any_of(named(holders), [&](Incarnation owner) { return is_away(owner); });
 }

@@ -76,7 +76,16 @@ void RevocationTracker::end_inherited_doubt(Time now, std::vector<Question>& fre
   }
 }
 
+LogIndex RevocationTracker::fences_hold_through() const {
+  const bool all_hold = state_.unsettled_fence() == LogIndex{} || !enforced(Safeguard::kAwaitFence);
+  return all_hold ? state_.roster().version : outwaited_roster_;
+}
+
 std::optional<Settle> RevocationTracker::progress(Time now) {
+  if (now >= waiting_until_) {
+    outwaited_roster_ = std::exchange(waiting_roster_, state_.roster().version);
+    waiting_until_ = now + with_drift(protocol::kServingLease);
+  }
   Settle settle = proposed_;
   for (const Tombstone& tombstone : state_.tombstones()) {
     const auto found = unsettled_.find(tombstone.key);

@@ -39,6 +39,9 @@ class RevocationTracker {
   void on_fence(Time now);
   void end_inherited_doubt(Time now, std::vector<Question>& freed);
 
+  // No incarnation that the root had fenced by this version can still have a lease on the shard.
+  LogIndex fences_hold_through() const;
+
   // What can now be cleared from the replicated state, if there is anything new.
   std::optional<Settle> progress(Time now);
 
@@ -61,6 +64,11 @@ class RevocationTracker {
   std::vector<Digest> doubted_;
 
   Time fenced_leases_end_;
+  // Fences that follow each other closely are never settled, but the earlier ones hold all the same.
+  LogIndex outwaited_roster_{};
+  LogIndex waiting_roster_{};
+  Time waiting_until_;
+
   Settle proposed_;
 };
 

@@ -288,6 +288,8 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
       std::swap(first, second);
     }
   }
+  roster.hide_fenced(found.record.holders);
+  roster.hide_fenced(found.sources);
   leases_.send(question.asker, found);
   if (lookup.is_use) {
     pass_on_touch(*record, question.asker, now);

@@ -36,6 +36,7 @@ class ShardLeader {
   // For the consensus thread.
   void poll(Round& round, Time now);
   uint64_t under_replicated() const { return shortfall_.values(); }
+  LogIndex fences_hold_through() const { return revocations_.fences_hold_through(); }
 
  private:
   struct Renewal {
