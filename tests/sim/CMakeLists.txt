@@ -11,6 +11,7 @@ set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_B
 
 if(POOLKV_SABOTAGE)
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
+                    lead-in-step store-with-lease ready-when-whole keep-last-copies await-fence
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
                     new-disk-new-id retire-for-good predecessor-first reset-as-seen

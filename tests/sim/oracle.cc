@@ -78,6 +78,9 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
       world_.require(std::ranges::count(facts.retired, master.id) == 0,
                      "a retired disk has the name " + master.name + " again");
     }
+    if (effect.fenced) {
+      fences_[effect.fenced->incarnation] = index;
+    }
     const auto* order = std::get_if<protocol::Order>(&command);
     if (effect.fenced && order != nullptr && order->action == protocol::Action::kRemoveOwner) {
       removed_incarnations_.insert(effect.fenced->incarnation);

@@ -58,6 +58,14 @@ class Oracle {
     return replaced_through_ && owner <= *replaced_through_;
   }
 
+  // The version of the root that fenced it, if any has.
+  std::optional<LogIndex> fence_of(Incarnation owner) const {
+    return fences_.contains(owner) ? std::optional(fences_.at(owner)) : std::nullopt;
+  }
+  bool is_leaving(Incarnation owner) const {
+    return fleet_.find(owner) != nullptr && fleet_.find(owner)->leaving;
+  }
+
   Tag begin_put(const Digest& key, uint32_t size, bool pin);
   // What an operation that starts now must not go behind.
   Version seen(const Digest& key) { return keys_[key].seen; }
@@ -127,6 +135,7 @@ class Oracle {
   std::set<uint32_t> damaged_checksums_;
   master::FleetState fleet_;
   std::set<Incarnation> removed_incarnations_;
+  std::map<Incarnation, LogIndex> fences_;
   std::set<MasterId> retired_;
   std::optional<Incarnation> replaced_through_;  // By the last reset of the root to take effect.
 };

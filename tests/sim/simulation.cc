@@ -48,6 +48,8 @@ Simulation::Simulation(uint64_t seed, bool verbose)
 
 const World& Simulation::run() {
   watch_saved_copies();
+  watch_readiness();
+  watch_fences();
   count_quorum_reads();
   operator_.follow_advice();
   for (Worker& worker : workers_) {
@@ -65,8 +67,15 @@ const World& Simulation::run() {
   }
   await([this] { return ask_for_lost_copies(); });
   await([this] { return what_is_unhealed(); });
+  end_late_drains();
   if (world_.chance(0.25)) {
     drain_all_but_one();
+  }
+  if (world_.chance(0.15)) {
+    repair_with_two_masters_apart();
+  }
+  if (world_.chance(0.15)) {
+    overwrite_with_an_owner_apart();
   }
   if (world_.chance(0.15)) {
     serve_without_a_master();
@@ -143,6 +152,41 @@ void Simulation::watch_saved_copies() {
     }
   });
   world_.after(world_.between(0ms, 300ms), [this] { watch_saved_copies(); });
+}
+
+// An upgrade stops the next owner as soon as this one is ready.
+void Simulation::watch_readiness() {
+  for (OwnerProcess& owner : owners_) {
+    if (owner.incarnation() == Incarnation{} || !owner.core().is_ready(owner.clock())) {
+      continue;
+    }
+    oracle_.for_each_record([&](const protocol::Record& record) {
+      for (const Incarnation holder : protocol::named(record.holders)) {
+        if (holder < owner.incarnation() && owner.was(holder)) {
+          world_.require(false, owner.name() + " is ready, and its predecessor is still a holder");
+        }
+      }
+    });
+  }
+  world_.after(world_.between(0ms, 300ms), [this] { watch_readiness(); });
+}
+
+// Once a leader says that a fence holds, that incarnation's workers can hit none of its keys.
+void Simulation::watch_fences() {
+  for (OwnerProcess& owner : owners_) {
+    const std::optional<LogIndex> fence = oracle_.fence_of(owner.incarnation());
+    for (const MasterProcess* master : cluster_.master_hosts()) {
+      if (!fence || !master->is_running()) {
+        continue;
+      }
+      for (const protocol::ShardStatus& shard : master->status().shards) {
+        world_.require(shard.fences_hold_through < *fence ||
+                           !owner.core().links().has_lease(shard.shard, owner.clock()),
+                       owner.name() + " has a lease, and its fence is said to hold");
+      }
+    }
+  }
+  world_.after(world_.between(0ms, 100ms), [this] { watch_fences(); });
 }
 
 // A copy that has vanished is missed only when somebody wants it, on any host.
@@ -222,7 +266,7 @@ std::string Simulation::what_is_unhealed() {
   for (OwnerProcess& owner : owners_) {
     const protocol::OwnerReport report = owner.core().report(owner.clock());
     if (!owner.core().is_ready(owner.clock())) {
-      return owner.name() + " lacks a serving lease";
+      return owner.name() + " is not ready";
     }
     if (!report.unreachable_peers.empty()) {
       return owner.name() + " reports a peer as unreachable";
@@ -280,6 +324,67 @@ void Simulation::serve_without_a_master() {
   network_.heal();
 }
 
+// An order to drain may be committed only after the restart that was to end it.
+void Simulation::end_late_drains() {
+  for (OwnerProcess& owner : owners_) {
+    if (oracle_.is_leaving(owner.incarnation())) {
+      restart(owner);
+    }
+  }
+}
+
+void Simulation::restart(OwnerProcess& owner) {
+  world_.log("restarting " + owner.name());
+  owner.kill();
+  owner.start();
+  await([this] { return what_is_unhealed(); });
+}
+
+void Simulation::cut_link(const Process& one, const Process& other) {
+  world_.log("cutting " + one.name() + " from " + other.name() + ", and leaving it so");
+  const uint64_t ways = world_.random.below(3);
+  if (ways != 0) {
+    network_.cut(one, other);
+  }
+  if (ways != 1) {
+    network_.cut(other, one);
+  }
+}
+
+// Every group keeps its majority, so an owner must be able to join, and its values be repaired.
+void Simulation::repair_with_two_masters_apart() {
+  std::vector<MasterProcess*> members = cluster_.masters;
+  std::erase_if(members, [&](const MasterProcess* master) { return operator_.is_spare(*master); });
+  const size_t one = world_.random.below(members.size());
+  const size_t other = (one + 1 + world_.random.below(members.size() - 1)) % members.size();
+  cut_link(*members[one], *members[other]);
+  restart(owners_[world_.random.below(owners_.size())]);
+  network_.heal();
+  await([this] { return what_is_unhealed(); });
+}
+
+// The other hosts go on writing, and must not fill that owner with copies that it can never free.
+void Simulation::overwrite_with_an_owner_apart() {
+  OwnerProcess& apart = owners_[world_.random.below(owners_.size())];
+  cut_link(apart, *cluster_.masters[world_.random.below(cluster_.masters.size())]);
+  world_.run_for(kTimeToGiveWay);
+  const auto undecided = [&] {
+    return std::ranges::count_if(apart.core().copies().by_slot(), [](const owner::Copy& copy) {
+      return copy.in_use && copy.role == owner::Role::kPending && !copy.ended;
+    });
+  };
+  const auto before = undecided();
+  for (Worker& worker : workers_) {
+    if (&worker.owner() != &apart && worker.is_attached()) {
+      worker.put(keys_.hot, false, false, kCalmTimeout);
+      world_.run_until([&] { return worker.is_idle(); }, 2 * kCalmTimeout);
+    }
+  }
+  await([&] { return undecided() > before ? apart.name() + " keeps undecided copies" : ""; });
+  network_.heal();
+  await([this] { return what_is_unhealed(); });
+}
+
 // The last owner may evict what it has no room for, but no value may leave with the others.
 void Simulation::drain_all_but_one() {
   world_.log("draining all owners but one");
@@ -287,9 +392,14 @@ void Simulation::drain_all_but_one() {
   for (OwnerProcess* owner : leaving) {
     owner->after(0ms, [owner] { owner->core().leave(); });
   }
+  world_.run_for(1ms);
+  const bool is_overdue = world_.chance(0.5);  // As with a --drain-timeout of zero.
+  const auto may_go = [&](const owner::Departure& departure) {
+    return departure.is_complete() || (is_overdue && !departure.must_stay());
+  };
   await([&]() -> std::string {
     for (OwnerProcess* owner : leaving) {
-      if (owner->is_running() && owner->core().departure().is_complete()) {
+      if (owner->is_running() && may_go(owner->core().departure())) {
         owner->kill();
       }
     }

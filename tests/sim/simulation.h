@@ -20,6 +20,8 @@ class Simulation {
   OwnerProcess* running_as(Incarnation incarnation);
 
   void watch_saved_copies();
+  void watch_readiness();
+  void watch_fences();
   void count_quorum_reads();
   // Each is empty when all is well, and otherwise says what is not yet.
   std::string ask_for_lost_copies();
@@ -28,6 +30,11 @@ class Simulation {
   void await(const std::function<std::string()>& what_is_wrong);
   void await_success(Worker& worker, const std::string& call);
   void serve_without_a_master();
+  void end_late_drains();
+  void restart(OwnerProcess& owner);
+  void repair_with_two_masters_apart();
+  void overwrite_with_an_owner_apart();
+  void cut_link(const Process& one, const Process& other);
   void drain_all_but_one();
   void stream_every_value();
   void use_and_empty_the_store();

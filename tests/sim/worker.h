@@ -23,6 +23,7 @@ class Worker {
   void only_read() { only_reads_ = true; }
   void die();
 
+  const OwnerProcess& owner() const { return owner_; }
   bool is_idle() const { return !on_reply_ && views_ == 0; }
   bool is_attached() const { return pool_ != nullptr; }
   // Whether the last call had a definite answer.
