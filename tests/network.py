@@ -35,11 +35,15 @@ def private_network() -> Iterator[None]:
             assert _libc.setns(former.fileno(), _CLONE_NEWNET) == 0
 
 
+def _require_private_network() -> None:
+    here, outside = (os.readlink(f"/proc/{who}/ns/net") for who in ("thread-self", os.getppid()))
+    assert here != outside, "disturb only a private network"
+
+
 @contextmanager
 def dropping(*rules: str) -> Iterator[None]:
     """Drops the packets that match these rules of nftables."""
-    here, outside = (os.readlink(f"/proc/{who}/ns/net") for who in ("thread-self", os.getppid()))
-    assert here != outside, "drop packets only in a private network"
+    _require_private_network()
     table = f"inet cut_{os.urandom(4).hex()}"
     chain = "\n".join(["type filter hook input priority 0;", *(f"{rule} drop" for rule in rules)])
     _configure("nft", "-f", "-", script=f"table {table} {{ chain input {{\n{chain}\n}}\n}}\n")
@@ -53,3 +57,14 @@ def between(one: str, other: str) -> tuple[str, str]:
     """The rules that cut two hosts apart, both ways. Each may be given with a port."""
     one, other = (address.partition(":")[0] for address in (one, other))
     return f"ip saddr {one} ip daddr {other}", f"ip saddr {other} ip daddr {one}"
+
+
+@contextmanager
+def throttled(rate: str) -> Iterator[None]:
+    """All of the private network's traffic shares this rate, as tc writes it."""
+    _require_private_network()
+    _configure("tc", *f"qdisc add dev lo root tbf rate {rate} burst 256k latency 20ms".split())
+    try:
+        yield
+    finally:
+        _configure("tc", "qdisc", "del", "dev", "lo", "root")

@@ -12,6 +12,7 @@ namespace {
 using protocol::Action;
 
 constexpr Duration kOrderPatience = 10s;
+constexpr Duration kFencePatience = 30s;
 constexpr Duration kMovePatience = 10min;
 constexpr Duration kPollInterval = 100ms;
 
@@ -97,7 +98,7 @@ int drain(Flags& flags, const Arguments& arguments) {
 int remove_owner(Flags& flags, const Arguments& arguments) {
   protocol::Order order{.action = Action::kRemoveOwner};
   flags.add("NAME", order.name, "the owner; values that only it holds are lost").required();
-  Duration patience = kOrderPatience;
+  Duration patience = kFencePatience;
   flags.add("--timeout", patience, "how long to wait until it can serve nothing any more");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
     return order_and_wait(access, order, leases_left, patience);

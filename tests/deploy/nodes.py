@@ -2,7 +2,8 @@
 
 It runs whatever pods the real scheduler has placed, from their specifications in the API server.
 Memory limits are shown to a container as its cgroup's files, and are not enforced. There is no
-seccomp, and a failed liveness probe only makes a pod unready.
+seccomp, and a failed liveness probe only makes a pod unready, after as many failures in a row
+as the readiness probe allows.
 """
 
 from __future__ import annotations
@@ -18,7 +19,8 @@ import time
 import urllib.error
 import urllib.request
 from base64 import b64decode
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import UTC, datetime
 from functools import reduce
@@ -51,6 +53,19 @@ class Network:
         inside = f"link set lo up\nlink set eth0 up\naddress add {address}/24 dev eth0\n"
         shell("ip", "-netns", address, "-batch", "-", input=inside)
         return address
+
+    @contextmanager
+    def throttled(self, addresses: Iterable[str], rate: str) -> Iterator[None]:
+        """What each of those hosts receives."""
+        links = [f"veth{address.split('.')[-1]}" for address in addresses]
+        for link in links:
+            limit = f"tbf rate {rate} burst 64k latency 20ms"
+            shell("tc", "qdisc", "add", "dev", link, "root", *limit.split())
+        try:
+            yield
+        finally:
+            for link in links:
+                shell("tc", "qdisc", "del", "dev", link, "root")
 
     def remove_host(self, address: str) -> None:
         """Packets to it are then lost without an answer."""
@@ -185,10 +200,12 @@ class Pod:
             re.sub(r"\$\((\w+)\)", lambda name: sandbox.environment[name[1]], each)
             for each in spec["command"] + spec.get("args", [])
         ]
-        container, asked = Container(sandbox, argv, self.log), False
+        container, asked, failures = Container(sandbox, argv, self.log), False, 0
+        threshold = spec.get("readinessProbe", {}).get("failureThreshold", 1)
         while (status := container.process.poll()) is None:
             if self._kill_at is None:
-                self._report(phase, phase == "Running" and self._passes_probes(spec))
+                failures = 0 if phase == "Running" and self._passes_probes(spec) else failures + 1
+                self._report(phase, failures == 0 or (self.ready and failures < threshold))
             elif time.monotonic() >= self._kill_at:
                 container.signal(signal.SIGKILL)
             elif not asked:

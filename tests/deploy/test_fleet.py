@@ -214,6 +214,38 @@ def test_an_upgrade_replaces_every_pod_and_loses_no_value(fleet):
     assert [owner["pool_bytes"] for owner in status["owners"]] == [320 << 20] * 3
 
 
+def test_an_upgrade_whose_drains_time_out_loses_no_value(fleet):
+    """The owners are on the nodes' network by now. A repair takes far longer than a restart."""
+    for _ in range(4):
+        fleet.pass_values()
+    values = yaml.safe_load((fleet.folder / "values.yaml").read_text())
+    values["owners"]["drainSeconds"] = 0
+    (fleet.folder / "values.yaml").write_text(yaml.dump(values))
+    fleet.follow("Upgrade")
+    fleet.pass_values()
+
+    old = fleet.owners()
+    values["owners"]["extraArgs"] = ["--scrub-rate=16MiB"]
+    (fleet.folder / "values.yaml").write_text(yaml.dump(values))
+    with fleet.nodes.network.throttled(fleet.nodes.addresses.values(), "8mbit"):
+        fleet.follow("Upgrade")
+
+    fleet.pass_values()
+    assert all("stopping at the --drain-timeout" in pod.log.read_text() for pod in old)
+    assert all("not ready until" in pod.log.read_text() for pod in fleet.owners())
+
+
+def test_owners_stay_ready_without_their_masters(fleet):
+    """Or an upgrade would replace all of them at once."""
+    owners = fleet.owners()
+    fleet.api.kubectl("scale", "statefulset/poolkv-master", "--replicas=0", NAMESPACE)
+    wait_until(lambda: not fleet.masters(), "the masters have gone")
+    with pytest.raises(AssertionError, match="gave up waiting"):
+        wait_until(lambda: not all(pod.ready for pod in owners), "one is unready", PATIENCE / 6)
+    fleet.api.kubectl("scale", "statefulset/poolkv-master", "--replicas=3", NAMESPACE)
+    fleet.pass_values()
+
+
 def test_an_owner_refuses_a_pool_beyond_its_containers_limit(fleet):
     with pytest.raises(AssertionError, match=r"the cgroup .* give a smaller --pool"):
         flags = "--name=x --masters=127.0.0.1:1 --listen=127.0.0.1:0 --http=127.0.0.1:0 --pool=2GiB"

@@ -264,6 +264,17 @@ TEST_F(NodeTest, ALeaderThatCallersCannotReachGivesWayUntilTheyCan) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, ALeaderThatIsCutOffFromTheRootsGivesWay) {
+  machine(0).reach = machine(1).reach = machine(2).reach = 1;
+  fleet_->run(1s);
+  fleet_->cut(0, 1);
+  fleet_->cut(1, 0);
+  EXPECT_LT(time_to_new_leader(), 3s);
+  fleet_->run(30s);
+  EXPECT_NE(fleet_->sure_leader(kShard).value_or(1), 1);
+  EXPECT_TRUE(commits());
+}
+
 TEST_F(NodeTest, NoGroupMovesForAnEvenSplitOrForCallersThatComeAndGo) {
   const uint64_t terms = fleet_->total(&Counters::terms_led);
   fleet_->set_writing(false);

@@ -1,0 +1,72 @@
+"""Bugs 7 and 9: one link that stays down costs no value."""
+
+from contextlib import suppress
+
+import poolkv
+from harness import KIB, PATIENCE, payload, put_eventually, read, wait_until
+from hosts import masters_at
+from network import between, dropping
+
+MASTERS = masters_at("m0", "m1", "m2")
+
+
+def start_fleet(hosts, owners):
+    hosts.found(MASTERS, "--shards", 12)
+    started = [hosts.start_owner(host, MASTERS, pool_mib=32) for host in range(owners)]
+    for owner in started:
+        wait_until(owner.is_ready, f"{owner.name} is ready")
+    hosts.await_health(MASTERS)
+    return started
+
+
+def leaders(hosts):
+    """The addresses of the root's leader, and of another master that leads shards."""
+    found = []
+
+    def are_apart():
+        masters = hosts.status(MASTERS)["masters"]
+        root = [each for each in masters if each["leads_root"]]
+        others = [each for each in masters if each["leads"] and not each["leads_root"]]
+        found[:] = [MASTERS[each["name"]] for each in root[:1] + others[:1]]
+        return root and others
+
+    wait_until(are_apart, "the groups are spread over the masters")
+    return found
+
+
+def test_shards_hear_of_a_dead_owner_while_their_leader_is_cut_off_from_the_roots(hosts):
+    owners = start_fleet(hosts, owners=4)
+    values = {f"key {number}": payload(number, 4 * KIB) for number in range(200)}
+    writer, reader = hosts.connect(owners[0]), hosts.connect(owners[3])
+    for key, value in values.items():
+        put_eventually(writer, key, value, pin=True)
+
+    def are_repaired():
+        with suppress(poolkv.Retry):
+            return all("o0" not in reader.where(key).owners for key in values)
+        return False
+
+    with dropping(*between(*leaders(hosts))):
+        owners[0].kill()
+        wait_until(are_repaired, "no record names the dead owner")
+        owners[0].restart()
+        wait_until(owners[0].is_ready, "its successor has a lease on every shard")
+        owners[1].restart()
+        assert all(read(reader, key) == value for key, value in values.items())
+
+
+def test_an_owner_that_is_cut_off_from_one_master_evicts_nothing_for_that_masters_shards(hosts):
+    owners = start_fleet(hosts, owners=6)  # So many that the master does not give way for one.
+    stores = [hosts.connect(owner) for owner in owners]
+    values = {f"key {number}": payload(number, 256 * KIB) for number in range(60)}
+    for number, (key, value) in enumerate(values.items()):
+        put_eventually(stores[number % len(stores)], key, value)
+
+    block = payload("hot", 256 * KIB)
+    with dropping(*between(owners[0].address, leaders(hosts)[1])):
+        wait_until(lambda: not owners[0].is_ready(), "its leases with that master have ended")
+        for _ in range(60):  # Its share of those shards' puts is several times its pool.
+            for store in stores[1:]:
+                for number in range(12):
+                    put_eventually(store, f"hot {number}", block)
+        assert all(stores[1].contains_many(list(values), timeout=PATIENCE))

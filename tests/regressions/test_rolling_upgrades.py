@@ -1,0 +1,157 @@
+"""Bugs 2 and 3: neither `/readyz` nor `poolkv wait` lets the next owner stop too soon."""
+
+import os
+import signal
+import subprocess
+import time
+from contextlib import ExitStack
+
+from harness import BIN, KIB, MIB, PATIENCE, payload, put_eventually, read, running, wait_until
+from hosts import masters_at
+from network import dropping, throttled
+
+MASTERS = masters_at("m0", "m1", "m2")
+DATA_LINKS = ("tcp dport 7200", "tcp sport 7200")
+
+
+def start_fleet(hosts, owners=3, replicas=2):
+    """Every drain times out at once."""
+    hosts.found(MASTERS, "--shards", 6, "--replicas", replicas)
+    started = [hosts.start_owner(host, MASTERS, "--drain-timeout", "0s") for host in range(owners)]
+    for owner in started:
+        wait_until(owner.is_ready, f"{owner.name} is ready")
+    hosts.await_health(MASTERS)
+    return started
+
+
+def pin_values(hosts, owners, count=60, size=16 * KIB):
+    stores = [hosts.connect(owner) for owner in owners]
+    values = {f"key {number}": payload(number, size) for number in range(count)}
+    for number, (key, value) in enumerate(values.items()):
+        put_eventually(stores[number % len(stores)], key, value, pin=True)
+    hosts.await_health(MASTERS)
+    return values
+
+
+def lost(hosts, owner, values):
+    store = hosts.connect(owner)
+    return [key for key, value in values.items() if read(store, key) != value]
+
+
+def times_joined(owner):
+    return owner.log().count("joined the fleet")
+
+
+def test_an_upgrade_that_goes_by_readiness_loses_nothing_when_its_drains_time_out(hosts):
+    owners = start_fleet(hosts)
+    values = pin_values(hosts, owners, size=MIB // 2)
+    with throttled("100mbit"):
+        for owner in owners[:2]:
+            owner.terminate()
+            owner.restart()
+            wait_until(owner.is_ready, f"{owner.name} is ready")
+    assert not lost(hosts, owners[2], values)
+
+
+def test_a_successor_serves_but_is_not_ready_until_the_copies_are_made_again(hosts):
+    owners = start_fleet(hosts)
+    values = pin_values(hosts, owners)
+    with dropping(*DATA_LINKS):
+        owners[0].restart()
+        wait_until(lambda: times_joined(owners[0]) == 2, "it has joined")
+        assert all(hosts.connect(owners[0]).contains_many(list(values), timeout=PATIENCE))
+        wait_until(lambda: owners[0].is_ready() or "not ready until" in owners[0].log(), "it says")
+        assert not owners[0].is_ready()
+        # Kubernetes would replace all the others at once, if they were unready too.
+        wait_until(lambda: owners[1].is_ready() and owners[2].is_ready(), "the others are ready")
+    wait_until(owners[0].is_ready, "the copies are made again")
+    owners[1].restart()
+    assert not lost(hosts, owners[2], values)
+
+
+def stop_and_see_it_stay(owner):
+    os.kill(owner.pid, signal.SIGTERM)
+    wait_until(lambda: "staying beyond" in owner.log() or not owner.is_running(), "it has decided")
+    assert owner.is_running()
+
+
+def test_an_owner_outstays_its_timeout_until_its_last_copies_have_moved(hosts):
+    owners = start_fleet(hosts, replicas=1)
+    values = pin_values(hosts, owners)
+    with dropping(*DATA_LINKS):
+        stop_and_see_it_stay(owners[0])
+    assert owners[0].exit_status() == 0
+    owners[0].restart()
+    assert not lost(hosts, owners[1], values)
+
+
+def test_a_second_signal_gives_the_last_copies_up(hosts):
+    owners = start_fleet(hosts, replicas=1)
+    pin_values(hosts, owners)
+    with dropping(*DATA_LINKS):
+        stop_and_see_it_stay(owners[0])
+        owners[0].terminate()
+
+
+def test_both_holders_of_a_value_may_be_stopped_at_once(hosts):
+    owners = start_fleet(hosts)
+    values = pin_values(hosts, owners)
+    for owner in owners[:2]:
+        os.kill(owner.pid, signal.SIGTERM)
+    for owner in owners[:2]:
+        assert owner.exit_status() == 0
+    for owner in owners[:2]:
+        owner.restart()
+    assert not lost(hosts, owners[2], values)
+
+
+def test_wait_does_not_pass_on_an_owner_that_has_just_stood_still(hosts):
+    owner = start_fleet(hosts)[0]
+    with owner.paused():
+        done = hosts.tool(MASTERS, "wait", owner.name, "--timeout", "3s")
+    assert "gave up waiting" in done.stderr
+    hosts.await_health(MASTERS, owner.name)
+
+
+def await_first_of_many_waits(owner):
+    """The predecessor could pass for its successor only for a moment, which one of them meets."""
+    command = [BIN / "poolkv", "wait", owner.name, "--masters", ",".join(MASTERS.values())]
+    with ExitStack() as stack:
+        waits = []
+        for _ in range(10):
+            if any(wait.poll() == 0 for wait in waits):
+                break
+            waits.append(stack.enter_context(running(*command, stderr=subprocess.DEVNULL)))
+            time.sleep(0.01)
+        wait_until(lambda: any(wait.poll() == 0 for wait in waits), "a wait has passed")
+
+
+def test_owners_that_are_killed_in_turn_with_only_wait_between_lose_nothing(hosts):
+    owners = start_fleet(hosts, owners=4)
+    values = pin_values(hosts, owners, count=400)
+    for owner in owners * 3:
+        before = times_joined(owner)
+        owner.restart()
+        await_first_of_many_waits(owner)
+        assert times_joined(owner) == before + 1
+    assert not lost(hosts, owners[0], values)
+
+
+def test_a_value_that_lacks_two_copies_is_counted_once(hosts):
+    owners = start_fleet(hosts, owners=4)
+    values = pin_values(hosts, owners, count=200)
+    store = hosts.connect(owners[3])
+    with dropping(*DATA_LINKS):  # So that nothing is repaired.
+        holders = [set(store.where(key, timeout=PATIENCE).owners) for key in values]
+        gone = max(holders, key=holders.count)
+        for owner in owners:
+            if owner.name in gone:
+                owner.kill()
+
+        def is_counted():
+            status = hosts.status(MASTERS)
+            silent = {each["name"] for each in status["owners"] if each["state"] == "silent"}
+            short = sum(bool(each & gone) for each in holders)
+            return silent == gone and status["under_replicated"] == short
+
+        wait_until(is_counted, "each value that is short counts once")
