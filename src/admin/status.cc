@@ -268,7 +268,8 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
       status.settings.shards - std::min<uint32_t>(status.settings.shards, shards.size());
   status.fences_hold_through = status.leaderless_shards == 0 ? newest.version : LogIndex{};
   for (const auto& [id, led] : shards) {
-    status.fences_hold_through = std::min(status.fences_hold_through, led.first.fences_hold_through);
+    status.fences_hold_through =
+        std::min(status.fences_hold_through, led.first.fences_hold_through);
   }
   for (const protocol::MasterInfo& info : newest.masters) {
     status.masters.push_back(summarize(info, answers));

@@ -36,7 +36,8 @@ std::string copies_left(const admin::FleetStatus& status, const std::string& nam
 
 std::string leases_left(const admin::FleetStatus& status, const std::string& name) {
   const auto may_serve = [&](const protocol::OwnerStatus& owner) {
-    return owner.member.identity.name == name && owner.member.changed_at > status.fences_hold_through;
+    return owner.member.identity.name == name &&
+           owner.member.changed_at > status.fences_hold_through;
   };
   return std::ranges::any_of(status.owners, may_serve) ? "its serving leases have yet to end" : "";
 }

@@ -12,7 +12,8 @@ namespace poolkv::cli {
 
 namespace {
 
-// The root's leader answers the owners of a large fleet only once a second, and it takes two answers.
+// The root's leader answers the owners of a large fleet only once a second, and it takes two
+// answers.
 constexpr Duration kTimeForProofs = 3s;
 
 bool is_live(const admin::FleetStatus& status, const std::string& name) {

@@ -108,7 +108,7 @@ protocol::ShardStatus Shard::status(Time now) {
           .voters = context_.groups.voters(id_),
           .sound_voters = context_.groups.sound_voters(id_, now),
           .events = state_.events(),
- .fences_hold_through = leader_->fences_hold_through()};
+          .fences_hold_through = leader_->fences_hold_through()};
 }
 
 void Shard::poll(Round& round, Time now) {

@@ -125,8 +125,9 @@ void Daemon::on_stop_signal() {
     loop_.stop();
     return;
   }
-  spdlog::info("moving values away for {}, and last copies for longer; a second signal stops at once",
-               service::format_duration(drain_timeout_));
+  spdlog::info(
+      "moving values away for {}, and last copies for longer; a second signal stops at once",
+      service::format_duration(drain_timeout_));
   leave_by_ = Clock::now() + drain_timeout_;
   tell([&](Time) { core_.leave(); });
 }

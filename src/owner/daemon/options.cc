@@ -33,7 +33,8 @@ void add_flags(service::Flags& flags, Options& options) {
             kMaxTransferThreads);
   flags.add("--congestion-control", options.congestion_control,
             "TCP's, for values; reno if the kernel refuses it");
-  flags.add("--drain-timeout", options.drain_timeout, "how long after SIGTERM to move values away; last copies get longer");
+  flags.add("--drain-timeout", options.drain_timeout,
+            "how long after SIGTERM to move values away; last copies get longer");
   flags.add_size("--scrub-rate", options.scrub_rate,
                  "how much of the pool to verify each second; 0 for none");
 }

@@ -16,7 +16,7 @@ protocol::MasterStatus answer_of(std::string name, std::vector<protocol::ShardSt
     return protocol::OwnerStatus{.member = {{owner_name, owner_name}, Incarnation{incarnation}},
                                  .report = {.incarnation = Incarnation{incarnation}},
                                  .copies = incarnation,
- .since_proof_of_life = 300ms};
+                                 .since_proof_of_life = 300ms};
   };
   return {.name = name,
           .id = founder_id(name),
@@ -42,7 +42,8 @@ TEST(FleetStatus, CountsEachShardOnceByItsNewestLeader) {
 }
 
 TEST(FleetStatus, AnOwnerMustHaveProvedThatItStillRuns) {
-  FleetStatus status = combine({answer_of("m0", {{GroupId{1}}, {GroupId{2}}}), answer_of("m1", {})});
+  FleetStatus status =
+      combine({answer_of("m0", {{GroupId{1}}, {GroupId{2}}}), answer_of("m1", {})});
   EXPECT_THAT(status.problems(300ms), ElementsAre());
   EXPECT_THAT(status.problems(299ms), ElementsAre(HasSubstr("root's leader: o9, o10")));
   status.owners[0].since_proof_of_life = Duration::max();

@@ -100,7 +100,8 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       return;
     }
   }
-  protocol::FleetUpdate update{facts.version, facts.settings, {}, leader_->retention.plan(now), stamp};
+  protocol::FleetUpdate update{
+      facts.version, facts.settings, {}, leader_->retention.plan(now), stamp};
   if (heartbeat.known_version < facts.version) {
     std::ranges::copy_if(
         facts.members, std::back_inserter(update.changed),

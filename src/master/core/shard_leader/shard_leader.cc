@@ -82,9 +82,8 @@ void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardReque
   leases_.open(owner, request.epoch, link, now, cleared_);
   revocations_.on_renewed(owner);
   clear_debts(now);
-  const protocol::Renewed answer{renew.sent,
-                                 proposals_.is_overloaded() ? Percent{0} : admitted_saves,
- shortfall_.is_none()};
+  const protocol::Renewed answer{
+      renew.sent, proposals_.is_overloaded() ? Percent{0} : admitted_saves, shortfall_.is_none()};
   if (!leases_.is_open(owner, request.epoch)) {
     link->send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
   } else if (!answer_renewal(owner, answer, now)) {

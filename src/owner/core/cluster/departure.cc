@@ -46,11 +46,12 @@ bool Departure::must_stay() const {
   }
   return std::ranges::any_of(copies_.by_slot(), [&](const Copy& copy) {
     // Another owner's put may have been committed with this copy, and the news be on its way.
-    const bool may_be_saved = copy.role == Role::kSaved ||
-                              (copy.role == Role::kPending && copy.whole &&
-                               copy.value.id.writer != context_.self);
+    const bool may_be_saved =
+        copy.role == Role::kSaved ||
+        (copy.role == Role::kPending && copy.whole && copy.value.id.writer != context_.self);
     return may_be_saved && is_only_here(copy) &&
-           context_.now < links_.served_until(context_.shard_of(copy.value.key)) + kPatienceWithShard;
+           context_.now <
+               links_.served_until(context_.shard_of(copy.value.key)) + kPatienceWithShard;
   });
 }
 
@@ -62,9 +63,10 @@ size_t Departure::last_copies() const {
 
 // A holder that is silent may be dead, and one that is draining may go first.
 bool Departure::is_only_here(const Copy& copy) const {
-  return !copy.ended && std::ranges::none_of(protocol::named(copy.holders), [&](Incarnation holder) {
-    return holder != context_.self && fleet_.is_live(holder);
-  });
+  return !copy.ended &&
+         std::ranges::none_of(protocol::named(copy.holders), [&](Incarnation holder) {
+           return holder != context_.self && fleet_.is_live(holder);
+         });
 }
 
 }  // namespace poolkv::owner
