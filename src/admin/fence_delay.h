@@ -7,8 +7,7 @@
 namespace poolkv::admin {
 
 // The root commits a fence before the shards hear of it, and the fenced owner's leases run on for a
-// while after that. This holds the event back until they are over, and the root's later ones with
-// it.
+// while after that. This holds the event, and the root's later ones, back until they are over.
 class FenceDelay {
  public:
   explicit FenceDelay(EventMerger::Sink sink) : sink_(std::move(sink)) {}

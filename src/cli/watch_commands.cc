@@ -12,8 +12,7 @@ namespace poolkv::cli {
 
 namespace {
 
-// The root's leader answers the owners of a large fleet only once a second, and it takes two
-// answers.
+// A proof takes two answers from the root, which the owners of a large fleet get a second apart.
 constexpr Duration kTimeForProofs = 3s;
 
 bool is_live(const admin::FleetStatus& status, const std::string& name) {

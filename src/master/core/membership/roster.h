@@ -25,8 +25,7 @@ struct Roster {
   bool is_fenced(Incarnation owner) const;  // So is a vacancy.
   bool is_away(Incarnation owner) const;    // Fenced or silent.
 
-  // A reader that is cut off from the root may not know of a fence, so it is told only of a
-  // vacancy.
+  // A reader that is cut off from the root may not know of a fence, so it is told of a vacancy.
   void hide_fenced(std::span<Incarnation> owners) const;
 
   bool is_degraded(const protocol::Holders& holders) const;  // Some holder is away.

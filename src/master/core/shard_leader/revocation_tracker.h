@@ -64,8 +64,7 @@ class RevocationTracker {
   std::vector<Digest> doubted_;
 
   Time fenced_leases_end_;
-  // Fences that follow each other closely are never settled, but the earlier ones hold all the
-  // same.
+  // Fences that follow each other closely are never settled, but the earlier ones hold anyway.
   LogIndex outwaited_roster_{};
   LogIndex waiting_roster_{};
   Time waiting_until_;

@@ -287,8 +287,10 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
       std::swap(first, second);
     }
   }
-  roster.hide_fenced(found.record.holders);
-  roster.hide_fenced(found.sources);
+  if (!roster.is_fenced(question.asker)) {  // Or it would drop a copy that the record names.
+    roster.hide_fenced(found.record.holders);
+    roster.hide_fenced(found.sources);
+  }
   leases_.send(question.asker, found);
   if (lookup.is_use) {
     pass_on_touch(*record, question.asker, now);
