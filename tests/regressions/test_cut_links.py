@@ -3,7 +3,7 @@
 from contextlib import suppress
 
 import poolkv
-from harness import KIB, PATIENCE, payload, put_eventually, read, wait_until
+from harness import KIB, MIB, PATIENCE, payload, put_eventually, read, wait_until
 from hosts import masters_at
 from network import between, dropping
 
@@ -55,6 +55,11 @@ def test_shards_hear_of_a_dead_owner_while_their_leader_is_cut_off_from_the_root
         assert all(read(reader, key) == value for key, value in values.items())
 
 
+def passing_bytes(hosts, owner):
+    listed = hosts.status(MASTERS)["owners"]
+    return next(each["passing_bytes"] for each in listed if each["name"] == owner.name)
+
+
 def test_an_owner_that_is_cut_off_from_one_master_evicts_nothing_for_that_masters_shards(hosts):
     owners = start_fleet(hosts, owners=6)  # So many that the master does not give way for one.
     stores = [hosts.connect(owner) for owner in owners]
@@ -69,4 +74,6 @@ def test_an_owner_that_is_cut_off_from_one_master_evicts_nothing_for_that_master
             for store in stores[1:]:
                 for number in range(12):
                     put_eventually(store, f"hot {number}", block)
+        # It rightly takes a few while a lease is running out.
+        wait_until(lambda: passing_bytes(hosts, owners[0]) < 8 * MIB, "its pool is not clogged")
         assert all(stores[1].contains_many(list(values), timeout=PATIENCE))
