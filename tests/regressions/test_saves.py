@@ -65,7 +65,8 @@ class Saved:
         for owner in self.stores:
             if not owner.is_running():
                 owner.restart()
-                wait_until(owner.is_ready, f"{owner.name} is back")
+        for owner in self.stores:
+            wait_until(owner.is_ready, f"{owner.name} is back")
         answers = []
 
         def is_answered():
