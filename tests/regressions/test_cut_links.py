@@ -70,10 +70,10 @@ def test_an_owner_that_is_cut_off_from_one_master_evicts_nothing_for_that_master
     block = payload("hot", 256 * KIB)
     with dropping(*between(owners[0].address, leaders(hosts)[1])):
         wait_until(lambda: not owners[0].is_ready(), "its leases with that master have ended")
-        for _ in range(60):  # Its share of those shards' puts is several times its pool.
+        for _ in range(25):  # Its share of those shards' puts is more than its pool.
             for store in stores[1:]:
-                for number in range(12):
+                for number in range(30):
                     put_eventually(store, f"hot {number}", block)
         # It rightly takes a few while a lease is running out.
-        wait_until(lambda: passing_bytes(hosts, owners[0]) < 8 * MIB, "its pool is not clogged")
+        wait_until(lambda: passing_bytes(hosts, owners[0]) < 4 * MIB, "its pool is not clogged")
         assert all(stores[1].contains_many(list(values), timeout=PATIENCE))
