@@ -1,18 +1,24 @@
 """SGLang's own HiCacheController, with its threads and pools on the CPU, loads the backend."""
 
+import os
+import subprocess
+import sys
 import threading
 import uuid
 from array import array
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 import torch
+from sglang.srt.environ import envs
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.managers.io_struct import (
     BeginWeightUpdateReqInput,
+    ClearHiCacheReqInput,
     EndWeightUpdateReqInput,
     FlushCacheReqInput,
     RpcReqInput,
@@ -20,17 +26,21 @@ from sglang.srt.managers.io_struct import (
 from sglang.srt.managers.scheduler import Scheduler
 from sglang.srt.managers.scheduler_components.weight_updater import SchedulerWeightUpdaterManager
 from sglang.srt.mem_cache.allocator import TokenToKVPoolAllocator
+from sglang.srt.mem_cache.device_pool_info import MambaStateBufferInfo
 from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolName, PoolTransfer
 from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool
+from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import get_context, get_parallel
 from transformers import LlamaConfig
 
 from engines import HASTY, PATIENT, documented_config, frozen
-from harness import PATIENCE
+from harness import PATIENCE, ROOT, running, wait_until
+from known_bugs import known_bug, promise
 from poolkv.integrations import sglang_weights
+from poolkv.integrations._digest import digest_model
 from poolkv.integrations.sglang import PoolKVStorage
 
 PAGE = 16
@@ -80,6 +90,7 @@ class ModelAlone:
             is_fully_idle=None,
             scheduler=mock.Mock(),
         )
+        self.pause_state = SimpleNamespace(paused=False)
         self.flush_cache()
 
     def _process_input_request(self, request):
@@ -92,6 +103,9 @@ class ModelAlone:
 
     def flush_cache(self):
         return True
+
+    def ingest_requests(self):
+        pass
 
     def run_batch(self):
         pass
@@ -126,12 +140,22 @@ class Rank:
     def pages_at(self, indices):
         return [self.pool.get_data_page(int(index)).clone() for index in indices[::PAGE]]
 
+    def start_backup(self, tokens=PROMPT):
+        indices = self.pool.alloc(len(tokens))
+        hashes = self.controller.get_hash_str(tokens, None, PAGE)
+        self.controller.write_storage(indices, tokens, hashes)
+        return indices
+
+    def finish_backup(self, indices):
+        def is_done():
+            self.scheduler.ingest_requests()
+            return not self.controller.ack_backup_queue.empty()
+
+        wait_until(is_done, "the backup has ended")
+        return self.pages_at(indices[: self.controller.ack_backup_queue.get().completed_tokens])
+
     def back_up(self):
-        indices = self.pool.alloc(len(PROMPT))
-        hashes = self.controller.get_hash_str(PROMPT, None, PAGE)
-        self.controller.write_storage(indices, PROMPT, hashes)
-        operation = self.controller.ack_backup_queue.get(timeout=PATIENCE)
-        return self.pages_at(indices[: operation.completed_tokens])
+        return self.finish_backup(self.start_backup())
 
     def prefetch(self, tokens=PROMPT):
         self.controller.prefetch("request", tokens)
@@ -147,21 +171,31 @@ class Rank:
         return self.pages_at(operation.host_indices[:completed])
 
 
-@pytest.fixture(scope="module", autouse=True)
-def sglang_process(tmp_path_factory):
-    store = torch.distributed.HashStore()
-    torch.distributed.init_process_group("gloo", store=store, rank=0, world_size=1)
-    folder = str(tmp_path_factory.mktemp("model"))
+@contextmanager
+def in_sglang(folder, store, rank=0, ranks=1):
+    torch.distributed.init_process_group("gloo", store=store, rank=rank, world_size=ranks)
     methods = {name: each for name, each in vars(ModelAlone).items() if callable(each)}
-    group = SimpleNamespace(world_size=1, cpu_group=None)
+    group = SimpleNamespace(world_size=ranks, cpu_group=None)
+    sizes = dict.fromkeys(("tp_size", "attn_tp_size", "moe_tp_size"), ranks)
     with (
         get_context().override_server_args(enable_hierarchical_cache=True, model_path=folder),
-        get_parallel().override(tp_group=group),
+        get_parallel().override(tp_group=group, **sizes),
         mock.patch.multiple(Scheduler, **methods),
     ):
         load_plugins()
         yield
     torch.distributed.destroy_process_group()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def sglang_process(tmp_path_factory):
+    with in_sglang(str(tmp_path_factory.mktemp("model")), torch.distributed.HashStore()):
+        yield
+
+
+def with_arguments(**arguments):
+    own = {"enable_hierarchical_cache": True, "model_path": str(Path(__file__).parent)}
+    return get_context().override_server_args(**own | arguments)
 
 
 @pytest.fixture
@@ -258,7 +292,97 @@ def test_after_an_update_it_stays_out_of_the_pool_until_a_flush(cluster, rank):
     assert all(map(torch.equal, saved, loaded))
 
 
-@pytest.mark.parametrize("argument", [{"enable_lora": True}, {"enable_eplb": True}], ids=str)
+def test_backups_wait_for_a_check_and_one_serves_them_all(cluster, rank):
+    server = rank(cluster.owners[0])
+    server.scheduler.run_batch()
+    backups = [server.start_backup(PROMPT[: pages * PAGE]) for pages in (1, 2, 3)]
+    assert server.prefetch() == []
+    with mock.patch.object(sglang_weights, "digest_model", wraps=digest_model) as digests:
+        assert len(server.finish_backup(backups[0])) == 1
+        server.scheduler.run_batch()
+        assert [len(server.finish_backup(each)) for each in backups[1:]] == [2, 3]
+    assert digests.call_count == 1
+
+
+def test_nothing_is_saved_after_a_write_that_comes_with_no_request(cluster, rank, caplog):
+    written = rank(cluster.owners[0])
+    written.scheduler.run_batch()
+    written.scheduler.runner.model.weight.data.add_(1)
+    written.scheduler.run_batch()
+    assert written.back_up() == []
+    assert "the weights changed unannounced" in caplog.text
+    assert rank(cluster.owners[3]).prefetch() == []
+
+
+def test_pages_of_such_a_write_stay_out_after_a_request_has_undone_it(cluster, rank):
+    written = rank(cluster.owners[0])
+    written.scheduler.runner.model.weight.data.add_(1)
+    written.scheduler.run_batch()
+    written.scheduler._process_input_request(add_to_weights(-1))
+    assert written.back_up() == []
+    written.scheduler._process_input_request(FlushCacheReqInput())
+    written.scheduler.run_batch()
+    assert len(written.back_up()) == PAGES
+
+
+@known_bug(26)
+def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(cluster, rank):
+    written = rank(cluster.owners[0])
+    written.scheduler.runner.model.weight.data.add_(1)
+    written.scheduler.run_batch()
+    written.scheduler.runner.model.weight.data.sub_(1)
+    saved = written.back_up()
+    with promise():
+        assert not saved
+
+
+def test_a_write_to_one_rank_stops_the_backups_of_another(cluster, tmp_path):
+    command = [sys.executable, Path(__file__).with_name("sglang_two_ranks.py")]
+    own = {"PYTHONPATH": str(ROOT / "tests"), "GLOO_SOCKET_IFNAME": "lo"}
+    options = {"env": os.environ | own, "stdout": subprocess.PIPE}
+    with (
+        running(*command, 0, tmp_path, cluster.owners[0].socket, **options) as first,
+        running(*command, 1, tmp_path, cluster.owners[0].socket, **options),
+    ):
+        assert f"backed up: {PAGES} 0" in first.communicate(timeout=5 * PATIENCE)[0]
+
+
+def test_a_paused_server_hears_of_the_end_of_a_backup_that_had_waited(cluster, rank):
+    server = rank(cluster.owners[0])
+    server.scheduler.run_batch()
+    server.start_backup()
+    acks, ended = server.controller.ack_backup_queue, []
+    server.scheduler.pause_state.paused = True
+    server.scheduler.tree_cache = SimpleNamespace(
+        transfers_in_flight=lambda: not ended,
+        check_hicache_events=lambda: acks.empty() or ended.append(acks.get()),
+    )
+    wait_until(lambda: server.scheduler.ingest_requests() or ended, "the cache could be flushed")
+
+
+def test_a_backup_that_waits_for_a_check_does_not_hold_up_a_detach(cluster, rank):
+    server = rank(cluster.owners[0])
+    server.scheduler.run_batch()
+    server.start_backup()
+    wait_until(server.controller.backup_queue.empty, "the backup waits")
+    server.controller.detach_storage_backend()
+    assert rank(cluster.owners[3]).prefetch() == []
+
+
+@pytest.mark.parametrize(
+    "argument",
+    [
+        {"enable_lora": True},
+        {"enable_eplb": True},
+        {"kt_weight_path": "experts"},
+        {"enable_paged_experts": True},
+        {"load_format": "expert_pack"},
+        {"engram_config": {"placement": "cpu"}},
+        {"engram_config": SimpleNamespace(placement="gpu", replication="group_shards")},
+        {"disaggregation_mode": "decode"},
+    ],
+    ids=str,
+)
 def test_weights_that_it_cannot_name_are_refused(cluster, rank, argument):
     config = rank(cluster.owners[0]).controller.storage_config
     with get_context().override_server_args(**argument), pytest.raises(ValueError, match="name"):
@@ -268,12 +392,13 @@ def test_weights_that_it_cannot_name_are_refused(cluster, rank, argument):
 def finds_what_another_saved(config, pool_name, pool=None, arguments=None, **differences):
     weights = str(uuid.uuid4())
     page = [PoolTransfer(pool_name, torch.arange(PAGE), keys=["page"])]
-    Scheduler(weights)
+    with with_arguments():
+        Scheduler(weights)
     writer = PoolKVStorage(config)
     writer.register_mem_host_pool_v2(host_pool("page_first")[1], pool_name)
     assert writer.batch_set_v2(page) == {pool_name: [True]}
     pool = host_pool("page_first", **(pool or {}))[1]
-    with get_context().override_server_args(**(arguments or {})):
+    with with_arguments(**(arguments or {})):
         Scheduler(weights)
         reader = PoolKVStorage(replace(config, **differences))
         reader.register_mem_host_pool_v2(pool, pool_name)
@@ -298,13 +423,57 @@ def test_all_that_decides_a_pages_bytes_is_in_its_key(cluster, rank):
         {"arguments": {"speculative_draft_model_quantization": "fp8"}},
         {"arguments": {"kv_cache_dtype": "fp8_e5m2"}},
         {"arguments": {"quantization": "fp8"}},
+        {"arguments": {"mamba_ssm_dtype": "float16"}},
+        {"arguments": {"training_free_loop": '{"start": 0, "end": 2, "k": 4}'}},
+        {"arguments": {"attention_backend": "triton"}},
         {"pp_rank": 1, "pp_size": 2},
     ):
         assert not finds_what_another_saved(config, PoolName.DRAFT, **difference), difference
 
 
+def test_servers_share_though_their_harmless_arguments_differ(cluster, rank):
+    config = rank(cluster.owners[0]).controller.storage_config
+    arguments = {"port": 1, "random_seed": 2, "mem_fraction_static": 0.3, "log_level": "debug"}
+    assert finds_what_another_saved(config, PoolName.KV, arguments=arguments)
+
+
+def test_sglangs_variables_are_in_the_name_unless_they_are_harmless(cluster, rank):
+    assert len(rank(cluster.owners[0]).back_up()) == PAGES
+    with envs.SGLANG_CACHE_DIR.override("/elsewhere"):
+        assert len(rank(cluster.owners[0]).prefetch()) == PAGES
+    with envs.SGLANG_SIMULATE_UNIFORM_EXPERTS.override(True):
+        assert rank(cluster.owners[0]).prefetch() == []
+
+
+def test_a_mamba_state_is_not_read_as_another_type(cluster, rank):
+    backend = rank(cluster.owners[0]).backend
+    state = [PoolTransfer(PoolName.MAMBA, torch.tensor([1]), keys=["a prefix"])]
+
+    def register(dtype):
+        buffers = MambaStateBufferInfo(
+            temporal=torch.zeros(2, 4, 4, 64, 64, dtype=dtype),
+            conv=(torch.zeros(2, 4, 256, 3, dtype=torch.bfloat16),),
+        )
+        pool = MambaPoolHost(
+            buffers, 2, 0, device_capacity=4, pin_memory=False, layout="page_first"
+        )
+        backend.register_mem_host_pool_v2(pool, PoolName.MAMBA)
+
+    register(torch.bfloat16)
+    assert backend.batch_set_v2(state) == backend.batch_get_v2(state) == {PoolName.MAMBA: [True]}
+    register(torch.float16)
+    assert backend.batch_get_v2(state) == {PoolName.MAMBA: [False]}
+
+
 def test_clearing_is_not_reported_as_done(cluster, rank):
-    assert not HybridCacheController.clear_storage_backend(rank(cluster.owners[0]).controller)
+    server = rank(cluster.owners[0])
+    assert not HybridCacheController.clear_storage_backend(server.controller)
+    scheduler = server.scheduler
+    scheduler.enable_hierarchical_cache = True
+    scheduler.tree_cache = mock.Mock(cache_controller=server.controller)
+    assert not scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput()).success
+    server.controller.detach_storage_backend()
+    assert scheduler.clear_hicache_storage_wrapped(ClearHiCacheReqInput()).success
 
 
 def test_a_sliding_window_limits_the_prefix(cluster, rank, chain):

@@ -34,6 +34,10 @@ _POOL_ATTRIBUTES = (
     "layer_num",
     "head_num",
     "head_dim",
+    "conv_dtype",
+    "conv_state_shapes",
+    "temporal_dtype",
+    "temporal_state_shape",
 )
 
 _Move = Callable[[list[str], list[Block], Deadline], list[bool]]
@@ -44,6 +48,8 @@ class PoolKVStorage(HiCacheStorage):
 
     # Has every rank back up its own heads of a draft model, even where one rank does the target's.
     rank_keyed_mha_drafts = True
+    # Our plugin leaves other backends alone.
+    is_poolkv = True
 
     def __init__(self, config: HiCacheStorageConfig, _unused: Any = None) -> None:
         watcher.start_watching()

@@ -2,22 +2,26 @@
 
 SGLang tells a storage backend nothing of the weights, nor which of them computed a page. So the
 backend is in the pool only while all that SGLang has cached is from the weights that it has now.
+And a backup waits for a check that began after its pages were computed, on all ranks.
 """
 
 from __future__ import annotations
 
 import logging
+import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
-import sglang
+import torch
 from sglang.srt.distributed.communication_op import control_request_all_gather_object
 from sglang.srt.plugins.hook_registry import HookRegistry, HookType
-from sglang.srt.runtime_context import get_context, is_control_broadcast_local
+from sglang.srt.runtime_context import get_parallel
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import digest_model, watch_packing
 from poolkv.integrations._files import digest_files
+from poolkv.integrations.sglang_facts import arguments, refuse_unseen_weights, server_facts
 
 # Any other request to the scheduler may have changed the weights. Each comes to all ranks together.
 _READ_ONLY_REQUESTS = (
@@ -31,96 +35,140 @@ _READ_ONLY_REQUESTS = (
     "TokenizedEmbeddingReqInput",
     "TokenizedGenerateReqInput",
 )
-# What decides a page's bytes, besides the weights and the model's own configuration.
-_ARGUMENTS = (
-    "context_length",
-    "dtype",
-    "kv_cache_dtype",
-    "quantization",
-    "quantization_param_path",
-    "speculative_algorithm",
-    "speculative_draft_kv_cache_dtype",
-    "speculative_draft_model_quantization",
-)
+# A busy server spends this share of its time on the checks that backups wait for.
+_CHECK_SHARE = 0.05
+_STOP_POLL_SECONDS = 0.1
 
 _log = logging.getLogger("poolkv")
 
 
 def register() -> None:
+    from sglang.srt.managers.cache_controller import HiCacheController
     from sglang.srt.managers.scheduler import Scheduler
 
-    hooks: dict[str, Any] = {
-        "__init__": _start,
-        "_process_input_request": _handle,
-        "flush_cache": _flush,
-        "run_batch": _run,
+    hooks: dict[tuple[Any, str], Any] = {
+        (Scheduler, "__init__"): _start,
+        (Scheduler, "_process_input_request"): _handle,
+        (Scheduler, "clear_hicache_storage_wrapped"): _clear,
+        (Scheduler, "flush_cache"): _flush,
+        (Scheduler, "ingest_requests"): _ingest,
+        (Scheduler, "run_batch"): _run,
+        (HiCacheController, "_page_backup_or_log"): _back_up,
     }
     # All or none, since SGLang only logs a hook that it cannot place. The backend refuses none.
-    if all(hasattr(Scheduler, method) for method in hooks):
-        for method, hook in hooks.items():
-            target = f"{Scheduler.__module__}.Scheduler.{method}"
+    if all(hasattr(kind, method) for kind, method in hooks):
+        for (kind, method), hook in hooks.items():
+            target = f"{kind.__module__}.{kind.__name__}.{method}"
             HookRegistry.register(target, hook, HookType.AROUND)
 
 
 class Watcher:
-    """Of this process's weights."""
+    """Of this process's weights. Checks run on the scheduler's thread, between its batches."""
 
     def __init__(self) -> None:
         self.is_plugged_in = False
         self.is_wanted = False
-        self.files: list[str] = []
+        self.facts_of_start: list[str] = []
         self.name: str | None = None  # None during an update, and while they cannot be read.
-        self.cached: set[str | None] = set()  # The weights behind what SGLang has cached.
+        self._cached: set[str | None] = set()  # The weights behind what SGLang has cached.
+        self._has_unchecked_pages = False
+        self._is_busy = False  # Whether the loop's last round ran a batch.
+        self._check_began = 0.0
+        self._busy_check_at = 0.0
+        self._is_check_awaited = False
+        self._checked = threading.Condition()
 
     def start_watching(self) -> None:
-        settings = _settings()
-        unseen = {
-            "its plugin is not loaded: install poolkv with pip, and if SGLANG_PLUGINS is set, "
-            "add poolkv to it": not self.is_plugged_in,
-            "SGLang knows an adapter only by its name and path": settings["enable_lora"],
-            "a rank cannot learn of the others' weights at each update": (
-                settings["pp_size"] > 1
-                or settings["elastic_ep_backend"]
-                or is_control_broadcast_local()
-            ),
-            "it moves weights as it runs": (
-                settings["enable_eplb"] or settings["offload_group_size"] > 0
-            ),
-            "another server runs its encoder": settings["language_only"],
-        }
-        for reason in filter(unseen.get, unseen):
-            raise ValueError(f"poolkv cannot name this server's weights: {reason}")
+        if not self.is_plugged_in:
+            raise ValueError(
+                "poolkv cannot name this server's weights: its plugin is not loaded: install "
+                "poolkv with pip, and if SGLANG_PLUGINS is set, add poolkv to it"
+            )
+        refuse_unseen_weights()
         self.is_wanted = True
 
     def name_for_transfer(self) -> str | None:
         """None if the backend must stay out of the pool. The backend's threads call this."""
-        name = self.name
-        if name is None or not self.cached <= {name}:
-            return None
-        self.cached.add(name)
-        return name
+        with self._checked:
+            if self.name is None or not self._cached <= {self.name}:
+                return None
+            self._cached.add(self.name)
+            return self.name
 
-    def check(self, scheduler: Any) -> None:
+    def wait_for_check(self, computed_by: float, stop: threading.Event) -> bool:
+        """Whether pages that were whole at that time may be saved. For the thread of backups."""
+        with self._checked:
+            while self._has_unchecked_pages and self._check_began <= computed_by:
+                if stop.is_set() or not self.name_for_transfer():
+                    return False
+                self._is_check_awaited = True
+                self._checked.wait(_STOP_POLL_SECONDS)
+        return True
+
+    def on_batch(self) -> None:
+        with self._checked:
+            self._cached.add(self.name)
+            self._has_unchecked_pages = self._is_busy = True
+
+    def on_flushed(self) -> None:
+        with self._checked:
+            self._cached = set()
+            self._has_unchecked_pages = False
+
+    def check_for_backups(self, scheduler: Any) -> None:
+        """In each round of the scheduler's loop, which all ranks go through together."""
+        is_time = not self._is_busy or time.perf_counter() >= self._busy_check_at
+        self._is_busy = False
+        if self.is_wanted and _is_true_of_any_rank(self._is_check_awaited and is_time):
+            self.check(scheduler, is_announced=False)
+
+    def check_before_request(self, scheduler: Any) -> None:
+        """The last chance to see the weights that computed the latest pages."""
+        if self.is_wanted and _is_true_of_any_rank(self._has_unchecked_pages):
+            self.check(scheduler, is_announced=False)
+
+    def check(self, scheduler: Any, is_announced: bool = True) -> None:
         """On all ranks together, since one rank's pages depend on the weights of all."""
         if not self.is_wanted:
             return
+        began = time.perf_counter()
         own = _digest_rank(scheduler.weight_updater)
-        ranks = control_request_all_gather_object(own and [own, self.files])
-        settings = _settings()
-        facts = [sglang.__version__, [settings[each] for each in _ARGUMENTS], ranks]
-        old, self.name = self.name, None if None in ranks else fingerprint(facts)
-        if self.name and self.name != old:
-            _log.info("poolkv names these weights %s", self.name)
-            if not self.cached <= {self.name}:
+        ranks = control_request_all_gather_object(
+            own and [own, self.facts_of_start, server_facts()]
+        )
+        old, name = self.name, None if None in ranks else fingerprint(ranks)
+        with self._checked:
+            if name != old and self._has_unchecked_pages:
+                self._cached.add(None)  # Nobody knows whose they are, even if the old ones return.
+            self.name, self._check_began = name, began
+            self._has_unchecked_pages = self._is_check_awaited = False
+            self._checked.notify_all()
+        if name == old:
+            self._busy_check_at = began + (time.perf_counter() - began) / _CHECK_SHARE
+        elif name:
+            _log.info("poolkv names these weights %s", name)
+            if old and not is_announced:
+                _log.error("the weights changed unannounced: poolkv drops its waiting backups")
+            if not self._cached <= {name}:
                 _log.warning("going on without poolkv until /flush_cache: the weights have changed")
 
 
 watcher = Watcher()
 
 
-def _settings() -> dict[str, Any]:
-    settings: dict[str, Any] = get_context().resolved_server_args_dict()
-    return settings
+def _is_true_of_any_rank(own: bool) -> bool:
+    group = get_parallel().tp_group
+    if group.world_size == 1:
+        return own
+    count = torch.tensor(int(own), device="cpu")
+    torch.distributed.all_reduce(count, group=group.cpu_group)
+    return bool(count)
+
+
+def _uses_poolkv(controller: Any) -> bool:
+    backend = getattr(controller, "storage_backend", None)
+    # SGLang wraps a backend to inject failures.
+    return hasattr(getattr(backend, "_backend", backend), "is_poolkv")
 
 
 def _digest_rank(updater: Any) -> object | None:
@@ -138,31 +186,62 @@ def _digest_rank(updater: Any) -> object | None:
 
 def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any) -> None:
     watcher.is_plugged_in = True
-    settings = _settings()
-    if settings["enable_hierarchical_cache"]:  # The backend may be attached later.
-        source = [settings[each] for each in ("model_path", "revision", "trust_remote_code")]
-        before = digest_files(*source)
+    given = arguments()
+    if given["enable_hierarchical_cache"]:  # The backend may be attached later.
+        source = [given[each] for each in ("model_path", "revision", "trust_remote_code")]
+        # The layers are built from the arguments as they are now, and SGLang changes some later.
+        before = [server_facts(), digest_files(*source)]
         with watch_packing():
             start(scheduler, *args, **kwargs)
-        watcher.files = [before, digest_files(*source)]
+        watcher.facts_of_start = [*before, digest_files(*source)]
     else:
         start(scheduler, *args, **kwargs)
     watcher.check(scheduler)
 
 
 def _handle(handle: Callable[..., None], scheduler: Any, request: Any) -> None:
+    may_write = type(request).__name__ not in _READ_ONLY_REQUESTS
+    if may_write:
+        watcher.check_before_request(scheduler)
     handle(scheduler, request)
-    if type(request).__name__ not in _READ_ONLY_REQUESTS:
+    if may_write:
         watcher.check(scheduler)
+
+
+def _ingest(ingest: Callable[..., Any], scheduler: Any, *args: Any, **kwargs: Any) -> Any:
+    watcher.check_for_backups(scheduler)
+    # A paused loop hears of no backup's end, and one that had waited would forbid every flush.
+    is_paused = watcher.is_wanted and scheduler.pause_state.paused
+    if is_paused and scheduler.tree_cache.transfers_in_flight():
+        scheduler.tree_cache.check_hicache_events()
+    return ingest(scheduler, *args, **kwargs)
+
+
+def _clear(clear: Callable[..., Any], scheduler: Any, request: Any) -> Any:
+    """SGLang would answer with success, whatever its backend says."""
+    from sglang.srt.managers.io_struct import ClearHiCacheReqOutput
+
+    if not _uses_poolkv(getattr(scheduler.tree_cache, "cache_controller", None)):
+        return clear(scheduler, request)
+    _log.error("poolkv cannot clear an engine's pages; attach it with a new `namespace`")
+    return ClearHiCacheReqOutput(success=False)
 
 
 def _flush(flush: Callable[..., bool], *args: Any, **kwargs: Any) -> bool:
     is_done = flush(*args, **kwargs)
     if is_done:
-        watcher.cached = set()
+        watcher.on_flushed()
     return is_done
 
 
 def _run(run: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
-    watcher.cached.add(watcher.name)
+    watcher.on_batch()
     return run(*args, **kwargs)
+
+
+def _back_up(back_up: Callable[..., None], controller: Any, operation: Any) -> None:
+    """The backend is not told when a page was computed, and one check serves a whole queue."""
+    if not _uses_poolkv(controller) or watcher.wait_for_check(
+        operation.enqueue_time, controller.storage_stop_event
+    ):
+        back_up(controller, operation)

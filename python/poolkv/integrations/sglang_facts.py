@@ -1,0 +1,131 @@
+"""What decides the bytes of SGLang's pages beside the weights, and which servers are refused."""
+
+from __future__ import annotations
+
+import os
+import re
+from typing import Any
+
+import sglang
+import torch
+from sglang.srt.environ import envs
+from sglang.srt.runtime_context import get_context, is_control_broadcast_local
+
+from poolkv.integrations._cache import fingerprint
+
+# A key covers every argument but for these, so that one which a later SGLang adds costs hits until
+# it is listed, and never gives a wrong page.
+_WHERE_THE_MODEL_CAME_FROM = """
+    custom_weight_loader delete_ckpt_after_loading download_dir engine_info_bootstrap_port
+    load_format model_checksum model_loader_extra_config model_path modelexpress_config
+    remote_instance_weight_loader_backend remote_instance_weight_loader_seed_instance_ip
+    remote_instance_weight_loader_seed_instance_service_port
+    remote_instance_weight_loader_send_weights_group_ports
+    remote_instance_weight_loader_start_seed_via_transfer_engine revision
+    speculative_draft_load_format speculative_draft_model_path speculative_draft_model_revision
+    tokenizer_path weight_cache_socket weight_loader_disable_mmap
+    weight_loader_drop_cache_after_load weight_loader_prefetch_checkpoints
+    weight_loader_prefetch_num_threads weight_version
+"""
+_WHERE_THE_SERVER_RUNS = """
+    base_gpu_id disaggregation_bootstrap_port disaggregation_ib_device dist_init_addr dist_timeout
+    dp_size encoder_bootstrap_port gated_launch_port gpu_id_step grpc_port host mooncake_ib_device
+    nccl_port nnodes node_rank numa_node port
+"""
+_HOW_REQUESTS_COME_AND_GO = """
+    admin_api_key allowed_local_media_paths allowed_media_domains api_key chat_template
+    completion_template detokenizer_worker_num enable_cache_report fastapi_root_path
+    grammar_backend load_balance_method preferred_sampling_params random_seed reasoning_parser
+    sampling_defaults served_model_name skip_server_warmup ssl_ca_certs ssl_certfile ssl_keyfile
+    ssl_keyfile_password stream_interval tokenizer_worker_num tool_call_parser tool_server warmups
+"""
+_WHAT_IT_REPORTS = """
+    crash_dump_folder custom_sigquit_handler decode_log_interval enable_metrics
+    enable_metrics_for_all_schedulers enable_trace export_metrics_to_file
+    export_metrics_to_file_dir extra_metric_labels forward_pass_metrics_ipc_name
+    forward_pass_metrics_worker_id kv_events_config load_publish_endpoint log_level log_level_http
+    log_requests log_requests_format log_requests_level log_requests_target otlp_service_name
+    otlp_traces_endpoint soft_watchdog_timeout stat_loggers watchdog_timeout
+"""
+# SGLang changes some of these as it runs.
+_HOW_MUCH_IT_DOES_AT_ONCE = """
+    _max_running_requests_explicitly_set cuda_graph_bs_decode cuda_graph_bs_prefill
+    cuda_graph_config cuda_graph_max_bs_decode cuda_graph_max_bs_prefill disable_cuda_graph
+    max_mamba_cache_size max_queued_requests max_running_requests max_total_tokens
+    mem_fraction_static pp_max_micro_batch_size schedule_conservativeness schedule_policy
+    sleep_on_idle speculative_num_draft_tokens speculative_num_steps
+"""
+_HOW_PAGES_MOVE = """
+    file_storage_path hicache_host_memory_fraction hicache_ratio hicache_size
+    hicache_storage_backend hicache_storage_backend_extra_config hicache_storage_prefetch_policy
+    hicache_write_policy radix_eviction_policy
+"""
+_NOT_IN_KEYS = frozenset(
+    (
+        _WHERE_THE_MODEL_CAME_FROM
+        + _WHERE_THE_SERVER_RUNS
+        + _HOW_REQUESTS_COME_AND_GO
+        + _WHAT_IT_REPORTS
+        + _HOW_MUCH_IT_DOES_AT_ONCE
+        + _HOW_PAGES_MOVE
+    ).split()
+)
+# It also covers each of SGLang's variables that is set, unless that only says where things are,
+# how long to wait, or what to log.
+_VARIABLES_NOT_IN_KEYS = re.compile(
+    r"_(API_KEY|DIR|HOST|HOSTNAME|IP|PATH|PEERS|PORT|RUN_ID|TIMEOUT)$"
+    r"|^SGLANG_(DISTRIBUTED_INIT|IS_FIRST_RANK|LOG|RAY)_"
+)
+
+
+def arguments() -> dict[str, Any]:
+    resolved: dict[str, Any] = get_context().resolved_server_args_dict()
+    return resolved
+
+
+def server_facts() -> str:
+    in_keys = {name: each for name, each in arguments().items() if name not in _NOT_IN_KEYS}
+    variables = {
+        name: each
+        for name, each in os.environ.items()
+        if hasattr(envs, name) and not _VARIABLES_NOT_IN_KEYS.search(name)
+    }
+    # Hardware decides what a dtype such as fp8 means.
+    device = torch.accelerator.current_accelerator(check_available=True)
+    hardware = device and torch.get_device_module(device).get_device_name()
+    return fingerprint([sglang.__version__, in_keys, variables, hardware])
+
+
+def refuse_unseen_weights() -> None:
+    given = arguments()
+    gathered = ("dwdp_size", "dense_dwdp_size", "shared_experts_dwdp_size")
+    engram = given["engram_config"] or {}
+    engram = getattr(engram, "__dict__", engram)  # The layers turn it into a dataclass.
+    unseen = {
+        "SGLang knows an adapter only by its name and path": (
+            given["enable_lora"] or given["uno_lora_path"]
+        ),
+        "a rank cannot learn of the others' weights at each update": (
+            given["pp_size"] > 1 or given["elastic_ep_backend"] or is_control_broadcast_local()
+        ),
+        "it moves weights as it runs": (
+            given["enable_eplb"]
+            or given["enable_paged_experts"]
+            or given["offload_group_size"] > 0
+            or any((given[each] or 1) > 1 for each in gathered)
+        ),
+        "its experts are not among its tensors": (
+            given["kt_weight_path"] or given["load_format"] == "expert_pack"
+        ),
+        "its Engram tables are not in the device's memory": (
+            given["enable_hi_engram"]
+            or engram.get("placement", "gpu") != "gpu"
+            or engram.get("replication", "none") != "none"
+        ),
+        "another server runs its encoder": given["language_only"],
+        "a prefill server computes its pages": (
+            given["disaggregation_mode"] == "decode" or given["enable_pd_role_switch"]
+        ),
+    }
+    for reason in filter(unseen.get, unseen):
+        raise ValueError(f"poolkv cannot name this server's weights: {reason}")
