@@ -37,7 +37,9 @@ def bench(adapter: dict, keys: int, kib: int, *flags: str) -> dict[str, float]:
 
 def bench_poolkv(keys: int, kib: int) -> dict[str, float]:
     with closing(Cluster(owners=6, pool_mib=1024)) as cluster:
-        first, last = (documented_config("lmcache", cluster.owners[i].socket) for i in (0, -1))
+        first, last = (
+            documented_config("lmcache", cluster.owners[i].socket, benchmark=True) for i in (0, -1)
+        )
         times = bench(first, keys, kib)
         # The benchmark loads where it stored, which for poolkv is a local hit.
         times["Load elsewhere"] = bench(last, keys, kib, "--only", "load")["Load"]

@@ -37,6 +37,11 @@ COLUMNS = {
     "Same answers, %": "same_percent",
 }
 
+LMCACHES_OWN_CONNECTOR = {
+    "kv_connector": "LMCacheMPConnector",
+    "kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector",
+}
+
 
 def no_cache(stack: ExitStack, servers: int) -> list[list]:
     return [[]] * servers
@@ -52,7 +57,11 @@ def lmcache_on_redis(stack: ExitStack, servers: int) -> list[list]:
     flags = ["--bind", "127.0.0.1", "--port", port, "--save", ""]
     stack.enter_context(running("redis-server", *flags, stdout=subprocess.DEVNULL))
     wait_until(lambda: accepts_connections(port), "Redis listens")
-    return through_lmcache(stack, [{"type": "resp", "host": "127.0.0.1", "port": port}] * servers)
+    return through_lmcache(
+        stack,
+        [{"type": "resp", "host": "127.0.0.1", "port": port}] * servers,
+        **LMCACHES_OWN_CONNECTOR,
+    )
 
 
 def lmcache_on_poolkv(stack: ExitStack, servers: int) -> list[list]:
@@ -61,9 +70,12 @@ def lmcache_on_poolkv(stack: ExitStack, servers: int) -> list[list]:
     return through_lmcache(stack, [documented_config("lmcache", each.socket) for each in owners])
 
 
-def through_lmcache(stack: ExitStack, adapters: list[dict]) -> list[list]:
+def through_lmcache(stack: ExitStack, adapters: list[dict], **connector: str) -> list[list]:
     quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    return [on_lmcache(stack.enter_context(lmcache_server(each, **quiet))) for each in adapters]
+    return [
+        on_lmcache(stack.enter_context(lmcache_server(each, **quiet)), **connector)
+        for each in adapters
+    ]
 
 
 CACHES = {

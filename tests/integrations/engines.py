@@ -12,10 +12,15 @@ from harness import PATIENCE, ROOT, Node, accepts_connections, free_port, runnin
 LMCACHE = [sys.executable, "-m", "lmcache.cli.main"]
 
 
+def documented_json(engine: str) -> list[dict]:
+    """Of each command on the engine's page."""
+    page = (ROOT / "docs" / f"{engine}.md").read_text()
+    return [*map(json.loads, re.findall(r"'(\{.*?\})'", page, re.DOTALL))]
+
+
 def documented_config(engine: str, socket: str, **settings: object) -> dict:
     """The JSON in the first command of the engine's page, with poolkv's settings replaced."""
-    page = (ROOT / "docs" / f"{engine}.md").read_text()
-    text = re.search(r"'(\{.*?\})'", page, re.DOTALL)[1]
+    text = json.dumps(documented_json(engine)[0])
     replacement = json.dumps({"socket": socket, **settings})[1:-1]
     return json.loads(text.replace('"socket": "/run/poolkv/owner.sock"', replacement))
 

@@ -4,6 +4,7 @@ import argparse
 import json
 import select
 from contextlib import ExitStack, closing
+from dataclasses import replace
 
 import pytest
 import torch
@@ -15,6 +16,8 @@ from lmcache.v1.platform import consume_fd
 
 from engines import HASTY, PATIENT, documented_config, frozen
 from harness import MIB, PATIENCE, wait_until
+
+DIGEST = "0123456789abcdef" * 2
 
 
 class Adapter:
@@ -62,7 +65,11 @@ def memory_object(tensor):
 
 
 def chunk_keys(count, model, rank=0):
-    return [ObjectKey(ObjectKey.IntHash2Bytes(index), model, rank) for index in range(count)]
+    """As our connector for vLLM has them made."""
+    return [
+        ObjectKey(index.to_bytes(32), f"poolkv:{model}", rank, cache_salt=DIGEST)
+        for index in range(count)
+    ]
 
 
 @pytest.fixture
@@ -85,6 +92,26 @@ def test_chunks_stored_on_one_owner_load_on_another(cluster, adapter):
     assert reader.look_up(chunk_keys(1, "other") + chunk_keys(1, "model", rank=1)) == [False] * 2
     for wrong_size in (MIB // 8, MIB // 2):
         assert reader.load(keys[:1], torch.zeros(1, wrong_size)) == [False]
+
+
+@pytest.mark.parametrize(
+    "difference",
+    [
+        {"model_name": "model", "cache_salt": ""},
+        {"model_name": "model"},  # A request can bring any salt.
+        {"cache_salt": "tenant"},
+        {"chunk_hash": bytes(8)},
+    ],
+    ids=str,
+)
+def test_keys_that_do_not_name_the_weights_are_refused(cluster, adapter, caplog, key, difference):
+    keys = [replace(each, **difference) for each in chunk_keys(1, key)]
+    chunks = torch.randn(1, 1024)
+    assert adapter(cluster.owners[0].socket, benchmark=True, **PATIENT).store(keys, chunks)
+    serving = adapter(cluster.owners[0].socket, **PATIENT)
+    assert serving.look_up(keys) == serving.load(keys, chunks) == [False]
+    assert not serving.store(keys, chunks)
+    assert "Give vLLM the NamedLMCacheConnector" in caplog.text
 
 
 def test_the_largest_chunks(start_cluster, adapter):

@@ -10,7 +10,7 @@ from harness import wait_until
 
 
 def adapter(owner):
-    return documented_config("lmcache", owner.socket, **PATIENT)
+    return documented_config("lmcache", owner.socket, benchmark=True, **PATIENT)
 
 
 def adapter_flag(owner):

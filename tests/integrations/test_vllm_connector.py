@@ -287,9 +287,7 @@ def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_st
     ],
 )
 def test_what_it_cannot_handle_is_refused_with_the_reason(start, options, reason):
-    with pytest.raises(
-        ValueError, match=f"(PoolKVConnector cannot serve|poolkv cannot name).*{reason}"
-    ):
+    with pytest.raises(ValueError, match=f"poolkv cannot (serve|name).*{reason}"):
         start(0, **options)
 
 

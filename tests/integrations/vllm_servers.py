@@ -21,7 +21,7 @@ from pathlib import Path
 
 import psutil
 
-from engines import documented_config
+from engines import documented_config, documented_json
 from harness import MIB, PATIENCE, Node, wait_until
 
 # Seconds. Only a failing test waits this long.
@@ -172,16 +172,10 @@ class Server:
         shutil.rmtree(self._folder)
 
 
-def on_lmcache(port: int) -> list[str]:
-    config = {
-        "kv_connector": "LMCacheMPConnector",
-        "kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector",
-        "kv_role": "kv_both",
-        "kv_connector_extra_config": {
-            "lmcache.mp.host": "tcp://127.0.0.1",
-            "lmcache.mp.port": port,
-        },
-    }
+def on_lmcache(port: int, **changes: str) -> list[str]:
+    config = documented_json("lmcache")[1] | changes
+    address = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
+    config["kv_connector_extra_config"] |= address
     return ["--kv-transfer-config", json.dumps(config)]
 
 

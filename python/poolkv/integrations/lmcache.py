@@ -3,17 +3,30 @@
 from __future__ import annotations
 
 import itertools
+import logging
+import re
 from collections.abc import Callable
 from typing import Any
 
 from poolkv.integrations._cache import BlockCache, Deadline
 from poolkv.integrations._jobs import Jobs
 
+# Marks the model's name in the keys of our connector for vLLM. No request could, as with a salt.
+MODEL_PREFIX = "poolkv:"
+# The model, the rank, the group of layers, 256 bits of the tokens' hash, and our digest as salt.
+_NAMED_KEY = re.compile(MODEL_PREFIX + r"[^@]*@\w+@\w+@[0-9a-f]{64}@[0-9a-f]{32}")
+
+_log = logging.getLogger("poolkv")
+
 
 class PoolKVConnector:
-    """LMCache's keys name the model, the rank and the layer group, and it tells us no more."""
+    """LMCache tells us only a chunk's key. One that does not name the weights is refused."""
 
-    def __init__(self, threads: int = 8, **settings: Any) -> None:
+    def __init__(self, threads: int = 8, benchmark: bool = False, **settings: Any) -> None:
+        if not isinstance(benchmark, bool):
+            raise ValueError(f"`benchmark` must be true or false, not {benchmark!r}")
+        self._takes_any_key = benchmark
+        self._has_refused = False
         self._cache = BlockCache(**settings)
         self._jobs: Jobs[tuple[int, bool]] = Jobs(threads)
         self._ids = itertools.count(1)
@@ -57,8 +70,23 @@ class PoolKVConnector:
         self, keys: list[str], call: Callable[[], list[bool]], is_lookup: bool = False
     ) -> int:
         job_id = next(self._ids)
-        self._jobs.submit((job_id, is_lookup), len(keys), call)
+        misses = [False] * len(keys)
+        self._jobs.submit(
+            (job_id, is_lookup), len(keys), call if self._takes(keys) else misses.copy
+        )
         return job_id
+
+    def _takes(self, keys: list[str]) -> bool:
+        unnamed = [key for key in keys if not (self._takes_any_key or _NAMED_KEY.fullmatch(key))]
+        if unnamed and not self._has_refused:
+            self._has_refused = True
+            _log.error(
+                "poolkv cannot name the weights behind keys such as %s, and neither stores nor "
+                "loads them. Give vLLM the NamedLMCacheConnector of docs/lmcache.md, and leave "
+                "LMCache's --hash-algorithm at blake3",
+                unnamed[0],
+            )
+        return not unnamed
 
 
 def _names(keys: list[str]) -> list[str]:

@@ -64,6 +64,10 @@ class Provenance:
         # A streaming session can take back tokens that it has computed.
         return not (request.resumable or request.request_id in self._private)
 
+    def adapter_of(self, request: Any) -> str | None:
+        """Its digest, which a shared request has from before its lookup."""
+        return getattr(request._block_hasher, "adapter", None)
+
     def is_loading(self) -> bool:
         return any(map(self._is_loading, self._scheduler.kv_holding_waiting))
 
@@ -168,7 +172,7 @@ class Provenance:
             if request.lora_request.load_inplace:  # Or every step would read its files again.
                 request.lora_request = replace(request.lora_request, load_inplace=False)
             adapter = self._adapters.get(request.lora_request.adapter_id)
-            is_named = adapter and adapter == getattr(request._block_hasher, "adapter", None)
+            is_named = adapter and adapter == self.adapter_of(request)
             if is_named or request.request_id in self._private:
                 continue
             self._leave_old_pages(request)

@@ -10,7 +10,7 @@ from poolkv.integrations.vllm_weights.refusals import refuse_untrue_hashes
 
 def require(condition: object, otherwise: str) -> None:
     if not condition:
-        raise ValueError(f"PoolKVConnector cannot serve this configuration: {otherwise}")
+        raise ValueError(f"poolkv cannot serve this configuration: {otherwise}")
 
 
 def check_config(config: Any) -> None:
@@ -36,3 +36,15 @@ def check_config(config: Any) -> None:
         speculation is None or speculation.method in STATELESS_DRAFTS,
         "a draft model's attention state is not supported; speculate with ngram or suffix",
     )
+
+
+def window_of(manager: Any) -> int | None:
+    kind = type(manager).__name__
+    if kind == "FullAttentionManager":
+        return None
+    require(
+        kind == "SlidingWindowManager",
+        f"only full and sliding-window attention are supported, and some layers use a {kind}",
+    )
+    far = 1 << 40
+    return far - int(manager.get_num_skipped_tokens(far))

@@ -7,8 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from poolkv.integrations.vllm_connector._messages import Report, Value
-from poolkv.integrations.vllm_connector._worker import start_saves
+from poolkv.integrations.vllm_connector._messages import Report
 from poolkv.integrations.vllm_weights.watcher import Watcher
 
 # The share of vLLM's pages that saves may hold, so that a slow store cannot starve the engine.
@@ -17,7 +16,7 @@ _MAX_HELD_SHARE = 0.5
 
 @dataclass
 class _Save:
-    values: list[Value]
+    values: list[Any]  # Each has a `name`.
     held_pages: list[Any]
     ranks_left: int
 
@@ -29,8 +28,14 @@ class Saves:
     """
 
     def __init__(
-        self, watcher: Watcher, pool: Any, ranks: int, check_adapters: Callable[[], bool]
+        self,
+        watcher: Watcher,
+        pool: Any,
+        ranks: int,
+        check_adapters: Callable[[], bool],
+        start_in_worker: Callable[[Any, dict[int, list[Any]]], None],
     ) -> None:
+        self._start_in_worker = start_in_worker
         self._call_workers = watcher.call_workers
         self._pool = pool
         self._ranks = ranks
@@ -53,7 +58,7 @@ class Saves:
         """In pages."""
         return float(_MAX_HELD_SHARE * self._pool.num_gpu_blocks - self._held_pages)
 
-    def add(self, values: list[Value], pages: list[Any]) -> None:
+    def add(self, values: list[Any], pages: list[Any]) -> None:
         number = next(self._numbers)
         self._pool.touch(pages)
         self._held_pages += len(pages)
@@ -83,7 +88,8 @@ class Saves:
     def _start(self, numbers: list[int]) -> None:
         """Not with a step, since an engine in its caller's process may never take another."""
         if self._check_adapters():
-            self._call_workers(start_saves, args=({n: self._saves[n].values for n in numbers},))
+            values = {number: self._saves[number].values for number in numbers}
+            self._call_workers(self._start_in_worker, args=(values,))
         else:
             self._end(numbers)
 

@@ -15,9 +15,9 @@ from poolkv.integrations.vllm_connector._chunks import Chunking, Group
 from poolkv.integrations.vllm_connector._foreign import ForeignPages
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Value
 from poolkv.integrations.vllm_connector._provenance import Provenance
-from poolkv.integrations.vllm_connector._refusals import check_config, require
+from poolkv.integrations.vllm_connector._refusals import check_config, window_of
 from poolkv.integrations.vllm_connector._saves import Saves
-from poolkv.integrations.vllm_connector._worker import wait_for_transfers
+from poolkv.integrations.vllm_connector._worker import start_saves, wait_for_transfers
 from poolkv.integrations.vllm_weights.facts import plain
 from poolkv.integrations.vllm_weights.watcher import watcher_of
 
@@ -61,7 +61,7 @@ class SchedulerSide:
     def start(self, formats: list[RankFormat]) -> None:
         managers = self._tables.coordinator.single_type_managers
         groups = [
-            Group(manager.block_size, page_bytes, _window_of(manager))
+            Group(manager.block_size, page_bytes, window_of(manager))
             for manager, page_bytes in zip(managers, formats[0].page_bytes, strict=True)
         ]
         self._chunking = Chunking(groups, len(formats), self._chunk_tokens)
@@ -75,7 +75,7 @@ class SchedulerSide:
         if not hasattr(self, "provenance"):  # vLLM shakes hands again after each sleep.
             self.provenance = Provenance(self._watcher, self._drop_lookup)
             self.saves = Saves(
-                self._watcher, self._pool, len(formats), self.provenance.check_adapters
+                self._watcher, self._pool, len(formats), self.provenance.check_adapters, start_saves
             )
             self._watcher.before_reset = self._give_up_pages
         _log.info("poolkv's keys begin with %s", self._prefix().decode())
@@ -239,15 +239,3 @@ class SchedulerSide:
                     held += pages
         if values:
             self.saves.add(values, held)
-
-
-def _window_of(manager: Any) -> int | None:
-    kind = type(manager).__name__
-    if kind == "FullAttentionManager":
-        return None
-    require(
-        kind == "SlidingWindowManager",
-        f"only full and sliding-window attention are supported, and some layers use a {kind}",
-    )
-    far = 1 << 40
-    return far - int(manager.get_num_skipped_tokens(far))
