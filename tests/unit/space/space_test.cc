@@ -278,7 +278,10 @@ TEST(Space, InALargePoolABlockAmongPinsAndManyLeasesGetsItsRoomInTime) {
   for (size_t index = 0; index < pins.size(); index += 4) {
     pool.set_busy(pins[index], true);
   }
-  EXPECT_TRUE(pool.add(52 * kKiB, BlockState::kPinned));
+  for (int block = 0; block < 20; ++block) {
+    ASSERT_TRUE(pool.add(64 * kKiB, BlockState::kPinned));
+  }
+  EXPECT_LT(pool.longest_wait(), 200ms);
 }
 
 // Nobody announces a lease, so the copy counts as free until a pin is about to slide over it.
