@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kFirstPatience = 300ms;  // Doubles, so that a busy fleet is not made busier.
 constexpr size_t kMostTargets = 16;
 constexpr Duration kLongestLook = 20ms;  // A silent shard must not keep the window full.
-constexpr Duration kPauseBetweenLooks = 50ms;
+constexpr Duration kLeastPauseBetweenLooks = 50ms;
 // Time enough for a failed holder to be called silent, and for its copy to be made again.
 constexpr Duration kLongestWaitForCopies = 10s;
 
@@ -131,13 +131,15 @@ void Puts::on_verified(Put& put, const protocol::Record& record, bool has_all_co
   });
 }
 
+// The pauses grow, since many writers may be waiting for the repairs after one failure.
 void Puts::look_later(Put& put) {
-  if (context_.now - *put.found_value >= kLongestWaitForCopies) {
+  const Duration waited = context_.now - *put.found_value;
+  if (waited >= kLongestWaitForCopies) {
     give_up(put, WriteOutcome::kUnverified);
-  } else {
-    put.reminder =
-        context_.alarms.set(context_.now + kPauseBetweenLooks, [this, &put] { look(put); });
+    return;
   }
+  const Duration pause = std::max(kLeastPauseBetweenLooks, waited / 16);
+  put.reminder = context_.alarms.set(context_.now + pause, [this, &put] { look(put); });
 }
 
 // The shard has decided this write, with no effect, and would give it the same answer again. So the
