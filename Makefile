@@ -59,7 +59,7 @@ test-units: everything
 test-e2e: programs python tools-test $(VENV)/bin/prometheus
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
 
-test-regressions: programs python tools-test
+test-regressions: everything python tools-test
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/regressions
 
 test-faults: everything python

@@ -160,8 +160,9 @@ class Groups {
   //
   // The replicas that are rejoining now need not hear from those that are gone.
   virtual void recover_without(uint64_t seen_runs, const Waiver& waiver) = 0;
-  // At the next poll, gives up all that this master knows of the group, unless the lost
-  // group's log has changed. The foundation counts only once all its voters have done so.
+  // Gives up all that this master knows of the group, if the other masters bear out that the lost
+  // group is lost, and its log here has not changed. The foundation counts only once all its voters
+  // have done so.
   virtual void reset(GroupId group, const Seen& seen, Foundation foundation) = 0;
   virtual std::vector<ReplicaReport> replicas(Time now) const = 0;
 

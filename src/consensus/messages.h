@@ -75,6 +75,19 @@ struct Dismiss {
 // From any master that knows: the root has committed that another disk succeeds the receiver.
 struct Retired {};
 
+// ---- Resets; see inquest.h.
+
+// To every master, from one that has been ordered to reset the group.
+struct Inquiry {
+  uint64_t inquest = 0;
+};
+
+struct Testimony {
+  uint64_t inquest = 0;
+  LogSummary summary;
+  bool has_leader = false;
+};
+
 // ---- Snapshots.
 
 struct Chunk {
@@ -93,7 +106,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken>
+               ChunkTaken, Inquiry, Testimony>
       body;
 };
 

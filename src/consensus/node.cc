@@ -161,6 +161,16 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
     retire({context_.options.self});
     return;
   }
+  if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) {
+    context_.peers.send(from, {group, testify(group, inquiry->inquest, now)});
+    return;
+  }
+  if (const auto* testimony = std::get_if<Testimony>(&message.body)) {
+    if (const auto found = inquests_.find(group); found != inquests_.end()) {
+      found->second.first.on_testimony(from, *testimony);
+    }
+    return;
+  }
   Replica* replica = find(group);
   if (!replica) {
     const auto* query = std::get_if<Query>(&message.body);
@@ -185,6 +195,8 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
         replica->is_outlived_by(answer) ? dismiss(group, {}) : replica->on(from, answer, now);
       },
       [](const Retired&) {},
+      [](const Inquiry&) {},
+      [](const Testimony&) {},
       [&]<class Body>(const Body& body) { replica->on(from, body, now); },
   };
   std::visit(handle, message.body);
@@ -194,6 +206,7 @@ Time Node::poll(Time now) {
   if (is_superseded_) {
     return now + kTick;
   }
+  conclude_inquests(now);
   carry_out_resets(now);
   context_.log.observe(now);
   if (now >= next_tick_) {
@@ -239,6 +252,9 @@ void Node::tick(Time now) {
 
   context_.peers.tick();
   tell_the_retired();
+  for (auto& [group, pending] : inquests_) {
+    context_.peers.broadcast({group, pending.first.ask()});
+  }
   checkpoints_.tick(now);
   const bool is_beat = ++ticks_ % 2 == 0;
   for (const auto& [group, replica] : replicas_) {
@@ -308,6 +324,40 @@ void Node::recover_without(uint64_t seen_runs, const Waiver& waiver) {
 }
 
 void Node::reset(GroupId group, const Seen& seen, Foundation foundation) {
+  if (!enforced(Safeguard::kResetAsSeen)) {  // The inquest would hide that this one is missing.
+    reset_if_unchanged(group, seen, std::move(foundation));
+    return;
+  }
+  if (const auto earlier = inquests_.find(seen.lost);
+      earlier == inquests_.end() || earlier->second.first.foundation() != foundation.id) {
+    Inquest inquest(context_.options.self, context_.random.next(), foundation.id);
+    context_.peers.broadcast({seen.lost, inquest.ask()});
+    inquests_.insert_or_assign(seen.lost, std::pair(std::move(inquest), Resets{}));
+  }
+  inquests_.at(seen.lost).second[group] = {seen, std::move(foundation)};
+}
+
+Testimony Node::testify(GroupId group, uint64_t inquest, Time now) const {
+  const Replica* replica = find(group);
+  return replica ? Testimony{inquest, replica->summary(), replica->has_leader(now)}
+                 : Testimony{inquest, farewell_of(group)};
+}
+
+void Node::conclude_inquests(Time now) {
+  std::erase_if(inquests_, [&](const auto& entry) {
+    const auto& [inquest, resets] = entry.second;
+    const std::optional<bool> is_lost =
+        inquest.is_lost(entry.first, testify(entry.first, 0, now), context_.network.connected());
+    if (is_lost.value_or(false)) {
+      for (const auto& [group, order] : resets) {
+        reset_if_unchanged(group, order.first, order.second);
+      }
+    }
+    return is_lost.has_value();
+  });
+}
+
+void Node::reset_if_unchanged(GroupId group, const Seen& seen, Foundation foundation) {
   resets_[group] = {seen, std::move(foundation)};
 }
 

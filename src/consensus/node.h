@@ -17,6 +17,7 @@
 #include "consensus/groups.h"
 #include "consensus/network.h"
 #include "consensus/options.h"
+#include "consensus/recovery/inquest.h"
 #include "consensus/snapshot/checkpoints.h"
 #include "consensus/storage/disk.h"
 
@@ -70,6 +71,9 @@ class Node final : public Groups {
   NodeStatus status(Time now) const;
   std::optional<Exit> exit() const;
 
+  // What `reset` does at the next poll after its inquest. It is safe however late that is.
+  void reset_if_unchanged(GroupId group, const Seen& seen, Foundation foundation);
+
   bool propose(GroupId group, ByteSpan entry) override;
   Time sure_until(GroupId group) const override;
   std::vector<MasterId> voters(GroupId group) const override;
@@ -87,6 +91,8 @@ class Node final : public Groups {
   bool is_disk_stalled() const override { return context_.log.is_stalled(); }
 
  private:
+  using Resets = std::map<GroupId, std::pair<Seen, Foundation>>;
+
   Replica* find(GroupId group) const;
   Replica& open(GroupId group, Time now);
   void close(GroupId group);
@@ -98,6 +104,8 @@ class Node final : public Groups {
   void check_own_run();
   void tell_the_retired();
   void add_what_stops_groups(NodeStatus& status, Time now) const;
+  Testimony testify(GroupId group, uint64_t inquest, Time now) const;
+  void conclude_inquests(Time now);
   void carry_out_resets(Time now);
   void tick(Time now);
   void run_stirred(Time now);
@@ -111,7 +119,8 @@ class Node final : public Groups {
   // What was known of each group when its replica here was dismissed. A master with an old disk
   // may still count this one as a member, and must be told where the group went.
   std::map<GroupId, LogSummary> farewells_;
-  std::map<GroupId, std::pair<Seen, Foundation>> resets_;
+  std::map<GroupId, std::pair<Inquest, Resets>> inquests_;  // By the lost group.
+  Resets resets_;
   std::set<uint64_t> outbid_;  // The nonces of those runs.
   bool is_superseded_ = false;
   uint32_t callers_ = 0;

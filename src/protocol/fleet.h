@@ -24,6 +24,8 @@ struct Settings {
   bool accepts_loss_by_a_minority = false;  // Of the masters.
 };
 
+inline constexpr uint16_t kMaxShards = 1024;
+inline constexpr uint64_t kMaxValueBytes = kGiB;
 inline constexpr size_t kUsualVoters = 5;
 
 // The fewest voters that keep their majority, whichever minority of the masters fails.

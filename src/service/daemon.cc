@@ -9,22 +9,18 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/names.h"
 #include "net/io/socket.h"
 
 namespace poolkv::service {
 namespace {
-
-constexpr size_t kMaxNameLength = 64;
 
 Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
 Result<> check_name(const std::string& name) {
-  const auto is_plain = [](unsigned char letter) {
-    return std::isalnum(letter) != 0 || letter == '-' || letter == '_' || letter == '.';
-  };
-  if (name.empty() || name.size() > kMaxNameLength || !std::ranges::all_of(name, is_plain)) {
+  if (!is_plain_name(name)) {
     return invalid(fmt::format("the name '{}' must be 1 to {} letters, digits, '-', '_' or '.'",
                                name, kMaxNameLength));
   }

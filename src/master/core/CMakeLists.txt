@@ -11,6 +11,7 @@ add_library(poolkv_master_core STATIC
   shard_state/record_page.cc
   shard_state/record_table.cc
   shard_leader/repairer.cc
+  membership/order_checks.cc
   membership/owner_links.cc
   retention/memory_market.cc
   retention/retention_planner.cc

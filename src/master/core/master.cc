@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "master/core/membership/bootstrap.h"
+#include "master/core/membership/order_checks.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -269,7 +270,7 @@ void Master::recover(const protocol::Recover& order) {
 
 void Master::reset(const protocol::Reset& order) {
   const auto seen = std::ranges::find(order.seen, shared_.self, &protocol::SeenMaster::id);
-  if (seen == order.seen.end()) {
+  if (seen == order.seen.end() || !is_sound(order, context_.fleet.facts())) {
     return;
   }
   for (auto& [group, foundation] : foundations(order)) {

@@ -63,7 +63,7 @@ Result<> format_disk(const Options& options) {
     return invalid("--masters must include this master, '" + options.daemon.name +
                    "'; one that joins a running fleet starts on an empty disk, without --format");
   }
-  if (options.max_value_bytes == 0 || options.max_value_bytes > kGiB) {
+  if (options.max_value_bytes == 0 || options.max_value_bytes > protocol::kMaxValueBytes) {
     return invalid("--max-value must be from 1 byte to 1GiB");
   }
   protocol::Settings settings = options.settings;

@@ -20,7 +20,8 @@ void add_flags(service::Flags& flags, Options& options) {
             "found a new fleet on this empty disk, and exit; do so once on each of --masters");
   flags.add("--replicas", settings.replicas, "with --format: copies of each value", 1,
             protocol::kMaxReplicas);
-  flags.add("--shards", settings.shards, "with --format: Raft groups that share the keys", 1, 1024);
+  flags.add("--shards", settings.shards, "with --format: Raft groups that share the keys", 1,
+            protocol::kMaxShards);
   flags.add(
       "--shard-replicas", settings.shard_replicas,
       "with --format: masters in each shard; 0 for five, or for as many as outlive any minority", 0,

@@ -638,13 +638,25 @@ class ResetTest : public NodeTest {
     return {machine(master).node->known_runs(), kShard, log_of(master).last};
   }
 
+  // As if its inquest had found the group lost, a while ago.
   void reset(int master, const Seen& seen, const std::vector<MasterId>& voters) {
-    machine(master).node->reset(kShard, seen, {kFresh, voters});
+    machine(master).node->reset_if_unchanged(kShard, seen, {kFresh, voters});
     fleet_->run(2ms);
   }
 
   std::vector<MasterId> all() { return fleet_->placements()[raw(kShard)].voters; }
 };
+
+TEST_F(ResetTest, NoMasterObeysWhileTheOthersShowThatTheGroupIsNotLost) {
+  for (int master = 0; master < 3; ++master) {
+    machine(master).node->reset(kShard, look_at(master), {kFresh, all()});
+  }
+  fleet_->run(10s);
+  ASSERT_TRUE(settles());
+  for (int master = 0; master < 3; ++master) {
+    EXPECT_LT(log_of(master).last.index, kFresh.index);
+  }
+}
 
 TEST_F(ResetTest, ItTakesEffectOnceEveryVoterHasObeyed) {
   for (int master = 0; master < 3; ++master) {

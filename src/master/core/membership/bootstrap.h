@@ -16,7 +16,7 @@ struct BootstrapGroup {
 std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
                                              const std::vector<protocol::MasterInfo>& masters);
 
-// Empty if the order makes no sense.
+// The order must be sound: see order_checks.h.
 std::vector<std::pair<GroupId, consensus::Foundation>> foundations(const protocol::Reset& reset);
 
 }  // namespace poolkv::master

@@ -1,6 +1,7 @@
 #include "master/core/membership/root.h"
 
 #include "base/check.h"
+#include "master/core/membership/order_checks.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -117,7 +118,9 @@ void Root::on_register(const protocol::Register& request) {
 }
 
 void Root::on_order(LinkId link, const protocol::Order& order) {
-  if (leader_) {  // Otherwise the tool sends it again, to the next leader.
+  if (std::string fault = fault_of(order); !fault.empty()) {
+    context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});
+  } else if (leader_) {  // Otherwise the tool sends it again, to the next leader.
     leader_->orders[order.nonce] = link;
     leader_->proposals.add(order);
   }
