@@ -17,18 +17,15 @@ int fdatasync(int fd) { usleep(100000); return syscall(SYS_fdatasync, fd); }
 """
 
 
-def await_outcome(fleet):
-    """Gives the one order that the status may ask for, since a disk is indeed gone for good."""
-
-    def is_over():
+def assert_it_heals_by_itself(fleet):
+    def is_healthy():
         status = fleet.status()
         assert not status.get("lost_groups"), status["problems"]
-        for problem in status.get("problems", []):
-            if "poolkv recover" in problem:
-                fleet.tool(*problem.split("`")[1].split()[1:])
         return status.get("healthy")
 
-    wait_until(is_over, "the fleet is healthy")
+    wait_until(is_healthy, "the fleet is healthy")
+    fleet.assert_serves("saved")
+    assert fleet.nodes["c"].exit_status() == 3
 
 
 def recover_without(fleet, names):
@@ -52,9 +49,7 @@ def test_another_disk_may_be_lost_while_a_healthy_master_is_replaced(hosts, dela
     time.sleep(2)  # Its leaders count on it for a while yet.
     fleet.start("b")
 
-    await_outcome(fleet)
-    fleet.assert_serves("saved")
-    assert fleet.nodes["c"].exit_status() == 3
+    assert_it_heals_by_itself(fleet)
 
 
 def test_another_host_may_fall_silent_while_a_slow_master_is_replaced(hosts, monkeypatch):
@@ -79,9 +74,7 @@ def test_another_host_may_fall_silent_while_a_slow_master_is_replaced(hosts, mon
     fleet.wipe("b")
     fleet.start("b")
 
-    await_outcome(fleet)
-    fleet.assert_serves("saved")
-    assert fleet.nodes["c"].exit_status() == 3
+    assert_it_heals_by_itself(fleet)
 
 
 def test_a_dead_master_whose_groups_have_moved_on_is_no_lost_disk_after_a_power_loss(hosts):
