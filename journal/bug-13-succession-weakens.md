@@ -26,4 +26,5 @@ leader forgets a follower all take one list of voters.
 **Tests.** The first two in `tests/regressions/test_changes_of_members.py`, `PlacementTest` and `MembersTest`. The sabotage
 switches are `successor-first` and `share-commits`.
 
-**The cost.** None in speed. While four vote, a group does not survive the loss of both the old host and the new.
+**The cost.** None in speed. While four vote, a group does not survive the loss of both the old host and the new, which it did
+before. The simulator met that in about one seed of 2,000, and now counts those two hosts as two failures. Joint consensus would close it.
