@@ -35,6 +35,7 @@ Json describe(const protocol::OwnerStatus& owner) {
           {"passing_bytes", report.passing_bytes},
           {"copies", owner.copies},
           {"puts", report.puts},
+          {"saved_puts", report.saved_puts},
           {"refused_puts", report.refused_puts},
           {"local_hits", report.local_hits},
           {"remote_hits", report.remote_hits},

@@ -67,7 +67,7 @@ std::string totals(const admin::FleetStatus& status) {
     pool_bytes += member.identity.pool_bytes;
     for (const auto field :
          {&OwnerReport::saved_bytes, &OwnerReport::pinned_bytes, &OwnerReport::cached_bytes,
-          &OwnerReport::puts, &OwnerReport::refused_puts, &OwnerReport::local_hits,
+          &OwnerReport::saved_puts, &OwnerReport::refused_puts, &OwnerReport::local_hits,
           &OwnerReport::remote_hits, &OwnerReport::misses}) {
       sum.*field += report.*field;
     }
@@ -82,7 +82,7 @@ std::string totals(const admin::FleetStatus& status) {
                             format_size(sum.pinned_bytes), format_size(sum.cached_bytes))},
       {"gets", fmt::format("{}; hit ratio {}; local share of hits {}", hits + sum.misses,
                            hit_ratio(sum), share(sum.local_hits, hits))},
-      {"puts", fmt::format("{} saved, {} refused", sum.puts, sum.refused_puts)},
+      {"puts", fmt::format("{} saved, {} refused", sum.saved_puts, sum.refused_puts)},
       {"masters", tolerance(status)},
   });
 }

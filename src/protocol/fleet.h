@@ -97,6 +97,7 @@ struct OwnerReport {
   uint64_t cached_bytes = 0;
   uint64_t passing_bytes = 0;  // Reserved, undecided, being evicted, or ended but still leased.
   uint64_t puts = 0;           // These count from the start of the incarnation.
+  uint64_t saved_puts = 0;     // The rest are refused, undecided, or of unknown outcome.
   uint64_t refused_puts = 0;
   uint64_t local_hits = 0;
   uint64_t remote_hits = 0;

@@ -2,8 +2,7 @@
 
 It runs whatever pods the real scheduler has placed, from their specifications in the API server.
 Memory limits are shown to a container as its cgroup's files, and are not enforced. There is no
-seccomp, and a failed liveness probe only makes a pod unready, after as many failures in a row
-as the readiness probe allows.
+seccomp, and no probe but that of readiness.
 """
 
 from __future__ import annotations

@@ -219,12 +219,12 @@ def test_a_put_whose_bytes_change_before_they_are_copied_is_refused(start_cluste
     store, writer = cluster.connect(0), cluster.owners[0]
     store.put("key", b"before")
     slot = store.reserve("key", MIB)
-    puts = metric(writer, r'puts_total\{result="saved"\}')
+    puts = metric(writer, "puts_begun_total")
 
     with ThreadPoolExecutor() as pool, back_door(writer, address_of(slot)) as write:
         with cluster.owners[1].paused():
             commit = pool.submit(slot.commit, timeout=PATIENCE)
-            wait_until(lambda: metric(writer, r'puts_total\{result="saved"\}') > puts, "it began")
+            wait_until(lambda: metric(writer, "puts_begun_total") > puts, "it began")
             write(b"too late")
         with pytest.raises(poolkv.Refused, match="did not match their checksum"):
             commit.result()

@@ -1,6 +1,7 @@
 """What strangers, and certificates of the wrong role, can do to a fleet."""
 
 import multiprocessing
+import re
 import selectors
 import socket
 import ssl
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import PATIENCE, Node, complaint, output_of, put_eventually, read, wait_until
+from harness import PATIENCE, ROOT, Node, complaint, output_of, put_eventually, read, wait_until
 
 CONNECTIONS = 100
 
@@ -89,6 +90,26 @@ def test_a_strangers_handshakes_stay_off_the_consensus_thread(start_cluster, tmp
     assert consensus < whole / 2
 
 
+def test_no_probe_that_a_stranger_could_fail_kills_a_pod():
+    templates = (ROOT / "deploy/helm/poolkv/templates").iterdir()
+    probes = {kind for file in templates for kind in re.findall(r"(\w+Probe):", file.read_text())}
+    assert probes == {"readinessProbe"}
+
+
+def test_a_stranger_cannot_choose_a_costly_curve(start_cluster):
+    host, port = start_cluster(masters=1, owners=2, pool_mib=16).masters[0].address.split(":")
+
+    def shake_hands_with(curve: str) -> None:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        context.set_ecdh_curve(curve)
+        context.wrap_socket(socket.create_connection((host, int(port)), PATIENCE)).close()
+
+    shake_hands_with("prime256v1")
+    with pytest.raises(ssl.SSLError, match="HANDSHAKE_FAILURE"):
+        shake_hands_with("secp384r1")
+
+
 def test_only_monitors_operators_and_masters_read_the_pages(start_cluster):
     cluster = start_cluster(masters=1, owners=2, pool_mib=16)
     master, credentials = cluster.masters[0], cluster.dir / "credentials"
@@ -112,5 +133,5 @@ def test_a_monitor_can_give_no_order(start_cluster):
     cluster = start_cluster(masters=1, owners=2, pool_mib=16)
     access = ["--masters", cluster.masters[0].address]
     access += ["--credentials", cluster.dir / "credentials/monitor"]
-    assert "closed the connection" in complaint("poolkv", "remove", "o0", *access)
+    assert "found no master" in complaint("poolkv", "remove", "o0", *access)
     assert [owner["state"] for owner in cluster.status()["owners"]] == ["live", "live"]

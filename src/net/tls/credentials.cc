@@ -21,8 +21,9 @@ Error unusable(const std::string& file) {
 void restrict_to_mutual_tls13(SSL_CTX* context) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
-  // As strong as the cipher and the certificates. A system's default may be ten times as slow.
-  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
+  // As strong as the cipher and the certificates. A stranger could choose any other, and P-384
+  // costs ten times as much.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Without tickets nothing follows the handshake, so a stream can go on in the clear.
   SSL_CTX_set_num_tickets(context, 0);

@@ -58,7 +58,9 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
               "Prefixes that ended at a block which was being evicted or replaced.",
               report.unsettled_stops);
   const std::string puts = "Values that this host's workers have put, by what came of it.";
-  out.counter("owner_puts_total", puts, report.puts, {{"result", "saved"}});
+  out.counter("owner_puts_begun_total", "Values that this host's workers have tried to put.",
+              report.puts);
+  out.counter("owner_puts_total", puts, report.saved_puts, {{"result", "saved"}});
   out.counter("owner_puts_total", puts, report.refused_puts, {{"result", "refused"}});
   out.counter("owner_evictions_total", "Values evicted to make room here.", report.evictions);
   out.counter("owner_moved_bytes_total", "Bytes copied within the pool to join up its free space.",

@@ -111,20 +111,8 @@ resources:
   requests: {storage: {{ quote .Values.masters.storage }}}
 {{- end }}
 
-{{/* A daemon answers once it has read its log or filled its pool, for which it gets ten minutes. */}}
+{{/* Strangers can reach this port and make its probes fail, so there is none that kills a pod. */}}
 {{- define "poolkv.probes" -}}
-startupProbe:
-  httpGet: {path: /healthz, port: http, scheme: HTTPS}
-  periodSeconds: 2
-  timeoutSeconds: 2
-  failureThreshold: 300
-  terminationGracePeriodSeconds: 30
-livenessProbe:
-  httpGet: {path: /healthz, port: http, scheme: HTTPS}
-  periodSeconds: 10
-  timeoutSeconds: 5
-  failureThreshold: 6
-  terminationGracePeriodSeconds: 30  # A daemon that hangs has nothing to hand over.
 readinessProbe:
   httpGet: {path: /readyz, port: http, scheme: HTTPS}
   periodSeconds: 2

@@ -373,7 +373,11 @@ void Puts::finish(WriteId id, WriteOutcome outcome) {
     return;  // This owner is fenced. The other copies will ask the shard themselves.
   }
   const bool applied = outcome == WriteOutcome::kApplied;
-  context_.counters.refused_puts += applied || outcome == WriteOutcome::kAlreadyThere ? 0 : 1;
+  if (applied || outcome == WriteOutcome::kAlreadyThere) {
+    ++context_.counters.saved_puts;
+  } else if (outcome != WriteOutcome::kShardReset) {
+    ++context_.counters.refused_puts;
+  }
   discard_copies(put, applied ? put.commit.holders : protocol::Holders{});
   if (applied) {
     auditor_.keep_as_cache(*put.copy, Role::kPending);
