@@ -231,8 +231,9 @@ def test_an_upgrade_whose_drains_time_out_loses_no_value(fleet):
         fleet.follow("Upgrade")
 
     fleet.pass_values()
-    assert all("stopping at the --drain-timeout" in pod.log.read_text() for pod in old)
-    assert all("not ready until" in pod.log.read_text() for pod in fleet.owners())
+    # The first drain moves no bytes, since the other nodes have its values in their caches.
+    assert sum("stopping at the --drain-timeout" in pod.log.read_text() for pod in old) >= 2
+    assert sum("not ready until" in pod.log.read_text() for pod in fleet.owners()) >= 2
 
 
 def test_owners_stay_ready_without_their_masters(fleet):

@@ -72,6 +72,13 @@ TEST_F(ShardStateTest, ADisownedCopyNoLongerCounts) {
   EXPECT_EQ(state_.missing_copies(), 0);
 }
 
+TEST_F(ShardStateTest, AFencedHolderIsShownAsAVacancyAndASilentOneAsItself) {
+  set_roster({{kB, OwnerState::kSilent, 2}});
+  protocol::Holders holders{kA, kB};
+  state_.roster().hide_fenced(holders);
+  EXPECT_EQ(holders, (protocol::Holders{protocol::kVacancy, kB}));
+}
+
 TEST_F(ShardStateTest, AValueThatLacksTwoCopiesIsOneValueShort) {
   constexpr uint64_t kValues = 30'000;  // More than one step walks.
   for (uint64_t index = 1; index <= kValues; ++index) {
