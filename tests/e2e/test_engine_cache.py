@@ -1,4 +1,7 @@
-"""What the engines' backends share, through the one backend that imports no engine."""
+"""What the engines' backends share, through the one backend that imports no engine.
+
+Its keys here name no weights, which only a benchmark may do.
+"""
 
 import select
 
@@ -14,7 +17,7 @@ def flags_of(connector, job):
 
 
 def test_one_odd_block_does_not_make_its_batch_miss(cluster, chain):
-    connector = PoolKVConnector(socket=cluster.owners[0].socket, timeout=PATIENCE)
+    connector = PoolKVConnector(socket=cluster.owners[0].socket, timeout=PATIENCE, benchmark=True)
     keys = [*chain[:3], "a name that is too long for a key" * 40]
     chunks = [b"first", b"far too large", b"third", b"later"]
     assert all(flags_of(connector, connector.submit_batch_set(keys, map(memoryview, chunks))))
@@ -31,7 +34,7 @@ def test_one_odd_block_does_not_make_its_batch_miss(cluster, chain):
 FORKING = """
     import os, select, sys
     from poolkv.integrations.lmcache import PoolKVConnector
-    connector = PoolKVConnector(socket=sys.argv[1], timeout=60)
+    connector = PoolKVConnector(socket=sys.argv[1], timeout=60, benchmark=True)
 
     def save(key):
         connector.submit_batch_set([key], [memoryview(b"chunk")])
