@@ -28,10 +28,10 @@ class ChangingFleet:
         founders = hosts.found(self.listed, "--shards", shards, "--max-value", "1MiB", *flags)
         self.nodes: dict[str, Node] = dict(zip(names, founders, strict=True))
         self._new_hosts = itertools.count(10)
-        owners = [hosts.start_owner(host, self.listed) for host in range(2)]
-        for owner in owners:
+        self.owners = [hosts.start_owner(host, self.listed) for host in range(2)]
+        for owner in self.owners:
             self.await_health(owner.name)
-        self.writer, self.reader = map(hosts.connect, owners)
+        self.writer, self.reader = map(hosts.connect, self.owners)
 
     def start(self, *disks: str, at: str = "", listed: Mapping[str, str] | None = None) -> None:
         for disk in disks:

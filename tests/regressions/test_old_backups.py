@@ -1,0 +1,155 @@
+"""A backup from before a change of members never takes the fleet back in time (bug 18)."""
+
+import time
+from contextlib import ExitStack
+
+import pytest
+from changing_fleet import KEYS, ChangingFleet
+
+from harness import wait_until
+from known_bugs import known_bug, promise
+
+# One of these is in the log of a master that has waited for five seconds, or that has gone on.
+VERDICTS = ("have stopped", "recovery waits", "caught up in all")
+
+
+def assert_no_wrong_answer_for_a_while(fleet):
+    """Long enough for an owner to find a leader, if the backup has elected one."""
+    end = time.monotonic() + 3
+    while time.monotonic() < end:
+        fleet.assert_no_wrong_answer("new")
+        time.sleep(0.1)
+
+
+def assert_the_good_disks_win(fleet, *late):
+    with promise():
+        assert_no_wrong_answer_for_a_while(fleet)
+        fleet.start(*late)
+        fleet.assert_serves("new")
+        fleet.await_health()
+
+
+def await_three_voters(fleet):
+    fleet.await_health()
+    wait_until(lambda: fleet.status().get("spare_masters") == 1, "a master may fail")
+
+
+def grow_a_lone_master_and_restore_it(hosts):
+    fleet = ChangingFleet(hosts, "a")
+    fleet.put("old")
+    fleet.back_up("a")
+    fleet.add("b")
+    fleet.add("c")
+    await_three_voters(fleet)
+    fleet.put("new")
+    fleet.cut_power()
+    fleet.restore("a")
+    return fleet
+
+
+@known_bug(18, by_a_race=True)
+def test_the_backup_of_a_lone_master_does_not_wipe_those_that_joined_it(hosts):
+    fleet = grow_a_lone_master_and_restore_it(hosts)
+
+    fleet.start("a")
+    fleet.await_log("a", *VERDICTS)
+
+    assert_the_good_disks_win(fleet, "b", "c")
+
+
+@known_bug(18, by_a_race=True)
+@pytest.mark.parametrize("has_old_image", [True, False], ids=["image", "hosts"])
+def test_a_backup_and_two_replaced_hosts_do_not_revive_the_founders(hosts, has_old_image):
+    fleet = ChangingFleet(hosts)
+    founders = dict(fleet.listed)
+    fleet.put("old")
+    fleet.back_up("b")
+    fleet.back_up("c")
+    fleet.kill("a")
+    fleet.add("a2")
+    fleet.await_health()
+    fleet.replace_host("b")
+    fleet.await_health()
+    fleet.put("new")
+    fleet.cut_power()
+    fleet.restore("c")
+    if has_old_image:
+        fleet.restore("b")
+
+    fleet.start("c")
+    fleet.start("a", "b", listed=founders)
+    fleet.await_log("c", *VERDICTS)
+
+    assert_the_good_disks_win(fleet, "a2", "b2")
+
+
+@known_bug(18, by_a_race=True)
+@pytest.mark.parametrize("are_owners_heard", [True, False], ids=["heard", "unheard"])
+def test_a_backup_from_after_a_reset_does_not_elect_itself(hosts, are_owners_heard):
+    fleet = ChangingFleet(hosts)
+    fleet.kill("b", "c")
+    wait_until(lambda: fleet.status()["leaderless_shards"] == 8, "every shard has stopped")
+    wait_until(lambda: fleet.tool("reset", "--without", "b,c").returncode == 0, "it is reset")
+    fleet.put("old")
+    fleet.back_up("a")
+    fleet.add("b2")
+    fleet.add("c2")
+    await_three_voters(fleet)
+    fleet.put("new")
+    fleet.cut_power()
+    fleet.restore("a")
+
+    with ExitStack() as pauses:
+        for owner in [] if are_owners_heard else fleet.owners:
+            pauses.enter_context(owner.paused())
+        fleet.start("a")
+        fleet.await_log("a", *VERDICTS)
+
+    assert_the_good_disks_win(fleet, "b2", "c2")
+
+
+@known_bug(18, by_a_race=True)
+def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts):
+    fleet = ChangingFleet(hosts, "abc", 15, "--shard-replicas", 1, "--accept-loss-by-a-minority")
+
+    def shards_led_by_a():
+        status = fleet.status()
+        leads = [master["leads"] for master in status["masters"] if master["name"] == "a"]
+        return leads[0] if status["healthy"] else None
+
+    def answers():
+        found = {}
+        for key, view in zip(KEYS, fleet.reader.get_many(KEYS, timeout=1), strict=True):
+            if view is None:
+                found[key] = "not-found"
+            elif not isinstance(view, Exception):
+                with view:
+                    found[key] = bytes(view).decode()
+        return found
+
+    fleet.put("old")
+    fleet.back_up("a")
+    fleet.add("d")
+    fleet.add("e")
+    wait_until(lambda: shards_led_by_a() == 3, "two shards have left a")
+    fleet.put("new")
+    fleet.kill("a")
+    wait_until(lambda: len(answers()) < len(KEYS), "the leases of a's shards have run out")
+    elsewhere = set()
+    for _ in range(3):
+        elsewhere |= answers().keys()
+    fleet.cut_power()
+    fleet.restore("a")
+
+    def are_all_there():
+        found = {key: value for key, value in answers().items() if key in elsewhere}
+        assert set(found.values()) <= {"new"}
+        return len(found) == len(elsewhere)
+
+    fleet.start("a")
+    fleet.await_log("a", *VERDICTS)
+    with promise():
+        are_all_there()
+        fleet.start("b", "c", "d", "e")
+        fleet.await_health()
+        wait_until(are_all_there, "every key on the other masters is answered")
