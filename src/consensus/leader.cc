@@ -336,9 +336,27 @@ bool Leader::is_unreached(Time now) const {
   return poor_reach_since_ && now >= *poor_reach_since_ + kPoorReachFor;
 }
 
+// A starved master answers its callers late, and they then count as out of its reach.
+bool Leader::must_go(Time now) const {
+  return !context_.would_lead || (is_unreached(now) && !context_.fitness.was_starved_lately(now));
+}
+
+// Where all are short of cores, whichever leads least looks well. One such peer proves nothing.
+bool Leader::is_worse_than_most(Time now) const {
+  size_t answering = 0;
+  size_t steady = 0;
+  for (const auto& [master, follower] : followers_) {
+    if (contains(voters_, master) && now < follower.heard + kMostPatience) {
+      ++answering;
+      steady += follower.is_steady ? 1 : 0;
+    }
+  }
+  return (context_.fitness.is_starved() || is_unreached(now)) && 2 * steady > answering;
+}
+
 // Only a leader that cannot serve at all takes an heir that is not steady, for want of another.
 std::optional<MasterId> Leader::choose_successor(Time now) const {
-  const bool wants_to_go = must_go(now) || context_.fitness.is_starved();
+  const bool wants_to_go = must_go(now) || is_worse_than_most(now);
   std::vector<MasterId> candidates;
   if (const auto placement = context_.placements.find(group_);
       placement != context_.placements.end() && context_.placements_are_current) {

@@ -73,7 +73,8 @@ class Leader {
   void move_toward_placement(Time now);
   void compare_reach(Time now);
   bool is_unreached(Time now) const;
-  bool must_go(Time now) const { return !context_.would_lead || is_unreached(now); }
+  bool must_go(Time now) const;
+  bool is_worse_than_most(Time now) const;
   std::optional<MasterId> choose_successor(Time now) const;
   bool would_lead(MasterId master, Duration proven_for, Time now) const;
   // And callers have reached it for as long.

@@ -241,7 +241,7 @@ void Node::tick(Time now) {
   context_.unrest = std::max<Duration>(0s, context_.unrest - kTick / 2000);  // Over some minutes.
   const Duration earned = std::clamp<Duration>(6 * (lateness - 2 * kTick), 0s, kMostPatience);
   context_.patience = std::max(earned, context_.patience - kTick / 2);
-  context_.fitness.on_tick(lateness, context_.options.cpu_time());
+  context_.fitness.on_tick(lateness, context_.options.cpu_time(), now);
   next_tick_ = now + kTick;
   // Without the root it cannot learn that it has been removed, or where its groups should go.
   const Replica* root = find(kRootGroup);

@@ -24,11 +24,14 @@ constexpr Duration kBetweenSnapshots = 2s;  // At most, for a master that is bei
 
 // A tick is also late behind the master's own work, which would be as late on any other. Such a
 // master has had at least half a core meanwhile.
-void Fitness::on_tick(Duration lateness, Duration cpu_time) {
+void Fitness::on_tick(Duration lateness, Duration cpu_time, Time now) {
   const Duration used = cpu_time - std::exchange(cpu_time_, cpu_time);
   was_kept_waiting_ = lateness > kLateTick && 2 * used < kTick + lateness;
   const Duration owed = was_kept_waiting_ ? std::min(lateness, kMostDebtForOneTick) : -kTick / 2;
   debt_ = std::clamp<Duration>(debt_ + owed, 0s, kMostDebt);
+  if (is_starved()) {
+    starved_lately_until_ = now + kMostPatience;
+  }
 }
 
 void Fitness::on_relieved(Time now) {

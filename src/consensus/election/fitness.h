@@ -12,7 +12,7 @@ class Fitness {
   static constexpr Duration kLongestHoldDown = 320s;
 
   // `cpu_time` is what the process has used in all, on all its threads.
-  void on_tick(Duration lateness, Duration cpu_time);
+  void on_tick(Duration lateness, Duration cpu_time, Time now);
   // It has lost a group, or handed it over, because it could not serve it.
   void on_relieved(Time now);
   // A snapshot is coming in, for any group. Lookups would have to share it with that work.
@@ -20,6 +20,8 @@ class Fitness {
 
   // Whether its machine keeps it waiting for a core, again and again, and has just done so.
   bool is_starved() const;
+  // Whether that was so in the last seconds, and may be why its callers seem not to reach it.
+  bool was_starved_lately(Time now) const { return now < starved_lately_until_; }
   // Whether it may be given a group whose leader could also keep it.
   bool is_steady(Time now) const;
 
@@ -27,6 +29,7 @@ class Fitness {
   Duration cpu_time_{};
   bool was_kept_waiting_ = false;  // At the last tick.
   Duration debt_{};                // Such ticks add their lateness, and the others pay it off.
+  Time starved_lately_until_;
   Duration hold_down_{};
   Time held_down_until_;
   Time catching_up_until_;

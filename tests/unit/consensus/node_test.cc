@@ -237,6 +237,20 @@ TEST_F(NodeTest, WhenAllWereStarvedTheFirstToRecoverIsGivenNothing) {
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
+// Each in turn is less late for its callers than the others.
+TEST_F(NodeTest, MastersThatStarveAlikeKeepTheirGroupsThoughCallersFindThemLate) {
+  fleet_->set_writing(false);
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int period = 0; period < 400; ++period) {
+    for (int master = 0; master < 3; ++master) {
+      machine(master).is_paused = true;
+      machine(master).reach = period / 40 % 3 == master ? 300 : 100;
+    }
+    run_in_a_scrap(1);
+  }
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
 // Otherwise it could stall, and wake still sure of its place after the newcomers have replaced it.
 TEST_F(NodeTest, ALoneVotersEndlessLeaseEndsWhenTheGroupGrows) {
   for (Duration delay{}; delay < 2 * kTick; delay += 2ms) {

@@ -1,0 +1,51 @@
+"""Masters that are all equally short of cores."""
+
+import os
+import re
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from harness import BIN, Node, running, wait_until
+from hosts import masters_at
+from known_bugs import known_bug, promise
+
+MASTERS = masters_at("m0", "m1", "m2")
+GROUPS = 49
+BUSY_LOOPS = 12  # On each master's one core.
+SECONDS = 40
+
+
+def total(masters: list[Node], name: str) -> int:
+    pages = "".join(master.fetch("/metrics") for master in masters)
+    return int(sum(map(float, re.findall(rf"^poolkv_master_{name} (\S+)", pages, re.MULTILINE))))
+
+
+@known_bug(43, by_a_race=True)
+def test_no_leader_changes_because_of_load(hosts):
+    """That the groups do not go round and round is no longer excused."""
+    cores = sorted(os.sched_getaffinity(0))[-3:]
+    if len(cores) < 3:
+        pytest.skip("needs three cores")
+    masters = hosts.found(MASTERS)
+    for master, core in zip(masters, cores, strict=True):
+        master.restart(["taskset", "-c", str(core), *master.argv])
+    wait_until(lambda: all(master.is_ready() for master in masters), "the masters are up")
+
+    with ExitStack() as stack:
+        load = ["control", "--connect", *MASTERS.values(), "--owners", 300, "--threads", 3]
+        load += ["--keys", 100_000, "--load", 0.1, "--duration", 200]
+        stack.enter_context(running(BIN / "poolkv-bench", *load, stdout=subprocess.DEVNULL))
+        wait_until(lambda: total(masters, "values") > 95_000, "the keys are saved")
+        handovers, terms = (total(masters, f"{it}_total") for it in ("handovers", "terms_led"))
+        with ExitStack() as loops:
+            for core in cores * BUSY_LOOPS:
+                loops.enter_context(
+                    running("taskset", "-c", core, "sh", "-c", "while :; do :; done")
+                )
+            time.sleep(SECONDS)
+        assert total(masters, "handovers_total") - handovers <= 3 * GROUPS
+        with promise():
+            assert total(masters, "terms_led_total") == terms
