@@ -13,3 +13,12 @@ left out, since many only size a buffer. Mamba's and the kernels' configurations
 3b8f549.
 
 **The cost.** A server with `auto` shares only with others that have `auto` and fitted the same length.
+
+## The first fix parted servers that were the same
+
+It read the booleans after the model had warmed up. By then a compiled model has noted, in `compiled` and `was_aot_compile_fn_loaded_from_disk`, whether its
+host had it in the compiler's cache. So a server's first start shared nothing with its second. The tests' servers never compile, and did not show it. A real
+engine on the CPU had two names, once it was helped to load from that cache, which only a GPU's build does by itself. The booleans are now read as soon as the
+model is loaded. The test is `test_an_engine_that_found_its_model_compiled_shares_with_one_that_compiled_it`.
+
+`VLLM_LOOPBACK_IP`, `VLLM_PROCESS_NAME_PREFIX` and `MOONCAKE_PREFERRED_SEGMENT`, which differ from host to host, were in the keys too, and are now left out.

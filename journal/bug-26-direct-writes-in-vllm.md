@@ -12,8 +12,8 @@ stepping until they have. An engine in its caller's process checks after its las
 On a GPU a save's deadline used to run during the forward pass. It now starts after the check, which waits for the device. That has not run on a GPU.
 
 **What cannot be fixed.** A write that is undone between two checks. The two checks read the same bytes as if there had been none, however close together
-they are, since the write can fall within one step. Nothing else records it: torch's version counter stayed at 0 through the write above, and a kernel or
-another process never touches it. Only memory that refuses writes would do, and the engine, which owns that memory, updates it in place.
+they are, since the write can fall within one step. Nothing else records every such write: torch's version counter stayed at 0 through the write above,
+a kernel or another process never touches it, and Linux's dirty bits do not cover a device's memory. Only memory that refuses writes would do, and the engine, which owns that memory, updates it in place.
 
 **The tests.** `test_nothing_is_saved_after_a_write_that_comes_with_no_call` is in tests/integrations/serving/test_unproven_blocks.py for real servers,
 in test_vllm_unproven.py for each rank, and in test_vllm.py for the tier. serving/test_experts.py ends with a write to another engine's experts. They fail
@@ -30,3 +30,14 @@ weights, so that row grows with the model.
 | A request that restores from the pool | 30 | 30 |
 | One that hits vLLM's own cache | 26 | 23 |
 | 24 cold requests, four at a time (median of 3) | 1,923 | 1,997 |
+
+## Three holes in the first fix
+
+- A check found that an adapter had been written, and forgot vLLM's cached pages, but not those of running requests. If the adapter was read from its files
+  again in the same step, it had its old name back, and they went on saving. They now become private at once.
+- Before a call the weights were checked, but not the adapters. So a reload, or a reset that failed, hid a write, and later blocks were computed from its pages and saved.
+- Engines that divide experts meet only in a server's loop. In their callers' processes no save would ever have left the quarantine, and an engine that ran
+  out of pages would have waited for them for ever. That was found by reading, and such engines are now refused.
+
+The first two gave another engine wrong blocks in `test_a_request_that_ran_on_a_written_adapter_saves_nothing_after_its_reload` and
+`test_blocks_of_a_written_adapter_are_not_extended_after_a_reload`. The cost is a checksum of the adapters before a call or a reset that follows a step.

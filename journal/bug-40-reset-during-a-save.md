@@ -12,5 +12,15 @@ pages. A first version waited for ever if such a request was aborted before its 
 **The tests.** tests/integrations/serving/test_in_process.py, `test_running_requests_can_be_reset_while_they_load_and_save` in test_unproven_blocks.py, and
 `test_running_requests_can_be_reset_after_any_step` in test_vllm_unproven.py. They fail at 3b8f549.
 
-**The cost.** A reset blocks the scheduler until the transfers have ended, which a silent store puts off until they time out. It drops the saves that no
-check has yet passed.
+**The cost.** A reset is answered only when the transfers have ended, which a silent store puts off until they time out. In its caller's process it drops
+the saves that no check has yet passed.
+
+## The first fix made the scheduler wait for poolkv
+
+That broke promise V6: with a silent store, a reset stopped every request on the server. But vLLM lets a call to a server's engine answer with a future, as
+`/pause` does. So such a reset now waits in `Resets` while the engine goes on stepping, and runs after the step that reports the last transfer. Meanwhile a
+reset of running requests lets no transfer begin, which costs those requests their hits and saves. An engine in its caller's process has no loop and serves
+nobody during a call, so there the caller still waits. tests/integrations/test_vllm_resets.py fails with the first fix.
+
+The tier had the same wait already at 3b8f549, in `drain_jobs`, which vLLM calls when it resets its CPU tier. That reset now waits in the same place. Its test
+is `test_a_reset_of_the_cpu_tier_waits_for_a_save_while_steps_go_on`, in which no model runs.

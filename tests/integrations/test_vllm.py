@@ -10,7 +10,9 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from test_vllm_connector import held_up
 from vllm.config import CacheConfig, KVTransferConfig, OffloadConfig, ParallelConfig
+from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.kv_offload import config as offloading
 from vllm.v1.kv_offload.base import (
     LookupResult,
@@ -23,7 +25,8 @@ from vllm.v1.kv_offload.factory import OffloadingSpecFactory
 
 from engines import HASTY, PATIENT, documented_config
 from harness import KIB, wait_until
-from poolkv.integrations.vllm_weights import watcher
+from poolkv.integrations.vllm import PoolKVTier
+from poolkv.integrations.vllm_weights import register, watcher
 from vllm_worker import Executor
 
 CHUNK_BYTES = 256 * KIB
@@ -86,7 +89,7 @@ class Engine:
         server = plain_server(plain.engine_id)
         change_server(server)
         self.executor = Executor(server, weights, tp_size)
-        watching = watcher.Watcher(self.executor)
+        self.watcher = watcher.Watcher(self.executor)
         spec = OffloadingSpecFactory.create_spec(change(plain))
         self.manager = spec.get_manager()
         self.manager.on_workers_ready()
@@ -94,12 +97,13 @@ class Engine:
             schedule=lambda: None,
             update_from_output=lambda plan: None,
             running=[],
+            has_requests=lambda: True,
             has_unfinished_requests=lambda: True,
             reset_prefix_cache=self._reset,
             encoder_cache_manager=SimpleNamespace(cached={}),
         )
         with mock.patch.object(watcher, "server_facts", return_value=None):
-            watching.attach(self.scheduler)
+            self.watcher.attach(self.scheduler)
 
     def _reset(self, reset_running_requests, reset_connector):
         if reset_connector:
@@ -197,6 +201,36 @@ def test_after_an_update_it_stays_out_of_the_pool_until_all_caches_are_reset(clu
     assert updated.scheduler.reset_prefix_cache(reset_connector=True)
     assert len(updated.load(keys[:4])) == 0
     assert np.array_equal(updated.load(keys[6:8]), new[2:])
+
+
+def test_a_reset_of_the_cpu_tier_waits_for_a_save_while_steps_go_on(cluster, engine, keys):
+    register()
+    busy = engine(cluster.owners[0])
+    server = EngineCoreProc.__new__(EngineCoreProc)
+    server.scheduler, server.check_for_draft_tokens = busy.scheduler, False
+    busy.scheduler.poolkv_watcher = busy.watcher
+    request, why = busy.new_request(), StoreTrigger.ON_COMPUTE
+
+    def step():
+        busy.step(request)
+        server.post_step(model_executed=True)
+
+    def begin_store(keys):
+        busy.manager.prepare_store(keys, request, trigger=why)
+        busy.manager.complete_store(keys, request, trigger=why)
+
+    draining = mock.patch.object(PoolKVTier, "drain_jobs", side_effect=AssertionError)
+    with held_up("save") as is_waiting, draining:
+        begin_store(keys[:4])
+        wait_until(lambda: step() or is_waiting(), "a save has begun")
+        reset = server.reset_prefix_cache(reset_connector=True)
+        begin_store(keys[4:])
+        step()
+        assert not reset.done()
+    wait_until(lambda: step() or reset.done(), "the reset is answered")
+    assert reset.result()
+    assert len(engine(cluster.owners[3]).load(keys)) == 4, "no save begins while it waits"
+    assert len(busy.load(keys)) == 4
 
 
 def test_nothing_is_saved_after_a_write_that_comes_with_no_call(cluster, engine, keys):

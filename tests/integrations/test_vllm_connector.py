@@ -11,11 +11,13 @@ import pytest
 from vllm.config import EngramConfig
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManager
+from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import RequestStatus
 
 from engines import HASTY, PATIENT, documented_config, frozen
 from poolkv.integrations._cache import BlockCache
 from poolkv.integrations.vllm_connector import _pages, _worker
+from poolkv.integrations.vllm_weights.watcher import Watcher
 from random_model import prompt, write_model
 from vllm_engine import FULL, SPEC, Engine, windowed
 
@@ -118,6 +120,8 @@ def test_vllms_variables_part_engines_unless_they_only_say_where_things_are(star
     start(0).run(TOKENS)
     for name in ("VLLM_NIXL_SIDE_CHANNEL_PORT", "VLLM_DP_RANK_LOCAL", "VLLM_CPU_OMP_THREADS_BIND"):
         monkeypatch.setenv(name, "0")
+    for name in ("VLLM_LOOPBACK_IP", "VLLM_PROCESS_NAME_PREFIX", "MOONCAKE_PREFERRED_SEGMENT"):
+        monkeypatch.setenv(name, "10.0.0.7")
     assert start(3).run(TOKENS) == 5 * CHUNK
     monkeypatch.setenv("VLLM_MOE_ROUTING_SIMULATION_STRATEGY", "uniform_random")
     assert start(3).run(TOKENS) == 0
@@ -127,6 +131,31 @@ def test_engines_whose_layers_chose_otherwise_share_nothing(start):
     start(0).run(TOKENS)
     with mock.patch("vllm_worker.Worker.layer_settings", {"use_long_rope": True}):
         assert start(3).run(TOKENS) == 0
+
+
+def test_an_engine_that_found_its_model_compiled_shares_with_one_that_compiled_it(start):
+    def after_warming_up(**notes):
+        def watch(executor):
+            vars(executor.workers[0].model).update(notes)
+            return Watcher(executor)
+
+        with mock.patch("vllm_engine.Watcher", watch):
+            return start(0)
+
+    after_warming_up(compiled=True, was_aot_compile_fn_loaded_from_disk=False).run(TOKENS)
+    second = after_warming_up(compiled=False, was_aot_compile_fn_loaded_from_disk=True)
+    assert second.run(TOKENS) == 5 * CHUNK
+
+
+def test_divided_experts_are_refused_in_the_callers_process(start):
+    """Such engines never meet to check their weights, so saves would hold their pages for ever."""
+    config = start(0).executor.vllm_config
+    config.parallel_config.data_parallel_size = 2
+    with (
+        mock.patch.object(type(config.model_config), "is_moe", True),
+        pytest.raises(ValueError, match="VLLM_ENABLE_V1_MULTIPROCESSING"),
+    ):
+        EngineCore(config, None, False)
 
 
 def test_a_hit_ends_before_another_image(start):

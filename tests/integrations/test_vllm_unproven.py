@@ -136,6 +136,37 @@ def test_a_call_during_a_step_does_not_hide_a_write_to_its_adapter(start, tmp_pa
     assert start(3, enable_lora=True).run(TOKENS, **tuned) == 0
 
 
+def test_a_request_that_ran_on_a_written_adapter_saves_nothing_after_its_reload(start, tmp_path):
+    folder = write_adapter(tmp_path, seed=1)
+    engine = start(0, enable_lora=True, long_prefill_token_threshold=40)
+    engine.run(TOKENS[:9], **adapter(folder))
+    engine.executor.workers[0].slots.add_(1)
+    request = engine.add(TOKENS, **adapter(folder))
+    engine.step()  # It takes a slot, and runs from the next step.
+    engine.add(TOKENS[:9], **adapter(folder, load_inplace=True))
+    engine.step()
+    assert request.num_computed_tokens == 40
+    engine.drain()
+    assert start(3, enable_lora=True).run(TOKENS, **adapter(folder)) == 0
+
+
+@pytest.mark.parametrize("reset_fails", [False, True])
+def test_blocks_of_a_written_adapter_are_not_extended_after_a_reload(start, tmp_path, reset_fails):
+    folder = write_adapter(tmp_path, seed=1)
+    engine = start(0, enable_lora=True)
+    engine.run(TOKENS[:9], **adapter(folder))
+    engine.executor.workers[0].slots.add_(1)
+    engine.run(TOKENS[:40], **adapter(folder))  # Too short to save, so it brings no check about.
+    if reset_fails:
+        running = engine.add(TOKENS[:9], 5, **adapter(folder))
+        engine.step_until(lambda: running.num_output_tokens, "it runs")
+        assert not engine.scheduler.reset_prefix_cache()
+        engine.drain()
+    engine.executor.add_lora(adapter(folder, load_inplace=True)["lora_request"])
+    assert engine.run(TOKENS, **adapter(folder)) == 0
+    assert start(3, enable_lora=True).run(TOKENS, **adapter(folder)) == ALL
+
+
 def test_blocks_of_a_write_that_a_call_then_undoes_are_not_extended(start):
     engine = start(0)
     engine.run(TOKENS[:9])

@@ -70,7 +70,9 @@ def test_no_other_request_gets_the_blocks_of_one_that_spans_an_update(start, ove
     assert engine.run(TOKENS[:150]) == 0
     assert engine.run(TOKENS) == 144
     # A step that was still under way at the update could not be checked.
-    assert start(3).run(TOKENS) == (0 if overlap_steps else CHUNK)
+    assert start(3).run(TOKENS[:100]) == (0 if overlap_steps else CHUNK)
+    # The first chunk is there by now in either case, so a wrong second one would be found.
+    assert start(3).run(TOKENS) == CHUNK
     assert updated(start(3)).run(TOKENS) == ALL
 
 

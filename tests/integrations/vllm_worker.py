@@ -6,6 +6,8 @@ from types import SimpleNamespace
 
 import torch
 
+from poolkv.integrations.vllm_weights.facts import note_choices
+
 
 def number_in(folder, name) -> int:
     return zlib.crc32(Path(folder, name).read_bytes())
@@ -27,6 +29,7 @@ class Worker:
         layers = {"layer": SimpleNamespace(lora_a_stacked=self.slots)}
         manager = SimpleNamespace(modules=layers, lora_index_to_id=self._ids)
         self.model_runner = SimpleNamespace(lora_manager=SimpleNamespace(_adapter_manager=manager))
+        note_choices(self)
 
     def get_model(self):
         return self.model

@@ -16,6 +16,7 @@ from poolkv.integrations._cache import Block, BlockCache, Deadline, fingerprint
 from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
 from poolkv.integrations.vllm_weights.refusals import refuse_untrue_hashes
+from poolkv.integrations.vllm_weights.resets import Reset
 from poolkv.integrations.vllm_weights.watcher import watcher_of
 
 # A key covers all of vLLM's offloading config but for what is listed here, so that a field which a
@@ -87,6 +88,8 @@ class PoolKVTier(SecondaryTierManager):
             self._quarantine.on_passed = self._start_saves
             self._quarantine.on_discarded = self._drop_saves
         self._watcher.after_check = self._warn_if_out
+        self._transfers: set[int] = set()  # The jobs that may be waiting for poolkv.
+        self._watcher.resets.is_held_up = self._holds_up
         self._cache = BlockCache(**settings)
         self._lookups = _Lookups(tier_type, self._contains)
         self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads)
@@ -132,13 +135,21 @@ class PoolKVTier(SecondaryTierManager):
         self._lookups.shutdown()
         self._jobs.close()
 
+    def _holds_up(self, reset: Reset) -> bool:
+        """Or the scheduler would wait in `drain_jobs`."""
+        return reset.includes_connector and bool(self._transfers)
+
     def _is_in_pool(self) -> bool:
+        """Not while a reset waits, which new transfers could put off for ever."""
+        return self._can_name_chunks() and not self._watcher.resets.waiting
+
+    def _can_name_chunks(self) -> bool:
         """Only while all in vLLM's caches is from one set of weights: we cannot tell it apart."""
         watcher = self._watcher
         return bool(watcher.name) and not (watcher.is_mixed or watcher.stale_inputs)
 
     def _warn_if_out(self) -> None:
-        if not self._is_in_pool():
+        if not self._can_name_chunks():
             _log.warning("going on without poolkv until /pause?clear_cache=true: weights changed")
 
     def _names(self, keys: list[OffloadKey]) -> list[bytes]:
@@ -166,6 +177,8 @@ class PoolKVTier(SecondaryTierManager):
         chunks = [int(chunk) for chunk in job.chunk_ids]
         names, is_in_pool = self._names(keys), self._is_in_pool()
         deadline = Deadline(self._cache.timeout)
+        if is_in_pool:
+            self._transfers.add(job.job_id)
 
         def transfer() -> list[bool]:
             blocks: list[Block] = [[self._primary_kv_view[chunk : chunk + 1]] for chunk in chunks]
@@ -174,6 +187,7 @@ class PoolKVTier(SecondaryTierManager):
         self._jobs.submit((job, keys), len(keys), transfer)
 
     def _finish(self, job: TransferJob, keys: list[OffloadKey], flags: list[bool]) -> JobResult:
+        self._transfers.discard(job.job_id)
         moved = [key for key, flag in zip(keys, flags, strict=True) if flag]
         if job.is_promotion:
             # Otherwise the scheduler would go on asking for chunks that cannot be had.

@@ -40,9 +40,7 @@ class Provenance:
         self._private: set[str] = set()
         self._own_loads: set[str] = set()  # Under way.
         self._stale_loads: set[str] = set()
-        self._dropped_loads: set[str] = (
-            set()
-        )  # Their pages are gone, but their end is not reported.
+        self._dropped_loads: set[str] = set()  # They have lost their pages, and not yet reported.
         self._adapters: dict[int, str] = {}  # The digests of some of those in the workers' slots.
         self._are_adapters_suspect = False
         self._slot_holders: dict[str, Any] = {}  # Requests.
@@ -52,6 +50,7 @@ class Provenance:
         is_on_cpu = config.device_config.device_type == "cpu"
         self._adapters_leak = self._slots and is_on_cpu and vllm.__version_tuple__ < (0, 36)
         self._has_other_connectors = config.kv_transfer_config.kv_connector != "PoolKVConnector"
+        watcher.before_call = lambda: self._are_adapters_suspect or self.check_adapters()
         watcher.after_check = self._after_check
         watcher.before_step = self._name_adapters
         # vLLM ignores a connector's "not yet" for some requests, such as those that score a prompt.
@@ -70,6 +69,9 @@ class Provenance:
 
     def is_loading(self) -> bool:
         return any(map(self._is_loading, self._scheduler.kv_holding_waiting))
+
+    def has_own_loads(self) -> bool:
+        return bool(self._own_loads)
 
     def begin_load(self, request: Any) -> bool:
         """False if a reset has taken its pages since vLLM gave them to it."""
@@ -100,14 +102,20 @@ class Provenance:
         if not self._adapters:
             return True
         ranks = self._watcher.call_workers(_digest_adapters, args=([*self._adapters],))
-        if all(
-            fingerprint([rank.get(n) for rank in ranks]) == name
-            for n, name in self._adapters.items()
-        ):
+        changed = {
+            number
+            for number, name in self._adapters.items()
+            if fingerprint([rank.get(number) for rank in ranks]) != name
+        }
+        if not changed:
             return True
         self._adapters.clear()
         self._watcher.quarantine.discard()
         self._forget_cached_pages()
+        # Now, since an adapter that is read from its files again gets its old name back.
+        for request in self._slot_holders.values():
+            if request.lora_request and request.lora_request.adapter_id in changed:
+                self._leave_old_pages(request)
         return False
 
     def forget(self, request_id: str) -> None:

@@ -14,16 +14,25 @@ from typing import Any
 @functools.cache
 def register() -> None:
     from vllm.v1.core.sched.scheduler import Scheduler
-    from vllm.v1.engine.core import DPEngineCoreProc, EngineCore
+    from vllm.v1.engine.core import DPEngineCoreProc, EngineCore, EngineCoreProc
     from vllm.v1.executor.abstract import Executor
     from vllm.v1.worker.worker_base import WorkerWrapperBase
 
     from poolkv.integrations._digest import watch_packing
-    from poolkv.integrations.vllm_weights.facts import server_facts
+    from poolkv.integrations.vllm_weights.facts import note_choices, server_facts
+    from poolkv.integrations.vllm_weights.refusals import refuse_in_callers_process
+    from poolkv.integrations.vllm_weights.resets import Reset
     from poolkv.integrations.vllm_weights.watcher import Watcher, watcher_of
 
     start_executor, start_scheduler = Executor.__init__, Scheduler.__init__
+    start_core, reset = EngineCore.__init__, EngineCoreProc.reset_prefix_cache
     end_step, meet_engines = EngineCore.post_step, DPEngineCoreProc._has_global_unfinished_reqs
+
+    @functools.wraps(start_core)
+    def check_core(core: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
+        if type(core) is EngineCore and _uses_poolkv(vllm_config):
+            refuse_in_callers_process(vllm_config)
+        start_core(core, vllm_config, *args, **kwargs)
 
     @functools.wraps(start_executor)
     def watch_executor(executor: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
@@ -44,10 +53,20 @@ def register() -> None:
     @functools.wraps(end_step)
     def after_step(core: Any, *args: Any, **kwargs: Any) -> None:
         end_step(core, *args, **kwargs)
-        # Only a subclass has a loop of its own. This one stops with its caller's last request.
-        watcher = type(core) is EngineCore and getattr(core.scheduler, "poolkv_watcher", None)
-        if watcher and not core.scheduler.has_unfinished_requests():
-            watcher.check_for_saves()
+        if watcher := getattr(core.scheduler, "poolkv_watcher", None):
+            watcher.resets.after_step(core.scheduler)
+            # Only a subclass has a loop of its own. This one stops with its caller's last request.
+            if type(core) is EngineCore and not core.scheduler.has_unfinished_requests():
+                watcher.check_for_saves()
+
+    @functools.wraps(reset)
+    def reset_between_transfers(
+        core: Any, reset_running_requests: bool = False, reset_connector: bool = False
+    ) -> Any:
+        if watcher := getattr(core.scheduler, "poolkv_watcher", None):
+            asked = Reset(reset_running_requests, reset_connector)
+            return watcher.resets.ask(asked, core.scheduler)
+        return reset(core, reset_running_requests, reset_connector)
 
     @functools.wraps(meet_engines)
     def after_step_of_all_engines(core: Any, is_busy: bool) -> Any:
@@ -58,12 +77,17 @@ def register() -> None:
         return meet_engines(core, is_busy)
 
     def load_model(wrapper: Any, *args: Any, **kwargs: Any) -> None:
-        with watch_packing() if _uses_poolkv(wrapper.vllm_config) else nullcontext():
+        uses_poolkv = _uses_poolkv(wrapper.vllm_config)
+        with watch_packing() if uses_poolkv else nullcontext():
             wrapper.worker.load_model(*args, **kwargs)
+        if uses_poolkv:
+            note_choices(wrapper.worker)
 
+    EngineCore.__init__ = check_core
     Executor.__init__ = watch_executor
     Scheduler.__init__ = watch_scheduler
     EngineCore.post_step = after_step
+    EngineCoreProc.reset_prefix_cache = reset_between_transfers
     DPEngineCoreProc._has_global_unfinished_reqs = after_step_of_all_engines
     WorkerWrapperBase.load_model = load_model
 

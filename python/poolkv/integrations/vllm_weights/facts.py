@@ -75,8 +75,8 @@ _HUB_SOURCE = ("_commit_hash", "_name_or_path")
 # A key also covers each variable by which vLLM says that it may compute otherwise. But its list has
 # some that differ from host to host, and only say where things are, or how long to wait.
 _VARIABLES_NOT_IN_KEYS = re.compile(
-    r"_(DIR|HOME|HOST|HOSTNAME|IPS|PATH|PORT|TIMEOUT|TIMEOUT_S)$"
-    r"|^VLLM_(BUILD|DP|EC|MOONCAKE|NIXL|P2P|RAY)_|_NIC_|_OMP_THREADS_|^RAY_"
+    r"_(DIR|HOME|HOST|HOSTNAME|IPS?|PATH|PORT|TIMEOUT|TIMEOUT_S)$"
+    r"|^VLLM_(BUILD|DP|EC|NIXL|P2P|PROCESS_NAME|RAY)_|MOONCAKE_|_NIC_|_OMP_THREADS_|^RAY_"
 )
 
 
@@ -101,6 +101,15 @@ def _file_facts(config: Any) -> list[str]:
     ]
 
 
+def note_choices(worker: Any) -> None:
+    """Before the model runs, when a layer also notes whether this host had it compiled already."""
+    choices = [
+        {name: each for name, each in vars(layer).items() if type(each) is bool}
+        for layer in worker.get_model().modules()
+    ]
+    worker.poolkv_choices = fingerprint(choices)
+
+
 def worker_facts(worker: Any) -> object:
     """In each worker, once: what its layers chose as they were built, and where they run."""
     config = worker.vllm_config
@@ -109,16 +118,12 @@ def worker_facts(worker: Any) -> object:
         for name, layer in config.compilation_config.static_forward_context.items()
         if hasattr(layer, "get_attn_backend")
     }
-    choices = [
-        {name: each for name, each in vars(layer).items() if type(each) is bool}
-        for layer in worker.get_model().modules()
-    ]
     variables = {
         name: os.environ[name]
         for name in vllm.envs.compile_factors().keys() & os.environ.keys()
         if not _VARIABLES_NOT_IN_KEYS.search(name)
     }
-    return [backends, fingerprint(choices), variables, _device_facts(worker.device)]
+    return [backends, worker.poolkv_choices, variables, _device_facts(worker.device)]
 
 
 def _device_facts(device: torch.device) -> object:

@@ -33,6 +33,14 @@ def refuse_unseen_weights(config: Any) -> None:
     _refuse("weights", unseen)
 
 
+def refuse_in_callers_process(config: Any) -> None:
+    reason = (
+        "engines that divide experts check them together, which they can do only in processes of "
+        "their own; unset VLLM_ENABLE_V1_MULTIPROCESSING"
+    )
+    _refuse("weights", {reason: engines_behind_a_block(config) > 1})
+
+
 def refuse_untrue_hashes(config: Any) -> None:
     """For all that puts vLLM's hash of a block in a key."""
     cache = config.cache_config

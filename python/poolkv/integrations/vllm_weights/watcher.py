@@ -18,6 +18,7 @@ from poolkv.integrations._digest import digest_model
 from poolkv.integrations.vllm_weights.facts import server_facts, worker_facts
 from poolkv.integrations.vllm_weights.quarantine import Quarantine
 from poolkv.integrations.vllm_weights.refusals import engines_behind_a_block, refuse_unseen_weights
+from poolkv.integrations.vllm_weights.resets import Resets
 
 # Any other call to the workers may have changed the weights, whatever it is called.
 _READ_ONLY_CALLS = (
@@ -64,6 +65,8 @@ class Watcher:
         self.is_mixed = False
         """Whether other weights have run since the engine's and its connector's last reset."""
         self.quarantine = Quarantine()
+        self.resets = Resets()
+        self.before_call: Callable[[], object] = lambda: None
         self.after_check: Callable[[], None] = lambda: None
         self.before_step: Callable[[], None] = lambda: None
         self.before_reset: Callable[[bool], None] = lambda preempts_all: None
@@ -109,9 +112,10 @@ class Watcher:
             self.quarantine.release()
 
     def _on_call(self, method: Any, *args: Any, **kwargs: Any) -> Any:
-        if method not in _READ_ONLY_CALLS:
-            if self._engines == 1 and self._has_unchecked_blocks() and not self._is_suspect:
+        if method not in _READ_ONLY_CALLS and not self._is_suspect:
+            if self._engines == 1 and self._has_unchecked_blocks():
                 self._check()  # The last chance to see the weights that computed them.
+            self.before_call()
             self._is_suspect = True
         if self._agreed and method == "synchronize_device":
             if self.scheduler.pause_state != PauseState.UNPAUSED:
@@ -128,6 +132,8 @@ class Watcher:
 
     def _on_reset(self, reset_running_requests: bool = False, reset_connector: bool = False) -> Any:
         self.check_for_saves()
+        if not self._is_suspect:
+            self.before_call()  # A reset that fails leaves the cached pages.
         self.before_reset(reset_running_requests)
         self._is_suspect = True  # Whoever wrote to the weights directly must reset the cache too.
         is_done = self._reset(reset_running_requests, reset_connector)

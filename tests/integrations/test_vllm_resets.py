@@ -1,0 +1,77 @@
+"""On a server only the caller of a reset waits for poolkv. vLLM's own entry point is used here."""
+
+from unittest import mock
+
+import pytest
+from test_vllm_connector import CHUNK, TOKENS, held_up, model, start  # noqa: F401
+from vllm.v1.engine.core import EngineCoreProc
+
+from poolkv.integrations.vllm_connector._worker import WorkerSide
+from random_model import prompt
+
+# ruff: noqa: F811
+
+
+def server_around(engine):
+    """Each of the engine's steps then ends as in a server's loop."""
+    core = EngineCoreProc.__new__(EngineCoreProc)
+    core.scheduler, core.check_for_draft_tokens = engine.scheduler, False
+    step = engine.step
+    engine.step = lambda: (step(), core.post_step(model_executed=True))
+    return core
+
+
+def without_waiting():
+    return mock.patch.object(WorkerSide, "wait_for_transfers", side_effect=AssertionError)
+
+
+@pytest.mark.parametrize("overlap_steps", [False, True])
+@pytest.mark.parametrize("transfer", ["load", "save"])
+def test_requests_are_served_while_a_reset_waits_for_the_store(start, transfer, overlap_steps):
+    if transfer == "load":
+        start(0).run(TOKENS)
+    engine = start(3, overlap_steps=overlap_steps)
+    server = server_around(engine)
+    with held_up(transfer) as is_waiting, without_waiting():
+        first = engine.add(TOKENS, 3)
+        engine.step_until(is_waiting, "a transfer has begun")
+        reset = server.reset_prefix_cache(True)
+        engine.step_until(engine.add(prompt("meanwhile", 200), 3).is_finished, "another is served")
+        assert not reset.done()
+    engine.drain()
+    assert reset.result(timeout=0)
+    assert first.num_output_tokens == 3
+    assert engine.run(prompt("meanwhile", 200)) == 0, "vLLM has forgotten it, and it was not saved"
+    assert start(0).run(prompt("meanwhile", 200)) == 3 * CHUNK
+
+
+def test_a_reset_that_waits_lets_no_load_begin_that_could_put_it_off_for_ever(start):
+    start(0).run(TOKENS)
+    engine = start(3)
+    server = server_around(engine)
+    with held_up("save") as is_waiting, without_waiting():
+        engine.add(prompt("another", 200))
+        engine.step_until(is_waiting, "a save has begun")
+        reset, request = server.reset_prefix_cache(True), engine.add(TOKENS)
+        engine.step_until(request.is_finished, "it is served")
+    assert engine.cached_tokens[request.request_id] == 0
+    engine.drain()
+    assert reset.result(timeout=0)
+    assert engine.run(TOKENS) == 5 * CHUNK
+
+
+def test_a_plain_reset_waits_for_saves_unless_it_would_fail_in_any_case(start):
+    engine = start(0)
+    server = server_around(engine)
+    with held_up("save") as is_waiting, without_waiting():
+        request = engine.add(TOKENS, 150)
+        engine.step_until(lambda: engine.cached_tokens, "it runs")
+        assert server.reset_prefix_cache() is False
+        engine.step_until(lambda: request.is_finished() and is_waiting(), "only saves are left")
+        reset = server.reset_prefix_cache()
+        engine.step()
+        assert not reset.done()
+    engine.drain()
+    assert reset.result(timeout=0)
+    assert start(3).run(TOKENS) == 5 * CHUNK
+    assert server.reset_prefix_cache() is True
