@@ -22,5 +22,11 @@ which catches `ready-when-whole` and `keep-last-copies` within five seeds.
 and the successor was ready after 0.25 s instead of 0.16 (medians of four, on a busy machine). An owner that joins while
 any value cannot be repaired serves, but is not ready. `Renewed` has a byte more.
 
-**What is left.** An owner still goes with last copies, and logs an error, if no other owner is live, or if their shards have been out of its
-reach for ten seconds. Otherwise no fleet could be shut down.
+**What the first fix missed.** It took passing faults for a fleet's shutdown. An owner left with its last copies at once if the others
+were merely silent, and at its timeout if their shard had been out of reach for ten seconds, or if it had itself stood still that long.
+It now waits for any owner that is not leaving, and for the masters while such an owner answers its probes, and it counts only time in which it ran.
+`test_rolling_upgrades.py` has a test for each of the three, which failed before that.
+`Probe` has a byte more, and the last owners of a fleet that has a dead one wait until that is removed, or the masters are stopped.
+
+**What is left.** An owner still goes with last copies, and logs an error, if all others are leaving, or if it has heard from no shard and from neither of
+the two owners that it probes for ten seconds. It cannot tell that from a shutdown.

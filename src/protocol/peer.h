@@ -33,7 +33,8 @@ struct Discard {
 struct Probe {
   Incarnation sender{};
   bool is_answer = false;
-  Room room;  // In an answer.
+  Room room;  // In an answer, as is the next.
+  bool is_leaving = false;
 };
 
 // From an owner whose pull failed: your bytes did not match their checksum, or you declined a value

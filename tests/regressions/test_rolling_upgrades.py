@@ -12,6 +12,7 @@ from network import dropping, throttled
 
 MASTERS = masters_at("m0", "m1", "m2")
 DATA_LINKS = ("tcp dport 7200", "tcp sport 7200")
+MASTERS_LINKS = ("tcp dport 7100", "tcp sport 7100")
 
 
 def start_fleet(hosts, owners=3, replicas=2):
@@ -69,9 +70,13 @@ def test_a_successor_serves_but_is_not_ready_until_the_copies_are_made_again(hos
     assert not lost(hosts, owners[2], values)
 
 
+def times_stayed(owner):
+    return owner.log().count("staying beyond")
+
+
 def stop_and_see_it_stay(owner):
     os.kill(owner.pid, signal.SIGTERM)
-    wait_until(lambda: "staying beyond" in owner.log() or not owner.is_running(), "it has decided")
+    wait_until(lambda: times_stayed(owner) or not owner.is_running(), "it has decided")
     assert owner.is_running()
 
 
@@ -83,6 +88,58 @@ def test_an_owner_outstays_its_timeout_until_its_last_copies_have_moved(hosts):
     assert owners[0].exit_status() == 0
     owners[0].restart()
     assert not lost(hosts, owners[1], values)
+
+
+def test_an_owner_stays_with_its_last_copies_while_the_others_are_only_silent(hosts):
+    owners = start_fleet(hosts, owners=2, replicas=1)
+    values = pin_values(hosts, owners)
+
+    def is_silent():
+        return any(each["state"] == "silent" for each in hosts.status(MASTERS)["owners"])
+
+    with owners[1].paused():
+        wait_until(is_silent, "the other owner is silent")
+        stop_and_see_it_stay(owners[0])
+    assert owners[0].exit_status() == 0
+    owners[0].restart()
+    assert not lost(hosts, owners[1], values)
+
+
+def test_an_owner_stays_with_its_last_copies_through_an_outage_of_the_masters(hosts):
+    owners = start_fleet(hosts, replicas=1)
+    values = pin_values(hosts, owners)
+    leaver = owners[0]
+    with dropping(*MASTERS_LINKS):
+        stop_and_see_it_stay(leaver)
+        # It says so every five seconds, and gives up on a fleet that has gone after ten.
+        wait_until(lambda: times_stayed(leaver) >= 4 or not leaver.is_running(), "it has waited")
+        assert leaver.is_running()
+    assert leaver.exit_status() == 0
+    leaver.restart()
+    assert not lost(hosts, owners[1], values)
+
+
+def test_an_owner_that_stood_still_does_not_take_its_fleet_for_gone(hosts):
+    owners = start_fleet(hosts, replicas=1)
+    values = pin_values(hosts, owners)
+    with dropping(*DATA_LINKS):
+        stop_and_see_it_stay(owners[0])
+        with owners[0].paused():
+            time.sleep(12)
+    assert owners[0].exit_status() == 0
+    owners[0].restart()
+    assert not lost(hosts, owners[1], values)
+
+
+def test_owners_that_all_stop_after_their_masters_do_not_wait_for_each_other(hosts):
+    owners = start_fleet(hosts, replicas=1)
+    pin_values(hosts, owners)
+    with dropping(*MASTERS_LINKS):
+        for owner in owners:
+            os.kill(owner.pid, signal.SIGTERM)
+        for owner in owners:
+            assert owner.exit_status() == 0
+            assert "stopping with the last live copies" in owner.log()
 
 
 def test_a_second_signal_gives_the_last_copies_up(hosts):

@@ -219,14 +219,15 @@ void Daemon::stop_when_drained() {
   lock.unlock();
   if (!stops) {
     spdlog::warn(
-        "staying beyond the --drain-timeout, since {} values have no other live copy. Another "
-        "machine must have room for them; a second signal stops at once, and gives them up",
+        "staying beyond the --drain-timeout, since {} values have no other live copy. The "
+        "masters must be in reach, and another live owner must have room for them; a second signal "
+        "stops at once, and gives them up",
         last_copies);
     return;
   }
   if (last_copies > 0) {
     spdlog::error("stopping with the last live copies of {} values, since {}", last_copies,
-                  is_complete ? "no other owner is live" : "the masters are out of reach");
+                  is_complete ? "no other owner stays" : "the rest of the fleet is out of reach");
   } else if (is_complete) {
     spdlog::info("stopping: nothing is left to move");
   } else {

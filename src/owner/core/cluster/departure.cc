@@ -6,16 +6,22 @@ namespace poolkv::owner {
 
 namespace {
 
-// Only masters can move a value. These outlast a failover and a master's restart, yet let an owner
-// stop when its whole fleet is being shut down.
+// These outlast a failover, yet let an owner stop when its whole fleet is being shut down.
 constexpr Duration kPatienceWithRoot = 3s;
-constexpr Duration kPatienceWithShard = 10s;
+constexpr Duration kPatienceWithFleet = 10s;
 
 }  // namespace
 
 void Departure::begin() {
   began_ = context_.now;
   fleet_.leave();
+}
+
+// Time in which this owner stood still says nothing about the others.
+void Departure::step() {
+  if (context_.now - std::exchange(last_step_, context_.now) > protocol::kSilentAfter) {
+    heard_of_fleet_ = context_.now;
+  }
 }
 
 bool Departure::is_complete() const {
@@ -25,7 +31,7 @@ bool Departure::is_complete() const {
   const Space& space = copies_.space();
   const size_t kept = space.count(BlockState::kSaved) + space.count(BlockState::kPinned) +
                       space.count(BlockState::kPending);
-  if (kept == 0 || fleet_.live_machines() == 0) {
+  if (kept == 0 || !fleet_.has_one_that_stays()) {
     return true;
   }
   // With fewer than R machines left not every copy can move, but each value's last one can.
@@ -37,7 +43,7 @@ bool Departure::is_complete() const {
 }
 
 bool Departure::must_stay() const {
-  if (fleet_.live_machines() == 0 || !enforced(Safeguard::kKeepLastCopies)) {
+  if (!fleet_.has_one_that_stays() || has_fleet_gone() || !enforced(Safeguard::kKeepLastCopies)) {
     return false;
   }
   // Of two holders that leave at once, the one that the root records second knows of the other.
@@ -49,9 +55,7 @@ bool Departure::must_stay() const {
     const bool may_be_saved =
         copy.role == Role::kSaved ||
         (copy.role == Role::kPending && copy.whole && copy.value.id.writer != context_.self);
-    return may_be_saved && is_only_here(copy) &&
-           context_.now <
-               links_.served_until(context_.shard_of(copy.value.key)) + kPatienceWithShard;
+    return may_be_saved && is_only_here(copy);
   });
 }
 
@@ -59,6 +63,15 @@ size_t Departure::last_copies() const {
   return std::ranges::count_if(copies_.by_slot(), [&](const Copy& copy) {
     return copy.role == Role::kSaved && is_only_here(copy);
   });
+}
+
+// Masters that are out of reach may come back, and that is worth waiting for while others do.
+bool Departure::has_fleet_gone() const {
+  Time heard = heard_of_fleet_;
+  for (size_t shard = 1; shard <= context_.settings.shards; ++shard) {
+    heard = std::max(heard, links_.served_until(static_cast<GroupId>(shard)));
+  }
+  return last_step_ >= heard + kPatienceWithFleet;
 }
 
 // A holder that is silent may be dead, and one that is draining may go first.

@@ -13,6 +13,9 @@ class Departure {
 
   // Asks the masters to move this owner's values away.
   void begin();
+  void step();
+  // An owner that is not leaving has answered, so the fleet is not being shut down.
+  void on_sign_of_fleet() { heard_of_fleet_ = context_.now; }
   // Whether nothing is saved here any more, or nothing that would be lost and can still be moved.
   bool is_complete() const;
   // Whether it should outstay its timeout: some value would end with it, and can still be moved.
@@ -21,6 +24,7 @@ class Departure {
   size_t last_copies() const;
 
  private:
+  bool has_fleet_gone() const;
   bool is_only_here(const Copy& copy) const;
 
   const Context& context_;
@@ -28,6 +32,8 @@ class Departure {
   Fleet& fleet_;
   const Copies& copies_;
   Time began_;
+  Time heard_of_fleet_;
+  Time last_step_;
 };
 
 }  // namespace poolkv::owner

@@ -62,6 +62,12 @@ bool Fleet::is_live(Incarnation owner) const {
   return member != nullptr && member->state == OwnerState::kLive;
 }
 
+bool Fleet::has_one_that_stays() const {
+  return std::ranges::any_of(members_, [&](const auto& entry) {
+    return entry.first != context_.self && !entry.second.leaving;
+  });
+}
+
 void Fleet::suspect(Incarnation owner, Duration span) {
   if (find(owner) != nullptr) {
     Time& until = suspects_[owner];
