@@ -17,6 +17,10 @@ and does nothing for a value with other bytes, which must stay.
 The simulator counts the machines with a good copy at each acknowledgement, and catches `ask-holders`. The fault harness notes the
 holders of a sample of acknowledged writes, and rejects one that was dead throughout the call.
 
+**What the first fix missed.** A save's probe may be answered by a quorum, whose voters had to agree only on the value. One that had missed a repair
+could then name the holders, so that a former one was verified in place of a dead one, or a get [pulled from a fenced one](bug-10-fence-told-too-soon.md). They must now agree on the holders
+too, so a get may wait for the leader while a repair of its key is being applied. This was found by reading, and `AVoterThatHasMissedARepairDoesNotNameTheHolders` failed before.
+
 **The cost.** Medians in each of two runs, with 4 owners and R = 2 over loopback, on a machine busy with other work:
 
 | `save` of | Before | After |

@@ -148,6 +148,21 @@ TEST_F(QuorumReadsTest, AMajorityMustAgreeOnTheValue) {
   EXPECT_TRUE(std::get<Present>(*verdict_).degraded);
 }
 
+TEST_F(QuorumReadsTest, AVoterThatHasMissedARepairDoesNotNameTheHolders) {
+  Present stale = value(1, /*degraded=*/true);
+  stale.holders = {Incarnation{1}, Incarnation{2}};
+  Present repaired = value(1);
+  repaired.holders = {Incarnation{1}, Incarnation{3}};
+  start_round();
+  answer(2, stale);
+  answer(3, repaired);
+  answer(4, repaired);
+  EXPECT_FALSE(verdict_);
+  answer(5, repaired);
+  ASSERT_TRUE(is_decided<Present>());
+  EXPECT_EQ(std::get<Present>(*verdict_).holders, repaired.holders);
+}
+
 TEST_F(QuorumReadsTest, AKeyIsNotAbsentWhileOneOfTheMajorityHasItsTombstone) {
   start_round();
   answer(2, Absent{});

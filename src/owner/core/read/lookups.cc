@@ -210,8 +210,8 @@ void Lookups::on_verdict(const Digest& key, protocol::QuorumReadId id,
   }
 }
 
-// The holders may be those from before a repair. They say where to fetch, and never what a copy's
-// role is, so this does not go through Copies::apply_record.
+// The leader may have named later holders meanwhile. These say where to fetch, and never what a
+// copy's role is, so this does not go through Copies::apply_record.
 Hold Lookups::copy_for_quorum(const protocol::Present& present) {
   Hold copy = copies_.find_or_add(present.value);
   if (copy && !copy->whole && copy->role == Role::kCached && !copies_.has_current_grant(*copy)) {

@@ -20,7 +20,9 @@ bool is_majority(size_t count, const QuorumAnswer& of) {
 bool supports(const Vote& vote, const Vote& claim) {
   if (const auto* claimed = std::get_if<Present>(&claim)) {
     const auto* present = std::get_if<Present>(&vote);
-    return present != nullptr && present->value.id == claimed->value.id;
+    // A voter that lags may name a holder that has been replaced, or fenced.
+    return present != nullptr && present->value.id == claimed->value.id &&
+           present->holders == claimed->holders;
   }
   return std::holds_alternative<Absent>(vote) ||
          (std::holds_alternative<Ending>(vote) && std::holds_alternative<Ending>(claim));
