@@ -28,5 +28,8 @@ It now waits for any owner that is not leaving, and for the masters while such a
 `test_rolling_upgrades.py` has a test for each of the three, which failed before that.
 `Probe` has a byte more, and the last owners of a fleet that has a dead one wait until that is removed, or the masters are stopped.
 
+The fault harness healed overlapping faults one by one, and so could wait for such an owner's end while the fault that kept it went on. Where there are other
+faults, and the owner has logged that it stays, the harness now gives the second signal. Its pool counted as lost already.
+
 **What is left.** An owner still goes with last copies, and logs an error, if all others are leaving, or if it has heard from no shard and from neither of
 the two owners that it probes for ten seconds. It cannot tell that from a shutdown.

@@ -35,6 +35,9 @@ class Process:
     def has_exited(self) -> bool:
         return self._child is not None and self._child.poll() is not None
 
+    def times_logged(self, words: str) -> int:
+        return self._output.read_text(errors="replace").count(words)
+
     def check_alive(self):
         if self.has_exited:
             raise Stuck(f"{self.name} ended by itself ({self._child.returncode}): {self._output}")
@@ -46,6 +49,10 @@ class Process:
     def wake(self):
         """It may have been woken before, and have ended since."""
         self._child.send_signal(signal.SIGCONT)
+
+    def insist(self):
+        """The second SIGTERM. It may have ended since the first."""
+        self._child.send_signal(signal.SIGTERM)
 
     def confine(self, cores: set[int]):
         """Every thread, if it runs."""

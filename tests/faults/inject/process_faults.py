@@ -7,6 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults.inject.rig import Rig, Unsuitable
 from faults.record import audit
+from faults.record.tool import wait_for
+
+STAYING = "staying beyond the --drain-timeout"
 
 
 @contextlib.contextmanager
@@ -56,9 +59,19 @@ def stop(rig: Rig, victims: list):
 
 
 def terminate(rig: Rig, victim):
+    """Other faults can leave an owner with last copies that nobody can take until they are healed.
+    It must then say so, and go at a second signal. Otherwise it must go by itself."""
     with rig.claim([victim]):
+        said_before = victim.times_logged(STAYING)
         victim.signal(signal.SIGTERM)
         yield [victim]
+
+        def is_undecided():
+            return not victim.has_exited and victim.times_logged(STAYING) == said_before
+
+        if rig.faults_since_recovery > 1:
+            wait_for(f"{victim.name} to end, or to say why not", is_undecided)
+            victim.insist()
         victim.await_exit()
         victim.start()
 

@@ -28,6 +28,7 @@ class Rig:
         self.random = random.Random(seed)
         self.losable_machines = cluster.shape.replicas - 1
         self.has_ballast = False
+        self.faults_since_recovery = 0
         self._busy: set[Process] = set()
         self._lost_machines: set[str] = set()
         self._damaged_disks: set[Master] = set()
@@ -124,6 +125,7 @@ class Rig:
                 yield []
                 return
             nodes = [victim.name for victim in victims]
+            self.faults_since_recovery += 1
             self.log.write("fault", t=began, name=name, nodes=nodes)
             yield victims
         self.log.write("healed", name=name, nodes=nodes)
@@ -166,5 +168,6 @@ class Rig:
         self.cluster.await_health()
         self.log.write("repaired")
         self.cluster.tool.count_events(self.log)
+        self.faults_since_recovery = 0
         self._lost_machines.clear()
         self._damaged_disks.clear()
