@@ -3,9 +3,9 @@
  * them. Every disk runs for ever, however slowly, so a replaced one can act at any later moment.
  *
  * No committed entry may ever be replaced: only the latest leader commits, and each has all that
- * was committed before it. And while two names are whole, a leader can be elected though a host of
- * the third is lost. A predecessor that is connected has a host of its own, so its name stays whole.
- * Any other may be lost along with its successor, and its name is whole once that has caught up.
+ * was committed before it. And while two names are whole, a leader can be elected though any or all
+ * disks of the third are lost. A name stays whole if its predecessor is left running, and is
+ * otherwise whole again once the successor has caught up.
  *
  * A change takes effect when it is applied, and that is written down only with the next entry. So
  * whenever a replica acts, it may or may not have restarted and forgotten that its last change is
@@ -15,10 +15,10 @@
  *
  *   BREAK=1  an empty disk has a new id
  *   BREAK=2  a retired disk never gets its name back
- *   BREAK=3  a predecessor that is not connected is demoted before the successor is promoted
- *   BREAK=4  and stays as a learner until the successor votes
+ *   BREAK=3  a predecessor and its successor have one vote between them
+ *   BREAK=4  and cast it only together
  *   BREAK=5  an entry is written together with what is committed before it
- *   BREAK=6  a predecessor that is connected keeps its vote until the successor has one
+ *   BREAK=6  a predecessor keeps its vote until the successor shares it
  *   BREAK=7  and then leaves as a learner, like every voter
  *   BREAK=8  a replica without a leader applies a change that another says it has applied
  */
@@ -30,12 +30,11 @@
 #define N 5
 #define CHANGES 8
 #define EVENTS 3 /* elections and replacements, together */
-#define SAVED 1  /* fewer of them once a predecessor is connected; 0 takes ten times as long */
+#define SAVED 1  /* fewer of them once a predecessor is left running; 0 takes ten times as long */
 
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
-#define IS_MAJORITY(set, voters) (2 * COUNT((set) & (voters)) > COUNT(voters))
 #define MAX(a, b) ((a > b -> a : b))
 #define EACH(i) for (i : 0 .. N - 1)
 
@@ -45,6 +44,15 @@
 #define DISKS_OF(name) (BIT(name) | ((name == 0) << 3) | ((name == last_name) << 4))
 #define NAMESAKES(m) (DISKS_OF(NAME(m)) & ~BIT(m))
 #define ID(m) ((RULE(1) -> m : NAME(m)))
+
+/* Names vote, as in raft/quorum.h. */
+#define VOTES(name, voters) (((voters) & DISKS_OF(name)) != 0)
+#define CASTS(name, set, voters) (((set) & (voters) & DISKS_OF(name)) != 0 && \
+                                  (!RULE(4) || ((voters) & ~(set) & DISKS_OF(name)) == 0))
+#define IS_MAJORITY(set, voters) ((RULE(3) -> \
+  2 * (CASTS(0, set, voters) + CASTS(1, set, voters) + CASTS(2, set, voters)) > \
+  VOTES(0, voters) + VOTES(1, voters) + VOTES(2, voters) : \
+  2 * COUNT((set) & (voters)) > COUNT(voters)))
 
 /* Members are a set of voters, and above it a set of learners. */
 #define VOTER(m) BIT(m)
@@ -74,7 +82,7 @@ byte formatted = 3;        /* how many disks the root has seen */
 byte newest = FOUNDERS;    /* the last disk of each name */
 byte placed = FOUNDERS;    /* the disks that the root wants as voters */
 byte needed = FOUNDERS;    /* the disks of the whole names, less those that may be switched off */
-byte connected;            /* the predecessors that are */
+byte running;              /* the predecessors that are left running */
 
 byte last_term = 1;
 byte committed = LOG(1, 0);
@@ -85,7 +93,7 @@ hidden short members;
 hidden byte i, j, ids, new_term, best, floor, can_elect;
 
 #define APPLIED(m) ((HAS(has_applied, m) -> d[m].next : d[m].saved))
-#define HAS_ROOM(term) (term - 1 + formatted - 3 + (connected -> SAVED : 0) < EVENTS)
+#define HAS_ROOM(term) (term - 1 + formatted - 3 + (running -> SAVED : 0) < EVENTS)
 #define CAN_CAMPAIGN(m) HAS(APPLIED(m), ID(m))
 #define LEADERS_VIEW ((d[n].role == IdleLeader -> d[n].next : d[n].saved))
 
@@ -173,23 +181,21 @@ inline propose(is_voter, is_learner) {
 #define IS_READY(set) ((set) & placed & (MEMBERS >> N) & KEEPING_UP)
 #define KEEPS_UP(m) ((TERM_OF(d[m].log) == d[n].term) << m)
 #define KEEPING_UP (KEEPS_UP(0) | KEEPS_UP(1) | KEEPS_UP(2) | KEEPS_UP(3) | KEEPS_UP(4))
-#define MAKE_WAY ((RULE(3) -> ~connected : 0) | (RULE(6) -> 0 : connected))
+#define IS_SHARED (COUNT(MEMBERS) > 3)
+#define IS_OUTGOING(m) (HAS(MEMBERS, m) && (VOTERS(MEMBERS) & NAMESAKES(m)) > BIT(m))
 #define SUCCESSOR_VOTES(m) (NAMESAKES(m) & placed & MEMBERS)
 
 /* What leader n does about disk m. */
 inline move() {
   if
   :: m == n /* It has to hand over first. */
-  :: HAS(MISSING, m) -> propose(false, true)
-  :: !MISSING && IS_READY(BIT(m)) && !(MAKE_WAY & NAMESAKES(m) & VOTERS(MEMBERS)) ->
-       propose(true, false)
-  :: !MISSING && !HAS(placed, m) && HAS(MEMBERS >> N, m) && SUCCESSOR_VOTES(m) ->
-       propose(false, false)
-  :: !MISSING && HAS(MEMBERS & MAKE_WAY, m) && COUNT(MEMBERS) > 2 &&
-     IS_READY(NAMESAKES(m)) ->
-       if :: RULE(4) -> propose(false, true) :: else -> propose(false, false) fi
-  :: !MISSING && !HAS(placed, m) && HAS(MEMBERS, m) && SUCCESSOR_VOTES(m) ->
+  :: m != n && IS_OUTGOING(m) ->
        if :: RULE(7) -> propose(false, true) :: else -> propose(false, false) fi
+  :: !IS_SHARED && HAS(MISSING, m) -> propose(false, true)
+  :: !IS_SHARED && !MISSING && IS_READY(BIT(m)) -> propose(true, false)
+  :: !IS_SHARED && !MISSING && !HAS(placed, m) && HAS(MEMBERS >> N, m) && SUCCESSOR_VOTES(m) ->
+       propose(false, false)
+  :: !RULE(6) && m != n && HAS(MEMBERS, m) && IS_READY(NAMESAKES(m)) -> propose(false, true)
   :: else
   fi
 }
@@ -233,7 +239,7 @@ inline check_election() {
 inline give_name() {
   printf("%d gets its name\n", m);
   formatted++;
-  needed = (connected & newest & NAMESAKES(m) -> needed | BIT(m) : needed & ~NAMESAKES(m));
+  needed = (running & newest & NAMESAKES(m) -> needed | BIT(m) : needed & ~NAMESAKES(m));
   newest = (newest & ~NAMESAKES(m)) | BIT(m);
   if
   :: RULE(1) -> placed = newest; propose(false, true)
@@ -245,7 +251,7 @@ inline give_name() {
   if :: HAS(present, m) && d[m].may_apply -> has_applied = has_applied | BIT(m) :: true fi
 #define MAY_VOTE(m) \
   if :: m != n && HAS(APPLIED(n), ID(m)) && d[m].log != 0 && d[m].log <= d[n].log && \
-        2 * COUNT(present) <= COUNT(APPLIED(n)) -> present = present | BIT(m) :: true fi
+        !IS_MAJORITY(present, VOTERS(APPLIED(n))) -> present = present | BIT(m) :: true fi
 #define MAY_SURVIVE(m) \
   if :: !HAS(present, m) && d[m].log != 0 -> present = present | BIT(m) :: true fi; MAY_APPLY(m)
 #define IS_WHOLE(name) (needed & DISKS_OF(name))
@@ -286,8 +292,8 @@ end:
             /* A succession that overtakes another of the same name is of the same kind. */
             if
             :: COUNT(needed & NAMESAKES(m)) < 2
-            :: (needed & NAMESAKES(m)) && (connected || HAS_ROOM(last_term + SAVED)) ->
-                 connected = connected | (newest & NAMESAKES(m))
+            :: (needed & NAMESAKES(m)) && (running || HAS_ROOM(last_term + SAVED)) ->
+                 running = running | (newest & NAMESAKES(m))
             fi;
             d_step { give_name() }
        :: else
@@ -296,13 +302,12 @@ end:
      }
   /* This only looks. It knows disks by their own ids, so BREAK=1 has to lose an entry. */
   :: atomic { RULE(1) ->
-       if :: m = 0 :: m = 1 :: m = 2 :: HAS(needed, 3) -> m = 3 :: HAS(needed, 4) -> m = 4 fi;
-       present = needed & ~(HAS(needed, m) -> BIT(m) : DISKS_OF(NAME(m)));
+       if :: m = 0 :: m = 1 :: m = 2 fi;
+       present = needed & ~DISKS_OF(m);
        if
-       :: IS_WHOLE((NAME(m) + 1) % 3) && IS_WHOLE((NAME(m) + 2) % 3) &&
-          (HAS(needed, m) || !IS_WHOLE(NAME(m))) ->
+       :: IS_WHOLE((m + 1) % 3) && IS_WHOLE((m + 2) % 3) ->
             MAY_SURVIVE(0); MAY_SURVIVE(1); MAY_SURVIVE(2); MAY_SURVIVE(3); MAY_SURVIVE(4);
-            printf("disk %d fails: set %d is left, and set %d has applied all\n",
+            printf("name %d fails: set %d is left, and set %d has applied all\n",
                    m, present, has_applied);
             d_step { check_election() }
        :: else

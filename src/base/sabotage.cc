@@ -35,7 +35,7 @@ Safeguard named(std::string_view name) {
       {"abstain-below-floor", Safeguard::kAbstainBelowFloor},
       {"new-disk-new-id", Safeguard::kNewDiskNewId},
       {"retire-for-good", Safeguard::kRetireForGood},
-      {"predecessor-first", Safeguard::kPredecessorFirst},
+      {"one-vote-for-a-name", Safeguard::kOneVoteForAName},
       {"successor-first", Safeguard::kSuccessorFirst},
       {"leave-as-learner", Safeguard::kLeaveAsLearner},
       {"seal-changes", Safeguard::kSealChanges},

@@ -27,15 +27,14 @@ enum class Safeguard {
   kKeepPinned,      // `if_absent` never ends a pinned value,
   kEvictToReplace,  // and ends another only as an eviction.
   // Which disk is a master.
-  kNewDiskNewId,      // An empty disk never stands for the one that it replaces.
-  kRetireForGood,     // A disk that has been succeeded never gets its name back.
-  kPredecessorFirst,  // A predecessor that is not connected loses its vote before its successor
-                      // votes,
-  kSuccessorFirst,    // and one that is connected only afterwards.
-  kLeaveAsLearner,    // A voter becomes a learner before it is removed.
-  kSealChanges,       // A change of voters is followed by an entry, and is not over before that.
-  kShareCommits,      // A replica without a leader applies a change that another has applied.
-  kFenceOldRuns,      // Of two copies of one disk, only the later process is heeded.
+  kNewDiskNewId,     // An empty disk never stands for the one that it replaces.
+  kRetireForGood,    // A disk that has been succeeded never gets its name back.
+  kSuccessorFirst,   // A predecessor keeps its vote until its successor shares it,
+  kOneVoteForAName,  // and the loss of both is that of one vote.
+  kLeaveAsLearner,   // A voter becomes a learner before it is removed.
+  kSealChanges,      // A change of voters is followed by an entry, and is not over before that.
+  kShareCommits,     // A replica without a leader applies a change that another has applied.
+  kFenceOldRuns,     // Of two copies of one disk, only the later process is heeded.
   // Lost groups.
   kCountEmptyDisks,  // A group stops unless a majority of its voters can vouch for their logs.
   kAwaitOrder,       // Only the operator gives a voter up, and never an empty disk at its address.

@@ -4,6 +4,7 @@
 #include "base/sabotage.h"
 #include "consensus/election/reach.h"
 #include "consensus/placement.h"
+#include "consensus/raft/quorum.h"
 #include "consensus/timing.h"
 
 namespace poolkv::consensus {
@@ -62,9 +63,11 @@ std::vector<MasterId> Leader::possible_voters() const {
 }
 
 std::vector<MasterId> Leader::sound_voters(Time now) const {
+  // Two disks that share a vote would be counted as two, and so make a group seem stronger.
+  const std::optional<MasterId> outgoing = outgoing_voter(possible_voters());
   std::vector<MasterId> voters = voters_;
   std::erase_if(voters, [&](MasterId voter) {
-    if (!contains(former_voters_, voter)) {
+    if (!contains(former_voters_, voter) || (outgoing && have_same_name(voter, *outgoing))) {
       return true;
     }
     if (voter == context_.options.self) {
@@ -122,12 +125,18 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
 }
 
 Time Leader::quorum_time(Time Follower::*which, Time own) {
-  std::vector<Time> times;
-  for (const MasterId voter : state_.membership().voters) {
-    times.push_back(voter == context_.options.self ? own : followers_[voter].*which);
+  const std::vector<MasterId>& voters = state_.membership().voters;
+  const auto time_of = [&](MasterId voter) {
+    return voter == context_.options.self ? own : followers_[voter].*which;
+  };
+  Time reached{};
+  for (const MasterId voter : voters) {
+    if (const Time time = time_of(voter);
+        time > reached && has_quorum(voters, [&](MasterId any) { return time_of(any) >= time; })) {
+      reached = time;
+    }
   }
-  std::ranges::sort(times, std::greater());
-  return times[times.size() / 2];
+  return reached;
 }
 
 void Leader::renew_lease() {
@@ -299,8 +308,7 @@ void Leader::move_toward_placement(Time now) {
   if (!context_.placements_are_current || placement == context_.placements.end()) {
     return;
   }
-  std::vector<MasterId> connected = context_.network.connected();
-  connected.push_back(context_.options.self);
+  const std::vector<MasterId> connected = context_.network.connected();
   std::vector<MasterId> keeping_up{context_.options.self};
   for (const auto& [master, follower] : followers_) {
     if (follower.keeps_up && now < follower.promised + kLeaderLease &&
@@ -308,8 +316,8 @@ void Leader::move_toward_placement(Time now) {
       keeping_up.push_back(master);
     }
   }
-  const auto change = next_change(state_.membership(), placement->second, context_.options.self,
-                                  keeping_up, connected);
+  const auto change =
+      next_change(state_.membership(), placement->second, context_.options.self, keeping_up);
   if (change) {
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }
@@ -357,20 +365,22 @@ bool Leader::is_worse_than_most(Time now) const {
 // Only a leader that cannot serve at all takes an heir that is not steady, for want of another.
 std::optional<MasterId> Leader::choose_successor(Time now) const {
   const bool wants_to_go = must_go(now) || is_worse_than_most(now);
+  if (!wants_to_go && (now < context_.next_rebalance || context_.patience > kLeaderLease)) {
+    return std::nullopt;
+  }
   std::vector<MasterId> candidates;
   if (const auto placement = context_.placements.find(group_);
       placement != context_.placements.end() && context_.placements_are_current) {
     candidates = placement->second.voters;
   }
-  if (wants_to_go) {
-    const std::vector<MasterId>& voters = state_.membership().voters;
+  const std::vector<MasterId>& voters = state_.membership().voters;
+  const bool is_outgoing = outgoing_voter(voters) == context_.options.self;
+  if (wants_to_go || is_outgoing) {
     candidates.insert(candidates.end(), voters.begin(), voters.end());
-  } else if (now < context_.next_rebalance || context_.patience > kLeaderLease) {
-    return std::nullopt;
   }
   std::optional<MasterId> last_resort;
   for (const MasterId candidate : candidates) {
-    if (candidate == context_.options.self && !wants_to_go) {
+    if (candidate == context_.options.self && !wants_to_go && !is_outgoing) {
       break;
     }
     const Duration probation = candidate == candidates.front() ? kProbation : kStandInsProbation;

@@ -1,6 +1,7 @@
 #include "consensus/placement.h"
 
 #include "base/sabotage.h"
+#include "consensus/raft/quorum.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -8,24 +9,7 @@ namespace {
 bool leaves_a_quorum(Membership members, const MemberChange& change,
                      const std::vector<MasterId>& keeping_up) {
   members.apply(change);
-  const auto working = std::ranges::count_if(
-      members.voters, [&](MasterId voter) { return contains(keeping_up, voter); });
-  return 2 * static_cast<size_t>(working) > members.voters.size();
-}
-
-// A predecessor that is connected has a host of its own, and the group may need its vote at any
-// moment. Any other may have been on its successor's host. If both voted, the loss of that host
-// would leave half of the voters, who could never elect anybody. So that one gives up its vote
-// first, unless that leaves just one.
-std::optional<MasterId> vote_in_the_way(const Membership& members, const Membership& placed,
-                                        MasterId learner, const std::vector<MasterId>& connected) {
-  const auto predecessor = std::ranges::find_if(members.voters, [&](MasterId voter) {
-    const bool goes_first = contains(connected, voter) ? !enforced(Safeguard::kSuccessorFirst)
-                                                       : enforced(Safeguard::kPredecessorFirst);
-    return have_same_name(voter, learner) && goes_first;
-  });
-  const bool is_in_the_way = predecessor != members.voters.end() && placed.voters.size() > 2;
-  return is_in_the_way ? std::optional(*predecessor) : std::nullopt;
+  return has_quorum(members.voters, [&](MasterId voter) { return contains(keeping_up, voter); });
 }
 
 // A predecessor leaves last. So a log that has it no more also knows that its successor votes.
@@ -34,27 +18,24 @@ bool awaits_successor(const Membership& members, const Membership& placed, Maste
   return successor && members.role_of(*successor) != placed.role_of(*successor);
 }
 
-// One vote too many may be the second of some name, and then only that name's predecessor may go.
+// A predecessor keeps its vote until its successor shares it.
 bool is_spare(const Membership& members, const Membership& placed, MasterId voter) {
-  if (const auto successor = placed.namesake_of(voter);
-      successor && contains(placed.voters, *successor)) {
-    return contains(members.voters, *successor);
-  }
-  std::vector<MasterId> names;
-  std::ranges::copy_if(members.voters, std::back_inserter(names),
-                       [&](MasterId any) { return !has_name_of(names, any); });
-  return names.size() > placed.voters.size();
+  return !has_name_of(placed.voters, voter) && members.voters.size() > placed.voters.size();
 }
 
 }  // namespace
 
 std::optional<MemberChange> next_change(const Membership& members, const GroupPlacement& placement,
-                                        MasterId leader, const std::vector<MasterId>& keeping_up,
-                                        const std::vector<MasterId>& connected) {
+                                        MasterId leader, const std::vector<MasterId>& keeping_up) {
   const Membership placed{placement.voters, placement.observers};
   const auto is_safe = [&](const MemberChange& change) {
     return change.master != leader && leaves_a_quorum(members, change, keeping_up);
   };
+  // Nothing else changes while a vote is shared. Whoever is a quorum now is one afterwards too.
+  if (const std::optional<MasterId> outgoing = outgoing_voter(members.voters)) {
+    return outgoing != leader ? std::optional(MemberChange{Role::kLearner, *outgoing})
+                              : std::nullopt;
+  }
   for (const auto* masters : {&placed.voters, &placed.learners}) {
     for (const MasterId master : *masters) {
       if (members.role_of(master) == Role::kNone) {
@@ -62,26 +43,18 @@ std::optional<MemberChange> next_change(const Membership& members, const GroupPl
       }
     }
   }
-  std::optional<MemberChange> makes_way;
   for (const MasterId learner : members.learners) {
     const Role role = placed.role_of(learner);
     if (role == Role::kNone && !awaits_successor(members, placed, learner)) {
       return MemberChange{role, learner};
     }
     if (role == Role::kVoter && contains(keeping_up, learner)) {
-      const std::optional<MasterId> predecessor =
-          vote_in_the_way(members, placed, learner, connected);
-      if (!predecessor) {
-        return MemberChange{role, learner};
+      if (const auto predecessor = members.namesake_of(learner);
+          !enforced(Safeguard::kSuccessorFirst) && has_name_of(members.voters, learner)) {
+        return MemberChange{Role::kLearner, *predecessor};
       }
-      if (const MemberChange change{Role::kLearner, *predecessor};
-          members.voters.size() > 2 && is_safe(change)) {
-        makes_way = change;
-      }
+      return MemberChange{role, learner};
     }
-  }
-  if (makes_way) {
-    return makes_way;
   }
   for (const MasterId voter : members.voters) {
     // It keeps its log as a learner, until the others have it on disk that it has no vote.

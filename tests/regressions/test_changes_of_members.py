@@ -52,6 +52,24 @@ def test_another_disk_may_be_lost_while_a_healthy_master_is_replaced(hosts, dela
     assert_it_heals_by_itself(fleet)
 
 
+@pytest.mark.parametrize("delay", [0.05, 0.2])
+def test_both_hosts_of_a_master_may_be_lost_while_it_is_replaced(hosts, delay):
+    fleet = ChangingFleet(hosts, shards=48)
+    fleet.put("saved")
+    fleet.start_on_new_host("c2")
+    fleet.announce("c")
+    fleet.await_replicas("c2")
+    time.sleep(delay)
+
+    fleet.kill("c", "c2")
+
+    wait_until(lambda: fleet.status().get("leaderless_shards") == 0, "a and b lead every shard")
+    fleet.assert_serves("saved")
+    fleet.add("c3")
+    fleet.await_health()
+    fleet.assert_serves("saved")
+
+
 def test_another_host_may_fall_silent_while_a_slow_master_is_replaced(hosts, monkeypatch):
     fleet = ChangingFleet(hosts, shards=48)
     library = hosts.dir / "slow.so"

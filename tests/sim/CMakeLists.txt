@@ -14,7 +14,7 @@ if(POOLKV_SABOTAGE)
                     lead-in-step store-with-lease ready-when-whole keep-last-copies await-fence
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
-                    new-disk-new-id retire-for-good predecessor-first reset-as-seen
+                    new-disk-new-id retire-for-good reset-as-seen
                     ask-holders verify-bytes keep-pinned evict-to-replace
                     abort-after-reset abstain-unapplied abstain-unsettled abstain-below-floor
                     apply-first quorum-majority quorum-runs fresh-quorum)

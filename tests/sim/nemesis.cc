@@ -591,12 +591,6 @@ void Nemesis::see_disaster_through() {
 
 // Counts the master among those that may have forgotten, if that leaves them a minority.
 bool Nemesis::may_spoil(const MasterProcess& master) {
-  // A predecessor and its successor on two hosts may both vote, and would be two lost disks.
-  if (const MasterProcess* twin = cluster_.twin; twin != nullptr && twin->is_running() &&
-                                                 twin->name() == master.name() &&
-                                                 twin->id() != master.id()) {
-    return false;
-  }
   const size_t voters = protocol::voters_of_a_shard(cluster_.settings, cluster_.founders);
   if (!in_disaster_ && spoiled_.size() < (voters - 1) / 2) {
     spoiled_.insert(master.name());

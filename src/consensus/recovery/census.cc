@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/sabotage.h"
+#include "consensus/raft/quorum.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -58,19 +59,17 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
   }
   // The voters are those of the best log. Had the group moved on since, one of them would know.
   census.voters = best.voters;
+  const auto may_vouch = [&](MasterId voter) {
+    return logs.contains(voter) ? logs.at(voter).is_intact : !is_gone(voter);
+  };
   for (const std::vector<MasterId>* voters : {&best.voters, &best.next_voters}) {
-    size_t forgetful = 0;
     for (const MasterId voter : *voters) {
-      if (const auto log = logs.find(voter); log != logs.end()) {
-        forgetful += log->second.is_intact ? 0 : 1;
-      } else if (is_gone(voter)) {
-        ++forgetful;
-      } else if (!contains(census.awaited, voter)) {
+      if (!logs.contains(voter) && !is_gone(voter) && !contains(census.awaited, voter)) {
         census.awaited.push_back(voter);
       }
     }
-    census.is_lost |=
-        forgetful > 0 && 2 * forgetful >= voters->size() && enforced(Safeguard::kCountEmptyDisks);
+    census.is_lost |= !voters->empty() && !has_quorum(*voters, may_vouch) &&
+                      enforced(Safeguard::kCountEmptyDisks);
   }
   // Nobody can ever say how such a reset ended, so it takes another.
   census.is_lost |= is_in_doubt && census.awaited.empty();

@@ -13,8 +13,8 @@ if(POOLKV_SABOTAGE)
   set_tests_properties(consensus_without_confirm-reset PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=confirm-reset)
   # The simulator seldom strikes at the very moment that these need.
-  foreach(safeguard successor-first leave-as-learner seal-changes share-commits await-order
-                    hear-whom-tool-heard)
+  foreach(safeguard successor-first one-vote-for-a-name leave-as-learner seal-changes share-commits
+                    await-order hear-whom-tool-heard)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=MembersTest.*:PlacementTest.*)
     set_tests_properties(consensus_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

@@ -1,6 +1,7 @@
 // Faults in the midst of a change of members, and after one that some master has missed.
 #include <gmock/gmock.h>
 
+#include "consensus/raft/quorum.h"
 #include "unit/consensus/fleet.h"
 
 namespace poolkv::consensus {
@@ -41,10 +42,15 @@ class MembersTest : public testing::Test {
     }
   }
 
-  // As the leader has applied it, whatever it reports.
-  bool has_vote(int master) {
-    return contains(fleet_->replicas(1).at(raw(kShard)).log.voters, fleet_->id_of(master));
+  void empty_the_disk_of(int master) {
+    fleet_->crash(master);
+    machine(master).disk = {};
+    fleet_->start(master);
   }
+
+  // As the leader has applied them, whatever it reports.
+  std::vector<MasterId> voters() { return fleet_->replicas(1).at(raw(kShard)).log.voters; }
+  bool has_vote(int master) { return contains(voters(), fleet_->id_of(master)); }
 
   bool leader_reports(size_t voters) {
     return machine(1).node->voters(kShard).size() == voters &&
@@ -99,6 +105,53 @@ TEST_F(MembersTest, OnceAnIdleGroupIsReportedToHaveAThirdVoterAnyDiskMayGo) {
   ASSERT_TRUE(fleet_->run_until([&] { return leader_reports(3); }));
   cut_power();
   machine(1).disk = {};
+  EXPECT_TRUE(settles()) << fleet_->describe();
+}
+
+TEST_F(MembersTest, ASuccessorMayBeLostTooAtAnyMomentOfASuccession) {
+  int shared = 0;
+  for (Duration delay{}; delay < 400ms; delay += 6ms) {
+    begin();
+    empty_the_disk_of(3);
+    fleet_->run(delay);
+    shared += outgoing_voter(voters()) ? 1 : 0;
+    if (delay / 6ms % 2 == 0) {
+      cut_power();
+    }
+    empty_the_disk_of(3);
+    ASSERT_TRUE(settles()) << delay / 1ms << " ms" << fleet_->describe();
+    ASSERT_TRUE(commits());
+  }
+  EXPECT_GE(shared, 2);
+}
+
+// The leader of a joint configuration has a way of its own to forget what a follower has.
+TEST_F(MembersTest, ASuccessorThatSharesAVoteMayComeBackOnAnOldDisk) {
+  empty_the_disk_of(3);
+  ASSERT_TRUE(fleet_->run_until([&] { return machine(3).id == fleet_->id_of(3); }));
+  const MemoryDisk backup = machine(3).disk;
+  ASSERT_TRUE(fleet_->run_until([&] { return outgoing_voter(voters()).has_value(); }));
+  machine(2).is_disk_stalled = true;
+  fleet_->run(200ms);
+  fleet_->crash(3);
+  machine(3).disk = backup;
+  machine(3).disk.crash(fleet_->random());
+  fleet_->start(3);
+  fleet_->run(200ms);
+  ASSERT_TRUE(outgoing_voter(voters()));
+  EXPECT_TRUE(settles()) << fleet_->describe();
+}
+
+TEST_F(MembersTest, ASuccessorAloneDoesNotCastAVoteThatItShares) {
+  empty_the_disk_of(3);
+  ASSERT_TRUE(fleet_->run_until([&] { return outgoing_voter(voters()).has_value(); }));
+  fleet_->isolate(2);
+  const size_t committed = fleet_->committed(kShard);
+  fleet_->set_writing(true);
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->committed(kShard), committed);
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  fleet_->set_writing(false);
   EXPECT_TRUE(settles()) << fleet_->describe();
 }
 

@@ -35,6 +35,7 @@ func (quiet) Infof(string, ...any)  {}
 type replica struct {
 	node    *raft.RawNode
 	storage *raft.MemoryStorage
+	members *pb.ConfState
 	output  writer
 
 	// Gathered during one run.
@@ -46,7 +47,7 @@ type replica struct {
 func newReplica(start *reader) *replica {
 	self, term, applied := start.u64(), start.u64(), &pb.SnapshotMetadata{}
 	applied.Term, applied.Index = new(start.u64()), new(start.u64())
-	applied.ConfState = &pb.ConfState{Voters: start.masters(), Learners: start.masters()}
+	applied.ConfState = confStateOf(start.masters(), start.masters())
 
 	storage := raft.NewMemoryStorage()
 	if applied.GetIndex() > 0 {
@@ -56,7 +57,7 @@ func newReplica(start *reader) *replica {
 	// Whatever vote an earlier run cast in this term, it counts as spent.
 	check(storage.SetHardState(&pb.HardState{Term: &term, Vote: &self, Commit: applied.Index}))
 
-	return &replica{storage: storage, node: must(raft.NewRawNode(&raft.Config{
+	return &replica{storage: storage, members: applied.ConfState, node: must(raft.NewRawNode(&raft.Config{
 		ID:                 self,
 		Storage:            storage,
 		AsyncStorageWrites: true,
@@ -70,6 +71,9 @@ func newReplica(start *reader) *replica {
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
 		Logger:                    quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+		// Raft would not see that a demotion ends a joint configuration. The host proposes one change
+		// at a time, and none until it has applied an entry of its own term.
+		DisableConfChangeValidation: true,
 	}))}
 }
 
@@ -99,10 +103,7 @@ func (r *replica) obey(command *reader) {
 			r.node.Tick()
 		}
 	case commandStepDown:
-		// The first check marks every follower as silent, so the second finds no quorum.
-		for range 2 {
-			_ = r.node.Step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-		}
+		r.stepDown()
 	case commandHandOver:
 		if successor := command.u64(); r.leads() {
 			r.node.TransferLeader(successor)
@@ -122,25 +123,38 @@ func (r *replica) leads() bool {
 	return r.node.BasicStatus().RaftState == raft.StateLeader
 }
 
+func (r *replica) stepDown() {
+	// The first check marks every follower as silent, so the second finds no quorum.
+	for range 2 {
+		_ = r.node.Step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+}
+
 // forget drops what the leader believes of a follower's log. Raft does that only for a member that
 // is new, so the follower is taken out and put back. A voter that never answers stands in for it
-// meanwhile, which keeps the quorum from shrinking.
+// meanwhile, which keeps the quorum from shrinking. A joint configuration takes no such changes, so
+// there the leader steps down, unless the follower has acknowledged nothing yet.
 func (r *replica) forget(follower uint64) {
-	isMember, isVoter := false, false
-	r.node.WithProgress(func(id uint64, kind raft.ProgressType, _ tracker.Progress) {
+	isMember, isVoter, hasAcknowledged := false, false, false
+	r.node.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
 		if id == follower {
-			isMember, isVoter = true, kind == raft.ProgressTypePeer
+			isMember, isVoter, hasAcknowledged = true, kind == raft.ProgressTypePeer, progress.Match > 0
 		}
 	})
 	change := func(kind pb.ConfChangeType, id uint64) {
 		r.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
 	}
-	if isVoter {
+	switch {
+	case r.isJoint() && hasAcknowledged:
+		r.stepDown()
+	case r.isJoint():
+		r.node.ReportSnapshot(follower, raft.SnapshotFailure)
+	case isVoter:
 		change(pb.ConfChangeAddNode, ghost)
 		change(pb.ConfChangeRemoveNode, follower)
 		change(pb.ConfChangeAddNode, follower)
 		change(pb.ConfChangeRemoveNode, ghost)
-	} else if isMember {
+	case isMember:
 		change(pb.ConfChangeRemoveNode, follower)
 		change(pb.ConfChangeAddLearnerNode, follower)
 	}
@@ -163,7 +177,7 @@ func (r *replica) route(m *pb.Message) {
 	case raft.LocalApplyThread:
 		for _, entry := range m.Entries {
 			if change := changeIn(entry); change != nil {
-				r.node.ApplyConfChange(change)
+				r.members = r.node.ApplyConfChange(r.inRaftsTerms(change))
 			}
 		}
 		check(r.node.Step(m.Responses[0]))
