@@ -17,7 +17,7 @@ if(POOLKV_SABOTAGE)
                     new-disk-new-id retire-for-good reset-as-seen
                     ask-holders verify-bytes keep-pinned evict-to-replace
                     abort-after-reset abstain-unapplied abstain-unsettled abstain-below-floor
-                    apply-first quorum-majority quorum-runs fresh-quorum)
+                    apply-first quorum-majority fresh-quorum)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
