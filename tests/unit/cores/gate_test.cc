@@ -96,6 +96,23 @@ TEST_F(GateTest, AnOwnerCannotSpeakForAnotherUnderEitherName) {
   expect_no_harm();
 }
 
+// The gate and the root are on different threads, so a registration can fall between their looks.
+TEST_F(GateTest, AnOwnerCannotSpeakForOneThatIsAboutToRegister) {
+  const RunSecret secret{9, 9};
+  const Register request{{"new", "new", "address", Rig::kPoolBytes, nonce_of("new", secret)}};
+  const Incarnation next = successor(std::max(attacker_, victim_));
+  const Heartbeat drain_next{.report = {.incarnation = next, .leaving = true}};
+  const LinkId link = connect_owner("0", Rig::secret_of(0));
+
+  ASSERT_TRUE(rig_.frontend().on_batch(connect_owner("new", secret), encode(ToMaster{request}),
+                                       rig_.now()));
+  rig_.master().poll(rig_.now());  // It is proposed, and not yet applied.
+  ASSERT_TRUE(send(link, drain_next));
+
+  ASSERT_EQ(member(2).incarnation, next);
+  EXPECT_FALSE(member(2).leaving);
+}
+
 TEST(Reset, DoesNotLetAnOperatorChooseTheSecret) {
   const Reset order{.generation = Generation{1},
                     .groups = {{GroupId{0}, {MasterId{1}}}, {GroupId{1}, {MasterId{1}}}},

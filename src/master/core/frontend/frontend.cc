@@ -43,6 +43,10 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
     if (verdict != LinkGate::Verdict::kClose) {
       verdict = link.gate.check(message, shared_.fleet);
     }
+    if (verdict == LinkGate::Verdict::kAdmitNameless) {
+      std::get<protocol::Heartbeat>(message).report.incarnation = {};
+      verdict = LinkGate::Verdict::kAdmit;
+    }
     if (verdict == LinkGate::Verdict::kAdmit) {
       take(id, link, message, now);
     }

@@ -17,9 +17,9 @@ LinkGate::Verdict LinkGate::check(const protocol::ToMaster& message, const Fleet
   }
   if (claimed != nullptr) {
     const Verdict verdict = check_claim(*claimed, fleet);
-    // A heartbeat that names no member changes nothing. Its answer lets an owner register, or tells
-    // it that it is fenced.
-    return verdict == kDrop && std::holds_alternative<protocol::Heartbeat>(message) ? kAdmit
+    // The answer to a heartbeat that names no member lets an owner register, or tells it that it is
+    // fenced. But that number may be another owner's by the time that the root looks.
+    return verdict == kDrop && std::holds_alternative<protocol::Heartbeat>(message) ? kAdmitNameless
                                                                                     : verdict;
   }
   if (const auto* request = std::get_if<protocol::Register>(&message)) {

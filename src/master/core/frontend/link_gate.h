@@ -14,8 +14,9 @@ class LinkGate {
  public:
   enum class Verdict : uint8_t {
     kAdmit,
-    kDrop,   // For an owner that is fenced, or that this master has not heard of yet.
-    kClose,  // No honest peer sends this.
+    kAdmitNameless,  // A heartbeat whose incarnation must be struck out first.
+    kDrop,           // For an owner that is fenced, or that this master has not heard of yet.
+    kClose,          // No honest peer sends this.
   };
 
   LinkGate(protocol::Party party, std::string name) : party_(party), name_(std::move(name)) {}
