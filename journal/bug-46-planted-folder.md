@@ -16,3 +16,6 @@ credentials that it makes. Sockets whose paths are too long get a folder of thei
 **Cost.** Root cannot use `--dir` on another user's cluster, nor below another user's home. An owner does not start on a volume that is open
 to all, such as the top of an `emptyDir`: give it a folder of its own. A folder from an earlier release's `up` has no mark, so its
 `credentials` must be removed by hand.
+
+**Found in review.** A folder that an access list opened to another user passed, since that shows only as the group's right to write, and the group was
+the user's own. That right is now excused only where there is no such list. The test is `test_up_refuses_a_folder_that_an_access_list_opens_to_another_user`.

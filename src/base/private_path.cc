@@ -3,6 +3,7 @@
 #include <grp.h>
 #include <pwd.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -37,6 +38,11 @@ bool is_group_of_one(gid_t id, uid_t user) {
          std::string_view(account.pw_name) == circle.gr_name && circle.gr_mem[0] == nullptr;
 }
 
+// With one, the group's bits are the most that any user whom it names may do.
+bool has_access_list(const fs::path& path) {
+  return lgetxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+}
+
 // In a sticky folder, such as /tmp, others can add names, but cannot replace those that we own.
 Result<> check_one(const fs::path& path, const struct stat& status, bool may_be_sticky) {
   if (!is_trusted(status.st_uid)) {
@@ -44,7 +50,8 @@ Result<> check_one(const fs::path& path, const struct stat& status, bool may_be_
   }
   const bool others_write =
       (status.st_mode & S_IWOTH) != 0 ||
-      ((status.st_mode & S_IWGRP) != 0 && !is_group_of_one(status.st_gid, status.st_uid));
+      ((status.st_mode & S_IWGRP) != 0 &&
+       (has_access_list(path) || !is_group_of_one(status.st_gid, status.st_uid)));
   const bool is_harmless =
       S_ISLNK(status.st_mode) || (may_be_sticky && (status.st_mode & S_ISVTX) != 0);
   if (others_write && !is_harmless) {

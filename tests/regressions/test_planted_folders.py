@@ -2,6 +2,7 @@
 
 import json
 import os
+import struct
 import tempfile
 from pathlib import Path
 
@@ -60,6 +61,19 @@ def test_a_folder_of_ones_own_in_tmp_can_be_used_again_and_again(tmp):
     (tmp / "link").symlink_to("new/demo")
     assert up_and_down(tmp / "new/demo") == ""
     assert up_and_down(tmp / "link") == ""
+
+
+def test_up_refuses_a_folder_that_an_access_list_opens_to_another_user(tmp):
+    folder = tmp / "demo"
+    folder.mkdir()
+    # What `setfacl -m u:nobody:rwx` writes: the owner, that user, the group, the mask, the rest.
+    entries = [(1, 7, -1), (2, 7, NOBODY), (4, 5, -1), (16, 7, -1), (32, 5, -1)]
+    access_list = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *each) for each in entries)
+    try:
+        os.setxattr(folder, "system.posix_acl_access", access_list)
+    except OSError as error:
+        pytest.skip(f"this file system has no access lists: {error}")
+    assert "another user can write" in up_and_down(folder)
 
 
 def test_up_writes_through_no_link_that_another_user_has_planted(tmp):
