@@ -114,8 +114,7 @@ std::optional<std::string> find_damage(const Path& folder,
       return snapshot_path(folder, group).string();
     }
   }
-  const Position whole_until =
-      read_segments(folder, manifest->log_start, [](Position, ByteSpan) {});
+  const Position whole_until = read_segments(folder, *manifest, [](Position, ByteSpan) {});
   if (whole_until < manifest->log_end) {
     return "the log in " + folder.string() + ", at byte " + std::to_string(whole_until) + " of " +
            std::to_string(manifest->log_end) + ",";
@@ -145,7 +144,7 @@ Result<> settle_files(const Path& folder, std::vector<std::string> names) {
   for (const std::string& name : names) {
     const Fd file(open((folder / name).c_str(), O_RDONLY | O_CLOEXEC));
     // A file of another user, say, is not damaged, and the same slip may be on every master.
-    if (!file && errno != ENOENT && errno != EIO) {
+    if (!file && errno != ENOENT) {
       return errno_error("cannot open " + (folder / name).string());
     }
     if (const Result<> settled = file ? settle(file) : Result<>(); !settled) {

@@ -14,18 +14,27 @@ constexpr auto kManifestSyncInterval = 250ms;
 
 }  // namespace
 
-Position read_segments(const Path& folder, Position start,
+Position read_segments(const Path& folder, const Manifest& manifest,
                        const std::function<void(Position, ByteSpan)>& add) {
-  Position whole_until = start;
+  Position whole_until = manifest.log_start;
+  std::optional<RecordReader> before_the_gap;
   for (Position position : list_segments(folder)) {
+    const bool follows_on = position <= whole_until;
     RecordReader reader(segment_path(folder, position));
-    while (const auto record = reader.next(position)) {
+    while (const auto record = reader.next_if_readable(position)) {
       add(position, *record);
       if (position <= whole_until) {
         whole_until = std::max(whole_until, position + record->size());
       }
       position += record->size();
     }
+    if (follows_on) {
+      before_the_gap = std::move(reader);
+    }
+  }
+  // A page whose write has failed may stay unreadable until a reboot, but nothing needs that one.
+  if (before_the_gap && whole_until < manifest.log_end) {
+    before_the_gap->give_up_if_unreadable();
   }
   return whole_until;
 }
@@ -42,13 +51,14 @@ FileLog::FileLog(Path folder, DiskEvents events, Fd manifest,
 
 Position FileLog::read(const std::function<void(Position, ByteSpan)>& add) {
   Position end = start_;
+  const Manifest manifest = read_manifest(folder_).value_or(Manifest{});
   const Position whole_until =
-      read_segments(folder_, start_, [&](Position position, ByteSpan record) {
+      read_segments(folder_, manifest, [&](Position position, ByteSpan record) {
         add(position, record);
         end = std::max(end, position + record.size());
       });
   // It was whole when the disk was opened. If the disk has failed since, the next start will see.
-  POOLKV_CHECK(whole_until >= read_manifest(folder_).value_or(Manifest{}).log_end);
+  POOLKV_CHECK(whole_until >= manifest.log_end);
   durable_ = written_ = end;
   return end;
 }

@@ -9,8 +9,8 @@
 namespace poolkv::consensus {
 
 // Passes on each segment's records, up to the first that is torn or damaged. Returns how far they
-// go on from `start` without a gap.
-Position read_segments(const Path& folder, Position start,
+// go on from the manifest's start without a gap.
+Position read_segments(const Path& folder, const Manifest& manifest,
                        const std::function<void(Position, ByteSpan)>& add);
 
 // Writes on a thread of its own. All that is appended during one sync shares the next. It also

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstdio>
 
 #include "base/checksum.h"
 #include "base/codec.h"
@@ -28,6 +29,20 @@ void drop_cached_pages(const Fd& file) {
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
+// The error may pass, and may have struck other masters too. So it must not be taken for damage,
+// or for the end of the records. Files are read only at the start, so nothing is cut short.
+[[noreturn]] void give_up_reading(const Path& path, std::error_code error) {
+  std::fprintf(stderr,
+               "poolkv-master: cannot read %s: %s. Start this master again once its device works, "
+               "or on an empty disk if it never will\n",
+               path.c_str(), error.message().c_str());
+  _exit(1);
+}
+
+std::error_code last_error() {
+  return {errno, std::generic_category()};
+}
+
 }  // namespace
 
 void append_record(uint64_t place, ByteSpan payload, Bytes& out) {
@@ -35,15 +50,31 @@ void append_record(uint64_t place, ByteSpan payload, Bytes& out) {
   out.insert(out.end(), payload.begin(), payload.end());
 }
 
-RecordReader::RecordReader(const Path& path) : file_(open(path.c_str(), O_RDONLY | O_CLOEXEC)) {
-  if (file_) {
-    file_size_ = static_cast<uint64_t>(std::max<off_t>(lseek(file_.get(), 0, SEEK_END), 0));
+RecordReader::RecordReader(Path path)
+    : path_(std::move(path)), file_(open(path_.c_str(), O_RDONLY | O_CLOEXEC)) {
+  const off_t size = file_ ? lseek(file_.get(), 0, SEEK_END) : -1;
+  if (size >= 0) {
+    file_size_ = static_cast<uint64_t>(size);
+  } else if (errno != ENOENT) {
+    error_ = last_error();
   }
 }
 
 std::optional<ByteSpan> RecordReader::next(uint64_t place) {
+  const std::optional<ByteSpan> record = next_if_readable(place);
+  give_up_if_unreadable();
+  return record;
+}
+
+void RecordReader::give_up_if_unreadable() const {
+  if (error_) {
+    give_up_reading(path_, error_);
+  }
+}
+
+std::optional<ByteSpan> RecordReader::next_if_readable(uint64_t place) {
   RecordHeader header;
-  if (!read(&header, sizeof header) || header.size > file_size_ - offset_) {
+  if (!file_ || error_ || !read(&header, sizeof header) || header.size > file_size_ - offset_) {
     return std::nullopt;
   }
   payload_.resize(header.size);
@@ -54,8 +85,17 @@ std::optional<ByteSpan> RecordReader::next(uint64_t place) {
 }
 
 bool RecordReader::read(void* into, size_t size) {
-  const auto offset = static_cast<off_t>(std::exchange(offset_, offset_ + size));
-  return pread(file_.get(), into, size, offset) == static_cast<ssize_t>(size);
+  // A read that meets an error on its way gives what it has, and only the next one tells of it.
+  for (std::span rest(static_cast<std::byte*>(into), size); !rest.empty();) {
+    const ssize_t got = pread(file_.get(), rest.data(), rest.size(), static_cast<off_t>(offset_));
+    if (got <= 0) {
+      error_ = got < 0 ? last_error() : std::error_code();
+      return false;
+    }
+    offset_ += static_cast<uint64_t>(got);
+    rest = rest.subspan(static_cast<size_t>(got));
+  }
+  return true;
 }
 
 Result<Fd> open_for_writing(const Path& path) {
@@ -138,9 +178,10 @@ Result<> replace_file(const Path& path, ByteSpan payload) {
 
 std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix) {
   std::vector<uint64_t> numbers;
-  std::error_code unreadable;
-  for (const auto& file : std::filesystem::directory_iterator(folder, unreadable)) {
-    const std::string name = file.path().filename();
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(folder, error); file != end(file);
+       file.increment(error)) {
+    const std::string name = file->path().filename();
     uint64_t number = 0;
     if (name.starts_with(prefix) &&
         std::from_chars(&name[prefix.size()], name.data() + name.size(), number).ec ==
@@ -148,6 +189,9 @@ std::vector<uint64_t> list_numbered(const Path& folder, std::string_view prefix)
         name.substr(prefix.size()) == std::to_string(number)) {
       numbers.push_back(number);
     }
+  }
+  if (error) {
+    give_up_reading(folder, error);
   }
   std::ranges::sort(numbers);
   return numbers;

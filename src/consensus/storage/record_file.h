@@ -14,18 +14,25 @@ using Path = std::filesystem::path;
 
 void append_record(uint64_t place, ByteSpan payload, Bytes& out);
 
+// An error of the device ends the process, here and in `list_numbered`.
 class RecordReader {
  public:
-  // A file that cannot be opened has no records.
-  explicit RecordReader(const Path& path);
+  // A file that is missing has no records.
+  explicit RecordReader(Path path);
 
   // Valid until the next call. Empty at the end, or if the record is torn or damaged.
   std::optional<ByteSpan> next(uint64_t place);
 
+  // The two halves of `next`, for a caller that knows only later whether the rest was needed.
+  std::optional<ByteSpan> next_if_readable(uint64_t place);
+  void give_up_if_unreadable() const;
+
  private:
   bool read(void* into, size_t size);
 
+  Path path_;
   Fd file_;
+  std::error_code error_;
   uint64_t offset_ = 0;
   uint64_t file_size_ = 0;
   Bytes payload_;

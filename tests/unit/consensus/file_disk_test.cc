@@ -1,7 +1,11 @@
 #include "consensus/storage/file_disk.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
@@ -59,6 +63,19 @@ class FileSizeLimit {
  private:
   rlimit before_{};
 };
+
+// For the rest of this process, as with a network disk that is away.
+void fail_every_call_of(uint32_t system_call) {
+  std::array<sock_filter, 4> steps{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, system_call, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog filter{steps.size(), steps.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), 0);
+}
 
 class FileDiskTest : public testing::Test {
  protected:
@@ -249,6 +266,35 @@ TEST_F(FileDiskTest, ALabelThatCannotBeOpenedIsNotTakenForDamaged) {
   fs::rename(folder_ / "real", folder_ / "label");
   reopen();
   EXPECT_EQ(read_snapshot(), Texts{"kept"});
+}
+
+TEST_F(FileDiskTest, AReadThatFailsIsNotTakenForDamage) {
+  ASSERT_TRUE(save({"kept"}));
+  append("record");
+  ASSERT_TRUE(syncs());
+  for (const uint32_t system_call : {SYS_pread64, SYS_getdents64}) {
+    disk_.reset();
+    EXPECT_EXIT(
+        {
+          fail_every_call_of(system_call);
+          std::ignore = open("m0");
+        },
+        testing::ExitedWithCode(1), "cannot read .*: Input/output error");
+    EXPECT_THAT(reopen(), ElementsAre("record"));
+    EXPECT_EQ(read_snapshot(), Texts{"kept"});
+  }
+}
+
+TEST_F(FileDiskTest, AnUnreadableSegmentStopsAMasterOnlyIfItsRecordsAreNeeded) {
+  append("record");
+  ASSERT_TRUE(syncs());
+  disk_.reset();
+  fs::create_directory(folder_ / "log-1000");  // It can be opened, but not read.
+  EXPECT_THAT(reopen(), ElementsAre("record"));
+  disk_.reset();
+  fs::rename(folder_ / "log-0", folder_ / "real");
+  fs::rename(folder_ / "log-1000", folder_ / "log-0");
+  EXPECT_EXIT(std::ignore = open("m0"), testing::ExitedWithCode(1), "cannot read .*log-0");
 }
 
 TEST_F(FileDiskTest, AFolderBelongsToOneProcessAndOneMaster) {
