@@ -13,12 +13,13 @@ Error no_leader(const std::string& trouble) {
   return {ErrorCode::kRefused, "found no master that leads; a majority must run" + trouble};
 }
 
-// The one that `poolkv status` shows. A stray master leads a root too. Zero if none is known.
-protocol::FleetId intended_fleet(const Access& access) {
+// The one that `poolkv status` shows. A stray master leads a root too.
+Result<protocol::FleetId> intended_fleet(const Access& access) {
   const auto survey = fetch_survey(access);
-  return survey
-             ? std::ranges::max_element(survey->answers, {}, &protocol::MasterStatus::fleet)->fleet
-             : protocol::FleetId{};
+  if (!survey) {
+    return survey.error();
+  }
+  return std::ranges::max_element(survey->answers, {}, &protocol::MasterStatus::fleet)->fleet;
 }
 
 }  // namespace
@@ -26,7 +27,7 @@ protocol::FleetId intended_fleet(const Access& access) {
 Result<> give_order(const Access& access, protocol::Order order, Duration patience) {
   order.nonce = entropy();
   Time deadline = Clock::now() + patience;
-  protocol::FleetId fleet = intended_fleet(access);
+  Result<protocol::FleetId> fleet = intended_fleet(access);
   Session session(access);
   bool sent = false;
   std::optional<std::string> verdict;
@@ -34,7 +35,7 @@ Result<> give_order(const Access& access, protocol::Order order, Duration patien
   session.on_message = [&](LinkId link, const protocol::FromMaster& message) {
     const auto* status = std::get_if<protocol::MasterStatus>(&message);
     const auto* result = std::get_if<protocol::OrderResult>(&message);
-    if (status != nullptr && status->leads_root && status->fleet == fleet) {
+    if (status != nullptr && status->leads_root && fleet && status->fleet == *fleet) {
       session.send(link, order);
       if (!std::exchange(sent, true)) {
         deadline = std::max(deadline, Clock::now() + kPatienceWithAnswer);
@@ -48,7 +49,7 @@ Result<> give_order(const Access& access, protocol::Order order, Duration patien
       return sent ? Error{ErrorCode::kOutcomeUnknown,
                           "the masters did not confirm in time, and the order may yet take effect; "
                           "see `poolkv status`, or run this again"}
-                  : no_leader(session.trouble());
+                  : no_leader(fleet ? session.trouble() : "\n  " + fleet.error().message);
     }
     if (!sent) {
       fleet = intended_fleet(access);

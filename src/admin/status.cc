@@ -127,6 +127,25 @@ std::set<std::string> find_strangers(const std::vector<std::string>& listed,
   return strangers;
 }
 
+// A master that was formatted by mistake answers for a whole fleet, in which nothing is amiss and
+// nobody depends on anybody. It shows by the operator's list, most of which it never had.
+Result<> check_not_stray(const std::vector<std::string>& listed, Survey survey) {
+  drop_foreign(survey.answers);
+  const MasterStatus& newest =
+      *std::ranges::max_element(survey.answers, {}, &MasterStatus::version);
+  std::erase_if(survey.strangers,
+                [&](const std::string& any) { return std::ranges::count(listed, any) == 0; });
+  if (newest.masters.empty() ||
+      survey.strangers.size() <= newest.masters.size() + newest.former_masters) {
+    return {};
+  }
+  return Error{
+      ErrorCode::kRetry,
+      fmt::format("{} knows nothing of the masters at {}, and may have been formatted by mistake; "
+                  "bring those back, or leave them out of --masters if its fleet is the right one",
+                  newest.name, fmt::join(survey.strangers, ", "))};
+}
+
 // A new disk stands for a master only at that master's address, as it does for the root. One on a
 // former host says nothing of the master's own disk, and must not pass for proof that it is lost.
 void drop_clones(std::vector<MasterStatus>& answers, const FoundAt& found_at) {
@@ -176,7 +195,9 @@ Result<Survey> ask_every_master(const Access& access, Duration patience) {
   }
   std::set<std::string> strangers = find_strangers(access.masters, answers, found_at);
   drop_clones(answers, found_at);
-  return Survey{std::move(answers), std::move(strangers)};
+  Survey survey{std::move(answers), std::move(strangers)};
+  const Result<> checked = check_not_stray(access.masters, survey);
+  return checked ? Result<Survey>(std::move(survey)) : checked.error();
 }
 
 }  // namespace

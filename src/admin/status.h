@@ -74,7 +74,7 @@ FleetStatus combine(std::vector<protocol::MasterStatus> answers,
                     std::set<std::string> strangers = {});
 
 // Waits for `patience` at most for a complete status, and then gives what it has. It fails only if
-// no master has answered.
+// no master has answered, or none but what may be a stray one.
 Result<FleetStatus> fetch_status(const Access& access, Duration patience = 2s);
 // What it is put together from, without the masters of other fleets.
 Result<Survey> fetch_survey(const Access& access, Duration patience = 2s);

@@ -102,6 +102,7 @@ struct MasterStatus {
   std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.
   FleetId origin{};                              // See Affiliation.
   Hearsay hearsay;                               // Blank unless it is later than `version`.
+  uint32_t former_masters = 0;                   // How many have been removed since the last reset.
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

@@ -1,15 +1,26 @@
 """An order reaches the right root, and never reports a failure if it has worked."""
 
-from harness import PATIENCE, wait_until
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import PATIENCE, put_eventually, wait_until
 from hosts import master_address, masters_at
 from network import between, dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
+STRAY = {"m0": MASTERS["m0"]}
 FEW_SHARDS = ("--shards", 6)
 
 
 def names(hosts, masters):
-    return {master["name"] for master in hosts.status(masters).get("masters", [])}
+    status = {}
+    wait_until(lambda: status.update(hosts.status(masters)) or status, "a master answers")
+    return {master["name"] for master in status["masters"]}
+
+
+def format_by_mistake(hosts, m0):
+    m0.kill()
+    hosts.format("m0", STRAY, *FEW_SHARDS, disk="stray")
+    wait_until(hosts.start_master("m0", STRAY, disk="stray").is_ready, "the stray master leads")
 
 
 def test_a_master_that_has_been_removed_can_be_removed_again(hosts):
@@ -27,10 +38,7 @@ def test_a_master_that_has_been_removed_can_be_removed_again(hosts):
 def test_an_order_is_not_given_to_a_stray_master_while_the_root_has_no_leader(hosts):
     m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS)
     wait_until(lambda: m1.is_ready() and m2.is_ready(), "the fleet is founded")
-    m0.kill()
-    strays = {"m0": MASTERS["m0"]}
-    hosts.format("m0", strays, *FEW_SHARDS, disk="stray")
-    wait_until(hosts.start_master("m0", strays, disk="stray").is_ready, "the stray master leads")
+    format_by_mistake(hosts, m0)
 
     def has_root():
         masters = hosts.status({"m1": m1.address}).get("masters", [])
@@ -41,4 +49,49 @@ def test_an_order_is_not_given_to_a_stray_master_while_the_root_has_no_leader(ho
         done = hosts.tool(MASTERS, "add-master", "m3", master_address(3))
 
     assert "found no master that leads" in done.stderr
-    assert names(hosts, strays) == {"m0"}
+    assert names(hosts, STRAY) == {"m0"}
+
+
+def test_a_stray_master_is_not_taken_for_the_fleet_while_the_others_are_silent(hosts):
+    m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS)
+    wait_until(lambda: m1.is_ready() and m2.is_ready(), "the fleet is founded")
+    format_by_mistake(hosts, m0)
+
+    def names_the_stray(command):
+        done = hosts.tool(MASTERS, *command)
+        assert done.returncode != 0
+        return "formatted by mistake" in done.stderr
+
+    with m1.paused(), m2.paused():
+        for command in (["add-master", "m3", master_address(3)], ["status"], ["events"]):
+            wait_until(lambda command=command: names_the_stray(command), "the tool says why not")
+
+    assert names(hosts, STRAY) == {"m0"}
+
+
+def test_a_drain_does_not_end_on_the_word_of_a_stray_master(hosts):
+    m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS, "--replicas", 1)
+    owner = hosts.start_owner(0, MASTERS)
+    hosts.await_health(MASTERS, owner.name)
+    put_eventually(hosts.connect(owner), "key", b"its only copy", pin=True)
+    format_by_mistake(hosts, m0)
+
+    def is_draining():
+        return [each["state"] for each in hosts.status(MASTERS).get("owners", [])] == ["draining"]
+
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(hosts.tool, MASTERS, "drain", owner.name, "--timeout", "8s")
+        wait_until(is_draining, "the order has been taken")
+        with m1.paused(), m2.paused():
+            done = drain.result()
+
+    assert done.returncode != 0 and "may be stopped" not in done.stdout
+
+
+def test_a_fleet_that_has_shrunk_still_answers_to_its_former_addresses(hosts):
+    _, *retired = hosts.found(MASTERS, *FEW_SHARDS)
+    for master in retired:
+        assert hosts.tool(MASTERS, "remove-master", master.name).returncode == 0
+        master.kill()
+
+    assert names(hosts, MASTERS) == {"m0"}

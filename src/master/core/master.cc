@@ -142,6 +142,7 @@ protocol::MasterStatus Master::status(Time now) const {
       .retired = context_.groups.retired(),
       .known_runs = context_.groups.known_runs(),
       .origin = facts.origin,
+      .former_masters = static_cast<uint32_t>(facts.former_masters.size()),
   };
   status.settings.secret = {};
   if (context_.owners.hearsay().version > facts.version) {

@@ -97,9 +97,8 @@ class Cluster:
     def try_format(self, master: Master) -> bool:
         settings = ["--replicas", str(self.shape.replicas), "--max-value", "8MiB"]
         settings += ["--shard-replicas", str(self.shape.shard_replicas)]
-        settings += [
-            "--accept-loss-by-a-minority"
-        ]  # Some shapes have shards that only part of the fleet keeps.
+        # Some shapes have shards that only part of the fleet keeps.
+        settings += ["--accept-loss-by-a-minority"]
         command = [*master.argv, "--format", *settings]
         return subprocess.run(command, capture_output=True, timeout=PATIENCE).returncode == 0
 
