@@ -22,3 +22,7 @@ their pages meanwhile. LMCache's quotas see a digest for a tenant. The time was 
 
 **Not chosen.** Writing the digest into the request's own `cache_salt`: LMCache copies that once, before the adapter
 is known, and would go on storing a running request's chunks under it after a reload.
+
+**Found later.** A pause that empties the cache answered 500 if it came during a load, since the request kept the loaded pages.
+The connector now takes them back before a reset, as poolkv's own does. `test_a_pause_empties_the_cache_while_requests_load`
+failed without that. See also [the stalled server](bug-stalled-lmcache-server.md).

@@ -1,7 +1,7 @@
 """Each vLLM server has an LMCache server of its own, and only poolkv joins them."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -173,6 +173,24 @@ class TestOneRank:
             fleet.first.call("/resume", {})
         fleet.check(fleet.first, tokens)
         fleet.check(fleet.second, tokens)
+
+    def test_a_pause_empties_the_cache_while_requests_load(self, fleet):
+        server, prompts = fleet.second, [prompt(f"load {index}", 600) for index in range(6)]
+        for tokens in prompts:
+            fleet.check_miss(server, tokens)
+        references = [fleet.plain.complete(tokens) for tokens in prompts]
+        for _ in range(10):
+            server.finish_saves_and_forget()
+            with ThreadPoolExecutor(len(prompts)) as clients:
+                answers = [clients.submit(server.complete, tokens) for tokens in prompts]
+                for _ in range(4):
+                    try:
+                        server.call("/pause?mode=keep&clear_cache=true", {})
+                    finally:
+                        server.call("/resume", {})
+                    wait(answers, timeout=0.01)
+            for answer, reference in zip(answers, references, strict=True):
+                answer.result().check_against(reference)
 
 
 class TestTwoRanksWithSlidingWindows:

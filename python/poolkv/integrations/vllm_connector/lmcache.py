@@ -12,7 +12,6 @@ from __future__ import annotations
 
 import uuid
 from collections import Counter
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -24,6 +23,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations.lmcache import MODEL_PREFIX
+from poolkv.integrations.vllm_connector._lmcache_transfers import Transfers
 from poolkv.integrations.vllm_connector._messages import RankFormat, Report
 from poolkv.integrations.vllm_connector._provenance import Provenance
 from poolkv.integrations.vllm_connector._refusals import check_config, require, window_of
@@ -69,6 +69,12 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             self.worker_adapter.model_name = MODEL_PREFIX + self.worker_adapter.model_name
             # In this mode each rank reports the end of each store.
             self.lazy_offload = self.worker_adapter.lazy_offload = True
+            self.transfers = Transfers(self.worker_adapter)
+
+    def shutdown(self) -> None:
+        if self.role == KVConnectorRole.WORKER:
+            self.transfers.close()
+        super().shutdown()
 
     # In the scheduler.
 
@@ -165,8 +171,10 @@ class NamedLMCacheConnector(LMCacheMPConnector):
 
     def _give_up_pages(self, preempts_all: bool) -> None:
         """Before a reset, which fails if any page is held."""
-        if self._watcher.scheduler.running and not preempts_all:
+        scheduler = self._watcher.scheduler
+        if not preempts_all and (scheduler.running or scheduler.kv_holding_waiting):
             return  # It will fail in any case.
+        self._provenance.drop_loads()
         if not self._saves.is_empty() and all(self._watcher.call_workers(_wait_for_stores)):
             self._saves.on_workers_idle()
 
@@ -183,10 +191,20 @@ class NamedLMCacheConnector(LMCacheMPConnector):
     def get_handshake_metadata(self) -> RankFormat:
         return self._rank_format
 
+    def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
+        self.transfers.note_orphans()
+        super().start_load_kv(forward_context, **kwargs)
+
+    def get_finished(self, finished_req_ids: set[str]) -> Any:
+        with self.transfers.hidden_while_under_way():
+            return super().get_finished(finished_req_ids)
+
 
 def _start_stores(_worker: Any, saves: dict[int, list[_Store]]) -> None:
     """The scheduler calls this and the next in each worker, between steps."""
-    adapter = get_kv_transfer_group().worker_adapter
+    connector = get_kv_transfer_group()
+    connector.transfers.note_orphans()
+    adapter = connector.worker_adapter
     event = adapter.create_recorded_event()
     for number, (store,) in saves.items():
         session = f"{store.name.decode()}/{number}"
@@ -196,10 +214,4 @@ def _start_stores(_worker: Any, saves: dict[int, list[_Store]]) -> None:
 
 
 def _wait_for_stores(_worker: Any) -> bool:
-    """False if LMCache's server may still read some of their pages."""
-    adapter = get_kv_transfer_group().worker_adapter
-    with suppress(TimeoutError):
-        for store in adapter.store_futures.values():
-            store.result(timeout=adapter._mq_timeout)
-        return True
-    return False
+    return bool(get_kv_transfer_group().transfers.wait_for_stores())

@@ -1,0 +1,78 @@
+"""LMCache's server copies vLLM's pages by itself, as it does on a GPU, and stalls before a copy."""
+
+import json
+import os
+from contextlib import ExitStack
+
+import psutil
+import pytest
+
+from engines import PATIENT, documented_config, lmcache_server
+from harness import wait_until
+from random_model import prompt, write_model
+from vllm_servers import REQUEST_PATIENCE, on_lmcache, serving
+
+pytestmark = pytest.mark.timeout(1800)
+
+TOKENS = prompt("stalled", 600)
+FEW_PAGES = ["--block-size", 32, "--max-model-len", 1280, "--num-gpu-blocks-override", 80]
+
+
+def child_with_argument(argument: str) -> psutil.Process:
+    (child,) = (
+        each
+        for each in psutil.process_iter(["ppid", "cmdline"])
+        if each.info["ppid"] == os.getpid() and argument in (each.info["cmdline"] or [])
+    )
+    return child
+
+
+@pytest.fixture
+def stalled(cluster, tmp_path):
+    """vLLM, LMCache's stopped server, and the answer whose chunks that has yet to copy."""
+    with ExitStack() as stack:
+        adapter = documented_config("lmcache", cluster.owners[0].socket, **PATIENT)
+        port = stack.enter_context(lmcache_server(adapter))
+        lmcache = child_with_argument(str(port))
+        flag, text = on_lmcache(port)
+        transfer = json.loads(text)
+        transfer["kv_connector_extra_config"] |= {
+            "lmcache.mp.mp_transfer_mode": "lmcache_driven",
+            "lmcache.mp.heartbeat_interval": 5,
+        }
+        flags = [*FEW_PAGES, flag, json.dumps(transfer)]
+        (server,) = stack.enter_context(serving(write_model(tmp_path), flags))
+        lmcache.suspend()
+        stack.callback(lmcache.kill)
+        # A worker's heartbeat begins with its first store, so it does send that one.
+        answer = server.complete(TOKENS)
+        wait_until(
+            lambda: server.log().count("entering degraded mode") >= 2,
+            "both the scheduler and the worker miss LMCache's server",
+            REQUEST_PATIENCE,
+        )
+        yield server, lmcache, answer
+
+
+def test_pages_are_not_reused_while_it_may_still_copy_them(cluster, stalled):
+    server, lmcache, computed = stalled
+    for index in range(4):
+        server.complete(prompt(f"other {index}", 1100), 1)
+    lmcache.resume()
+    wait_until(lambda: cluster.status()["values"], "it has stored a chunk", REQUEST_PATIENCE)
+
+    def loads_them():
+        server.finish_saves_and_forget()
+        answer = server.complete(TOKENS)
+        answer.check_against(computed)
+        return answer.cached_tokens
+
+    wait_until(loads_them, "the chunks are loaded", REQUEST_PATIENCE)
+
+
+def test_they_are_free_again_once_it_has_died(stalled):
+    server, lmcache, computed = stalled
+    lmcache.kill()
+    wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held")
+    server.finish_saves_and_forget()
+    server.complete(TOKENS).check_against(computed)
