@@ -9,6 +9,6 @@
 frees a quarter more than is free.
 
 **Tests.** `test_in_a_large_pool_small_puts_among_pins_evict_little`, and the two `InALargePool` tests of `space_test.cc`.
-In all of them the short slide is enough, so no test shows the growing rounds.
+In those the short slide is enough. `WhereSlidingIsInVainEachRoundEvictsMore` fails without the growing rounds.
 
 **Cost.** Among pins an owner slides sooner and more often, 4 MiB at a time under its lock, in place of evicting.

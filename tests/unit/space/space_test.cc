@@ -284,6 +284,27 @@ TEST(Space, InALargePoolABlockAmongPinsAndManyLeasesGetsItsRoomInTime) {
   EXPECT_LT(pool.longest_wait(), 200ms);
 }
 
+// Hardly any stretch between two leases has the room until a good part of the pool is evicted.
+TEST(Space, WhereSlidingIsInVainEachRoundEvictsMore) {
+  TestPool pool(kGiB);
+  const std::vector<SlotId> pins = scatter_small_pins(pool);
+  for (size_t index = 0; index < pins.size(); index += 2) {
+    pool.set_busy(pins[index], true);
+  }
+  std::vector<SlotId> slots;
+  for (const auto& [slot, entry] : pool.entries()) {
+    slots.push_back(slot);
+  }
+  Random random(6);
+  for (size_t left = slots.size(); left > 0; --left) {  // So that evictions are scattered.
+    std::swap(slots[random.below(left)], slots[left - 1]);
+    pool.idle(1ms);
+    pool.touch(slots[left - 1]);
+  }
+  fill(pool, 20, 32 * kKiB, BlockState::kPinned);
+  EXPECT_LT(pool.longest_wait(), 200ms);
+}
+
 // Nobody announces a lease, so the copy counts as free until a pin is about to slide over it.
 TEST(Space, APinSlidesUpToACachedCopyThatIsLeasedAfterAll) {
   TestPool pool(13 * kMiB);
