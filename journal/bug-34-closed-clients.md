@@ -13,3 +13,10 @@ still touch stays leased.
 **Tests.** `tests/regressions/test_closed_clients.py`, and `Lifetime.ASlotKeepsItsRoomAfterItsClientCloses`.
 
 **Cost.** The room comes back at the gateway's next survey, within half a second. The oldest lease in the status may now be an open slot.
+
+## The fix let a closed client's open slot go to another worker
+
+Once the owner had ended a closed client's reservations, only the lease table kept its open slots, and an overwritten table holds nothing.
+The slot's room then went to other values while it was still mapped for writing. The pool now remembers which slots a client may have left open,
+and holds those if its table is overwritten, until the worker ends. That takes a bit for each slot of the pool, for each such client.
+The test is `test_a_slot_that_was_left_open_goes_to_no_other_when_its_lease_table_is_overwritten`.

@@ -20,9 +20,11 @@ constexpr uint64_t overhead(uint64_t pool_bytes) {
   return page_tables + slot_limit(pool_bytes) * kRecordBytesPerSlot + workers_allowance(pool_bytes);
 }
 
-// The Helm chart allows a sixteenth and 1 GiB, of which the program itself needs some.
+// The Helm chart allows a sixteenth and 1 GiB, and accepts no limit below an 18th and 768 MiB. The
+// program itself needs some of either.
 constexpr bool fits_the_chart(uint64_t pool_bytes) {
-  return overhead(pool_bytes) + 256 * kMiB <= pool_bytes / 16 + kGiB;
+  return overhead(pool_bytes) + 256 * kMiB <= pool_bytes / 16 + kGiB &&
+         overhead(pool_bytes) + 64 * kMiB <= pool_bytes / 18 + 768 * kMiB;
 }
 static_assert(fits_the_chart(kMiB) && fits_the_chart(kGiB) && fits_the_chart(8 * kGiB) &&
               fits_the_chart(64 * kGiB) && fits_the_chart(8192 * kGiB));

@@ -23,6 +23,13 @@ constexpr uint64_t smallest_block(uint64_t pool_bytes) {
   return std::clamp(std::bit_ceil(pool_bytes / 262144), kPageBytes, 32 * kKiB);
 }
 
+// What a value counts for in a worker's budgets. By their sizes, small ones could hold all of a
+// large pool. A small pool has too few pages to charge for them, and still serve long batches.
+constexpr uint64_t budget_charge(uint64_t size, uint64_t pool_bytes) {
+  const uint64_t least = smallest_block(pool_bytes);
+  return least > kPageBytes ? std::max(size, least) : size;
+}
+
 // How many copies a pool can hold at once. Every SlotId is below this.
 constexpr uint32_t slot_limit(uint64_t pool_bytes) {
   return static_cast<uint32_t>(pool_bytes / smallest_block(pool_bytes)) + 16384;
@@ -50,6 +57,9 @@ class SharedIndexWriter {
 
   // Takes a read lease in a worker's name. The worker releases it like any other.
   virtual void lend(WorkerId worker, SlotId slot) = 0;
+  // The reservation is ending without the worker's word, so the slot may still be open. If it is,
+  // it counts as leased.
+  virtual void note_left_open(WorkerId worker, SlotId slot) = 0;
   virtual bool is_leased(SlotId slot) const = 0;
 
   // Appends the slots that had local hits since the last call. A hint: workers write these.

@@ -44,7 +44,9 @@ def add_credentials(api, namespace, folder, *roles):
         ("image.repository=", "run `make image`"),
         ("owners.pool=64GB", "such as 64Gi"),
         ("owners.pool=64", "such as 64Gi"),
-        ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 67840Mi"),
+        ("owners.pool=64Gi,owners.memoryLimit=32Gi", "give at least 69944Mi"),
+        ("owners.pool=64Gi,owners.memoryLimit=68Gi", "give at least"),  # An owner needs 69,642 MiB.
+        ("owners.pool=1Gi,owners.memoryLimit=1700Mi", "give at least"),  # And here 1,742.
         ("owners.pool=64Gi,owners.memoryLimit=64Gi", "choose a smaller owners.pool"),
         ("owners.socketFolder=/run", "such as /run/poolkv"),
         ("owners.pools=1Gi", "'pools' not allowed"),

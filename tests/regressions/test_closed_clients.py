@@ -1,6 +1,10 @@
 """What is closed, or forked off, holds nothing and keeps nobody waiting (bugs 34, 36 and 44)."""
 
+import ctypes
 import signal
+import socket
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -118,3 +122,60 @@ print(holders)
 def test_a_child_that_is_forked_during_an_attach_gets_none_of_the_pool(cluster):
     with worker(FORKER, cluster.owners[0].socket) as forker:
         assert forker.communicate(timeout=3 * PATIENCE)[0].split() == ["attached", "0"]
+
+
+def test_a_client_that_has_left_keeps_no_other_out(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16)
+    put_eventually(cluster.connect(0), "key", b"value", pin=True)
+
+    def view_of_a_closed_client():
+        with poolkv.connect(cluster.owners[0].socket, timeout=PATIENCE) as store:
+            return store.get("key", timeout=PATIENCE)
+
+    views = []
+    with pytest.raises(poolkv.SystemFailure, match="clients already"):
+        views.extend(view_of_a_closed_client() for _ in range(2000))
+
+    # Nothing tells the owner when the last view of a closed client ends.
+    for _ in range(20):
+        views.pop(0).release()
+        views.append(view_of_a_closed_client())
+
+
+def lease_tables() -> set[int]:
+    maps = Path("/proc/self/maps").read_text().splitlines()
+    return {int(line.split("-")[0], 16) for line in maps if "poolkv-leases" in line}
+
+
+def cut_connections_to(owner):
+    for file in Path("/proc/self/fd").iterdir():
+        with suppress(OSError), socket.fromfd(int(file.name), socket.AF_UNIX, 0) as connection:
+            if connection.getpeername() == str(owner.socket):
+                connection.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_slot_that_was_left_open_goes_to_no_other_when_its_lease_table_is_overwritten(
+    start_cluster,
+):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16)
+    owner, other = cluster.owners[0], cluster.connect(0)
+    put_eventually(other, "viewed", bytes(MIB))
+    others = lease_tables()
+    store = cluster.connect(0)
+    (table,) = lease_tables() - others
+    view = store.get("viewed", timeout=PATIENCE)
+    other.delete("viewed", timeout=PATIENCE)
+    slot, aborted = store.reserve_many(["slot", "aborted"], [MIB, 2 * MIB], timeout=PATIENCE)
+    slot.buffer[:] = payload("slot", MIB)
+    wait_until(lambda: metric(owner, "passing_bytes") == 4 * MIB, "all three are counted")
+    cut_connections_to(owner)  # In Python, a slot keeps its client from closing otherwise.
+    aborted.abort()
+    wait_until(lambda: metric(owner, "passing_bytes") == 2 * MIB, "the owner knows of the close")
+
+    ctypes.memset(table, 0xFF, 8)
+    wait_until(lambda: metric(owner, "passing_bytes") < 2 * MIB, "the view has lost its lease")
+    view.release()
+    for number in range(50):
+        put_eventually(other, f"{number}", bytes(MIB))
+
+    assert bytes(slot) == payload("slot", MIB)

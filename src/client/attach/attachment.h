@@ -91,6 +91,10 @@ class alignas(64) Attachment {
     return segment.bytes().subspan(start, extent.size);
   }
 
+  int64_t charge_for(const View& view) const {
+    return static_cast<int64_t>(pool::budget_charge(view.bytes_.size(), limits_.pool_bytes));
+  }
+
   void discard(const protocol::WorkerReply& late);
   // Any of these may be the end of this object.
   void leave_segment(size_t segment);

@@ -51,8 +51,8 @@ std::optional<View> Attachment::open_view(SlotId slot, Extent extent, uint32_t c
   view.segment_ = segment;
   view.was_local_ = was_local;
   const bool is_first = leases_->open_view(slot);
-  if (is_first &&
-      (viewed_bytes_ += extent.size) > static_cast<int64_t>(limits_.budget_bytes + overdraft)) {
+  if (is_first && (viewed_bytes_ += charge_for(view)) >
+                      static_cast<int64_t>(limits_.budget_bytes + overdraft)) {
     return std::nullopt;
   }
   return view;
@@ -68,7 +68,7 @@ void Attachment::release(View& view) {
   }
   __builtin_prefetch(&self->segments_[view.segment_], /*for writing*/ 1);
   if (self->leases_->close_view(SlotId{view.slot_})) {
-    self->viewed_bytes_ -= std::ssize(view.bytes_);
+    self->viewed_bytes_ -= self->charge_for(view);
   }
   self->leave_segment(view.segment_);
 }

@@ -33,7 +33,9 @@ class SocketGateway final : public Gateway {
 
  private:
   void accept_worker();
+  bool is_full() const;
   Result<> attach(Fd& socket);
+  bool cover(uint32_t mailbox, Worker& worker);
   void on_readable(Worker& worker);
   void take_next_turn();
   void read_request(Worker& worker);
@@ -41,6 +43,7 @@ class SocketGateway final : public Gateway {
   void disown(Worker& worker);
   void report_gone(Worker& worker);
   void remove(Worker& worker);
+  void remove_those_departed();
   void survey();
 
   const GatewayOptions options_;
@@ -104,14 +107,23 @@ void SocketGateway::accept_worker() {
   }
 }
 
+bool SocketGateway::is_full() const {
+  return workers_.size() >= options_.max_workers || !memory_->has_room_for_a_worker();
+}
+
 Result<> SocketGateway::attach(Fd& socket) {
   Result<LocalPeer> peer = admit_peer(socket, options_.group);
   if (!peer) {
     return peer.error();
   }
-  if (workers_.size() >= options_.max_workers || !memory_->has_room_for_a_worker()) {
-    return Error{ErrorCode::kSystem, "the owner has " + std::to_string(workers_.size()) +
-                                         " clients already; threads can share one"};
+  if (is_full()) {
+    remove_those_departed();
+  }
+  if (is_full()) {
+    return Error{ErrorCode::kSystem,
+                 "the owner has " + std::to_string(workers_.size()) +
+                     " clients already, counting closed ones whose views or slots are still held; "
+                     "release those, or let threads share one client"};
   }
   last_id_ = successor(last_id_);
   const auto welcomed =
@@ -161,6 +173,14 @@ void SocketGateway::take_next_turn() {
   }
 }
 
+bool SocketGateway::cover(uint32_t mailbox, Worker& worker) {
+  if (memory_->cover(mailbox, worker.mailboxes_charged)) {
+    return true;
+  }
+  remove_those_departed();
+  return memory_->cover(mailbox, worker.mailboxes_charged);
+}
+
 // One request for each turn of the loop, so that no worker can starve the others.
 void SocketGateway::read_request(Worker& worker) {
   const std::optional<ByteSpan> message = listener_->receive(worker.socket, buffer_);
@@ -178,7 +198,7 @@ void SocketGateway::read_request(Worker& worker) {
     hang_up(worker);
     return;
   }
-  if (mailbox && !memory_->cover(*mailbox, worker.mailboxes_charged)) {
+  if (mailbox && !cover(*mailbox, worker)) {
     spdlog::warn(
         "hung up on the worker with pid {}: the workers have more calls in flight than the owner "
         "has memory for; give them fewer threads",
@@ -200,6 +220,9 @@ void SocketGateway::hang_up(Worker& worker) {
 // Garbage in a table says nothing of what the worker reads, and would hold the whole pool. Its
 // reservations stay, since it can still write to those.
 void SocketGateway::disown(Worker& worker) {
+  if (worker.is_gone) {
+    return;  // It has no reservations now, and only the pool knows which slots it left open.
+  }
   if (pool_->remove_worker(worker.id)) {
     spdlog::warn("the worker with pid {} has overwritten its lease table, and lost its leases",
                  worker.peer.pid);
@@ -229,6 +252,16 @@ void SocketGateway::remove(Worker& worker) {
   std::unique_lock lock(mutex_);
   const auto last_reference = workers_.extract(id);
   lock.unlock();  // Unmapping takes a while.
+}
+
+// A worker can depart long after it has hung up, and that wakes nobody. Until the next survey, its
+// share of the memory would be missed by those who need it.
+void SocketGateway::remove_those_departed() {
+  for (auto next = workers_.begin(); next != workers_.end();) {
+    if (Worker& worker = *(next++)->second; !worker.socket && worker.leases->has_departed()) {
+      remove(worker);
+    }
+  }
 }
 
 void SocketGateway::survey() {

@@ -37,7 +37,8 @@ app.kubernetes.io/component: {{ last . }}
 {{- $limit := add $pool (div $pool 16) 1024 -}}
 {{- with .Values.owners.memoryLimit -}}
 {{- $limit = int64 (include "poolkv.mebibytes" (list "owners.memoryLimit" .)) -}}
-{{- $least := add $pool (div $pool 32) 256 -}}
+{{- /* With less, an owner would refuse to start (src/pool/overhead.h). */ -}}
+{{- $least := add $pool (div $pool 18) 768 -}}
 {{- if lt $limit $least -}}
 {{- fail (printf "owners.memoryLimit is %s, and the pool of %s counts towards it; give at least %dMi, leave it empty, or choose a smaller owners.pool" . $.Values.owners.pool $least) -}}
 {{- end -}}

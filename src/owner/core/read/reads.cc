@@ -308,13 +308,14 @@ bool Reads::advance(uint64_t id, Read& read) {
 void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   const uint32_t size = item.copy->value.size;
   item.stage = Stage::kDone;
-  if (read.charged_bytes + size > read.request.budget_bytes) {
+  const uint32_t charge = pool::budget_charge(size, context_.identity.pool_bytes);
+  if (read.charged_bytes + charge > read.request.budget_bytes) {
     const size_t count = is_prefix(read.request.mode) ? std::dynamic_extent : 1;
     let_go(read, std::span(read.items).subspan(ticket.item, count), ReadStatus::kOverBudget);
     return;
   }
-  item.charged_bytes = size;
-  read.charged_bytes += size;
+  item.charged_bytes = charge;
+  read.charged_bytes += charge;
   if (item.copy->whole) {
     item.status = ReadStatus::kLocal;
     return;

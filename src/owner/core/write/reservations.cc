@@ -74,8 +74,21 @@ Hold Reservations::take(WorkerId id, SlotId slot) {
   if (!entry) {
     return {};
   }
-  worker->second.bytes -= charge_for(entry.mapped().copy->value.size);
+  worker->second.bytes -= budget_charge(entry.mapped().copy->value.size);
   return entry.mapped().copy;
+}
+
+void Reservations::on_worker_gone(WorkerId id) {
+  if (const auto worker = workers_.find(id); worker != workers_.end()) {
+    for (const auto& [slot, reservation] : worker->second.slots) {
+      context_.shared_index.note_left_open(id, slot);
+    }
+    workers_.erase(worker);
+  }
+}
+
+uint64_t Reservations::budget_charge(uint32_t size) const {
+  return pool::budget_charge(charge_for(size), context_.identity.pool_bytes);
 }
 
 WriteOutcome Reservations::admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy) {
@@ -83,14 +96,14 @@ WriteOutcome Reservations::admit(Worker& worker, uint32_t size, uint64_t limit, 
   if (size > context_.settings.max_value_bytes || size > budget) {
     return WriteOutcome::kTooLarge;
   }
-  if (worker.bytes + charge_for(size) > limit) {
+  if (worker.bytes + budget_charge(size) > limit) {
     return WriteOutcome::kOverBudget;
   }
   copy = copies_.add_reservation(size);
   if (!copy) {
     return WriteOutcome::kPoolFull;
   }
-  worker.bytes += charge_for(size);
+  worker.bytes += budget_charge(size);
   worker.slots[copy->slot] = {copy, window_.take_while_waiting(size)};
   return WriteOutcome::kApplied;
 }

@@ -24,7 +24,7 @@ class Reservations {
   void reserve(WorkerId worker, const protocol::Reserve& message);
   // Ends the reservation. Empty if the worker has no such slot.
   Hold take(WorkerId id, SlotId slot);
-  void on_worker_gone(WorkerId worker) { workers_.erase(worker); }
+  void on_worker_gone(WorkerId id);
 
  private:
   struct Slot {
@@ -46,6 +46,7 @@ class Reservations {
 
   void probe_holders(const protocol::Reserve& message);
   void find_room(WorkerId worker, const protocol::Reserve& message);
+  uint64_t budget_charge(uint32_t size) const;
   protocol::WriteOutcome admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy);
   void on_room(Request& request, size_t index, const Copy* copy);
   void start_filling(WorkerId id, SlotId slot_id);
