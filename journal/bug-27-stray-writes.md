@@ -15,7 +15,7 @@ and `restore_into` passed the changed bytes on.
   owner, which rechecks and drops it. The calls that copy in compare the slot with its source after taking the checksum.
 - Reserved huge pages (hugetlbfs) are no longer used. They cannot be mapped a page at a time, and a worker could punch a hole
   in them, after which the owner's next touch could be a SIGBUS. The pool still asks for transparent ones.
-- The simulator used to mend a rotten local hit before judging it. Its workers now do as the calls that copy do.
+- The simulator's workers compare checksums and report damage, as the calls that copy do. A rotten hit is still mended and judged, as a view.
 
 **Tests.** `tests/regressions/test_stray_writes.py`.
 

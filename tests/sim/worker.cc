@@ -207,6 +207,10 @@ void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Ex
     world_.require(
         cluster_.oracle.is_rotten(bytes) && Oracle::checksum_if_mended(bytes) == expected,
         "a copy that nothing had harmed did not match its checksum");
+    // A view would have been given out. It must still be the right value, but for the rot.
+    Bytes mended(bytes.begin(), bytes.end());
+    Oracle::flip(mended);
+    cluster_.oracle.saw_bytes(key, floor, mended);
     succeeded_ = false;
     if (owner_.run() == owner_run_) {
       owner_.request(id_, protocol::Damaged{slot});
