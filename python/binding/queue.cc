@@ -1,10 +1,13 @@
 #include "binding/queue.h"
 
+#include <fcntl.h>
 #include <poolkv/queue.h>
 
 #include <map>
 
+#include "base/system.h"
 #include "binding/calls.h"
+#include "binding/errors.h"
 #include "binding/stream.h"
 #include "binding/waiting.h"
 #include "client/fork_guard.h"
@@ -34,6 +37,18 @@ class PyQueue final : public Calls {
   }
 
   int fileno() { return queue().fd(); }
+
+  // In one step, since another thread may close the queue. None once one has begun to.
+  nb::object duplicate_fileno() {
+    if (!queue_ && fork_guard_.is_this_process()) {
+      return nb::none();
+    }
+    const int duplicate = fcntl(fileno(), F_DUPFD_CLOEXEC, 0);
+    if (duplicate < 0) {
+      raise(to_exception(errno_error("cannot watch the queue")));
+    }
+    return nb::int_(duplicate);
+  }
 
   std::vector<Ticket> drain() {
     std::vector<Ticket> tickets = queue().drain();
@@ -137,6 +152,7 @@ it is done.)")
           },
           nb::arg("keys"), timeout_argument(), "The same as a Client's, for `async for`.")
       .def("fileno", &PyQueue::fileno, "Readable while `drain` has something to give.")
+      .def("_duplicate_fileno", &PyQueue::duplicate_fileno)
       .def("drain", &PyQueue::drain,
            "The tickets of the calls that have completed since the last time. Never waits.");
 

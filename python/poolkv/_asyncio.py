@@ -25,12 +25,15 @@ class _Watcher:
         self.loop = asyncio.get_running_loop()
         self._queue = queue
         # Its own, since another thread may close the queue, and the number be given out again.
-        self._fd = os.dup(queue.fileno())
+        self._fd = queue._duplicate_fileno()
         self._waiters: dict[int, list[asyncio.Future[None]]] = {}
-        self.loop.add_reader(self._fd, self._drain)
+        if self._fd is not None:  # Otherwise a thread is closing the queue, and then stops this.
+            self.loop.add_reader(self._fd, self._drain, self._fd)
 
-    def watch(self, ticket: int) -> list[asyncio.Future[None]]:
-        return self._waiters.setdefault(ticket, [])
+    def watch(self, pending: Pending[Any]) -> list[asyncio.Future[None]]:
+        if pending.done():  # The queue was closed meanwhile, and may have found no watcher to stop.
+            self.loop.call_soon(self.wake, [pending.ticket])
+        return self._waiters.setdefault(pending.ticket, [])
 
     def is_in_use(self) -> bool:
         waiters = (waiter for each in self._waiters.values() for waiter in each)
@@ -44,11 +47,11 @@ class _Watcher:
             self._waiters.clear()
         self.wake(list(self._waiters))
 
-    def _drain(self) -> None:
+    def _drain(self, fd: int) -> None:
         try:
             tickets = self._queue.drain()
         except InvalidArgument:  # Another thread is closing the queue, and then stops this.
-            self.loop.remove_reader(self._fd)
+            self.loop.remove_reader(fd)
         else:
             self.wake(tickets)
 
@@ -59,9 +62,10 @@ class _Watcher:
                     waiter.set_result(None)
         if not self._waiters and _watchers.get(self._queue) is self:
             del _watchers[self._queue]
-            if not self.loop.is_closed():
-                self.loop.remove_reader(self._fd)
-            os.close(self._fd)
+            if self._fd is not None:
+                if not self.loop.is_closed():
+                    self.loop.remove_reader(self._fd)
+                os.close(self._fd)
 
 
 _watchers: dict[Queue, _Watcher] = {}
@@ -81,9 +85,7 @@ def _watcher_of(queue: Queue) -> _Watcher:
 def _completion(pending: Pending[Any]) -> asyncio.Future[None]:
     watcher = _watcher_of(pending.queue)
     waiter: asyncio.Future[None] = watcher.loop.create_future()
-    watcher.watch(pending.ticket).append(waiter)
-    if pending.done():  # The queue was closed meanwhile, and may have found no watcher to stop.
-        watcher.loop.call_soon(watcher.wake, [pending.ticket])
+    watcher.watch(pending).append(waiter)
     return waiter
 
 
@@ -93,7 +95,7 @@ def abandon(pending: Pending[Any]) -> None:
         # So that the views or slots that it still brings are released. Where there is no loop to
         # do that, the next drain does.
         with suppress(RuntimeError, InvalidArgument):
-            _watcher_of(pending.queue).watch(pending.ticket)
+            _watcher_of(pending.queue).watch(pending)
 
 
 async def wait(pending: Pending[T]) -> T:

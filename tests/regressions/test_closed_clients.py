@@ -1,8 +1,10 @@
 """What is closed, or forked off, holds nothing and keeps nobody waiting (bugs 34, 36 and 44)."""
 
+import asyncio
 import ctypes
 import signal
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -91,6 +93,28 @@ def test_closing_a_queue_from_outside_its_loop_ends_every_await(start_cluster, c
         with owner.paused():
             awaiter.send_signal(signal.SIGUSR1)
             assert awaiter.communicate(timeout=PATIENCE / 2)[0] == "ended\n"
+
+
+def test_an_await_that_begins_while_its_queue_closes_gets_the_calls_own_outcome(start_cluster):
+    cluster = start_cluster(masters=1, owners=2, pool_mib=16)
+    store = cluster.connect(0)
+    put_eventually(store, "key", b"value")
+
+    async def put_and_close():
+        queue = store.queue()
+        pending = queue.put("key", b"value", timeout=PATIENCE)
+        with ThreadPoolExecutor() as threads:
+            threads.submit(queue.close)
+            with suppress(poolkv.InvalidArgument):
+                while True:
+                    queue.fileno()
+            # InvalidArgument would say that nothing was written.
+            with suppress(poolkv.Refused, poolkv.OutcomeUnknown):
+                async with asyncio.timeout(PATIENCE):
+                    await pending
+
+    for _ in range(20):
+        asyncio.run(put_and_close())
 
 
 FORKER = """
