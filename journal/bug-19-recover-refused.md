@@ -10,6 +10,9 @@ A voter whose name is not known is called `disk:` and its id, which the tool tak
 masters must [hear all whom the tool heard](bug-17-advice-from-stale-masters.md). And `remove-master` no longer returns
 [before the disks know](bug-14-removed-voter-counts.md), so a power loss just after it needs no order at all.
 
+Simulator seed 20000 then found another such refusal. A removed master had been added again on its old disk. A log advised giving up the place that
+its list still kept for that name, and the tool said that the master answers. The tool now takes any name for which some master's own list has a silent disk.
+
 **Tests.** The last two in `tests/regressions/test_giving_masters_up.py`, and `OrdersTest`.
 
 **The cost.** None.

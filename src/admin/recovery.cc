@@ -117,17 +117,19 @@ std::vector<protocol::SeenMaster> as_seen(const std::vector<MasterStatus>& answe
   return seen;
 }
 
-// Its successor may answer, and the root may have forgotten the name.
-bool has_silent_voter(const std::vector<MasterStatus>& answers, MasterId name) {
-  const auto is_it = [&](MasterId voter) {
-    return have_same_name(voter, name) &&
-           std::ranges::count(answers, voter, &MasterStatus::id) == 0;
+// Another disk of that name may answer, and the newest root may have forgotten the name. Each
+// master's advice goes by its own logs and its own list.
+bool has_silent_disk(const std::vector<MasterStatus>& answers, MasterId name) {
+  const auto is_it = [&](MasterId disk) {
+    return have_same_name(disk, name) && std::ranges::count(answers, disk, &MasterStatus::id) == 0;
+  };
+  const auto votes_in = [&](const ReplicaStatus& replica) {
+    return std::ranges::any_of(replica.voters, is_it) ||
+           std::ranges::any_of(replica.next_voters, is_it);
   };
   return std::ranges::any_of(answers, [&](const MasterStatus& answer) {
-    return std::ranges::any_of(answer.groups, [&](const ReplicaStatus& replica) {
-      return std::ranges::any_of(replica.voters, is_it) ||
-             std::ranges::any_of(replica.next_voters, is_it);
-    });
+    return std::ranges::any_of(answer.groups, votes_in) ||
+           std::ranges::any_of(answer.masters, is_it, &MasterInfo::id);
   });
 }
 
@@ -144,7 +146,7 @@ Result<std::vector<MasterId>> given_up(const Survey& survey,
   for (const std::string& name : names) {
     const MasterId id = ids.emplace_back(id_called(name));
     if (name == label_of(id) || strangers_in(survey).contains(name) ||
-        has_silent_voter(answers, id)) {
+        has_silent_disk(answers, id)) {
       continue;
     }
     const auto master = std::ranges::find(masters, name, &MasterInfo::name);

@@ -74,6 +74,15 @@ TEST_F(OrdersTest, AVoterThatTheRootHasForgottenIsGivenUpByItsNameOrItsLabel) {
   EXPECT_THAT(refusal_to_recover({"e"}), HasSubstr("no master named"));
 }
 
+// Its log goes by its own list, which has a place for d that no disk has taken yet.
+TEST_F(OrdersTest, AMasterThatIsAddedAgainOnItsOldDiskMayBeNamedAsALogAdvises) {
+  hear("a").masters.push_back({vacant_id("d"), "d"});
+  hear("b");
+  hear("d").groups[0].last = {};
+  EXPECT_EQ(refusal_to_recover({"c", "d"}), "");
+  EXPECT_EQ(refusal_to_recover({"c"}), "");
+}
+
 TEST_F(OrdersTest, NoRecoveryPassesOverAMasterThatOnlyTheOperatorKnows) {
   hear("b");
   hear("c");
