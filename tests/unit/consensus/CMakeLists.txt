@@ -12,6 +12,10 @@ if(POOLKV_SABOTAGE)
   add_test(NAME consensus_without_confirm-reset COMMAND consensus_test --gtest_filter=ResetTest.*)
   set_tests_properties(consensus_without_confirm-reset PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=confirm-reset)
+  add_test(NAME consensus_without_new-disk-new-id
+           COMMAND consensus_test --gtest_filter=MembersTest.AnEmptyDiskAtAVotersAddress*)
+  set_tests_properties(consensus_without_new-disk-new-id PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=new-disk-new-id)
   # The simulator seldom strikes at the very moment that these need.
   foreach(safeguard successor-first one-vote-for-a-name leave-as-learner seal-changes share-commits
                     await-order hear-whom-tool-heard)

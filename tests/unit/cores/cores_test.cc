@@ -57,6 +57,27 @@ TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
   }
 }
 
+// The new generation cannot know that it was applied, and would apply it over later writes.
+TEST(Resets, APutThatWasUndecidedIsNotSentAgain) {
+  Rig rig;
+  const Digest key{1, 1};
+  const GroupId shard = shard_of(key, 2);
+  rig.set_latency(0, 1h);
+  rig.start_put(key);
+  rig.pass(10ms);
+
+  const Term term{protocol::first_number_of(protocol::Generation{1})};
+  rig.machine(shard).follow();
+  rig.machine(shard).lead(term, rig.now());
+  const protocol::FromMaster news = protocol::Leading{shard, term};
+  ASSERT_TRUE(rig.owner(0).on_master_batch(LinkId{1}, encode(news), rig.now()));
+  rig.set_latency(0, 0s);
+  rig.pass(500ms);
+
+  EXPECT_EQ(std::get<protocol::WriteDone>(rig.reply().value()).outcomes.at(0),
+            protocol::WriteOutcome::kShardReset);
+}
+
 TEST(Relays, TwoThatAreSentToEachOtherDoNotWait) {
   Rig rig;
   const Digest key{1, 1};
