@@ -20,4 +20,6 @@ every master that the tool heard.
 the tool's `--masters` that is out of date must be named or left out.
 
 **What is left.** If the tool's list is as old as the disks, and no owner that knows better reaches any master that runs, nothing
-shows that there is a newcomer.
+shows that there is a newcomer. The order is then taken, and the newcomer's writes are lost.
+`test_no_order_is_taken_while_nobody_could_tell_of_a_newcomer` shows that, and is expected to fail. Refusing every order until
+each owner has been heard or named might close it, and was not tried.

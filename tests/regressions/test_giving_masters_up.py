@@ -10,6 +10,7 @@ from changing_fleet import ChangingFleet
 
 from harness import BIN, PATIENCE, wait_until
 from hosts import master_address, masters_at
+from known_bugs import known_bug, promise
 
 # One of these is in the log of a master that has waited for five seconds, or that has gone on.
 VERDICTS = ("recovery waits", "have stopped", "caught up in all")
@@ -137,6 +138,23 @@ def test_the_owners_speak_for_a_newcomer_that_no_list_of_masters_has(hosts):
     wait_until(lambda: "lack: a, d" in fleet.problems(), "the owners have told of d")
     assert_no_order_is_advised_or_taken(fleet, "b", gone="a", asks_after="d does not answer")
     fleet.listed = current
+    assert_all_is_there_with(fleet, "d")
+
+
+@known_bug(17, by_a_race=True)
+def test_no_order_is_taken_while_nobody_could_tell_of_a_newcomer(hosts):
+    fleet = swap_a_for_d_while_b_is_down(hosts)
+    current, fleet.listed = fleet.listed, masters_at(*"abc")
+
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        fleet.start("b", "c")
+        fleet.await_log("b", *VERDICTS)
+        order = fleet.tool("recover", "--without", "a", "--timeout", "10s")
+
+    fleet.listed = current
+    with promise():
+        fleet.assert_no_wrong_answer("new")
+        assert order.returncode != 0, "b and c have gone on without the writes that d has"
     assert_all_is_there_with(fleet, "d")
 
 
