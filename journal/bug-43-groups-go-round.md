@@ -15,5 +15,9 @@ tests/regressions/test_starved_masters.py, runs the real case. It fails outright
 
 **The cost.** A starved leader keeps its groups while one of its two peers is held down or starved too.
 
+**What the first fix broke.** A starved leader that really was cut off from every owner, or [from the root's leader](bug-07-frozen-roster.md), kept its groups for as long as it
+and one peer were starved. The excuse now ends after 30 s of poor reach without a break, so such a group may be out of service for that long, and under
+lasting starvation a group may move that often. `StarvationDoesNotExcuseACutOffLeaderForEver` failed before, in both cases.
+
 **What is left.** A leader whose lease has lapsed for over a second still steps down, and its peers may for a moment both look steady. We have not traced which of
 these moves the groups that still move. Nothing was tried against them, or against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).

@@ -22,6 +22,8 @@ constexpr Duration kStandInsProbation = 5s;
 constexpr Duration kLogKeptFor = 10s;
 // A busy follower is often a beat behind, which is no reason to alarm an operator.
 constexpr Duration kSoundFor = 1s;
+// For so long without a break, poor reach may be put down to a want of cores.
+constexpr Duration kLongestExcuse = 30s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
@@ -344,9 +346,12 @@ bool Leader::is_unreached(Time now) const {
   return poor_reach_since_ && now >= *poor_reach_since_ + kPoorReachFor;
 }
 
-// A starved master answers its callers late, and they then count as out of its reach.
+// A starved master answers its callers late, and they then count as out of its reach. But it may
+// really be cut off as well, and nothing else would ever take its groups away.
 bool Leader::must_go(Time now) const {
-  return !context_.would_lead || (is_unreached(now) && !context_.fitness.was_starved_lately(now));
+  const bool may_be_late = is_unreached(now) && context_.fitness.was_starved_lately(now) &&
+                           now < *poor_reach_since_ + kLongestExcuse;
+  return !context_.would_lead || (is_unreached(now) && !may_be_late);
 }
 
 // Where all are short of cores, whichever leads least looks well. One such peer proves nothing.

@@ -251,6 +251,26 @@ TEST_F(NodeTest, MastersThatStarveAlikeKeepTheirGroupsThoughCallersFindThemLate)
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
+TEST_F(NodeTest, StarvationDoesNotExcuseACutOffLeaderForEver) {
+  for (const bool is_cut_from_root : {false, true}) {
+    begin(3, 3);
+    fleet_->set_writing(false);
+    machine(0).reach = machine(2).reach = 100;
+    machine(1).reach = is_cut_from_root ? 100 : 0;
+    if (is_cut_from_root) {
+      fleet_->cut(0, 1);
+      fleet_->cut(1, 0);
+    }
+    for (int period = 0; period < 400; ++period) {
+      machine(1).is_paused = machine(2).is_paused = true;
+      fleet_->run(95ms);
+      machine(1).is_paused = machine(2).is_paused = false;
+      fleet_->run(5ms);
+    }
+    EXPECT_NE(fleet_->sure_leader(kShard).value_or(1), 1) << is_cut_from_root;
+  }
+}
+
 // Otherwise it could stall, and wake still sure of its place after the newcomers have replaced it.
 TEST_F(NodeTest, ALoneVotersEndlessLeaseEndsWhenTheGroupGrows) {
   for (Duration delay{}; delay < 2 * kTick; delay += 2ms) {
