@@ -13,6 +13,9 @@ masters must [hear all whom the tool heard](bug-17-advice-from-stale-masters.md)
 Simulator seed 20000 then found another such refusal. A removed master had been added again on its old disk. A log advised giving up the place that
 its list still kept for that name, and the tool said that the master answers. The tool now takes any name for which some master's own list has a silent disk.
 
+A log can still advise too few names, since its master may not know of one that another has just added (seed 40535). The tool's refusal then says
+which to add, and the status has them all. The simulator's operator now heeds that refusal for a disk that another has displaced, as it did for the rest.
+
 **Tests.** The last two in `tests/regressions/test_giving_masters_up.py`, and `OrdersTest`.
 
 **The cost.** None.

@@ -74,7 +74,9 @@ void Operator::recover_if_asked(const std::function<bool(MasterId)>& is_gone) {
 // It knows of a disk that does not answer. That is gone if its master answers on another.
 void Operator::add_whom_the_tool_asks_after(const admin::Survey& all,
                                             std::vector<std::string>& names) const {
-  for (const std::string& name : admin::diagnose(all).unheard) {
+  admin::Diagnosis diagnosis = admin::diagnose(all);
+  diagnosis.unheard.merge(diagnosis.displaced);
+  for (const std::string& name : diagnosis.unheard) {
     if (answers_the_tool(&master_named(name_of(id_called(name))))) {
       names.push_back(name);
     }
