@@ -340,14 +340,12 @@ Result<protocol::Reset> plan_reset(const Survey& survey, const std::vector<std::
     }
   }
   for (const MasterStatus& answer : answers) {
+    reset.newest = std::max(reset.newest, answer.newest);
     for (const ReplicaStatus& replica : answer.groups) {
       reset.generation =
           std::max({reset.generation, successor(protocol::generation_of(replica.term)),
                     successor(protocol::generation_of(replica.last.index))});
     }
-  }
-  for (const protocol::OwnerStatus& owner : known.owners) {
-    reset.newest = std::max(reset.newest, owner.member.incarnation);
   }
   reset.newest = Incarnation{raw(reset.newest) + kIncarnationsSkipped};
   // Every record names owners by numbers that only the root can vouch for.

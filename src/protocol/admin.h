@@ -103,6 +103,7 @@ struct MasterStatus {
   FleetId origin{};                              // See Affiliation.
   Hearsay hearsay;                               // Blank unless it is later than `version`.
   uint32_t former_masters = 0;                   // How many have been removed since the last reset.
+  Incarnation newest{};                          // The last that was given out, or skipped.
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

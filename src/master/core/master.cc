@@ -143,6 +143,7 @@ protocol::MasterStatus Master::status(Time now) const {
       .known_runs = context_.groups.known_runs(),
       .origin = facts.origin,
       .former_masters = static_cast<uint32_t>(facts.former_masters.size()),
+      .newest = facts.newest,
   };
   status.settings.secret = {};
   if (context_.owners.hearsay().version > facts.version) {

@@ -145,6 +145,20 @@ TEST(FleetStatus, ASurvivingVoterIsAmongThoseOfAResetWhereverTheMapPutsTheGroup)
   EXPECT_THAT(order->groups.at(0).voters, testing::Contains(all[3]));
 }
 
+TEST(FleetStatus, AResetNumbersOwnersAfterAllEarlierOnesThoughTheRootListsNone) {
+  auto answers = sound_fleet(3);
+  const std::vector<MasterId> all = answers[0].root_voters;
+  answers[0].shard_map = {all, all};
+  answers[0].groups = {{.group = kRootGroup, .is_intact = true, .last = {Term{2}}, .voters = all}};
+  for (protocol::MasterStatus& answer : answers) {
+    answer.owners.clear();
+  }
+  answers[2].newest = Incarnation{200'000};
+  const auto order = plan_reset({answers}, {}, protocol::Generation{1});
+  ASSERT_TRUE(order);
+  EXPECT_GT(order->newest, answers[2].newest);
+}
+
 TEST(FleetStatus, ADiskThatDoesNotHaveItsNameIsNeverLive) {
   auto answers = sound_fleet(3);
   answers[2].id = new_disk_id("m2", 7);
