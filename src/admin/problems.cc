@@ -41,7 +41,14 @@ void check_groups(const FleetStatus& status, Problems& found) {
     name_some("masters that have not been heard, and may have what the stopped groups lack",
               status.unheard, found);
   }
-  if (!lost.empty() && status.unheard.empty()) {
+  const bool has_old_disks = std::ranges::any_of(status.masters, &MasterSummary::outdated);
+  if (!lost.empty() && status.unheard.empty() && has_old_disks) {
+    found.push_back(fmt::format(
+        "{} groups have stopped, because their disks lack a change of members that has been seen; "
+        "put the right disks back, or restart any owner that joined while a backup ran by itself. "
+        "Only if neither helps, restart the groups empty with `poolkv reset`",
+        lost.size()));
+  } else if (!lost.empty() && status.unheard.empty()) {
     const bool has_root = lost.front() == kRootGroup;
     found.push_back(fmt::format(
         "{} shards{} have stopped, because most of their masters have empty disks; put the right "
@@ -79,6 +86,12 @@ std::string ailment_of(const MasterSummary& master, size_t owners) {
   }
   if (master.disk_stalled) {
     return "has a disk that is stalled or full";
+  }
+  if (master.outdated > 0) {
+    return fmt::format(
+        "has a disk from before a change of members in {} groups, and waits for the masters that "
+        "have it",
+        master.outdated);
   }
   if (master.state == MasterState::kCatchingUp) {
     return "is catching up";

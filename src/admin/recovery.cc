@@ -47,7 +47,8 @@ consensus::Logs logs_of(const std::vector<MasterStatus>& answers, GroupId group)
              .applied = {replica->applied.term, replica->applied.index},
              .voters = replica->voters,
              .next_voters = replica->next_voters,
-             .is_intact = replica->is_intact};
+             .is_intact = replica->is_intact,
+             .is_outdated = replica->is_outdated};
     }
   }
   return logs;

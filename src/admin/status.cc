@@ -40,13 +40,17 @@ MasterSummary summarize(const protocol::MasterInfo& info,
     return {.info = info,
             .state = has_namesake ? MasterState::kRetired : MasterState::kUnreachable};
   }
+  const auto is_outdated = [](const protocol::ReplicaStatus& replica) {
+    return replica.is_outdated && replica.is_intact && !replica.has_leader;
+  };
   return {.info = info,
           .state = answer->caught_up && answer->id == info.id ? MasterState::kLive
                                                               : MasterState::kCatchingUp,
           .replicas = answer->replicas,
           .leads_root = answer->leads_root,
           .disk_stalled = answer->disk_stalled,
-          .reach = answer->reach};
+          .reach = answer->reach,
+          .outdated = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_outdated))};
 }
 
 void sum_copies(const std::vector<MasterStatus>& answers,
@@ -135,7 +139,8 @@ Result<> check_not_stray(const std::vector<std::string>& listed, Survey survey) 
       *std::ranges::max_element(survey.answers, {}, &MasterStatus::version);
   std::erase_if(survey.strangers,
                 [&](const std::string& any) { return std::ranges::count(listed, any) == 0; });
-  if (newest.masters.empty() ||
+  // If its own owners know of later changes, it is an old disk of the right fleet.
+  if (newest.masters.empty() || newest.hearsay.version > newest.version ||
       survey.strangers.size() <= newest.masters.size() + newest.former_masters) {
     return {};
   }

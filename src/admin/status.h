@@ -25,6 +25,7 @@ struct MasterSummary {
   bool disk_stalled = false;
   uint32_t unsound_votes = 0;  // Groups whose leaders cannot count on it now.
   uint32_t reach = 0;          // Owners whose links to it work both ways.
+  uint32_t outdated = 0;       // Groups in which it has no leader, and lacks a change of members.
 };
 
 struct FleetStatus {

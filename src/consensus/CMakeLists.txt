@@ -23,6 +23,7 @@ add_library(poolkv_consensus STATIC
   election/election_timer.cc election/fitness.cc
   raft/raft.cc
   recovery/format.cc recovery/inquest.cc recovery/rejoin.cc recovery/run_table.cc
+  recovery/witness.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
   storage/log.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)

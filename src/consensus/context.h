@@ -9,6 +9,7 @@
 #include "consensus/groups.h"
 #include "consensus/options.h"
 #include "consensus/peers.h"
+#include "consensus/recovery/witness.h"
 #include "consensus/storage/log.h"
 #include "consensus/timing.h"
 
@@ -50,7 +51,8 @@ struct Context {
   RunTable runs;
   Peers peers;
   std::map<GroupId, GroupPlacement> placements;
-  std::set<MasterId> retired;  // As far as this master has heard. It only grows.
+  std::set<MasterId> retired;            // As far as this master has heard. It only grows.
+  std::map<GroupId, Witness> witnesses;  // Also of groups that have no replica here.
   Counters counters;
   Fitness fitness;
 

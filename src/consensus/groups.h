@@ -42,6 +42,7 @@ struct Seat {
   // Stands for the run that this replica knows of each of them. One that has been superseded by a
   // copy of its disk, and has not heard so, may be missing what its successor acknowledged.
   uint64_t runs = 0;
+  Lineage lineage;  // As far as it has applied.
 
   friend bool operator==(const Seat&, const Seat&) = default;
 };
@@ -143,6 +144,11 @@ class Groups {
   // How many callers hear this master and are heard by it. If far fewer than others do, it leads
   // nothing.
   virtual void set_reach(uint32_t callers) = 0;
+
+  // As far as the replica here has applied. Empty if there is none.
+  virtual Lineage lineage(GroupId group) const = 0;
+  // All the stamps that callers now say they have seen. A log that lacks one does not lead.
+  virtual void witness(GroupId group, std::vector<Stamp> stamps) = 0;
 
   // The root has committed that other disks succeed these.
   virtual void retire(const std::vector<MasterId>& disks) = 0;

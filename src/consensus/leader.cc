@@ -122,6 +122,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;
   follower.reach = promise.reach;
+  follower.needs_snapshot |= promise.needs_snapshot && !follower.sender && !follower.snapshot_sent;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
 }
@@ -151,8 +152,11 @@ void Leader::on_query(MasterId from, const Query& query) {
     return;
   }
   if (state_.membership().role_of(from) == Role::kNone) {
-    const LogSummary farewell{term_, state_.applied(), state_.applied(),
-                              state_.membership().voters};
+    const LogSummary farewell{.term = term_,
+                              .last = state_.applied(),
+                              .applied = state_.applied(),
+                              .voters = state_.membership().voters,
+                              .lineage = state_.applied_lineage()};
     context_.peers.send(from, {group_, Dismiss{query.life, farewell}});
     return;
   }
@@ -170,7 +174,8 @@ void Leader::on_query(MasterId from, const Query& query) {
 
 void Leader::admit_if_marked(MasterId master, const Follower& follower) {
   if (follower.rejoining && state_.applied().index > follower.marker_after) {
-    context_.peers.send(master, {group_, Admit{*follower.rejoining, state_.applied()}});
+    context_.peers.send(
+        master, {group_, Admit{*follower.rejoining, state_.applied(), state_.applied_lineage()}});
   }
 }
 
@@ -238,6 +243,8 @@ void Leader::beat(Time now) {
   for (const auto* masters : {&members.voters, &members.learners}) {
     for (const MasterId master : *masters) {
       if (master != context_.options.self) {
+        context_.peers.send(
+            master, {group_, state_.descent(context_.witnesses[group_].known_before(master))});
         context_.peers.send(master, {group_, beat});
       }
     }
@@ -318,9 +325,10 @@ void Leader::move_toward_placement(Time now) {
       keeping_up.push_back(master);
     }
   }
-  const auto change =
+  auto change =
       next_change(state_.membership(), placement->second, context_.options.self, keeping_up);
   if (change) {
+    change->stamp = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }
 }

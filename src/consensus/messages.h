@@ -39,9 +39,10 @@ struct Promise {
   Time sent;
   LogIndex applied{};
   bool keeps_up = false;
-  bool would_lead = false;  // Its disk works, and it is not leaving.
-  bool is_steady = false;   // See election/fitness.h.
-  uint32_t reach = 0;       // See election/reach.h.
+  bool would_lead = false;      // Its disk works, and it is not leaving.
+  bool is_steady = false;       // See election/fitness.h.
+  uint32_t reach = 0;           // See election/reach.h.
+  bool needs_snapshot = false;  // Its log may be of another history.
 };
 
 // ---- Rejoining; see rejoin.h.
@@ -57,6 +58,7 @@ struct Query {
 struct Admit {
   LifeId life{};
   EntryId marker;
+  Lineage lineage;
 };
 
 // From anyone but a leader.
@@ -74,6 +76,17 @@ struct Dismiss {
 
 // From any master that knows: the root has committed that another disk succeeds the receiver.
 struct Retired {};
+
+// ---- Backups from before a change of members; see witness.h.
+
+// The sender's history. It goes ahead of each beat and each request for a vote, and now and then to
+// every master.
+struct Descent {
+  Term term{};
+  Lineage lineage;  // Of the whole log.
+  LogIndex applied{};
+  Stamp before_your_run;
+};
 
 // ---- Resets; see inquest.h.
 
@@ -106,7 +119,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, Inquiry, Testimony>
+               ChunkTaken, Inquiry, Testimony, Descent>
       body;
 };
 

@@ -11,6 +11,9 @@
 namespace poolkv::consensus {
 namespace {
 
+// So that masters who lead a false history, and so ask nobody anything, hear of the true one.
+constexpr uint64_t kTicksBetweenDescents = 500ms / kTick;
+
 // Only a leader or a candidate can know that this master is meant to have a replica.
 bool calls_for_replica(const Message& message) {
   const auto* raft = std::get_if<RaftMessage>(&message.body);
@@ -39,6 +42,10 @@ void Node::start(Application& application, Time now) {
       replica->state().replay(position, *record, now);
     }
   });
+  for (const auto& [group, replica] : replicas_) {
+    const ReplicaState& state = replica->state();
+    context_.witnesses[group].remember(state.applied_lineage(), state.applied().index);
+  }
   context_.peers.adopt(table.runs);
   const uint64_t last_number = context_.runs.latest(context_.options.self).number;
   context_.peers.run_as(
@@ -63,9 +70,13 @@ void Node::load_snapshot(GroupId group, Time now) {
     return intake->add(chunk);
   });
   if (farewell) {
-    farewells_[group] = {farewell->term, farewell->last, farewell->last,
-                         farewell->membership.voters};
-  } else if (intake && is_whole && find(group)->state().install(*intake)) {
+    farewells_[group] = {.term = farewell->term,
+                         .last = farewell->last,
+                         .applied = farewell->last,
+                         .voters = farewell->membership.voters,
+                         .lineage = farewell->lineage};
+    context_.witnesses[group].hear(farewell->lineage, farewell->last.index);
+  } else if (intake && is_whole && find(group)->state().load(*intake)) {
     checkpoints_.on_loaded(group, bytes);
   } else if (intake) {
     intake.reset();
@@ -115,6 +126,14 @@ void Node::on_new_runs(const std::vector<Run>& runs, Time now) {
     stirred_.insert(group);
   }
   context_.peers.adopt(runs);
+  for (const Run& run : runs) {
+    for (auto& [group, witness] : context_.witnesses) {
+      witness.meet(run.master);
+    }
+    if (contains(context_.network.connected(), run.master)) {
+      tell_descents(run.master);
+    }
+  }
 }
 
 // Until it has taken part, a run that hears of a greater one takes that for a predecessor whose
@@ -155,6 +174,26 @@ void Node::tell_the_retired() {
   }
 }
 
+void Node::tell_descents(MasterId to) {
+  for (const auto& [group, replica] : replicas_) {
+    replica->tell_descent(to);
+  }
+}
+
+// False if the message is void, since it comes from a history that lacks a known stamp.
+bool Node::hear_of_history(const Message& message) {
+  Witness& witness = context_.witnesses[message.group];
+  if (const auto* descent = std::get_if<Descent>(&message.body)) {
+    witness.hear(descent->lineage, descent->applied);
+  } else if (const auto* answer = std::get_if<Answer>(&message.body)) {
+    witness.hear(answer->summary.lineage, answer->summary.applied.index);
+  } else if (const auto* admit = std::get_if<Admit>(&message.body)) {
+    witness.hear(admit->lineage, admit->marker.index);
+    return witness.accepts(admit->lineage);
+  }
+  return true;
+}
+
 void Node::deliver(MasterId from, const Message& message, Time now) {
   const GroupId group = message.group;
   if (std::holds_alternative<Retired>(message.body)) {
@@ -169,6 +208,9 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
     if (const auto found = inquests_.find(group); found != inquests_.end()) {
       found->second.first.on_testimony(from, *testimony);
     }
+    return;
+  }
+  if (!hear_of_history(message)) {
     return;
   }
   Replica* replica = find(group);
@@ -252,6 +294,9 @@ void Node::tick(Time now) {
 
   context_.peers.tick();
   tell_the_retired();
+  if (ticks_ % kTicksBetweenDescents == 0) {
+    std::ranges::for_each(context_.network.connected(), [&](MasterId to) { tell_descents(to); });
+  }
   for (auto& [group, pending] : inquests_) {
     context_.peers.broadcast({group, pending.first.ask()});
   }
@@ -293,6 +338,15 @@ std::vector<MasterId> Node::sound_voters(GroupId group, Time now) const {
 void Node::place(GroupId group, const GroupPlacement& placement) {
   POOLKV_CHECK(!placement.voters.empty());
   context_.placements[group] = placement;
+}
+
+Lineage Node::lineage(GroupId group) const {
+  Replica* replica = find(group);
+  return replica ? replica->state().applied_lineage() : Lineage{};
+}
+
+void Node::witness(GroupId group, std::vector<Stamp> stamps) {
+  context_.witnesses[group].take_owners_word(std::move(stamps));
 }
 
 void Node::retire(const std::vector<MasterId>& disks) {
@@ -436,6 +490,9 @@ void Node::add_what_stops_groups(NodeStatus& status, Time now) const {
   for (const auto& [group, replica] : replicas_) {
     const Rejoin& rejoin = replica->rejoin();
     status.lost += !replica->has_leader(now) && rejoin.is_lost() ? 1 : 0;
+    status.outdated +=
+        !replica->has_leader(now) && replica->is_outdated() && rejoin.is_outdated() ? 1 : 0;
+    status.supplanted += replica->is_supplanted() ? 1 : 0;
     if (replica->awaits_census(now)) {
       add_silent(rejoin.awaited(), status.awaited);
       add_silent(rejoin.dispensable(connected), status.to_give_up);
@@ -478,7 +535,12 @@ void Node::dismiss(GroupId group, const LogSummary& farewell) {
 
 LogSummary Node::farewell_of(GroupId group) const {
   const auto found = farewells_.find(group);
-  return found == farewells_.end() ? LogSummary{} : found->second;
+  if (found == farewells_.end()) {
+    return {};
+  }
+  LogSummary farewell = found->second;
+  farewell.is_outdated = !context_.witnesses.at(group).accepts(farewell.lineage);
+  return farewell;
 }
 
 }  // namespace poolkv::consensus

@@ -39,7 +39,9 @@ struct NodeStatus {
   // heard, since it may know better. Empty if no group could go on without them.
   std::vector<MasterId> to_give_up;
   std::vector<MasterId> unheard;  // The masters of whose names no disk at all is connected.
-  uint32_t lost = 0;  // Groups that have stopped, for want of a majority of their disks.
+  uint32_t lost = 0;        // Groups that have stopped, for want of a majority of their disks.
+  uint32_t outdated = 0;    // Stopped groups in which every log heard lacks a change of members.
+  uint32_t supplanted = 0;  // See Replica::is_supplanted.
 };
 
 // Why a process has no more part to play, and should end.
@@ -80,6 +82,8 @@ class Node final : public Groups {
   std::vector<MasterId> sound_voters(GroupId group, Time now) const override;
   void place(GroupId group, const GroupPlacement& placement) override;
   void set_reach(uint32_t callers) override { callers_ = callers; }
+  Lineage lineage(GroupId group) const override;
+  void witness(GroupId group, std::vector<Stamp> stamps) override;
   void retire(const std::vector<MasterId>& disks) override;
   std::vector<MasterId> retired() const override;
   std::optional<MasterId> successor_of(MasterId master) const override;
@@ -103,6 +107,8 @@ class Node final : public Groups {
   void on_new_runs(const std::vector<Run>& runs, Time now);
   void check_own_run();
   void tell_the_retired();
+  void tell_descents(MasterId to);
+  bool hear_of_history(const Message& message);
   void add_what_stops_groups(NodeStatus& status, Time now) const;
   Testimony testify(GroupId group, uint64_t inquest, Time now) const;
   void conclude_inquests(Time now);

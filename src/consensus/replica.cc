@@ -9,6 +9,7 @@ Replica::Replica(Context& context, GroupId group, StateMachine& machine, LogSumm
     : context_(context),
       group_(group),
       machine_(machine),
+      witness_(context.witnesses[group]),
       farewell_(std::move(farewell)),
       state_(group, machine, context.log),
       rejoin_(context.options.self, LifeId{context.random.next()}),
@@ -22,13 +23,63 @@ void Replica::start_from(const Foundation& foundation, Time now) {
 
 void Replica::on(MasterId /*from*/, const RaftMessage& message, Time now) {
   const bool asks_for_vote = message.type == RaftType::kVote || message.type == RaftType::kPreVote;
-  if (!raft_ || (asks_for_vote && !may_vote(message, now)) ||
+  if (!raft_ || !heeds(message) || (asks_for_vote && !may_vote(message, now)) ||
       (message.type == RaftType::kTimeoutNow && !has_reached_floor()) ||
       (!message.entries.empty() && context_.log.is_backed_up())) {
     return;
   }
   may_be_probing_ |= message.type == RaftType::kHeartbeatReply || message.rejects;
   raft_->step(message);
+}
+
+// Raft turns away what comes from an earlier term, and so tells the sender of this one.
+bool Replica::heeds(const RaftMessage& message) const {
+  const bool is_late = message.term < state_.term();
+  const Kinship kinship = kinship_with(message.from, message.term);
+  switch (message.type) {
+    case RaftType::kVote:
+    case RaftType::kPreVote:
+      return kin_.contains(message.from) && kin_.at(message.from).is_accepted;
+    case RaftType::kAppend:
+    case RaftType::kTimeoutNow:
+      return is_late || (kinship.is_accepted && kinship.shares_log);
+    case RaftType::kHeartbeat:
+      return is_late ||
+             (kinship.is_accepted && (kinship.shares_log || message.commit == LogIndex{}));
+    default:
+      return true;
+  }
+}
+
+Replica::Kinship Replica::kinship_with(MasterId master, Term term) const {
+  const auto found = kin_.find(master);
+  return found != kin_.end() && found->second.term == term ? found->second : Kinship{};
+}
+
+// Nothing tells a log that has only missed a change from one that has gone on without it. So either
+// waits for a snapshot, and keeps what it has until then.
+void Replica::on(MasterId from, const Descent& descent, Time now) {
+  const Lineage own = state_.lineage();
+  const bool is_accepted = witness_.accepts(descent.lineage);
+  const bool shares_log = kinship_with(from, descent.term).shares_log ||
+                          own.has(descent.lineage.newest_committed(descent.applied)) ||
+                          !enforced(Safeguard::kReplaceFalseLog);
+  kin_[from] = {descent.term, is_accepted, shares_log};
+  is_supplanted_ |= witness_.is_supplanted_by(descent.lineage);
+
+  // Such a floor is from the former members, and says nothing of what this disk has forgotten.
+  const Stamp stamp = descent.before_your_run;
+  if (is_accepted && rejoin_.floor() && !rejoin_.floor()->lineage.has(stamp) && !own.has(stamp) &&
+      enforced(Safeguard::kDropFalseFloor)) {
+    stop_raft(now);
+    rejoin_ = Rejoin(context_.options.self, LifeId{context_.random.next()});
+    caught_up_ = false;
+    update_seat();
+  }
+}
+
+void Replica::tell_descent(MasterId to) {
+  context_.peers.send(to, {group_, state_.descent(witness_.known_before(to))});
 }
 
 bool Replica::may_vote(const RaftMessage& request, Time now) const {
@@ -49,7 +100,8 @@ bool Replica::has_reached_floor() const {
 }
 
 void Replica::on(MasterId from, const Beat& beat, Time /*now*/) {
-  if (raft_ && (!unanswered_ || beat.term >= unanswered_->beat.term)) {
+  if (raft_ && kinship_with(from, beat.term).is_accepted &&
+      (!unanswered_ || beat.term >= unanswered_->beat.term)) {
     unanswered_ = {from, beat};
   }
 }
@@ -78,7 +130,8 @@ void Replica::on(MasterId /*from*/, const Admit& admit, Time now) {
 
 void Replica::on(MasterId from, const Answer& answer, Time now) {
   rejoin_.on_answer(from, answer);
-  if (state_.is_changing_members() && enforced(Safeguard::kShareCommits)) {
+  if (state_.is_changing_members() && witness_.accepts(answer.summary.lineage) && !is_outdated() &&
+      enforced(Safeguard::kShareCommits)) {
     apply_without_leader(answer.summary.applied, now);
   }
 }
@@ -99,7 +152,8 @@ void Replica::apply_without_leader(EntryId committed, Time now) {
 }
 
 void Replica::on(MasterId from, const Chunk& chunk, Time now) {
-  if (!raft_ || chunk.term != state_.term() || leader_) {
+  if (!raft_ || chunk.term != state_.term() || leader_ ||
+      !kinship_with(from, chunk.term).is_accepted) {
     return;
   }
   if (chunk.number == 0) {
@@ -125,16 +179,19 @@ void Replica::on(MasterId from, const ChunkTaken& taken, Time now) {
 
 bool Replica::is_dismissed_by(const Dismiss& dismiss) const {
   const bool is_unconfirmed = !rejoin_.floor() && is_reset_foundation(state_.last());
-  return dismiss.life == rejoin_.life() && !leader_ &&
-         (dismiss.summary.term >= state_.term() || is_unconfirmed);
+  // The terms of a false history count for nothing.
+  const bool has_missed_change =
+      state_.last() != EntryId{} && !state_.lineage().has(dismiss.summary.lineage.newest());
+  return dismiss.life == rejoin_.life() && !leader_ && witness_.accepts(dismiss.summary.lineage) &&
+         (dismiss.summary.term >= state_.term() || is_unconfirmed || has_missed_change);
 }
 
 bool Replica::is_outlived_by(const Answer& answer) const {
   const MasterId self = context_.options.self;
   const LogSummary& log = answer.summary;
   return context_.retired.contains(self) && log.applied > state_.last() &&
-         !is_reset_foundation(log.last) && !contains(log.voters, self) &&
-         !contains(log.next_voters, self);
+         witness_.accepts(log.lineage) && !is_reset_foundation(log.last) &&
+         !contains(log.voters, self) && !contains(log.next_voters, self);
 }
 
 bool Replica::is_voided_by(const Admit& admit) const {
@@ -146,6 +203,7 @@ LogSummary Replica::summary() const {
   LogSummary summary =
       state_.last() < farewell_.last ? farewell_ : state_.summary(context_.options.self);
   summary.term = std::max(summary.term, state_.term());
+  summary.is_outdated = !witness_.accepts(summary.lineage);
   return summary;
 }
 
@@ -166,7 +224,25 @@ void Replica::start_raft_if_allowed(Time now) {
   }
 }
 
+// Raft itself never deposes a lone voter.
+void Replica::stop_raft(Time now) {
+  run(now);
+  if (leader_) {
+    leader_->stop_serving();
+    leader_.reset();
+    timer_.on_deposed(now);
+  }
+  raft_.reset();
+  held_.clear();
+  unanswered_.reset();
+  receiver_.reset();
+  known_leader_ = {};
+}
+
 void Replica::tick(bool is_beat, Time now) {
+  if (leader_ && is_outdated()) {
+    stop_raft(now);
+  }
   update_seat();  // After a snapshot, or news of another master's run.
   if (leader_) {
     last_in_step_ = now < leader_->sure_until() ? now : last_in_step_;
@@ -189,7 +265,7 @@ void Replica::tick(bool is_beat, Time now) {
   const Membership& members = state_.membership();
   // A quorum that missed a reset would otherwise elect an old log in a term above the new one's.
   if (!leader_ && held_.empty() && has_reached_floor() && !state_.predates_reset() &&
-      members.role_of(context_.options.self) == Role::kVoter &&
+      !is_outdated() && members.role_of(context_.options.self) == Role::kVoter &&
       timer_.should_campaign(members, now)) {
     ++context_.counters.campaigns;
     raft_->campaign();
@@ -204,7 +280,8 @@ void Replica::query(Time now) {
     const std::optional<MasterId> successor = context_.successor_of(voter);
     return successor && !contains(context_.network.connected(), voter) ? successor : std::nullopt;
   };
-  rejoin_.tally(summary(), has_reached_floor(), caught_up_ ? Waiver{} : waiver_, successor_of);
+  rejoin_.tally(summary(), has_reached_floor(), caught_up_ ? Waiver{} : waiver_, witness_,
+                successor_of);
   context_.peers.broadcast({group_, rejoin_.query()});
 }
 
@@ -272,6 +349,9 @@ void Replica::handle(RaftOutput output, Time now) {
     if (leader_) {
       machine_.finish_applying();
     }
+    if (message.type == RaftType::kPreVote || message.type == RaftType::kVote) {
+      tell_descent(to);
+    }
     if (message.type != RaftType::kSnapshot) {
       context_.peers.send(to, {group_, std::move(message)});
     } else if (leader_) {
@@ -288,7 +368,9 @@ void Replica::update_seat() {
   const std::vector<MasterId>& voters = state_.membership().voters;
   // An owner that has heard a term ignores all lower ones, and a reset may yet turn out void.
   Seat seat{is_reset_foundation(state_.applied()) ? Term{} : state_.applied().term};
-  if (contains(voters, self) && (caught_up_ || !enforced(Safeguard::kAbstainBelowFloor))) {
+  seat.lineage = state_.applied_lineage();
+  witness_.remember(seat.lineage, state_.applied().index);
+  if (contains(voters, self) && (caught_up() || !enforced(Safeguard::kAbstainBelowFloor))) {
     seat.voters = voters;
   }
   for (const MasterId voter : seat.voters) {
@@ -323,7 +405,8 @@ void Replica::answer_beat(Time now) {
   if (binds) {
     timer_.on_beat(from, now);
   }
-  const LogIndex applied = state_.applied().index;
+  const bool shares_log = kinship_with(from, beat.term).shares_log;
+  const LogIndex applied = shares_log ? state_.applied().index : LogIndex{};
   if (binds && applied >= beat.expected) {
     last_in_step_ = now;
   }
@@ -338,7 +421,8 @@ void Replica::answer_beat(Time now) {
                              .keeps_up = may_count && caught_up_ && applied >= beat.expected,
                              .would_lead = context_.would_lead,
                              .is_steady = context_.fitness.is_steady(now),
-                             .reach = context_.reach}});
+                             .reach = context_.reach,
+                             .needs_snapshot = !shares_log}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that
@@ -354,9 +438,14 @@ void Replica::take_snapshot() {
                             .term = receiver_->term(),
                             .log = last,
                             .commit = last.index};
-  if (last.index <= state_.applied().index || state_.has(last)) {
-    raft_->step(receipt);
+  const bool is_of_this_history =
+      state_.lineage().has(receiver_->intake().header()->lineage.newest());
+  if (is_of_this_history && (last.index <= state_.applied().index || state_.has(last))) {
+    if (heeds(receipt)) {
+      raft_->step(receipt);
+    }
   } else if (state_.install(receiver_->intake())) {
+    kin_ = {{receipt.from, {receipt.term, true, true}}};
     ++context_.counters.snapshots_received;
     raft_.reset();
     held_.clear();

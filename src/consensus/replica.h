@@ -24,7 +24,11 @@ class Replica {
   ReplicaState& state() { return state_; }
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   Rejoin& rejoin() { return rejoin_; }
-  bool caught_up() const { return caught_up_; }
+  bool caught_up() const { return caught_up_ && !is_outdated(); }
+  // Its log lacks a committed change of members. It may only be behind, or be a backup's.
+  bool is_outdated() const { return !witness_.accepts(state_.lineage()); }
+  // It has gone on to changes of its own, so no other history may overwrite it.
+  bool is_supplanted() const { return is_supplanted_ && is_outdated(); }
   bool has_leader(Time now) const { return caught_up_ && (leader_ || !timer_.is_leaderless(now)); }
   // It has no floor, or one that no leader is left to bring it up to.
   bool awaits_census(Time now) const {
@@ -38,6 +42,7 @@ class Replica {
   void start_from(const Foundation& foundation, Time now);
 
   void on(MasterId from, const RaftMessage& message, Time now);
+  void on(MasterId from, const Descent& descent, Time now);
   void on(MasterId from, const Beat& beat, Time now);
   void on(MasterId from, const Promise& promise, Time now);
   void on(MasterId from, const Query& query, Time now);
@@ -55,6 +60,7 @@ class Replica {
   // It holds until this replica has caught up.
   void waive(const Waiver& waiver) { waiver_ = waiver; }
 
+  void tell_descent(MasterId to);
   void tick(bool is_beat, Time now);
   // Does all that events, ticks and proposals have made due.
   void run(Time now);
@@ -74,7 +80,17 @@ class Replica {
     Beat beat;
   };
 
+  // What another master's last Descent showed.
+  struct Kinship {
+    Term term{};
+    bool is_accepted = false;
+    bool shares_log = false;  // Then the same ids stand for the same entries, throughout the term.
+  };
+
   void start_raft_if_allowed(Time now);
+  void stop_raft(Time now);
+  bool heeds(const RaftMessage& message) const;
+  Kinship kinship_with(MasterId master, Term term) const;
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;
   void query(Time now);
@@ -89,6 +105,7 @@ class Replica {
   Context& context_;
   const GroupId group_;
   StateMachine& machine_;
+  Witness& witness_;
   const LogSummary farewell_;
   ReplicaState state_;
   Rejoin rejoin_;
@@ -98,6 +115,7 @@ class Replica {
   std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
   std::optional<Leader> leader_;
   MasterId known_leader_{};
+  std::map<MasterId, Kinship> kin_;
   Waiver waiver_;
   Time last_in_step_ = Time::min();
   Seat seat_;
@@ -108,6 +126,7 @@ class Replica {
   bool may_be_probing_ = false;  // Raft's next empty append may ask a follower how far it is.
   bool awaits_save_ = false;
   bool caught_up_ = false;
+  bool is_supplanted_ = false;
 };
 
 }  // namespace poolkv::consensus

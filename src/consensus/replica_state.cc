@@ -9,7 +9,13 @@ ReplicaState::ReplicaState(GroupId group, StateMachine& machine, Log& log)
     : group_(group), machine_(machine), log_(log) {}
 
 bool ReplicaState::is_changing_members() const {
-  return std::ranges::any_of(unapplied_, &Entry::changes_members);
+  return !unapplied_stamps_.empty();
+}
+
+Lineage ReplicaState::lineage() const {
+  Lineage lineage = lineage_;
+  lineage.stamps.insert(lineage.stamps.end(), unapplied_stamps_.begin(), unapplied_stamps_.end());
+  return lineage;
 }
 
 LogSummary ReplicaState::summary(MasterId self) const {
@@ -25,7 +31,8 @@ LogSummary ReplicaState::summary(MasterId self) const {
           .voters = membership_.voters,
           .next_voters = next.voters,
           .can_campaign = contains(membership_.voters, self),
-          .is_intact = applied_ != EntryId{} && !predates_reset()};
+          .is_intact = applied_ != EntryId{} && !predates_reset(),
+          .lineage = lineage()};
 }
 
 RaftStart ReplicaState::raft_start(MasterId self) const {
@@ -40,6 +47,9 @@ RaftStart ReplicaState::raft_start(MasterId self) const {
 void ReplicaState::replay(Position position, LogRecord& record, Time now) {
   note_write(position, position + 1);
   term_ = std::max(term_, record.term);
+  if (record.branch != branch_) {
+    return;
+  }
   append(record.term_before_entries, record.entries);
   if (has(record.committed)) {
     while (applied_ != record.committed) {
@@ -51,7 +61,7 @@ void ReplicaState::replay(Position position, LogRecord& record, Time now) {
 void ReplicaState::raise_term(Term term) {
   if (term > term_) {
     term_ = term;
-    write(LogRecord{group_, term_, applied_});
+    write(LogRecord{.group = group_, .term = term_, .committed = applied_, .branch = branch_});
   }
 }
 
@@ -65,7 +75,8 @@ void ReplicaState::record(Term term_before_entries, std::vector<Entry> entries,
   const uint64_t first = raw(entries.front().id.index);
   const EntryId committed_id =
       raw(committed) >= first ? entries[raw(committed) - first].id : id_at(committed);
-  LogItem item = LogRecord{group_, term_, committed_id, term_before_entries, std::move(entries)};
+  LogItem item =
+      LogRecord{group_, term_, committed_id, term_before_entries, std::move(entries), branch_};
   write(item);
   append(term_before_entries, std::get<LogRecord>(item).entries);
 }
@@ -78,6 +89,8 @@ size_t ReplicaState::apply_next(Time now) {
   applied_ = entry.id;
   if (entry.changes_members) {
     membership_.apply(*decode<MemberChange>(entry.data));
+    lineage_.add(unapplied_stamps_.front());
+    unapplied_stamps_.erase(unapplied_stamps_.begin());
   } else if (!entry.data.empty()) {
     machine_.apply(entry.id.index, entry.data, now);
   }
@@ -85,11 +98,25 @@ size_t ReplicaState::apply_next(Time now) {
 }
 
 std::unique_ptr<Snapshot> ReplicaState::snapshot() {
-  return with_header({.term = term_, .last = applied_, .membership = membership_},
+  return with_header({.term = term_,
+                      .last = applied_,
+                      .membership = membership_,
+                      .lineage = lineage_,
+                      .branch = branch_},
                      applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
 bool ReplicaState::install(SnapshotIntake& intake) {
+  const Stamp newest = intake.header()->lineage.newest();
+  const uint64_t branch = lineage().has(newest) ? branch_ : raw(newest.index) ^ newest.random;
+  if (!load(intake)) {
+    return false;
+  }
+  branch_ = branch;
+  return true;
+}
+
+bool ReplicaState::load(SnapshotIntake& intake) {
   if (!intake.finish()) {
     return false;
   }
@@ -97,6 +124,8 @@ bool ReplicaState::install(SnapshotIntake& intake) {
   term_ = std::max(term_, intake.header()->term);
   applied_ = intake.header()->last;
   membership_ = intake.header()->membership;
+  lineage_ = intake.header()->lineage;
+  branch_ = intake.header()->branch;
   return true;
 }
 
@@ -105,14 +134,15 @@ void ReplicaState::start_from(const Foundation& foundation, Time now) {
   term_ = foundation.id.term;
   applied_ = foundation.id;
   membership_ = {.voters = foundation.voters};
+  lineage_ = Lineage::after_reset(applied_.index);
   machine_.apply(applied_.index, foundation.entry, now);
 }
 
 ReplicaState::Checkpoint ReplicaState::checkpoint() {
   const Position start = log_.end();
   if (!unapplied_.empty()) {
-    write(
-        LogRecord{group_, term_, applied_, applied_.term, {unapplied_.begin(), unapplied_.end()}});
+    write(LogRecord{
+        group_, term_, applied_, applied_.term, {unapplied_.begin(), unapplied_.end()}, branch_});
   }
   return {.applied = applied_, .needs_from = start, .written = written_};
 }
@@ -142,7 +172,9 @@ void ReplicaState::append(Term term_before_entries, std::vector<Entry>& entries)
   EntryId previous{term_before_entries, LogIndex{raw(entries.front().id.index) - 1}};
   for (Entry& entry : entries) {
     if (std::exchange(previous, entry.id) == last()) {
-      if (!entry.changes_members && !entry.data.empty()) {
+      if (entry.changes_members) {
+        unapplied_stamps_.push_back({entry.id.index, decode<MemberChange>(entry.data)->stamp});
+      } else if (!entry.data.empty()) {
         machine_.appended(entry.id.index, entry.data);
       }
       unapplied_bytes_ += entry.data.size();
@@ -159,6 +191,7 @@ void ReplicaState::truncate_from(LogIndex index) {
     unapplied_bytes_ -= unapplied_.back().data.size();
     unapplied_.pop_back();
   }
+  std::erase_if(unapplied_stamps_, [&](Stamp stamp) { return stamp.index >= index; });
 }
 
 void ReplicaState::write(const LogItem& item) {

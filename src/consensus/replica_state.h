@@ -25,12 +25,17 @@ class ReplicaState {
   EntryId applied() const { return applied_; }
   EntryId last() const { return unapplied_.empty() ? applied_ : unapplied_.back().id; }
   const Membership& membership() const { return membership_; }
+  const Lineage& applied_lineage() const { return lineage_; }
+  Lineage lineage() const;  // Of the whole log.
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool is_changing_members() const;
   // It has heard a term from after a reset, and its log is from before.
   bool predates_reset() const { return raw(term_) > raw(last().term) + kLeastResetLeap; }
   LogSummary summary(MasterId self) const;
+  Descent descent(Stamp before_your_run) const {
+    return {term_, lineage(), applied_.index, before_your_run};
+  }
   RaftStart raft_start(MasterId self) const;
 
   void replay(Position position, LogRecord& record, Time now);
@@ -45,6 +50,7 @@ class ReplicaState {
   std::unique_ptr<Snapshot> snapshot();
   // Takes the snapshot's place in the log, and drops every entry.
   [[nodiscard]] bool install(SnapshotIntake& intake);
+  [[nodiscard]] bool load(SnapshotIntake& intake);  // The same, from its own disk.
   // Like installing a snapshot of the state that `foundation` leads to. It must be empty so far.
   void start_from(const Foundation& foundation, Time now);
   // Writes the unapplied entries again, so that a group with no quorum does not pin the log.
@@ -65,6 +71,9 @@ class ReplicaState {
   Term term_{};
   EntryId applied_;
   Membership membership_;
+  Lineage lineage_;
+  std::vector<Stamp> unapplied_stamps_;
+  uint64_t branch_ = 0;
   std::deque<Entry> unapplied_;
   uint64_t unapplied_bytes_ = 0;
   Position written_ = 0;

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "base/lineage.h"
 #include "protocol/admin.h"
 #include "protocol/fleet.h"
 #include "protocol/quorum.h"
@@ -18,6 +19,8 @@ struct CheckIn {
   LogIndex known_version{};  // Of the latest Affiliation that named the masters.
   // Those masters, if this one has said an earlier version. Its disk may have missed a change.
   std::vector<MasterInfo> masters;
+  // The newest that it has seen, by group. Left out if this master has been told them.
+  std::vector<Stamp> stamps;
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
@@ -31,6 +34,7 @@ struct Affiliation {
   FleetId origin{};                 // The fleet's id at its founding. A reset keeps this one.
   LogIndex version{};               // Of the root's state. It grows through a reset too.
   std::vector<MasterInfo> masters;  // Left out for an owner that knows this version.
+  Lineage lineage;                  // The root's. Left out with the masters.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master
@@ -39,9 +43,11 @@ struct Hello {
   RunSecret secret{};
 };
 
+// Sent again after each change of the group's members, so that every owner is a witness of it.
 struct Leading {
   GroupId group{};
   Term term{};
+  Lineage lineage;
 };
 
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,

@@ -26,6 +26,7 @@ struct ReplicaStatus {
   LogEnd applied;
   std::vector<MasterId> voters;
   std::vector<MasterId> next_voters;  // Once it has applied its whole log.
+  bool is_outdated = false;  // It lacks a change of members that some owner or master has seen.
 };
 
 // What one master said when the operator looked.

@@ -6,11 +6,20 @@ from contextlib import ExitStack
 import pytest
 from changing_fleet import KEYS, ChangingFleet
 
-from harness import wait_until
+from harness import PATIENCE, put_eventually, wait_until
 from known_bugs import known_bug, promise
 
-# One of these is in the log of a master that has waited for five seconds, or that has gone on.
-VERDICTS = ("have stopped", "recovery waits", "caught up in all")
+
+def await_verdict(fleet, disk):
+    """Until that master has gone on, or has said for some seconds why it does not."""
+    node = fleet.nodes[disk]
+    start = len(node.log())
+
+    def has_decided():
+        news = node.log()[start:]
+        return "have stopped" in news or "recovery waits" in news or node.is_ready()
+
+    wait_until(has_decided, f"{disk} has gone on or stopped")
 
 
 def assert_no_wrong_answer_for_a_while(fleet):
@@ -22,11 +31,10 @@ def assert_no_wrong_answer_for_a_while(fleet):
 
 
 def assert_the_good_disks_win(fleet, *late):
-    with promise():
-        assert_no_wrong_answer_for_a_while(fleet)
-        fleet.start(*late)
-        fleet.assert_serves("new")
-        fleet.await_health()
+    assert_no_wrong_answer_for_a_while(fleet)
+    fleet.start(*late)
+    fleet.assert_serves("new")
+    fleet.await_health()
 
 
 def await_three_voters(fleet):
@@ -42,22 +50,21 @@ def grow_a_lone_master_and_restore_it(hosts):
     fleet.add("c")
     await_three_voters(fleet)
     fleet.put("new")
+    put_eventually(fleet.writer, "later", b"new", pin=True)
     fleet.cut_power()
     fleet.restore("a")
     return fleet
 
 
-@known_bug(18, by_a_race=True)
 def test_the_backup_of_a_lone_master_does_not_wipe_those_that_joined_it(hosts):
     fleet = grow_a_lone_master_and_restore_it(hosts)
 
     fleet.start("a")
-    fleet.await_log("a", *VERDICTS)
+    await_verdict(fleet, "a")
 
     assert_the_good_disks_win(fleet, "b", "c")
 
 
-@known_bug(18, by_a_race=True)
 @pytest.mark.parametrize("has_old_image", [True, False], ids=["image", "hosts"])
 def test_a_backup_and_two_replaced_hosts_do_not_revive_the_founders(hosts, has_old_image):
     fleet = ChangingFleet(hosts)
@@ -78,12 +85,12 @@ def test_a_backup_and_two_replaced_hosts_do_not_revive_the_founders(hosts, has_o
 
     fleet.start("c")
     fleet.start("a", "b", listed=founders)
-    fleet.await_log("c", *VERDICTS)
+    await_verdict(fleet, "c")
 
     assert_the_good_disks_win(fleet, "a2", "b2")
+    assert [fleet.nodes[former].exit_status() for former in "ab"] == [3, 3]
 
 
-@known_bug(18, by_a_race=True)
 @pytest.mark.parametrize("are_owners_heard", [True, False], ids=["heard", "unheard"])
 def test_a_backup_from_after_a_reset_does_not_elect_itself(hosts, are_owners_heard):
     fleet = ChangingFleet(hosts)
@@ -103,12 +110,11 @@ def test_a_backup_from_after_a_reset_does_not_elect_itself(hosts, are_owners_hea
         for owner in [] if are_owners_heard else fleet.owners:
             pauses.enter_context(owner.paused())
         fleet.start("a")
-        fleet.await_log("a", *VERDICTS)
+        await_verdict(fleet, "a")
 
     assert_the_good_disks_win(fleet, "b2", "c2")
 
 
-@known_bug(18, by_a_race=True)
 def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts):
     fleet = ChangingFleet(hosts, "abc", 15, "--shard-replicas", 1, "--accept-loss-by-a-minority")
 
@@ -147,9 +153,33 @@ def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts
         return len(found) == len(elsewhere)
 
     fleet.start("a")
-    fleet.await_log("a", *VERDICTS)
-    with promise():
-        are_all_there()
-        fleet.start("b", "c", "d", "e")
-        fleet.await_health()
-        wait_until(are_all_there, "every key on the other masters is answered")
+    await_verdict(fleet, "a")
+    are_all_there()
+    fleet.start("b", "c", "d", "e")
+    fleet.await_health()
+    wait_until(are_all_there, "every key on the other masters is answered")
+
+
+def test_a_backup_says_why_it_has_stopped_and_can_be_reset_if_the_others_are_gone(hosts):
+    fleet = grow_a_lone_master_and_restore_it(hosts)
+
+    fleet.start("a")
+
+    wait_until(lambda: "from before a change of members" in fleet.problems(), "the status tells")
+    assert "poolkv reset" not in fleet.problems()
+    fleet.listed = {"a": fleet.listed["a"]}
+    assert "b,c does not answer" in fleet.tool("reset").stderr
+    wait_until(lambda: fleet.tool("reset", "--without", "b,c").returncode == 0, "it is reset")
+    wait_until(lambda: fleet.status()["healthy"], "the owners have joined the new fleet")
+
+
+@known_bug(18)
+def test_a_new_owner_takes_no_answer_from_a_backup_that_no_witness_reaches(hosts):
+    fleet = grow_a_lone_master_and_restore_it(hosts)
+
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        fleet.start("a")
+        newcomer = hosts.start_owner(2, {"a": fleet.listed["a"]})
+        wait_until(newcomer.is_ready, "the new owner has joined")
+        with promise():
+            assert hosts.connect(newcomer).get("later", timeout=PATIENCE) is not None

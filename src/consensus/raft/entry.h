@@ -43,6 +43,7 @@ enum class Role : uint8_t { kVoter = 0, kNone = 1, kLearner = 3 };
 struct MemberChange {
   Role role{};
   MasterId master{};
+  uint64_t stamp = 0;  // Random. See base/lineage.h.
 };
 
 inline bool contains(const std::vector<MasterId>& masters, MasterId master) {

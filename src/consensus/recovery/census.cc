@@ -48,9 +48,16 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
     logs[master] = {};
   }
 
+  // A false history may well be the longest.
+  const bool has_current_log = std::ranges::any_of(logs, [](const auto& item) {
+    return item.second.last != EntryId{} && !item.second.is_outdated;
+  });
   LogSummary best;
   for (const auto& [master, log] : logs) {
     census.term = std::max(census.term, log.term);
+    if (log.is_outdated && has_current_log) {
+      continue;
+    }
     // What only a learner has is not committed, and nobody could ever be elected with it.
     census.last = std::max(census.last, log.can_campaign ? log.last : log.applied);
     if (std::tie(log.last, log.applied) > std::tie(best.last, best.applied)) {
@@ -59,6 +66,8 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
   }
   // The voters are those of the best log. Had the group moved on since, one of them would know.
   census.voters = best.voters;
+  census.lineage = best.lineage;
+  census.is_outdated = best.is_outdated;
   const auto may_vouch = [&](MasterId voter) {
     return logs.contains(voter) ? logs.at(voter).is_intact : !is_gone(voter);
   };
@@ -72,7 +81,7 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
                       enforced(Safeguard::kCountEmptyDisks);
   }
   // Nobody can ever say how such a reset ended, so it takes another.
-  census.is_lost |= is_in_doubt && census.awaited.empty();
+  census.is_lost |= (is_in_doubt || census.is_outdated) && census.awaited.empty();
   return census;
 }
 

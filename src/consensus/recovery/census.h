@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "base/lineage.h"
 #include "consensus/raft/entry.h"
 
 namespace poolkv::consensus {
@@ -18,6 +19,8 @@ struct LogSummary {
   std::vector<MasterId> next_voters;  // Once it has applied the rest.
   bool can_campaign = false;          // It is one of `voters`.
   bool is_intact = false;             // False if it has no state, or one from before a reset.
+  Lineage lineage;                    // Of the whole log.
+  bool is_outdated = false;           // That lacks a stamp which some witness knows.
 };
 
 using Logs = std::map<MasterId, LogSummary>;
@@ -26,6 +29,7 @@ struct Census {
   // The highest term, and the best log that could be elected.
   Term term{};
   EntryId last;
+  Lineage lineage;
   // The masters that have obeyed a reset which is not known to have been obeyed by all.
   std::vector<MasterId> unconfirmed;
   std::vector<MasterId> voters;  // Those of the best log. Empty if no master knows of any.
@@ -33,6 +37,8 @@ struct Census {
   std::vector<MasterId> awaited;
   // No majority of the voters can vouch for its log, so a committed entry may be on none of them.
   bool is_lost = false;
+  // Every log lacks a committed change of members. Once none is awaited, that too is a loss.
+  bool is_outdated = false;
 };
 
 // `is_gone` says whether a voter that has not answered never will.

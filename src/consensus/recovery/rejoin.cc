@@ -14,7 +14,7 @@ Rejoin::Rejoin(MasterId self, LifeId life) : self_(self), life_(life) {
 
 void Rejoin::on_admit(const Admit& admit) {
   if (admit.life == life_ && !floor_) {
-    floor_ = Floor{.term = admit.marker.term, .last = admit.marker};
+    floor_ = Floor{.term = admit.marker.term, .last = admit.marker, .lineage = admit.lineage};
   }
 }
 
@@ -43,8 +43,12 @@ std::vector<MasterId> Rejoin::dispensable(const std::vector<MasterId>& connected
 // Another disk at a voter's address is reason enough to stop, but never to go on: the voter's own
 // disk may only be unmounted or on its way elsewhere, with writes that no other has.
 void Rejoin::tally(LogSummary own, bool has_reached_floor, const Waiver& waiver,
+                   const Witness& witness,
                    const std::function<std::optional<MasterId>(MasterId)>& successor_of) {
   answers_[self_] = std::move(own);
+  for (auto& [master, log] : answers_) {
+    log.is_outdated = !witness.accepts(log.lineage);
+  }
   const auto has_answered = [&](MasterId master) { return answers_.contains(master); };
   const bool is_waived =
       std::ranges::all_of(waiver.heard, has_answered) || !enforced(Safeguard::kHearWhomToolHeard);
@@ -60,6 +64,7 @@ void Rejoin::tally(LogSummary own, bool has_reached_floor, const Waiver& waiver,
   }
   awaited_ = census.awaited;
   is_lost_ = census.is_lost && awaited_.empty();
+  is_outdated_ = census.is_outdated;
   if (!awaited_.empty() || census.voters.empty()) {
     return;
   }
@@ -67,7 +72,7 @@ void Rejoin::tally(LogSummary own, bool has_reached_floor, const Waiver& waiver,
   // Later floors replace earlier ones, since the best log may end in entries that are lost again.
   const bool is_void = is_lost_ || contains(census.unconfirmed, self_);
   if (!std::exchange(is_first_round_, is_void) && !is_void && !has_reached_floor) {
-    floor_ = Floor{census.term, census.last, true};
+    floor_ = Floor{census.term, census.last, true, census.lineage};
   }
   ++round_;
   answers_.clear();

@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "consensus/groups.h"
+#include "consensus/recovery/witness.h"
 
 namespace poolkv::consensus {
 
@@ -22,6 +23,7 @@ class Rejoin {
     Term term{};
     EntryId last;
     bool is_from_all_voters = false;
+    Lineage lineage;
   };
 
   Rejoin(MasterId self, LifeId life);
@@ -38,10 +40,11 @@ class Rejoin {
   // Ends the round if all have answered. Once the replica has reached its floor, that only tells
   // whom the group waits for, and whether it is lost. Of a silent voter, it asks which other disk
   // is at its address.
-  void tally(LogSummary own, bool has_reached_floor, const Waiver& waiver,
+  void tally(LogSummary own, bool has_reached_floor, const Waiver& waiver, const Witness& witness,
              const std::function<std::optional<MasterId>(MasterId)>& successor_of);
   const std::vector<MasterId>& awaited() const { return awaited_; }
   bool is_lost() const { return is_lost_; }
+  bool is_outdated() const { return is_outdated_; }
   // The voters that are not connected, if it waits for some and could go on without them all.
   std::vector<MasterId> dispensable(const std::vector<MasterId>& connected) const;
 
@@ -53,6 +56,7 @@ class Rejoin {
   Logs answers_;
   std::vector<MasterId> awaited_;
   bool is_lost_ = false;
+  bool is_outdated_ = false;
   std::optional<Floor> floor_;
 };
 

@@ -11,7 +11,8 @@ void Checkpoints::save_farewell(GroupId group, const LogSummary& farewell) {
   const SnapshotHeader header{.term = farewell.term,
                               .last = farewell.last,
                               .membership = {.voters = farewell.voters},
-                              .is_farewell = true};
+                              .is_farewell = true,
+                              .lineage = farewell.lineage};
   disk_.save(group, with_header(header, nullptr));
   saving_.push_back({.group = group});
 }

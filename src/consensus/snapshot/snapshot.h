@@ -13,6 +13,8 @@ struct SnapshotHeader {
   EntryId last;
   Membership membership;
   bool is_farewell = false;  // The replica was dismissed, and only this header is left of it.
+  Lineage lineage;
+  uint64_t branch = 0;  // See LogRecord. It means nothing on another disk.
 };
 
 // `state` is null if there is none.

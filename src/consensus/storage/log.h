@@ -16,6 +16,9 @@ struct LogRecord {
   EntryId committed;
   Term term_before_entries{};
   std::vector<Entry> entries;
+  // Changes whenever a snapshot replaces a log that may be of another history. The entries of two
+  // histories can have the same ids.
+  uint64_t branch = 0;
 };
 
 using LogItem = std::variant<LogRecord, RunRecord>;

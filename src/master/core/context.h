@@ -41,7 +41,7 @@ struct Context {
 
   void announce(GroupId group, Term term) {
     events.confirm_reset(group);
-    owners.announce({group, term});
+    owners.announce({group, term, groups.lineage(group)});
   }
   void publish(const protocol::Event& event) { events.publish(event); }
 };

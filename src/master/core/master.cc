@@ -68,6 +68,9 @@ Time Master::poll(Time now) {
   }
   if (reach_reports_.due(now)) {
     context_.groups.set_reach(context_.owners.reach(now));
+    for (auto& [group, stamps] : context_.owners.take_changed_stamps()) {
+      context_.groups.witness(group, std::move(stamps));
+    }
   }
   root_->poll(now);
   if (now >= (is_round_unfinished_ ? earliest_round_ : next_round())) {
@@ -157,7 +160,8 @@ protocol::MasterStatus Master::status(Time now) const {
                              {log.last.term, log.last.index},
                              {log.applied.term, log.applied.index},
                              log.voters,
-                             log.next_voters});
+                             log.next_voters,
+                             log.is_outdated});
   }
   for (const consensus::GroupPlacement& placement : facts.shard_map) {
     status.shard_map.push_back(placement.voters);
@@ -218,6 +222,7 @@ protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in)
   affiliation.version = facts.version;
   if (check_in.fleet != affiliation.fleet || check_in.known_version < facts.version) {
     affiliation.masters = facts.masters;
+    affiliation.lineage = context_.groups.lineage(kRootGroup);
   }
   return affiliation;
 }
@@ -234,11 +239,12 @@ void Master::greet(LinkId link) {
     return;
   }
   if (const std::optional<Term> term = root_->leading_term()) {
-    context_.outbox.send(link, protocol::Leading{kRootGroup, *term});
+    context_.outbox.send(link,
+                         protocol::Leading{kRootGroup, *term, context_.groups.lineage(kRootGroup)});
   }
   for (const auto& [id, shard] : shards_) {
     if (const std::optional<Term> term = shard.leading_term()) {
-      context_.outbox.send(link, protocol::Leading{id, *term});
+      context_.outbox.send(link, protocol::Leading{id, *term, context_.groups.lineage(id)});
     }
   }
 }

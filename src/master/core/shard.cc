@@ -54,6 +54,9 @@ void Shard::serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardR
 
 protocol::QuorumAnswer Shard::answer(const protocol::QuorumLookup& lookup) const {
   const std::lock_guard lock(mutex_);
+  if (!seat_.lineage.has(lookup.stamp)) {
+    return {.id = lookup.id};
+  }
   return {.id = lookup.id,
           .term = seat_.applied_term,
           .voters = seat_.voters,
@@ -140,6 +143,9 @@ void Shard::truncated(LogIndex index) {
 }
 
 void Shard::seated(const consensus::Seat& seat) {
+  if (leader_ && seat.lineage != seat_.lineage) {
+    context_.announce(id_, leader_->term());
+  }
   const std::lock_guard lock(mutex_);
   seat_ = seat;
 }

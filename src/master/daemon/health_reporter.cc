@@ -29,6 +29,12 @@ void explain_stop(const Server& server, const consensus::NodeStatus& node,
         "--masters or the owners name. Start every master. If they all run, `poolkv status` says "
         "what to do",
         fmt::join(strangers, ","));
+  } else if (node.outdated > 0) {
+    spdlog::error(
+        "{} groups have stopped, because this disk is from before a change of members that owners "
+        "or other masters have seen. Start every master, also those that were added since. If they "
+        "all run, `poolkv status` says what to do",
+        node.outdated);
   } else if (!node.to_give_up.empty()) {
     spdlog::warn(
         "no quorum is left that did not restart, so recovery waits for {}. Start every master on "
@@ -59,7 +65,13 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node,
         "the disk is empty, and no group has called for it. A new fleet needs --format first. A "
         "new "
         "master, or a successor at a new address, needs `poolkv add-master NAME HOST:PORT`");
-  } else if (node.lost > 0 || !node.awaited.empty()) {
+  } else if (node.supplanted > 0) {
+    spdlog::error(
+        "this disk was restored from an old backup, and has gone its own way in {} groups. The "
+        "owners follow the other masters. Once those groups have leaders, start this master on an "
+        "empty disk",
+        node.supplanted);
+  } else if (node.lost > 0 || node.outdated > 0 || !node.awaited.empty()) {
     explain_stop(server, node, hearsay);
   } else {
     spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);

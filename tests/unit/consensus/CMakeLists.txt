@@ -3,8 +3,8 @@ target_include_directories(poolkv_memory_disk PUBLIC ${PROJECT_SOURCE_DIR}/tests
 target_link_libraries(poolkv_memory_disk PUBLIC poolkv_base)
 
 poolkv_test(consensus_test
-  SOURCES chaos_test.cc file_disk_test.cc fleet.cc history.cc members_test.cc node_test.cc
-          placement_test.cc
+  SOURCES backups_test.cc chaos_test.cc file_disk_test.cc fleet.cc history.cc members_test.cc
+          node_test.cc placement_test.cc
   LIBRARIES poolkv_consensus poolkv_file_disk poolkv_memory_disk)
 
 # In the simulator, a disk that is put back always displaces a voter of the reset.
@@ -21,6 +21,15 @@ if(POOLKV_SABOTAGE)
                     await-order hear-whom-tool-heard)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=MembersTest.*:PlacementTest.*)
+    set_tests_properties(consensus_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
+  # One test for each, since raft may abort on a false log, which would not count as a failure.
+  set(safeguards masters-witness replace-false-log drop-false-floor)
+  set(tests ALoneVoter WhatItHasCommitted AFloorFrom)
+  foreach(safeguard test IN ZIP_LISTS safeguards tests)
+    add_test(NAME consensus_without_${safeguard}
+             COMMAND consensus_test --gtest_filter=BackupsTest.${test}*)
     set_tests_properties(consensus_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()

@@ -342,7 +342,8 @@ void Fleet::check_leaders() {
     const GroupId group{static_cast<uint16_t>(number)};
     int sure = 0;
     for (const Machine& machine : machines_) {
-      if (!machine.node || !machine.node->is_sure_leader(group, clock_of(machine))) {
+      if (!machine.node || machine.is_astray ||
+          !machine.node->is_sure_leader(group, clock_of(machine))) {
         continue;
       }
       const ListMachine& list = *machine.lists->find(group);

@@ -27,6 +27,7 @@ class Fleet {
     Duration lag{};  // Of all that it hears.
     bool is_paused = false;
     bool is_disk_stalled = false;
+    bool is_astray = false;  // It may lead a false history, which no owner would heed.
     std::vector<std::pair<MasterId, Bytes>> inbox;
   };
 

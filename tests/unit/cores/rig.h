@@ -70,6 +70,8 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_reach(uint32_t /*callers*/) override {}
+  Lineage lineage(GroupId /*group*/) const override { return {}; }
+  void witness(GroupId /*group*/, std::vector<Stamp> /*stamps*/) override {}
   void retire(const std::vector<MasterId>& /*disks*/) override {}
   std::vector<MasterId> retired() const override { return {}; }
   std::optional<MasterId> successor_of(MasterId /*master*/) const override { return std::nullopt; }

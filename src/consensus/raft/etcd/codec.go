@@ -48,6 +48,7 @@ func (r *reader) entries() []*pb.Entry {
 		if isChange {
 			fields := reader{data}
 			change := &pb.ConfChange{Type: pb.ConfChangeType(fields.u8()).Enum(), NodeId: new(fields.u64())}
+			change.Context = fields.rest // The stamp.
 			box.Type, box.Data = pb.EntryConfChange.Enum(), must(proto.Marshal(change))
 		} else {
 			box.Data = bytes.Clone(data)
@@ -100,9 +101,10 @@ func (w *writer) entries(entries []*pb.Entry) {
 		change := changeIn(entry)
 		w.flag(change != nil)
 		if change != nil {
-			w.u32(1 + 8)
+			w.u32(uint64(1 + 8 + len(change.Context)))
 			w.u8(byte(change.GetType()))
 			w.u64(change.GetNodeId())
+			w.bytes = append(w.bytes, change.Context...)
 		} else {
 			w.u32(uint64(len(entry.Data)))
 			w.bytes = append(w.bytes, entry.Data...)

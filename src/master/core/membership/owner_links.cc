@@ -11,6 +11,7 @@ using protocol::FleetId;
 void OwnerLinks::change_fleet(const protocol::Affiliation& affiliation) {
   fleet_ = affiliation.fleet;
   hearsay_ = {};
+  have_stamps_changed_ = true;
   for (auto& [id, link] : links_) {
     link.is_served = false;
     outbox_.send(id, affiliation);
@@ -21,11 +22,38 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
                              const protocol::CheckIn& check_in, Time now) {
   const bool is_served = fleet_ != FleetId{} && check_in.fleet == fleet_;
   const Time works_until = check_in.is_answered ? now + protocol::kCheckInTimeout : now;
-  const Link before = std::exchange(links_[link], {name, check_in.fleet, is_served, works_until});
+  Link before = std::exchange(links_[link], {name, check_in.fleet, is_served, works_until});
+  std::vector<Stamp>& stamps = links_[link].stamps = std::move(before.stamps);
+  if (!check_in.stamps.empty() && check_in.stamps.size() <= protocol::kMaxShards + 1U) {
+    stamps = check_in.stamps;
+    stamped_groups_ = std::max(stamped_groups_, stamps.size());
+    have_stamps_changed_ = true;
+  }
   if (is_served && !check_in.masters.empty() && check_in.known_version > hearsay_.version) {
     hearsay_ = {check_in.known_version, check_in.masters};
   }
   return is_served && !before.is_served;
+}
+
+void OwnerLinks::on_link_down(LinkId link) {
+  have_stamps_changed_ |= links_.erase(link) > 0;
+}
+
+std::map<GroupId, std::vector<Stamp>> OwnerLinks::take_changed_stamps() {
+  std::map<GroupId, std::vector<Stamp>> all;
+  if (!std::exchange(have_stamps_changed_, false)) {
+    return all;
+  }
+  for (size_t group = 0; group < stamped_groups_; ++group) {
+    std::vector<Stamp>& stamps = all[static_cast<GroupId>(group)];
+    for (const auto& [id, link] : links_) {
+      if (link.fleet == fleet_ && group < link.stamps.size() &&
+          std::ranges::count(stamps, link.stamps[group]) == 0) {
+        stamps.push_back(link.stamps[group]);
+      }
+    }
+  }
+  return all;
 }
 
 bool OwnerLinks::serves(LinkId link) const {

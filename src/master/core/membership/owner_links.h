@@ -19,7 +19,7 @@ class OwnerLinks {
   // True if the link is served from now on, and was not before.
   bool on_check_in(LinkId link, const std::string& name, const protocol::CheckIn& check_in,
                    Time now);
-  void on_link_down(LinkId link) { links_.erase(link); }
+  void on_link_down(LinkId link);
 
   bool serves(LinkId link) const;
   // How many owners hear this master and are heard by it. Those that have chosen no fleet count
@@ -28,6 +28,9 @@ class OwnerLinks {
   void announce(const protocol::Leading& leading);
   std::vector<protocol::StrayOwner> strays() const;
   const protocol::Hearsay& hearsay() const { return hearsay_; }
+  // For each group, those that the linked owners of this fleet have seen. Empty if none has changed
+  // since the last call. An owner's word ends with its link, so to stop an owner withdraws it.
+  std::map<GroupId, std::vector<Stamp>> take_changed_stamps();
 
  private:
   struct Link {
@@ -35,6 +38,7 @@ class OwnerLinks {
     protocol::FleetId fleet{};
     bool is_served = false;
     Time works_until;
+    std::vector<Stamp> stamps;
 
     bool works(Time now) const {
       return now < works_until && (is_served || fleet == protocol::FleetId{});
@@ -45,6 +49,8 @@ class OwnerLinks {
   protocol::FleetId fleet_{};
   protocol::Hearsay hearsay_;
   std::map<LinkId, Link> links_;
+  size_t stamped_groups_ = 0;
+  bool have_stamps_changed_ = false;
 };
 
 }  // namespace poolkv::master

@@ -219,6 +219,13 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
   }
 }
 
+void Root::seated(const consensus::Seat& seat) {
+  const Stamp stamp = seat.lineage.newest();
+  if (std::exchange(stamp_, stamp) != stamp && leader_) {
+    context_.announce(kRootGroup, leader_->term);
+  }
+}
+
 void Root::lead(Term term, Time now) {
   leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup}, now});
   if (!context_.fleet.has_secret()) {

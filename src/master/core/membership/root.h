@@ -26,6 +26,7 @@ class Root : public consensus::StateMachine {
   void on_order(LinkId link, const protocol::Order& order);
   void poll(Time now);
 
+  void seated(const consensus::Seat& seat) override;
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
   void follow() override { leader_.reset(); }
@@ -61,6 +62,7 @@ class Root : public consensus::StateMachine {
   Context& context_;
   DigestSecret fresh_secret_;
   bool masters_changed_ = false;
+  Stamp stamp_;
   std::unique_ptr<Leader> leader_;
 };
 

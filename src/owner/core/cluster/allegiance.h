@@ -36,6 +36,7 @@ class Allegiance {
   // however long it lasts. True if it just did.
   bool choose(Time now);
   bool has_chosen() const { return own_.fleet != protocol::FleetId{}; }
+  protocol::FleetId fleet() const { return own_.fleet; }
   // The latest that any master of the fleet has told.
   const std::vector<protocol::MasterInfo>& masters() const { return own_.masters; }
 

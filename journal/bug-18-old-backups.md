@@ -1,0 +1,27 @@
+# Bug 18: a backup from before a change of members elected the former members
+
+**How it showed.** After a power cut one master of three came back on an old backup, alone or with former hosts. Gets gave not-found for
+8 to 96 of 96 pinned values. The backup of a lone master told the two good disks that they were no members, and they deleted their replicas.
+
+**The cause.** A restarted master asks all the voters that its log knows. If those are all as old, they agree. Terms and indexes do not
+give the false history away, since it soon has the same ones or higher.
+
+**The fix.** Each change of members and each reset leaves a stamp, and owners and masters refuse a history that lacks one which they have seen.
+[consensus.md](../docs/consensus.md#backups-from-before-a-change-of-members) has the rules. Refusing was not enough by itself. The false
+history has entries under the true one's ids, so the backup's log is replaced by a snapshot, and its records on disk are told apart by a *branch*. And
+its floor is false, so it could have helped a good but lagging disk to an election.
+
+**Tests.** `tests/regressions/test_old_backups.py`, whose six cases all gave not-found before the fix, `BackupsTest`, `WitnessTest`, `OwnersWitnessTest`
+and `witness.pml`. The sabotage switches are `owners-witness`, `masters-witness`, `replace-false-log` and `drop-false-floor`.
+The simulator runs all the new rules, and so shows that they raise no false alarm, but it never lets a backup elect the former members.
+
+**The cost.** The wire and disk formats changed. Each beat comes with up to 0.5 KiB of stamps, and a quorum lookup has 16 bytes more. A master that has missed
+a change of members now always takes a snapshot, and a new leader that needs its vote for a commit waits for that. The operator is needed in two new cases, both
+of which were silent losses: to wipe a backup that changed its own members before any witness reached it, and to reset a group whose disks all lack a stamp.
+
+**What is left, and why nothing can mend it.** An owner that has started since the change, and has heard no good leader, takes the backup's answers
+until a witness reaches that backup. Compare two runs. In one, a fleet's only master loses power just after its backup, and comes back to find its owners
+gone and a new one calling. In the other, the fleet has grown since the backup, the backup is restored, and all other masters and all earlier owners are out of
+reach. The disk, the settings and every message that the master and the new owner get are the same, so they must act alike. In the first run
+they have to serve, or no power cut would ever heal without an operator. A longer wait only moves the line, since a witness may be silent for longer. The same holds with three former hosts in the place of
+one. The test of this case is marked as a known bug.

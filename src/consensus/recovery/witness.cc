@@ -1,0 +1,53 @@
+#include "consensus/recovery/witness.h"
+
+#include "base/sabotage.h"
+
+namespace poolkv::consensus {
+
+bool Witness::accepts(const Lineage& lineage) const {
+  const bool satisfies_masters =
+      (lineage.has(own_) && lineage.has(heard_)) || !enforced(Safeguard::kMastersWitness);
+  return satisfies_masters && satisfies_owners(lineage);
+}
+
+bool Witness::is_supplanted_by(const Lineage& lineage) const {
+  const auto is_news = [&](Stamp stamp) { return !own_in_.has(stamp); };
+  return !lineage.has(own_) && satisfies_owners(lineage) && std::ranges::any_of(owners_, is_news);
+}
+
+void Witness::remember(const Lineage& lineage, LogIndex applied) {
+  if (const Stamp stamp = lineage.newest_committed(applied); stamp > own_) {
+    own_ = stamp;
+    own_in_ = lineage;
+  }
+}
+
+void Witness::hear(const Lineage& lineage, LogIndex applied) {
+  if (const Stamp stamp = lineage.newest_committed(applied); stamp > heard_ && accepts(lineage)) {
+    heard_ = stamp;
+    heard_in_ = lineage;
+  }
+}
+
+// The master that was heard may have had a false history, which must not keep the true one out.
+void Witness::take_owners_word(std::vector<Stamp> stamps) {
+  owners_ = std::move(stamps);
+  if (!satisfies_owners(heard_in_)) {
+    heard_ = {};
+  }
+}
+
+void Witness::meet(MasterId master) {
+  known_before_[master] = std::max(own_, heard_);
+}
+
+Stamp Witness::known_before(MasterId master) const {
+  const auto found = known_before_.find(master);
+  return found != known_before_.end() ? found->second : Stamp{};
+}
+
+bool Witness::satisfies_owners(const Lineage& lineage) const {
+  return std::ranges::all_of(owners_, [&](Stamp stamp) { return lineage.has(stamp); });
+}
+
+}  // namespace poolkv::consensus

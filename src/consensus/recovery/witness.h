@@ -1,0 +1,41 @@
+// What one master knows to be in a group's true history. A log that lacks any of that is either
+// behind or false, and in neither case can it rightly be elected. So to refuse it never stops a
+// sound group. spec/witness.pml checks the rules that rest on this.
+#pragma once
+
+#include <map>
+
+#include "base/lineage.h"
+
+namespace poolkv::consensus {
+
+class Witness {
+ public:
+  bool accepts(const Lineage& lineage) const;
+  // Both it and this disk have committed changes that the other lacks, and the owners know its.
+  bool is_supplanted_by(const Lineage& lineage) const;
+
+  // The history on this master's own disk, or on another's, and how far that one has applied it.
+  void remember(const Lineage& lineage, LogIndex applied);
+  void hear(const Lineage& lineage, LogIndex applied);
+  // Replaces what the owners have said before.
+  void take_owners_word(std::vector<Stamp> stamps);
+
+  // It has just heard of a new run of that master.
+  void meet(MasterId master);
+  // The newest stamp that it knew then. Runs are passed on ahead of entries, so that one is older
+  // than any true floor of the run.
+  Stamp known_before(MasterId master) const;
+
+ private:
+  bool satisfies_owners(const Lineage& lineage) const;
+
+  Stamp own_;
+  Lineage own_in_;
+  Stamp heard_;
+  Lineage heard_in_;
+  std::vector<Stamp> owners_;
+  std::map<MasterId, Stamp> known_before_;
+};
+
+}  // namespace poolkv::consensus

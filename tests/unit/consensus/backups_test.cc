@@ -1,0 +1,261 @@
+// Backups from before a change of members, which can elect the former members.
+#include <gtest/gtest.h>
+
+#include "unit/consensus/fleet.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr GroupId kShard{1};
+
+// The root is on masters 0, 4 and 5, and the backups are always of 1, 2 or 3.
+class BackupsTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_EQ(fleet_->history().violation, ""); }
+
+  void back_up(const std::vector<int>& voters, uint64_t seed = 1) {
+    fleet_.emplace(seed, 6, 2, 3);
+    fleet_->set_writing(false);
+    fleet_->place(kRootGroup, {0, 4, 5});
+    move_to(voters);
+    backups_.clear();
+    for (const int master : voters) {
+      fleet_->crash(master);
+      backups_.emplace(master, machine(master).disk);
+    }
+    ASSERT_TRUE(settles());
+  }
+
+  void move_to(const std::vector<int>& voters) {
+    fleet_->place(kShard, voters);
+    ASSERT_TRUE(settles()) << fleet_->describe();
+  }
+
+  bool commits(size_t entries = 3) {
+    const size_t goal = fleet_->committed(kShard) + entries;
+    fleet_->set_writing(true);
+    const bool has_committed = fleet_->run_until([&] { return fleet_->committed(kShard) >= goal; });
+    fleet_->set_writing(false);
+    return has_committed;
+  }
+
+  // They hear only each other.
+  void restore() {
+    for (const auto& [master, backup] : backups_) {
+      fleet_->crash(master);
+      machine(master).disk = backup;
+      machine(master).is_astray = true;
+      for (int other = 0; other < fleet_->size(); ++other) {
+        if (!backups_.contains(other)) {
+          fleet_->cut(master, other);
+          fleet_->cut(other, master);
+        }
+      }
+      fleet_->start(master);
+    }
+  }
+
+  bool a_backup_leads() {
+    return std::ranges::any_of(
+        backups_, [&](const auto& backup) { return fleet_->status(backup.first).leads > 0; });
+  }
+
+  // Each election commits an entry of the false history, in a higher term.
+  void let_the_backups_elect(uint64_t times) {
+    for (; times > 0; --times) {
+      for (const auto& [master, backup] : backups_) {
+        fleet_->crash(master);
+        fleet_->start(master);
+      }
+      ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
+      fleet_->run(100ms);
+    }
+  }
+
+  void cut_power() {
+    for (int master = 0; master < fleet_->size(); ++master) {
+      fleet_->crash(master);
+    }
+  }
+
+  bool settles() {
+    fleet_->heal();
+    return fleet_->run_until([&] { return fleet_->is_settled(); }, Fitness::kLongestHoldDown);
+  }
+
+  // And the former backups are sound voters again, also after another restart.
+  void expect_the_good_disks_to_win() {
+    ASSERT_TRUE(settles()) << fleet_->describe();
+    for (const auto& [master, backup] : backups_) {
+      machine(master).is_astray = false;
+    }
+    cut_power();
+    ASSERT_TRUE(settles()) << fleet_->describe();
+    EXPECT_TRUE(commits());
+  }
+
+  Stamp newest_stamp() {
+    return machine(fleet_->sure_leader(kShard).value()).node->lineage(kShard).newest();
+  }
+
+  Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
+
+  std::optional<Fleet> fleet_;
+  std::map<int, MemoryDisk> backups_;
+};
+
+TEST_F(BackupsTest, ALoneVoterThatHasElectedItselfCostsNoGoodDiskItsReplica) {
+  back_up({1});
+  move_to({1, 2, 3});
+  ASSERT_TRUE(commits());
+  cut_power();
+  restore();
+  let_the_backups_elect(3);
+  expect_the_good_disks_to_win();
+}
+
+TEST_F(BackupsTest, AnOwnersWordStopsItAndItSaysSo) {
+  back_up({1});
+  move_to({1, 2, 3});
+  const Stamp stamp = newest_stamp();
+  cut_power();
+  restore();
+  ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
+
+  machine(1).node->witness(kShard, {stamp});
+  fleet_->run(2s);
+
+  EXPECT_FALSE(a_backup_leads());
+  EXPECT_EQ(fleet_->status(1).outdated, 1U);
+  expect_the_good_disks_to_win();
+}
+
+TEST_F(BackupsTest, WhatItHasCommittedByItselfNeverPassesForTheLeadersEntries) {
+  back_up({1});
+  ASSERT_TRUE(commits());
+  move_to({2, 1, 3});
+  const Stamp stamp = newest_stamp();
+  restore();
+  let_the_backups_elect(40);  // So its log is the longer.
+  fleet_->heal();
+  ASSERT_TRUE(fleet_->run_until([&] { return machine(1).node->lineage(kShard).has(stamp); }));
+
+  const size_t committed = fleet_->committed(kShard);
+  fleet_->isolate(fleet_->sure_leader(kShard).value());
+  fleet_->set_writing(true);
+  fleet_->run(200ms);
+  fleet_->set_writing(false);
+
+  ASSERT_EQ(fleet_->committed(kShard), committed);
+  expect_the_good_disks_to_win();
+}
+
+TEST_F(BackupsTest, AFloorFromTheFormerMembersHelpsElectNobody) {
+  back_up({1, 2, 3});
+  for (const std::vector<int>& voters : {std::vector{4, 5, 3}, {5, 4, 3}, {4, 5, 3}}) {
+    move_to(voters);
+  }
+  fleet_->cut(4, 5);
+  ASSERT_TRUE(commits());
+  fleet_->crash(4);
+  restore();
+  ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
+  fleet_->run(200ms);
+
+  fleet_->heal();
+  for (const int master : {1, 2, 4}) {
+    fleet_->crash(master);
+  }
+  fleet_->run(5s);
+
+  ASSERT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  expect_the_good_disks_to_win();
+}
+
+TEST_F(BackupsTest, AVoterThatHasOnlyMissedAChangeStillHelpsElectALeader) {
+  back_up({1, 2, 3});
+  fleet_->isolate(3);
+  const Stamp before = newest_stamp();
+  fleet_->crash(0);
+  fleet_->place(kShard, {1, 2, 3, 0});
+  ASSERT_TRUE(
+      fleet_->run_until([&] { return machine(2).node->lineage(kShard).newest() != before; }));
+  machine(3).node->witness(kShard, {newest_stamp()});
+
+  fleet_->heal();
+  fleet_->crash(1);
+
+  EXPECT_TRUE(commits());
+}
+
+// POOLKV_SEEDS=FIRST:COUNT runs other seeds than the usual ones.
+TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
+  unsigned long first = 1;
+  unsigned long count = 20;
+  if (const char* seeds = std::getenv("POOLKV_SEEDS")) {
+    ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first, &count), 2);
+  }
+  for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    back_up(seed % 2 == 0 ? std::vector{3} : std::vector{1, 2, 3}, seed);
+    Random& random = fleet_->random();
+    std::vector<int> voters{3, 4, 5};
+    std::ranges::rotate(voters, voters.begin() + static_cast<int>(random.below(3)));
+    move_to(voters);
+    ASSERT_TRUE(commits(1 + random.below(100)));
+    const Stamp stamp = newest_stamp();
+    if (random.below(2) == 0) {
+      cut_power();
+    }
+    restore();
+    let_the_backups_elect(random.below(4) * random.below(10));
+    fleet_->run(Duration(random.below(3'000'000'000)));
+    for (const auto& [master, backup] : backups_) {
+      if (random.below(2) == 0) {
+        machine(master).node->witness(kShard, {stamp});
+      }
+    }
+    expect_the_good_disks_to_win();
+  }
+}
+
+TEST(WitnessTest, AnOwnersWordOutweighsAnotherMastersButNeverCostsADiskItsOwnChanges) {
+  const Lineage rightful{.stamps = {{LogIndex{5}, 1}}};
+  const Lineage rival{.stamps = {{LogIndex{7}, 3}}};
+  Witness bystander;
+  bystander.hear(rival, LogIndex{9});
+  Witness party;
+  party.remember(rival, LogIndex{9});
+  EXPECT_FALSE(bystander.accepts(rightful));
+  EXPECT_FALSE(party.is_supplanted_by(rightful));
+
+  bystander.take_owners_word({rightful.newest()});
+  party.take_owners_word({rightful.newest()});
+
+  EXPECT_TRUE(bystander.accepts(rightful));
+  EXPECT_FALSE(party.accepts(rightful) || party.accepts(rival));
+  EXPECT_TRUE(party.is_supplanted_by(rightful));
+  EXPECT_TRUE(party.accepts(Lineage::after_reset(LogIndex{1 << 20})));
+}
+
+TEST(WitnessTest, NeitherAChangeNorAResetIsRememberedBeforeItIsCommitted) {
+  Witness witness;
+  witness.hear({.stamps = {{LogIndex{5}, 1}}}, LogIndex{4});
+  witness.hear(Lineage::after_reset(LogIndex{1 << 20}), LogIndex{1 << 20});
+  EXPECT_TRUE(witness.accepts({}));
+}
+
+TEST(WitnessTest, ALongHistoryStillHasTheStampsThatItNoLongerLists) {
+  Lineage lineage;
+  for (uint64_t change = 1; change <= 3 * Lineage::kMostStamps; ++change) {
+    lineage.add({LogIndex{change}, change});
+    for (uint64_t earlier = 1; earlier <= change; ++earlier) {
+      ASSERT_TRUE(lineage.has({LogIndex{earlier}, earlier}));
+    }
+    ASSERT_FALSE(lineage.has({LogIndex{change}, change + 1}));
+  }
+  EXPECT_EQ(lineage.stamps.size(), Lineage::kMostStamps);
+}
+
+}  // namespace
+}  // namespace poolkv::consensus

@@ -1,0 +1,93 @@
+// What owners do about a history that lacks a change of members which they have seen.
+#include <gmock/gmock.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+using protocol::Leading;
+
+constexpr GroupId kShard{1};
+constexpr Stamp kStamp{LogIndex{5}, 1};
+
+class OwnersWitnessTest : public testing::Test {
+ protected:
+  OwnersWitnessTest() {
+    links_.on_link_up(kTrue, {"a", "a"});
+    links_.on_link_up(kFalse, {"b", "b"});
+  }
+
+  static constexpr LinkId kTrue{1};
+  static constexpr LinkId kFalse{2};
+
+  const Lineage changed_{.stamps = {kStamp}};
+  std::map<LinkId, std::vector<Stamp>> told_;
+  owner::LocalState state_;
+  owner::MasterLinks links_{state_,
+                            owner::Allegiance({"a", "b"}, {protocol::FleetId{1}}),
+                            {.transmit = [this](LinkId link, ByteSpan batch) { note(link, batch); },
+                             .cut_off = [](GroupId) {}}};
+
+ private:
+  void note(LinkId link, ByteSpan batch) {
+    EXPECT_TRUE(decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
+      if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
+        told_[link] = check_in->stamps;
+      }
+    }));
+  }
+};
+
+TEST_F(OwnersWitnessTest, ALeaderThatLacksAStampIsToldOfItAndNotFollowedWhateverItsTerm) {
+  links_.on_leading(kTrue, Leading{kShard, Term{2}});
+  links_.on_leading(kTrue, Leading{kShard, Term{2}, changed_});
+
+  links_.on_leading(kFalse, Leading{kShard, Term{9}});
+  links_.check_in();
+  links_.flush();
+
+  EXPECT_EQ(links_.last_leader(kShard), kTrue);
+  EXPECT_THAT(told_[kFalse], testing::ElementsAre(Stamp{}, kStamp));
+}
+
+TEST_F(OwnersWitnessTest, ALeaderWithANewStampTakesThePlaceOfOneInALaterTerm) {
+  links_.on_leading(kFalse, Leading{kShard, Term{9}});
+  links_.on_leading(kTrue, Leading{kShard, Term{2}, changed_});
+  EXPECT_EQ(links_.last_leader(kShard), kTrue);
+}
+
+TEST_F(OwnersWitnessTest, AResetOutranksEveryEarlierStamp) {
+  links_.on_leading(kTrue, Leading{kShard, Term{2}, changed_});
+  links_.on_leading(kFalse,
+                    Leading{kShard, Term{1 << 21}, Lineage::after_reset(LogIndex{1 << 20})});
+  EXPECT_EQ(links_.last_leader(kShard), kFalse);
+}
+
+TEST_F(OwnersWitnessTest, ARootThatLacksAStampDoesNotSayWhoTheMastersAre) {
+  links_.on_leading(kTrue, Leading{kRootGroup, Term{2}, changed_});
+  protocol::Affiliation news{
+      .fleet = protocol::FleetId{1}, .version = LogIndex{99}, .masters = {{.name = "b"}}};
+
+  links_.on_affiliation(kFalse, news);
+  EXPECT_THAT(links_.allegiance().masters(), testing::IsEmpty());
+  news.lineage = changed_;
+  links_.on_affiliation(kTrue, news);
+  EXPECT_EQ(links_.allegiance().masters(), news.masters);
+}
+
+TEST_F(OwnersWitnessTest, AReplicaThatLacksTheAskersStampHasNoVoteInAQuorumRead) {
+  Rig rig;
+  auto& shard = static_cast<master::Shard&>(rig.machine(kShard));
+  const protocol::QuorumLookup lookup{
+      .owner = shard.state().roster().entries.front().incarnation, .key = {1, 1}, .stamp = kStamp};
+  shard.follow();
+
+  shard.seated({.voters = {MasterId{1}}});
+  EXPECT_THAT(shard.answer(lookup).voters, testing::IsEmpty());
+  shard.seated({.voters = {MasterId{1}}, .lineage = changed_});
+  EXPECT_TRUE(std::holds_alternative<protocol::Absent>(shard.answer(lookup).vote));
+}
+
+}  // namespace
+}  // namespace poolkv
