@@ -21,3 +21,8 @@ Its log and the guide say to correct `masters`. The wire version is 8 and the di
 
 **Not taken.** To wait a few seconds and then trust a minority only moves the bug. To trust a minority that says that it has
 shrunk would let in a leftover of any earlier fleet that had shrunk.
+
+**What is left.** Given only the address that a stray master holds, the tool takes that for the fleet. And owners follow
+`reset --without` on one master's word, and empty their pools, while the masters that it names still serve them. If that master has been cut off so
+briefly that it still leads the root, the tool resets only the shards that it does not lead, and their values are then missed.
+`test_giving_orders.py` and `test_resets_of_one_master.py` have tests of the first two, which are expected to fail.

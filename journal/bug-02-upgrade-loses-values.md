@@ -33,3 +33,4 @@ faults, and the owner has logged that it stays, the harness now gives the second
 
 **What is left.** An owner still goes with last copies, and logs an error, if all others are leaving, or if it has heard from no shard and from neither of
 the two owners that it probes for ten seconds. It cannot tell that from a shutdown.
+`test_an_owner_stays_with_its_last_copies_while_it_is_cut_off_from_all_others` shows the second case, and is expected to fail.

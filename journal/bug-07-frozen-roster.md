@@ -16,3 +16,4 @@ after healing. It now also cuts one link between masters, one way or both, resta
 **Cost.** Such a master's shards change leader after 2.5 s, and the others carry its load.
 
 **What is left.** A shard with no other voter that is in step keeps its leader, and so its roster, until the link is back.
+`test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader` shows that, and is expected to fail.

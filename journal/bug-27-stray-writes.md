@@ -21,6 +21,8 @@ and `restore_into` passed the changed bytes on.
 
 **What stays.** A view is not verified, for the reason measured below. A late DMA into a slot that another worker fills in
 place becomes part of its value. A worker that means harm can make its mapping writable again.
+The first two have tests that are expected to fail: `test_a_view_gives_no_damaged_value` and
+`test_a_late_write_does_not_become_part_of_a_value_that_is_filled_in_place`.
 
 **Cost.** The layout of shared memory is version 9. A tiny value takes 4 KiB also in pools of 128 MiB or less. A process can
 have 16,382 slots open by default. A host that relied on reserved huge pages must give them back as ordinary memory.

@@ -15,3 +15,4 @@ treated as before, so to `spec/reset.pml` the inquest is only a delay.
 
 **What remains.** A master that is cut off from all the others cannot tell that from `reset --without`, which is the operator's word, and obeys.
 A forged order that is ignored leaves no line in the log.
+The owners follow such a master, so a fleet that runs on is emptied. `test_resets_of_one_master.py` shows that, and is expected to fail.

@@ -1,9 +1,12 @@
 """Tests of bugs that are still open. The README's known issues list the same numbers."""
 
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import pytest
+
+from harness import PATIENCE
 
 
 class BrokenPromise(AssertionError):
@@ -17,6 +20,14 @@ def promise() -> Iterator[None]:
         yield
     except AssertionError as error:
         raise BrokenPromise(*error.args) from error
+
+
+def throughout(holds: Callable[[], object]) -> None:
+    """For a promise that takes a while to break. Only one that is kept takes all of the time."""
+    deadline = time.monotonic() + PATIENCE
+    while time.monotonic() < deadline:
+        assert holds()
+        time.sleep(0.1)
 
 
 def known_bug(number: int, *, by_a_race: bool = False) -> pytest.MarkDecorator:

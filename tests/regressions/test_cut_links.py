@@ -5,13 +5,14 @@ from contextlib import suppress
 import poolkv
 from harness import KIB, MIB, PATIENCE, payload, put_eventually, read, wait_until
 from hosts import masters_at
+from known_bugs import known_bug, promise
 from network import between, dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
 
 
-def start_fleet(hosts, owners):
-    hosts.found(MASTERS, "--shards", 12)
+def start_fleet(hosts, *format_flags, owners):
+    hosts.found(MASTERS, "--shards", 12, *format_flags)
     started = [hosts.start_owner(host, MASTERS, pool_mib=32) for host in range(owners)]
     for owner in started:
         wait_until(owner.is_ready, f"{owner.name} is ready")
@@ -53,6 +54,28 @@ def test_shards_hear_of_a_dead_owner_while_their_leader_is_cut_off_from_the_root
         wait_until(owners[0].is_ready, "its successor has a lease on every shard")
         owners[1].restart()
         assert all(read(reader, key) == value for key, value in values.items())
+
+
+@known_bug(7)
+def test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader(hosts):
+    owners = start_fleet(hosts, "--shard-replicas", 1, "--accept-loss-by-a-minority", owners=3)
+    keys = [f"key {number}" for number in range(100)]
+    writer, reader = hosts.connect(owners[0]), hosts.connect(owners[2])
+    for key in keys:
+        put_eventually(writer, key, b"value", pin=True)
+
+    def names_the_dead(key):
+        with suppress(poolkv.Retry):
+            return "o0" in reader.where(key).owners
+        return True
+
+    # The loner can neither hear the root nor come to lead it.
+    loner, *others = MASTERS.values()
+    with dropping(*(rule for other in others for rule in between(loner, other))):
+        owners[0].kill()
+        wait_until(lambda: not all(map(names_the_dead, keys)), "the other shards repair")
+        with promise():
+            wait_until(lambda: not any(map(names_the_dead, keys)), "all do", patience=15)
 
 
 def passing_bytes(hosts, owner):

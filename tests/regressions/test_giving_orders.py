@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import PATIENCE, put_eventually, wait_until
 from hosts import master_address, masters_at
+from known_bugs import known_bug, promise, throughout
 from network import between, dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -67,6 +68,16 @@ def test_a_stray_master_is_not_taken_for_the_fleet_while_the_others_are_silent(h
             wait_until(lambda command=command: names_the_stray(command), "the tool says why not")
 
     assert names(hosts, STRAY) == {"m0"}
+
+
+@known_bug(1)
+def test_a_stray_master_is_not_taken_for_the_fleet_if_its_address_is_the_only_one_given(hosts):
+    m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS)
+    wait_until(lambda: m1.is_ready() and m2.is_ready(), "the fleet is founded")
+    format_by_mistake(hosts, m0)
+
+    with promise():
+        throughout(lambda: len(hosts.status(STRAY).get("masters", MASTERS)) == len(MASTERS))
 
 
 def test_a_drain_does_not_end_on_the_word_of_a_stray_master(hosts):

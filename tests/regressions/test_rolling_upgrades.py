@@ -8,6 +8,7 @@ from contextlib import ExitStack
 
 from harness import BIN, KIB, MIB, PATIENCE, payload, put_eventually, read, running, wait_until
 from hosts import masters_at
+from known_bugs import known_bug, promise
 from network import dropping, throttled
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -117,6 +118,21 @@ def test_an_owner_stays_with_its_last_copies_through_an_outage_of_the_masters(ho
     assert leaver.exit_status() == 0
     leaver.restart()
     assert not lost(hosts, owners[1], values)
+
+
+@known_bug(2)
+def test_an_owner_stays_with_its_last_copies_while_it_is_cut_off_from_all_others(hosts):
+    owners = start_fleet(hosts, replicas=1)
+    values = pin_values(hosts, owners)
+    leaver = owners[0]
+    with dropping(*MASTERS_LINKS, *DATA_LINKS):
+        os.kill(leaver.pid, signal.SIGTERM)
+        wait_until(lambda: times_stayed(leaver) >= 8 or not leaver.is_running(), "it has waited")
+    assert leaver.exit_status() == 0
+    leaver.restart()
+    wait_until(leaver.is_ready, "its successor is ready")
+    with promise():
+        assert not lost(hosts, owners[1], values)
 
 
 def test_an_owner_that_stood_still_does_not_take_its_fleet_for_gone(hosts):

@@ -14,6 +14,8 @@ import poolkv
 from harness import (
     MIB,
     PATIENCE,
+    address_of,
+    back_door,
     complaint,
     metric,
     payload,
@@ -23,6 +25,7 @@ from harness import (
     spoil,
     wait_until,
 )
+from known_bugs import known_bug, promise
 
 CARELESS = """
 import ctypes, mmap, sys, numpy, poolkv
@@ -180,3 +183,33 @@ def test_a_hole_punched_in_the_pool_harms_neither_its_owner_nor_a_copy(unscrubbe
 
     wait_until(lambda: got(store, ["key"], [buffer]) == [MIB], "it is fetched again")
     assert buffer == value
+
+
+@known_bug(27)
+def test_a_view_gives_no_damaged_value(unscrubbed):
+    owner, store = unscrubbed.owners[0], unscrubbed.connect(0)
+    put_eventually(store, "key", b"what was saved")
+    spoil(owner, store, "key")
+
+    with promise(), suppress(poolkv.Retry):
+        assert read(store, "key") == b"what was saved"
+
+
+@known_bug(27)
+def test_a_late_write_does_not_become_part_of_a_value_that_is_filled_in_place(unscrubbed):
+    owner, (store, elsewhere) = unscrubbed.owners[0], unscrubbed.connect_to_all()
+    value = b"what its worker wrote"
+
+    def is_saved_despite_a_late_write():
+        with suppress(poolkv.Refused, poolkv.OutcomeUnknown):
+            slot = store.reserve("key", len(value), timeout=PATIENCE)
+            slot.buffer[:] = value
+            with back_door(owner, address_of(slot)) as write:
+                write(b"late")
+            slot.commit(timeout=PATIENCE)
+            return True
+        return False
+
+    wait_until(is_saved_despite_a_late_write, "it is saved")
+    with promise():
+        assert read(elsewhere, "key") == value
