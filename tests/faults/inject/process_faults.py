@@ -66,12 +66,13 @@ def terminate(rig: Rig, victim):
         victim.signal(signal.SIGTERM)
         yield [victim]
 
-        def is_undecided():
-            return not victim.has_exited and victim.times_logged(STAYING) == said_before
+        def complaint():
+            if len(rig.faults_in_force) > 1 and victim.times_logged(STAYING) > said_before:
+                victim.insist()
+                return None
+            return not victim.has_exited and "it still runs"
 
-        if rig.faults_since_recovery > 1:
-            wait_for(f"{victim.name} to end, or to say why not", is_undecided)
-            victim.insist()
+        wait_for(f"{victim.name} to end", complaint)
         victim.await_exit()
         victim.start()
 

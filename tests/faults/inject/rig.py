@@ -28,7 +28,7 @@ class Rig:
         self.random = random.Random(seed)
         self.losable_machines = cluster.shape.replicas - 1
         self.has_ballast = False
-        self.faults_since_recovery = 0
+        self.faults_in_force: list[str] = []  # From their start until they are wholly healed.
         self._busy: set[Process] = set()
         self._lost_machines: set[str] = set()
         self._damaged_disks: set[Master] = set()
@@ -111,6 +111,8 @@ class Rig:
         """Gives the victims, if the fault could be done, and heals it at the end."""
         name, began = fault.__name__, self.log.clock.earliest()
         with contextlib.ExitStack() as stack:
+            self.faults_in_force.append(name)
+            stack.callback(self.faults_in_force.remove, name)
             try:
                 victims = stack.enter_context(contextlib.contextmanager(fault)(self, *arguments))
             except Unsuitable:
@@ -125,7 +127,6 @@ class Rig:
                 yield []
                 return
             nodes = [victim.name for victim in victims]
-            self.faults_since_recovery += 1
             self.log.write("fault", t=began, name=name, nodes=nodes)
             yield victims
         self.log.write("healed", name=name, nodes=nodes)
@@ -168,6 +169,5 @@ class Rig:
         self.cluster.await_health()
         self.log.write("repaired")
         self.cluster.tool.count_events(self.log)
-        self.faults_since_recovery = 0
         self._lost_machines.clear()
         self._damaged_disks.clear()
