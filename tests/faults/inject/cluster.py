@@ -173,6 +173,18 @@ class Cluster:
 
         wait_for("health", complaint)
 
+    def await_leaders(self):
+        """A group that waits for a lost disk gets the order that the status names."""
+
+        def complaint():
+            self.recover_if_asked()
+            status = self.tool.status()
+            if not status or status["leaderless_shards"]:
+                return "some shard has none"
+            return not any(each["leads_root"] for each in status["masters"]) and "the root has none"
+
+        wait_for("every group to have a leader", complaint)
+
     def recover_if_asked(self):
         """Only as the status asks, and only if every master runs. Then the disks that it names have
         been wiped or replaced, and are gone for good."""

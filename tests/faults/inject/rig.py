@@ -164,6 +164,7 @@ class Rig:
 
     def await_recovery(self):
         if self.has_ballast:
+            self.cluster.await_leaders()
             audit.delete(self.stores[0], BALLAST)
             self.has_ballast = False
         self.cluster.await_health()

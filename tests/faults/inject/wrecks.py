@@ -47,17 +47,6 @@ def await_owners(rig: Rig):
     rig.await_status("every owner to join", have_joined)
 
 
-def await_root(rig: Rig):
-    """It may have lost only a minority of its disks, and then waits for the order that it names."""
-
-    def complaint():
-        rig.cluster.recover_if_asked()
-        masters = (rig.cluster.tool.status() or {}).get("masters", [])
-        return not any(master["leads_root"] for master in masters) and "nobody leads it"
-
-    wait_for("the root to have a leader", complaint)
-
-
 def reset(rig: Rig, store: RecordedStore, *flags: str):
     """The fleet must stay stopped and say so, until the order. Only what had stopped may go."""
     tool = rig.cluster.tool
@@ -83,7 +72,7 @@ def reset(rig: Rig, store: RecordedStore, *flags: str):
     tool.order("reset", *flags)  # The first seemed slow.
     if flags:
         await_owners(rig)
-    await_root(rig)
+    rig.cluster.await_leaders()  # The root may have lost too few disks for a reset.
     audit.await_service(store)
     with audit.keeping_values(store):
         tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.
