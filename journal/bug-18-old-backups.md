@@ -19,6 +19,11 @@ The simulator runs all the new rules, and so shows that they raise no false alar
 a change of members now always takes a snapshot, and a new leader that needs its vote for a commit waits for that. The operator is needed in two new cases, both
 of which were silent losses: to wipe a backup that changed its own members before any witness reached it, and to reset a group whose disks all lack a stamp.
 
+**A dead end, found in review.** A shard had left its only voter and come back, and that voter was then restored. The former member's farewell had the
+stamp, so the census did not count the group as lost, though nobody could lead it. It now does when every voter lacks a stamp.
+`BackupsTest.AGroupIsLostIfOnlyAFormerMemberKnowsOfTheChange` failed before. A master that has kept old answers may take a sound group for lost
+until its next round. That resets nothing, since a reset asks everybody afresh.
+
 **What is left, and why nothing can mend it.** An owner that has started since the change, and has heard no good leader, takes the backup's answers
 until a witness reaches that backup. Compare two runs. In one, a fleet's only master loses power just after its backup, and comes back to find its owners
 gone and a new one calling. In the other, the fleet has grown since the backup, the backup is restored, and all other masters and all earlier owners are out of

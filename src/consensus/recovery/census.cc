@@ -67,7 +67,12 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
   // The voters are those of the best log. Had the group moved on since, one of them would know.
   census.voters = best.voters;
   census.lineage = best.lineage;
-  census.is_outdated = best.is_outdated;
+  // A former member may know of a change that no voter has, but it can never bring them up to it.
+  const auto has_old_log = [&](MasterId voter) {
+    return logs.contains(voter) && logs.at(voter).is_intact && logs.at(voter).is_outdated;
+  };
+  census.is_outdated =
+      best.is_outdated || (!best.voters.empty() && std::ranges::all_of(best.voters, has_old_log));
   const auto may_vouch = [&](MasterId voter) {
     return logs.contains(voter) ? logs.at(voter).is_intact : !is_gone(voter);
   };

@@ -37,7 +37,7 @@ struct Census {
   std::vector<MasterId> awaited;
   // No majority of the voters can vouch for its log, so a committed entry may be on none of them.
   bool is_lost = false;
-  // Every log lacks a committed change of members. Once none is awaited, that too is a loss.
+  // Every voter's log lacks a committed change of members. Once none is awaited, that is a loss.
   bool is_outdated = false;
 };
 

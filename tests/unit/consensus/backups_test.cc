@@ -188,6 +188,18 @@ TEST_F(BackupsTest, AVoterThatHasOnlyMissedAChangeStillHelpsElectALeader) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(BackupsTest, AGroupIsLostIfOnlyAFormerMemberKnowsOfTheChange) {
+  back_up({1});
+  move_to({2});
+  move_to({1});
+  restore();
+  fleet_->heal();
+
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->status(1).lost == 1; })) << fleet_->describe();
+  EXPECT_EQ(fleet_->status(1).outdated, 1U);
+  EXPECT_FALSE(a_backup_leads());
+}
+
 // POOLKV_SEEDS=FIRST:COUNT runs other seeds than the usual ones.
 TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
   unsigned long first = 1;
