@@ -239,3 +239,19 @@ empty disks. The record has one note for all those faults, so `if_absent` was fr
 
 A late tool sometimes ends without sending its order again, so not every run of `late-orders` delivers all three. No scenario
 delays a `recover` on its way, or checks that saves are shed before reads. In 18 of `overload`'s 200 runs no put was refused.
+
+## After the fixes of bugs 1 to 54
+
+A second recorder and checker, which shares no code with tests/faults, gained 13 scenarios for the requests and faults behind those bugs. On 3b8f549
+they showed bugs 2, 4, 6, 7, 9, 13, 29, 32 and 33. Its 42 scenarios and our storms then ran on fresh seeds while the fixes landed, from 1dc9270 to c4ecb0c:
+186 runs of up to 30 s, with 32 million operations and 1,895 faults. Only 40 of them had the fix of bug 18, and seven ran on c4ecb0c.
+
+**No answer was wrong, and no value was lost without cause.**
+
+| Found | Outcome |
+|---|---|
+| Five masters that were starved alike changed leaders, and owners lost leases (`overload-5`). | That is what remains of [bug 43](bug-43-groups-go-round.md). |
+| After a reset of some shards, the root waited for `recover --without`, as the status said (`lost-shards`, seed 940017). | The fleet was right, by [bug 15](bug-15-empty-disk-gives-up.md). The guide and the harness's operator now give that order. |
+
+Both harnesses' operators give `recover --without` only where the status asks for it. Ours also has to do so before it deletes its ballast, as `disaster`
+showed with seed 2. And it gives a stopping owner the second signal only if that says that it stays, while another fault is in force.
