@@ -192,6 +192,8 @@ class Node:
         return self._child.returncode if self._child else None
 
     def _await_end(self) -> None:
+        if self._killed:
+            return  # By now its number may be another process's.
         # The main thread is a zombie before the others have closed the process's sockets.
         threads = Path(f"/proc/{self.pid}/task")
         wait_until(

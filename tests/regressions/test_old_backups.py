@@ -118,10 +118,10 @@ def test_a_backup_from_after_a_reset_does_not_elect_itself(hosts, are_owners_hea
 def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts):
     fleet = ChangingFleet(hosts, "abc", 15, "--shard-replicas", 1, "--accept-loss-by-a-minority")
 
-    def shards_led_by_a():
+    def have_moved():
         status = fleet.status()
-        leads = [master["leads"] for master in status["masters"] if master["name"] == "a"]
-        return leads[0] if status["healthy"] else None
+        shares = [(master["leads"], master["replicas"]) for master in status["masters"]]
+        return status["healthy"] and shares == [(3, 3)] * 5
 
     def answers():
         found = {}
@@ -133,17 +133,29 @@ def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts
                     found[key] = bytes(view).decode()
         return found
 
+    def values_beyond_a():
+        """Nothing while the reader still has a lease from a, and could answer for its shards."""
+        status = fleet.status()
+        if status["leaderless_shards"] != 3:
+            return None
+        stopped = set(range(1, 16)) - set(map(int, status["latest_events"]))
+        reader = next(owner for owner in status["owners"] if owner["name"] == "o1")
+        return status["values"] if set(reader["unleased_shards"]) == stopped else None
+
+    def are_all_known():
+        elsewhere.update(answers())
+        return len(elsewhere) == values_beyond_a()
+
     fleet.put("old")
     fleet.back_up("a")
     fleet.add("d")
     fleet.add("e")
-    wait_until(lambda: shards_led_by_a() == 3, "two shards have left a")
+    wait_until(have_moved, "two shards have left a, and none is on its way")
     fleet.put("new")
     fleet.kill("a")
-    wait_until(lambda: len(answers()) < len(KEYS), "the leases of a's shards have run out")
+    wait_until(values_beyond_a, "the leases of a's shards have run out")
     elsewhere = set()
-    for _ in range(3):
-        elsewhere |= answers().keys()
+    wait_until(are_all_known, "every key on the other masters has been answered")
     fleet.cut_power()
     fleet.restore("a")
 

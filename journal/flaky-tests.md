@@ -1,0 +1,9 @@
+# Tests that failed now and then
+
+Each was traced to its cause. None was cured by a longer limit or by a second try.
+
+| Test | How often | The cause | The cure |
+|---|---|---|---|
+| `test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too` | 6 of 120 | It took the first unanswered get for the end of a dead master's leases. But a holder's grants come up to 40 ms after a put, so a get could go unanswered while the leases had a tenth of a second left. It then counted some of that master's own keys among those that must survive its backup. All six failures had more keys in one round of gets than in the next. | It asks the status which leases the reader lacks, and now demands every key of the other shards. |
+| The same | 1 of 100 | It waited until one master led three shards. The likely cause is that other shards were still moving then. | It waits until all five masters have their three and no others. |
+| Any test that had killed a node | 1 of 100 | At the end, the harness waited once more for the number of that process, which by then another one had. | It waits once. |
