@@ -10,8 +10,8 @@ last one's copies were still missing. That owner then left at its own timeout wi
 - Each `Renewed` says whether the shard has all its copies, and an owner is ready only once every shard has said
   so. It is remembered for the life of the process. A new fleet has no values, and so is ready at once.
 - An owner outstays its timeout while it has a value's last live copy (`owner/core/cluster/departure`). With R = 1 this is the
-  only protection. It first waits for the root to record its leaving, so that of two holders that stop at once, one knows of the other.
-- The pod and the systemd unit allow a day for that. Both stalls are logged with their remedies, and a second signal is the way on.
+  only protection.
+- The systemd unit allows a day for that, and the pod a year. Both stalls are logged with their remedies, and a second signal is the way on.
 - The DaemonSet's controller deletes every old pod that is unready at once, whatever `maxUnavailable` says. An outage of the masters
   during an upgrade would thus have stopped all owners together. The chart's probe now never takes readiness back.
 
@@ -22,15 +22,16 @@ which catches `ready-when-whole` and `keep-last-copies` within five seeds.
 and the successor was ready after 0.25 s instead of 0.16 (medians of four, on a busy machine). An owner that joins while
 any value cannot be repaired serves, but is not ready. `Renewed` has a byte more.
 
-**What the first fix missed.** It took passing faults for a fleet's shutdown. An owner left with its last copies at once if the others
-were merely silent, and at its timeout if their shard had been out of reach for ten seconds, or if it had itself stood still that long.
-It now waits for any owner that is not leaving, and for the masters while such an owner answers its probes, and it counts only time in which it ran.
-`test_rolling_upgrades.py` has a test for each of the three, which failed before that.
-`Probe` has a byte more, and the last owners of a fleet that has a dead one wait until that is removed, or the masters are stopped.
+**What failed.** Two versions tried to tell a fleet's shutdown from a fault, so that its last owners would end by themselves. The first left when the others were silent,
+or the masters away for ten seconds. The second still left when it had heard from nobody for that long, or when [all others were leaving](bug-57-all-owners-stop-at-once.md).
+Nothing that an owner can see tells the two apart, so it no longer tries: it goes only on [another holder's word](../docs/protocol.md#stopping-an-owner), or at a second signal.
+`test_rolling_upgrades.py` has a test for each case, which failed before.
+
+That costs two new notes between owners, and a second signal for a fleet's last owners, or its only one. `poolkv down` kills, and is as quick as before. With a
+`--drain-timeout` of zero, an owner waits up to 200 ms to ask.
 
 The fault harness healed overlapping faults one by one, and so could wait for such an owner's end while the fault that kept it went on. Where there are other
 faults, and the owner has logged that it stays, the harness now gives the second signal. Its pool counted as lost already.
 
-**What is left.** An owner still goes with last copies, and logs an error, if all others are leaving, or if it has heard from no shard and from neither of
-the two owners that it probes for ten seconds. It cannot tell that from a shutdown.
-`test_an_owner_stays_with_its_last_copies_while_it_is_cut_off_from_all_others` shows the second case, and is expected to fail.
+**What it rests on.** An answer speaks for an owner, and not for each of its copies. The asker takes a value's holders from the last record that it was
+sent, and the holder that answered may die the next moment, as any may.

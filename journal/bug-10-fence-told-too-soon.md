@@ -9,6 +9,8 @@ otherwise one that it has had for a whole lease, so that an owner in a loop of c
 `poolkv events` wait until every shard has said so. Masters also name a fenced holder or relay to readers only as a vacancy, since a reader that is
 cut off from the root would still pull from it.
 
+`poolkv status` at first still said "removed" from the order on. It now says "removing" until the fence holds, and whenever it cannot ask every shard.
+
 **Tests.** `test_fences.py`, which fails on the old daemons, and the simulator, which catches `await-fence`. The vacancies have only a unit test.
 
 **Cost.** `poolkv remove` took 1.2 s instead of 0.02. While a shard has no leader it ends with an unknown outcome, and the root's events wait.

@@ -20,11 +20,11 @@ Json describe(const MasterSummary& master) {
           {"disk_stalled", master.disk_stalled}};
 }
 
-Json describe(const protocol::OwnerStatus& owner) {
+Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
   const protocol::OwnerIdentity& identity = owner.member.identity;
   const protocol::OwnerReport& report = owner.report;
   return {{"name", identity.name},
-          {"state", name_of(owner.member.state)},
+          {"state", state},
           {"incarnation", raw(owner.member.incarnation)},
           {"machine", identity.machine},
           {"address", identity.address},
@@ -56,11 +56,18 @@ Json describe(const std::map<GroupId, uint64_t>& sequences) {
   return by_group;
 }
 
-template <class T>
-Json describe(const std::vector<T>& nodes) {
+Json masters_of(const FleetStatus& status) {
   Json list = Json::array();
-  for (const T& node : nodes) {
-    list.push_back(describe(node));
+  for (const MasterSummary& master : status.masters) {
+    list.push_back(describe(master));
+  }
+  return list;
+}
+
+Json owners_of(const FleetStatus& status) {
+  Json list = Json::array();
+  for (const protocol::OwnerStatus& owner : status.owners) {
+    list.push_back(describe(owner, status.state_of(owner.member)));
   }
   return list;
 }
@@ -97,8 +104,8 @@ std::string to_json(const FleetStatus& status) {
                      {"spare_masters", status.spare_masters},
                      {"lost_groups", status.lost_groups},
                      {"latest_events", describe(status.latest_events)},
-                     {"masters", describe(status.masters)},
-                     {"owners", describe(status.owners)}};
+                     {"masters", masters_of(status)},
+                     {"owners", owners_of(status)}};
   return text_of(json, 2);
 }
 

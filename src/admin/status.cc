@@ -235,6 +235,10 @@ std::string_view name_of(OwnerState state) {
   }
 }
 
+std::string_view FleetStatus::state_of(const protocol::Member& owner) const {
+  return is_being_removed(owner) ? "removing" : name_of(owner.state);
+}
+
 const MasterStatus* answer_of(const std::vector<MasterStatus>& answers,
                               const protocol::MasterInfo& master) {
   const MasterStatus* found = nullptr;

@@ -53,6 +53,13 @@ struct FleetStatus {
     return root_has_leader && leaderless_shards == 0 && lagging_shards == 0;
   }
 
+  // Whether it has been removed, but may still have a serving lease.
+  bool is_being_removed(const protocol::Member& owner) const {
+    return owner.state == protocol::OwnerState::kRemoved && owner.changed_at > fences_hold_through;
+  }
+  // As the operator is told it: "removed" only once the fence holds.
+  std::string_view state_of(const protocol::Member& owner) const;
+
   // What an operator should look into, in sentences. None means healthy. Each owner must have
   // given proof of life, over a link that still stands, and no longer ago than `proof_within`.
   std::vector<std::string> problems(Duration proof_within = 1h) const;

@@ -76,6 +76,8 @@ inline Incarnation sender_of(const PeerNote& note) {
       [](const Store& store) { return store.value.id.writer; },
       [](const Stored& stored) { return stored.sender; },
       [](const Probe& probe) { return probe.sender; },
+      [](const Leaving& leaving) { return leaving.sender; },
+      [](const Staying& staying) { return staying.sender; },
       [](const Discard& discard) { return discard.value.writer; },
       [](const Suspect& suspect) { return suspect.sender; },
       [](const Verify& verify) { return verify.sender; },

@@ -33,8 +33,7 @@ struct Discard {
 struct Probe {
   Incarnation sender{};
   bool is_answer = false;
-  Room room;  // In an answer, as is the next.
-  bool is_leaving = false;
+  Room room;  // In an answer.
 };
 
 // From an owner whose pull failed: your bytes did not match their checksum, or you declined a value
@@ -61,6 +60,19 @@ struct Verified {
   Incarnation sender{};
 };
 
-using PeerNote = std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified>;
+// From an owner that is stopping: may I count on your copies of the values that we share?
+struct Leaving {
+  Incarnation sender{};
+  Time asked_at;  // By the sender's clock.
+};
+
+// Yes: I will not go on the strength of anything that I have heard so far. A refusal is not sent.
+struct Staying {
+  Incarnation sender{};
+  Time asked_at;  // That of the question.
+};
+
+using PeerNote =
+    std::variant<Store, Stored, Discard, Probe, Suspect, Verify, Verified, Leaving, Staying>;
 
 }  // namespace poolkv::protocol

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import itertools
 import logging
+import math
 import os
 import re
 import shutil
@@ -167,7 +168,8 @@ class Pod:
         return replace(self._sandbox(self.spec["containers"][0]), **changes).run(*argv)
 
     def stop(self, grace_seconds: float) -> None:
-        self._kill_at = self._kill_at or time.monotonic() + grace_seconds
+        """A later call can only bring the end forward."""
+        self._kill_at = min(self._kill_at or math.inf, time.monotonic() + grace_seconds)
 
     def kill(self) -> None:
         self._kill_at = time.monotonic()

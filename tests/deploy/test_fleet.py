@@ -247,6 +247,23 @@ def test_owners_stay_ready_without_their_masters(fleet):
     fleet.pass_values()
 
 
+def test_an_upgrade_that_replaces_all_owners_at_once_loses_no_value(fleet):
+    old = fleet.owners()
+    for pod in old:  # As the node controller does when it has lost touch with their nodes.
+        unready = {"status": {"conditions": [{"type": "Ready", "status": "False"}]}}
+        fleet.api.call("PATCH", f"{PODS}/{pod.name}/status", unready)
+    upgrade = fleet.helm("upgrade", "--set=owners.extraArgs={--scrub-rate=32MiB}")
+    assert "3 owners are not ready" in fleet.api.refusal("helm", *upgrade)
+
+    with fleet.nodes.network.throttled(fleet.nodes.addresses.values(), "8mbit"):
+        fleet.api.helm(*upgrade, "--set=owners.replaceUnready=true")
+        wait_until(lambda: all("moving values" in pod.log.read_text() for pod in old), "all stop")
+        wait_until(lambda: any("staying beyond" in pod.log.read_text() for pod in old), "one stays")
+    fleet.api.kubectl("rollout", "status", "daemonset/poolkv-owner", NAMESPACE)
+    assert not set(old) & set(fleet.owners())
+    fleet.pass_values()
+
+
 def test_an_owner_refuses_a_pool_beyond_its_containers_limit(fleet):
     with pytest.raises(AssertionError, match=r"the cgroup .* give a smaller --pool"):
         flags = "--name=x --masters=127.0.0.1:1 --listen=127.0.0.1:0 --http=127.0.0.1:0 --pool=2GiB"
@@ -265,7 +282,9 @@ def test_no_upgrade_rollback_or_new_install_founds_it_again(fleet):
     assert set(old) == set(fleet.masters() + fleet.owners())
     assert "Terminating" not in fleet.api.kubectl("get", "pvc", NAMESPACE)
 
-    fleet.api.helm("uninstall", "poolkv", NAMESPACE, "--wait", "--cascade=foreground")
+    fleet.api.helm("uninstall", "poolkv", NAMESPACE, "--wait")
+    assert "still keep its values" in refusal(*fleet.helm("install"))
+    fleet.api.kubectl("delete", "pods", "--all", "--now", NAMESPACE)
     assert "founded already" in refusal(*fleet.helm("install", "--set=founding=true"))
     fleet.api.helm(*fleet.helm("install", "--wait"))
     fleet.batches = 0  # They ended with the owners.

@@ -57,6 +57,15 @@ def test_a_pool_serves_nothing_once_its_removal_is_told(cluster, store):
     owner.kill()
 
 
+def test_a_pool_serves_nothing_once_the_status_has_it_as_removed(cluster, store):
+    owner = cluster.owners[0]
+    wait_until(lambda: hits(store), "it has local hits")
+    with owner.paused(), running(BIN / "poolkv", "remove", owner.name, "--dir", cluster.dir):
+        wait_until(lambda: cluster.status()["owners"][0]["state"] == "removed", "it is removed")
+        assert not hits(store)
+    owner.kill()
+
+
 def test_a_pool_serves_nothing_once_its_succession_is_told(cluster, store):
     owner = cluster.owners[0]
     successor = owner.argv_with("--socket", cluster.dir / "successor.sock")

@@ -1,4 +1,4 @@
-"""Bugs 2 and 3: neither `/readyz` nor `poolkv wait` lets the next owner stop too soon."""
+"""Bugs 2, 3 and 57: no owner stops too soon, whether by `/readyz`, `poolkv wait` or by itself."""
 
 import os
 import signal
@@ -6,9 +6,10 @@ import subprocess
 import time
 from contextlib import ExitStack
 
+import pytest
+
 from harness import BIN, KIB, MIB, PATIENCE, payload, put_eventually, read, running, wait_until
 from hosts import masters_at
-from known_bugs import known_bug, promise
 from network import dropping, throttled
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -75,9 +76,18 @@ def times_stayed(owner):
     return owner.log().count("staying beyond")
 
 
+def has_decided(owner):
+    return times_stayed(owner) or not owner.is_running()
+
+
+def stop_together(owners):
+    for owner in owners:
+        os.kill(owner.pid, signal.SIGTERM)
+
+
 def stop_and_see_it_stay(owner):
     os.kill(owner.pid, signal.SIGTERM)
-    wait_until(lambda: times_stayed(owner) or not owner.is_running(), "it has decided")
+    wait_until(lambda: has_decided(owner), "it has decided")
     assert owner.is_running()
 
 
@@ -112,7 +122,7 @@ def test_an_owner_stays_with_its_last_copies_through_an_outage_of_the_masters(ho
     leaver = owners[0]
     with dropping(*MASTERS_LINKS):
         stop_and_see_it_stay(leaver)
-        # It says so every five seconds, and gives up on a fleet that has gone after ten.
+        # It says so every five seconds.
         wait_until(lambda: times_stayed(leaver) >= 4 or not leaver.is_running(), "it has waited")
         assert leaver.is_running()
     assert leaver.exit_status() == 0
@@ -120,19 +130,17 @@ def test_an_owner_stays_with_its_last_copies_through_an_outage_of_the_masters(ho
     assert not lost(hosts, owners[1], values)
 
 
-@known_bug(2)
 def test_an_owner_stays_with_its_last_copies_while_it_is_cut_off_from_all_others(hosts):
     owners = start_fleet(hosts, replicas=1)
     values = pin_values(hosts, owners)
     leaver = owners[0]
     with dropping(*MASTERS_LINKS, *DATA_LINKS):
-        os.kill(leaver.pid, signal.SIGTERM)
-        wait_until(lambda: times_stayed(leaver) >= 8 or not leaver.is_running(), "it has waited")
+        stop_and_see_it_stay(leaver)
+        wait_until(lambda: times_stayed(leaver) >= 4 or not leaver.is_running(), "it has waited")
+        assert leaver.is_running()
     assert leaver.exit_status() == 0
     leaver.restart()
-    wait_until(leaver.is_ready, "its successor is ready")
-    with promise():
-        assert not lost(hosts, owners[1], values)
+    assert not lost(hosts, owners[1], values)
 
 
 def test_an_owner_that_stood_still_does_not_take_its_fleet_for_gone(hosts):
@@ -147,15 +155,49 @@ def test_an_owner_that_stood_still_does_not_take_its_fleet_for_gone(hosts):
     assert not lost(hosts, owners[1], values)
 
 
-def test_owners_that_all_stop_after_their_masters_do_not_wait_for_each_other(hosts):
+@pytest.mark.parametrize("cut", [(), MASTERS_LINKS], ids=["with masters", "without masters"])
+def test_a_whole_fleet_stops_at_the_second_signal_that_its_logs_ask_for(hosts, cut):
     owners = start_fleet(hosts, replicas=1)
     pin_values(hosts, owners)
-    with dropping(*MASTERS_LINKS):
+    with dropping(*DATA_LINKS, *cut):  # Or the first to stop could move all its values.
+        stop_together(owners)
+        wait_until(lambda: all(map(has_decided, owners)), "all have decided")
         for owner in owners:
-            os.kill(owner.pid, signal.SIGTERM)
-        for owner in owners:
+            assert owner.is_running()
+            assert "whole fleet is shut down, send a second signal" in owner.log()
+            owner.terminate()
+
+
+def replace_as_they_end(owners):
+    """As a DaemonSet does."""
+    old = list(owners)
+
+    def are_replaced():
+        for owner in [each for each in old if not each.is_running()]:
             assert owner.exit_status() == 0
-            assert "stopping with the last live copies" in owner.log()
+            owner.restart()
+            old.remove(owner)
+        return not old
+
+    wait_until(are_replaced, "every owner is replaced")
+
+
+def test_all_owners_may_be_stopped_at_once_for_an_upgrade(hosts):
+    owners = start_fleet(hosts, owners=4)
+    values = pin_values(hosts, owners)
+    stop_together(owners)
+    replace_as_they_end(owners)
+    assert not lost(hosts, owners[0], values)
+
+
+def test_all_owners_may_be_stopped_at_once_while_the_masters_are_away(hosts):
+    owners = start_fleet(hosts, owners=4)
+    values = pin_values(hosts, owners)
+    with dropping(*MASTERS_LINKS):
+        stop_together(owners)
+        wait_until(lambda: all(map(has_decided, owners)), "all have decided")
+    replace_as_they_end(owners)
+    assert not lost(hosts, owners[0], values)
 
 
 def test_a_second_signal_gives_the_last_copies_up(hosts):

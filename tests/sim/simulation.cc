@@ -394,12 +394,9 @@ void Simulation::drain_all_but_one() {
   }
   world_.run_for(1ms);
   const bool is_overdue = world_.chance(0.5);  // As with a --drain-timeout of zero.
-  const auto may_go = [&](const owner::Departure& departure) {
-    return departure.is_complete() || (is_overdue && !departure.must_stay());
-  };
   await([&]() -> std::string {
     for (OwnerProcess* owner : leaving) {
-      if (owner->is_running() && may_go(owner->core().departure())) {
+      if (owner->is_running() && owner->core().try_to_go(is_overdue, owner->clock())) {
         owner->kill();
       }
     }

@@ -46,7 +46,8 @@ owners:
   hostNetwork: false         # If true, values bypass the pods' network, on ports 7200 and 9200.
   hostPID: true              # Before Linux 6.5, an owner needs it to see that a worker has died.
   drainSeconds: 60           # How long an owner that is stopped may move its values away.
-  lastCopySeconds: 86400     # And how much longer, while it has some value's last copy.
+  lastCopySeconds: 31536000  # And how much longer, while it has some value's last copy. Then it is killed.
+  replaceUnready: false      # If true, an upgrade may begin while several owners are not ready.
   nodeSelector: {}
   tolerations:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}

@@ -47,6 +47,8 @@ class Owner {
 
   // Asks the masters to move this owner's values away.
   void leave() { departure_.begin(); }
+  // Whether it can now stop without losing a value. If so, it must.
+  bool try_to_go(bool is_overdue, Time now);
   const Departure& departure() const { return departure_; }
 
   void set_least_hedge_delay(Duration delay) { links_.hedge_policy().set_least_delay(delay); }
@@ -78,7 +80,7 @@ class Owner {
   Fleet fleet_{context_, links_};
   Prober prober_{context_, fleet_};
   Copies copies_{context_, links_};
-  Departure departure_{context_, links_, fleet_, copies_};
+  Departure departure_{context_, fleet_, copies_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, copies_};
@@ -97,8 +99,8 @@ class Owner {
              reservations_, window_, writes_, auditor_, verifier_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
-  Repairs repairs_{context_,  links_,   copies_,  fetcher_, writes_,
-                   replicas_, auditor_, disowns_, scrubber_};
+  Repairs repairs_{context_, links_,    fleet_,   copies_,  fetcher_,
+                   writes_,  replicas_, auditor_, disowns_, scrubber_};
 
   Ticker chores_{25ms};
   Ticker renewals_{protocol::kRenewalInterval};

@@ -121,12 +121,15 @@ void Daemon::collect(service::Metrics& metrics) {
 
 void Daemon::on_stop_signal() {
   if (leave_by_) {
-    spdlog::warn("stopping at once");
+    size_t last_copies = 0;
+    tell([&](Time) { last_copies = core_.departure().last_copies(); });
+    spdlog::warn("stopping at once, with what may be the last copies of {} values", last_copies);
     loop_.stop();
     return;
   }
   spdlog::info(
-      "moving values away for {}, and last copies for longer; a second signal stops at once",
+      "moving values away for {}, and last copies for as long as it takes; a second signal stops "
+      "at once",
       service::format_duration(drain_timeout_));
   leave_by_ = Clock::now() + drain_timeout_;
   tell([&](Time) { core_.leave(); });
@@ -207,28 +210,26 @@ void Daemon::explain_unreadiness() {
 }
 
 void Daemon::stop_when_drained() {
-  const bool is_overdue = Clock::now() >= *leave_by_;
   std::unique_lock lock(mutex_);
-  const Departure& departure = core_.departure();
-  const bool is_complete = departure.is_complete();
-  const bool stops = is_complete || (is_overdue && !departure.must_stay());
-  if (!stops && !(Clock::now() > *leave_by_ + 1s && complaints_.due(Clock::now()))) {
-    return;
-  }
-  const size_t last_copies = departure.last_copies();
+  const Time now = Clock::now();
+  const bool goes = core_.try_to_go(now >= *leave_by_, now);
+  const bool is_drained = core_.departure().is_drained();
+  const bool complains = !goes && now > *leave_by_ + 1s && complaints_.due(now);
+  const size_t last_copies = complains ? core_.departure().last_copies() : 0;
   lock.unlock();
-  if (!stops) {
+  if (complains) {
     spdlog::warn(
-        "staying beyond the --drain-timeout, since {} values have no other live copy. The "
-        "masters must be in reach, and another live owner must have room for them; a second signal "
-        "stops at once, and gives them up",
+        "staying beyond the --drain-timeout, since {} values have no other holder that is known to "
+        "stay. To move them, the masters must be in reach, and a live owner must have room. To "
+        "give "
+        "them up, as when the whole fleet is shut down, send a second signal: `systemctl kill "
+        "poolkv-owner`, or `kubectl delete pod NAME --now`",
         last_copies);
+  }
+  if (!goes) {
     return;
   }
-  if (last_copies > 0) {
-    spdlog::error("stopping with the last live copies of {} values, since {}", last_copies,
-                  is_complete ? "no other owner stays" : "the rest of the fleet is out of reach");
-  } else if (is_complete) {
+  if (is_drained) {
     spdlog::info("stopping: nothing is left to move");
   } else {
     spdlog::warn("stopping at the --drain-timeout; the rest will be repaired from other copies");

@@ -40,4 +40,25 @@
   {{- if and .Release.IsInstall (not .Values.founding) (not $volumes) }}
   {{- fail "the masters have no volumes; to found a new, empty fleet, install with --set founding=true" }}
   {{- end }}
+
+  {{- $owners := list }}
+  {{- $unready := list }}
+  {{- range (lookup "v1" "Pod" .Release.Namespace "").items }}
+    {{- $labels := .metadata.labels | default dict }}
+    {{- if and (eq (get $labels "app.kubernetes.io/instance") $.Release.Name) (eq (get $labels "app.kubernetes.io/component") "owner") }}
+      {{- $owners = append $owners .metadata.name }}
+      {{- $pod := . }}
+      {{- range .status.conditions }}
+        {{- if and (eq .type "Ready") (ne .status "True") (eq $pod.status.phase "Running") }}
+        {{- $unready = append $unready $pod.metadata.name }}
+        {{- end }}
+      {{- end }}
+    {{- end }}
+  {{- end }}
+  {{- if and .Release.IsInstall $owners }}
+  {{- fail (printf "%d owners of an earlier release still keep its values; give those up with `kubectl --namespace %s delete pods --selector app.kubernetes.io/instance=%s --now`" (len $owners) .Release.Namespace .Release.Name) }}
+  {{- end }}
+  {{- if and (gt (len $unready) 1) (not .Values.owners.replaceUnready) }}
+  {{- fail (printf "%d owners are not ready, such as %s, and Kubernetes would stop them all at once; mend what their logs and `poolkv status` say, or, if this upgrade is the remedy, add --set owners.replaceUnready=true" (len $unready) (first $unready)) }}
+  {{- end }}
 {{- end }}

@@ -6,80 +6,80 @@ namespace poolkv::owner {
 
 namespace {
 
-// These outlast a failover, yet let an owner stop when its whole fleet is being shut down.
-constexpr Duration kPatienceWithRoot = 3s;
-constexpr Duration kPatienceWithFleet = 10s;
+// Notes may be slow or lost, but an owner that answered long ago may have died since.
+constexpr Duration kAnswerGoodFor = protocol::kSilentAfter;
 
 }  // namespace
 
 void Departure::begin() {
-  began_ = context_.now;
+  stage_ = Stage::kStopping;
   fleet_.leave();
 }
 
-// Time in which this owner stood still says nothing about the others.
-void Departure::step() {
-  if (context_.now - std::exchange(last_step_, context_.now) > protocol::kSilentAfter) {
-    heard_of_fleet_ = context_.now;
+void Departure::ask_others() {
+  if (stage_ != Stage::kStopping) {
+    return;
+  }
+  for (const Incarnation other : fleet_.others_present()) {
+    fleet_.post(other, protocol::Leaving{context_.self, context_.now});
   }
 }
 
-bool Departure::is_complete() const {
-  if (fleet_.is_live(context_.self)) {
-    return false;
+// Of owners that stop together the oldest goes first, or each would undo the other's answers.
+void Departure::on_leaving(const protocol::Leaving& leaving) {
+  if (stage_ == Stage::kServing || (stage_ == Stage::kStopping && leaving.sender < context_.self)) {
+    last_answered_ = context_.now;
+    fleet_.post(leaving.sender, protocol::Staying{context_.self, leaving.asked_at});
   }
+}
+
+void Departure::on_staying(const protocol::Staying& staying) {
+  if (fleet_.find(staying.sender) != nullptr && staying.asked_at <= context_.now) {
+    Time& asked_at = answers_[staying.sender];
+    asked_at = std::max(asked_at, staying.asked_at);
+  }
+}
+
+bool Departure::try_to_go(bool is_overdue) {
+  const auto keeps_it_here = [&](const Copy& copy) {
+    return may_be_last(copy) && (!is_overdue || enforced(Safeguard::kKeepLastCopies));
+  };
+  if ((is_overdue || is_drained()) && std::ranges::none_of(copies_.by_slot(), keeps_it_here)) {
+    stage_ = Stage::kGone;
+  }
+  return stage_ == Stage::kGone;
+}
+
+bool Departure::is_drained() const {
   const Space& space = copies_.space();
   const size_t kept = space.count(BlockState::kSaved) + space.count(BlockState::kPinned) +
                       space.count(BlockState::kPending);
-  if (kept == 0 || !fleet_.has_one_that_stays()) {
-    return true;
-  }
-  // With fewer than R machines left not every copy can move, but each value's last one can.
-  const auto is_last = [&](const Copy& copy) {
-    return copy.role == Role::kSaved && is_only_here(copy);
-  };
-  return fleet_.live_machines() < context_.settings.replicas &&
-         std::ranges::none_of(copies_.by_slot(), is_last);
-}
-
-bool Departure::must_stay() const {
-  if (!fleet_.has_one_that_stays() || has_fleet_gone() || !enforced(Safeguard::kKeepLastCopies)) {
-    return false;
-  }
-  // Of two holders that leave at once, the one that the root records second knows of the other.
-  if (fleet_.is_live(context_.self) && context_.now < began_ + kPatienceWithRoot) {
-    return true;
-  }
-  return std::ranges::any_of(copies_.by_slot(), [&](const Copy& copy) {
-    // Another owner's put may have been committed with this copy, and the news be on its way.
-    const bool may_be_saved =
-        copy.role == Role::kSaved ||
-        (copy.role == Role::kPending && copy.whole && copy.value.id.writer != context_.self);
-    return may_be_saved && is_only_here(copy);
-  });
+  return !fleet_.is_live(context_.self) &&
+         (kept == 0 || fleet_.live_machines() < context_.settings.replicas);
 }
 
 size_t Departure::last_copies() const {
-  return std::ranges::count_if(copies_.by_slot(), [&](const Copy& copy) {
-    return copy.role == Role::kSaved && is_only_here(copy);
-  });
+  return std::ranges::count_if(copies_.by_slot(),
+                               [&](const Copy& copy) { return may_be_last(copy); });
 }
 
-// Masters that are out of reach may come back, and that is worth waiting for while others do.
-bool Departure::has_fleet_gone() const {
-  Time heard = heard_of_fleet_;
-  for (size_t shard = 1; shard <= context_.settings.shards; ++shard) {
-    heard = std::max(heard, links_.served_until(static_cast<GroupId>(shard)));
+bool Departure::may_be_last(const Copy& copy) const {
+  if (copy.ended) {
+    return false;
   }
-  return last_step_ >= heard + kPatienceWithFleet;
+  const auto holders = protocol::named(copy.holders);
+  if (copy.role == Role::kPending) {
+    // Another's put or a repair may be committed with this copy before this owner hears of it.
+    return copy.value.id.writer != context_.self || !holders.empty();
+  }
+  return copy.role == Role::kSaved &&
+         std::ranges::none_of(holders, [&](Incarnation holder) { return can_count_on(holder); });
 }
 
-// A holder that is silent may be dead, and one that is draining may go first.
-bool Departure::is_only_here(const Copy& copy) const {
-  return !copy.ended &&
-         std::ranges::none_of(protocol::named(copy.holders), [&](Incarnation holder) {
-           return holder != context_.self && fleet_.is_live(holder);
-         });
+bool Departure::can_count_on(Incarnation holder) const {
+  const auto answer = answers_.find(holder);
+  return answer != answers_.end() && answer->second > last_answered_ &&
+         context_.now < answer->second + kAnswerGoodFor && fleet_.find(holder) != nullptr;
 }
 
 }  // namespace poolkv::owner

@@ -1,39 +1,49 @@
 #pragma once
 
+#include <map>
+
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/copies.h"
 
 namespace poolkv::owner {
 
-// When an owner that has been told to stop may go.
+// When an owner that has been told to stop may go: only once, for each value that is saved here,
+// another holder has itself answered that it is still there. The roster cannot say that, since the
+// masters may be away, and silence never says that a value is not wanted any more.
+//
+// An owner that answers forgets the answers that it has had. So in a chain of owners that count on
+// each other, each has asked later than the one before, and the chain cannot be a circle.
 class Departure {
  public:
-  Departure(const Context& context, const MasterLinks& links, Fleet& fleet, const Copies& copies)
-      : context_(context), links_(links), fleet_(fleet), copies_(copies) {}
+  Departure(const Context& context, Fleet& fleet, const Copies& copies)
+      : context_(context), fleet_(fleet), copies_(copies) {}
 
   // Asks the masters to move this owner's values away.
   void begin();
-  void step();
-  // An owner that is not leaving has answered, so the fleet is not being shut down.
-  void on_sign_of_fleet() { heard_of_fleet_ = context_.now; }
-  // Whether nothing is saved here any more, or nothing that would be lost and can still be moved.
-  bool is_complete() const;
-  // Whether it should outstay its timeout: some value would end with it, and can still be moved.
-  bool must_stay() const;
-  // How many values would end with it.
+  void ask_others();
+  void on_leaving(const protocol::Leaving& leaving);
+  void on_staying(const protocol::Staying& staying);
+
+  // `is_overdue` says that its time for moving values is over. Once this is true the owner must
+  // stop, and it lets no other count on it any more.
+  bool try_to_go(bool is_overdue);
+  // Whether nothing is saved here any more, or too few machines are left to take more of it.
+  bool is_drained() const;
+  // How many values might end with it.
   size_t last_copies() const;
 
  private:
-  bool has_fleet_gone() const;
-  bool is_only_here(const Copy& copy) const;
+  enum class Stage : uint8_t { kServing, kStopping, kGone };
+
+  bool may_be_last(const Copy& copy) const;
+  bool can_count_on(Incarnation holder) const;
 
   const Context& context_;
-  const MasterLinks& links_;
   Fleet& fleet_;
   const Copies& copies_;
-  Time began_;
-  Time heard_of_fleet_;
-  Time last_step_;
+  Stage stage_ = Stage::kServing;
+  Time last_answered_;
+  std::map<Incarnation, Time> answers_;  // With when each was asked for.
 };
 
 }  // namespace poolkv::owner

@@ -62,10 +62,14 @@ bool Fleet::is_live(Incarnation owner) const {
   return member != nullptr && member->state == OwnerState::kLive;
 }
 
-bool Fleet::has_one_that_stays() const {
-  return std::ranges::any_of(members_, [&](const auto& entry) {
-    return entry.first != context_.self && !entry.second.leaving;
-  });
+std::vector<Incarnation> Fleet::others_present() const {
+  std::vector<Incarnation> others;
+  for (const auto& [incarnation, member] : members_) {
+    if (incarnation != context_.self && member.state != OwnerState::kSilent) {
+      others.push_back(incarnation);
+    }
+  }
+  return others;
 }
 
 void Fleet::suspect(Incarnation owner, Duration span) {

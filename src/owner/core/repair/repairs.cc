@@ -35,7 +35,8 @@ void Repairs::poll() {
 void Repairs::start(const protocol::Repair& repair) {
   const protocol::Value& value = repair.record.value;
   // That Disown is about the old copy. Until it is decided, it would hide the need for another.
-  if (disowns_.is_under_way(value.id)) {
+  // And an owner that is leaving could take the place of a last copy just as it goes.
+  if (disowns_.is_under_way(value.id) || fleet_.is_leaving()) {
     decline(value.key);
     return;
   }

@@ -9,11 +9,12 @@ namespace poolkv::owner {
 // Takes over the copies of owners that are gone or going, and fills vacancies, a few at a time.
 class Repairs {
  public:
-  Repairs(Context& context, MasterLinks& links, Copies& copies, Fetcher& fetcher,
-          ShardWrites& writes, Replicas& replicas, Auditor& auditor, const Disowns& disowns,
-          Scrubber& scrubber)
+  Repairs(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
+          Fetcher& fetcher, ShardWrites& writes, Replicas& replicas, Auditor& auditor,
+          const Disowns& disowns, Scrubber& scrubber)
       : context_(context),
         links_(links),
+        fleet_(fleet),
         copies_(copies),
         fetcher_(fetcher),
         writes_(writes),
@@ -38,6 +39,7 @@ class Repairs {
 
   Context& context_;
   MasterLinks& links_;
+  const Fleet& fleet_;
   Copies& copies_;
   Fetcher& fetcher_;
   ShardWrites& writes_;
