@@ -180,6 +180,7 @@ def replace_as_they_end(owners):
         return not old
 
     wait_until(are_replaced, "every owner is replaced")
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
 
 
 def test_all_owners_may_be_stopped_at_once_for_an_upgrade(hosts):
