@@ -69,7 +69,7 @@ def restore(store: poolkv.Client, keys: list[bytes]) -> DynamicCache:
 
 
 def save(store: poolkv.Client, keys: list[bytes], cache: DynamicCache, first_block: int) -> None:
-    """Writes the blocks straight into the pool."""
+    """Gathers each block in a slot."""
     sizes = [torch.Size(BLOCK_SHAPE).numel() * torch.float32.itemsize] * len(keys[first_block:])
     slots = store.reserve_many(keys[first_block:], sizes)
     for block, slot in enumerate(slots, start=first_block):

@@ -9,7 +9,8 @@ and `restore_into` passed the changed bytes on.
 **Fix.**
 
 - The pool is mapped read-only. Each open slot gets a mapping of its own, between unused pages, which ends before the
-  checksum is taken or the abort is sent (`client/attach/slot_mappings`). Its addresses then rest for 64 GiB of further slots.
+  checksum is taken or the abort is sent (`client/attach/lone_mapping`). Its addresses then rest for 64 GiB of further slots.
+  [Since then](#a-late-dma), only the client's own copy uses such a mapping.
 - Footprints are whole pages, so that such a mapping holds no neighbour.
 - The index and the owner's replies carry the checksum. The calls that copy out compare it, and report a bad copy to the
   owner, which rechecks and drops it. The calls that copy in compare the slot with its source after taking the checksum.
@@ -19,10 +20,8 @@ and `restore_into` passed the changed bytes on.
 
 **Tests.** `tests/regressions/test_stray_writes.py`.
 
-**What stays.** A view is not verified, for the reason measured below. A late DMA into a slot that another worker fills in
-place becomes part of its value. A worker that means harm can make its mapping writable again.
-The first two have tests that are expected to fail: `test_a_view_gives_no_damaged_value` and
-`test_a_late_write_does_not_become_part_of_a_value_that_is_filled_in_place`.
+**What stays.** A view is not verified, for the reason [measured below](#why-a-view-is-not-verified), and `test_a_view_gives_no_damaged_value` is
+expected to fail. A worker that means harm can make its mapping writable again.
 
 **Cost.** The layout of shared memory is version 9. A tiny value takes 4 KiB also in pools of 128 MiB or less. A process can
 have 16,382 slots open by default. A host that relied on reserved huge pages must give them back as ordinary memory.
@@ -37,5 +36,40 @@ Medians of two runs each, from Python, with two owners on one machine. **The mac
 | `restore_into` of 16 local blocks of 2 MiB | 0.69, 0.74 ms | 1.06, 1.26 ms |
 | A local hit, as a view | 0.6, 0.4 µs | 0.4, 0.4 µs |
 
-The checksum alone, on one core, took 267 µs for 2 MiB that were in no cache, and 44 µs for 2 MiB that had just been read. For
-256 KiB it took 33 and 4 µs. So a view of a block cannot be verified within the 20 µs of a local hit.
+## A late DMA
+
+**How it showed.** A device writes through pages that it has pinned, whatever has become of their mapping. With io_uring's registered buffers as the
+device, a write after an abort became part of the value of the next worker to fill that room, and one after a commit changed the saved copy.
+
+**Tried first.** Punching a hole in the room before it goes to another writer, so that it gets fresh pages. In small pages that worked. In a
+huge page it did not: the kernel cannot split one that is pinned, so it only zeroed the range, and the late write still landed there.
+
+**Fix.** No pool page is ever writable at an address that the caller knows. A slot's buffer is fresh private memory, and its commit is the copy that
+a `put` makes. The kernel keeps pinned pages from everybody else. A closed client can no longer write to the pool at all, so the owner's
+record of slots that were left open is gone, and the status again names only views as leases.
+
+**Tests.** `test_a_late_dma_changes_no_value` and `test_between_its_calls_a_worker_can_write_nowhere_in_the_pool`. Both fail at d6e4290.
+`test_a_slots_addresses_are_used_again_only_after_their_rest_and_are_then_clean` runs the reuse of addresses, which had no test.
+
+**Cost.** A slot is no longer written straight into the pool: it costs a copy and fresh pages, and a worker needs memory for its open slots. The engines
+use `save`, which is unchanged. From Python, with a load of 56 on 32 cores, medians of 40 in two runs each:
+
+| 32 MiB, to two owners | d6e4290 | With the fix |
+|---|---|---|
+| In slots of 2 MiB | 20, 20 ms | 25, 26 ms |
+| In slots of 256 KiB | 29, 34 ms | 60, 65 ms |
+| `put_many` of 2 MiB each | 15, 17 ms | 14, 16 ms |
+
+## Why a view is not verified
+
+A local hit may take 20 µs. These are the *fastest* of 200 tries (15 for the last row) on one core of a Xeon, so the machine's load does not count against them:
+
+| µs | CRC32C, in no cache | CRC32C, just read | Only loading a byte of each line, in no cache |
+|---|---|---|---|
+| 64 KiB | 6.5 | 1.1 | 5.0 |
+| 256 KiB | 23 | 4.0 | 19 |
+| 2 MiB | 198 | 81 | 158 |
+| 64 MiB | 7,850 | 8,081 | 5,704 |
+
+Any check must read every byte, and for a block that alone takes eight times too long, so no faster checksum would do. Values under about 128 KiB
+could be verified in time. But no check at the start protects a view from memory that fails while it is held, and blocks are larger.

@@ -230,21 +230,27 @@ def address_of(buffer) -> int:
     return np.frombuffer(buffer, np.uint8).ctypes.data
 
 
+def pool_files(owner: Node) -> Iterator[Path]:
+    for path in Path(f"/proc/{owner.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if "poolkv-pool" in os.readlink(path):
+                yield path
+
+
 @contextmanager
 def back_door(owner: Node, address: int) -> Iterator[Callable[[bytes], object]]:
-    """Gives a way to write where this view or slot now lies in the owner's pool.
+    """Gives a way to write where this view now lies in the owner's pool.
 
-    No mapping stops it, as none stops a late DMA or failing memory.
+    No mapping stops it, as none stops failing memory.
     """
     for line in Path("/proc/self/maps").read_text().splitlines():
         span, _, offset, _, inode = line.split()[:5]
         begin, end = (int(bound, 16) for bound in span.split("-"))
         if begin <= address < end:
             break
-    for path in Path(f"/proc/{owner.pid}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            if "poolkv-pool" in os.readlink(path) and path.stat().st_ino == int(inode):
-                break
+    for path in pool_files(owner):
+        if path.stat().st_ino == int(inode):
+            break
     else:
         raise AssertionError(f"the address is not in {owner.name}'s pool")
     with path.open("r+b") as pool:

@@ -1,5 +1,5 @@
 // The poolkv client. A worker talks only to the owner on its own host, and reads and writes that
-// owner's pool in place.
+// owner's pool itself.
 #pragma once
 
 #include <poolkv/lease.h>
@@ -54,7 +54,7 @@ class POOLKV_API Client {
   std::vector<Result<bool>> contains_many(Keys keys, Timeout timeout = kDefaultTimeout,
                                           LookupOptions options = {});
 
-  // A chain written in place: reserve its blocks, fill them, and commit them in order.
+  // A chain written through slots: reserve its blocks, fill them, and commit them in order.
   std::vector<Result<Slot>> reserve_many(Keys keys, std::span<const size_t> sizes,
                                          Timeout timeout = kDefaultTimeout);
   std::vector<Result<>> commit_many(std::span<Slot> slots, PutOptions options = {},

@@ -42,7 +42,8 @@ class POOLKV_API View {
   bool was_local_ = false;
 };
 
-// Room in the pool for one value. Destroying it without a commit aborts the put.
+// Room in the pool for one value, and a buffer in this process's own memory, which a commit copies
+// there. Destroying it without a commit aborts the put.
 class POOLKV_API Slot {
  public:
   Slot(Slot&& other) noexcept = default;
@@ -54,8 +55,8 @@ class POOLKV_API Slot {
   // Returns once the value is saved. Whatever the result, the buffer is no longer the caller's,
   // and to touch it faults.
   Result<> commit(PutOptions options = {}, Timeout timeout = kDefaultTimeout);
-  // For a buffer that something may go on writing to. From now on a commit saves a copy, which
-  // needs room in the pool but none in the budget, and the slot and its buffer stay the caller's.
+  // For a buffer that something may go on writing to. From now on a commit takes other room,
+  // which does not count against the budget, and the slot and its buffer stay the caller's.
   void keep_after_commit() { is_kept_ = true; }
 
  private:
@@ -63,8 +64,8 @@ class POOLKV_API Slot {
   Slot() = default;
 
   client::AttachmentHandle attachment_;
-  MutableByteSpan buffer_;  // A mapping of its own, until the slot is sealed.
-  ByteSpan in_pool_;        // The same bytes, read-only.
+  MutableByteSpan buffer_;  // A mapping of its own.
+  ByteSpan in_pool_;        // Its room, read-only.
   uint32_t slot_ = 0;
   uint16_t segment_ = 0;
   bool is_kept_ = false;

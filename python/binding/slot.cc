@@ -67,9 +67,8 @@ void bind_slot(nb::module_& module) {
   slot.def("commit", &commit_one, "pin"_a = false, "if_absent"_a = false, timeout_argument(),
            R"(Returns once the value is saved. Whatever the result, the slot is used up.
 
-If a memoryview, array or tensor still refers to the slot, this costs a copy, and that object is
-left with bytes of its own. To avoid the copy, drop such objects first: releasing a memoryview is
-not enough.)");
+If a memoryview, array or tensor still refers to the slot, it keeps bytes of its own, and the slot
+counts against the budget until it is gone. Releasing a memoryview is not enough for that.)");
   slot.def("abort", &PySlot::release, "Gives the room back, once nothing refers to it.");
   bind_context_manager(slot, &PySlot::release);
 }

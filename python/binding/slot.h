@@ -27,8 +27,8 @@ class PySlot : public Memory {
 
 // Slots taken from Python, to be committed without the GIL.
 //
-// An array that outlives the commit could write to published bytes. So a slot that something
-// still refers to is copied to a new one, and the old one stays private until that is gone.
+// An array that outlives the commit would fault. So a slot that something still refers to is kept
+// until that is gone.
 class Commit {
  public:
   explicit Commit(nb::handle slots);

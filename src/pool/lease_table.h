@@ -30,9 +30,6 @@ class LeaseTable {
   void drop_claim(SlotId slot);
   bool open_view(SlotId slot);   // True for the first.
   bool close_view(SlotId slot);  // True for the last.
-  // A slot that is mapped for writing counts as a view of it.
-  void open_slot(SlotId slot) { counts_[raw(slot)] += kView; }
-  void close_slot(SlotId slot) { counts_[raw(slot)] -= kView; }
   bool holds(SlotId slot) const;
 
   // The hits that the owner has not collected in time are overwritten.
@@ -46,8 +43,8 @@ class LeaseTable {
   // without arriving. Only one of the two succeeds.
   bool arrive();
   bool turn_away();
-  // The worker's word that it will open no more views or slots. From then on only those that are
-  // open hold anything, whatever the owner has claimed or reserved for it.
+  // The worker's word that it will open no more views, and fill no more slots. From then on only
+  // open views hold anything, whatever the owner has claimed or reserved for it.
   void close();
   bool has_closed() const;
   // The worker's word that it will never again read or write the pool. It needs no socket, as a

@@ -51,7 +51,7 @@ MutableByteSpan Pool::bytes(Extent extent) const {
 
 void Pool::add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases) {
   const std::lock_guard lock(workers_mutex_);
-  workers_.push_back({worker, std::move(leases), {}});
+  workers_.push_back({worker, std::move(leases)});
 }
 
 bool Pool::remove_worker(WorkerId worker) {
@@ -102,25 +102,11 @@ void Pool::lend(WorkerId worker, SlotId slot) {
   }
 }
 
-void Pool::note_left_open(WorkerId worker, SlotId slot) {
-  const std::lock_guard lock(workers_mutex_);
-  const auto writer = std::ranges::find(workers_, worker, &Worker::id);
-  if (writer != workers_.end()) {
-    writer->left_open.resize(slot_limit(size_));
-    writer->left_open[raw(slot)] = true;
-  }
-}
-
-bool Pool::Worker::holds(SlotId slot) const {
-  if (!left_open.empty() && left_open[raw(slot)]) {
-    return leases->holds(slot) || !leases->is_intact();
-  }
-  return leases->holds(slot) && leases->is_intact();
-}
-
 bool Pool::is_leased(SlotId slot) const {
   const std::lock_guard lock(workers_mutex_);
-  return std::ranges::any_of(workers_, [&](const Worker& worker) { return worker.holds(slot); });
+  return std::ranges::any_of(workers_, [&](const Worker& worker) {
+    return worker.leases->holds(slot) && worker.leases->is_intact();
+  });
 }
 
 void Pool::collect_hits(std::vector<SlotId>& slots) {

@@ -34,7 +34,6 @@ class Pool final : public SharedIndexWriter {
   void unpublish(const Digest& key) override;
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override;
   void lend(WorkerId worker, SlotId slot) override;
-  void note_left_open(WorkerId worker, SlotId slot) override;
   bool is_leased(SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;
 
@@ -42,9 +41,6 @@ class Pool final : public SharedIndexWriter {
   struct Worker {
     WorkerId id;
     std::shared_ptr<LeaseTable> leases;
-    std::vector<bool> left_open;  // By slot. It stands in for the table, if that is overwritten.
-
-    bool holds(SlotId slot) const;
   };
 
   Pool(uint64_t size, Segments segments, SharedMemory index);

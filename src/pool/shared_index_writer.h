@@ -57,9 +57,6 @@ class SharedIndexWriter {
 
   // Takes a read lease in a worker's name. The worker releases it like any other.
   virtual void lend(WorkerId worker, SlotId slot) = 0;
-  // The reservation is ending without the worker's word, so the slot may still be open. If it is,
-  // it counts as leased.
-  virtual void note_left_open(WorkerId worker, SlotId slot) = 0;
   virtual bool is_leased(SlotId slot) const = 0;
 
   // Appends the slots that had local hits since the last call. A hint: workers write these.

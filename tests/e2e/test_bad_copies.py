@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from mmap import mmap
 
 import pytest
 
@@ -9,10 +10,9 @@ import poolkv
 from harness import (
     MIB,
     PATIENCE,
-    address_of,
-    back_door,
     metric,
     payload,
+    pool_files,
     put_eventually,
     read,
     spoil,
@@ -75,11 +75,8 @@ def test_a_write_after_a_commit_is_found_without_waiting_for_a_lap(start_cluster
     # The write has to land before the one check, so a stall of this process calls for another try.
     def late_write_is_found() -> bool:
         checked = metric(cluster.owners[0], "scrubbed_bytes_total")
-        slot = store.reserve("key", MIB)
-        with back_door(cluster.owners[0], address_of(slot)) as write:
-            write(VALUE)
-            slot.commit()
-            write(b"too late")
+        store.put("key", VALUE, timeout=PATIENCE)
+        spoil(cluster.owners[0], store, "key")
         wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") > checked, "a check")
         return try_read(store, "key") == VALUE
 
@@ -214,19 +211,26 @@ def test_a_value_with_no_good_copy_is_reported_lost_and_no_older_one_comes_back(
     assert [read(store, "key") for store in stores] == [None, None]
 
 
+def spoil_wherever(owner, value):
+    """For a copy of which there is no view yet."""
+    (path,) = pool_files(owner)
+    with path.open("r+b") as file, mmap(file.fileno(), 0) as pool:
+        pool.seek(pool.find(value))
+        pool.write(b"spoiled!")
+
+
 def test_a_put_whose_bytes_change_before_they_are_copied_is_refused(start_cluster):
     cluster = start_cluster(owners=2)
     store, writer = cluster.connect(0), cluster.owners[0]
     store.put("key", b"before")
-    slot = store.reserve("key", MIB)
     puts = metric(writer, "puts_begun_total")
 
-    with ThreadPoolExecutor() as pool, back_door(writer, address_of(slot)) as write:
+    with ThreadPoolExecutor() as pool:
         with cluster.owners[1].paused():
-            commit = pool.submit(slot.commit, timeout=PATIENCE)
+            put = pool.submit(store.put, "key", VALUE, timeout=PATIENCE)
             wait_until(lambda: metric(writer, "puts_begun_total") > puts, "it began")
-            write(b"too late")
+            spoil_wherever(writer, VALUE)
         with pytest.raises(poolkv.Refused, match="did not match their checksum"):
-            commit.result()
+            put.result()
 
     assert read(store, "key") == b"before"

@@ -1,7 +1,6 @@
 """What is closed, or forked off, holds nothing and keeps nobody waiting (bugs 34, 36 and 44)."""
 
 import asyncio
-import ctypes
 import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
@@ -166,11 +165,6 @@ def test_a_client_that_has_left_keeps_no_other_out(start_cluster):
         views.append(view_of_a_closed_client())
 
 
-def lease_tables() -> set[int]:
-    maps = Path("/proc/self/maps").read_text().splitlines()
-    return {int(line.split("-")[0], 16) for line in maps if "poolkv-leases" in line}
-
-
 def cut_connections_to(owner):
     for file in Path("/proc/self/fd").iterdir():
         with suppress(OSError), socket.fromfd(int(file.name), socket.AF_UNIX, 0) as connection:
@@ -178,28 +172,21 @@ def cut_connections_to(owner):
                 connection.shutdown(socket.SHUT_RDWR)
 
 
-def test_a_slot_that_was_left_open_goes_to_no_other_when_its_lease_table_is_overwritten(
-    start_cluster,
-):
+def test_a_slot_that_was_left_open_shares_no_bytes_with_the_values_that_get_its_room(start_cluster):
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16)
-    owner, other = cluster.owners[0], cluster.connect(0)
-    put_eventually(other, "viewed", bytes(MIB))
-    others = lease_tables()
-    store = cluster.connect(0)
-    (table,) = lease_tables() - others
-    view = store.get("viewed", timeout=PATIENCE)
-    other.delete("viewed", timeout=PATIENCE)
-    slot, aborted = store.reserve_many(["slot", "aborted"], [MIB, 2 * MIB], timeout=PATIENCE)
+    owner, store = cluster.owners[0], cluster.connect(0)
+    slot = store.reserve("slot", MIB, timeout=PATIENCE)
     slot.buffer[:] = payload("slot", MIB)
-    wait_until(lambda: metric(owner, "passing_bytes") == 4 * MIB, "all three are counted")
+    wait_until(lambda: metric(owner, "passing_bytes") == MIB, "its room is counted")
     cut_connections_to(owner)  # In Python, a slot keeps its client from closing otherwise.
-    aborted.abort()
-    wait_until(lambda: metric(owner, "passing_bytes") == 2 * MIB, "the owner knows of the close")
+    wait_until(lambda: metric(owner, "passing_bytes") == 0, "the owner takes the room back")
 
-    ctypes.memset(table, 0xFF, 8)
-    wait_until(lambda: metric(owner, "passing_bytes") < 2 * MIB, "the view has lost its lease")
-    view.release()
-    for number in range(50):
-        put_eventually(other, f"{number}", bytes(MIB))
-
+    other, keys = cluster.connect(0), [f"{number}" for number in range(50)]
+    for key in keys:
+        put_eventually(other, key, bytes(MIB))
     assert bytes(slot) == payload("slot", MIB)
+
+    slot.buffer[:] = payload("late", MIB)
+    with pytest.raises(poolkv.Refused, match="closed"):
+        slot.commit(timeout=PATIENCE)
+    assert {read(other, key) for key in keys} - {None} == {bytes(MIB)}

@@ -9,21 +9,23 @@ from mmap import MADV_REMOVE, PAGESIZE, mmap
 from pathlib import Path
 
 import pytest
+from pinning import pinned
 
 import poolkv
 from harness import (
     MIB,
     PATIENCE,
     address_of,
-    back_door,
     complaint,
     metric,
     payload,
+    pool_files,
     put_eventually,
     read,
     running,
     spoil,
     wait_until,
+    worker,
 )
 from known_bugs import known_bug, promise
 
@@ -79,34 +81,31 @@ def test_a_write_outside_an_open_slot_faults_and_changes_no_value(start_cluster,
     assert careless.returncode == -signal.SIGSEGV
 
 
-def pool_mappings(owner, access):
-    """The first page and the number of pages of each of this process's."""
-    pool = {line.split()[4] for line in maps_of(owner.pid) if "poolkv-pool" in line}
-    for line in maps_of("self"):
-        span, permissions, offset, _, inode = line.split()[:5]
-        if "poolkv-pool" in line and inode in pool and permissions.startswith(access):
-            begin, end = (int(bound, 16) for bound in span.split("-"))
-            yield int(offset, 16) // PAGESIZE, (end - begin) // PAGESIZE
-
-
 def maps_of(process):
     return Path(f"/proc/{process}/maps").read_text().splitlines()
 
 
-def test_a_small_slot_shares_no_page_with_another_value(cluster, store):
-    slots = store.reserve_many(list("abcdefgh"), [0, 1, 100, PAGESIZE + 1] * 2, timeout=PATIENCE)
-    mappings = list(pool_mappings(cluster.owners[0], "rw"))
-    assert sorted(pages for _, pages in mappings) == [1, 1, 1, 1, 2, 2]
-    assert len({first + page for first, pages in mappings for page in range(pages)}) == 8
-    assert store.commit_many(slots, timeout=PATIENCE) == [None] * 8
+def access_to_the_pool(owner) -> set[str]:
+    """The permissions of this process's mappings of it."""
+    pool = {line.split()[4] for line in maps_of(owner.pid) if "poolkv-pool" in line}
+    mappings = [line.split() for line in maps_of("self") if "poolkv-pool" in line]
+    return {fields[1] for fields in mappings if fields[4] in pool}
 
 
-def test_a_worker_with_no_open_slot_can_write_nowhere_in_the_pool(cluster, store, key):
+def test_a_small_value_shares_no_page_with_another(store, key):
+    """A worker maps whole pages for writing while it copies a value in."""
+    sizes = [1, 100, PAGESIZE + 1] * 2
+    keys = [f"{key}/{index}" for index in range(len(sizes))]
+    assert not any(store.put_many(keys, list(map(bytes, sizes)), timeout=PATIENCE))
+    views = [store.get(each, timeout=PATIENCE) for each in keys]
+    assert [address_of(view) % PAGESIZE for view in views] == [0] * len(sizes)
+
+
+def test_between_its_calls_a_worker_can_write_nowhere_in_the_pool(cluster, store, key):
     store.put(key, payload(key, MIB), timeout=PATIENCE)
     store.reserve(key, MIB, timeout=PATIENCE).abort()
-    with store.get(key, timeout=PATIENCE):
-        assert list(pool_mappings(cluster.owners[0], "r-"))
-        assert not list(pool_mappings(cluster.owners[0], "rw"))
+    with store.get(key, timeout=PATIENCE), store.reserve(key, MIB, timeout=PATIENCE):
+        assert access_to_the_pool(cluster.owners[0]) == {"r--s"}
 
 
 def test_slots_leave_a_process_the_mappings_that_it_needs(start_cluster):
@@ -122,7 +121,7 @@ def test_slots_leave_a_process_the_mappings_that_it_needs(start_cluster):
     assert 10 <= len(refusals) < 1000  # Earlier tests may have left this process some slots.
     assert "vm.max_map_count" in str(refusals[0])
     slots[0].buffer[0] = 7
-    with slots[0].buffer:  # So that the commit needs one more, for a copy.
+    with slots[0].buffer:  # So that the commit needs other room, and frees no mapping.
         slots[0].commit(timeout=PATIENCE)
     assert read(store, "0") == b"\7"
     slots.clear()
@@ -171,13 +170,11 @@ def test_a_hole_punched_in_the_pool_harms_neither_its_owner_nor_a_copy(unscrubbe
     owner, store = unscrubbed.owners[0], unscrubbed.connect(0)
     value, buffer = payload("key", MIB), bytearray(MIB)
     put_eventually(store, "key", value)
-    for path in Path(f"/proc/{owner.pid}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            if "poolkv-pool" in os.readlink(path):
-                with path.open("r+b") as file, mmap(file.fileno(), 0) as pool:
-                    # Reserved huge pages would go back to the host, and might not be had again.
-                    assert os.fstatvfs(file.fileno()).f_bsize == PAGESIZE
-                    pool.madvise(MADV_REMOVE)
+    for path in pool_files(owner):
+        with path.open("r+b") as file, mmap(file.fileno(), 0) as pool:
+            # Reserved huge pages would go back to the host, and might not be had again.
+            assert os.fstatvfs(file.fileno()).f_bsize == PAGESIZE
+            pool.madvise(MADV_REMOVE)
 
     assert got(store, ["key"], [buffer]) == []
 
@@ -188,28 +185,71 @@ def test_a_hole_punched_in_the_pool_harms_neither_its_owner_nor_a_copy(unscrubbe
 @known_bug(27)
 def test_a_view_gives_no_damaged_value(unscrubbed):
     owner, store = unscrubbed.owners[0], unscrubbed.connect(0)
-    put_eventually(store, "key", b"what was saved")
+    block = payload("key", 2 * MIB)  # Too large to be read in the time of a local hit.
+    put_eventually(store, "key", block)
     spoil(owner, store, "key")
 
     with promise(), suppress(poolkv.Retry):
-        assert read(store, "key") == b"what was saved"
+        assert read(store, "key") == block
 
 
-@known_bug(27)
-def test_a_late_write_does_not_become_part_of_a_value_that_is_filled_in_place(unscrubbed):
-    owner, (store, elsewhere) = unscrubbed.owners[0], unscrubbed.connect_to_all()
-    value = b"what its worker wrote"
+@pytest.mark.parametrize("size", [100, 2 * MIB])
+@pytest.mark.parametrize("ending", ["abort", "commit"])
+def test_a_late_dma_changes_no_value(start_cluster, ending, size):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16)
+    owner, store, careless = cluster.owners[0], cluster.connect(0), cluster.connect(0)
+    value = payload("value", size)
+    slot = careless.reserve("first", size, timeout=PATIENCE)
+    slot.buffer[:] = value
 
-    def is_saved_despite_a_late_write():
-        with suppress(poolkv.Refused, poolkv.OutcomeUnknown):
-            slot = store.reserve("key", len(value), timeout=PATIENCE)
-            slot.buffer[:] = value
-            with back_door(owner, address_of(slot)) as write:
-                write(b"late")
+    with pinned(address_of(slot), size) as write:
+        if ending == "commit":
             slot.commit(timeout=PATIENCE)
-            return True
-        return False
+            write(b"late")
+            assert read(store, "first") == value
+        slot.abort()
+        careless.delete("first", timeout=PATIENCE)  # So the owner has heard of the abort too.
+        wait_until(lambda: metric(owner, "passing_bytes") == 0, "the room is free")
+        with store.reserve("second", size, timeout=PATIENCE) as other:
+            other.buffer[:] = value
+            write(b"late")
+            other.commit(timeout=PATIENCE)
 
-    wait_until(is_saved_despite_a_late_write, "it is saved")
-    with promise():
-        assert read(elsewhere, "key") == value
+    assert read(store, "second") == value
+
+
+REUSER = """
+import os
+os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Each would take addresses.
+import resource, sys, numpy, poolkv
+size = 4 << 20
+in_use = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+most = in_use + (2 << 30)
+resource.setrlimit(resource.RLIMIT_AS, (most, most))
+store = poolkv.connect(sys.argv[1], timeout=60)
+
+def reserve(key):
+    slot = store.reserve(key, size, timeout=60)
+    return slot, numpy.frombuffer(slot, numpy.uint8).ctypes.data
+
+held, held_at = reserve("held")
+held.buffer[:] = b"h" * size
+last_use, rests = {}, []
+for turn in range(2 * most // size):  # Without any reuse, the addresses would run out.
+    slot, address = reserve("passing")
+    assert not held_at - size < address < held_at + size
+    assert slot.buffer[0] == slot.buffer[-1] == 0
+    slot.buffer[0] = slot.buffer[-1] = 1
+    slot.abort()
+    rests += [turn - last_use[address]] if address in last_use else []
+    last_use[address] = turn
+held.commit(timeout=60)
+print(min(rests) * size >= most // 32)
+"""
+
+
+def test_a_slots_addresses_are_used_again_only_after_their_rest_and_are_then_clean(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=64)
+    with worker(REUSER, cluster.owners[0].socket) as reuser:
+        assert reuser.communicate(timeout=3 * PATIENCE)[0] == "True\n"
+    assert read(cluster.connect(0), "held") == b"h" * (4 * MIB)

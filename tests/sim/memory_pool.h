@@ -41,7 +41,6 @@ class MemoryPool : public pool::SharedIndexWriter {
     serving_[shard] = {epoch, deadline};
   }
   void lend(WorkerId worker, SlotId slot) override { leases_.emplace(slot, worker); }
-  void note_left_open(WorkerId /*worker*/, SlotId /*slot*/) override {}  // Its workers only die.
   bool is_leased(SlotId slot) const override {
     const auto lease = leases_.lower_bound({slot, WorkerId{}});
     return lease != leases_.end() && lease->first == slot;

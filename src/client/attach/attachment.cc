@@ -1,12 +1,27 @@
 #include "client/attach/attachment.h"
 
 #include <algorithm>
+#include <fstream>
 
-#include "client/attach/slot_mappings.h"
+#include "client/attach/lone_mapping.h"
 #include "client/errors.h"
 #include "pool/read_lease.h"
 
 namespace poolkv::client {
+namespace {
+
+// A buffer takes two of the kernel's mappings: itself, and the gap after it. The rest of the
+// program needs the other half, if only to allocate memory.
+size_t most_buffers() {
+  size_t most_mappings = 65530;
+  std::ifstream("/proc/sys/vm/max_map_count") >> most_mappings;
+  return most_mappings / 4;
+}
+
+const size_t kMostBuffers = most_buffers();
+std::atomic<size_t> buffers_of_this_process = 0;
+
+}  // namespace
 
 Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
     : segments_(handover.segments.size()),
@@ -88,14 +103,21 @@ Result<Slot> Attachment::open_slot(const protocol::Reservation& reservation, con
   slot.segment_ = segment;
   slot.key_high_ = key.high;
   slot.key_low_ = key.low;
-  const Result<MutableByteSpan> buffer = map_slot(slot.in_pool_);
+  return slot;
+}
+
+Result<Slot> Attachment::with_buffer(Slot slot) {
+  if (slot.in_pool_.empty()) {
+    return slot;
+  }
+  const Result<MutableByteSpan> buffer = buffers_of_this_process < kMostBuffers
+                                             ? map_fresh_pages_alone(slot.in_pool_.size())
+                                             : too_many_slots_error();
   if (!buffer) {
     return buffer.error();
   }
+  ++buffers_of_this_process;
   slot.buffer_ = *buffer;
-  if (!buffer->empty()) {
-    leases_->open_slot(reservation.slot);
-  }
   return slot;
 }
 
@@ -106,12 +128,11 @@ bool Attachment::verify(const View& view, uint32_t checksum) {
   return checksum == view.checksum_;
 }
 
-ByteSpan Attachment::seal(Slot& slot) {
+void Attachment::drop_buffer(Slot& slot) {
   if (!slot.buffer_.empty()) {
-    unmap_slot(std::exchange(slot.buffer_, {}));
-    slot.attachment_->leases_->close_slot(SlotId{slot.slot_});
+    unmap_alone(std::exchange(slot.buffer_, {}));
+    --buffers_of_this_process;
   }
-  return slot.in_pool_;
 }
 
 Result<AttachmentGuard> Attachment::acquire_owner_of(const Slot& slot) {
@@ -138,7 +159,7 @@ void Attachment::surrender(Slot& slot) {
 
 void Attachment::abandon(Slot& slot) {
   if (slot.attachment_ && slot.attachment_->fork_guard_.is_this_process()) {
-    seal(slot);
+    drop_buffer(slot);
     slot.attachment_->channel_->abandon(SlotId{slot.slot_});
     surrender(slot);
   }

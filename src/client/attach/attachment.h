@@ -53,7 +53,7 @@ class alignas(64) Attachment {
   // Turns a claim into a view, or else drops it: when over the budget, or retired.
   std::optional<View> open_view(SlotId slot, Extent extent, uint32_t checksum, bool was_local,
                                 uint64_t overdraft = 0);
-  // Maps a reservation for writing, or else gives it back.
+  // It has no buffer yet. Fails once retired.
   Result<Slot> open_slot(const protocol::Reservation& reservation, const Digest& key);
   // Gives back what late replies brought. True if there is more to wait for.
   bool do_chores();
@@ -63,14 +63,17 @@ class alignas(64) Attachment {
   static void release(View& view);
   // Whether the view's bytes should have this checksum. If not, its owner is told.
   static bool verify(const View& view, uint32_t checksum);
-  // Takes away the right to write, and gives the bytes. It may be repeated.
-  static ByteSpan seal(Slot& slot);
+  // For a slot that goes to the caller, who is never given pages of the pool to write to: a device
+  // could pin those, and write to them when they hold another value.
+  static Result<Slot> with_buffer(Slot slot);
+  static void drop_buffer(Slot& slot);
+  static ByteSpan room_of(const Slot& slot) { return slot.in_pool_; }
   static void abandon(Slot& slot);
   static bool is_kept(const Slot& slot) { return slot.is_kept_; }
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
   static Result<AttachmentGuard> acquire_owner_of(const Slot& slot);
   static protocol::FilledSlot describe(const Slot& slot);
-  static void surrender(Slot& slot);  // It is sealed, and the owner's from now on.
+  static void surrender(Slot& slot);  // It has no buffer, and is the owner's from now on.
 
  private:
   friend struct LeaveAttachment;

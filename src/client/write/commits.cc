@@ -2,40 +2,30 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "client/errors.h"
 #include "client/write/filling.h"
 
 namespace poolkv::client {
 namespace {
 
-Result<Filled> copy_of(Attachment& owner, const Slot& slot, size_t index, Deadline& deadline) {
-  const ByteSpan value = slot.buffer();
+Result<Slot> other_room_for(Attachment& owner, const Slot& slot, Deadline& deadline) {
   const Digest key = Attachment::describe(slot).key;
-  protocol::Reserve request{.sizes = {static_cast<uint32_t>(value.size())}, .copies_slots = true};
+  protocol::Reserve request{.sizes = {static_cast<uint32_t>(slot.buffer().size())},
+                            .copies_slots = true};
   auto rooms = ask_for_room(owner, std::move(request), {&key, 1}, deadline);
-  Result<Slot> copy = rooms ? std::move(rooms->front().slot) : lost_slot_error();
-  const Result<uint32_t> checksum =
-      copy ? fill(copy->buffer(), {&value, 1}, deadline) : copy.error();
-  if (!checksum) {
-    return checksum.error();
-  }
-  return Filled{index, *std::move(copy), *checksum};
+  return rooms ? std::move(rooms->front().slot) : lost_slot_error();
 }
 
 Result<Filled> prepare(Attachment& owner, Slot& slot, size_t index, Deadline& deadline) {
-  if (Attachment::is_kept(slot)) {
-    return copy_of(owner, slot, index, deadline);
+  const ByteSpan value = slot.buffer();
+  Result<Slot> target =
+      Attachment::is_kept(slot) ? other_room_for(owner, slot, deadline) : std::move(slot);
+  const Result<uint32_t> checksum = target ? fill(*target, {&value, 1}, deadline) : target.error();
+  if (!checksum) {
+    return checksum.error();
   }
-  Filled filled{index, std::move(slot), 0};
-  const ByteSpan value = Attachment::seal(filled.slot);
-  const auto step = [&](size_t offset, size_t length) {
-    filled.checksum = crc32c(value.subspan(offset, length), filled.checksum);
-  };
-  if (!deadline.copy_in_steps(value.size(), step)) {
-    return late_copy_error(ErrorCode::kRefused);
-  }
-  return filled;
+  Attachment::drop_buffer(*target);
+  return Filled{index, *std::move(target), *checksum};
 }
 
 }  // namespace
@@ -62,7 +52,7 @@ bool Commits::start(Attachment& owner, std::span<Filled> window) {
     request.slots.back().checksum = filled.checksum;
     request.slots.back().position = position_of(filled.index);
     indexes.push_back(filled.index);
-    bytes += Attachment::seal(filled.slot).size();
+    bytes += Attachment::room_of(filled.slot).size();
   }
   while (owner.channel().is_crowded() && finish_oldest()) {
   }

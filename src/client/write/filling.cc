@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "base/checksum.h"
-#include "client/attach/slot_mappings.h"
+#include "client/attach/lone_mapping.h"
 #include "client/errors.h"
 
 namespace poolkv::client {
@@ -14,8 +14,7 @@ using protocol::WriteOutcome;
 // Small enough that the checksum finds in the cache what the copy has just brought there.
 constexpr size_t kChunkBytes = 32 * kKiB;
 
-// False if the checksum may be of other bytes than those that were given. A DMA that is late for an
-// earlier slot can land in this one.
+// False if the checksum may be of other bytes than those that were given, or if those have changed.
 bool copy_with_checksum(ByteSpan from, std::byte* to, uint32_t& checksum) {
   for (size_t offset = 0; offset < from.size(); offset += kChunkBytes) {
     const size_t length = std::min(from.size() - offset, kChunkBytes);
@@ -28,35 +27,7 @@ bool copy_with_checksum(ByteSpan from, std::byte* to, uint32_t& checksum) {
   return true;
 }
 
-}  // namespace
-
-std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reserve request,
-                                              std::span<const Digest> keys, Deadline& deadline) {
-  // A copy replaces a slot, so it must be possible at the limit too.
-  const bool is_exempt = request.copies_slots;
-  const auto reply = owner.channel().ask<protocol::Reserved>(std::move(request), deadline);
-  std::vector<Room> rooms;
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (!reply) {
-      rooms.push_back({no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
-    } else if (const auto& given = reply->reservations.at(i);
-               given.outcome != WriteOutcome::kApplied) {
-      rooms.push_back({write_result(given.outcome, owner.limits()).error(),
-                       given.outcome == WriteOutcome::kOverBudget});
-    } else if (is_exempt || may_map_more_slots()) {
-      rooms.push_back({owner.open_slot(given, keys[i])});
-    } else {
-      owner.channel().abandon(given.slot);
-      rooms.push_back({too_many_slots_error(), /*over_budget=*/true});
-    }
-  }
-  if (owner.channel().is_closed()) {
-    return std::nullopt;
-  }
-  return rooms;
-}
-
-Result<uint32_t> fill(MutableByteSpan buffer, Pieces pieces, Deadline& deadline) {
+Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& deadline) {
   uint32_t checksum = 0;
   bool is_exact = true;
   for (const ByteSpan piece : pieces) {
@@ -73,6 +44,42 @@ Result<uint32_t> fill(MutableByteSpan buffer, Pieces pieces, Deadline& deadline)
     return changed_value_error();
   }
   return checksum;
+}
+
+}  // namespace
+
+std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reserve request,
+                                              std::span<const Digest> keys, Deadline& deadline) {
+  const auto reply = owner.channel().ask<protocol::Reserved>(std::move(request), deadline);
+  std::vector<Room> rooms;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (!reply) {
+      rooms.push_back({no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
+    } else if (const auto& given = reply->reservations.at(i);
+               given.outcome != WriteOutcome::kApplied) {
+      rooms.push_back({write_result(given.outcome, owner.limits()).error(),
+                       given.outcome == WriteOutcome::kOverBudget});
+    } else {
+      rooms.push_back({owner.open_slot(given, keys[i])});
+    }
+  }
+  if (owner.channel().is_closed()) {
+    return std::nullopt;
+  }
+  return rooms;
+}
+
+Result<uint32_t> fill(const Slot& slot, Pieces pieces, Deadline& deadline) {
+  const Result<MutableByteSpan> room =
+      map_again_alone(Attachment::room_of(slot), pool::Access::kReadWrite);
+  if (!room) {
+    return room.error();
+  }
+  // Also if an Interruptible throws.
+  const auto unmap = [](const MutableByteSpan* mapping) { unmap_alone(*mapping); };
+  const std::unique_ptr<const MutableByteSpan, decltype(unmap)> mapped(&*room);
+  pool::map_ahead(*room);  // Or each page's first write would fault.
+  return copy_pieces(*room, pieces, deadline);
 }
 
 }  // namespace poolkv::client

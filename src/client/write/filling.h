@@ -16,7 +16,8 @@ struct Room {
 std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reserve request,
                                               std::span<const Digest> keys, Deadline& deadline);
 
-// Gives the checksum of what was copied.
-Result<uint32_t> fill(MutableByteSpan buffer, Pieces pieces, Deadline& deadline);
+// Copies to the slot's room, and gives the checksum. This is the only time that a worker can write
+// to the pool, so it needs an AttachmentGuard: the owner takes a closed client's room back.
+Result<uint32_t> fill(const Slot& slot, Pieces pieces, Deadline& deadline);
 
 }  // namespace poolkv::client

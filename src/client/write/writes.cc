@@ -148,7 +148,7 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
   for (size_t i = 0; i < window.size(); ++i) {
     Room& room = (*rooms)[i];
     const Result<uint32_t> checksum =
-        room.slot ? fill(room.slot->buffer(), values_[window[i]], deadline_) : room.slot.error();
+        room.slot ? fill(*room.slot, values_[window[i]], deadline_) : room.slot.error();
     if (checksum) {
       filled.push_back({window[i], *std::move(room.slot), *checksum});
     } else {
@@ -224,7 +224,8 @@ std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t
       results[valid[first++]] = as_refusal(owner.error());
     } else if (auto rooms = reserve_window(**owner, keys, sizes, window, deadline)) {
       for (Room& room : *rooms) {
-        results[valid[first++]] = std::move(room.slot);
+        results[valid[first++]] =
+            room.slot ? Attachment::with_buffer(*std::move(room.slot)) : room.slot.error();
       }
     }
   }

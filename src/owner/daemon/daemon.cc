@@ -280,8 +280,8 @@ void Daemon::on_bad_copy(const protocol::Value& value, BadCopy what) {
   scrubber_.post([value, what] {  // A log that blocks must not hold the core's lock.
     if (what == BadCopy::kDamaged) {
       spdlog::error(
-          "dropped a damaged copy of {} ({} bytes): it no longer matches its checksum, so a worker "
-          "has written to it after a commit, or this host's memory is failing",
+          "dropped a damaged copy of {} ({} bytes): it no longer matches its checksum, so this "
+          "host's memory is failing, or a process has gone round the client to write to the pool",
           to_hex(value.key), value.size);
     } else {
       spdlog::warn("telling the masters that there is no good copy of {} here", to_hex(value.key));

@@ -220,9 +220,6 @@ void SocketGateway::hang_up(Worker& worker) {
 // Garbage in a table says nothing of what the worker reads, and would hold the whole pool. Its
 // reservations stay, since it can still write to those.
 void SocketGateway::disown(Worker& worker) {
-  if (worker.is_gone) {
-    return;  // It has no reservations now, and only the pool knows which slots it left open.
-  }
   if (pool_->remove_worker(worker.id)) {
     spdlog::warn("the worker with pid {} has overwritten its lease table, and lost its leases",
                  worker.peer.pid);

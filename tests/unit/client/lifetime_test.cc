@@ -45,13 +45,14 @@ TEST_F(Lifetime, AViewOutlivesItsValueAndItsClient) {
   EXPECT_TRUE(eventually([&] { return owner_->facts().workers == 1; }));
 }
 
-TEST_F(Lifetime, ASlotKeepsItsRoomAfterItsClientCloses) {
-  std::optional<Slot> slot = *Client::connect(socket_)->reserve("key", 10);
-  ASSERT_THAT(client_.put("other", value_), IsOk());
+TEST_F(Lifetime, ASlotKeepsItsBufferAndNoRoomAfterItsClientCloses) {
+  std::optional<Slot> slot = *Client::connect(socket_)->reserve("key", value_.size());
   ASSERT_TRUE(eventually([&] { return owner_->reserved() == 0; }));
-  EXPECT_EQ(owner_->leased(), 1) << "the lease table keeps it from then on";
-  EXPECT_THAT(slot->commit(), FailsWith(kRefused, "closed"));
   EXPECT_EQ(owner_->leased(), 0);
+  ASSERT_THAT(client_.put("other", value_), IsOk());  // It gets the same room.
+  std::ranges::fill(slot->buffer(), std::byte{1});
+  EXPECT_THAT(slot->commit(), FailsWith(kRefused, "closed"));
+  EXPECT_TRUE(holds(client_.get("other"), value_));
 }
 
 TEST_F(Lifetime, CallsCarryOnWithTheNextOwner) {
@@ -104,7 +105,7 @@ TEST_F(Lifetime, AForkedChildLeavesItsParentsLeasesAlone) {
     return refused && mappings_of("poolkv") == 0 ? 0 : 1;
   });
   EXPECT_EQ(child.wait(), 0);
-  EXPECT_EQ(owner_->leased(), 2) << "the view and the slot";
+  EXPECT_EQ(owner_->leased(), 1);
   EXPECT_THAT(slot->commit(), IsOk());
 }
 
@@ -142,8 +143,7 @@ TEST(Worker, KeepsWhatItHoldsWhileStoppedAndLosesItByDying) {
   const LoneOwner owner(folder / "socket");
   ASSERT_TRUE(eventually([&] { return owner.facts().oldest_lease_seconds >= 1; }));
   EXPECT_EQ(owner.facts().oldest_lease_pid, worker.pid());
-  EXPECT_TRUE(eventually(
-      [&] { return owner.leased() == 2 && owner.reserved() == 1; }));  // A slot is in both.
+  EXPECT_TRUE(eventually([&] { return owner.leased() == 1 && owner.reserved() == 1; }));
   worker.signal(SIGKILL);
   EXPECT_TRUE(eventually([&] { return owner.leased() + owner.reserved() == 0; }));
 }

@@ -80,7 +80,6 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     POOLKV_CHECK(raw(shard) <= kShards);
   }
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
-  void note_left_open(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
     return false;

@@ -13,7 +13,8 @@ constexpr uint64_t kLeastCost = 32 * kKiB;
 constexpr size_t kMostSlotsPerBatch = 2048;
 constexpr Duration kRestBetweenLaps = 1s;  // A nearly empty pool is not read over and over.
 
-// Long enough for a copy from a GPU that nobody waited for to land. See journal/bad-copies.md.
+// Long enough for a late write to land, if a worker has gone round the client. See
+// journal/bad-copies.md.
 constexpr Duration kFreshDelay = 100ms;
 // Fresh values are checked in batches, which share a wake-up.
 constexpr Duration kFreshSlack = 25ms;

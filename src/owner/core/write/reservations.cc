@@ -79,12 +79,7 @@ Hold Reservations::take(WorkerId id, SlotId slot) {
 }
 
 void Reservations::on_worker_gone(WorkerId id) {
-  if (const auto worker = workers_.find(id); worker != workers_.end()) {
-    for (const auto& [slot, reservation] : worker->second.slots) {
-      context_.shared_index.note_left_open(id, slot);
-    }
-    workers_.erase(worker);
-  }
+  workers_.erase(id);
 }
 
 uint64_t Reservations::budget_charge(uint32_t size) const {

@@ -1,4 +1,4 @@
-#include "client/attach/slot_mappings.h"
+#include "client/attach/lone_mapping.h"
 
 #include <pthread.h>
 #include <sys/mman.h>
@@ -9,13 +9,11 @@
 #include <atomic>
 #include <bit>
 #include <deque>
-#include <fstream>
 #include <map>
 #include <mutex>
 
 #include "base/check.h"
 #include "pool/fork_fence.h"
-#include "pool/memory.h"
 
 namespace poolkv::client {
 namespace {
@@ -25,18 +23,12 @@ constexpr int kNothing = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 // Addresses are taken in stretches, since page tables are freed only for a long range at once.
 constexpr size_t kLeastStretchBytes = 64 * kMiB;
 
-// How many addresses rest before the oldest are used again. They cost no memory.
+// How many addresses rest before the oldest are used again. They cost no memory. With its gap, a
+// mapping takes at most twice its size.
 size_t resting_bytes_wanted() {
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   getrlimit(RLIMIT_AS, &limit);
-  return std::min<size_t>(64 * kGiB, limit.rlim_cur / 16);
-}
-
-// A slot takes two mappings: itself, and the gap after it.
-size_t most_slots() {
-  size_t most_mappings = 65530;
-  std::ifstream("/proc/sys/vm/max_map_count") >> most_mappings;
-  return most_mappings / 4;
+  return std::min<size_t>(128 * kGiB, limit.rlim_cur / 16);
 }
 
 // Leaves the addresses taken, so that nothing else is mapped there.
@@ -50,24 +42,21 @@ void make_inaccessible(MutableByteSpan pages) {
 class Addresses {
  public:
   // Null if there are none. The page before them and the page after them stay unused.
-  std::byte* take(size_t bytes);
+  std::byte* take(size_t bytes, size_t alignment);
   void give_back(std::byte* start);
-  bool is_below_limit() const { return slots_ < most_slots_; }
 
  private:
   struct Stretch {
     MutableByteSpan range;
     size_t used = 0;
-    size_t slots = 0;
+    size_t mappings = 0;
   };
 
   MutableByteSpan find_range(size_t bytes);
   void rest_if_unused(Stretch& stretch);
 
   const size_t page_bytes_ = getpagesize();
-  const size_t most_slots_ = most_slots();
   const size_t resting_bytes_wanted_ = resting_bytes_wanted();
-  std::atomic<size_t> slots_ = 0;
 
   std::mutex mutex_;
   std::map<std::byte*, Stretch> in_use_;
@@ -76,9 +65,9 @@ class Addresses {
   size_t resting_bytes_ = 0;
 };
 
-std::byte* Addresses::take(size_t bytes) {
+std::byte* Addresses::take(size_t bytes, size_t alignment) {
   const std::lock_guard lock(mutex_);
-  const size_t with_gaps = bytes + 2 * page_bytes_;
+  const size_t with_gaps = alignment + bytes + page_bytes_;
   if (current_ == nullptr || current_->used + with_gaps > current_->range.size()) {
     const MutableByteSpan range =
         find_range(std::max(std::bit_ceil(with_gaps), kLeastStretchBytes));
@@ -89,18 +78,17 @@ std::byte* Addresses::take(size_t bytes) {
       rest_if_unused(*full);
     }
   }
-  std::byte* const start = current_->range.data() + current_->used + page_bytes_;
-  current_->used += page_bytes_ + bytes;
-  ++current_->slots;
-  ++slots_;
-  return start;
+  const auto first = reinterpret_cast<uintptr_t>(current_->range.data());
+  const size_t offset = pool::round_up(first + current_->used + page_bytes_, alignment) - first;
+  current_->used = offset + bytes;
+  ++current_->mappings;
+  return current_->range.data() + offset;
 }
 
 void Addresses::give_back(std::byte* start) {
   const std::lock_guard lock(mutex_);
   Stretch& stretch = std::prev(in_use_.upper_bound(start))->second;
-  --stretch.slots;
-  --slots_;
+  --stretch.mappings;
   rest_if_unused(stretch);
 }
 
@@ -122,7 +110,7 @@ MutableByteSpan Addresses::find_range(size_t bytes) {
 }
 
 void Addresses::rest_if_unused(Stretch& stretch) {
-  if (stretch.slots == 0 && &stretch != current_) {
+  if (stretch.mappings == 0 && &stretch != current_) {
     const MutableByteSpan range = stretch.range;
     in_use_.erase(range.data());
     make_inaccessible(range);
@@ -131,7 +119,7 @@ void Addresses::rest_if_unused(Stretch& stretch) {
   }
 }
 
-// Never destroyed, since slots may end while the process exits.
+// Never destroyed, since mappings may end while the process exits.
 std::atomic<Addresses*> of_this_process = nullptr;
 
 Addresses& addresses() {
@@ -154,47 +142,72 @@ MutableByteSpan pages_of(MutableByteSpan buffer) {
 }
 
 Error mapping_error() {
-  Error error = errno_error("cannot map a slot (see ulimit -v and vm.max_map_count)");
+  Error error = errno_error("cannot map memory for a value (see ulimit -v and vm.max_map_count)");
   error.code = ErrorCode::kRefused;
   return error;
 }
 
-}  // namespace
-
-Result<MutableByteSpan> map_slot(ByteSpan in_pool) {
-  if (in_pool.empty()) {
+// `map` puts something over the pages, and tells whether it could.
+template <class Map>
+Result<MutableByteSpan> map_alone(size_t bytes, size_t alignment, Map map) {
+  if (bytes == 0) {
     return MutableByteSpan();
   }
-  const size_t bytes = pool::round_up(in_pool.size(), getpagesize());
-  std::byte* const start = addresses().take(bytes);
+  std::byte* const start = addresses().take(pool::round_up(bytes, getpagesize()), alignment);
   if (start == nullptr) {
     return mapping_error();
   }
-  const MutableByteSpan buffer(start, in_pool.size());
-  // With an old size of zero this makes a second mapping, and so needs no open file. Like the
-  // first, it is kept from forked children and from core files.
-  void* const source = const_cast<std::byte*>(in_pool.data());
-  if (mremap(source, 0, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, start) == MAP_FAILED ||
-      mprotect(start, bytes, PROT_READ | PROT_WRITE) != 0) {
+  const MutableByteSpan mapping(start, bytes);
+  if (!map(pages_of(mapping))) {
     const Error error = mapping_error();
-    unmap_slot(buffer);
+    unmap_alone(mapping);
     return error;
   }
-  pool::add_fork_fence(pages_of(buffer));
-  pool::map_ahead(buffer);  // Or each page's first write would fault.
-  return buffer;
+  pool::add_fork_fence(pages_of(mapping));
+  return mapping;
 }
 
-void unmap_slot(MutableByteSpan buffer) {
-  if (!buffer.empty()) {
-    make_inaccessible(pages_of(buffer));
-    pool::remove_fork_fence(pages_of(buffer));
-    addresses().give_back(buffer.data());
+}  // namespace
+
+Result<MutableByteSpan> map_fresh_pages_alone(size_t bytes) {
+  const size_t alignment = bytes >= pool::kHugePageBytes ? pool::kHugePageBytes : getpagesize();
+  return map_alone(bytes, alignment, [](MutableByteSpan pages) {
+    constexpr int kOwn = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
+    if (mmap(pages.data(), pages.size(), PROT_READ | PROT_WRITE, kOwn, -1, 0) == MAP_FAILED) {
+      return false;
+    }
+    madvise(pages.data(), pages.size(), MADV_HUGEPAGE);  // Or each page's first write would fault.
+    madvise(pages.data(), pages.size(), MADV_DONTDUMP);  // As the pool is.
+    return true;
+  });
+}
+
+Result<MutableByteSpan> map_again_alone(ByteSpan in_pool, pool::Access access) {
+  return map_alone(in_pool.size(), getpagesize(), [&](MutableByteSpan pages) {
+    // With an old size of zero this makes a second mapping, and so needs no open file. Like the
+    // first, it is kept from forked children and from core files.
+    void* const source = const_cast<std::byte*>(in_pool.data());
+    if (mremap(source, 0, pages.size(), MREMAP_MAYMOVE | MREMAP_FIXED, pages.data()) ==
+        MAP_FAILED) {
+      return false;
+    }
+    return access == pool::Access::kReadOnly ||
+           mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) == 0;
+  });
+}
+
+void revoke_access(MutableByteSpan mapping) {
+  if (!mapping.empty()) {
+    make_inaccessible(pages_of(mapping));
+    pool::remove_fork_fence(pages_of(mapping));
   }
 }
 
-bool may_map_more_slots() {
-  return addresses().is_below_limit();
+void unmap_alone(MutableByteSpan mapping) {
+  if (!mapping.empty()) {
+    revoke_access(mapping);
+    addresses().give_back(mapping.data());
+  }
 }
 
 }  // namespace poolkv::client
