@@ -12,3 +12,8 @@ other messages, it then closes every worker's socket on a thread of its own. Whi
 later, so the test makes that one option fail with a seccomp filter. It has run only so, and never on an older kernel.
 
 **Cost.** Before Linux 6.16, one more system call for each request, and a thread for each disconnection.
+
+## `/healthz` said "ok" meanwhile
+
+It is served by a thread of its own, which knew nothing of the main one. On both daemons it now fails once the main thread has not come round for 10 s.
+`test_healthz_fails_while_the_main_thread_hangs` stops that thread alone, and fails at d6e4290. The chart still has no liveness probe ([bug 48](bug-48-strangers-fail-probes.md)).

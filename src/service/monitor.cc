@@ -5,6 +5,9 @@
 namespace poolkv::service {
 namespace {
 
+// Far beyond any lease, so that a busy daemon is not called hung.
+constexpr Duration kLongestTurn = 10s;
+
 HttpResponse metrics_page(const Vitals& vitals, const net::Credentials& credentials) {
   Metrics metrics;
   metrics.gauge("build_info", "Always 1; the labels give the versions.", 1,
@@ -21,7 +24,11 @@ HttpResponse metrics_page(const Vitals& vitals, const net::Credentials& credenti
 HttpRoutes routes_for(const Vitals& vitals, const net::Credentials& credentials) {
   HttpRoutes routes = vitals.pages;
   routes["/metrics"] = [=] { return metrics_page(vitals, credentials); };
-  routes["/healthz"] = [] { return HttpResponse{200, "ok\n"}; };
+  routes["/healthz"] = [last_turn = vitals.last_turn] {
+    return Clock::now() - last_turn() < kLongestTurn
+               ? HttpResponse{200, "ok\n"}
+               : HttpResponse{503, "its main thread hangs; restart this daemon\n"};
+  };
   routes["/readyz"] = [is_ready = vitals.is_ready] {
     return is_ready() ? HttpResponse{200, "ready\n"} : HttpResponse{503, "not ready\n"};
   };

@@ -10,6 +10,7 @@ namespace poolkv::service {
 
 // What a daemon tells of itself. Called on the monitor's thread.
 struct Vitals {
+  std::function<Time()> last_turn;  // Of its main thread. This must wait for no lock of that one.
   std::function<bool()> is_ready;
   std::function<void(Metrics&)> collect;
   HttpRoutes pages;  // Any besides the usual three.

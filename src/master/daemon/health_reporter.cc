@@ -121,7 +121,7 @@ void count_spare_masters(const protocol::MasterStatus& status, service::Metrics&
 }  // namespace
 
 void HealthReporter::update(Server& server, Time now) {
-  if (now < next_update_) {
+  if (now < next_update_.load()) {
     return;
   }
   next_update_ = now + kUpdateInterval;
@@ -177,7 +177,8 @@ service::Vitals HealthReporter::for_monitor(service::HttpRoutes pages) {
     const std::lock_guard lock(mutex_);
     return status_.caught_up;
   };
-  return {.is_ready = is_ready,
+  return {.last_turn = [this] { return next_update_.load() - kUpdateInterval; },
+          .is_ready = is_ready,
           .collect = [this](service::Metrics& metrics) { collect(metrics); },
           .pages = std::move(pages)};
 }

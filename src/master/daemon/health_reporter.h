@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "master/daemon/server.h"
@@ -19,7 +20,7 @@ class HealthReporter {
   void log_changes(const Server& server, const consensus::NodeStatus& node, bool caught_up,
                    Time now);
 
-  Time next_update_;
+  std::atomic<Time> next_update_ = Clock::now();
   std::optional<Time> next_complaint_;
 
   std::mutex mutex_;

@@ -181,6 +181,7 @@ void Daemon::dial(const std::vector<protocol::MasterInfo>& masters) {
 }
 
 void Daemon::do_chores() {
+  last_chores_ = Clock::now();
   report_foreign_masters();
   report_lack_of_fleet();
   const WorkerFacts facts = parts_.gateway->facts();

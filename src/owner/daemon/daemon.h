@@ -41,6 +41,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   Ending run();
 
   // For any thread.
+  Time last_turn() const { return last_chores_; }
   bool is_ready();
   void collect(service::Metrics& metrics);
 
@@ -95,6 +96,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   net::Timer core_timer_;
   std::optional<Time> leave_by_;
   Ticker complaints_{kComplaintInterval};
+  std::atomic<Time> last_chores_ = started_;
   Time last_read_;
   std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.

@@ -55,7 +55,8 @@ Result<Daemon::Ending> serve(const Options& options) {
                service::format_size(options.pool_bytes), parts->identity.address, options.socket);
   Daemon daemon(options, std::move(*parts));
   const service::Monitor monitor(
-      *endpoints, {.is_ready = [&] { return daemon.is_ready(); },
+      *endpoints, {.last_turn = [&] { return daemon.last_turn(); },
+                   .is_ready = [&] { return daemon.is_ready(); },
                    .collect = [&](service::Metrics& metrics) { daemon.collect(metrics); }});
   return daemon.run();
 }
