@@ -23,3 +23,19 @@ its addresses were used again, and a reader uses addresses too fast to leave the
 **Cost.** A view that was given to `torch.frombuffer` holds its lease until the view too is gone. A slot that was given to `file.readinto` is copied at its commit.
 On a busy machine, a local hit with a memoryview took 1.5 µs, where 3b8f549 took 0.5 to 1.0. It took 5 µs with 600 young objects, and
 700 µs with the collector off and 100,000 of them. A hit alone, a save and a restore into buffers cost no more.
+
+## An extension that keeps a bare address
+
+**How it showed.** An extension asked a view for read-only bytes, gave the buffer back, and kept the address and the view. After the view's `with`, it read other keys' bytes.
+So did one that asked with the flags by which the binding knew its own calls.
+
+**Cause.** Such a consumer looks just like a hash or a file's `write`, which were trusted, so that they would not keep a released view's lease.
+
+**Fix.** They get a second mapping of the bytes, which faults from the end of the lease on (`python/binding/window`). Its addresses go to nothing else while the view
+exists, which answers the objection above. Beyond 1,024 such mappings, and for a slot, the object keeps its share instead. The binding now knows its own calls by the address of their `Py_buffer`.
+
+**Test.** `test_an_extension_that_keeps_only_the_view_sees_no_recycled_bytes`, which fails at d6e4290.
+
+**What stays.** An extension that keeps not even the view has a pointer to a freed object, as it would with `bytes`. That faults until 64 GiB more have been mapped.
+
+**Cost.** On a busy machine, a local hit and a hash of 4 KiB took 14 µs, where it had taken 2. For 2 MiB it took 570 µs, against 530. `bytes(view)` needs no such mapping.

@@ -6,6 +6,8 @@
 namespace poolkv::python {
 namespace {
 
+thread_local const Py_buffer* being_borrowed = nullptr;
+
 bool has_python_objects(nb::handle object, const char* format) {
   if (format == nullptr) {  // NumPy has none for its strings of any length, which are pointers too.
     const nb::object dtype = nb::getattr(object, "dtype", nb::none());
@@ -24,7 +26,7 @@ bool has_python_objects(nb::handle object, const char* format) {
 
 Result<MutableByteSpan> borrow_by_protocol(nb::handle object, bool for_writing, Loans& loans) {
   const int flags = for_writing ? PyBUF_WRITABLE : PyBUF_SIMPLE;
-  auto buffer = borrow_buffer(object, flags | kBorrowedByACall);
+  auto buffer = borrow_buffer(object, flags | PyBUF_ND | PyBUF_FORMAT);
   if (!buffer) {
     buffer = borrow_buffer(object, flags);  // NumPy has no format for dates, or for bfloat16.
   }
@@ -44,9 +46,16 @@ Result<MutableByteSpan> borrow_by_protocol(nb::handle object, bool for_writing, 
 
 }  // namespace
 
+bool is_borrowed_by_a_call(const Py_buffer* buffer) {
+  return buffer == being_borrowed;
+}
+
 std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags) {
   auto buffer = std::make_unique<Py_buffer>();
-  if (PyObject_GetBuffer(object.ptr(), buffer.get(), flags) != 0) {
+  being_borrowed = buffer.get();
+  const bool is_lent = PyObject_GetBuffer(object.ptr(), buffer.get(), flags) == 0;
+  being_borrowed = nullptr;
+  if (!is_lent) {
     PyErr_Clear();
     return nullptr;
   }

@@ -13,8 +13,8 @@ namespace nb = nanobind;
 // Keeps borrowed memory in place until it is cleared or destroyed, which needs the GIL.
 using Loans = std::vector<std::shared_ptr<void>>;
 
-// The flags with which a call first asks for a buffer, besides PyBUF_WRITABLE.
-inline constexpr int kBorrowedByACall = PyBUF_ND | PyBUF_FORMAT;
+// While `buffer` is being filled. A call keeps it for as long as it uses the bytes.
+bool is_borrowed_by_a_call(const Py_buffer* buffer);
 
 // Empty if the object cannot lend its memory so.
 std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags);

@@ -32,12 +32,10 @@ const PyType_Slot kBufferSlots[] = {
     {0, nullptr},
 };
 
-// numpy.ndarray(buffer=...) and an __array_interface__ release the buffer at once, and keep the
-// address and the object that they were given. Whatever makes an array must ask whether it may
-// write, or for a shape, and what only reads the bytes, as a hash or a file does, asks for neither.
-bool may_keep_only_the_object(int flags) {
-  return flags != PyBUF_SIMPLE && flags != PyBUF_FULL_RO &&
-         (flags & ~PyBUF_WRITABLE) != kBorrowedByACall;
+// Whatever makes an array must ask whether it may write, or for a shape. What only reads the bytes,
+// as a hash or a file does, asks for neither.
+bool asks_only_to_read(int flags) {
+  return flags == PyBUF_SIMPLE || flags == PyBUF_FULL_RO;
 }
 
 template <class Byte>
@@ -69,14 +67,33 @@ void Memory::release() {
   end_unused_leases();
 }
 
+// numpy.ndarray(buffer=...) and an __array_interface__ release the buffer at once, and keep the
+// address and the object that they were given. Any extension may do the same.
+ByteSpan Memory::bytes_for_a_stranger(int flags) {
+  const bool may_fault = asks_only_to_read(flags) && !writable_ && !kept_for_consumers_;
+  if (may_fault && (window_ || open_window())) {
+    return window_->bytes();
+  }
+  kept_for_consumers_ = lease();  // Also if this request fails, since they then ask for less.
+  return bytes_;
+}
+
+bool Memory::open_window() {
+  void* const held = lease().get();
+  window_ = bytes_.empty() ? nullptr : Window::open(bytes_);
+  if (window_) {
+    lease_ = {held, [inner = lease_, window = window_](void* /*held*/) { window->close(); }};
+  }
+  return window_ != nullptr;
+}
+
 void Memory::lend(Py_buffer* buffer, int flags) {
   PyObject* const holder = flags == PyBUF_FULL_RO ? find_holder(buffer) : nullptr;
-  if (may_keep_only_the_object(flags)) {
-    kept_for_consumers_ = lease();  // Also if this request fails, since they then ask for less.
-  }
+  const bool is_known = holder != nullptr || is_borrowed_by_a_call(buffer);
+  const ByteSpan bytes = is_known ? bytes_ : bytes_for_a_stranger(flags);
   // torch.frombuffer releases the buffer at once and keeps only `buffer->obj`: hence a share.
-  if (PyBuffer_FillInfo(buffer, share().ptr(), const_cast<std::byte*>(bytes_.data()),
-                        static_cast<Py_ssize_t>(bytes_.size()), writable_ ? 0 : 1, flags) != 0) {
+  if (PyBuffer_FillInfo(buffer, share().ptr(), const_cast<std::byte*>(bytes.data()),
+                        static_cast<Py_ssize_t>(bytes.size()), writable_ ? 0 : 1, flags) != 0) {
     throw nb::python_error();
   }
   buffer->internal = holder;
@@ -84,6 +101,11 @@ void Memory::lend(Py_buffer* buffer, int flags) {
 
 void Memory::take_back(const Py_buffer* buffer) {
   keep_while_referred_to(static_cast<PyObject*>(buffer->internal), buffer, lease_);
+}
+
+nb::bytes Memory::to_bytes() const {
+  const std::shared_ptr<void> held = lease();
+  return nb::bytes(bytes_.data(), bytes_.size());
 }
 
 nb::object Memory::to_dlpack(const nb::kwargs& options) const {
@@ -98,6 +120,7 @@ void bind_memory(nb::module_& module) {
                      nb::type_slots(kBufferSlots))
       .def("__len__", &Memory::size)
       .def("__bool__", [](const Memory&) { return true; })  // An empty value is still a hit.
+      .def("__bytes__", &Memory::to_bytes)                  // So that `bytes` needs no window.
       .def("__dlpack__", &Memory::to_dlpack)
       .def("__dlpack_device__",
            [](const Memory&) { return nb::make_tuple(nb::device::cpu::value, 0); });

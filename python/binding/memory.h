@@ -3,6 +3,7 @@
 #include <nanobind/nanobind.h>
 #include <poolkv/lease.h>
 
+#include "binding/window.h"
 #include "client/fork_guard.h"
 
 namespace poolkv::python {
@@ -24,6 +25,7 @@ class Memory {
   void lend(Py_buffer* buffer, int flags);
   void take_back(const Py_buffer* buffer);
   nb::object to_dlpack(const nb::kwargs& options) const;
+  nb::bytes to_bytes() const;
 
  protected:
   Memory(std::shared_ptr<void> lease, ByteSpan bytes, bool writable)
@@ -34,9 +36,12 @@ class Memory {
 
  private:
   nb::object share() const;
+  ByteSpan bytes_for_a_stranger(int flags);
+  bool open_window();
 
   std::shared_ptr<void> lease_;
   std::shared_ptr<void> kept_for_consumers_;  // Lasts as long as this object.
+  std::shared_ptr<Window> window_;            // So does this, but it closes when `lease_` ends.
   ByteSpan bytes_;
   bool writable_;
   client::ForkGuard fork_guard_;

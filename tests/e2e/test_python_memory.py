@@ -2,6 +2,7 @@
 
 import ctypes
 import gc
+import zlib
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,7 +10,7 @@ import pytest
 
 import poolkv
 from arrays import assert_arrays_are_safe
-from harness import MIB, PATIENCE, metric, payload, read, wait_until
+from harness import MIB, PATIENCE, metric, payload, read, wait_until, worker
 
 
 def after_its_memoryview_is_released(as_array):
@@ -146,3 +147,53 @@ def test_a_released_view_gives_its_bytes_back(start_cluster):
             assert value.startswith(view)
         released.append(view)
     assert read(store, "key") == value
+
+
+EXTENSION = """
+import ctypes, os, sys, poolkv
+store, flags, size = poolkv.connect(sys.argv[1], timeout=60), int(sys.argv[2]), 1 << 20
+
+def address_once_given_back(view):
+    buffer = (ctypes.c_void_p * 16)()  # A Py_buffer, which starts with the address.
+    ctypes.pythonapi.PyObject_GetBuffer(ctypes.py_object(view), buffer, flags)
+    ctypes.pythonapi.PyBuffer_Release(buffer)
+    return ctypes.c_void_p(buffer[0])
+
+def look(address):
+    # Where a read would fault, a system call fails instead.
+    source, sink = os.pipe()
+    is_read = ctypes.CDLL(None).write(sink, address, 4) == 4
+    return os.read(source, 4).decode() if is_read else "fault"
+
+store.put("key", b"mine" * (size // 4), timeout=60)
+with store.get("key", timeout=60) as view:
+    address = address_once_given_back(view)
+    print(look(address))
+store.delete("key", timeout=60)
+for index in range(40):
+    store.put(f"{index}", b"else" * (size // 4), timeout=60)
+    with store.get(f"{index}", timeout=60) as other:
+        address_once_given_back(other)
+print(look(address))
+"""
+
+
+@pytest.mark.parametrize(
+    ("flags", "afterwards"),
+    [(0, "fault"), (0x11C, "fault"), (0xC, "mine")],
+    ids=["simple", "full", "with a shape"],
+)
+def test_an_extension_that_keeps_only_the_view_sees_no_recycled_bytes(
+    start_cluster, flags, afterwards
+):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16)
+    with worker(EXTENSION, cluster.owners[0].socket, flags) as extension:
+        assert extension.communicate(timeout=3 * PATIENCE)[0].split() == ["mine", afterwards]
+
+
+def test_more_views_are_hashed_at_once_than_can_have_mappings_of_their_own(start_cluster):
+    store = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16).connect(0)
+    store.put("key", b"value", timeout=PATIENCE)
+    views = [store.get("key", timeout=PATIENCE) for _ in range(40_000)]
+    assert {zlib.crc32(view) for view in views} == {zlib.crc32(b"value")}
+    store.put("key", b"more", timeout=PATIENCE)
