@@ -27,5 +27,5 @@ the pool, an 18th and 768 MiB, which `pool/overhead.h` checks too. The cases are
 
 Budgets went by sizes, so one client had views of all 260,096 values above, where it may hold a third of the pool. That was always so for tiny values, and the
 larger footprints brought it to values of up to 10 KiB. In a pool above 1 GiB, a value now counts as the least footprint, if that is more than its size.
-The padding of larger values is not counted, and adds at most a half. Smaller pools are [bug 55](bug-55-tiny-views.md).
+Smaller pools, and the padding of larger values, are [bug 55](bug-55-tiny-views.md).
 The test is `test_views_of_small_values_hold_only_a_third_of_a_pool`, in `tests/regressions/test_room_for_reads.py`.

@@ -1,10 +1,13 @@
-# Bug 55: one client's views of tiny values can hold all of a small pool (open)
+# Bug 55: one client's views of tiny values could hold all of a small pool
 
 **How it showed.** A client of a pool of 16 MiB kept views of 3,072 values of four bytes, which is three quarters of the pool. It may hold a third.
+Values of a page and a byte could hold two thirds.
 
-**Cause.** In a pool of 1 GiB or less a view counts for its value's size, and the value takes a whole page. No byte is wrong or lost, but others lack the room.
+**Cause.** A view counted for its value's size, and the value takes whole pages. No byte was wrong or lost, but others lacked the room.
 
-**Tried.** Charging a page for each view, as larger pools do with their least footprint. That cured it, but a `get_many` of a few thousand tiny values
-then ran over the budget of a small pool, and `Calls.BatchesMayBeLongerThanARequest` failed.
+**Fix.** In every pool, a view or a slot counts for the room that it takes (`budget_charge`).
 
-**Test.** The small pool's case of `test_views_of_small_values_hold_only_a_third_of_a_pool`, in `tests/regressions/test_room_for_reads.py`.
+**Test.** `test_views_of_small_values_hold_only_a_third_of_a_pool`, in `tests/regressions/test_room_for_reads.py`. Its two small pools fail at d6e4290.
+
+**Cost.** A `get_many` of thousands of tiny values can run over the budget of a small pool: one of 24 MiB allows 2,048 views. The calls that copy go on in rounds.
+`Calls.BatchesMayBeLongerThanARequest` held 2,500 views in such a pool, and now has one of 32 MiB.

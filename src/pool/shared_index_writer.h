@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/digest.h"
 #include "base/ids.h"
+#include "protocol/worker.h"
 
 namespace poolkv::pool {
 
@@ -23,11 +24,12 @@ constexpr uint64_t smallest_block(uint64_t pool_bytes) {
   return std::clamp(std::bit_ceil(pool_bytes / 262144), kPageBytes, 32 * kKiB);
 }
 
-// What a value counts for in a worker's budgets. By their sizes, small ones could hold all of a
-// large pool. A small pool has too few pages to charge for them, and still serve long batches.
+// What a value counts for in a worker's budgets: the room that it takes. By their sizes, small ones
+// could hold all of a pool. One that is no larger than the budget always fits an empty one.
 constexpr uint64_t budget_charge(uint64_t size, uint64_t pool_bytes) {
-  const uint64_t least = smallest_block(pool_bytes);
-  return least > kPageBytes ? std::max(size, least) : size;
+  const uint64_t in_pages = (size + kPageBytes - 1) / kPageBytes * kPageBytes;
+  const uint64_t room = std::max(in_pages, smallest_block(pool_bytes));
+  return std::min(room, std::max(size, protocol::worker_budget(pool_bytes)));
 }
 
 // How many copies a pool can hold at once. Every SlotId is below this.

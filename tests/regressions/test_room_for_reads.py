@@ -9,7 +9,6 @@ import pytest
 
 from harness import KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until
 from hosts import masters_at
-from known_bugs import known_bug, promise
 
 POOL_MIB = 64
 BLOCK = 256 * KIB
@@ -110,15 +109,17 @@ def test_concurrent_reads_do_not_wait_for_each_others_room(hosts, way):
 
 
 @pytest.mark.parametrize(
-    "pool_mib, footprint", [(1025, 8 * KIB), pytest.param(16, 4 * KIB, marks=known_bug(55))]
+    "pool_mib, size, footprint", [(1025, 4, 8 * KIB), (16, 4, 4 * KIB), (32, 4 * KIB + 1, 8 * KIB)]
 )
-def test_views_of_small_values_hold_only_a_third_of_a_pool(start_cluster, pool_mib, footprint):
+def test_views_of_small_values_hold_only_a_third_of_a_pool(
+    start_cluster, pool_mib, size, footprint
+):
     cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=pool_mib)
     store, third = cluster.connect(0), pool_mib * MIB // 3 // footprint
     keys = [f"{number}" for number in range(third + 1000)]
-    values = [b"tiny"] * len(keys)
+    values = [bytes(size)] * len(keys)
     wait_until(lambda: not any(store.save(keys, values, timeout=PATIENCE)), "all are saved")
-    buffers = [bytearray(4) for _ in keys]
+    buffers = [bytearray(size) for _ in keys]
     wait_until(
         lambda: len(store.restore_into(keys, buffers, timeout=PATIENCE)) == len(keys),
         "a copy goes beyond the budget",
@@ -126,5 +127,4 @@ def test_views_of_small_values_hold_only_a_third_of_a_pool(start_cluster, pool_m
 
     views = store.restore(keys, timeout=PATIENCE)
 
-    with promise():
-        assert len(views) == third
+    assert len(views) == third

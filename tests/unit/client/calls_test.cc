@@ -130,7 +130,7 @@ TEST_F(Calls, CopiesBeginBeforeTheOwnerHasAnsweredForEveryKey) {
 }
 
 TEST_F(Calls, BatchesMayBeLongerThanARequest) {
-  owner_.emplace(socket_, LoneOwner::Options{.slot_bytes = 8 * kKiB});
+  owner_.emplace(socket_, LoneOwner::Options{.pool_bytes = 32 * kMiB, .slot_bytes = 8 * kKiB});
   const Chain chain("block", 2500, 10);
   ASSERT_THAT(client_.save(chain.keys, chain.blocks, kPatience), Each(IsOk()));
   owner_->lose_serving_lease();

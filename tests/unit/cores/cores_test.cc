@@ -84,7 +84,8 @@ TEST(Relays, TwoThatAreSentToEachOtherDoNotWait) {
   ASSERT_TRUE(rig.put_and_get(key));
   // Of the same shard, but not saved. The answers that a leader would give come from here.
   const protocol::Value value{{1, 2}, {Incarnation{9}, 1}, 4};
-  const protocol::Read read{.deadline = rig.now() + 100ms, .budget_bytes = 4, .keys = {value.key}};
+  const protocol::Read read{
+      .deadline = rig.now() + 100ms, .budget_bytes = kMiB, .keys = {value.key}};
   for (const size_t host : {0, 1}) {
     owner::Owner& owner = rig.owner(host);
     rig.set_latency(host, 1h);
@@ -126,7 +127,8 @@ class Fetches : public testing::Test {
 
 TEST_F(Fetches, OneThatAQuorumBeganGoesOnWithTheLeadersSources) {
   const protocol::Value value{{1, 1}, {holders[0], 1}, 4};
-  rig.request(protocol::Read{.deadline = rig.now() + 1s, .budget_bytes = 4, .keys = {value.key}});
+  rig.request(
+      protocol::Read{.deadline = rig.now() + 1s, .budget_bytes = kMiB, .keys = {value.key}});
   for (int step = 0; step < 40; ++step) {
     rig.pass(1ms);
   }

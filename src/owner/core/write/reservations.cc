@@ -83,7 +83,7 @@ void Reservations::on_worker_gone(WorkerId id) {
 }
 
 uint64_t Reservations::budget_charge(uint32_t size) const {
-  return pool::budget_charge(charge_for(size), context_.identity.pool_bytes);
+  return pool::budget_charge(size, context_.identity.pool_bytes);
 }
 
 WriteOutcome Reservations::admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy) {
