@@ -1,16 +1,15 @@
 // Anything that a master could send, to an owner of a working fleet and to the tool.
 #include "admin/json.h"
-#include "input.h"
-#include "unit/cores/rig.h"
+#include "busy_fleet.h"
 
 namespace poolkv::fuzz {
 
 void run(Input& input) {
-  Rig rig;
+  BusyFleet fleet(input);
   while (!input.done()) {
     const Bytes batch = input.message<protocol::FromMaster>();
-    (void)rig.owner(0).on_master_batch(LinkId{1}, batch, rig.now());
-    rig.pass(input.byte() * 1ms);
+    (void)fleet.owner(0).on_master_batch(LinkId{1}, batch, fleet.now());
+    fleet.go_on();
     (void)decode_each<protocol::FromMaster>(batch, [](const protocol::FromMaster& message) {
       if (const auto* status = std::get_if<protocol::MasterStatus>(&message)) {
         admin::to_json(admin::combine({*status}));
@@ -19,7 +18,7 @@ void run(Input& input) {
       }
     });
   }
-  rig.put_and_get();
+  fleet.put_and_get();
 }
 
 }  // namespace poolkv::fuzz

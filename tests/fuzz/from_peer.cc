@@ -1,32 +1,30 @@
 // Anything that another owner could send: notes, and asks for bytes.
-#include "input.h"
+#include "busy_fleet.h"
 #include "protocol/gate.h"
-#include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
 
 void run(Input& input) {
-  Rig rig;
+  BusyFleet fleet(input);
   while (!input.done()) {
+    const size_t host = fleet.any_host();
     switch (input.byte() % 4) {
       case 0:
-        rig.ask(0, input.make<transfer::Route>());
+        fleet.ask(host, input.make<transfer::Route>());
         break;
       case 1:
-        rig.start_put(input.make<Digest>());
+        fleet.start_put(input.make<Digest>());
         break;
       default: {
         const Bytes note = input.message<protocol::PeerNote>();
         const auto decoded = decode<protocol::PeerNote>(note);
         const Incarnation sender = decoded ? sender_of(*decoded) : Incarnation{};
-        rig.owner(input.byte() % Rig::kOwners).on_note(sender, note, rig.now());
+        fleet.owner(host).on_note(sender, note, fleet.now());
       }
     }
-    if (const uint8_t time = input.byte(); time > 0) {
-      rig.pass(time * 1ms);
-    }
+    fleet.go_on();
   }
-  rig.put_and_get();
+  fleet.put_and_get();
 }
 
 }  // namespace poolkv::fuzz

@@ -1,7 +1,6 @@
 // Anything that a worker could send or write in shared memory. Others must still be served.
-#include "input.h"
+#include "busy_fleet.h"
 #include "owner/ipc/worker.h"
-#include "unit/cores/rig.h"
 
 namespace poolkv::fuzz {
 
@@ -25,23 +24,25 @@ void scribble_on_leases(Input& input, std::vector<SlotId>& hits) {
 
 void run(Input& input) {
   constexpr WorkerId kHostile{99};
-  Rig rig;
+  BusyFleet fleet(input);
   while (!input.done()) {
-    const size_t host = input.byte() % Rig::kOwners;
-    if (input.byte() == 255) {
-      scribble_on_leases(input, rig.hits(host));
+    const size_t host = fleet.any_host();
+    if (const uint8_t choice = input.byte(); choice == 255) {
+      scribble_on_leases(input, fleet.hits(host));
+    } else if (choice >= 240) {
+      fleet.leases(host).insert(input.make<SlotId>());
     } else if (const auto request =
                    owner::parse_request(input.message<protocol::WorkerRequest>())) {
-      rig.owner(host).on_request(kHostile, *request, rig.now());
+      fleet.owner(host).on_request(kHostile, *request, fleet.now());
     }
-    if (const uint8_t time = input.byte(); time > 0) {
-      rig.pass(time * 1ms);
-    }
+    fleet.go_on();
   }
-  for (size_t host = 0; host < Rig::kOwners; ++host) {
-    rig.owner(host).on_worker_gone(kHostile, rig.now());
+  for (size_t host = 0; host < BusyFleet::kHosts; ++host) {
+    fleet.leases(host).clear();
+    fleet.owner(host).on_worker_gone(kHostile, fleet.now());
   }
-  POOLKV_CHECK(rig.put_and_get() || rig.is_full_of_pins());
+  fleet.heal();
+  POOLKV_CHECK(fleet.put_and_get() || fleet.is_full_of_pins());
 }
 
 }  // namespace poolkv::fuzz

@@ -14,6 +14,9 @@ class Input {
  public:
   explicit Input(ByteSpan bytes) : rest_(bytes) {}
 
+  // Most times come out within some seconds of this one.
+  void set_now(Time now) { earliest_ = now - 1s; }
+
   bool done() const { return rest_.empty(); }
   uint8_t byte() { return done() ? 0 : static_cast<uint8_t>(take(1).front()); }
 
@@ -77,8 +80,8 @@ class Input {
   template <class T>
   void fill_number(T& value) {
     const uint8_t choice = byte();
-    uint64_t bits =
-        std::is_same_v<T, Time> ? choice * uint64_t{Duration(50ms).count()} : choice % 8;
+    const Time soon = earliest_ + choice * 50ms;
+    uint64_t bits = std::is_same_v<T, Time> ? soon.time_since_epoch().count() : choice % 8;
     if (choice >= 248) {
       const ByteSpan exact = take(sizeof value);
       std::ranges::copy(exact, reinterpret_cast<std::byte*>(&bits));
@@ -95,6 +98,7 @@ class Input {
   }
 
   ByteSpan rest_;
+  Time earliest_;
 };
 
 // Each fuzzer defines this.

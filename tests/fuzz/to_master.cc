@@ -1,20 +1,20 @@
 // Anything that an owner or the tool could send, to a master of a working fleet.
-#include "input.h"
-#include "unit/cores/rig.h"
+#include "busy_fleet.h"
 
 namespace poolkv::fuzz {
 
 void run(Input& input) {
-  Rig rig;
-  rig.frontend().on_link_up(LinkId{Rig::kOwners + 1}, protocol::Party::kOperator, "operator");
-  rig.frontend().on_link_up(LinkId{Rig::kOwners + 2}, protocol::Party::kOwner, "newcomer");
+  BusyFleet fleet(input);
+  fleet.frontend().on_link_up(LinkId{BusyFleet::kHosts + 1}, protocol::Party::kOperator,
+                              "operator");
+  fleet.frontend().on_link_up(LinkId{BusyFleet::kHosts + 2}, protocol::Party::kOwner, "newcomer");
   while (!input.done()) {
     // On a link of its own, or in the midst of a real owner's messages.
-    const auto link = static_cast<LinkId>(1 + input.byte() % (Rig::kOwners + 2));
-    (void)rig.frontend().on_batch(link, input.message<protocol::ToMaster>(), rig.now());
-    rig.pass(input.byte() * 1ms);
+    const auto link = static_cast<LinkId>(1 + input.byte() % (BusyFleet::kHosts + 2));
+    (void)fleet.frontend().on_batch(link, input.message<protocol::ToMaster>(), fleet.now());
+    fleet.go_on();
   }
-  rig.put_and_get();
+  fleet.put_and_get();
 }
 
 }  // namespace poolkv::fuzz

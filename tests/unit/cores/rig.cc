@@ -1,5 +1,7 @@
 #include "unit/cores/rig.h"
 
+#include <map>
+
 #include "base/check.h"
 #include "master/core/membership/bootstrap.h"
 
@@ -25,11 +27,24 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   Node(Rig& rig, size_t host)
       : rig(rig),
         link{host + 1},
-        core({std::to_string(host), std::to_string(host), "address", kPoolBytes}, secret_of(host),
-             owner::Allegiance({"m0"}), {*this, *this, *this}, host) {}
+        core({std::to_string(host), std::to_string(host), "address", kPoolBytes},
+             secret_of(host + 100 * rig.ended_.size()), owner::Allegiance({"m0"}),
+             {*this, *this, *this}, host) {}
 
-  void later(std::function<void()> event) { rig.under_way_.push_back(std::move(event)); }
-  Node& other() { return *rig.nodes_[raw(link) % kOwners]; }
+  void later(std::function<void()> event) {
+    rig.under_way_.emplace_back([this, event = std::move(event)] {
+      if (!has_ended) {
+        event();
+      }
+    });
+  }
+  // What is meant for an incarnation that does not run reaches the next owner instead.
+  Node& peer(Incarnation incarnation) {
+    const auto found = std::ranges::find(rig.nodes_, incarnation, &Node::self);
+    return found != rig.nodes_.end() && found->get() != this
+               ? **found
+               : *rig.nodes_[raw(link) % rig.nodes_.size()];
+  }
 
   void send_to_master(LinkId /*link*/, ByteSpan batch) override {
     later([this, bytes = Bytes(batch.begin(), batch.end())] {
@@ -45,7 +60,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   void start_move(const owner::Move& move) override {
     check_in_pool(move.from);
     check_in_pool(move.to);
-    later([this, move] { core.on_moved(move, rig.now_); });
+    moves.push_back(move);
   }
   void slide(Extent from, Extent to) override {
     check_in_pool(from);
@@ -82,20 +97,25 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
-    return false;
+    return leases.contains(slot);
   }
   void collect_hits(std::vector<SlotId>& slots) override {
     slots.insert(slots.end(), hits.begin(), hits.end());
     hits.clear();
   }
 
-  // A pull is served under its own id.
   void pull(const transfer::Pull& pull) override {
     rig.pulls_.push_back(pull);
     check_in_pool(pull.into);
     POOLKV_CHECK(pull.into.size == pull.value.size);
+    if (const auto failure = std::exchange(rig.next_failure_, std::nullopt)) {
+      later([=, this] { core.on_pulled(pull.id, *failure, rig.now_); });
+      return;
+    }
     later([this, pull] {
-      other().core.on_asked(transfer::ServeId{raw(pull.id)}, route_of(pull), rig.now_);
+      Node& source = peer(pull.source.incarnation);
+      source.askers[source.next_ask] = {this, pull.id};
+      source.ask(route_of(pull));
     });
   }
   void serve(transfer::ServeId id, Extent from) override {
@@ -105,15 +125,28 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void withdraw_if_unheard(transfer::PullId /*id*/) override {}
   void decline(transfer::ServeId id) override { end_pull(id, transfer::PullResult::kDeclined); }
-  void post(const transfer::Peer& /*to*/, ByteSpan note) override {
-    later([this, bytes = Bytes(note.begin(), note.end())] {
-      other().core.on_note(self, bytes, rig.now_);
+  void post(const transfer::Peer& to, ByteSpan note) override {
+    later([this, to = to.incarnation, bytes = Bytes(note.begin(), note.end())] {
+      peer(to).core.on_note(self, bytes, rig.now_);
     });
   }
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
+
+  void ask(const transfer::Route& route) {
+    core.on_asked(std::exchange(next_ask, successor(next_ask)), route, rig.now_);
+  }
   void end_pull(transfer::ServeId id, transfer::PullResult result) {
-    if (raw(id) < kFirstStrayAsk) {
-      later([=, this] { other().core.on_pulled(transfer::PullId{raw(id)}, result, rig.now_); });
+    if (const auto asked = askers.extract(id)) {
+      Node* reader = asked.mapped().first;
+      const transfer::PullId pull = asked.mapped().second;
+      reader->later([=, this] { reader->core.on_pulled(pull, result, rig.now_); });
+    }
+  }
+
+  // A block may be moved to and fro until an eviction comes, so a move must let time pass.
+  void finish_moves() {
+    for (const owner::Move& move : std::exchange(moves, {})) {
+      core.on_moved(move, rig.now_);
     }
   }
 
@@ -124,14 +157,18 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     }
   }
 
-  template <class Reply>
-  const Reply* await(const protocol::WorkerRequest& request) {
+  void call(const protocol::WorkerRequest& request) {
     last_reply.reset();
     core.on_request(kHonest, request, rig.now_);
     rig.settle();
     for (const Time deadline = rig.now_ + 10s; !last_reply && rig.now_ < deadline;) {
       rig.pass(kStep);
     }
+  }
+
+  template <class Reply>
+  const Reply* await(const protocol::WorkerRequest& request) {
+    call(request);
     return last_reply ? std::get_if<Reply>(&*last_reply) : nullptr;
   }
 
@@ -144,22 +181,24 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
                             .slots = {{reply->reservations[0].slot, key}}};
   }
 
-  static constexpr uint64_t kFirstStrayAsk = uint64_t{1} << 62;
-
   Rig& rig;
   const LinkId link;
   bool is_replaced = false;
+  bool has_ended = false;
   Incarnation self{};
   Duration latency{};
   std::deque<std::pair<Time, Bytes>> incoming;  // With when each was sent.
+  std::vector<owner::Move> moves;
   std::vector<SlotId> hits;
+  std::set<SlotId> leases;
   size_t misreads = 0;
-  uint64_t next_stray_ask = kFirstStrayAsk;
+  transfer::ServeId next_ask{1};
+  std::map<transfer::ServeId, std::pair<Node*, transfer::PullId>> askers;
   std::optional<protocol::WorkerReply> last_reply;
   owner::Owner core;
 };
 
-Rig::Rig() : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
+Rig::Rig(size_t owners) : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding :
        master::bootstrap_groups(settings, {{founder_id("m0"), "m0", "m0"}})) {
@@ -167,10 +206,9 @@ Rig::Rig() : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
     machines_.back()->apply(last_index_, founding.first_entry, now_);
     machines_.back()->lead(Term{2}, now_);
   }
-  for (size_t host = 0; host < kOwners; ++host) {
-    nodes_.push_back(std::make_unique<Node>(*this, host));
-    frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
-    owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, now_);
+  nodes_.resize(owners);
+  for (size_t host = 0; host < owners; ++host) {
+    start(host);
   }
   pass(500ms);
   POOLKV_CHECK(put_and_get({}));
@@ -178,12 +216,37 @@ Rig::Rig() : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
 
 Rig::~Rig() = default;
 
+void Rig::start(size_t host) {
+  nodes_.at(host) = std::make_unique<Node>(*this, host);
+  frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
+  owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, now_);
+}
+
+void Rig::restart(size_t host) {
+  Node& old = *nodes_.at(host);
+  old.has_ended = true;
+  while (!old.askers.empty()) {
+    old.end_pull(old.askers.begin()->first, transfer::PullResult::kUnreachable);
+  }
+  frontend().on_link_down(old.link);
+  ended_.push_back(std::move(nodes_[host]));
+  start(host);
+  // A daemon lets no worker or peer in before then.
+  while (nodes_[host]->self == Incarnation{}) {
+    pass(kStep);
+  }
+}
+
 owner::Owner& Rig::owner(size_t host) {
   return nodes_.at(host)->core;
 }
 
 std::vector<SlotId>& Rig::hits(size_t host) {
   return nodes_.at(host)->hits;
+}
+
+std::set<SlotId>& Rig::leases(size_t host) {
+  return nodes_.at(host)->leases;
 }
 
 bool Rig::is_replaced(size_t host) const {
@@ -208,6 +271,9 @@ void Rig::pass(Duration span) {
 
 // An exchange that never ends shows as the fuzzer's time-out.
 void Rig::settle() {
+  for (const auto& node : nodes_) {
+    node->finish_moves();
+  }
   do {
     for (const auto& event : std::exchange(under_way_, {})) {
       event();
@@ -222,7 +288,13 @@ void Rig::settle() {
 }
 
 void Rig::ask(size_t host, const transfer::Route& route) {
-  owner(host).on_asked(transfer::ServeId{nodes_.at(host)->next_stray_ask++}, route, now_);
+  nodes_.at(host)->ask(route);
+}
+
+std::optional<protocol::WorkerReply> Rig::call(size_t host,
+                                               const protocol::WorkerRequest& request) {
+  nodes_.at(host)->call(request);
+  return nodes_[host]->last_reply;
 }
 
 std::optional<protocol::Commit> Rig::reserve(const Digest& key, uint32_t size) {
@@ -253,12 +325,10 @@ bool Rig::put_and_get(const Digest& key) {
   const auto* put = commit ? nodes_[0]->await<protocol::WriteDone>(*commit) : nullptr;
   const auto* get = nodes_[1]->await<protocol::ReadDone>(
       protocol::Read{.deadline = now_ + 5s, .budget_bytes = kMiB, .keys = {key}});
+  // Of two owners, each holds every value.
   return put != nullptr && put->outcomes[0] == protocol::WriteOutcome::kApplied && get != nullptr &&
-         get->results[0].status == protocol::ReadStatus::kLocal;
-}
-
-bool Rig::is_full_of_pins() {
-  return owner(0).report(now_).pinned_bytes > kPoolBytes / 2;
+         (get->results[0].status == protocol::ReadStatus::kLocal ||
+          (get->results[0].status == protocol::ReadStatus::kFetched && nodes_.size() > kOwners));
 }
 
 void Rig::send(size_t /*link_thread*/, LinkId link, ByteSpan batch) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "master/core/master.h"
 #include "owner/core/owner.h"
@@ -9,8 +10,8 @@
 namespace poolkv {
 
 // The least working fleet around the real cores: one master whose proposals commit at once, and
-// two owners, with one value saved. It has no Raft and no faults, so that it starts fast enough to
-// be made anew for each input.
+// two owners or more, with one value saved. It has no Raft, so that it starts fast enough to be
+// made anew for each input.
 class Rig : private master::Host, private consensus::Groups {
  public:
   static constexpr size_t kOwners = 2;
@@ -18,7 +19,7 @@ class Rig : private master::Host, private consensus::Groups {
 
   static protocol::RunSecret secret_of(size_t host) { return {host + 1, 7}; }
 
-  Rig();
+  explicit Rig(size_t owners = kOwners);
   ~Rig() override;
 
   Time now() const { return now_; }
@@ -28,6 +29,7 @@ class Rig : private master::Host, private consensus::Groups {
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
   owner::Owner& owner(size_t host);        // Its link to the master is LinkId{host + 1}.
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
+  std::set<SlotId>& leases(size_t host);   // What they say that the workers hold.
 
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
@@ -38,22 +40,26 @@ class Rig : private master::Host, private consensus::Groups {
   void set_latency(size_t host, Duration latency);  // Of what the master sends it.
   bool is_replaced(size_t host) const;              // Whether that owner wants to start afresh.
   void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
+  void fail_next_pull(std::optional<transfer::PullResult> result) { next_failure_ = result; }
+  void restart(size_t host);  // As a new incarnation, with an empty pool.
   uint64_t pulls() const { return pulls_.size(); }
   const std::vector<transfer::Pull>& pull_log() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
   // From a worker on the first owner. The reply is the latest since the latest request.
   void request(const protocol::WorkerRequest& request);
   const std::optional<protocol::WorkerReply>& reply() const;
+  // From a worker on any owner. It lets time pass until the reply comes, for ten seconds at most.
+  std::optional<protocol::WorkerReply> call(size_t host, const protocol::WorkerRequest& request);
   // On the first owner. Returns what would commit the slot.
   std::optional<protocol::Commit> reserve(const Digest& key, uint32_t size = 4);
   void commit(const protocol::Commit& request);
   void start_put(const Digest& key);
   bool put_and_get(const Digest& key = {1000, 1000});
-  bool is_full_of_pins();
 
  private:
   struct Node;
 
+  void start(size_t host);
   void settle();
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
@@ -87,11 +93,13 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_full_ = false;
   Duration clock_lag_{};
   std::vector<transfer::Pull> pulls_;
+  std::optional<transfer::PullResult> next_failure_;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;
   std::vector<consensus::StateMachine*> machines_;
   LogIndex last_index_{1};
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::vector<std::unique_ptr<Node>> ended_;  // What is under way may still name them.
 };
 
 }  // namespace poolkv
