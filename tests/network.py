@@ -12,9 +12,13 @@ _CLONE_NEWNET = 0x40000000
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def needs_root(why: str) -> None:
+def cannot_run(why: str) -> None:
     """Skips the test, except in CI, which must run them all."""
-    (pytest.fail if os.environ.get("CI") else pytest.skip)(f"needs root, {why}")
+    (pytest.fail if os.environ.get("CI") else pytest.skip)(why)
+
+
+def needs_root(why: str) -> None:
+    cannot_run(f"needs root, {why}")
 
 
 def _configure(*command: str, script: str | None = None) -> None:

@@ -84,17 +84,28 @@ def rounds(rig: Rig, seconds: float):
             return
 
 
+def strike_alone(rig: Rig, fault):
+    """One that finds no victim is tried again, so that none is left out unnoticed."""
+
+    def complaint():
+        before = rig.passed_over[fault.__name__]
+        with rig.inject(fault) as victims:
+            rig.pause(0.5, 2)
+            if fault in TOLERATED:
+                rig.await_service(avoiding=victims)
+        rig.await_recovery()
+        return rig.passed_over[fault.__name__] > before and "it finds no victim"
+
+    wait_for(f"{fault.__name__} to strike", complaint)
+
+
 def tour(module) -> Callable:
     """Each fault of that module, alone."""
 
     def run(rig: Rig, seconds: float):
         for _ in rounds(rig, seconds):
             for fault in (fault for fault in FAULTS if fault.__module__ == module.__name__):
-                with rig.inject(fault) as victims:
-                    rig.pause(0.5, 2)
-                    if fault in TOLERATED:
-                        rig.await_service(avoiding=victims)
-                rig.await_recovery()
+                strike_alone(rig, fault)
 
     return run
 
@@ -284,6 +295,7 @@ def slow_masters(rig: Rig, seconds: float):
             rig.await_recovery()
         master = rig.random.choice(rig.cluster.masters)
         with rig.inject(late.slow_master_link, master):
+            audit.await_slow_service(rig.stores[0])
             strike(master)
         rig.await_recovery()
         relief.await_shards(master, HALF_A_SHARE)
@@ -356,9 +368,7 @@ def operate(*acts) -> Callable:
     def run(rig: Rig, seconds: float):
         for _ in rounds(rig, seconds):
             for act in acts:
-                with rig.inject(act):
-                    rig.pause(0.5, 2)
-                rig.await_recovery()
+                strike_alone(rig, act)
 
     return run
 

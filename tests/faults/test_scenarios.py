@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from faults.scenarios import SCENARIOS
+from network import cannot_run
 
 CORES_FOR_EACH = 3
 # A storm needs many rounds to be worth its time. `disaster` has one.
@@ -38,4 +39,4 @@ def test_the_promises_hold(runs, name):
     print(run.stdout, run.stderr)
     assert run.returncode == 0, f"the record is in {run.args[4]}"
     if skipped := [line for line in run.stdout.splitlines() if line.startswith("skipped")]:
-        pytest.skip(f"the other faults passed, but {skipped}")
+        cannot_run(f"the other faults passed, but {skipped}")

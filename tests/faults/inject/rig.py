@@ -4,6 +4,7 @@ import contextlib
 import random
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from faults.inject.cluster import Cluster, Master, Owner
@@ -29,6 +30,7 @@ class Rig:
         self.losable_machines = cluster.shape.replicas - 1
         self.has_ballast = False
         self.faults_in_force: list[str] = []  # From their start until they are wholly healed.
+        self.passed_over: Counter[str] = Counter()  # How often each fault was unsuitable.
         self._busy: set[Process] = set()
         self._lost_machines: set[str] = set()
         self._damaged_disks: set[Master] = set()
@@ -116,6 +118,7 @@ class Rig:
             try:
                 victims = stack.enter_context(contextlib.contextmanager(fault)(self, *arguments))
             except Unsuitable:
+                self.passed_over[name] += 1
                 victims = None
             except Unsupported as why:
                 self.log.write("skipped", name=name, why=str(why))

@@ -14,6 +14,7 @@ PROBES = family("probe", 200)  # Enough to touch every shard.
 BALLAST_BYTES = 1 << 20
 ROSTER_DELAY = 0.3  # Seconds for the shards to copy what the root knows.
 RESUMPTION = 10  # Seconds for a reader to get past a bad link to each of the other owners.
+SLOW_CALL = 10  # Seconds for a call that crosses a slow link many times.
 NO_ANSWER = ("retry", "refused", "unknown")
 USES = ("copies", "saved_bytes", "cached_bytes", "passing_bytes")
 
@@ -22,13 +23,13 @@ def batches(keys: list[str], size: int = 16):
     return (keys[start : start + size] for start in range(0, len(keys), size))
 
 
-def insist(what: str, keys: list[str], attempt):
+def insist(what: str, keys: list[str], attempt, at_once: int = 16):
     """Repeats `attempt`, which gives an outcome for each key, on the keys that had no answer."""
     left = keys
 
     def complaint():
         nonlocal left
-        words = itertools.chain.from_iterable(map(attempt, batches(left)))
+        words = itertools.chain.from_iterable(map(attempt, batches(left, at_once)))
         failed = {k: w for k, w in zip(left, words, strict=True) if w in NO_ANSWER}
         left = [*failed]
         return failed and f"{len(failed)} keys fail, such as {next(iter(failed.items()))}"
@@ -58,6 +59,18 @@ def pin(store: RecordedStore, keys: list[str]):
 def await_service(store: RecordedStore):
     insist("puts to succeed", PROBES, lambda some: store.put(some, [fresh_value(64) for _ in some]))
     read(store, PROBES)
+
+
+def await_slow_service(store: RecordedStore):
+    """Every shard saves and answers, however long its leader's round trips are."""
+    patient = copy.copy(store)
+    patient.timeout = SLOW_CALL
+
+    def put(keys: list[str]) -> list[str]:
+        return patient.put(keys, [fresh_value(64) for _ in keys])
+
+    insist("slow puts to succeed", PROBES, put, at_once=len(PROBES))
+    insist("slow lookups to be answered", PROBES, patient.contains, at_once=len(PROBES))
 
 
 @contextlib.contextmanager
