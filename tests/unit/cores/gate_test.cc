@@ -57,6 +57,12 @@ TEST_F(GateTest, AnOperatorCanSayNothingThatAnOwnerSays) {
   expect_no_harm();
 }
 
+TEST_F(GateTest, TheStatusLeavesOutTheSecret) {
+  const MasterStatus status = rig_.master().status(rig_.now());
+  ASSERT_NE(status.fleet, FleetId{});  // So the fleet has one.
+  EXPECT_EQ(status.settings.secret, DigestSecret{});
+}
+
 TEST_F(GateTest, AnOwnerCanSayNothingThatAnOperatorSays) {
   const Order removal{Action::kRemoveOwner, "1"};
   for (const ToMaster& message :

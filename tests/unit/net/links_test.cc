@@ -212,6 +212,18 @@ TEST_F(LinksTest, HavingTheSameKeyAdmitsNobodyByItself) {
               HasSubstr("master credentials"));
 }
 
+// The role that a dialer claims is the kind of its link: a master's is for Raft.
+TEST_F(LinksTest, ACertificateOpensOnlyTheLinksOfItsRole) {
+  for (const Role proved : {Role::kOwner, Role::kOperator, Role::kMonitor}) {
+    for (const Role claimed : {Role::kMaster, Role::kOwner, Role::kOperator}) {
+      if (claimed != proved) {
+        EXPECT_THAT(refusal(claimed, fleet_.of(proved), fleet_.of(Role::kMaster)),
+                    HasSubstr(std::string(name_of(claimed)) + " credentials"));
+      }
+    }
+  }
+}
+
 TEST_F(LinksTest, AnOwnerCannotPassForAMaster) {
   EXPECT_THAT(refusal(Role::kMaster, fleet_.of(Role::kOwner), fleet_.of(Role::kMaster)),
               HasSubstr("master credentials"));

@@ -188,9 +188,11 @@ TEST(SecurityTest, OnlyOwnersOfOneFleetWithOneSettingTalk) {
   const FleetCredentials ours;
   const FleetCredentials theirs;
   TestOwner member({.credentials = &ours.owner});
-  for (const TcpOptions& options : {TcpOptions{}, TcpOptions{.credentials = &theirs.owner},
-                                    TcpOptions{.credentials = &ours.master},
-                                    TcpOptions{.credentials = &ours.owner, .encrypt = true}}) {
+  for (const TcpOptions& options :
+       {TcpOptions{}, TcpOptions{.credentials = &theirs.owner},
+        TcpOptions{.credentials = &ours.master}, TcpOptions{.credentials = &ours.tool},
+        TcpOptions{.credentials = &ours.monitor},
+        TcpOptions{.credentials = &ours.owner, .encrypt = true}}) {
     TestOwner stranger(options);
     EXPECT_EQ(stranger.result_of(stranger.pull(member.peer(), member.store(100))),
               PullResult::kUnreachable);

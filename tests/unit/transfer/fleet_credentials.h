@@ -16,11 +16,15 @@ struct FleetCredentials {
     POOLKV_CHECK(net::issue_credentials(folder).ok());
     owner = *net::Credentials::load(folder / "owner");
     master = *net::Credentials::load(folder / "master");
+    tool = *net::Credentials::load(folder / "operator");
+    monitor = *net::Credentials::load(folder / "monitor");
     std::filesystem::remove_all(folder);
   }
 
   net::Credentials owner;
   net::Credentials master;
+  net::Credentials tool;
+  net::Credentials monitor;
 };
 
 }  // namespace poolkv::transfer
