@@ -104,19 +104,24 @@ _SPARE_PORTS = range(61000, 65536)
 _claims_on_ports: list[socket.socket] = []
 
 
-def free_port() -> int:
-    """No other call gives the same one, in any process, for as long as this process runs."""
-    for port in random.SystemRandom().sample(_SPARE_PORTS, 1000):
-        claim = socket.socket(socket.AF_UNIX)
-        try:
-            claim.bind(f"\0poolkv-port-{port}")
-            socket.create_server(("", port)).close()
-        except OSError:
-            claim.close()
-            continue
-        _claims_on_ports.append(claim)
-        return port
+def free_port(count: int = 1) -> int:
+    """The first of so many in a row. No call in any process gives them again while this runs."""
+    for first in random.SystemRandom().sample(_SPARE_PORTS[:-count], 1000):
+        if all(map(_claim_port, range(first, first + count))):
+            return first
     raise AssertionError("no port is free")
+
+
+def _claim_port(port: int) -> bool:
+    claim = socket.socket(socket.AF_UNIX)
+    try:
+        claim.bind(f"\0poolkv-port-{port}")
+        socket.create_server(("", port)).close()
+    except OSError:
+        claim.close()
+        return False
+    _claims_on_ports.append(claim)
+    return True
 
 
 def accepts_connections(port: int) -> bool:

@@ -34,7 +34,7 @@ def main(number, folder, socket):
         before = pages_backed_up(rank, is_first)
         if not is_first:
             scheduler.runner.model.weight.data.add_(1)
-        print("backed up:", before, pages_backed_up(rank, is_first))
+        print("backed up:", before, pages_backed_up(rank, is_first), flush=True)
         rank.controller.detach_storage_backend()
 
 

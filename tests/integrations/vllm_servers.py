@@ -22,7 +22,7 @@ from pathlib import Path
 import psutil
 
 from engines import documented_config, documented_json
-from harness import MIB, PATIENCE, Node, wait_until
+from harness import MIB, PATIENCE, Node, free_port, wait_until
 
 # Seconds. Only a failing test waits this long.
 START_PATIENCE = 900
@@ -79,6 +79,8 @@ class Server:
         command += ["--dtype", "float32"]
         command += ["--max-num-batched-tokens", 384, "--max-num-seqs", 8, *flags]
         own = {"OMP_NUM_THREADS": str(threads), "TMPDIR": str(self._folder)}
+        # Data-parallel engines pick five ports long before they listen, when others may have them.
+        own["VLLM_PORT"] = str(free_port(count=5))
         with (self._folder / "log").open("ab") as log:
             self._process = subprocess.Popen(
                 list(map(str, command)),
@@ -100,8 +102,10 @@ class Server:
             time.sleep(0.5)
 
     def _ports(self) -> list[int]:
-        sockets = psutil.Process(self._process.pid).net_connections("tcp")
-        return [each.laddr.port for each in sockets if each.status == psutil.CONN_LISTEN]
+        with suppress(psutil.Error):  # It may be ending as we look.
+            sockets = psutil.Process(self._process.pid).net_connections("tcp")
+            return [each.laddr.port for each in sockets if each.status == psutil.CONN_LISTEN]
+        return []
 
     def _finds_api_at(self, port: int) -> bool:
         """With data parallelism it has other ports too, which never answer."""

@@ -1,7 +1,8 @@
 """Servers whose experts are divided between two data-parallel engines."""
 
 from contextlib import suppress
-from urllib.error import HTTPError
+from http.client import HTTPException
+from urllib.error import URLError
 
 import pytest
 from test_sharing import keys_of
@@ -16,6 +17,8 @@ pytestmark = pytest.mark.timeout(1800)
 FLAGS = ["--data-parallel-size", 2, "--api-server-count", 1, "--dtype", "bfloat16"]
 FLAGS += ["--worker-extension-cls", "vllm_edits.Edits"]
 UPDATE = "/collective_rpc", {"method": "negate_experts_of_second_engine"}
+# An engine may stop in an idle step, so its server may end at any point of a request, or before it.
+HAS_STOPPED = URLError, ConnectionError, HTTPException
 
 
 def test_a_name_covers_the_experts_of_all_engines(cluster, store, tmp_path):
@@ -42,7 +45,7 @@ def test_a_name_covers_the_experts_of_all_engines(cluster, store, tmp_path):
         assert run(second, 0, update=True) == (512, new)
 
         first.call(*UPDATE)
-        with pytest.raises((HTTPError, ConnectionError)):
+        with pytest.raises(HAS_STOPPED):
             first.complete(prompt("with no pause", 600), engine=0)
         assert "the weights changed outside a pause" in first.log()
         assert second.complete(prompt("with no pause", 600)).cached_tokens == 0
@@ -51,7 +54,7 @@ def test_a_name_covers_the_experts_of_all_engines(cluster, store, tmp_path):
         assert run(second, 0, update=True) == (512, old)
         assert store.match(keys_of(second, tokens), PATIENCE) == 2
         second.call("/collective_rpc", {"method": "negate_experts_of_second_engine_in_next_step"})
-        with suppress(HTTPError, ConnectionError):
+        with suppress(*HAS_STOPPED):
             second.complete(prompt("with no call", 600), 1, engine=0)
         wait_until(lambda: "outside a pause" in second.log(), "an engine stops", REQUEST_PATIENCE)
         assert store.match(keys_of(second, prompt("with no call", 600)), PATIENCE) == 0

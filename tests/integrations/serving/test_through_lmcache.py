@@ -27,6 +27,7 @@ class Fleet:
     plain: Server
     first: Server
     second: Server
+    values: int = 0  # That `check_miss` has put into the pool.
 
     def check(self, server, tokens, **options):
         """Gives its cached tokens, none of which are from vLLM's own cache."""
@@ -37,10 +38,13 @@ class Fleet:
         return answer.cached_tokens
 
     def check_miss(self, server, tokens, values_per_chunk=1, **options):
-        """It computes the whole prompt, and its chunks then reach the pool."""
-        values = self.cluster.status()["values"] + len(tokens) // CHUNK * values_per_chunk
+        """It computes the whole prompt, and its chunks then reach the pool.
+
+        Only a count tells of that, so the tests that store without this must come last.
+        """
+        self.values += len(tokens) // CHUNK * values_per_chunk
         assert self.check(server, tokens, **options) == 0
-        wait_until(lambda: self.cluster.status()["values"] == values, "LMCache has stored them")
+        wait_until(lambda: self.cluster.status()["values"] == self.values, "they are in the pool")
 
 
 @contextmanager
@@ -136,6 +140,24 @@ class TestOneRank:
         reload(versions[1], fleet.second, fleet.plain)
         assert fleet.check(fleet.second, old) == 512
 
+    def test_a_pause_empties_the_cache_while_requests_load(self, fleet):
+        server, prompts = fleet.second, [prompt(f"load {index}", 600) for index in range(6)]
+        for tokens in prompts:
+            fleet.check_miss(server, tokens)
+        references = [fleet.plain.complete(tokens) for tokens in prompts]
+        for _ in range(10):
+            server.finish_saves_and_forget()
+            with ThreadPoolExecutor(len(prompts)) as clients:
+                answers = [clients.submit(server.complete, tokens) for tokens in prompts]
+                for _ in range(4):
+                    try:
+                        server.call("/pause?mode=keep&clear_cache=true", {})
+                    finally:
+                        server.call("/resume", {})
+                    wait(answers, timeout=0.01)
+            for answer, reference in zip(answers, references, strict=True):
+                answer.result().check_against(reference)
+
     def test_a_reload_under_a_running_request_spoils_no_chunk(self, fleet, versions):
         tokens = prompt("during a reload", 1900)
         with during_the_prompt(fleet.first, tokens):
@@ -173,24 +195,6 @@ class TestOneRank:
             fleet.first.call("/resume", {})
         fleet.check(fleet.first, tokens)
         fleet.check(fleet.second, tokens)
-
-    def test_a_pause_empties_the_cache_while_requests_load(self, fleet):
-        server, prompts = fleet.second, [prompt(f"load {index}", 600) for index in range(6)]
-        for tokens in prompts:
-            fleet.check_miss(server, tokens)
-        references = [fleet.plain.complete(tokens) for tokens in prompts]
-        for _ in range(10):
-            server.finish_saves_and_forget()
-            with ThreadPoolExecutor(len(prompts)) as clients:
-                answers = [clients.submit(server.complete, tokens) for tokens in prompts]
-                for _ in range(4):
-                    try:
-                        server.call("/pause?mode=keep&clear_cache=true", {})
-                    finally:
-                        server.call("/resume", {})
-                    wait(answers, timeout=0.01)
-            for answer, reference in zip(answers, references, strict=True):
-                answer.result().check_against(reference)
 
 
 class TestTwoRanksWithSlidingWindows:
