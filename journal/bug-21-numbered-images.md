@@ -14,7 +14,7 @@ no digest sees them, and any Engram offload is refused.
 
 **The tests.** `test_a_server_whose_chunks_it_cannot_name_is_refused` and `test_the_attention_backend_and_the_device_are_in_its_keys` in
 tests/integrations/test_vllm.py, and those of the variables and of Engram in test_vllm_connector.py. They fail at 3b8f549. No model runs in them: the tier
-needs a GPU for that. Latent attention, which had never run, now does in serving/test_latent.py, and needed no change.
+needs a GPU for that. Latent attention, which had never run, now does in serving/test_latent.py, and needed no change. The connector's CUDA path has still never run on a GPU: only its staging has, on a CPU.
 
 **The cost.** The tier no longer starts with prefix caching off, with a hash other than SHA-256, or with a diffusion model. Engram models start only with
 their tables on the device. Servers whose `VLLM_` variables differ may share nothing. All keys are new, so a fleet starts cold.

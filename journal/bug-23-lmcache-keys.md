@@ -13,7 +13,8 @@ LMCache's server refuses any other key. It knows ours by a prefix of the model's
 any salt.
 
 **Tests.** `serving/test_through_lmcache.py`, on real servers. With LMCache's own connector, and an adapter that
-takes any key, five of them give wrong tokens. `test_keys_that_do_not_name_the_weights_are_refused`.
+takes any key, five of them give wrong tokens. `test_keys_that_do_not_name_the_weights_are_refused` finds
+each of its keys when the refusal alone is taken out.
 
 **Cost.** vLLM needs another `--kv-transfer-config`, and earlier chunks are never found again. Other engines get
 nothing from poolkv through LMCache, and LMCache's own tools need `"benchmark": true`. Mamba layers, draft models,

@@ -12,8 +12,7 @@ stepping until they have. An engine in its caller's process checks after its las
 On a GPU a save's deadline used to run during the forward pass. It now starts after the check, which waits for the device. That has not run on a GPU.
 
 **What cannot be fixed.** A write that is undone between two checks. The two checks read the same bytes as if there had been none, however close together
-they are, since the write can fall within one step. Nothing else records every such write: torch's version counter stayed at 0 through the write above,
-a kernel or another process never touches it, and Linux's dirty bits do not cover a device's memory. Only memory that refuses writes would do, and the engine, which owns that memory, updates it in place.
+they are, since the write can fall within one step. So something else would have to record or refuse every write, and [nothing does](#what-else-could-see-a-write).
 
 **The tests.** `test_nothing_is_saved_after_a_write_that_comes_with_no_call` is in tests/integrations/serving/test_unproven_blocks.py for real servers,
 in test_vllm_unproven.py for each rank, and in test_vllm.py for the tier. serving/test_experts.py ends with a write to another engine's experts. They fail
@@ -41,3 +40,30 @@ weights, so that row grows with the model.
 
 The first two gave another engine wrong blocks in `test_a_request_that_ran_on_a_written_adapter_saves_nothing_after_its_reload` and
 `test_blocks_of_a_written_adapter_are_not_extended_after_a_reload`. The cost is a checksum of the adapters before a call or a reset that follows a step.
+
+## Two more, in the second
+
+Each let a call undo a write before any check had seen it, so that its pages stayed in vLLM's cache and later blocks were computed from them.
+
+- A reset that failed stood in for the check before the next call, but had itself checked the weights only if saves were waiting. A reset and a call now share one
+  check. The test is `test_blocks_of_a_write_that_a_call_then_undoes_are_not_extended`.
+- A request that was aborted before its adapter had been named made the connector forget all adapters' names unchecked. It now checks them. The test is
+  `test_blocks_of_a_written_adapter_are_not_extended_after_a_reload`.
+
+Both gave a wrong block without their fixes. The cost is a checksum at a reset that follows a step, and one of the adapters after such an abort.
+
+## What else could see a write
+
+Each was tried on the CPU, with torch 2.13 and vLLM's kernels.
+
+| | Sees | Fails |
+|---|---|---|
+| torch's version counters | `add_` or `copy_` on a parameter, `load_state_dict`, and writes to a `state_dict` | The count stays as it was after a write through `.data`, as vLLM's own loaders make. |
+| A copy-on-write mark on each storage | Writes through `.data` too | vLLM's `rms_norm` clears the mark by reading, so every step looks like a write. |
+| `mprotect` | Any write by this process, which dies of it | Another process wrote to the same memory unhindered. It does not cover a device's memory, and would forbid the updates in a pause too. |
+
+The counters are kept, in both engines: a check that finds new writes, and no call to explain them, treats the weights as changed. That narrows the bug and does
+not end it. `test_nothing_is_saved_after_an_undone_write_that_torch_has_counted` fails without it. The cost is that a model which writes to a parameter in its
+forward pass, even the same bytes, would share nothing, and an engine that divides experts would stop. None of the tests' models does so; no GPU has run it.
+
+What remains would take a second computation of every block, from a copy of the weights that nobody else can reach. That doubles the engine's work, which a cache is there to save.

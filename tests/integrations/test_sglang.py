@@ -325,6 +325,17 @@ def test_pages_of_such_a_write_stay_out_after_a_request_has_undone_it(cluster, r
     assert len(written.back_up()) == PAGES
 
 
+def test_nothing_is_saved_after_an_undone_write_that_torch_has_counted(cluster, rank):
+    written = rank(cluster.owners[0])
+    written.scheduler.runner.model.weight.add_(1)
+    written.scheduler.run_batch()
+    written.scheduler.runner.model.weight.sub_(1)
+    assert written.back_up() == []
+    written.scheduler._process_input_request(FlushCacheReqInput())
+    written.scheduler.run_batch()
+    assert len(written.back_up()) == PAGES
+
+
 @known_bug(26)
 def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(cluster, rank):
     written = rank(cluster.owners[0])

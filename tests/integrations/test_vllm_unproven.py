@@ -150,37 +150,44 @@ def test_a_request_that_ran_on_a_written_adapter_saves_nothing_after_its_reload(
     assert start(3, enable_lora=True).run(TOKENS, **adapter(folder)) == 0
 
 
-@pytest.mark.parametrize("reset_fails", [False, True])
-def test_blocks_of_a_written_adapter_are_not_extended_after_a_reload(start, tmp_path, reset_fails):
+@pytest.mark.parametrize("meanwhile", ["nothing", "a failed reset", "an abort"])
+def test_blocks_of_a_written_adapter_are_not_extended_after_a_reload(start, tmp_path, meanwhile):
     folder = write_adapter(tmp_path, seed=1)
     engine = start(0, enable_lora=True)
     engine.run(TOKENS[:9], **adapter(folder))
     engine.executor.workers[0].slots.add_(1)
     engine.run(TOKENS[:40], **adapter(folder))  # Too short to save, so it brings no check about.
-    if reset_fails:
+    if meanwhile == "a failed reset":
         running = engine.add(TOKENS[:9], 5, **adapter(folder))
         engine.step_until(lambda: running.num_output_tokens, "it runs")
         assert not engine.scheduler.reset_prefix_cache()
-        engine.drain()
+    elif meanwhile == "an abort":
+        aborted = engine.add(TOKENS[:9], **adapter(folder, 2))
+        engine.step()  # It takes a slot, and its adapter has yet to be named.
+        engine.scheduler.finish_requests(aborted.request_id, RequestStatus.FINISHED_ABORTED)
+    engine.drain()
     engine.executor.add_lora(adapter(folder, load_inplace=True)["lora_request"])
     assert engine.run(TOKENS, **adapter(folder)) == 0
     assert start(3, enable_lora=True).run(TOKENS, **adapter(folder)) == ALL
 
 
-def test_blocks_of_a_write_that_a_call_then_undoes_are_not_extended(start):
+@pytest.mark.parametrize("reset_fails", [False, True])
+def test_blocks_of_a_write_that_a_call_then_undoes_are_not_extended(start, reset_fails):
     engine = start(0)
     engine.run(TOKENS[:9])
     engine.executor.workers[0].model.weight.data.add_(1)
     engine.run(TOKENS[:40])  # Too short to save, so it brings no check about.
+    if reset_fails:
+        running = engine.add(TOKENS[:9], 5)
+        engine.step_until(lambda: running.num_output_tokens, "it runs")
+        assert not engine.scheduler.reset_prefix_cache()
     engine.executor.add_to_weights(-1)
     assert engine.run(TOKENS) == 0
     assert start(3).run(TOKENS) == ALL
 
 
-@known_bug(26)
-def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(start):
-    engine = start(0)
-    weight, execute = engine.executor.workers[0].model.weight.data, engine._execute
+def written_during_each_step(engine, weight):
+    execute = engine._execute
 
     def with_other_weights(plan):
         weight.add_(1)
@@ -188,7 +195,31 @@ def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(sta
         weight.sub_(1)
         return output
 
-    with mock.patch.object(engine, "_execute", with_other_weights):
+    return mock.patch.object(engine, "_execute", with_other_weights)
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_nothing_is_saved_after_an_undone_write_that_torch_has_counted(start, rank):
+    engine = start(0, ranks=2)
+    with written_during_each_step(engine, engine.executor.workers[rank].model.weight):
+        engine.run(TOKENS)
+    assert start(3, ranks=2).run(TOKENS[:100]) == 0
+    assert engine.scheduler.reset_prefix_cache()  # Its check sees the last of those writes.
+    assert engine.run(TOKENS) == CHUNK
+    assert start(3, ranks=2).run(TOKENS) == ALL
+
+
+def test_a_call_that_writes_the_same_weights_again_costs_no_block(start):
+    engine = start(0, transfer={"kv_role": "kv_producer"})
+    engine.run(TOKENS)
+    engine.executor.collective_rpc(lambda worker: worker.model.weight.add_(0))
+    assert engine.run(TOKENS) == ALL
+
+
+@known_bug(26)
+def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(start):
+    engine = start(0)
+    with written_during_each_step(engine, engine.executor.workers[0].model.weight.data):
         engine.run(TOKENS)
     victim = start(3)
     with promise():

@@ -56,6 +56,11 @@ def digest_model(model: torch.nn.Module) -> list[object]:
     return [digest(tensors), packed, numbers, sorted(code)]
 
 
+def count_writes(model: torch.nn.Module) -> int:
+    """Even those that were undone. But torch misses any through `.data`, a kernel or a process."""
+    return sum(each._version for each in model.parameters() if not each.is_inference())
+
+
 @cache
 def _digest_source(module: str) -> str:
     file = Path(getattr(sys.modules.get(module), "__file__", None) or "")

@@ -19,7 +19,7 @@ from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 from sglang.srt.runtime_context import get_parallel
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._digest import digest_model, watch_packing
+from poolkv.integrations._digest import count_writes, digest_model, watch_packing
 from poolkv.integrations._files import digest_files
 from poolkv.integrations.sglang_facts import arguments, refuse_unseen_weights, server_facts
 
@@ -72,6 +72,7 @@ class Watcher:
         self.name: str | None = None  # None during an update, and while they cannot be read.
         self._cached: set[str | None] = set()  # The weights behind what SGLang has cached.
         self._has_unchecked_pages = False
+        self._writes = 0  # At the last check.
         self._is_busy = False  # Whether the loop's last round ran a batch.
         self._check_began = 0.0
         self._busy_check_at = 0.0
@@ -132,18 +133,19 @@ class Watcher:
         if not self.is_wanted:
             return
         began = time.perf_counter()
-        own = _digest_rank(scheduler.weight_updater)
+        own, writes = _read_rank(scheduler.weight_updater)
+        was_written, self._writes = _is_true_of_any_rank(writes != self._writes), writes
         ranks = control_request_all_gather_object(
             own and [own, self.facts_of_start, server_facts()]
         )
         old, name = self.name, None if None in ranks else fingerprint(ranks)
         with self._checked:
-            if name != old and self._has_unchecked_pages:
+            if (name != old or was_written) and self._has_unchecked_pages:
                 self._cached.add(None)  # Nobody knows whose they are, even if the old ones return.
             self.name, self._check_began = name, began
             self._has_unchecked_pages = self._is_check_awaited = False
             self._checked.notify_all()
-        if name == old:
+        if name == old and (is_announced or not was_written):
             self._busy_check_at = began + (time.perf_counter() - began) / _CHECK_SHARE
         elif name:
             _log.info("poolkv names these weights %s", name)
@@ -171,17 +173,20 @@ def _uses_poolkv(controller: Any) -> bool:
     return hasattr(getattr(backend, "_backend", backend), "is_poolkv")
 
 
-def _digest_rank(updater: Any) -> object | None:
+def _read_rank(updater: Any) -> tuple[object | None, int]:
+    """The digest of its weights, and how many writes to them torch has counted."""
     if updater._session is not None or "weights" in updater.offload_tags:
-        return None
+        return None, 0
     try:
-        return [
+        runners = [runner for _, runner in updater._select_runners()]
+        digests = [
             [runner.model_config.hf_config.to_diff_dict(), digest_model(runner.model)]
-            for _, runner in updater._select_runners()
+            for runner in runners
         ]
+        return digests, sum(count_writes(runner.model) for runner in runners)
     except Exception:
         _log.exception("going on without poolkv, which cannot read the weights")
-        return None
+        return None, 0
 
 
 def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any) -> None:

@@ -42,7 +42,8 @@ class Provenance:
         self._stale_loads: set[str] = set()
         self._dropped_loads: set[str] = set()  # They have lost their pages, and not yet reported.
         self._adapters: dict[int, str] = {}  # The digests of some of those in the workers' slots.
-        self._are_adapters_suspect = False
+        self._are_adapters_suspect = False  # A call has come since they were last checked.
+        self._may_be_displaced = False
         self._slot_holders: dict[str, Any] = {}  # Requests.
         config = watcher.config
         self._slots = config.lora_config.max_loras if config.lora_config else 0
@@ -125,8 +126,7 @@ class Provenance:
             self._dropped_loads.discard(request_id)
         holder = self._slot_holders.pop(request_id, None)
         if holder and holder.lora_request and holder.lora_request.adapter_id not in self._adapters:
-            # Its step may have loaded what we could not, over another.
-            self._are_adapters_suspect = True
+            self._may_be_displaced = True  # Its step may have loaded what we could not.
 
     def _may_start(self, request: Any) -> bool:
         if not self._is_unblocked(request):
@@ -169,11 +169,12 @@ class Provenance:
 
     def _name_adapters(self) -> None:
         """Loads all that the coming step may use, so that the step itself loads none."""
+        has_saves = not self._watcher.quarantine.is_empty()  # They have the old names.
+        if self._may_be_displaced or (self._are_adapters_suspect and has_saves):
+            self.check_adapters()
         if self._are_adapters_suspect:
-            if not self._watcher.quarantine.is_empty():
-                self.check_adapters()  # Those saves have the old names.
             self._adapters.clear()
-            self._are_adapters_suspect = False
+        self._are_adapters_suspect = self._may_be_displaced = False
         requests = [each for each in self._slot_holders.values() if each.lora_request]
         self._activate([each.lora_request for each in requests])
         for request in requests:

@@ -14,7 +14,7 @@ from vllm.distributed import get_dp_group
 from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._digest import digest_model
+from poolkv.integrations._digest import count_writes, digest_model
 from poolkv.integrations.vllm_weights.facts import server_facts, worker_facts
 from poolkv.integrations.vllm_weights.quarantine import Quarantine
 from poolkv.integrations.vllm_weights.refusals import engines_behind_a_block, refuse_unseen_weights
@@ -74,6 +74,7 @@ class Watcher:
         self._engines = engines_behind_a_block(self.config)
         self._agreed: tuple[str | None, str | None] | None = None  # Its own name, and theirs.
         self._under_way: deque[Any] = deque()  # The plans of steps.
+        self._writes: tuple[int, ...] = ()  # By rank, at the last check.
         self._is_suspect = False
         self._has_run = self._has_run_since_check = False
         self._audit_at = self._audit_for_saves_at = 0.0
@@ -112,11 +113,8 @@ class Watcher:
             self.quarantine.release()
 
     def _on_call(self, method: Any, *args: Any, **kwargs: Any) -> Any:
-        if method not in _READ_ONLY_CALLS and not self._is_suspect:
-            if self._engines == 1 and self._has_unchecked_blocks():
-                self._check()  # The last chance to see the weights that computed them.
-            self.before_call()
-            self._is_suspect = True
+        if method not in _READ_ONLY_CALLS:
+            self._expect_a_change()
         if self._agreed and method == "synchronize_device":
             if self.scheduler.pause_state != PauseState.UNPAUSED:
                 self._agreed = None  # A pause is complete, on all engines.
@@ -131,11 +129,8 @@ class Watcher:
             self._check()
 
     def _on_reset(self, reset_running_requests: bool = False, reset_connector: bool = False) -> Any:
-        self.check_for_saves()
-        if not self._is_suspect:
-            self.before_call()  # A reset that fails leaves the cached pages.
+        self._expect_a_change()  # Whoever writes to the weights directly must reset the cache too.
         self.before_reset(reset_running_requests)
-        self._is_suspect = True  # Whoever wrote to the weights directly must reset the cache too.
         is_done = self._reset(reset_running_requests, reset_connector)
         if is_done and reset_connector:
             self.is_mixed = self._has_run = False
@@ -163,8 +158,14 @@ class Watcher:
         self.quarantine.steps_ended = self.quarantine.steps_planned - len(self._under_way)
         return self._update(plan, *args, **kwargs)
 
-    def _has_unchecked_blocks(self) -> bool:
-        return self._has_run_since_check or self.quarantine.awaits_check()
+    def _expect_a_change(self) -> None:
+        """The last chance to see the weights and adapters that computed the latest blocks."""
+        if self._is_suspect:
+            return
+        if self._engines == 1 and (self._has_run_since_check or self.quarantine.awaits_check()):
+            self._check()
+        self.before_call()
+        self._is_suspect = True
 
     def _is_check_for_saves_due(self) -> bool:
         if not self.quarantine.awaits_check():
@@ -180,10 +181,14 @@ class Watcher:
     def _check(self) -> None:
         began = time.monotonic()
         self._has_run_since_check = False
-        ranks = self.call_workers(_digest_weights)
+        ranks, writes = zip(*self.call_workers(_read_weights), strict=True)
+        was_written, self._writes = writes != self._writes and not self._is_suspect, writes
         name = None if None in ranks else fingerprint([self._facts, ranks])
         if self._engines > 1:
-            name = self._name_with_other_engines(name)
+            name = self._name_with_other_engines(name, was_written)
+        if was_written and name and name == self.name:
+            _log.error("the weights were written unannounced: poolkv drops its waiting saves")
+            self._rename(None)  # They are as they were, but need not have been during each step.
         # New weights are hashed in full, which says nothing of what an audit costs.
         cost = (time.monotonic() - began) * self._engines if name == self.name else 0
         self._audit_at = time.monotonic() + max(_MIN_AUDIT_SECONDS, cost / _AUDIT_SHARE)
@@ -212,12 +217,12 @@ class Watcher:
                 self.stale_inputs &= self.scheduler.encoder_cache_manager.cached.keys()
             self.after_check()
 
-    def _name_with_other_engines(self, own: str | None) -> str | None:
+    def _name_with_other_engines(self, own: str | None, was_written: bool) -> str | None:
         """They can hear of each other only at the start and at the end of a pause."""
         if self._agreed is None:
             names = self.call_workers(_gather_from_engines, args=(own,))[0]
             self._agreed = own, None if None in names else fingerprint(names)
-        if own != self._agreed[0]:
+        elif own != self._agreed[0] or was_written:
             raise RuntimeError(
                 "the weights changed outside a pause. This engine stops, or the others would save "
                 "what its new experts compute in poolkv under the old weights' name"
@@ -225,14 +230,14 @@ class Watcher:
         return self._agreed[1]
 
 
-def _digest_weights(worker: Any) -> object | None:
-    """In each worker."""
+def _read_weights(worker: Any) -> tuple[object | None, int]:
+    """In each worker: their digest, and how many writes torch has counted."""
     try:
-        models = [worker.get_model(), worker.get_draft_model()]
-        return [digest_model(model) for model in models if model is not None]
+        models = [m for m in (worker.get_model(), worker.get_draft_model()) if m is not None]
+        return [*map(digest_model, models)], sum(map(count_writes, models))
     except Exception:
         _log.exception("going on without poolkv, which cannot read the weights")
-        return None
+        return None, 0
 
 
 def _gather_from_engines(_worker: Any, own: str | None) -> list[str | None]:
