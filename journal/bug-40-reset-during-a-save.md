@@ -24,3 +24,12 @@ nobody during a call, so there the caller still waits. tests/integrations/test_v
 
 The tier had the same wait already at 3b8f549, in `drain_jobs`, which vLLM calls when it resets its CPU tier. That reset now waits in the same place. Its test
 is `test_a_reset_of_the_cpu_tier_waits_for_a_save_while_steps_go_on`, in which no model runs.
+
+## LMCache's connector had no share in that
+
+A reset of running requests answered 500 while one of LMCache's loads was under way, and any reset stopped the scheduler until its stores had ended. Both
+connectors now get their pages back through one `PageRecall`. The two tests of resets in serving/test_lmcache_loads.py, on a server and in the caller's
+process, fail without it. The cost is that such a reset waits for as long as LMCache's server stalls. They ran on vLLM 0.32. By reading, 0.36 can put a load off
+for a step, and a reset in the caller's process within that step would still fail.
+
+The wait in the caller's process is now [bug 59](bug-59-reset-waits-in-the-callers-process.md).

@@ -6,7 +6,8 @@ import pytest
 from test_vllm_connector import CHUNK, TOKENS, held_up, model, start  # noqa: F401
 from vllm.v1.engine.core import EngineCoreProc
 
-from poolkv.integrations.vllm_connector._worker import WorkerSide
+from known_bugs import known_bug, promise
+from poolkv.integrations.vllm_connector import _worker
 from random_model import prompt
 
 # ruff: noqa: F811
@@ -22,7 +23,7 @@ def server_around(engine):
 
 
 def without_waiting():
-    return mock.patch.object(WorkerSide, "wait_for_transfers", side_effect=AssertionError)
+    return mock.patch.object(_worker.WorkerSide, "wait_for_transfers", side_effect=AssertionError)
 
 
 @pytest.mark.parametrize("overlap_steps", [False, True])
@@ -75,3 +76,20 @@ def test_a_plain_reset_waits_for_saves_unless_it_would_fail_in_any_case(start):
     assert reset.result(timeout=0)
     assert start(3).run(TOKENS) == 5 * CHUNK
     assert server.reset_prefix_cache() is True
+
+
+@known_bug(59)
+@pytest.mark.parametrize("transfer", ["load", "save"])
+def test_a_reset_in_the_callers_process_does_not_wait_for_the_store(start, transfer):
+    if transfer == "load":
+        start(0).run(TOKENS)
+    engine = start(3)
+
+    def refuse_to_wait(transfers):
+        with promise():
+            assert all(each.done() for each in transfers)
+
+    with held_up(transfer) as is_waiting, mock.patch.object(_worker, "wait", refuse_to_wait):
+        engine.add(TOKENS, 3)
+        engine.step_until(is_waiting, "a transfer has begun")
+        assert engine.scheduler.reset_prefix_cache(reset_running_requests=True)

@@ -2,15 +2,20 @@
 
 import json
 import sys
+import time
+from unittest import mock
 
 from vllm import LLM, SamplingParams
 from vllm.config import KVTransferConfig
+from vllm.platforms import current_platform
 
 from random_model import prompt
 
+SAMPLING = SamplingParams(max_tokens=1, temperature=0, detokenize=False)
 
-def main(model: str, transfer: str) -> None:
-    engine = LLM(
+
+def start(model: str, transfer: str, **options: object) -> LLM:
+    return LLM(
         model,
         skip_tokenizer_init=True,
         enforce_eager=True,
@@ -18,23 +23,51 @@ def main(model: str, transfer: str) -> None:
         gpu_memory_utilization=0.01,
         kv_cache_memory_bytes=64 << 20,
         kv_transfer_config=KVTransferConfig(**json.loads(transfer)),
+        **options,
     )
 
-    def generate(seed):
-        sampling = SamplingParams(max_tokens=1, temperature=0, detokenize=False)
-        (reply,) = engine.generate({"prompt_token_ids": prompt(seed, 600)}, sampling)
-        return reply.num_cached_tokens, reply.outputs[0].token_ids
 
-    _, tokens = generate("before a reset")
+def generate(engine: LLM, seed: str) -> tuple[int, list[int]]:
+    (reply,) = engine.generate({"prompt_token_ids": prompt(seed, 600)}, SAMPLING)
+    return reply.num_cached_tokens, reply.outputs[0].token_ids
+
+
+def reset_and_sleep(model: str, transfer: str) -> None:
+    engine = start(model, transfer)
+    _, tokens = generate(engine, "before a reset")
     watcher = engine.llm_engine.engine_core.engine_core.scheduler.poolkv_watcher
     assert watcher.quarantine.is_empty(), "its saves wait for a step that may never come"
     assert engine.reset_prefix_cache()
-    assert generate("before a reset") == (512, tokens)
-    _, tokens = generate("before a sleep")
+    assert generate(engine, "before a reset") == (512, tokens)
+    _, tokens = generate(engine, "before a sleep")
     engine.sleep()
     engine.wake_up()
-    assert generate("before a sleep") == (512, tokens)
+    assert generate(engine, "before a sleep") == (512, tokens)
+
+
+def reset_during_a_load(model: str, transfer: str) -> None:
+    """Of LMCache's, which ends only once the reset waits for it."""
+    # The CPU build does this by a search of all modules, which fails once LMCache's are among them.
+    current_platform.register_triton_kernel_overrides()
+    with mock.patch.object(type(current_platform), "register_triton_kernel_overrides"):
+        engine = start(model, transfer, worker_extension_cls="vllm_held_loads.HeldLoads")
+    _, tokens = generate(engine, "in a process")
+    assert engine.reset_prefix_cache()
+    engine.collective_rpc("hold_next_load")
+    engine.llm_engine.add_request(
+        "held", {"prompt_token_ids": prompt("in a process", 600)}, SAMPLING
+    )
+    while engine.collective_rpc("holds_a_load") == [False]:
+        assert not engine.llm_engine.step(), "it has loaded nothing"
+    (worker,) = engine.collective_rpc(lambda each: each)
+    clock = mock.Mock(wraps=time, sleep=lambda _: worker.finish_load())
+    with mock.patch("poolkv.integrations.vllm_connector._lmcache_transfers.time", clock):
+        assert engine.reset_prefix_cache(reset_running_requests=True)
+    assert not worker.holds_a_load(), "its pages were given back while it could still write to them"
+    while not (replies := engine.llm_engine.step()):
+        pass
+    assert replies[0].outputs[0].token_ids == tokens
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    globals()[sys.argv[1]](*sys.argv[2:])

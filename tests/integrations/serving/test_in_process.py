@@ -16,5 +16,5 @@ pytestmark = pytest.mark.timeout(1800)
 
 def test_it_can_be_reset_and_put_to_sleep_right_after_a_request(cluster, tmp_path):
     transfer = json.dumps(documented_config("vllm", cluster.owners[0].socket, **PATIENT))
-    command = [sys.executable, "-m", "vllm_in_process", write_model(tmp_path), transfer]
-    subprocess.run(command, env=os.environ | ENVIRONMENT, check=True)
+    command = [sys.executable, "-m", "vllm_in_process", "reset_and_sleep", write_model(tmp_path)]
+    subprocess.run([*command, transfer], env=os.environ | ENVIRONMENT, check=True)

@@ -41,8 +41,7 @@ class Transfers:
             self._is_server_gone = event == zmq.EVENT_DISCONNECTED
             was_gone |= self._is_server_gone
         if was_gone:
-            self._orphans.update(self._adapter.store_futures.values())
-            self._orphans.update(future for future, _ in self._adapter.retrieve_futures.values())
+            self._orphans.update(self._futures())
 
     @contextmanager
     def hidden_while_under_way(self) -> Iterator[None]:
@@ -67,10 +66,10 @@ class Transfers:
             for table, entries in hidden:
                 table.update(entries)
 
-    def wait_for_stores(self) -> bool:
-        """False if the server may still read some of their pages."""
+    def wait(self) -> bool:
+        """False if the server may still copy some pages."""
         deadline = time.monotonic() + self._adapter._mq_timeout
-        while any(map(self._is_under_way, self._adapter.store_futures.values())):
+        while any(map(self._is_under_way, self._futures())):
             if time.monotonic() >= deadline:
                 return False
             time.sleep(_POLL_SECONDS)
@@ -80,6 +79,10 @@ class Transfers:
     def close(self) -> None:
         self._news.close(linger=0)
         self._socket.close(linger=0)
+
+    def _futures(self) -> list[Any]:
+        loads = [future for future, _ in self._adapter.retrieve_futures.values()]
+        return [*self._adapter.store_futures.values(), *loads]
 
     def _is_under_way(self, future: Any) -> bool:
         return future not in self._orphans and not future.query()

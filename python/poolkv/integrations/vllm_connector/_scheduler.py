@@ -15,11 +15,11 @@ from poolkv.integrations.vllm_connector._chunks import Chunking, Group
 from poolkv.integrations.vllm_connector._foreign import ForeignPages
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Value
 from poolkv.integrations.vllm_connector._provenance import Provenance
+from poolkv.integrations.vllm_connector._recall import PageRecall
 from poolkv.integrations.vllm_connector._refusals import check_config, window_of
 from poolkv.integrations.vllm_connector._saves import Saves
 from poolkv.integrations.vllm_connector._worker import start_saves, wait_for_transfers
 from poolkv.integrations.vllm_weights.facts import plain
-from poolkv.integrations.vllm_weights.resets import Reset
 from poolkv.integrations.vllm_weights.watcher import watcher_of
 
 _log = logging.getLogger("vllm.poolkv")
@@ -78,8 +78,13 @@ class SchedulerSide:
             self.saves = Saves(
                 self._watcher, self._pool, len(formats), self.provenance.check_adapters, start_saves
             )
-            self._watcher.resets.is_held_up = self._holds_up
-            self._watcher.before_reset = self._give_up_pages
+            self._recall = PageRecall(
+                self._watcher,
+                self.provenance,
+                self.saves,
+                self.provenance.has_own_loads,
+                self._end_transfers,
+            )
         _log.info("poolkv's keys begin with %s", self._prefix().decode())
 
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
@@ -97,7 +102,7 @@ class SchedulerSide:
         # Even a request that will load nothing waits, to learn which of its chunks to save.
         if hit is None:
             return None if request.num_tokens // size * size > local_tokens else 0
-        if not self._config.kv_transfer_config.is_kv_consumer or self._is_making_way():
+        if not self._config.kv_transfer_config.is_kv_consumer or self._recall.forbids_transfers():
             return 0
         # The last token is always computed, for its logits.
         end = min(hit, (int(request.num_tokens) - 1) // size)
@@ -125,7 +130,7 @@ class SchedulerSide:
         self._orders.loads[request.request_id] = self._plan_load(request, tables, start, end)
 
     def take_orders(self, scheduled_tokens: dict[str, int]) -> Orders:
-        if self._config.kv_transfer_config.is_kv_producer and not self._is_making_way():
+        if self._config.kv_transfer_config.is_kv_producer and not self._recall.forbids_transfers():
             for request_id, tokens in scheduled_tokens.items():
                 if progress := self._requests.get(request_id):
                     self._plan_save(progress, tokens)
@@ -143,36 +148,10 @@ class SchedulerSide:
     def close(self) -> None:
         self._lookups.shutdown(cancel_futures=True)
 
-    def _could_reset(self, preempts_all: bool) -> bool:
-        scheduler = self._watcher.scheduler
-        return preempts_all or not (scheduler.running or scheduler.kv_holding_waiting)
-
-    def _holds_up(self, reset: Reset) -> bool:
-        has_transfers = not self.saves.is_empty() or self.provenance.has_own_loads()
-        return has_transfers and self._could_reset(reset.preempts_all)
-
-    def _is_making_way(self) -> bool:
-        """For a reset of running requests, which new transfers could put off for ever."""
-        return any(reset.preempts_all for reset in self._watcher.resets.waiting)
-
-    def _give_up_pages(self, preempts_all: bool) -> None:
-        """Before a reset, which fails if any page is held.
-
-        Only an engine in its caller's process still has transfers by now. It has no loop in which
-        to see them end, and so its caller waits here.
-        """
-        if not self._could_reset(preempts_all):
-            return
-        scheduler = self._watcher.scheduler
+    def _end_transfers(self) -> bool:
         self._watcher.call_workers(wait_for_transfers)
-        self.saves.on_workers_idle()
         self._orders.loads = {request_id: [] for request_id in self._orders.loads}
-        self.provenance.drop_loads()
-        # For a connector's sake vLLM keeps pages until it has heard that their last step has ended.
-        for request in scheduler.running:
-            request.last_sched_seq = 0
-        while scheduler.deferred_frees:
-            self._pool.free_blocks(reversed(scheduler.deferred_frees.popleft()[1]))
+        return True
 
     def _has_load(self, request_id: str) -> bool:
         """Whether vLLM has taken up a hit since the request last ran."""

@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import lmcache
+import torch
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from lmcache.integration.vllm.vllm_multi_process_adapter import LoadStoreOp
 from vllm.distributed.kv_transfer import get_kv_transfer_group
@@ -26,6 +27,7 @@ from poolkv.integrations.lmcache import MODEL_PREFIX
 from poolkv.integrations.vllm_connector._lmcache_transfers import Transfers
 from poolkv.integrations.vllm_connector._messages import RankFormat, Report
 from poolkv.integrations.vllm_connector._provenance import Provenance
+from poolkv.integrations.vllm_connector._recall import PageRecall
 from poolkv.integrations.vllm_connector._refusals import check_config, require, window_of
 from poolkv.integrations.vllm_connector._saves import Saves
 from poolkv.integrations.vllm_weights.facts import plain
@@ -63,6 +65,8 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             )
         super().__init__(vllm_config, role, kv_cache_config)
         self._can_store = False
+        # Told of failed pages, vLLM would go on from those before them, whose window it has freed.
+        self._report_request_errors = True
         if role == KVConnectorRole.SCHEDULER:
             self.scheduler_adapter.model_name = MODEL_PREFIX + self.scheduler_adapter.model_name
         else:
@@ -92,7 +96,9 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             self._provenance.check_adapters,
             _start_stores,
         )
-        self._watcher.before_reset = self._give_up_pages
+        self._recall = PageRecall(
+            self._watcher, self._provenance, self._saves, self._is_loading, self._end_transfers
+        )
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> Any:
         salt = self._salt_of(request)
@@ -103,10 +109,16 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             self._get_or_create_request_tracker(request).cache_salt = salt
         if not salt:
             return 0, False
-        return super().get_num_new_matched_tokens(request, num_computed_tokens)
+        tokens, is_async = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        return (0, False) if tokens and self._recall.forbids_transfers() else (tokens, is_async)
+
+    def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
+        if num_external_tokens:
+            self._provenance.begin_load(request)
+        super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
-        if self._kv_transfer_config.is_kv_producer:
+        if self._kv_transfer_config.is_kv_producer and not self._recall.forbids_transfers():
             for request_id, tokens in scheduler_output.num_scheduled_tokens.items():
                 self._plan_store(self._watcher.scheduler.requests[request_id], tokens)
         return super().build_connector_meta(scheduler_output)
@@ -169,14 +181,12 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         sizes = self._group_tokens_per_block
         return [table[start // n : end // n] for table, n in zip(tables, sizes, strict=True)]
 
-    def _give_up_pages(self, preempts_all: bool) -> None:
-        """Before a reset, which fails if any page is held."""
-        scheduler = self._watcher.scheduler
-        if not preempts_all and (scheduler.running or scheduler.kv_holding_waiting):
-            return  # It will fail in any case.
-        self._provenance.drop_loads()
-        if not self._saves.is_empty() and all(self._watcher.call_workers(_wait_for_stores)):
-            self._saves.on_workers_idle()
+    def _is_loading(self) -> bool:
+        """For a request that has ended too, and for one of whose load vLLM has yet to tell us."""
+        return self._provenance.has_own_loads() or self._provenance.is_loading()
+
+    def _end_transfers(self) -> bool:
+        return all(self._watcher.call_workers(_wait_for_transfers))
 
     # In a worker.
 
@@ -213,5 +223,7 @@ def _start_stores(_worker: Any, saves: dict[int, list[_Store]]) -> None:
         )
 
 
-def _wait_for_stores(_worker: Any) -> bool:
-    return bool(get_kv_transfer_group().transfers.wait_for_stores())
+def _wait_for_transfers(worker: Any) -> bool:
+    if worker.device.type != "cpu":
+        torch.accelerator.synchronize()  # A step may still be under way.
+    return bool(get_kv_transfer_group().transfers.wait())

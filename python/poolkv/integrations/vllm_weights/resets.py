@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import logging
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any
+
+_log = logging.getLogger("vllm.poolkv")
 
 
 @dataclass
@@ -30,6 +33,7 @@ class Resets:
         """Gives whether it succeeded, or a future of that."""
         if not self._must_wait(reset, scheduler):
             return reset.run(scheduler)
+        _log.info("a reset waits for the loads and saves that are under way")
         self.waiting.append(reset)
         return reset.answer
 
