@@ -108,10 +108,15 @@ def test_between_its_calls_a_worker_can_write_nowhere_in_the_pool(cluster, store
         assert access_to_the_pool(cluster.owners[0]) == {"r--s"}
 
 
-def test_slots_leave_a_process_the_mappings_that_it_needs(start_cluster):
-    most_slots = int(Path("/proc/sys/vm/max_map_count").read_text()) // 4
-    if most_slots > 20_000:
+@pytest.fixture
+def most_slots():
+    most = int(Path("/proc/sys/vm/max_map_count").read_text()) // 4
+    if most > 20_000:
         pytest.skip("this host allows more mappings than a small pool has slots")
+    return most
+
+
+def test_slots_leave_a_process_the_mappings_that_it_needs(start_cluster, most_slots):
     store = start_cluster(masters=1, owners=1, replicas=1, pool_mib=256).connect(0)
     keys = [str(index) for index in range(most_slots + 10)]
 
@@ -126,6 +131,24 @@ def test_slots_leave_a_process_the_mappings_that_it_needs(start_cluster):
     assert read(store, "0") == b"\7"
     slots.clear()
     store.put("more", b"more", timeout=PATIENCE)
+
+
+FULL_PARENT = """
+import os, sys, poolkv
+store, count = poolkv.connect(sys.argv[1], timeout=60), int(sys.argv[2]) + 1
+slots = store.reserve_many(["key"] * count, [1] * count, timeout=60)
+print("vm.max_map_count" in str(slots[-1]))
+if os.fork() == 0:
+    print(len(poolkv.connect(sys.argv[1], timeout=60).reserve("key", 1, timeout=60)))
+    os._exit(0)
+os.wait()
+"""
+
+
+def test_a_parents_slots_do_not_count_against_its_child(start_cluster, most_slots):
+    owner = start_cluster(masters=1, owners=1, replicas=1, pool_mib=256).owners[0]
+    with worker(FULL_PARENT, owner.socket, most_slots) as parent:
+        assert parent.communicate(timeout=3 * PATIENCE)[0].split() == ["True", "1"]
 
 
 def restored(store, keys, buffers):

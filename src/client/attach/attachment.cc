@@ -1,5 +1,7 @@
 #include "client/attach/attachment.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <fstream>
 
@@ -20,6 +22,11 @@ size_t most_buffers() {
 
 const size_t kMostBuffers = most_buffers();
 std::atomic<size_t> buffers_of_this_process = 0;
+
+// A child has none of its parent's.
+[[gnu::constructor]] void watch_forks() {
+  pthread_atfork(nullptr, nullptr, [] { buffers_of_this_process = 0; });
+}
 
 }  // namespace
 
