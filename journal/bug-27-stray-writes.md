@@ -50,6 +50,7 @@ record of slots that were left open is gone, and the status again names only vie
 
 **Tests.** `test_a_late_dma_changes_no_value` and `test_between_its_calls_a_worker_can_write_nowhere_in_the_pool`. Both fail at d6e4290.
 `test_a_slots_addresses_are_used_again_only_after_their_rest_and_are_then_clean` runs the reuse of addresses, which had no test.
+At first the fix counted a parent's open slots against its forked child: `test_a_parents_slots_do_not_count_against_its_child`.
 
 **Cost.** A slot is no longer written straight into the pool: it costs a copy and fresh pages, and a worker needs memory for its open slots. The engines
 use `save`, which is unchanged. From Python, with a load of 56 on 32 cores, medians of 40 in two runs each:
