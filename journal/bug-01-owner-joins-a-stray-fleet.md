@@ -22,7 +22,35 @@ Its log and the guide say to correct `masters`. The wire version is 8 and the di
 **Not taken.** To wait a few seconds and then trust a minority only moves the bug. To trust a minority that says that it has
 shrunk would let in a leftover of any earlier fleet that had shrunk.
 
-**What is left.** Given only the address that a stray master holds, the tool takes that for the fleet. And owners follow
-`reset --without` on one master's word, and empty their pools, while the masters that it names still serve them. If that master has been cut off so
-briefly that it still leads the root, the tool resets only the shards that it does not lead, and their values are then missed.
-`test_giving_orders.py` and `test_resets_of_one_master.py` have tests of the first two, which are expected to fail.
+## A reset on one master's word
+
+**How it showed.** `reset --without m1,m2` was given to m0, which was only cut off from them. The owners followed, and emptied their pools. Just after
+the cut, the order reset only the shards that m0 did not lead. And a plain `reset` passed over a predecessor's disk that was only down, since its successor answered.
+
+**Fix.** Each check-in names the disks that the owner hears. The tool refuses while an owner hears one that it does not, and while an owner is neither heard nor
+named in `--without-owners`. [Masters check for themselves](bug-49-forged-reset.md). `reset` must name each master whose own disk is missing, as `recover` must. It takes the name of
+one that answers, so that an interrupted reset can be given again as it was.
+
+**Tests.** `test_resets_of_one_master.py` and `OrdersTest`. The sabotage switches are `hear-every-owner` and `ask-owners`.
+
+**Cost.** The operator names more, and a reset needs one owner that runs. The tool waits up to ten seconds before it refuses. A check-in grows by eight bytes for each master.
+
+**Not taken.** Owners could refuse to follow while their old fleet serves them. That only delays the loss, since the old masters take the new generation once they
+meet it. If those refused too, two fleets would serve the same keys for good, and a lost value would become a wrong answer.
+
+**What is left.** A master is cut off together with an owner, and the operator names all other masters and owners as gone. Every node on that side then sees just what
+it would if those hosts had burnt, when the reset must succeed. Both sides take writes from then on, so when they meet, one must lose its values.
+
+## The tool, given only a stray master's address
+
+**Fix.** The fleet goes on dialling that address. So a master tells the tool which masters of another fleet have dialled it within ten seconds, and, if it has no owners, which
+masters foreign owners name. The tool refuses if those that the fleet does not know are as many as it has ever had. An owner's word does not count against a fleet with owners,
+or one bad owner could keep the tool from removing it.
+
+**Test.** `test_a_stray_master_is_not_taken_for_the_fleet_if_its_address_is_the_only_one_given`.
+
+**Cost.** A fleet that is founded anew with half as many masters or fewer has no status while the leftovers of the old one dial it.
+
+**What is left.** If no node of the fleet reaches the stray master, neither it nor the tool's list differs from those of a new fleet of one, which must answer.
+
+Each remainder has a test that is expected to fail.

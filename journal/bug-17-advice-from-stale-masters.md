@@ -19,7 +19,11 @@ every master that the tool heard.
 **The cost.** The wire format changed. `recover` now needs every master of the fleet back or named, as `reset` did, and an address in
 the tool's `--masters` that is out of date must be named or left out.
 
-**What is left.** If the tool's list is as old as the disks, and no owner that knows better reaches any master that runs, nothing
-shows that there is a newcomer. The order is then taken, and the newcomer's writes are lost.
-`test_no_order_is_taken_while_nobody_could_tell_of_a_newcomer` shows that, and is expected to fail. Refusing every order until
-each owner has been heard or named might close it, and was not tried.
+**Owners that are not heard.** With an old list, and the owners paused, the order was still taken. So the tool now needs each owner that the disks know of heard, or
+named in `--without-owners`. A disk that restarts does not know that its last entry was committed, and so would miss the last owner to join. The root's leader therefore follows
+each registration with an entry that does nothing. The test is `test_no_order_is_taken_while_the_owners_that_could_tell_of_a_newcomer_are_unheard`, and the switch `hear-every-owner`.
+It costs the operator one more refusal whenever an owner is down.
+
+**What is left.** The tool's list is as old as the disks, each owner that they know is down, has restarted or has missed the change too, and no later owner reaches a master that runs. The disks,
+the list and all that is heard are then the same as after a power cut that cost one disk, with no newcomer, when the order must succeed. It is taken, and the newcomer's writes are lost.
+`test_no_order_is_taken_while_only_owners_that_no_disk_knows_could_tell_of_a_newcomer` shows that, and is expected to fail.

@@ -13,6 +13,10 @@ treated as before, so to `spec/reset.pml` the inquest is only a delay.
 
 **Cost.** A reset takes one more round trip, or up to 5 s if a master hangs with its link up. Masters have two more messages.
 
-**What remains.** A master that is cut off from all the others cannot tell that from `reset --without`, which is the operator's word, and obeys.
+**A master that is cut off.** It heard no other master, found the group lost, and obeyed, and the owners followed it. Now a disk that an owner hears does not count as gone in the inquest, and a
+master that no owner reaches obeys no reset. Nothing in an order waives either rule, and the operator's key cannot pass for an owner's. The tests are
+`test_a_forged_reset_of_a_master_that_is_cut_off_does_not_empty_the_fleet` and the simulator, whose switch is `ask-owners`. A reset now needs one owner that runs.
+
+**What remains.** A master that is cut off together with an owner, and from all others, cannot tell a forgery from the true order after the loss of all other hosts, and
+[obeys](bug-01-owner-joins-a-stray-fleet.md#a-reset-on-one-masters-word). `test_resets_of_one_master.py` shows that, and is expected to fail. The same key could end every value with `poolkv remove`.
 A forged order that is ignored leaves no line in the log.
-The owners follow such a master, so a fleet that runs on is emptied. `test_resets_of_one_master.py` shows that, and is expected to fail.

@@ -12,4 +12,4 @@ gives no status and no order, and says why. A drain goes on waiting.
 
 **Cost.** A master's status has one more field. A fleet of one does not answer to a list that has two more addresses at which nothing runs yet.
 
-**What remains.** The tool can know only as much as its list tells. One address, or a list that reaches into another whole fleet with the same credentials, can still mislead it.
+**What remains.** A list that reaches into another whole fleet with the same credentials can still mislead the tool. For a list of one address, see [bug 1](bug-01-owner-joins-a-stray-fleet.md).

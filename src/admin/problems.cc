@@ -42,19 +42,22 @@ void check_groups(const FleetStatus& status, Problems& found) {
               status.unheard, found);
   }
   const bool has_old_disks = std::ranges::any_of(status.masters, &MasterSummary::outdated);
+  const std::string reset =
+      fmt::format("`poolkv reset{}{}`", status.displaced.empty() ? "" : " --without ",
+                  fmt::join(status.displaced, ","));
   if (!lost.empty() && status.unheard.empty() && has_old_disks) {
     found.push_back(fmt::format(
         "{} groups have stopped, because their disks lack a change of members that has been seen; "
         "put the right disks back, or restart any owner that joined while a backup ran by itself. "
-        "Only if neither helps, restart the groups empty with `poolkv reset`",
-        lost.size()));
+        "Only if neither helps, restart the groups empty with {}",
+        lost.size(), reset));
   } else if (!lost.empty() && status.unheard.empty()) {
     const bool has_root = lost.front() == kRootGroup;
     found.push_back(fmt::format(
         "{} shards{} have stopped, because most of their masters have empty disks; put the right "
-        "disks back, or restart {} empty with `poolkv reset`",
+        "disks back, also those of former hosts, or restart {} empty with {}",
         lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : "",
-        has_root ? "the whole fleet" : "those shards"));
+        has_root ? "the whole fleet" : "those shards", reset));
   }
   if (!status.root_has_leader) {
     found.emplace_back("the root group has no leader, so no owner can join");

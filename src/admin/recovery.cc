@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/witnesses.h"
 #include "base/sabotage.h"
 #include "consensus/recovery/census.h"
 
@@ -14,6 +15,9 @@ using protocol::MasterStatus;
 using protocol::ReplicaStatus;
 
 constexpr Duration kRepeatInterval = 250ms;
+// Owners reach a master that has just started, and miss one that has just stopped, well within
+// this.
+constexpr Duration kPatienceWithOwners = 10s;
 
 // A lost root may have numbered more owners than its surviving replicas know of.
 constexpr uint32_t kIncarnationsSkipped = 65'536;
@@ -150,19 +154,21 @@ Result<std::vector<MasterId>> given_up(const Survey& survey,
         has_silent_disk(answers, id)) {
       continue;
     }
-    const auto master = std::ranges::find(masters, name, &MasterInfo::name);
-    if (master == masters.end()) {
+    if (std::ranges::count(masters, name, &MasterInfo::name) == 0) {
       return Error{ErrorCode::kInvalidArgument,
                    "there is no master named '" + name + "'; `poolkv status` lists them"};
     }
-    // An empty disk may wait at a new address, which the masters can be told only once they
-    // recover.
-    if (const MasterStatus* answer = answer_of(answers, *master);
-        answer && !answer->groups.empty()) {
-      return refused(name + " answers, so it is not gone; leave it out of --without");
-    }
   }
   return ids;
+}
+
+// An empty disk may wait at a new address, which the masters can be told only once they recover.
+bool answers_with_all_disks(const Survey& survey, const std::string& name) {
+  const std::vector<MasterInfo>& masters = newest(survey.answers).masters;
+  const auto master = std::ranges::find(masters, name, &MasterInfo::name);
+  const auto* answer = master != masters.end() ? answer_of(survey.answers, *master) : nullptr;
+  return answer != nullptr && !answer->groups.empty() && !strangers_in(survey).contains(name) &&
+         !has_silent_disk(survey.answers, id_called(name));
 }
 
 // The surviving voters come first, since the group cannot go on without one of them, and a reset
@@ -230,6 +236,23 @@ Result<> insist(const Access& access, const protocol::ToMaster& order,
   return {};
 }
 
+// Looks at the fleet again for a while, if all that `plan` lacks is the word of some owners.
+template <class Plan>
+std::invoke_result_t<Plan, Survey> look_and_plan(const Access& access, Duration patience,
+                                                 const Plan& plan) {
+  const Time deadline = Clock::now() + std::min(patience, kPatienceWithOwners);
+  while (true) {
+    const Result<Survey> survey = fetch_survey(access);
+    if (!survey) {
+      return survey.error();
+    }
+    auto order = plan(*survey);
+    if (order || order.error().code != ErrorCode::kRetry || Clock::now() >= deadline) {
+      return order;
+    }
+  }
+}
+
 // The seconds since 2020, which keeps the terms and indexes within what JSON's readers take.
 protocol::Generation generation_by_the_clock() {
   using std::chrono::sys_days;
@@ -293,6 +316,12 @@ Result<protocol::Recover> plan_recovery(const Survey& survey,
   if (!gone) {
     return gone.error();
   }
+  // A reset takes such a name, since one that was interrupted has replaced the disk that it meant.
+  for (const std::string& name : without) {
+    if (answers_with_all_disks(survey, name)) {
+      return refused(name + " answers, so it is not gone; leave it out of --without");
+    }
+  }
   const Diagnosis diagnosis = diagnose(survey, *gone);
   if (diagnosis.stopped.empty()) {
     return refused(
@@ -330,6 +359,9 @@ Result<protocol::Reset> plan_reset(const Survey& survey, const std::vector<std::
   if (lost.empty()) {
     return refused("no group has lost most of its disks, so nothing was reset");
   }
+  if (!diagnosis.displaced.empty()) {
+    return refused_for_want_of(diagnosis.displaced);
+  }
 
   protocol::Reset reset{earliest,      {},           as_seen(answers), known.settings,
                         known.masters, known.retired};
@@ -359,23 +391,37 @@ Result<protocol::Reset> plan_reset(const Survey& survey, const std::vector<std::
   return reset;
 }
 
-Result<> recover(const Access& access, const std::vector<std::string>& without, Duration patience) {
-  const auto survey = fetch_survey(access);
-  const auto order = survey ? plan_recovery(*survey, without) : survey.error();
+Result<> recover(const Access& access, const Gone& gone, Duration patience) {
+  Diagnosis diagnosis;
+  const auto order = look_and_plan(access, patience, [&](const Survey& survey) {
+    Result<protocol::Recover> planned = plan_recovery(survey, gone.masters);
+    if (!planned) {
+      return planned;
+    }
+    diagnosis = diagnose(survey, planned->without);
+    const Result<> checked = check_with_owners(survey, gone.owners);
+    return checked ? planned : checked.error();
+  });
   if (!order) {
     return order.error();
   }
-  const Diagnosis diagnosis = diagnose(*survey, order->without);
   std::vector<GroupId> groups;
   std::ranges::set_difference(diagnosis.stopped, diagnosis.lost, std::back_inserter(groups));
   return insist(access, *order, groups, Term{}, patience);
 }
 
-Result<std::vector<GroupId>> reset(const Access& access, const std::vector<std::string>& without,
-                                   Duration patience) {
-  const auto survey = fetch_survey(access);
-  const auto order =
-      survey ? plan_reset(*survey, without, generation_by_the_clock()) : survey.error();
+Result<std::vector<GroupId>> reset(const Access& access, const Gone& gone, Duration patience) {
+  const auto order = look_and_plan(access, patience, [&](const Survey& survey) {
+    Result<protocol::Reset> planned = plan_reset(survey, gone.masters, generation_by_the_clock());
+    if (!planned) {
+      return planned;
+    }
+    Result<> checked = check_with_owners(survey, gone.owners);
+    if (checked) {
+      checked = check_voters_are_reached(survey, *planned);
+    }
+    return checked ? planned : checked.error();
+  });
   if (!order) {
     return order.error();
   }

@@ -15,7 +15,7 @@ struct Diagnosis {
   // The masters that may know better, if any group has stopped. No order is given until each has
   // been heard, or named as gone.
   std::set<std::string> unheard;
-  // Those whose own disks are missing, though another answers. `poolkv recover` must name them too.
+  // Those whose own disks are missing, though another answers. An order must name them too.
   std::set<std::string> displaced;
 };
 
@@ -31,9 +31,14 @@ Result<protocol::Recover> plan_recovery(const Survey& survey,
 Result<protocol::Reset> plan_reset(const Survey& survey, const std::vector<std::string>& without,
                                    protocol::Generation earliest);
 
+// The names that the operator gives up.
+struct Gone {
+  std::vector<std::string> masters;
+  std::vector<std::string> owners;
+};
+
 // Each returns once the groups have leaders. `reset` says which it has emptied.
-Result<> recover(const Access& access, const std::vector<std::string>& without, Duration patience);
-Result<std::vector<GroupId>> reset(const Access& access, const std::vector<std::string>& without,
-                                   Duration patience);
+Result<> recover(const Access& access, const Gone& gone, Duration patience);
+Result<std::vector<GroupId>> reset(const Access& access, const Gone& gone, Duration patience);
 
 }  // namespace poolkv::admin

@@ -151,6 +151,27 @@ Result<> check_not_stray(const std::vector<std::string>& listed, Survey survey) 
                   newest.name, fmt::join(survey.strangers, ", "))};
 }
 
+// It shows by the fleet whose address it has taken, too, which goes on dialling there.
+Result<> check_not_claimed(std::vector<MasterStatus> answers) {
+  drop_foreign(answers);
+  const MasterStatus& newest = *std::ranges::max_element(answers, {}, &MasterStatus::version);
+  std::set<std::string> claimants;
+  for (const MasterStatus& answer : answers) {
+    claimants.insert(answer.claimants.begin(), answer.claimants.end());
+  }
+  for (const protocol::MasterInfo& master : newest.masters) {
+    claimants.erase(master.name);
+  }
+  if (newest.masters.empty() || claimants.size() < newest.masters.size() + newest.former_masters) {
+    return {};
+  }
+  return Error{ErrorCode::kRetry,
+               fmt::format("{0} may have been formatted by mistake, since another fleet, with {1}, "
+                           "takes its address for one of its own; give those masters in --masters, "
+                           "or stop them and their owners if the fleet of {0} is the right one",
+                           newest.name, fmt::join(claimants, ", "))};
+}
+
 // A new disk stands for a master only at that master's address, as it does for the root. One on a
 // former host says nothing of the master's own disk, and must not pass for proof that it is lost.
 void drop_clones(std::vector<MasterStatus>& answers, const FoundAt& found_at) {
@@ -201,7 +222,10 @@ Result<Survey> ask_every_master(const Access& access, Duration patience) {
   std::set<std::string> strangers = find_strangers(access.masters, answers, found_at);
   drop_clones(answers, found_at);
   Survey survey{std::move(answers), std::move(strangers)};
-  const Result<> checked = check_not_stray(access.masters, survey);
+  Result<> checked = check_not_stray(access.masters, survey);
+  if (checked) {
+    checked = check_not_claimed(survey.answers);
+  }
   return checked ? Result<Survey>(std::move(survey)) : checked.error();
 }
 
@@ -276,6 +300,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
   Diagnosis diagnosis = diagnose(survey);
   status.lost_groups = std::move(diagnosis.lost);
   status.unheard = std::move(diagnosis.unheard);
+  status.displaced = std::move(diagnosis.displaced);
   status.to_give_up = whom_to_give_up(survey);
   gather_strays(answers, status);
   std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {

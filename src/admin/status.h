@@ -40,6 +40,7 @@ struct FleetStatus {
   uint32_t leaderless_shards = 0;
   std::vector<GroupId> lost_groups;  // See Diagnosis.
   std::set<std::string> unheard;     // Likewise.
+  std::set<std::string> displaced;   // Likewise.
   std::set<std::string> to_give_up;  // Whom `poolkv recover` has to name, if it is called for.
   uint64_t values = 0;               // These three leave the leaderless shards out.
   uint64_t under_replicated = 0;

@@ -43,6 +43,8 @@ Safeguard named(std::string_view name) {
       {"await-order", Safeguard::kAwaitOrder},
       {"hear-every-master", Safeguard::kHearEveryMaster},
       {"hear-whom-tool-heard", Safeguard::kHearWhomToolHeard},
+      {"hear-every-owner", Safeguard::kHearEveryOwner},
+      {"ask-owners", Safeguard::kAskOwners},
       {"reset-as-seen", Safeguard::kResetAsSeen},
       {"confirm-reset", Safeguard::kConfirmReset},
       {"fence-old-runs", Safeguard::kFenceOldRuns},

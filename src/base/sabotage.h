@@ -40,9 +40,12 @@ enum class Safeguard {
   kAwaitOrder,       // Only the operator gives a voter up, and never an empty disk at its address.
   kHearEveryMaster,  // The tool gives no order while a master is neither heard nor named as gone,
   kHearWhomToolHeard,  // and no voter is given up in a census that lacks a master which it heard.
-  kResetAsSeen,        // A master obeys a reset only while its log is as the operator saw it,
-  kConfirmReset,       // and a reset counts only once all of the new voters have obeyed it.
-  kAbortAfterReset,    // A write is not sent again to a shard that was restarted empty.
+  kHearEveryOwner,   // Nor is one given while an owner is neither, or hears a master that is named.
+  kAskOwners,        // A master obeys a reset only if owners reach it, and do not hear the missing
+                     // voters.
+  kResetAsSeen,      // A master obeys a reset only while its log is as the operator saw it,
+  kConfirmReset,     // and a reset counts only once all of the new voters have obeyed it.
+  kAbortAfterReset,  // A write is not sent again to a shard that was restarted empty.
   // Backups from before a change of members.
   kOwnersWitness,    // An owner takes nothing from a history that lacks a stamp which it has seen,
   kMastersWitness,   // and nor does a master.

@@ -9,32 +9,35 @@ namespace {
 constexpr Duration kElectionPatience = 30s;
 constexpr const char* kWithout =
     "masters whose disks are gone for good; make sure that those are off";
+constexpr const char* kWithoutOwners = "owners that are down, and so cannot be asked";
 constexpr const char* kTimeout = "how long to wait for the groups to elect leaders";
 
 }  // namespace
 
 int recover(Flags& flags, const Arguments& arguments) {
-  std::vector<std::string> without;
+  admin::Gone gone;
   Duration patience = kElectionPatience;
-  flags.add("--without", without, kWithout).required();
+  flags.add("--without", gone.masters, kWithout).required();
+  flags.add("--without-owners", gone.owners, kWithoutOwners);
   flags.add("--timeout", patience, kTimeout);
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    Result<> done = admin::recover(access, without, patience);
+    Result<> done = admin::recover(access, gone, patience);
     if (done) {
       fmt::print("Recovered. Unless that is done, replace {}, or run `poolkv remove-master`.\n",
-                 fmt::join(without, " and "));
+                 fmt::join(gone.masters, " and "));
     }
     return done;
   });
 }
 
 int reset(Flags& flags, const Arguments& arguments) {
-  std::vector<std::string> without;
+  admin::Gone gone;
   Duration patience = kElectionPatience;
-  flags.add("--without", without, kWithout);
+  flags.add("--without", gone.masters, kWithout);
+  flags.add("--without-owners", gone.owners, kWithoutOwners);
   flags.add("--timeout", patience, kTimeout);
   return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
-    const Result<std::vector<GroupId>> groups = admin::reset(access, without, patience);
+    const Result<std::vector<GroupId>> groups = admin::reset(access, gone, patience);
     if (!groups) {
       return groups.error();
     }

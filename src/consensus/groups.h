@@ -99,11 +99,13 @@ struct Foundation {
   Bytes entry;
 };
 
-// What the operator saw at one master, before giving the order to reset a group.
+// What the operator saw at one master, before giving the order to reset a group, and what the
+// owners say when it comes.
 struct Seen {
   uint64_t runs = 0;
   GroupId lost{};  // The group itself, or another whose loss takes it along.
   EntryId last;
+  std::vector<MasterId> running;  // The disks that owners hear.
 };
 
 // The operator's word that the disks of some names are gone for good, unless they answer.

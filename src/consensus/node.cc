@@ -384,7 +384,7 @@ void Node::reset(GroupId group, const Seen& seen, Foundation foundation) {
   }
   if (const auto earlier = inquests_.find(seen.lost);
       earlier == inquests_.end() || earlier->second.first.foundation() != foundation.id) {
-    Inquest inquest(context_.options.self, context_.random.next(), foundation.id);
+    Inquest inquest(context_.options.self, context_.random.next(), foundation.id, seen.running);
     context_.peers.broadcast({seen.lost, inquest.ask()});
     inquests_.insert_or_assign(seen.lost, std::pair(std::move(inquest), Resets{}));
   }

@@ -79,6 +79,17 @@ struct Hearsay {
   std::vector<MasterInfo> masters;
 };
 
+// The owners that are in touch with a master now, and which disks they hear.
+struct Witnesses {
+  struct Heard {
+    MasterId disk{};
+    std::string owner;  // One of those that hear it.
+  };
+
+  std::vector<std::string> owners;
+  std::vector<Heard> heard;
+};
+
 struct MasterStatus {
   std::string name;
   MasterId id{};
@@ -104,6 +115,9 @@ struct MasterStatus {
   Hearsay hearsay;                               // Blank unless it is later than `version`.
   uint32_t former_masters = 0;                   // How many have been removed since the last reset.
   Incarnation newest{};                          // The last that was given out, or skipped.
+  Witnesses witnesses;
+  // The masters of another fleet that has lately taken this one's address for one of its own.
+  std::vector<std::string> claimants;
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

@@ -17,10 +17,13 @@ struct CheckIn {
   FleetId fleet{};           // Zero until the owner has chosen one.
   bool is_answered = false;  // The master has lately answered one, so the link works both ways.
   LogIndex known_version{};  // Of the latest Affiliation that named the masters.
-  // Those masters, if this one has said an earlier version. Its disk may have missed a change.
+  // Those masters, if this one has said an earlier version, since its disk may have missed a
+  // change, or another fleet, since it may have been formatted by mistake.
   std::vector<MasterInfo> masters;
   // The newest that it has seen, by group. Left out if this master has been told them.
   std::vector<Stamp> stamps;
+  // The disks that have lately answered: this master's, and the others of its fleet.
+  std::vector<MasterId> heard;
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
@@ -35,6 +38,7 @@ struct Affiliation {
   LogIndex version{};               // Of the root's state. It grows through a reset too.
   std::vector<MasterInfo> masters;  // Left out for an owner that knows this version.
   Lineage lineage;                  // The root's. Left out with the masters.
+  MasterId disk{};                  // The sender's. It is never blank.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

@@ -258,8 +258,9 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
     with pytest.raises(poolkv.Retry):
         cluster.connect(1).get("key/never-put", timeout=3)
 
+    assert "m1,m2 does not answer with its own disk" in refusal(cluster, "reset")
     with cluster.following_events() as events:
-        assert "the whole fleet" in cluster.tool("reset")
+        assert "the whole fleet" in cluster.tool("reset", "--without", "m1,m2")
         wait_until(lambda: [e["event"] for e in events()].count("reset") == 49, "all are told")
     cluster.tool("wait")
     put_eventually(store, "fresh", b"value")
@@ -284,7 +285,7 @@ def test_only_the_shards_that_lost_most_disks_are_reset(start_cluster, disks_los
         lost = cluster.status()["lost_groups"]
         assert 0 not in lost
 
-        cluster.tool("reset")
+        cluster.tool("reset", "--without", ",".join(node.name for node in group[:disks_lost]))
         wait_until(
             lambda: sorted(e["group"] for e in events() if e["event"] == "reset") == lost,
             "each loss is told",

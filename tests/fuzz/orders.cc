@@ -52,9 +52,9 @@ Bytes any_order(Input& input, const admin::Survey& survey) {
     case 1:
       return forged(input, admin::plan_recovery(survey, {name}));
     case 2:
-      return forged(input, admin::plan_reset(survey, {}, generation));
+      return forged(input, admin::plan_reset(survey, {"m0", "m1", "m2"}, generation));
     default:
-      return forged(input, admin::plan_reset(as_if_lost(survey), {}, generation));
+      return forged(input, admin::plan_reset(as_if_lost(survey), {"m0", "m1", "m2"}, generation));
   }
 }
 

@@ -76,7 +76,7 @@ def test_an_owner_that_has_no_link_during_a_reset_follows_the_one_master_that_is
             master.kill()
         m0.restart()
         wait_until(lambda: hosts.status(OURS).get("masters"), "m0 answers")
-        done = hosts.tool(OURS, "reset", "--without", "m1,m2")
+        done = hosts.tool(OURS, "reset", "--without", "m1,m2", "--without-owners", sleeper.name)
         assert done.returncode == 0, done.stderr
 
     put_eventually(store, "fresh", b"value")

@@ -49,7 +49,7 @@ def test_a_lost_fleet_ignores_an_absurd_reset_and_obeys_a_sound_one(fleet, kind)
 
     forge_reset(fleet, kind)
 
-    assert "the whole fleet" in fleet.tool("reset")
+    assert "the whole fleet" in fleet.tool("reset", "--without", "m1,m2")
     put_eventually(fleet.connect(1), "fresh", b"value")
 
 

@@ -141,21 +141,69 @@ def test_the_owners_speak_for_a_newcomer_that_no_list_of_masters_has(hosts):
     assert_all_is_there_with(fleet, "d")
 
 
-@known_bug(17, by_a_race=True)
-def test_no_order_is_taken_while_nobody_could_tell_of_a_newcomer(hosts):
+def await_refusal(fleet, *order, saying):
+    """A master that is slow to answer makes the tool refuse for another reason."""
+
+    def is_refused():
+        done = fleet.tool(*order, "--timeout", "1s")
+        assert done.returncode != 0 and "order was given" not in done.stderr
+        return saying in done.stderr
+
+    wait_until(is_refused, f"the tool says '{saying}'")
+
+
+def test_no_order_is_taken_while_the_owners_that_could_tell_of_a_newcomer_are_unheard(hosts):
     fleet = swap_a_for_d_while_b_is_down(hosts)
     current, fleet.listed = fleet.listed, masters_at(*"abc")
 
     with fleet.owners[0].paused(), fleet.owners[1].paused():
         fleet.start("b", "c")
         fleet.await_log("b", *VERDICTS)
-        order = fleet.tool("recover", "--without", "a", "--timeout", "10s")
+        await_refusal(fleet, "recover", "--without", "a", saying="--without-owners o0,o1")
 
     fleet.listed = current
-    with promise():
-        fleet.assert_no_wrong_answer("new")
-        assert order.returncode != 0, "b and c have gone on without the writes that d has"
     assert_all_is_there_with(fleet, "d")
+
+
+def test_a_fleet_recovers_without_an_owner_that_is_named_as_down(hosts):
+    fleet = ChangingFleet(hosts)
+    fleet.put("saved")
+    fleet.cut_power()
+
+    with fleet.owners[0].paused():
+        fleet.start("b", "c")
+        await_refusal(fleet, "recover", "--without", "a", saying="--without-owners o0\n")
+        order = ("recover", "--without", "a", "--without-owners", "o0")
+        wait_until(lambda: fleet.tool(*order).returncode == 0, "the order is taken")
+
+    fleet.assert_serves("saved")
+
+
+@known_bug(17, by_a_race=True)
+def test_no_order_is_taken_while_only_owners_that_no_disk_knows_could_tell_of_a_newcomer(hosts):
+    fleet = ChangingFleet(hosts)
+    fleet.put("old")
+    fleet.back_up("c")
+    fleet.kill("b")
+    fleet.add("d")
+    fleet.remove("a")
+    for owner in fleet.owners:
+        owner.kill()
+    later = [hosts.start_owner(host, fleet.listed) for host in (2, 3)]
+    wait_until(lambda: all("joined the fleet" in each.log() for each in later), "they have joined")
+    fleet.writer, fleet.reader = map(hosts.connect, later)
+    fleet.put("new")
+    fleet.cut_power()
+    fleet.restore("c")
+    fleet.listed = masters_at(*"abc")
+
+    with later[0].paused(), later[1].paused():
+        fleet.start("b", "c")
+        fleet.await_log("b", *VERDICTS)
+        order = fleet.tool("recover", "--without", "a", "--without-owners", "o0,o1")
+
+    with promise():
+        assert order.returncode != 0, "b and c have gone on without the writes that d has"
 
 
 @pytest.mark.parametrize("swaps", [{"a": "d"}, {"a": "d", "c": "e"}], ids=["one", "two"])

@@ -1,6 +1,9 @@
 """An order reaches the right root, and never reports a failure if it has worked."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness import PATIENCE, put_eventually, wait_until
 from hosts import master_address, masters_at
@@ -13,15 +16,34 @@ FEW_SHARDS = ("--shards", 6)
 
 
 def names(hosts, masters):
+    """Asks again only if the masters were too slow. Any other refusal fails the test."""
     status = {}
-    wait_until(lambda: status.update(hosts.status(masters)) or status, "a master answers")
+
+    def has_answered():
+        done = hosts.tool(masters, "status", "--json")
+        assert done.stdout or "no master answers" in done.stderr, done.stderr
+        status.update(json.loads(done.stdout or "{}"))
+        return status
+
+    wait_until(has_answered, "a master answers")
     return {master["name"] for master in status["masters"]}
+
+
+def assert_it_took_no_order(hosts, stray, *others):
+    """The tool speaks of it only once no other fleet claims its address."""
+    for node in others:
+        node.kill()
+    stray.restart()
+    wait_until(stray.is_ready, "the stray master leads")
+    assert names(hosts, STRAY) == {"m0"}
 
 
 def format_by_mistake(hosts, m0):
     m0.kill()
     hosts.format("m0", STRAY, *FEW_SHARDS, disk="stray")
-    wait_until(hosts.start_master("m0", STRAY, disk="stray").is_ready, "the stray master leads")
+    stray = hosts.start_master("m0", STRAY, disk="stray")
+    wait_until(stray.is_ready, "the stray master leads")
+    return stray
 
 
 def test_a_master_that_has_been_removed_can_be_removed_again(hosts):
@@ -39,7 +61,7 @@ def test_a_master_that_has_been_removed_can_be_removed_again(hosts):
 def test_an_order_is_not_given_to_a_stray_master_while_the_root_has_no_leader(hosts):
     m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS)
     wait_until(lambda: m1.is_ready() and m2.is_ready(), "the fleet is founded")
-    format_by_mistake(hosts, m0)
+    stray = format_by_mistake(hosts, m0)
 
     def has_root():
         masters = hosts.status({"m1": m1.address}).get("masters", [])
@@ -50,13 +72,13 @@ def test_an_order_is_not_given_to_a_stray_master_while_the_root_has_no_leader(ho
         done = hosts.tool(MASTERS, "add-master", "m3", master_address(3))
 
     assert "found no master that leads" in done.stderr
-    assert names(hosts, STRAY) == {"m0"}
+    assert_it_took_no_order(hosts, stray, m1, m2)
 
 
 def test_a_stray_master_is_not_taken_for_the_fleet_while_the_others_are_silent(hosts):
     m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS)
     wait_until(lambda: m1.is_ready() and m2.is_ready(), "the fleet is founded")
-    format_by_mistake(hosts, m0)
+    stray = format_by_mistake(hosts, m0)
 
     def names_the_stray(command):
         done = hosts.tool(MASTERS, *command)
@@ -67,17 +89,41 @@ def test_a_stray_master_is_not_taken_for_the_fleet_while_the_others_are_silent(h
         for command in (["add-master", "m3", master_address(3)], ["status"], ["events"]):
             wait_until(lambda command=command: names_the_stray(command), "the tool says why not")
 
-    assert names(hosts, STRAY) == {"m0"}
+    assert_it_took_no_order(hosts, stray, m1, m2)
+
+
+@pytest.mark.parametrize("dialler", ["masters", "owner"])
+def test_a_stray_master_is_not_taken_for_the_fleet_if_its_address_is_the_only_one_given(
+    hosts, dialler
+):
+    m0, *others = hosts.found(MASTERS, *FEW_SHARDS)
+    wait_until(lambda: all(master.is_ready() for master in others), "the fleet is founded")
+    if dialler == "owner":
+        owner = hosts.start_owner(0, MASTERS)
+        wait_until(owner.is_ready, "the owner has joined")
+        for master in others:
+            master.kill()
+        others = [owner]
+    stray = format_by_mistake(hosts, m0)
+
+    def is_refused(*command):
+        done = hosts.tool(STRAY, *command)
+        return not done.stdout and "another fleet, with m1, m2, takes its address" in done.stderr
+
+    wait_until(lambda: is_refused("status"), "the tool says why not")
+    wait_until(lambda: is_refused("add-master", "m3", master_address(3)), "it says so again")
+    assert_it_took_no_order(hosts, stray, *others)
 
 
 @known_bug(1)
-def test_a_stray_master_is_not_taken_for_the_fleet_if_its_address_is_the_only_one_given(hosts):
+def test_a_stray_master_is_not_taken_for_the_fleet_while_no_node_of_the_fleet_reaches_it(hosts):
     m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS)
     wait_until(lambda: m1.is_ready() and m2.is_ready(), "the fleet is founded")
-    format_by_mistake(hosts, m0)
 
-    with promise():
-        throughout(lambda: len(hosts.status(STRAY).get("masters", MASTERS)) == len(MASTERS))
+    with m1.paused(), m2.paused():
+        format_by_mistake(hosts, m0)
+        with promise():
+            throughout(lambda: not hosts.status(STRAY))
 
 
 def test_a_drain_does_not_end_on_the_word_of_a_stray_master(hosts):

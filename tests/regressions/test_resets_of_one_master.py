@@ -2,12 +2,12 @@
 
 import itertools
 import subprocess
-from contextlib import suppress
+import time
+from contextlib import contextmanager
 
 import pytest
 
-import poolkv
-from harness import BIN, PATIENCE, put_eventually, wait_until
+from harness import BIN, PATIENCE, put_eventually, read, wait_until
 from hosts import masters_at
 from known_bugs import known_bug, promise, throughout
 from network import between, dropping
@@ -15,52 +15,117 @@ from network import between, dropping
 MASTERS = masters_at("m0", "m1", "m2")
 LONER = {"m0": MASTERS["m0"]}
 TOOL = "127.0.0.1"
+KEYS = [f"key/{number}" for number in range(24)]
+TIME_TO_OBEY = 1  # Seconds. An order that is ignored has no answer to wait for.
+
+
+class Fleet:
+    def __init__(self, hosts):
+        self.hosts = hosts
+        self.loner, *self.rest = hosts.found(MASTERS, "--shards", 6)
+        self.owners = [hosts.start_owner(host, MASTERS) for host in range(2)]
+        for owner in self.owners:
+            hosts.await_health(MASTERS, owner.name)
+        self.store = hosts.connect(self.owners[0])
+        for key in KEYS:
+            put_eventually(self.store, key, b"kept", pin=True)
+
+    @contextmanager
+    def cut(self, with_loner=(), with_rest=()):
+        """Between m0 and the tool, and the other masters. Owners that take no side reach all."""
+        near = [TOOL, *(node.address for node in (self.loner, *with_loner))]
+        far = [node.address for node in (*self.rest, *with_rest)]
+        with dropping(*(rule for pair in itertools.product(near, far) for rule in between(*pair))):
+            yield
+
+    def await_stop(self):
+        def leads_nothing():
+            masters = self.hosts.status(LONER).get("masters", [])
+            return masters and not any(each["leads"] or each["leads_root"] for each in masters)
+
+        wait_until(leads_nothing, "m0 has noticed")
+
+    def reset(self, *flags):
+        return self.hosts.tool(LONER, "reset", "--without", "m1,m2", "--timeout", "1s", *flags)
+
+    def await_refusal(self, *flags, saying):
+        """It may be refused for another reason, until m0 and the owners have noticed the cut."""
+
+        def is_refused():
+            done = self.reset(*flags)
+            assert done.returncode != 0 and "order was given" not in done.stderr
+            return saying in done.stderr
+
+        wait_until(is_refused, f"the tool says '{saying}'")
+
+    def forge(self, kind="whole"):
+        command = [BIN.parent / "test-bin/forge-reset", kind, self.loner.address]
+        subprocess.run(command, check=True, timeout=2 * PATIENCE)
+        time.sleep(TIME_TO_OBEY)
+
+    def assert_all_is_kept(self):
+        self.hosts.await_health(MASTERS)
+        assert {read(self.store, key) for key in KEYS} == {b"kept"}
 
 
 @pytest.fixture
-def store(hosts):
-    """m0 and the tool are cut off from m1 and m2, which go on serving the owners."""
-    hosts.found(MASTERS, "--shards", 2)
-    owners = [hosts.start_owner(host, MASTERS) for host in range(2)]
-    for owner in owners:
-        wait_until(owner.is_ready, f"{owner.name} is ready")
-    hosts.await_health(MASTERS)
-    client = hosts.connect(owners[0])
-
-    def leads_nothing():
-        masters = hosts.status(LONER).get("masters", [])
-        return masters and not any(each["leads"] or each["leads_root"] for each in masters)
-
-    pairs = itertools.product((MASTERS["m0"], TOOL), (MASTERS["m1"], MASTERS["m2"]))
-    with dropping(*(rule for pair in pairs for rule in between(*pair))):
-        wait_until(leads_nothing, "m0 has noticed")
-        put_eventually(client, "key", b"kept", pin=True)
-        yield client
+def fleet(hosts):
+    return Fleet(hosts)
 
 
-def is_kept(store):
-    """It waits only briefly, since an order that has been obeyed in part must be given again."""
-    with suppress(poolkv.Retry):
-        return all(store.contains_many(["key"], timeout=1))
-    return True
+@pytest.mark.parametrize("has_noticed", [True, False], ids=["later", "at once"])
+def test_no_reset_gives_up_masters_that_the_owners_hear(fleet, has_noticed):
+    with fleet.cut():
+        if has_noticed:
+            fleet.await_stop()
+        fleet.await_refusal(saying="still hears m")
+
+    fleet.assert_all_is_kept()
 
 
-@known_bug(1)
-def test_owners_do_not_follow_a_reset_without_masters_that_still_serve_them(hosts, store):
-    def is_kept_after_a_reset():
-        hosts.tool(LONER, "reset", "--without", "m1,m2")
-        return is_kept(store)
+def test_no_reset_is_given_to_a_master_that_is_cut_off_from_the_owners_too(fleet):
+    with fleet.cut(with_rest=fleet.owners):
+        fleet.await_refusal(saying="--without-owners o0,o1")
+        fleet.await_refusal("--without-owners", "o0,o1", saying="no owner reaches m0")
 
-    with promise():
-        throughout(is_kept_after_a_reset)
+    fleet.assert_all_is_kept()
 
 
-@known_bug(49)
-def test_a_forged_reset_of_a_master_that_is_cut_off_does_not_empty_the_fleet(store):
-    def is_kept_after_a_forgery():
-        command = [BIN.parent / "test-bin/forge-reset", "whole", MASTERS["m0"]]
-        subprocess.run(command, timeout=2 * PATIENCE)
-        return is_kept(store)
+def test_one_owner_that_is_cut_off_with_a_master_does_not_speak_for_the_others(fleet):
+    with fleet.cut(with_loner=fleet.owners[1:], with_rest=fleet.owners[:1]):
+        fleet.await_refusal(saying="--without-owners o0\n")
 
-    with promise():
-        throughout(is_kept_after_a_forgery)
+    fleet.assert_all_is_kept()
+
+
+@pytest.mark.parametrize("kind", ["whole", "one-shard"])
+@pytest.mark.parametrize("is_reached", [True, False], ids=["from masters", "from all"])
+def test_a_forged_reset_of_a_master_that_is_cut_off_does_not_empty_the_fleet(
+    fleet, kind, is_reached
+):
+    with fleet.cut(with_rest=[] if is_reached else fleet.owners):
+        fleet.await_stop()
+        for _ in range(3):
+            fleet.forge(kind)
+
+    fleet.assert_all_is_kept()
+
+
+@pytest.mark.parametrize(
+    "is_forged", [pytest.param(False, marks=known_bug(1)), pytest.param(True, marks=known_bug(49))]
+)
+def test_a_master_that_is_cut_off_with_an_owner_cannot_empty_the_fleet(fleet, is_forged):
+    def has_obeyed():
+        if is_forged:
+            fleet.forge()
+        else:
+            fleet.reset("--without-owners", "o0")
+        masters = fleet.hosts.status(LONER).get("masters", [])
+        return any(master["leads_root"] for master in masters)
+
+    with fleet.cut(with_loner=fleet.owners[1:], with_rest=fleet.owners[:1]):
+        fleet.await_stop()
+        with promise():
+            throughout(lambda: not has_obeyed())
+
+    fleet.assert_all_is_kept()

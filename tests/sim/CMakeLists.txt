@@ -16,7 +16,7 @@ if(POOLKV_SABOTAGE)
                     lead-in-step store-with-lease ready-when-whole keep-last-copies await-fence
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
-                    retire-for-good reset-as-seen ask-holders verify-bytes keep-pinned evict-to-replace
+                    retire-for-good reset-as-seen ask-owners ask-holders verify-bytes keep-pinned evict-to-replace
                     abstain-unapplied abstain-unsettled abstain-below-floor
                     apply-first quorum-majority fresh-quorum)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)

@@ -64,6 +64,7 @@ void Nemesis::strike() {
       &Nemesis::order_about_owner,
       &Nemesis::recover_without_one,
       &Nemesis::reset_too_late,
+      &Nemesis::reset_one_that_is_cut_off,
       &Nemesis::lose_most_disks,
       &Nemesis::strand_masters,
       &Nemesis::strand_masters,
@@ -498,6 +499,30 @@ void Nemesis::reset_too_late() {
         operator_.tell_every_master(*order);
       }
     });
+  });
+}
+
+// The order is a forger's, or that of a tool which asks no owner. The oracle is not told of it,
+// since nothing may come of it.
+void Nemesis::reset_one_that_is_cut_off() {
+  MasterProcess* loner = &any_master();
+  for (const MasterProcess* other : cluster_.master_hosts()) {
+    if (other != loner) {
+      cluster_.network.cut(*loner, *other);
+      cluster_.network.cut(*other, *loner);
+    }
+  }
+  if (world_.chance(0.3)) {
+    cut_off_from_owners(*loner);
+  }
+  world_.log("fault: cut off " + loner->name() + " from the masters");
+  const Action heal = undos_[++world_.tally.faults] = [this] { cluster_.network.heal(); };
+  go_on_after(3s, [=, this] {
+    // Without the inquest, this order would hide whether the late ones are caught.
+    if (!in_disaster_ && spoiled_.empty() && enforced(Safeguard::kResetAsSeen)) {
+      operator_.reset_against_the_owners(*loner);
+    }
+    go_on_after(4s, heal);
   });
 }
 

@@ -57,6 +57,7 @@ class Nemesis {
   void order_about_owner();
   void recover_without_one();
   void reset_too_late();
+  void reset_one_that_is_cut_off();
   void lose_most_disks();
   void deafen_owner();
   void put_disks_back(const Disks& disks);

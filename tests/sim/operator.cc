@@ -105,7 +105,6 @@ std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> wit
   if (all.answers.empty()) {
     return std::nullopt;
   }
-  const protocol::Generation by_the_clock{static_cast<uint64_t>(world_.now() / 1ms)};
   // The successor of a retired disk that is in service has been wiped, or swapped out.
   for (const MasterProcess* master : cluster_.masters) {
     if (master->is_retired() && !is_spare(*master)) {
@@ -113,7 +112,7 @@ std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> wit
     }
   }
   add_whom_the_tool_asks_after(all, without);
-  const auto order = admin::plan_reset(all, without, by_the_clock);
+  const auto order = admin::plan_reset(all, without, generation_by_the_clock());
   if (!order) {
     return std::nullopt;
   }
@@ -121,6 +120,34 @@ std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> wit
              std::to_string(raw(order->groups.front().id)));
   cluster_.oracle.on_reset(*order);
   return *order;
+}
+
+void Operator::reset_against_the_owners(MasterProcess& master) {
+  if (!answers_the_tool(&master)) {
+    return;
+  }
+  const protocol::MasterStatus status = master.status();
+  const auto is_heard = [&](MasterId disk) {
+    return std::ranges::count(status.witnesses.heard, disk, &protocol::Witnesses::Heard::disk) > 0;
+  };
+  const auto has_all_heard = [&](const protocol::ReplicaStatus& replica) {
+    return std::ranges::all_of(replica.voters, is_heard) &&
+           std::ranges::all_of(replica.next_voters, is_heard);
+  };
+  if (!status.witnesses.owners.empty() && !std::ranges::all_of(status.groups, has_all_heard)) {
+    return;
+  }
+  std::vector<std::string> others;
+  std::ranges::transform(status.masters, std::back_inserter(others), &MasterInfo::name);
+  std::erase(others, master.name());
+  if (const auto order = admin::plan_reset({{status}}, others, generation_by_the_clock())) {
+    world_.log("fault: " + master.name() + " is told to reset by itself");
+    master.give(*order);
+  }
+}
+
+protocol::Generation Operator::generation_by_the_clock() const {
+  return protocol::Generation{static_cast<uint64_t>(world_.now() / 1ms)};
 }
 
 void Operator::follow_advice() {

@@ -26,11 +26,15 @@ class Operator {
   // The two halves of that, for a tool that is held up between them.
   std::optional<protocol::Reset> plan_reset(std::vector<std::string> without = {});
   void tell_every_master(const protocol::ToMaster& order);
+  // Gives all the others up, but only if no owner reaches this master, or owners hear all the
+  // voters.
+  void reset_against_the_owners(MasterProcess& master);
 
   // Does what the status and the logs ask for, from now on.
   void follow_advice();
 
  private:
+  protocol::Generation generation_by_the_clock() const;
   void wipe_retired_disk();
   void recover_if_asked(const std::function<bool(MasterId)>& is_gone);
   void add_whom_the_tool_asks_after(const admin::Survey& all,

@@ -1,5 +1,6 @@
 #include "consensus/recovery/inquest.h"
 
+#include "consensus/raft/quorum.h"
 #include "consensus/timing.h"
 
 namespace poolkv::consensus {
@@ -44,8 +45,10 @@ std::optional<bool> Inquest::is_lost(GroupId group, const Testimony& own,
   if (asks_ < kMostAsks && !std::ranges::all_of(connected, has_testified)) {
     return std::nullopt;
   }
-  const Census census = take_census(logs, [](MasterId) { return true; });
-  return !has_leader && (census.is_lost || census.voters.empty());
+  const Census census = take_census(logs, [&](MasterId disk) { return !contains(running_, disk); });
+  // Where no log names the voters, any disk that runs may be one.
+  return !has_leader && (census.voters.empty() ? std::ranges::all_of(running_, has_testified)
+                                               : census.is_lost && census.awaited.empty());
 }
 
 }  // namespace poolkv::consensus

@@ -10,17 +10,17 @@ namespace poolkv::consensus {
 
 class Inquest {
  public:
-  // `foundation` is that of the order.
-  Inquest(MasterId self, uint64_t id, EntryId foundation)
-      : self_(self), id_(id), foundation_(foundation) {}
+  // `foundation` is that of the order, and `running` are the disks that owners hear.
+  Inquest(MasterId self, uint64_t id, EntryId foundation, std::vector<MasterId> running)
+      : self_(self), id_(id), foundation_(foundation), running_(std::move(running)) {}
 
   // To every master, at each tick.
   Inquiry ask();
   void on_testimony(MasterId from, const Testimony& testimony);
   EntryId foundation() const { return foundation_; }
 
-  // Empty while it waits for a master that is connected. The others count as gone, since the
-  // operator may give up on any master that does not answer.
+  // Empty while it waits for a master that is connected. The others count as gone unless owners
+  // hear them, since the operator may give up on any master that answers nobody.
   std::optional<bool> is_lost(GroupId group, const Testimony& own,
                               const std::vector<MasterId>& connected) const;
 
@@ -28,6 +28,7 @@ class Inquest {
   MasterId self_;
   uint64_t id_;
   EntryId foundation_;
+  std::vector<MasterId> running_;
   int64_t asks_ = 0;
   std::map<MasterId, Testimony> testimonies_;
 };

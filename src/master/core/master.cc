@@ -1,6 +1,7 @@
 #include "master/core/master.h"
 
 #include "base/overloaded.h"
+#include "base/sabotage.h"
 #include "master/core/membership/bootstrap.h"
 #include "master/core/membership/order_checks.h"
 #include "protocol/timing.h"
@@ -20,6 +21,9 @@ constexpr Duration kIdleAfter = 1s;
 constexpr Duration kGapPerEntry = 500us;
 constexpr Duration kBurstOfEntries = 64 * kGapPerEntry;
 constexpr Duration kLongestGap = 8ms;
+
+// A master that still wants an address dials it several times in this span.
+constexpr Duration kClaimLasts = 10s;
 
 }  // namespace
 
@@ -99,7 +103,7 @@ void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
       [&](const protocol::Subscribe& request) { subscribe(link, request); },
       [&](const protocol::Order& order) { root_->on_order(link, order); },
       [&](const protocol::Recover& order) { recover(order); },
-      [&](const protocol::Reset& order) { reset(order); },
+      [&](const protocol::Reset& order) { reset(order, now); },
       // The link threads serve these themselves.
       [](const protocol::ShardRequest&) {},
       [](const protocol::QuorumLookup&) {},
@@ -147,6 +151,8 @@ protocol::MasterStatus Master::status(Time now) const {
       .origin = facts.origin,
       .former_masters = static_cast<uint32_t>(facts.former_masters.size()),
       .newest = facts.newest,
+      .witnesses = context_.owners.witnesses(shared_.self, now),
+      .claimants = claimants(now),
   };
   status.settings.secret = {};
   if (context_.owners.hearsay().version > facts.version) {
@@ -183,6 +189,25 @@ protocol::MasterStatus Master::status(Time now) const {
   return status;
 }
 
+void Master::on_claim(const std::string& master, Time now) {
+  std::erase_if(claims_, [&](const auto& claim) { return claim.second <= now; });
+  claims_[master] = now + kClaimLasts;
+}
+
+// Owners count only against a fleet that has none, or one of them could keep the tool from any.
+std::vector<std::string> Master::claimants(Time now) const {
+  std::set<std::string> names;
+  if (context_.fleet.facts().members.empty()) {
+    names = context_.owners.foreign_masters();
+  }
+  for (const auto& [master, until] : claims_) {
+    if (now < until) {
+      names.insert(master);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
 uint64_t Master::refused_reads() const {
   uint64_t count = 0;
   for (const Frontend& frontend : frontends_) {
@@ -215,6 +240,7 @@ void Master::close(GroupId group) {
 protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in) const {
   const FleetState::Facts& facts = context_.fleet.facts();
   protocol::Affiliation affiliation{context_.fleet.id(), root_->leading_term().has_value()};
+  affiliation.disk = shared_.self;
   if (!context_.fleet.has_secret()) {
     return affiliation;
   }
@@ -276,16 +302,26 @@ void Master::recover(const protocol::Recover& order) {
   context_.groups.recover_without(seen->known_runs, waiver);
 }
 
-void Master::reset(const protocol::Reset& order) {
+void Master::reset(const protocol::Reset& order, Time now) {
   const auto seen = std::ranges::find(order.seen, shared_.self, &protocol::SeenMaster::id);
   if (seen == order.seen.end() || !is_sound(order, context_.fleet.facts())) {
     return;
+  }
+  // A master that hears nobody cannot tell a fleet that is gone from one that it is cut off from.
+  std::vector<MasterId> running;
+  if (enforced(Safeguard::kAskOwners)) {
+    for (const auto& heard : context_.owners.witnesses(shared_.self, now).heard) {
+      running.push_back(heard.disk);
+    }
+    if (running.empty()) {
+      return;
+    }
   }
   for (auto& [group, foundation] : foundations(order)) {
     const GroupId lost = order.groups.front().id == kRootGroup ? kRootGroup : group;
     const auto log = std::ranges::find(seen->groups, lost, &protocol::ReplicaStatus::group);
     const protocol::LogEnd last = log != seen->groups.end() ? log->last : protocol::LogEnd{};
-    context_.groups.reset(group, {seen->known_runs, lost, {last.term, last.index}},
+    context_.groups.reset(group, {seen->known_runs, lost, {last.term, last.index}, running},
                           std::move(foundation));
   }
 }

@@ -27,6 +27,9 @@ class Master : public consensus::Application {
   // Has the link threads send what this thread has queued. Call it last, before each wait.
   void flush() { shared_.wake_link_threads(); }
 
+  // A master of another fleet has dialled this one's address, and was turned away.
+  void on_claim(const std::string& master, Time now);
+
   protocol::MasterStatus status(Time now) const;
   uint64_t refused_reads() const;
 
@@ -42,7 +45,8 @@ class Master : public consensus::Application {
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   void recover(const protocol::Recover& order);
-  void reset(const protocol::Reset& order);
+  void reset(const protocol::Reset& order, Time now);
+  std::vector<std::string> claimants(Time now) const;
   void follow_shard_map();
 
   std::string name_;
@@ -54,6 +58,7 @@ class Master : public consensus::Application {
   std::deque<Shard> ever_opened_;
   std::deque<Frontend> frontends_;
   absl::flat_hash_map<LinkId, std::string> link_names_;
+  std::map<std::string, Time> claims_;  // When each ends.
   Ticker reach_reports_{100ms};
   Time last_round_;
   Time last_entry_;

@@ -45,7 +45,8 @@ void explain_stop(const Server& server, const consensus::NodeStatus& node,
   } else if (node.lost > 0 && node.unheard.empty()) {
     spdlog::error(
         "{} groups have stopped, because most of their masters have empty disks; put "
-        "the right disks back, or restart the groups empty with `poolkv reset`",
+        "the right disks back, or restart the groups empty with `poolkv reset`, as `poolkv status` "
+        "says",
         node.lost);
   } else {
     spdlog::warn(

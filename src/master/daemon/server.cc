@@ -184,6 +184,9 @@ std::optional<MasterId> Server::disk_at_address_of(MasterId master) const {
 bool Server::check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs) {
   const std::optional<ClusterId> merged = merge(cluster_id_, theirs);
   if (!merged) {
+    if (raft_links_.at(link).peer.side == net::Side::kListener) {
+      master_.on_claim(name, Clock::now());
+    }
     if (foreigners_.insert(name).second) {
       spdlog::error(
           "{} is of another fleet: it was formatted at another time, or with other masters or "

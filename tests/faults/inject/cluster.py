@@ -191,7 +191,12 @@ class Cluster:
         if all(master.page("/healthz") is not None for master in self.masters):
             problems = str((self.tool.status() or {}).get("problems"))
             if advice := re.search(r"`poolkv (recover --without \S+)`", problems):
-                self.tool.order(*advice[1].split(), "--timeout", "10s")
+                self.tool.order(*advice[1].split(), *self.without_owners(), "--timeout", "10s")
+
+    def without_owners(self) -> list[str]:
+        """Names those that are down, and the retired nodes, whose removal a disk may not know."""
+        names = self.tool.retired | {o.name for o in self.owners if o.page("/healthz") is None}
+        return ["--without-owners", ",".join(sorted(names))] if names else []
 
     def leaders(self) -> list[Master]:
         """The masters, from the one that leads most."""

@@ -15,12 +15,12 @@ TIME_TO_OBEY = 2
 
 
 @contextlib.contextmanager
-def late_reset(cluster: Cluster):
+def late_reset(cluster: Cluster, *flags: str):
     """The tool runs on a host of its own, and is stopped once its order has been turned back.
     Gives a function that wakes it, and sees it send that order again."""
     network, host = cluster.network, cluster.new_host("operator")
     paths = [(host, master.host) for master in cluster.masters]
-    command = [*network.launcher(host), *cluster.tool.command("reset", "--timeout", "10m")]
+    command = [*network.launcher(host), *cluster.tool.command("reset", *flags, "--timeout", "10m")]
 
     def await_order(packets):
         wait_for("the tool to send its order", lambda: not packets() and f"status {tool.poll()}")

@@ -171,7 +171,7 @@ def recovered_without(rig: Rig, gone: Master):
 def recover_without_master(rig: Rig):
     gone = rig.random.choice(rig.cluster.masters)
     with rig.alone() as daemons, recovered_without(rig, gone):
-        rig.order("recover", "--without", gone.name)
+        rig.order("recover", "--without", gone.name, *rig.cluster.without_owners())
         rig.await_service(avoiding=[])
         rig.cluster.tool.order("recover", "--without", gone.name)  # To be on the safe side.
         if is_removed := rig.random.random() < 0.5:

@@ -209,7 +209,7 @@ def lose_disk_after_recovery(rig: Rig):
     with rig.alone() as daemons:
         gone, behind, wiped = rig.random.sample(rig.cluster.masters, 3)
         with recovered_without(rig, gone):
-            rig.cluster.tool.order("recover", "--without", gone.name)
+            rig.cluster.tool.order("recover", "--without", gone.name, *rig.cluster.without_owners())
         rig.await_recovery()
         rig.cluster.tool.order("recover", "--without", gone.name)  # Far too late.
         behind.kill()

@@ -3,8 +3,9 @@
 import contextlib
 import signal
 import time
+from collections.abc import Sequence
 
-from faults.inject.cluster import Master
+from faults.inject.cluster import Master, Owner
 from faults.inject.disk import Disk
 from faults.inject.late_order import late_reset
 from faults.inject.process_faults import dead
@@ -26,13 +27,19 @@ def a_shards_masters(rig: Rig) -> list[Master]:
     return rig.random.sample(masters[start : start + count], count)
 
 
+def without(masters: list[Master], owners: Sequence[Owner] = ()) -> list[str]:
+    """The flags that give these up."""
+    flags = ["--without", ",".join(master.name for master in masters)]
+    return flags + ["--without-owners", ",".join(owner.name for owner in owners)] * bool(owners)
+
+
 @contextlib.contextmanager
 def with_sleeper(rig: Rig):
-    """Gives a client. Some other owner may sleep through it all, with old copies and writes."""
+    """Gives a client, and any other owner that sleeps through it, with old copies and writes."""
     sleepers = rig.random.sample(rig.cluster.owners, rig.random.randint(0, 1))
     for owner in sleepers:
         owner.signal(signal.SIGSTOP)
-    yield rig.store(avoiding=sleepers)
+    yield rig.store(avoiding=sleepers), sleepers
     for owner in sleepers:
         owner.signal(signal.SIGCONT)
 
@@ -47,7 +54,7 @@ def await_owners(rig: Rig):
     rig.await_status("every owner to join", have_joined)
 
 
-def reset(rig: Rig, store: RecordedStore, *flags: str):
+def reset(rig: Rig, store: RecordedStore, flags: list[str], are_hosts_gone: bool = False):
     """The fleet must stay stopped and say so, until the order. Only what had stopped may go."""
     tool = rig.cluster.tool
     rig.pause(2, 2)
@@ -55,7 +62,7 @@ def reset(rig: Rig, store: RecordedStore, *flags: str):
     while time.monotonic() < deadline:
         if (tool.status() or {}).get("healthy"):
             raise Stuck("a majority of the disks is gone, and the status is healthy")
-    if not flags:
+    if not are_hosts_gone:
         await_call_for_reset(rig)
     stopped = audit.unanswered(store, USUAL_KEYS + audit.PROBES)
     ordered = rig.log.clock.earliest()
@@ -70,7 +77,7 @@ def reset(rig: Rig, store: RecordedStore, *flags: str):
         tool.order("reset", *flags, seconds=rig.random.uniform(0.01, 0.2))  # Cut short by Ctrl-C.
     wait_for("the reset", lambda: tool.order("reset", *flags) and is_stopped())
     tool.order("reset", *flags)  # The first seemed slow.
-    if flags:
+    if are_hosts_gone:
         await_owners(rig)
     rig.cluster.await_leaders()  # The root may have lost too few disks for a reset.
     audit.await_service(store)
@@ -93,12 +100,12 @@ def await_call_for_reset(rig: Rig):
 
 def wipe_most_disks(rig: Rig, damage=Disk.wipe):
     """The disk that is left is behind, so to go on from it would bring old values back."""
-    with rig.alone() as daemons, with_sleeper(rig) as store:
+    with rig.alone() as daemons, with_sleeper(rig) as (store, sleepers):
         behind, *others = a_shards_masters(rig)
         with dead([behind]):
             audit.pin(store, COLD[:200])
             wipe(rig, others, damage)
-        reset(rig, store)
+        reset(rig, store, without(others, sleepers))
         yield daemons
 
 
@@ -116,7 +123,7 @@ def with_disk_mislaid(rig: Rig):
         found.disk.wipe(rig.random)
         lost.disk.wipe(rig.random)
     await_call_for_reset(rig)
-    yield
+    yield without([found, lost])
     wipe(rig, [found], Disk.roll_back)
 
     def complaint():
@@ -132,8 +139,8 @@ def reset_after_disk_is_found(rig: Rig):
     """One order arrives when the fleet has recovered, and one in the next such incident."""
     rig.cluster.network.require_faults()
     with rig.alone() as daemons, contextlib.ExitStack() as stack:
-        with with_disk_mislaid(rig):
-            late, later = [stack.enter_context(late_reset(rig.cluster)) for _ in range(2)]
+        with with_disk_mislaid(rig) as flags:
+            late, later = [stack.enter_context(late_reset(rig.cluster, *flags)) for _ in range(2)]
         late()
         with with_disk_mislaid(rig):
             later()
@@ -144,10 +151,10 @@ def reset_after_another_reset(rig: Rig):
     """No master starts between the two."""
     rig.cluster.network.require_faults()
     with rig.alone() as daemons:
-        wipe(rig, a_shards_masters(rig)[1:])
+        wipe(rig, masters := a_shards_masters(rig)[1:])
         await_call_for_reset(rig)
-        with late_reset(rig.cluster) as deliver:
-            reset(rig, rig.stores[0])
+        with late_reset(rig.cluster, *without(masters)) as deliver:
+            reset(rig, rig.stores[0], without(masters))
             with audit.keeping_values(rig.stores[0]):
                 deliver()
         yield daemons
@@ -155,9 +162,9 @@ def reset_after_another_reset(rig: Rig):
 
 def wipe_all_disks(rig: Rig):
     """Of some shard."""
-    with rig.alone() as daemons, with_sleeper(rig) as store:
-        wipe(rig, a_shards_masters(rig))
-        reset(rig, store)
+    with rig.alone() as daemons, with_sleeper(rig) as (store, sleepers):
+        wipe(rig, masters := a_shards_masters(rig))
+        reset(rig, store, without(masters, sleepers))
         yield daemons
 
 
@@ -169,8 +176,7 @@ def lose_most_hosts(rig: Rig):
         gone = sorted(a_shards_masters(rig), key=rig.cluster.masters.index)[1:]
         for _ in range(2):
             with dead(gone):
-                names = ",".join(master.name for master in gone)
-                reset(rig, rig.store(avoiding=[]), "--without", names)
+                reset(rig, rig.store(avoiding=[]), without(gone), are_hosts_gone=True)
                 rig.pause(0, 2)
                 for master in gone:
                     master.disk.wipe(rig.random)
@@ -187,7 +193,7 @@ def format_most_disks(rig: Rig):
                 rig.cluster.format(master)
         rig.pause(2, 4)
         wipe(rig, masters)
-        reset(rig, rig.store(avoiding=[]))
+        reset(rig, rig.store(avoiding=[]), without(masters))
         yield daemons
 
 
@@ -240,5 +246,5 @@ def miss_masters_in_founding(rig: Rig):
             for master in missed:
                 master.disk.wipe(rig.random)
         rig.log.write("stopped", keys=[])  # Their shards never had a value in this fleet.
-        rig.order("reset")
+        rig.order("reset", *without(missed))
         audit.write_setup(rig.stores[0], cluster.shape.replicas)

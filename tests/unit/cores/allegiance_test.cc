@@ -113,6 +113,23 @@ TEST(Allegiance, FollowsAResetOnOneMastersWordAndNeverGoesBack) {
   EXPECT_FALSE(next_run.successor(kLater));
 }
 
+TEST(Allegiance, TellsEachMasterWhichDisksOfItsFleetHaveLatelyAnswered) {
+  Allegiance allegiance = joined();
+  const auto answer = [&](uint64_t link, Affiliation affiliation, Time now) {
+    affiliation.disk = MasterId{link};
+    hear(allegiance, link, affiliation, now);
+  };
+  answer(1, of(kOurs), kStart);
+  answer(2, of(kOurs), kLater);
+  answer(3, of(kOurs), kLater);
+  answer(4, of(kTheirs), kLater);
+  answer(5, {}, kLater);
+  const auto heard = [&](uint64_t link) { return allegiance.check_in(LinkId{link}, kLater).heard; };
+  EXPECT_EQ(heard(2), (std::vector{MasterId{2}, MasterId{3}}));
+  EXPECT_EQ(heard(4), (std::vector{MasterId{4}}));
+  EXPECT_EQ(heard(5), (std::vector{MasterId{2}, MasterId{3}, MasterId{5}}));
+}
+
 TEST(Allegiance, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {
   for (const FleetId fleet : {kTheirs, FleetId{}}) {
     Rig rig;

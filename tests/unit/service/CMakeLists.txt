@@ -3,7 +3,9 @@ poolkv_test(service_test
   LIBRARIES poolkv_admin)
 
 if(POOLKV_SABOTAGE)
-  add_test(NAME service_without_hear-every-master COMMAND service_test --gtest_filter=OrdersTest.*)
-  set_tests_properties(service_without_hear-every-master PROPERTIES LABELS sabotage WILL_FAIL ON
-                       ENVIRONMENT POOLKV_WITHOUT=hear-every-master)
+  foreach(safeguard hear-every-master hear-every-owner)
+    add_test(NAME service_without_${safeguard} COMMAND service_test --gtest_filter=OrdersTest.*)
+    set_tests_properties(service_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
 endif()

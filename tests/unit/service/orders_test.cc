@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/recovery.h"
+#include "admin/witnesses.h"
 #include "base/master_id.h"
 
 namespace poolkv::admin {
@@ -37,6 +38,11 @@ class OrdersTest : public testing::Test {
   std::string refusal_to_reset(const std::vector<std::string>& without) const {
     const auto order = plan_reset(survey_, without, protocol::Generation{1});
     return order ? "" : order.error().message;
+  }
+
+  std::string objection_of_owners(const std::vector<std::string>& gone_owners) const {
+    const Result<> checked = check_with_owners(survey_, gone_owners);
+    return checked ? "" : checked.error().message;
   }
 
   std::vector<std::string> problems() const {
@@ -100,7 +106,7 @@ TEST_F(OrdersTest, NoResetPassesOverAMasterThatOnlyTheOperatorKnows) {
   survey_.strangers = {"host:7100"};
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
   EXPECT_THAT(refusal_to_reset({}), HasSubstr("host:7100 does not answer"));
-  EXPECT_EQ(refusal_to_reset({"host:7100"}), "");
+  EXPECT_EQ(refusal_to_reset({"b", "c", "host:7100"}), "");
 }
 
 TEST_F(OrdersTest, NoOrderPassesOverAMasterThatOnlyTheOwnersKnow) {
@@ -117,7 +123,7 @@ TEST_F(OrdersTest, NoResetPassesOverAVoterThatOnlyALogKnows) {
   hear_empty("b");
   hear_empty("c");
   EXPECT_THAT(refusal_to_reset({}), HasSubstr(label_of(founder_id("d")) + " does not answer"));
-  EXPECT_EQ(refusal_to_reset({"d"}), "");
+  EXPECT_EQ(refusal_to_reset({"b", "c", "d"}), "");
 }
 
 TEST_F(OrdersTest, NoRecoveryPassesOverAMasterThatMayHaveGainedAVoteUnseen) {
@@ -128,6 +134,41 @@ TEST_F(OrdersTest, NoRecoveryPassesOverAMasterThatMayHaveGainedAVoteUnseen) {
   hear_empty("d");
   EXPECT_THAT(refusal_to_recover({"a"}), HasSubstr("d does not answer"));
   EXPECT_EQ(refusal_to_recover({"a", "d"}), "");
+}
+
+TEST_F(OrdersTest, NoResetPassesOverADiskThatAnotherHasDisplaced) {
+  hear("a");
+  hear_empty("b");
+  hear_empty("c");
+  protocol::MasterStatus& successor = survey_.answers[2];
+  successor.groups = {{}};
+  survey_.answers[0].masters[2].id = successor.id;
+  EXPECT_THAT(problems(), Contains(HasSubstr("`poolkv reset --without b,c`")));
+  EXPECT_THAT(refusal_to_reset({}), HasSubstr("b,c does not answer with its own disk"));
+  EXPECT_THAT(refusal_to_reset({"b"}), HasSubstr("c does not answer with its own disk"));
+  EXPECT_EQ(refusal_to_reset({"b", "c"}), "");
+}
+
+TEST_F(OrdersTest, NoOrderPassesOverAnOwnerThatIsNeitherHeardNorNamed) {
+  using enum protocol::OwnerState;
+  hear("b").owners = {{{.identity = {"heard"}}},
+                      {{.identity = {"live"}}},
+                      {{.identity = {"silent"}, .state = kSilent}},
+                      {{.identity = {"drained"}, .state = kSilent, .leaving = true}},
+                      {{.identity = {"removed"}, .state = kRemoved}}};
+  hear("c").witnesses.owners = {"heard"};
+  EXPECT_THAT(objection_of_owners({}), testing::EndsWith("--without-owners live,silent"));
+  EXPECT_THAT(objection_of_owners({"live"}), testing::EndsWith("--without-owners silent"));
+  EXPECT_EQ(objection_of_owners({"live", "silent"}), "");
+}
+
+TEST_F(OrdersTest, NoOrderPassesOverADiskThatAnOwnerHears) {
+  hear("b");
+  hear("c").witnesses = {{"o"}, {{founder_id("b"), "o"}, {founder_id("c"), "o"}}};
+  EXPECT_EQ(objection_of_owners({}), "");
+  hear_empty("a");
+  survey_.answers[1].witnesses.heard.push_back({founder_id("a"), "o"});
+  EXPECT_THAT(objection_of_owners({"o"}), HasSubstr("the owner o still hears a"));
 }
 
 }  // namespace

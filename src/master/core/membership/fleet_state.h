@@ -47,9 +47,13 @@ struct SetHealth {
   bool leaving = false;
 };
 
+// Does nothing. A disk knows that an entry is committed only once another has followed it, and
+// masters that restart must know every owner, since an order for them needs each one's word.
+struct Seal {};
+
 // A log entry is a batch of these.
 using RootCommand = std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth,
-                                 protocol::Order, SucceedMaster>;
+                                 protocol::Order, SucceedMaster, Seal>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
@@ -100,6 +104,7 @@ class FleetState {
   void carry_out(const SetHealth& health, RootEffect& effect);
   void carry_out(const protocol::Order& order, RootEffect& effect);
   void carry_out(const SucceedMaster& succession, RootEffect& effect);
+  void carry_out(const Seal& /*seal*/, RootEffect& /*effect*/) {}
 
   // These return what is wrong with the order, if anything.
   std::string change_owner(const protocol::Order& order, RootEffect& effect);

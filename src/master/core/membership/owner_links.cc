@@ -8,6 +8,13 @@ namespace poolkv::master {
 
 using protocol::FleetId;
 
+namespace {
+
+// No fleet has so many, and what an owner can make a master keep must be bounded.
+constexpr size_t kMostMasters = 256;
+
+}  // namespace
+
 void OwnerLinks::change_fleet(const protocol::Affiliation& affiliation) {
   fleet_ = affiliation.fleet;
   hearsay_ = {};
@@ -28,6 +35,11 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
     stamps = check_in.stamps;
     stamped_groups_ = std::max(stamped_groups_, stamps.size());
     have_stamps_changed_ = true;
+  }
+  if (check_in.heard.size() <= kMostMasters && check_in.masters.size() <= kMostMasters) {
+    links_[link].checked_in = now;
+    links_[link].heard = check_in.heard;
+    links_[link].masters = check_in.masters;
   }
   if (is_served && !check_in.masters.empty() && check_in.known_version > hearsay_.version) {
     hearsay_ = {check_in.known_version, check_in.masters};
@@ -81,6 +93,36 @@ std::vector<protocol::StrayOwner> OwnerLinks::strays() const {
     }
   }
   return strays;
+}
+
+protocol::Witnesses OwnerLinks::witnesses(MasterId self, Time now) const {
+  protocol::Witnesses witnesses;
+  std::set<MasterId> disks;
+  for (const auto& [id, link] : links_) {
+    if (now >= link.checked_in + protocol::kCheckInTimeout ||
+        std::ranges::count(link.heard, self) == 0) {
+      continue;
+    }
+    witnesses.owners.push_back(link.name);
+    for (const MasterId disk : link.heard) {
+      if (disks.insert(disk).second) {
+        witnesses.heard.push_back({disk, link.name});
+      }
+    }
+  }
+  return witnesses;
+}
+
+std::set<std::string> OwnerLinks::foreign_masters() const {
+  std::set<std::string> names;
+  for (const auto& [id, link] : links_) {
+    if (link.fleet != fleet_) {
+      for (const protocol::MasterInfo& master : link.masters) {
+        names.insert(master.name);
+      }
+    }
+  }
+  return names;
 }
 
 }  // namespace poolkv::master

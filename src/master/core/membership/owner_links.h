@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "master/core/outbox.h"
 
@@ -27,6 +28,10 @@ class OwnerLinks {
   uint32_t reach(Time now) const;
   void announce(const protocol::Leading& leading);
   std::vector<protocol::StrayOwner> strays() const;
+  // Those that hear the disk `self` and are heard by it, of whichever fleet.
+  protocol::Witnesses witnesses(MasterId self, Time now) const;
+  // The masters that the owners of other fleets name as theirs.
+  std::set<std::string> foreign_masters() const;
   const protocol::Hearsay& hearsay() const { return hearsay_; }
   // For each group, those that the linked owners of this fleet have seen. Empty if none has changed
   // since the last call. An owner's word ends with its link, so to stop an owner withdraws it.
@@ -39,6 +44,9 @@ class OwnerLinks {
     bool is_served = false;
     Time works_until;
     std::vector<Stamp> stamps;
+    Time checked_in;
+    std::vector<MasterId> heard;
+    std::vector<protocol::MasterInfo> masters;
 
     bool works(Time now) const {
       return now < works_until && (is_served || fleet == protocol::FleetId{});

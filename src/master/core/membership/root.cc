@@ -207,6 +207,7 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
     }
     if (context_.fleet.facts().newest != newest) {
       leader_->watches[context_.fleet.facts().newest].last_heard = now;
+      leader_->proposals.add(Seal{});
     }
     if (effect.result) {
       context_.outbox.send(leader_->orders[effect.result->nonce], *effect.result);

@@ -10,11 +10,12 @@ using protocol::Affiliation;
 using protocol::FleetId;
 
 void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Time now) {
+  links_.at(link).disk = affiliation.disk;
+  links_.at(link).heard = now;
   if (affiliation.fleet == FleetId{}) {
     return;
   }
   links_.at(link).said = affiliation;
-  links_.at(link).heard = now;
   if (root_heard_ == Time{} || (affiliation.fleet == own_.fleet && affiliation.leads_root)) {
     root_heard_ = now;
   }
@@ -48,10 +49,27 @@ protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
       link.said.fleet != FleetId{} && now - link.heard < protocol::kCheckInTimeout;
   protocol::CheckIn check_in{
       own_.fleet, is_answered && (link.is_at_masters_address || !has_chosen()), own_.version};
-  if (link.said.fleet == own_.fleet && link.said.version < own_.version) {
+  if (link.said.fleet == own_.fleet ? link.said.version < own_.version
+                                    : link.said.fleet != FleetId{}) {
     check_in.masters = own_.masters;
   }
+  check_in.heard = disks_heard(link, now);
   return check_in;
+}
+
+// The founders of two fleets have the same ids, so a master is told only of its own fleet's. One
+// that has none yet is told of this owner's.
+std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const {
+  const FleetId fleet = asker.said.fleet != FleetId{} ? asker.said.fleet : own_.fleet;
+  std::vector<MasterId> disks;
+  for (const auto& [id, link] : links_) {
+    const bool is_of_fleet = &link == &asker || (fleet != FleetId{} && link.said.fleet == fleet);
+    const Duration lately = &link == &asker ? protocol::kCheckInTimeout : kMasterGoneAfter;
+    if (is_of_fleet && link.disk != MasterId{} && now - link.heard < lately) {
+      disks.push_back(link.disk);
+    }
+  }
+  return disks;
 }
 
 std::vector<LinkId> Allegiance::foreign_links() const {

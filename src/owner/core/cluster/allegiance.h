@@ -23,6 +23,8 @@ class Allegiance {
 
   // Longer than an election, so that a fleet which still runs is not taken for gone.
   static constexpr Duration kRootGoneAfter = 3s;
+  // As long as a silent link lasts, so that a master which only stalls is not given up.
+  static constexpr Duration kMasterGoneAfter = 4s;
 
   // A run that follows its predecessor's fleet to a `successor` has nothing to choose.
   explicit Allegiance(Addresses configured, protocol::Affiliation successor = {})
@@ -55,11 +57,13 @@ class Allegiance {
   struct Link {
     DialledMaster master;
     protocol::Affiliation said;
+    MasterId disk{};
     Time heard;
     // It stays so while the link lasts, since no message may be missed in the middle of a link.
     bool is_at_masters_address = false;
   };
 
+  std::vector<MasterId> disks_heard(const Link& asker, Time now) const;
   void take_news();
   Addresses addresses_of_masters() const;
   bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;
