@@ -18,4 +18,5 @@ value to come back. We went through its changes and its notes for bugs that 3b8f
 [in every run](../docs/cost-of-fixes.md#the-main-job), on another machine. No answer was wrong. That load is far more than the machine can serve, and we have not
 looked at how it recovers.
 
-**The masters' growth in memory** was from 13.4 to 17.8 GB, in a run of five minutes at the full rate. The lower figure is this line's own, at 4517249. We have not repeated that run since the fixes.
+**The masters' growth in memory did not happen here.** There it was from 13.4 to 17.8 GB at the full rate, and 15.4 GB after 30 s already. In six runs of two minutes,
+3b8f549 and 0207d3b both [ended at 13.0 to 13.2 GB](../docs/cost-of-fixes.md#the-masters).
