@@ -1,0 +1,29 @@
+"""Half of the masters are no majority, so their restart should need no order (bug 63)."""
+
+from changing_fleet import ChangingFleet
+
+from harness import wait_until
+from known_bugs import known_bug, promise
+
+
+def lose_a_disk_and_restart_a_second_of_four(hosts):
+    """Returns once the second has caught up, or the status asks for an order."""
+    fleet = ChangingFleet(hosts, "abcd")
+    fleet.put("saved")
+    fleet.kill("b")
+    fleet.wipe("a")
+    fleet.start("a", "b")
+    wait_until(
+        lambda: fleet.nodes["b"].is_ready() or "poolkv recover" in fleet.problems(),
+        "the masters have gone on or stopped",
+    )
+    return fleet
+
+
+@known_bug(63)
+def test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart(hosts):
+    fleet = lose_a_disk_and_restart_a_second_of_four(hosts)
+
+    with promise():
+        wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
+    fleet.assert_serves("saved")
