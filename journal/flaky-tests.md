@@ -7,3 +7,4 @@ Each was traced to its cause. None was cured by a longer limit or by a second tr
 | `test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too` | 6 of 120 | It took the first unanswered get for the end of a dead master's leases. But a holder's grants come up to 40 ms after a put, so a get could go unanswered while the leases had a tenth of a second left. It then counted some of that master's own keys among those that must survive its backup. All six failures had more keys in one round of gets than in the next. | It asks the status which leases the reader lacks, and now demands every key of the other shards. |
 | The same | 1 of 100 | It waited until one master led three shards. The likely cause is that other shards were still moving then. | It waits until all five masters have their three and no others. |
 | Any test that had killed a node | 1 of 100 | At the end, the harness waited once more for the number of that process, which by then another one had. | It waits once. |
+| `test_a_lost_fleet_ignores_an_absurd_reset_and_obeys_a_sound_one` | 2 of 2 under ThreadSanitizer | It connected just after the reset. An owner then starts afresh, and has no socket for a moment. | It connects before. A test in test_recovery.py had the same gap, and waits until that owner is ready. |

@@ -264,6 +264,7 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
         wait_until(lambda: [e["event"] for e in events()].count("reset") == 49, "all are told")
     cluster.tool("wait")
     put_eventually(store, "fresh", b"value")
+    wait_until(cluster.owners[1].is_ready, "it has started afresh, which `wait` cannot know of")
     assert read(cluster.connect(1), "fresh") == b"value"
     assert values(store) == {None}
     assert "nothing was reset" in refusal(cluster, "reset")

@@ -40,6 +40,7 @@ def test_no_reset_empties_a_healthy_fleet(fleet, kind):
 
 @pytest.mark.parametrize("kind", ["no-replicas", "strange-voters"])
 def test_a_lost_fleet_ignores_an_absurd_reset_and_obeys_a_sound_one(fleet, kind):
+    store = fleet.connect(1)  # Not after the reset, when its owner starts afresh and has no socket.
     for master in fleet.masters[1:]:
         master.kill()
     for master in fleet.masters[1:]:
@@ -50,7 +51,7 @@ def test_a_lost_fleet_ignores_an_absurd_reset_and_obeys_a_sound_one(fleet, kind)
     forge_reset(fleet, kind)
 
     assert "the whole fleet" in fleet.tool("reset", "--without", "m1,m2")
-    put_eventually(fleet.connect(1), "fresh", b"value")
+    put_eventually(store, "fresh", b"value")
 
 
 @pytest.mark.parametrize(
