@@ -1,11 +1,17 @@
-# Bug 56: a master does not catch up while its link to another stays down
+# Bug 56: a master did not catch up while its link to another stayed down
 
-**Open.** No answer was wrong, and no value was lost.
+**How it showed.** The simulator's seeds 97102333 and 97105489 failed at 8aac36b. In both, a master was replaced, the link between two others was cut and left so,
+and 40 s later one of those had not caught up.
 
-**How it showed.** The simulator's seeds 97102333 and 97105489 fail at 8aac36b. In both, a master's host is replaced, the fleet heals, and then the link
-between two other masters is cut and left so. One of those two comes to lead groups, and 40 s later the other has not caught up.
+**Cause.** The root had yet to take the former master's vote away when the link was cut. The master at one end came to lead it, and made that change. The one at the other
+end heard from the third that it had missed a change, but only a leader can bring a replica up to date, and nothing made this one give way. The replacement is not needed:
+a master that merely restarts with such a link down got no floor in the groups that the other end led. It was never ready, and when that other master died, those groups stopped, though two of three masters ran.
 
-**The cause** has not been traced. Our guess is that it needs something from the very leader that it cannot hear, and that nothing makes that one hand over.
-The simulator may also ask too much here, since it has judged this phase only since [bug 7](bug-07-frozen-roster.md). No fix has been tried.
+**Fix.** A replica that lags says so to every master that it hears, and voters pass that on with their promises. If for 3 s a voter is in touch with a laggard and the leader is not, the
+leader lends it the group. It comes back once the laggard has caught up. See `consensus/election/laggards.h`.
 
-**The test.** `test_a_master_catches_up_though_its_link_to_another_stays_down`, in tests/regressions/test_simulated_seeds.py, runs both seeds.
+**Tests.** `LaggardTest` in node_test.cc has a restart, a missed change and a new member, with the link down each way. `test_a_master_catches_up_though_its_link_to_another_stays_down`, in
+test_cut_links.py, fails on the old daemons. It replaces the test that ran the two seeds, since any change to a core gives those another course. The simulator now also restarts a master at one end of its cut link,
+and catches `lend-to-laggards`.
+
+**Cost.** The groups concerned change leader twice. A promise has one more field, and there is one more message between masters.

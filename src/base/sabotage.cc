@@ -54,6 +54,7 @@ Safeguard named(std::string_view name) {
       {"masters-witness", Safeguard::kMastersWitness},
       {"replace-false-log", Safeguard::kReplaceFalseLog},
       {"drop-false-floor", Safeguard::kDropFalseFloor},
+      {"lend-to-laggards", Safeguard::kLendToLaggards},
       {"lead-in-step", Safeguard::kLeadInStep},
       {"store-with-lease", Safeguard::kStoreWithLease},
       {"ready-when-whole", Safeguard::kReadyWhenWhole},

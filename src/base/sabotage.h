@@ -35,6 +35,7 @@ enum class Safeguard {
   kSealChanges,      // A change of voters is followed by an entry, and is not over before that.
   kShareCommits,     // A replica without a leader applies a change that another has applied.
   kFenceOldRuns,     // Of two copies of one disk, only the later process is heeded.
+  kLendToLaggards,   // A leader lends its group to a voter that can bring a member up to date.
   // Lost groups.
   kCountEmptyDisks,  // A group stops unless a majority of its voters can vouch for their logs.
   kAwaitOrder,       // Only the operator gives a voter up, and never an empty disk at its address.

@@ -29,12 +29,13 @@ constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 }  // namespace
 
 Leader::Leader(Context& context, GroupId group, StateMachine& machine, ReplicaState& state,
-               Raft& raft, Time now)
+               Raft& raft, const Laggards& laggards, Time now)
     : context_(context),
       group_(group),
       machine_(machine),
       state_(state),
       raft_(raft),
+      laggards_(laggards),
       term_(state.term()),
       elected_(now),
       give_up_at_(now + kLongestPause),
@@ -122,6 +123,12 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   follower.promised = std::max(follower.promised, promise.sent);
   follower.keeps_up = promise.keeps_up;
   follower.reach = promise.reach;
+  follower.laggards = promise.laggards;
+  if (!has_laggard_beyond(promise.laggards, laggards_.in_touch(now), context_.options.self)) {
+    follower.reaches_missed_laggard_since.reset();
+  } else if (!follower.reaches_missed_laggard_since || !is_unbroken) {
+    follower.reaches_missed_laggard_since = now;
+  }
   follower.needs_snapshot |= promise.needs_snapshot && !follower.sender && !follower.snapshot_sent;
   follower.needs_from = std::max(follower.needs_from, successor(promise.applied));
   renew_lease();
@@ -375,11 +382,38 @@ bool Leader::is_worse_than_most(Time now) const {
   return (context_.fitness.is_starved() || is_unreached(now)) && 2 * steady > answering;
 }
 
+bool Leader::has_laggard_beyond(const std::vector<MasterId>& laggards,
+                                const std::vector<MasterId>& others, MasterId but) const {
+  return std::ranges::any_of(laggards, [&](MasterId master) {
+    return master != but && !contains(others, master) &&
+           state_.membership().role_of(master) != Role::kNone;
+  });
+}
+
+bool Leader::would_abandon_laggard(MasterId heir, Time now) const {
+  return has_laggard_beyond(laggards_.in_touch(now), followers_.at(heir).laggards, heir);
+}
+
+// It need not be steady, since it has the group only until the laggard has caught up.
+std::optional<MasterId> Leader::choose_borrower(Time now) const {
+  for (const auto& [master, follower] : followers_) {
+    const std::optional<Time>& since = follower.reaches_missed_laggard_since;
+    if (since && now >= *since + kMissedLaggardFor && could_lead(master, {}, now) &&
+        !would_abandon_laggard(master, now)) {
+      return master;
+    }
+  }
+  return std::nullopt;
+}
+
 // Only a leader that cannot serve at all takes an heir that is not steady, for want of another.
 std::optional<MasterId> Leader::choose_successor(Time now) const {
   const bool wants_to_go = must_go(now) || is_worse_than_most(now);
   if (!wants_to_go && (now < context_.next_rebalance || context_.patience > kLeaderLease)) {
     return std::nullopt;
+  }
+  if (const auto borrower = choose_borrower(now); borrower && !wants_to_go) {
+    return borrower;
   }
   std::vector<MasterId> candidates;
   if (const auto placement = context_.placements.find(group_);
@@ -397,7 +431,8 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
       break;
     }
     const Duration probation = candidate == candidates.front() ? kProbation : kStandInsProbation;
-    if (!could_lead(candidate, wants_to_go ? Duration{} : probation, now)) {
+    if (!could_lead(candidate, wants_to_go ? Duration{} : probation, now) ||
+        (!wants_to_go && !is_outgoing && would_abandon_laggard(candidate, now))) {
       continue;
     }
     if (followers_.at(candidate).is_steady) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "consensus/context.h"
+#include "consensus/election/laggards.h"
 #include "consensus/raft/raft.h"
 #include "consensus/replica_state.h"
 #include "consensus/snapshot/snapshot_stream.h"
@@ -14,7 +15,7 @@ namespace poolkv::consensus {
 class Leader {
  public:
   Leader(Context& context, GroupId group, StateMachine& machine, ReplicaState& state, Raft& raft,
-         Time now);
+         const Laggards& laggards, Time now);
 
   Term term() const { return term_; }
   Time sure_until() const;
@@ -54,6 +55,8 @@ class Leader {
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
+    std::vector<MasterId> laggards;
+    std::optional<Time> reaches_missed_laggard_since;
 
     std::optional<LifeId> rejoining;
     LogIndex marker_after{};  // Any later entry was made after it asked.
@@ -75,6 +78,11 @@ class Leader {
   bool is_unreached(Time now) const;
   bool must_go(Time now) const;
   bool is_worse_than_most(Time now) const;
+  // Whether a member other than `but` is among `laggards`, and not among `others`.
+  bool has_laggard_beyond(const std::vector<MasterId>& laggards,
+                          const std::vector<MasterId>& others, MasterId but) const;
+  bool would_abandon_laggard(MasterId heir, Time now) const;
+  std::optional<MasterId> choose_borrower(Time now) const;
   std::optional<MasterId> choose_successor(Time now) const;
   bool would_lead(MasterId master, Duration proven_for, Time now) const;
   // And callers have reached it for as long.
@@ -86,6 +94,7 @@ class Leader {
   StateMachine& machine_;
   ReplicaState& state_;
   Raft& raft_;
+  const Laggards& laggards_;
   const Term term_;
   Phase phase_ = Phase::kElected;
   std::map<MasterId, Follower> followers_;

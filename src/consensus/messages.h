@@ -43,7 +43,11 @@ struct Promise {
   bool is_steady = false;       // See election/fitness.h.
   uint32_t reach = 0;           // See election/reach.h.
   bool needs_snapshot = false;  // Its log may be of another history.
+  std::vector<MasterId> laggards;  // See election/laggards.h.
 };
+
+// The reply to a Descent, from a master that has yet to take its full place in the group.
+struct Lagging {};
 
 // ---- Rejoining; see rejoin.h.
 
@@ -119,7 +123,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, Inquiry, Testimony, Descent>
+               ChunkTaken, Inquiry, Testimony, Descent, Lagging>
       body;
 };
 

@@ -194,6 +194,20 @@ bool Node::hear_of_history(const Message& message) {
   return true;
 }
 
+bool Node::lags_in(GroupId group) const {
+  const MasterId self = context_.options.self;
+  const auto placement = context_.placements.find(group);
+  const bool should_vote =
+      placement != context_.placements.end() && contains(placement->second.voters, self);
+  Replica* replica = find(group);
+  if (!replica) {
+    return should_vote;
+  }
+  const Membership& members = replica->state().membership();
+  return !replica->caught_up() || members.namesake_of(self) ||
+         (should_vote && !contains(members.voters, self));
+}
+
 void Node::deliver(MasterId from, const Message& message, Time now) {
   const GroupId group = message.group;
   if (std::holds_alternative<Retired>(message.body)) {
@@ -212,6 +226,10 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
   }
   if (!hear_of_history(message)) {
     return;
+  }
+  if (std::holds_alternative<Descent>(message.body) && lags_in(group) &&
+      enforced(Safeguard::kLendToLaggards)) {
+    context_.peers.send(from, {group, Lagging{}});
   }
   Replica* replica = find(group);
   if (!replica) {

@@ -101,6 +101,7 @@ class Node final : public Groups {
   Replica& open(GroupId group, Time now);
   void close(GroupId group);
   void load_snapshot(GroupId group, Time now);
+  bool lags_in(GroupId group) const;
   void deliver(MasterId from, const Message& message, Time now);
   void dismiss(GroupId group, const LogSummary& farewell);
   LogSummary farewell_of(GroupId group) const;

@@ -330,7 +330,7 @@ void Replica::handle(RaftOutput output, Time now) {
   state_.raise_term(output.term);
   state_.record(output.term_before_appended, std::move(output.appended), output.committed);
   if (leads && !leader_) {
-    leader_.emplace(context_, group_, machine_, state_, *raft_, now);
+    leader_.emplace(context_, group_, machine_, state_, *raft_, laggards_, now);
   }
   // Quorum reads need this before anything is sent. Otherwise followers could vouch for a value
   // that their leader still denies, or for voters that are two changes out of date.
@@ -422,7 +422,8 @@ void Replica::answer_beat(Time now) {
                              .would_lead = context_.would_lead,
                              .is_steady = context_.fitness.is_steady(now),
                              .reach = context_.reach,
-                             .needs_snapshot = !shares_log}});
+                             .needs_snapshot = !shares_log,
+.laggards = laggards_.in_touch(now)}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

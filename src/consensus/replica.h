@@ -45,6 +45,7 @@ class Replica {
   void on(MasterId from, const Descent& descent, Time now);
   void on(MasterId from, const Beat& beat, Time now);
   void on(MasterId from, const Promise& promise, Time now);
+  void on(MasterId from, const Lagging& /*lagging*/, Time now) { laggards_.on_heard(from, now); }
   void on(MasterId from, const Query& query, Time now);
   void on(MasterId from, const Admit& admit, Time now);
   void on(MasterId from, const Answer& answer, Time now);
@@ -111,6 +112,7 @@ class Replica {
   Rejoin rejoin_;
   ElectionTimer timer_;
   MemoryLog memory_log_;
+  Laggards laggards_;
 
   std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
   std::optional<Leader> leader_;

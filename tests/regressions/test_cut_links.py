@@ -1,4 +1,4 @@
-"""Bugs 7 and 9: one link that stays down costs no value."""
+"""Bugs 7, 9 and 56: one link that stays down costs no value, and no vote."""
 
 from contextlib import suppress
 
@@ -76,6 +76,23 @@ def test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_
         wait_until(lambda: not all(map(names_the_dead, keys)), "the other shards repair")
         with promise():
             wait_until(lambda: not any(map(names_the_dead, keys)), "all do", patience=15)
+
+
+def test_a_master_catches_up_though_its_link_to_another_stays_down(hosts):
+    masters = hosts.found(MASTERS, "--shards", 12)
+    owners = [hosts.start_owner(host, MASTERS, pool_mib=32) for host in range(2)]
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "the owners are ready")
+    hosts.await_health(MASTERS)
+    store = hosts.connect(owners[0])
+    by_address = dict(zip(MASTERS.values(), masters, strict=True))
+    leader, laggard = leaders(hosts)
+
+    with dropping(*between(leader, laggard)):
+        by_address[laggard].restart()
+        wait_until(by_address[laggard].is_ready, "the restarted master has caught up")
+        by_address[leader].kill()
+        for number in range(50):  # Each shard now needs its vote.
+            put_eventually(store, f"key {number}", b"value")
 
 
 def passing_bytes(hosts, owner):

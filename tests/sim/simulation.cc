@@ -358,6 +358,11 @@ void Simulation::repair_with_two_masters_apart() {
   const size_t one = world_.random.below(members.size());
   const size_t other = (one + 1 + world_.random.below(members.size() - 1)) % members.size();
   cut_link(*members[one], *members[other]);
+  if (world_.chance(0.5)) {  // It has to catch up in the groups that the first one leads, too.
+    world_.log("restarting " + members[other]->name());
+    members[other]->kill();
+    members[other]->start();
+  }
   restart(owners_[world_.random.below(owners_.size())]);
   network_.heal();
   await([this] { return what_is_unhealed(); });

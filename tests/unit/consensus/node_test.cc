@@ -309,6 +309,79 @@ TEST_F(NodeTest, ALeaderThatIsCutOffFromTheRootsGivesWay) {
   EXPECT_TRUE(commits());
 }
 
+// The link between master 2 and the shard's leader is down in the directions that the bits say.
+class LaggardTest : public NodeTest, public testing::WithParamInterface<int> {
+ protected:
+  void cut_the_link() {
+    if ((GetParam() & 1) != 0) {
+      fleet_->cut(1, 2);
+    }
+    if ((GetParam() & 2) != 0) {
+      fleet_->cut(2, 1);
+    }
+  }
+
+  bool catches_up() {
+    return fleet_->run_until([&] { return machine(2).node->caught_up(); });
+  }
+
+  void expect_the_shard_to_return_and_stay() {
+    fleet_->run(10s);
+    const uint64_t terms = fleet_->total(&Counters::terms_led);
+    fleet_->run(20s);
+    EXPECT_EQ(fleet_->sure_leader(kShard), 1);
+    EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(EachWay, LaggardTest, testing::Values(1, 2, 3));
+
+TEST_P(LaggardTest, AMasterThatRestartsCatchesUpAndCanVoteWhenTheLeaderDies) {
+  cut_the_link();
+  fleet_->crash(2);
+  fleet_->start(2);
+  ASSERT_TRUE(catches_up());
+  expect_the_shard_to_return_and_stay();
+  fleet_->crash(1);
+  EXPECT_TRUE(commits(100));
+}
+
+TEST_P(LaggardTest, AMasterThatHasMissedAChangeOfMembersCatchesUp) {
+  begin(4, 3);
+  fleet_->place(kShard, {1, 2, 3});
+  ASSERT_TRUE(settles());
+  cut_the_link();
+  fleet_->place(kShard, {1, 2, 3, 0});
+  fleet_->run(2s);
+  ASSERT_TRUE(contains(machine(1).node->voters(kShard), fleet_->id_of(0)));
+  ASSERT_TRUE(catches_up());
+  expect_the_shard_to_return_and_stay();
+}
+
+TEST_P(LaggardTest, ANewMemberGetsItsVote) {
+  begin(4, 3);
+  fleet_->place(kShard, {1, 0, 3});
+  ASSERT_TRUE(settles());
+  cut_the_link();
+  fleet_->place(kShard, {1, 0, 3, 2});
+  EXPECT_TRUE(fleet_->run_until(
+      [&] { return contains(machine(2).node->voters(kShard), fleet_->id_of(2)); }));
+  expect_the_shard_to_return_and_stay();
+}
+
+TEST_F(NodeTest, NoGroupMovesForARestartedMasterWhoseLinksComeUpOneByOne) {
+  fleet_->crash(2);
+  fleet_->run(10s);
+  const Term term = fleet_->replicas(1)[raw(kShard)].log.term;
+  fleet_->cut(1, 2);
+  fleet_->start(2);
+  fleet_->run(2s);
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  fleet_->run(10s);
+  EXPECT_EQ(fleet_->replicas(1)[raw(kShard)].log.term, term);
+}
+
 TEST_F(NodeTest, NoGroupMovesForAnEvenSplitOrForCallersThatComeAndGo) {
   const uint64_t terms = fleet_->total(&Counters::terms_led);
   fleet_->set_writing(false);
