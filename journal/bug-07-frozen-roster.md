@@ -11,9 +11,17 @@ then hands its groups to a voter that is in step, and keeps them from coming bac
 It asks for keeping up and not for hearing beats, since a link may be down one way only.
 
 **Tests.** `test_cut_links.py`, which fails on the old daemons, and `ALeaderThatIsCutOffFromTheRootsGivesWay`. The simulator used to judge progress only
-after healing. It now also cuts one link between masters, one way or both, restarts an owner, and requires full health with the link still down. It catches `lead-in-step`.
+after healing. It now also cuts one link between masters, one way or both, restarts an owner, and requires full health with the link still down.
 
 **Cost.** Such a master's shards change leader after 2.5 s, and the others carry its load.
 
-**What is left.** A shard with no other voter that is in step keeps its leader, and so its roster, until the link is back.
-`test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader` shows that, and is expected to fail.
+**The second fix.** That left a shard with no voter in step: one with a single voter, or with two of its three on the small side of a split of five masters. Such a master now
+has an owner fetch the members from the root's leader, as a *bulletin*. It is sealed, since an owner could otherwise fence the whole fleet for good with a roster from the far future.
+
+A stale roster had one merit. It kept a backup from before a move from serving owners that never witnessed the move ([bug 18](bug-18-old-backups.md)). So a shard whose voters
+are not those of the bulletin's map takes the roster without its newcomers. It repairs onto the owners that it knows.
+
+`test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader` has both cases, and fails on the old daemons. `BulletinTest` and `AnOwnerCannotFenceOthersWithABulletinOfItsOwn` check
+the seal. The simulator now splits two masters from the other three, restarts an owner, and requires full health. It catches `fetch-bulletins`. With bulletins it has no reason to catch `lead-in-step`, so the unit test above is held to that.
+
+That cost two new messages, and a key in the root's state. We also weighed passing Raft's frames through a third master, which would not reach the small side of a split.

@@ -55,6 +55,7 @@ Safeguard named(std::string_view name) {
       {"replace-false-log", Safeguard::kReplaceFalseLog},
       {"drop-false-floor", Safeguard::kDropFalseFloor},
       {"lend-to-laggards", Safeguard::kLendToLaggards},
+      {"fetch-bulletins", Safeguard::kFetchBulletins},
       {"lead-in-step", Safeguard::kLeadInStep},
       {"store-with-lease", Safeguard::kStoreWithLease},
       {"ready-when-whole", Safeguard::kReadyWhenWhole},

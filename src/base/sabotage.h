@@ -54,6 +54,7 @@ enum class Safeguard {
   kDropFalseFloor,   // A floor that lacks a stamp from before its run is given up.
   // Who knows which owners are alive.
   kLeadInStep,      // A master that has lost touch with the root's leader gives up its shards.
+  kFetchBulletins,  // Those that it keeps hear of the members through an owner.
   kStoreWithLease,  // An owner takes no copies for a shard that it alone cannot hear.
   kReadyWhenWhole,  // It is ready only once its predecessor's copies have been made again,
   kKeepLastCopies,  // and outstays its drain's timeout while it has a value's last copy.

@@ -149,6 +149,10 @@ class Groups {
 
   // As far as the replica here has applied. Empty if there is none.
   virtual Lineage lineage(GroupId group) const = 0;
+  // Whether a history has every stamp that this master knows to be committed.
+  virtual bool believes(GroupId group, const Lineage& lineage) const = 0;
+  // Whether the replica here has lately had all that a working leader had committed.
+  virtual bool is_in_step(GroupId group, Time now) const = 0;
   // All the stamps that callers now say they have seen. A log that lacks one does not lead.
   virtual void witness(GroupId group, std::vector<Stamp> stamps) = 0;
 

@@ -39,10 +39,10 @@ struct Promise {
   Time sent;
   LogIndex applied{};
   bool keeps_up = false;
-  bool would_lead = false;      // Its disk works, and it is not leaving.
-  bool is_steady = false;       // See election/fitness.h.
-  uint32_t reach = 0;           // See election/reach.h.
-  bool needs_snapshot = false;  // Its log may be of another history.
+  bool would_lead = false;         // Its disk works, and it is not leaving.
+  bool is_steady = false;          // See election/fitness.h.
+  uint32_t reach = 0;              // See election/reach.h.
+  bool needs_snapshot = false;     // Its log may be of another history.
   std::vector<MasterId> laggards;  // See election/laggards.h.
 };
 

@@ -308,7 +308,7 @@ void Node::tick(Time now) {
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
   context_.placements_are_current = root && root->caught_up();
   context_.reach =
-      weigh_reach(callers_, (root && root->is_in_step(now)) || !enforced(Safeguard::kLeadInStep));
+      weigh_reach(callers_, is_in_step(kRootGroup, now) || !enforced(Safeguard::kLeadInStep));
 
   context_.peers.tick();
   tell_the_retired();
@@ -361,6 +361,16 @@ void Node::place(GroupId group, const GroupPlacement& placement) {
 Lineage Node::lineage(GroupId group) const {
   Replica* replica = find(group);
   return replica ? replica->state().applied_lineage() : Lineage{};
+}
+
+bool Node::believes(GroupId group, const Lineage& lineage) const {
+  const auto witness = context_.witnesses.find(group);
+  return witness == context_.witnesses.end() || witness->second.accepts(lineage);
+}
+
+bool Node::is_in_step(GroupId group, Time now) const {
+  const Replica* replica = find(group);
+  return replica && replica->is_in_step(now);
 }
 
 void Node::witness(GroupId group, std::vector<Stamp> stamps) {

@@ -83,6 +83,8 @@ class Node final : public Groups {
   void place(GroupId group, const GroupPlacement& placement) override;
   void set_reach(uint32_t callers) override { callers_ = callers; }
   Lineage lineage(GroupId group) const override;
+  bool believes(GroupId group, const Lineage& lineage) const override;
+  bool is_in_step(GroupId group, Time now) const override;
   void witness(GroupId group, std::vector<Stamp> stamps) override;
   void retire(const std::vector<MasterId>& disks) override;
   std::vector<MasterId> retired() const override;

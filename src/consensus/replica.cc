@@ -423,7 +423,7 @@ void Replica::answer_beat(Time now) {
                              .is_steady = context_.fitness.is_steady(now),
                              .reach = context_.reach,
                              .needs_snapshot = !shares_log,
-.laggards = laggards_.in_touch(now)}});
+                             .laggards = laggards_.in_touch(now)}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

@@ -55,8 +55,9 @@ struct Leading {
 };
 
 using ToMaster = std::variant<ShardRequest, Hello, Heartbeat, Register, AskStatus, Subscribe, Order,
-                              Recover, Reset, CheckIn, QuorumLookup>;
-using FromMaster = std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount,
-                                OrderResult, Affiliation, QuorumAnswer>;
+                              Recover, Reset, CheckIn, QuorumLookup, AskBulletin, SealedBulletin>;
+using FromMaster =
+    std::variant<ShardReply, Leading, FleetUpdate, MasterStatus, Event, EventCount, OrderResult,
+                 Affiliation, QuorumAnswer, AskBulletin, SealedBulletin>;
 
 }  // namespace poolkv::protocol

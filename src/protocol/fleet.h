@@ -143,4 +143,18 @@ struct FleetUpdate {
   Time stamp;  // On the leader's clock; only echoed.
 };
 
+// From a master that has lost touch with the root's leader to an owner, which passes it on to that
+// leader, and brings the answer back.
+struct AskBulletin {
+  LogIndex known_version{};
+  LinkId asker{};  // The owner's link to that master; only echoed.
+};
+
+// The members, for masters' eyes: see master/core/membership/bulletin.h.
+struct SealedBulletin {
+  LinkId asker{};
+  Bytes bytes;
+  Digest tag;
+};
+
 }  // namespace poolkv::protocol

@@ -2,10 +2,11 @@
 
 from contextlib import suppress
 
+import pytest
+
 import poolkv
 from harness import KIB, MIB, PATIENCE, payload, put_eventually, read, wait_until
 from hosts import masters_at
-from known_bugs import known_bug, promise
 from network import between, dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -56,8 +57,10 @@ def test_shards_hear_of_a_dead_owner_while_their_leader_is_cut_off_from_the_root
         assert all(read(reader, key) == value for key, value in values.items())
 
 
-@known_bug(7)
-def test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader(hosts):
+@pytest.mark.parametrize("is_removed", [False, True], ids=["in place", "due to move"])
+def test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_roots_leader(
+    hosts, is_removed
+):
     owners = start_fleet(hosts, "--shard-replicas", 1, "--accept-loss-by-a-minority", owners=3)
     keys = [f"key {number}" for number in range(100)]
     writer, reader = hosts.connect(owners[0]), hosts.connect(owners[2])
@@ -69,13 +72,23 @@ def test_a_shard_hears_of_a_dead_owner_while_its_only_voter_is_cut_off_from_the_
             return "o0" in reader.where(key).owners
         return True
 
+    def is_leaving():
+        hosts.tool(MASTERS, "remove-master", "m0", "--timeout", "1ms")
+        return any(each["leaving"] for each in hosts.status(MASTERS).get("masters", []))
+
     # The loner can neither hear the root nor come to lead it.
     loner, *others = MASTERS.values()
     with dropping(*(rule for other in others for rule in between(loner, other))):
+        if is_removed:
+            wait_until(is_leaving, "the loner's shards are placed elsewhere")
         owners[0].kill()
-        wait_until(lambda: not all(map(names_the_dead, keys)), "the other shards repair")
-        with promise():
-            wait_until(lambda: not any(map(names_the_dead, keys)), "all do", patience=15)
+        wait_until(lambda: not any(map(names_the_dead, keys)), "every shard has repaired")
+        owners[0].restart()
+        if not is_removed:
+            wait_until(owners[0].is_ready, "its successor has a lease on every shard")
+        owners[1].restart()
+        assert all(read(reader, key) == b"value" for key in keys)
+    wait_until(owners[0].is_ready, "the successor is served once the links are back")
 
 
 def test_a_master_catches_up_though_its_link_to_another_stays_down(hosts):

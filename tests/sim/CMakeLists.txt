@@ -13,7 +13,7 @@ if(POOLKV_SABOTAGE)
   # Any change shifts what each seed does. So these are only the ones that a few hundred seeds catch,
   # and the rest have unit tests.
   foreach(safeguard await-revocations await-old-leases leader-lease void-old-epochs fresh-not-found
-                    lend-to-laggards lead-in-step store-with-lease ready-when-whole keep-last-copies await-fence
+                    lend-to-laggards fetch-bulletins store-with-lease ready-when-whole keep-last-copies await-fence
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
                     retire-for-good reset-as-seen ask-owners ask-holders verify-bytes keep-pinned evict-to-replace

@@ -26,6 +26,13 @@ std::vector<Digest> draw_keys(World& world, size_t count) {
   return keys;
 }
 
+bool is_in_place(const MasterProcess* master) {
+  const protocol::MasterStatus status = master->status();
+  return std::ranges::all_of(status.groups, [&](const protocol::ReplicaStatus& replica) {
+    return std::ranges::is_permutation(replica.voters, status.shard_map.at(raw(replica.group)));
+  });
+}
+
 }  // namespace
 
 Simulation::Simulation(uint64_t seed, bool verbose)
@@ -73,6 +80,9 @@ const World& Simulation::run() {
   }
   if (world_.chance(0.15)) {
     repair_with_two_masters_apart();
+  }
+  if (members().size() >= 5 && world_.chance(0.5)) {
+    repair_with_a_minority_apart();
   }
   if (world_.chance(0.15)) {
     overwrite_with_an_owner_apart();
@@ -351,10 +361,15 @@ void Simulation::cut_link(const Process& one, const Process& other) {
   }
 }
 
-// Every group keeps its majority, so an owner must be able to join, and its values be repaired.
-void Simulation::repair_with_two_masters_apart() {
+std::vector<MasterProcess*> Simulation::members() const {
   std::vector<MasterProcess*> members = cluster_.masters;
   std::erase_if(members, [&](const MasterProcess* master) { return operator_.is_spare(*master); });
+  return members;
+}
+
+// Every group keeps its majority, so an owner must be able to join, and its values be repaired.
+void Simulation::repair_with_two_masters_apart() {
+  const std::vector<MasterProcess*> members = this->members();
   const size_t one = world_.random.below(members.size());
   const size_t other = (one + 1 + world_.random.below(members.size() - 1)) % members.size();
   cut_link(*members[one], *members[other]);
@@ -362,6 +377,29 @@ void Simulation::repair_with_two_masters_apart() {
     world_.log("restarting " + members[other]->name());
     members[other]->kill();
     members[other]->start();
+  }
+  restart(owners_[world_.random.below(owners_.size())]);
+  network_.heal();
+  await([this] { return what_is_unhealed(); });
+}
+
+// Two masters may be most of a shard's voters, and can then hear of the root only through owners.
+void Simulation::repair_with_a_minority_apart() {
+  std::vector<MasterProcess*> rest = members();
+  await([&] { return std::ranges::all_of(rest, is_in_place) ? "" : "a group is still moving"; });
+  world_.run_for(1s);  // For former voters to go as learners too.
+  std::vector<const MasterProcess*> minority;
+  for (int drawn = 0; drawn < 2; ++drawn) {
+    std::swap(rest[world_.random.below(rest.size())], rest.back());
+    minority.push_back(rest.back());
+    rest.pop_back();
+  }
+  for (const MasterProcess* one : minority) {
+    for (const MasterProcess* other : rest) {
+      world_.log("cutting " + one->name() + " from " + other->name() + ", both ways");
+      network_.cut(*one, *other);
+      network_.cut(*other, *one);
+    }
   }
   restart(owners_[world_.random.below(owners_.size())]);
   network_.heal();

@@ -32,7 +32,9 @@ class Simulation {
   void serve_without_a_master();
   void end_late_drains();
   void restart(OwnerProcess& owner);
+  std::vector<MasterProcess*> members() const;
   void repair_with_two_masters_apart();
+  void repair_with_a_minority_apart();
   void overwrite_with_an_owner_apart();
   void cut_link(const Process& one, const Process& other);
   void drain_all_but_one();

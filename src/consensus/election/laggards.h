@@ -1,7 +1,7 @@
 // Only its group's leader can bring a replica up to date. So one that has restarted, is new, or has
-// missed a change of members would lag for as long as its link to that leader is down, and the group
-// be a voter short. It tells every master that it hears from, and the voters pass that on with their
-// promises. The leader then lends the group to one that is in touch with the laggard.
+// missed a change of members would lag for as long as its link to that leader is down, and the
+// group be a voter short. It tells every master that it hears from, and the voters pass that on
+// with their promises. The leader then lends the group to one that is in touch with the laggard.
 #pragma once
 
 #include <map>

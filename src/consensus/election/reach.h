@@ -9,9 +9,9 @@
 
 namespace poolkv::consensus {
 
-// A master learns which owners are alive from its own replica of the root. Once that has fallen out
-// of step, its shards would repair nothing and serve no newcomer, so each caller counts for half.
-// Where the root has no leader at all, that is so for every master, and nothing moves.
+// A master learns where groups should be from its own replica of the root. Once that has fallen out
+// of step, the groups that it leads would not follow a change of masters, so each caller counts for
+// half. Where the root has no leader at all, that is so for every master, and nothing moves.
 constexpr uint32_t weigh_reach(uint32_t callers, bool is_in_step_with_root) {
   return is_in_step_with_root ? 2 * callers : callers;
 }

@@ -2,6 +2,7 @@ add_library(poolkv_master_core STATIC
   event_feed.cc
   membership/fleet_state.cc
   membership/bootstrap.cc
+  membership/bulletin.cc
   shard_leader/grants.cc
   frontend/frontend.cc
   frontend/link_queue.cc

@@ -99,6 +99,12 @@ void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
           root_->on_register(request);
         }
       },
+      [&](const protocol::AskBulletin& request) {
+        if (is_served) {
+          root_->on_bulletin_request(link, request);
+        }
+      },
+      [&](const protocol::SealedBulletin& bulletin) { root_->on_bulletin(bulletin); },
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
       [&](const protocol::Subscribe& request) { subscribe(link, request); },
       [&](const protocol::Order& order) { root_->on_order(link, order); },

@@ -16,6 +16,11 @@ if(POOLKV_SABOTAGE)
            COMMAND consensus_test --gtest_filter=MembersTest.AnEmptyDiskAtAVotersAddress*)
   set_tests_properties(consensus_without_new-disk-new-id PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=new-disk-new-id)
+  # In the simulator, bulletins make up for it.
+  add_test(NAME consensus_without_lead-in-step
+           COMMAND consensus_test --gtest_filter=NodeTest.ALeaderThatIsCutOffFromTheRoots*)
+  set_tests_properties(consensus_without_lead-in-step PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=lead-in-step)
   # The simulator seldom strikes at the very moment that these need.
   foreach(safeguard successor-first one-vote-for-a-name leave-as-learner seal-changes share-commits
                     await-order hear-whom-tool-heard)

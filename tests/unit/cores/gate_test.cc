@@ -129,6 +129,16 @@ TEST(Reset, DoesNotLetAnOperatorChooseTheSecret) {
   EXPECT_EQ(std::get<master::FoundFleet>(*root).settings.secret, DigestSecret{});
 }
 
+TEST_F(GateTest, AnOwnerCannotFenceOthersWithABulletinOfItsOwn) {
+  const master::Bulletin nobody{
+      .version = LogIndex{1'000'000}, .newest = Incarnation{100}, .shard_map = master::ShardMap(3)};
+  rig_.machine(kRootGroup).follow();
+  for (const DigestSecret key : {DigestSecret{}, Rig::secret_of(0)}) {
+    EXPECT_TRUE(send(connect_owner("0", Rig::secret_of(0)), seal(nobody, key, {})));
+  }
+  expect_no_harm();
+}
+
 TEST_F(GateTest, AFencedOwnerIsStillAnswered) {
   ASSERT_TRUE(send(connect(Party::kOperator, "operator"), Order{Action::kRemoveOwner, "1"}));
   EXPECT_TRUE(send(connect_owner("1", Rig::secret_of(1)), drain_victim_));

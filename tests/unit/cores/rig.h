@@ -77,6 +77,8 @@ class Rig : private master::Host, private consensus::Groups {
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_reach(uint32_t /*callers*/) override {}
   Lineage lineage(GroupId /*group*/) const override { return {}; }
+  bool believes(GroupId /*group*/, const Lineage& /*lineage*/) const override { return true; }
+  bool is_in_step(GroupId /*group*/, Time /*now*/) const override { return true; }
   void witness(GroupId /*group*/, std::vector<Stamp> /*stamps*/) override {}
   void retire(const std::vector<MasterId>& /*disks*/) override {}
   std::vector<MasterId> retired() const override { return {}; }

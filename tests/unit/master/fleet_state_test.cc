@@ -46,5 +46,56 @@ TEST_F(FleetStateTest, AnOrderThatIsSentAgainDoesNotRemoveAnOwnerThatHasJoinedSi
   EXPECT_NE(state_.find(Incarnation{2}), nullptr);
 }
 
+class BulletinTest : public FleetStateTest {
+ protected:
+  static constexpr GroupId kShard{1};
+  static constexpr Incarnation kNewcomer{1};
+
+  const MasterId m0_ = founder_id("m0");
+  const MasterId m1_ = founder_id("m1");
+  Bulletin bulletin_{.version = LogIndex{4},
+                     .newest = kNewcomer,
+                     .members = {{{"o0"}, kNewcomer}},
+                     .shard_map = {{}, {{m0_, m1_}}}};
+};
+
+TEST_F(BulletinTest, NoneIsTakenThatWasChangedOrSealedWithAnotherKey) {
+  const DigestSecret key{3, 4};
+  protocol::SealedBulletin sealed = seal(bulletin_, key, {});
+  EXPECT_TRUE(unseal(sealed, key));
+  EXPECT_FALSE(unseal(sealed, {3, 5}));
+  EXPECT_FALSE(unseal(seal(bulletin_, {}, {}), {}));
+  bulletin_.version = LogIndex{5};
+  sealed.bytes = seal(bulletin_, {}, {}).bytes;
+  EXPECT_FALSE(unseal(sealed, key));
+}
+
+TEST_F(BulletinTest, ItStandsBesideTheFactsUntilTheyHaveCaughtUp) {
+  state_.take(bulletin_);
+  state_.take({.version = LogIndex{3}});
+  EXPECT_EQ(state_.roster().version, LogIndex{4});
+  EXPECT_TRUE(state_.identity_of(kNewcomer));
+  EXPECT_TRUE(state_.facts().members.empty());
+
+  apply(protocol::Register{{"o1"}, Incarnation{7}});
+  EXPECT_EQ(state_.roster().version, LogIndex{4});
+  apply(protocol::Register{{"o0"}});
+  apply(Order{Action::kRemoveOwner, "o0"});
+  EXPECT_EQ(state_.roster().version, LogIndex{5});
+  EXPECT_FALSE(state_.identity_of(kNewcomer));
+}
+
+TEST_F(BulletinTest, AShardWithOtherVotersThanTheMapsMayBeABackupsAndAdmitsNoNewcomer) {
+  state_.take(bulletin_);
+  EXPECT_TRUE(state_.may_admit_newcomers(kShard, {m1_, m0_}));
+  EXPECT_FALSE(state_.may_admit_newcomers(kShard, {m0_}));
+}
+
+TEST_F(BulletinTest, ItDoesNotOutliveItsFleet) {
+  state_.take(bulletin_);
+  state_.restore({});
+  EXPECT_EQ(state_.roster().version, LogIndex{});
+}
+
 }  // namespace
 }  // namespace poolkv::master

@@ -16,6 +16,18 @@ namespace {
 // The tool repeats an order for half a minute, in which every owner of a fleet might be drained.
 constexpr size_t kRememberedOrders = 1024;
 
+Roster roster_of(LogIndex version, Incarnation newest, const std::vector<Member>& members) {
+  Roster roster{version, newest};
+  for (const Member& member : members) {
+    if (member.state != OwnerState::kRemoved) {
+      roster.entries.push_back(
+          {member.incarnation, member.state, crc32c(as_bytes(member.identity.machine))});
+    }
+  }
+  std::ranges::sort(roster.entries, {}, &Roster::Entry::incarnation);
+  return roster;
+}
+
 }  // namespace
 
 RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
@@ -26,6 +38,9 @@ RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   if (effect.fenced) {
     ++facts_.events;
   }
+  if (ahead_ && ahead_->bulletin.version <= index) {
+    ahead_.reset();
+  }
   index_members();
   return effect;
 }
@@ -33,7 +48,23 @@ RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
 void FleetState::restore(Facts facts) {
   const std::lock_guard lock(mutex_);
   facts_ = std::move(facts);
+  ahead_.reset();  // These may be the facts of another fleet.
   index_members();
+}
+
+void FleetState::take(Bulletin bulletin) {
+  if (bulletin.version > roster().version) {
+    Roster newer = roster_of(bulletin.version, bulletin.newest, bulletin.members);
+    const std::lock_guard lock(mutex_);
+    ahead_ = {std::move(bulletin), std::move(newer)};
+  }
+}
+
+// A shard whose voters are not those of the bulletin's map may be a backup's, from before a move.
+// It would give old values to owners that are too new to have witnessed the move.
+bool FleetState::may_admit_newcomers(GroupId shard, const std::vector<MasterId>& voters) const {
+  return !ahead_ ||
+         std::ranges::is_permutation(voters, ahead_->bulletin.shard_map.at(raw(shard)).voters);
 }
 
 const Member* FleetState::find(Incarnation owner) const {
@@ -43,6 +74,11 @@ const Member* FleetState::find(Incarnation owner) const {
 
 std::optional<protocol::OwnerIdentity> FleetState::identity_of(Incarnation owner) const {
   const std::lock_guard lock(mutex_);
+  if (ahead_) {
+    const std::vector<Member>& members = ahead_->bulletin.members;
+    const auto member = std::ranges::find(members, owner, &Member::incarnation);
+    return ahead_->roster.find(owner) != nullptr ? std::optional(member->identity) : std::nullopt;
+  }
   const Member* member = find(owner);
   return member != nullptr ? std::optional(member->identity) : std::nullopt;
 }
@@ -73,6 +109,7 @@ void FleetState::carry_out(const SetShardMap& set, RootEffect& effect) {
 void FleetState::carry_out(const SetSecret& set, RootEffect& effect) {
   if (!has_secret()) {
     facts_.settings.secret = set.secret;
+    facts_.bulletin_key = set.bulletin_key;
     if (facts_.origin == protocol::FleetId{}) {
       facts_.origin = fleet_id(facts_.settings);
     }
@@ -216,18 +253,14 @@ void FleetState::index_members() {
   roster_ = {};
   if (has_secret()) {
     id_ = fleet_id(facts_.settings);
-    roster_ = {facts_.version, facts_.newest};
+    roster_ = roster_of(facts_.version, facts_.newest, facts_.members);
   }
   positions_.clear();
   for (size_t position = 0; position < facts_.members.size(); ++position) {
-    const Member& member = facts_.members[position];
-    if (member.state != OwnerState::kRemoved) {
+    if (const Member& member = facts_.members[position]; member.state != OwnerState::kRemoved) {
       positions_[member.incarnation] = position;
-      roster_.entries.push_back(
-          {member.incarnation, member.state, crc32c(as_bytes(member.identity.machine))});
     }
   }
-  std::ranges::sort(roster_.entries, {}, &Roster::Entry::incarnation);
 }
 
 }  // namespace poolkv::master

@@ -8,6 +8,7 @@
 #include <optional>
 #include <variant>
 
+#include "master/core/membership/bulletin.h"
 #include "master/core/membership/roster.h"
 #include "master/core/membership/shard_map.h"
 #include "protocol/admin.h"
@@ -39,6 +40,7 @@ struct SetShardMap {
 // Only the first one counts.
 struct SetSecret {
   DigestSecret secret{};
+  DigestSecret bulletin_key{};
 };
 
 struct SetHealth {
@@ -79,6 +81,7 @@ class FleetState {
     std::vector<protocol::OrderResult>
         latest_orders;  // So that one that is sent again gets the same answer.
     std::vector<std::string> former_masters;
+    DigestSecret bulletin_key{};  // No owner or operator is ever told it.
   };
 
   RootEffect apply(LogIndex index, const RootCommand& command);
@@ -87,9 +90,14 @@ class FleetState {
   const Facts& facts() const { return facts_; }
   // Until then the root has committed nothing, and may come from a reset that turns out void.
   bool has_secret() const { return facts_.settings.secret != DigestSecret{}; }
-  const Roster& roster() const { return roster_; }
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
+
+  // It is no part of the replicated state, and stands beside the facts until they have caught up.
+  void take(Bulletin bulletin);
+  const Roster& roster() const { return ahead_ ? ahead_->roster : roster_; }
+  // Whether a shard with these voters may take in the owners that only a bulletin tells of.
+  bool may_admit_newcomers(GroupId shard, const std::vector<MasterId>& voters) const;
 
   // Any thread may call these two. The rest is for the one that changes the state.
   std::optional<protocol::OwnerIdentity> identity_of(Incarnation owner) const;
@@ -97,6 +105,11 @@ class FleetState {
   protocol::FleetId id() const { return id_; }
 
  private:
+  struct Ahead {
+    Bulletin bulletin;
+    Roster roster;
+  };
+
   void carry_out(const FoundFleet& found, RootEffect& effect);
   void carry_out(const SetShardMap& set, RootEffect& effect);
   void carry_out(const SetSecret& set, RootEffect& effect);
@@ -119,6 +132,7 @@ class FleetState {
   Facts facts_;
   Roster roster_;
   absl::flat_hash_map<Incarnation, size_t> positions_;
+  std::optional<Ahead> ahead_;
 };
 
 }  // namespace poolkv::master

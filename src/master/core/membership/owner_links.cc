@@ -85,6 +85,20 @@ void OwnerLinks::announce(const protocol::Leading& leading) {
   }
 }
 
+void OwnerLinks::ask_next(const protocol::AskBulletin& request, Time now) {
+  const auto can_ask = [&](const auto& link) {
+    return link.second.is_served && link.second.works(now);
+  };
+  auto next = std::find_if(links_.upper_bound(last_asked_), links_.end(), can_ask);
+  if (next == links_.end()) {
+    next = std::ranges::find_if(links_, can_ask);
+  }
+  if (next != links_.end()) {
+    last_asked_ = next->first;
+    outbox_.send(last_asked_, request);
+  }
+}
+
 std::vector<protocol::StrayOwner> OwnerLinks::strays() const {
   std::vector<protocol::StrayOwner> strays;
   for (const auto& [id, link] : links_) {

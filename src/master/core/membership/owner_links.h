@@ -27,6 +27,8 @@ class OwnerLinks {
   // too, since it may be the root's leader that they lack.
   uint32_t reach(Time now) const;
   void announce(const protocol::Leading& leading);
+  // Asks one owner. They take turns, since any may be cut off from the root's leader too.
+  void ask_next(const protocol::AskBulletin& request, Time now);
   std::vector<protocol::StrayOwner> strays() const;
   // Those that hear the disk `self` and are heard by it, of whichever fleet.
   protocol::Witnesses witnesses(MasterId self, Time now) const;
@@ -57,6 +59,7 @@ class OwnerLinks {
   protocol::FleetId fleet_{};
   protocol::Hearsay hearsay_;
   std::map<LinkId, Link> links_;
+  LinkId last_asked_{};
   size_t stamped_groups_ = 0;
   bool have_stamps_changed_ = false;
 };

@@ -1,8 +1,8 @@
 #include "master/core/membership/root.h"
 
 #include "base/check.h"
+#include "base/sabotage.h"
 #include "master/core/membership/order_checks.h"
-#include "protocol/timing.h"
 
 namespace poolkv::master {
 
@@ -117,6 +117,24 @@ void Root::on_register(const protocol::Register& request) {
   }
 }
 
+void Root::on_bulletin_request(LinkId link, const protocol::AskBulletin& request) {
+  if (const FleetState::Facts& facts = context_.fleet.facts();
+      facts.version > request.known_version) {
+    const Bulletin bulletin{facts.version, context_.groups.lineage(kRootGroup), facts.newest,
+                            facts.members, facts.shard_map};
+    context_.outbox.send(link, seal(bulletin, facts.bulletin_key, request.asker));
+  }
+}
+
+// A backup has the key too, so its history is judged as it would be if it came over a master's
+// link.
+void Root::on_bulletin(const protocol::SealedBulletin& sealed) {
+  std::optional<Bulletin> bulletin = unseal(sealed, context_.fleet.facts().bulletin_key);
+  if (bulletin && !leader_ && context_.groups.believes(kRootGroup, bulletin->lineage)) {
+    context_.fleet.take(std::move(*bulletin));
+  }
+}
+
 void Root::on_order(LinkId link, const protocol::Order& order) {
   if (std::string fault = fault_of(order); !fault.empty()) {
     context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});
@@ -128,6 +146,10 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
 
 void Root::poll(Time now) {
   if (!leader_) {
+    if (bulletin_requests_.due(now) && !context_.groups.is_in_step(kRootGroup, now) &&
+        enforced(Safeguard::kFetchBulletins)) {
+      context_.owners.ask_next(protocol::AskBulletin{context_.fleet.roster().version}, now);
+    }
     return;
   }
   if (!context_.groups.is_sure_leader(kRootGroup, now) ||
@@ -232,7 +254,8 @@ void Root::lead(Term term, Time now) {
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.
     const Digest secret = digest_of(std::to_string(raw(term)), fresh_secret_);
-    leader_->proposals.add(SetSecret{{secret.high, secret.low}});
+    const Digest key = digest_of("bulletins " + std::to_string(raw(term)), fresh_secret_);
+    leader_->proposals.add(SetSecret{{secret.high, secret.low}, {key.high, key.low}});
   }
   context_.announce(kRootGroup, term);
 }

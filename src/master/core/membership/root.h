@@ -6,6 +6,7 @@
 #include "master/core/context.h"
 #include "master/core/proposals.h"
 #include "master/core/retention/retention_planner.h"
+#include "protocol/timing.h"
 
 namespace poolkv::master {
 
@@ -23,6 +24,8 @@ class Root : public consensus::StateMachine {
 
   void on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time now);
   void on_register(const protocol::Register& request);
+  void on_bulletin_request(LinkId link, const protocol::AskBulletin& request);
+  void on_bulletin(const protocol::SealedBulletin& sealed);
   void on_order(LinkId link, const protocol::Order& order);
   void poll(Time now);
 
@@ -63,6 +66,7 @@ class Root : public consensus::StateMachine {
   DigestSecret fresh_secret_;
   bool masters_changed_ = false;
   Stamp stamp_;
+  Ticker bulletin_requests_{protocol::kRenewalInterval};
   std::unique_ptr<Leader> leader_;
 };
 

@@ -6,6 +6,11 @@ using protocol::Holders;
 using protocol::named;
 using protocol::names;
 
+void Roster::leave_out_after(Incarnation last) {
+  newest = std::min(newest, last);
+  std::erase_if(entries, [&](const Entry& entry) { return entry.incarnation > last; });
+}
+
 const Roster::Entry* Roster::find(Incarnation owner) const {
   if (entries.empty() || owner < entries.front().incarnation ||
       owner > entries.back().incarnation) {

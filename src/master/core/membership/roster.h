@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "protocol/fleet.h"
@@ -19,6 +20,11 @@ struct Roster {
   LogIndex version{};          // In the root's log.
   Incarnation newest{};        // Later ones are not known here yet, and so are not fenced.
   std::vector<Entry> entries;  // Those that are not fenced, in order.
+
+  // Of two rosters of one version, the one that leaves out fewer newcomers is the later.
+  using Rank = std::pair<LogIndex, Incarnation>;
+  Rank rank() const { return {version, newest}; }
+  void leave_out_after(Incarnation last);
 
   const Entry* find(Incarnation owner) const;
   void prefetch(Incarnation owner) const;

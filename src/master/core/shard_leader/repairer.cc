@@ -113,16 +113,18 @@ std::optional<Incarnation> Repairer::choose_target(const Record& record, Incarna
   int candidates = 0;
   for (size_t i = 0; i < roster.entries.size() && candidates < kEnoughCandidates; ++i) {
     const Roster::Entry& entry = roster.entries[(start + i) % roster.entries.size()];
-    const protocol::Member* member = context_.fleet.find(entry.incarnation);
-    if (member == nullptr || entry.state != OwnerState::kLive ||
-        !leases_.is_open(entry.incarnation) ||
+    if (entry.state != OwnerState::kLive || !leases_.is_open(entry.incarnation) ||
         !roster.can_replace(record.holders, replaces, entry.incarnation)) {
       continue;
     }
+    const auto identity = context_.fleet.identity_of(entry.incarnation);
+    if (!identity) {
+      continue;
+    }
     ++candidates;
-    total_bytes += member->identity.pool_bytes;
+    total_bytes += identity->pool_bytes;
     if (context_.random.fraction() * static_cast<double>(total_bytes) <=
-        static_cast<double>(member->identity.pool_bytes)) {
+        static_cast<double>(identity->pool_bytes)) {
       chosen = entry.incarnation;
     }
   }

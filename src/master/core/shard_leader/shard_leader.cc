@@ -207,18 +207,29 @@ void ShardLeader::poll(Round& round, Time now) {
   if (!until_sure_.empty() && is_sure(now)) {
     ask_all(std::exchange(until_sure_, {}), now);
   }
-  const Roster& roster = context_.fleet.roster();
-  if (roster.version > std::max(state_.roster().version, proposed_roster_) &&
-      !state_.awaits_former_leases()) {
-    proposed_roster_ = roster.version;
-    proposals_.add(roster);
-  }
+  follow_roster();
   if (chores_.due(now)) {
     do_chores(now);
   }
   repairer_.step(now);
   round.entries += proposals_.flush(now);
   round.is_unfinished |= !until_sure_.empty() || repairer_.is_active() || !proposals_.empty();
+}
+
+void ShardLeader::follow_roster() {
+  const FleetState& fleet = context_.fleet;
+  const Roster::Rank had = std::max(state_.roster().rank(), proposed_roster_);
+  if (fleet.roster().rank() <= had || state_.awaits_former_leases()) {
+    return;
+  }
+  Roster roster = fleet.roster();
+  if (!fleet.may_admit_newcomers(shard_, context_.groups.voters(shard_))) {
+    roster.leave_out_after(std::max(had.second, fleet.facts().newest));
+  }
+  if (roster.rank() > had) {
+    proposed_roster_ = roster.rank();
+    proposals_.add(roster);
+  }
 }
 
 void ShardLeader::do_chores(Time now) {

@@ -56,6 +56,7 @@ class ShardLeader {
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
                          Time now);
   void clear_debts(Time now);
+  void follow_roster();
   void do_chores(Time now);
 
   // Answers now if that is safe, and otherwise once it is.
@@ -82,7 +83,7 @@ class ShardLeader {
   ByOwner<Renewal> postponed_;
   std::vector<Question> until_sure_;
   absl::flat_hash_map<Digest, std::vector<Question>> until_lost_;
-  LogIndex proposed_roster_{};
+  Roster::Rank proposed_roster_;
   Ticker chores_{25ms};
   Ticker settling_{100ms};
 };

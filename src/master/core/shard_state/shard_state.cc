@@ -205,7 +205,7 @@ void ShardState::carry_out(const Lose& lose, Effect& effect) {
 }
 
 void ShardState::carry_out(const Roster& roster, Effect& effect) {
-  if (roster.version <= roster_.version) {
+  if (roster.rank() <= roster_.rank()) {
     return;
   }
   effect.fenced = std::ranges::any_of(roster_.entries, [&](const Roster::Entry& entry) {

@@ -48,7 +48,7 @@ bool Unapplied::names(const Digest& key) const {
 }
 
 const Roster& Unapplied::newest_roster(const Roster& applied) const {
-  return roster_.version > applied.version ? roster_ : applied;
+  return roster_.rank() > applied.rank() ? roster_ : applied;
 }
 
 }  // namespace poolkv::master

@@ -1,0 +1,26 @@
+// A master that is cut off from the root's leader would never hear that an owner has died or
+// joined. Owners talk to every master, so it has one of them fetch a bulletin from there.
+#pragma once
+
+#include <optional>
+
+#include "base/lineage.h"
+#include "master/core/membership/shard_map.h"
+#include "protocol/fleet.h"
+
+namespace poolkv::master {
+
+// The root's committed state at one index, as far as shards need it.
+struct Bulletin {
+  LogIndex version{};
+  Lineage lineage;
+  Incarnation newest{};
+  std::vector<protocol::Member> members;
+  ShardMap shard_map;
+};
+
+// Only the masters of one fleet know `key`, so the owner can neither forge nor change it.
+protocol::SealedBulletin seal(const Bulletin& bulletin, const DigestSecret& key, LinkId asker);
+std::optional<Bulletin> unseal(const protocol::SealedBulletin& sealed, const DigestSecret& key);
+
+}  // namespace poolkv::master
