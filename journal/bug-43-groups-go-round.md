@@ -19,5 +19,15 @@ tests/regressions/test_starved_masters.py, runs the real case. It fails outright
 and one peer were starved. The excuse now ends after 30 s of poor reach without a break, so such a group may be out of service for that long, and under
 lasting starvation a group may move that often. `StarvationDoesNotExcuseACutOffLeaderForEver` failed before, in both cases.
 
-**What is left.** A leader whose lease has lapsed for over a second still steps down, and its peers may for a moment both look steady. We have not traced which of
-these moves the groups that still move. Nothing was tried against them, or against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).
+**The second fix.** We logged the reason for each handover, campaign and stepping down, with all masters on one core beside 4, 12 and 32 busy loops, and in three runs of the case above.
+
+- As the 32 loops began, two masters handed over all their 33 groups in the same second. Each took both of its peers for steady, on what they had said before the load began. A peer's word now counts
+  only if it answers a beat that was sent after the leader began to starve. `TheFirstMasterToNoticeThatAllAreStarvedKeepsItsGroups` failed before.
+- A follower that had starved for 20 s campaigned with only 0.4 s of patience, since its own last ticks had been lucky. Its patience now also follows its debt.
+  `AFollowerThatHasLongBeenStarvedOutwaitsItsLeadersStall` failed before. Such a follower takes up to 3 s longer to replace a dead leader.
+
+No leader stepped down in those runs. The real case's count can also include groups that are still going to their places after the masters' start.
+
+**What is left.** A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
+a starved master takes over a second to answer a renewal. Only a longer lease would mend that, and every overwrite during a failure would wait for it, so we did not try one.
+Nothing was tried against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).

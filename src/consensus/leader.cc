@@ -188,6 +188,9 @@ void Leader::admit_if_marked(MasterId master, const Follower& follower) {
 
 void Leader::forget(MasterId follower) {
   followers_.erase(follower);
+  if (take_over_ && take_over_->to == follower) {
+    take_over_.reset();
+  }
   raft_.forget(follower);
 }
 
@@ -245,6 +248,9 @@ void Leader::beat(Time now) {
   const Beat beat{term_, is_deaf ? Time{} : now,
                   std::exchange(applied_at_last_beat_, state_.applied().index)};
   if (phase_ == Phase::kHandingOver) {
+    if (take_over_) {
+      context_.peers.send(take_over_->to, {group_, *take_over_});
+    }
     return;
   }
   for (const auto* masters : {&members.voters, &members.learners}) {
@@ -376,7 +382,7 @@ bool Leader::is_worse_than_most(Time now) const {
   for (const auto& [master, follower] : followers_) {
     if (contains(voters_, master) && now < follower.heard + kMostPatience) {
       ++answering;
-      steady += follower.is_steady ? 1 : 0;
+      steady += follower.is_steady && follower.promised >= context_.fitness.starved_since() ? 1 : 0;
     }
   }
   return (context_.fitness.is_starved() || is_unreached(now)) && 2 * steady > answering;

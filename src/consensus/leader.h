@@ -33,6 +33,8 @@ class Leader {
   void on_query(MasterId from, const Query& query);
   void on_chunk_taken(MasterId from, const ChunkTaken& taken, Time now);
   void on_snapshot_needed(MasterId follower) { followers_[follower].needs_snapshot = true; }
+  // Raft says that only once, and without it the group would go to whoever campaigns first.
+  void on_told_to_take_over(const RaftMessage& message) { take_over_ = message; }
   // The follower may have lost anything.
   void forget(MasterId follower);
   void on_applied(Time now);
@@ -101,6 +103,7 @@ class Leader {
   const Time elected_;
   Time lease_end_;
   Time give_up_at_;
+  std::optional<RaftMessage> take_over_;
   std::optional<Time> poor_reach_since_;
   Time last_beat_;
   LogIndex applied_at_last_beat_;

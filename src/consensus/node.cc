@@ -300,8 +300,9 @@ void Node::tick(Time now) {
   }
   context_.unrest = std::max<Duration>(0s, context_.unrest - kTick / 2000);  // Over some minutes.
   const Duration earned = std::clamp<Duration>(6 * (lateness - 2 * kTick), 0s, kMostPatience);
-  context_.patience = std::max(earned, context_.patience - kTick / 2);
   context_.fitness.on_tick(lateness, context_.options.cpu_time(), now);
+  context_.patience =
+      std::max({earned, context_.fitness.least_patience(), context_.patience - kTick / 2});
   next_tick_ = now + kTick;
   // Without the root it cannot learn that it has been removed, or where its groups should go.
   const Replica* root = find(kRootGroup);

@@ -352,6 +352,9 @@ void Replica::handle(RaftOutput output, Time now) {
     if (message.type == RaftType::kPreVote || message.type == RaftType::kVote) {
       tell_descent(to);
     }
+    if (message.type == RaftType::kTimeoutNow && leader_) {
+      leader_->on_told_to_take_over(message);
+    }
     if (message.type != RaftType::kSnapshot) {
       context_.peers.send(to, {group_, std::move(message)});
     } else if (leader_) {

@@ -30,6 +30,7 @@ void Fitness::on_tick(Duration lateness, Duration cpu_time, Time now) {
   const Duration owed = was_kept_waiting_ ? std::min(lateness, kMostDebtForOneTick) : -kTick / 2;
   debt_ = std::clamp<Duration>(debt_ + owed, 0s, kMostDebt);
   if (is_starved()) {
+    starved_since_ = was_starved_lately(now) ? starved_since_ : now;
     starved_lately_until_ = now + kMostPatience;
   }
 }
@@ -45,6 +46,10 @@ void Fitness::on_relieved(Time now) {
 
 void Fitness::on_catching_up(Time now) {
   catching_up_until_ = now + kBetweenSnapshots;
+}
+
+Duration Fitness::least_patience() const {
+  return std::clamp<Duration>(4 * (debt_ - kStarvedDebt), 0s, kMostPatience);
 }
 
 bool Fitness::is_steady(Time now) const {

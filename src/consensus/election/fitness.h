@@ -22,6 +22,10 @@ class Fitness {
   bool is_starved() const;
   // Whether that was so in the last seconds, and may be why its callers seem not to reach it.
   bool was_starved_lately(Time now) const { return now < starved_lately_until_; }
+  // When that began. What a peer said of itself before then is no news of how it fares now.
+  Time starved_since() const { return starved_since_; }
+  // Lasting starvation makes long silences likely, even while its own last ticks were on time.
+  Duration least_patience() const;
   // Whether it may be given a group whose leader could also keep it.
   bool is_steady(Time now) const;
 
@@ -29,6 +33,7 @@ class Fitness {
   Duration cpu_time_{};
   bool was_kept_waiting_ = false;  // At the last tick.
   Duration debt_{};                // Such ticks add their lateness, and the others pay it off.
+  Time starved_since_;
   Time starved_lately_until_;
   Duration hold_down_{};
   Time held_down_until_;

@@ -157,6 +157,37 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
   EXPECT_TRUE(settles());
 }
 
+// The others were well when it last heard from them, but have not been run since.
+TEST_F(NodeTest, TheFirstMasterToNoticeThatAllAreStarvedKeepsItsGroups) {
+  fleet_->set_writing(false);
+  const uint64_t handovers = fleet_->total(&Counters::handovers);
+  for (int period = 0; period < 3; ++period) {
+    machine(0).is_paused = machine(1).is_paused = machine(2).is_paused = true;
+    fleet_->run(125ms);
+    machine(1).is_paused = false;
+    fleet_->run(5ms);
+  }
+  for (int period = 0; period < 50; ++period) {
+    machine(0).is_paused = machine(2).is_paused = true;
+    run_in_a_scrap(1);
+  }
+  EXPECT_EQ(fleet_->total(&Counters::handovers), handovers);
+}
+
+TEST_F(NodeTest, AFollowerThatHasLongBeenStarvedOutwaitsItsLeadersStall) {
+  fleet_->set_writing(false);
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  for (int period = 0; period < 50; ++period) {
+    machine(0).is_paused = machine(2).is_paused = true;
+    run_in_a_scrap(1);
+  }
+  machine(1).is_paused = true;
+  fleet_->run(1s);
+  fleet_->heal();
+  fleet_->run(1s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+}
+
 TEST_F(NodeTest, AStarvedLeaderGivesWayWithinASecond) {
   machine(0).reach = machine(1).reach = machine(2).reach = 1;
   fleet_->run(1s);
@@ -296,6 +327,19 @@ TEST_F(NodeTest, ALeaderThatCallersCannotReachGivesWayUntilTheyCan) {
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
   machine(1).reach = machine(2).reach = 1;
   EXPECT_TRUE(settles());
+}
+
+TEST_F(NodeTest, AHandoverSurvivesALostFrame) {
+  fleet_->set_writing(false);
+  fleet_->run(1s);
+  const uint64_t campaigns = fleet_->total(&Counters::campaigns);
+  machine(1).node->leave();
+  fleet_->cut(1, 0);
+  fleet_->cut(1, 2);
+  fleet_->run(2 * kTick);
+  fleet_->heal();
+  time_to_new_leader();
+  EXPECT_EQ(fleet_->total(&Counters::campaigns), campaigns);
 }
 
 TEST_F(NodeTest, ALeaderThatIsCutOffFromTheRootsGivesWay) {
