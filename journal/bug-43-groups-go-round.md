@@ -11,7 +11,7 @@ looks well. A leader that seemed cut off took any heir, even one that was held d
 voters that answer it are steady. Two runs of the same case then had 16 handovers and none, on a busy machine where one run without the fix had 428.
 
 **The tests.** `MastersThatStarveAlikeKeepTheirGroupsThoughCallersFindThemLate`, in node_test.cc, fails without the fix. `test_no_leader_changes_because_of_load`, in
-tests/regressions/test_starved_masters.py, runs the real case. It fails outright if the groups go round, and is an expected failure while any leader changes.
+tests/regressions/test_starved_masters.py, runs the real case. It fails outright if the groups go round, and is an expected failure while any leader changes or owners are answered too late for their leases.
 
 **The cost.** A starved leader keeps its groups while one of its two peers is held down or starved too.
 
@@ -26,7 +26,7 @@ lasting starvation a group may move that often. `StarvationDoesNotExcuseACutOffL
 - A follower that had starved for 20 s campaigned with only 0.4 s of patience, since its own last ticks had been lucky. Its patience now also follows its debt.
   `AFollowerThatHasLongBeenStarvedOutwaitsItsLeadersStall` failed before. Such a follower takes up to 3 s longer to replace a dead leader.
 
-No leader stepped down in those runs. The real case's count can also include groups that are still going to their places after the masters' start.
+Afterwards, five such floods on one core changed no leader, though two of them cost every owner leases. No leader stepped down in the traced runs. The real case's count can also include groups that are still going to their places after the masters' start.
 
 **What is left.** A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
 a starved master takes over a second to answer a renewal. Only a longer lease would mend that, and every overwrite during a failure would wait for it, so we did not try one.

@@ -46,6 +46,8 @@ def test_no_leader_changes_because_of_load(hosts):
                     running("taskset", "-c", core, "sh", "-c", "while :; do :; done")
                 )
             time.sleep(SECONDS)
+        reached = total(masters, "owners_reached")
         assert total(masters, "handovers_total") - handovers <= 3 * GROUPS
         with promise():
             assert total(masters, "terms_led_total") == terms
+            assert reached == 3 * 300, "owners were answered too late to keep their leases"
