@@ -13,7 +13,7 @@ its floor is false, so it could have helped a good but lagging disk to an electi
 
 **Tests.** `tests/regressions/test_old_backups.py`, whose six cases all gave not-found before the fix, `BackupsTest`, `WitnessTest`, `OwnersWitnessTest`
 and `witness.pml`. The sabotage switches are `owners-witness`, `masters-witness`, `replace-false-log` and `drop-false-floor`.
-The simulator runs all the new rules, and so shows that they raise no false alarm, but it never lets a backup elect the former members.
+`poolkv-sim --backups` lets backups elect the former members, of a fleet that has grown from one master to three, or from three to seven.
 
 **The cost.** The wire and disk formats changed. Each beat comes with up to 0.5 KiB of stamps, and a quorum lookup has 16 bytes more. A master that has missed
 a change of members now always takes a snapshot, and a new leader that needs its vote for a commit waits for that. The operator is needed in two new cases, both
@@ -21,8 +21,9 @@ of which were silent losses: to wipe a backup that changed its own members befor
 
 **A dead end, found in review.** A shard had left its only voter and come back, and that voter was then restored. The former member's farewell had the
 stamp, so the census did not count the group as lost, though nobody could lead it. It now does when every voter lacks a stamp.
-`BackupsTest.AGroupIsLostIfOnlyAFormerMemberKnowsOfTheChange` failed before. A master that has kept old answers may take a sound group for lost
-until its next round. That resets nothing, since a reset asks everybody afresh.
+`BackupsTest.AGroupIsLostIfOnlyAFormerMemberKnowsOfTheChange` failed before. A master that had kept old answers could then take a sound group for lost
+until its next round, so that verdict now takes two rounds (`RejoinTest`). The same review found bugs [60](bug-60-every-voter-restored.md),
+[61](bug-61-false-root.md) and [62](bug-62-owner-of-a-backup.md).
 
 **What is left, and why nothing can mend it.** An owner that has started since the change, and has heard no good leader, takes the backup's answers
 until a witness reaches that backup. Compare two runs. In one, a fleet's only master loses power just after its backup, and comes back to find its owners
@@ -30,3 +31,6 @@ gone and a new one calling. In the other, the fleet has grown since the backup, 
 reach. The disk, the settings and every message that the master and the new owner get are the same, so they must act alike. In the first run
 they have to serve, or no power cut would ever heal without an operator. A longer wait only moves the line, since a witness may be silent for longer. The same holds with three former hosts in the place of
 one. The test of this case is marked as a known bug.
+
+A backup that makes more than 32 changes of its own meanwhile, as in nine replacements of masters, can no longer be told from a history that a witness
+has fallen far behind. It then outranks the good disks. To list every stamp would mend that, but the list goes with each beat.

@@ -5,6 +5,7 @@
  *
  * The owner never takes an answer that lacks the value, no good disk is emptied, and a replica that
  * acknowledges the true leader's log has it. Whatever has happened, the good disks can still elect.
+ * That takes for granted that no owner has joined the false history, and speaks for it.
  *
  *   BREAK=1  an owner takes nothing from a history that lacks a stamp which it has seen
  *   BREAK=2  a master takes no log or dismissal from such a history

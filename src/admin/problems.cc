@@ -41,13 +41,15 @@ void check_groups(const FleetStatus& status, Problems& found) {
     name_some("masters that have not been heard, and may have what the stopped groups lack",
               status.unheard, found);
   }
-  const bool has_old_disks = std::ranges::any_of(status.masters, &MasterSummary::outdated);
+  const bool has_old_disks = std::ranges::any_of(status.masters, [](const MasterSummary& master) {
+    return master.outdated + master.behind > 0;
+  });
   const std::string reset =
       fmt::format("`poolkv reset{}{}`", status.displaced.empty() ? "" : " --without ",
                   fmt::join(status.displaced, ","));
   if (!lost.empty() && status.unheard.empty() && has_old_disks) {
     found.push_back(fmt::format(
-        "{} groups have stopped, because their disks lack a change of members that has been seen; "
+        "{} groups have stopped, because their disks lack changes or writes that have been seen; "
         "put the right disks back, or restart any owner that joined while a backup ran by itself. "
         "Only if neither helps, restart the groups empty with {}",
         lost.size(), reset));
@@ -96,6 +98,9 @@ std::string ailment_of(const MasterSummary& master, size_t owners) {
         "have it",
         master.outdated);
   }
+  if (master.behind > 0) {
+    return fmt::format("lacks writes that owners have seen, in {} groups", master.behind);
+  }
   if (master.state == MasterState::kCatchingUp) {
     return "is catching up";
   }
@@ -110,10 +115,18 @@ std::string ailment_of(const MasterSummary& master, size_t owners) {
 
 void check_masters(const FleetStatus& status, Problems& found) {
   const size_t owners = std::ranges::count_if(status.owners, is_present);
+  const bool is_any_stopped = !status.root_has_leader || status.leaderless_shards > 0;
   for (const MasterSummary& master : status.masters) {
     if (const std::string ailment = ailment_of(master, owners);
         !ailment.empty() && master.state != MasterState::kForeign) {
       found.push_back(fmt::format("master {} {}", master.info.name, ailment));
+    }
+    // Where others lead, a master that lags says nothing about the owners.
+    if (is_any_stopped || master.outdated + master.behind == 0) {
+      name_some(fmt::format("owners that have seen what master {} lacks (restart them only if they "
+                            "joined a restored backup)",
+                            master.info.name),
+                master.objectors, found);
     }
   }
   name_some("masters of another fleet", status.foreign_masters, found);

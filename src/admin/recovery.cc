@@ -52,7 +52,8 @@ consensus::Logs logs_of(const std::vector<MasterStatus>& answers, GroupId group)
              .voters = replica->voters,
              .next_voters = replica->next_voters,
              .is_intact = replica->is_intact,
-             .is_outdated = replica->is_outdated};
+             .is_outdated = replica->is_outdated,
+             .is_behind = replica->is_behind};
     }
   }
   return logs;

@@ -43,6 +43,9 @@ MasterSummary summarize(const protocol::MasterInfo& info,
   const auto is_outdated = [](const protocol::ReplicaStatus& replica) {
     return replica.is_outdated && replica.is_intact && !replica.has_leader;
   };
+  const auto is_behind = [](const protocol::ReplicaStatus& replica) {
+    return replica.is_behind && replica.is_intact && !replica.has_leader;
+  };
   return {.info = info,
           .state = answer->caught_up && answer->id == info.id ? MasterState::kLive
                                                               : MasterState::kCatchingUp,
@@ -50,7 +53,9 @@ MasterSummary summarize(const protocol::MasterInfo& info,
           .leads_root = answer->leads_root,
           .disk_stalled = answer->disk_stalled,
           .reach = answer->reach,
-          .outdated = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_outdated))};
+          .outdated = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_outdated)),
+          .behind = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_behind)),
+          .objectors = answer->objectors};
 }
 
 void sum_copies(const std::vector<MasterStatus>& answers,

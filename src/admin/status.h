@@ -26,6 +26,8 @@ struct MasterSummary {
   uint32_t unsound_votes = 0;  // Groups whose leaders cannot count on it now.
   uint32_t reach = 0;          // Owners whose links to it work both ways.
   uint32_t outdated = 0;       // Groups in which it has no leader, and lacks a change of members.
+  uint32_t behind = 0;         // Likewise, but it lacks only writes that owners have seen.
+  std::vector<std::string> objectors;  // See MasterStatus.
 };
 
 struct FleetStatus {

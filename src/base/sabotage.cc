@@ -54,6 +54,8 @@ Safeguard named(std::string_view name) {
       {"masters-witness", Safeguard::kMastersWitness},
       {"replace-false-log", Safeguard::kReplaceFalseLog},
       {"drop-false-floor", Safeguard::kDropFalseFloor},
+      {"witness-commits", Safeguard::kWitnessCommits},
+      {"doubt-false-root", Safeguard::kDoubtFalseRoot},
       {"lend-to-laggards", Safeguard::kLendToLaggards},
       {"fetch-bulletins", Safeguard::kFetchBulletins},
       {"lead-in-step", Safeguard::kLeadInStep},

@@ -47,11 +47,13 @@ enum class Safeguard {
   kResetAsSeen,      // A master obeys a reset only while its log is as the operator saw it,
   kConfirmReset,     // and a reset counts only once all of the new voters have obeyed it.
   kAbortAfterReset,  // A write is not sent again to a shard that was restarted empty.
-  // Backups from before a change of members.
+  // Backups that can elect a leader.
   kOwnersWitness,    // An owner takes nothing from a history that lacks a stamp which it has seen,
   kMastersWitness,   // and nor does a master.
   kReplaceFalseLog,  // A log that lacks its new leader's stamp is replaced, and never continued.
   kDropFalseFloor,   // A floor that lacks a stamp from before its run is given up.
+  kWitnessCommits,   // A log that lacks an entry which an owner has seen committed does not lead.
+  kDoubtFalseRoot,   // A root that lacks what has been seen retires no disk, and fences no owner.
   // Who knows which owners are alive.
   kLeadInStep,      // A master that has lost touch with the root's leader gives up its shards.
   kFetchBulletins,  // Those that it keeps hear of the members through an owner.

@@ -51,7 +51,7 @@ struct Context {
   RunTable runs;
   Peers peers;
   std::map<GroupId, GroupPlacement> placements;
-  std::set<MasterId> retired;            // As far as this master has heard. It only grows.
+  std::set<MasterId> retired;            // As far as this master has heard.
   std::map<GroupId, Witness> witnesses;  // Also of groups that have no replica here.
   Counters counters;
   Fitness fitness;
@@ -59,9 +59,11 @@ struct Context {
   bool would_lead = true;
   uint32_t reach = 0;                   // See election/reach.h.
   bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
-  Time awake_since;                     // See kOwnStall.
-  Duration patience{};                  // See kMostPatience.
-  Duration unrest{};                    // See kMostUnrest.
+  // The root's state has been replaced by that of another history, which has yet to say who is.
+  bool may_have_false_retired = false;
+  Time awake_since;     // See kOwnStall.
+  Duration patience{};  // See kMostPatience.
+  Duration unrest{};    // See kMostUnrest.
   Time next_rebalance;
   int snapshot_streams = 0;
 };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/chronicle.h"
 #include "base/clock.h"
 #include "base/ids.h"
 #include "consensus/messages.h"
@@ -149,12 +150,18 @@ class Groups {
 
   // As far as the replica here has applied. Empty if there is none.
   virtual Lineage lineage(GroupId group) const = 0;
+  virtual Reign reign(GroupId group) const = 0;  // The newest, likewise.
   // Whether a history has every stamp that this master knows to be committed.
   virtual bool believes(GroupId group, const Lineage& lineage) const = 0;
   // Whether the replica here has lately had all that a working leader had committed.
   virtual bool is_in_step(GroupId group, Time now) const = 0;
-  // All the stamps that callers now say they have seen. A log that lacks one does not lead.
-  virtual void witness(GroupId group, std::vector<Stamp> stamps) = 0;
+  // All that callers now say they have seen. From the next poll on, a log that lacks any of it
+  // neither leads nor vouches for its state.
+  virtual void witness(GroupId group, std::vector<Sighting> sightings) = 0;
+  // Whether the log here has all of that. True if there is none.
+  virtual bool bears_out(GroupId group, const Sighting& sighting) const = 0;
+  // The log here lacks what some witness has seen. It may only be behind, or be a backup's.
+  virtual bool is_in_doubt(GroupId group) const = 0;
 
   // The root has committed that other disks succeed these.
   virtual void retire(const std::vector<MasterId>& disks) = 0;

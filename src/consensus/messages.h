@@ -79,7 +79,9 @@ struct Dismiss {
 };
 
 // From any master that knows: the root has committed that another disk succeeds the receiver.
-struct Retired {};
+struct Retired {
+  Lineage lineage;  // The root's.
+};
 
 // ---- Backups from before a change of members; see witness.h.
 

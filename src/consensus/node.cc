@@ -168,8 +168,8 @@ std::optional<Exit> Node::exit() const {
 
 void Node::tell_the_retired() {
   for (const MasterId master : context_.network.connected()) {
-    if (context_.retired.contains(master)) {
-      context_.peers.send(master, {kRootGroup, Retired{}});
+    if (context_.retired.contains(master) && !context_.may_have_false_retired) {
+      context_.peers.send(master, {kRootGroup, Retired{lineage(kRootGroup)}});
     }
   }
 }
@@ -210,8 +210,11 @@ bool Node::lags_in(GroupId group) const {
 
 void Node::deliver(MasterId from, const Message& message, Time now) {
   const GroupId group = message.group;
-  if (std::holds_alternative<Retired>(message.body)) {
-    retire({context_.options.self});
+  if (const auto* retired = std::get_if<Retired>(&message.body)) {
+    if (context_.witnesses[kRootGroup].accepts(retired->lineage) ||
+        !enforced(Safeguard::kDoubtFalseRoot)) {
+      context_.retired.insert(context_.options.self);
+    }
     return;
   }
   if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) {
@@ -269,6 +272,11 @@ Time Node::poll(Time now) {
   conclude_inquests(now);
   carry_out_resets(now);
   context_.log.observe(now);
+  if (std::exchange(has_new_witnesses_, false)) {
+    for (const auto& [group, replica] : replicas_) {
+      replica->heed_witnesses(now);
+    }
+  }
   if (now >= next_tick_) {
     tick(now);
   }
@@ -374,11 +382,31 @@ bool Node::is_in_step(GroupId group, Time now) const {
   return replica && replica->is_in_step(now);
 }
 
-void Node::witness(GroupId group, std::vector<Stamp> stamps) {
-  context_.witnesses[group].take_owners_word(std::move(stamps));
+Reign Node::reign(GroupId group) const {
+  Replica* replica = find(group);
+  return replica ? replica->state().applied_reign() : Reign{};
+}
+
+void Node::witness(GroupId group, std::vector<Sighting> sightings) {
+  context_.witnesses[group].take_owners_word(std::move(sightings));
+  has_new_witnesses_ = true;
+}
+
+bool Node::bears_out(GroupId group, const Sighting& sighting) const {
+  Replica* replica = find(group);
+  return !replica ||
+         (replica->state().lineage().has(sighting.stamp) && replica->state().has(sighting.reign));
+}
+
+bool Node::is_in_doubt(GroupId group) const {
+  const Replica* replica = find(group);
+  return replica && replica->is_in_doubt();
 }
 
 void Node::retire(const std::vector<MasterId>& disks) {
+  if (std::exchange(context_.may_have_false_retired, false)) {
+    context_.retired.clear();
+  }
   context_.retired.insert(disks.begin(), disks.end());
 }
 
@@ -520,7 +548,7 @@ void Node::add_what_stops_groups(NodeStatus& status, Time now) const {
     const Rejoin& rejoin = replica->rejoin();
     status.lost += !replica->has_leader(now) && rejoin.is_lost() ? 1 : 0;
     status.outdated +=
-        !replica->has_leader(now) && replica->is_outdated() && rejoin.is_outdated() ? 1 : 0;
+        !replica->has_leader(now) && replica->is_in_doubt() && rejoin.is_outdated() ? 1 : 0;
     status.supplanted += replica->is_supplanted() ? 1 : 0;
     if (replica->awaits_census(now)) {
       add_silent(rejoin.awaited(), status.awaited);

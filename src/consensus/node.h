@@ -40,7 +40,7 @@ struct NodeStatus {
   std::vector<MasterId> to_give_up;
   std::vector<MasterId> unheard;  // The masters of whose names no disk at all is connected.
   uint32_t lost = 0;        // Groups that have stopped, for want of a majority of their disks.
-  uint32_t outdated = 0;    // Stopped groups in which every log heard lacks a change of members.
+  uint32_t outdated = 0;    // Stopped groups in which every log lacks what has been seen.
   uint32_t supplanted = 0;  // See Replica::is_supplanted.
 };
 
@@ -85,7 +85,10 @@ class Node final : public Groups {
   Lineage lineage(GroupId group) const override;
   bool believes(GroupId group, const Lineage& lineage) const override;
   bool is_in_step(GroupId group, Time now) const override;
-  void witness(GroupId group, std::vector<Stamp> stamps) override;
+  Reign reign(GroupId group) const override;
+  void witness(GroupId group, std::vector<Sighting> sightings) override;
+  bool bears_out(GroupId group, const Sighting& sighting) const override;
+  bool is_in_doubt(GroupId group) const override;
   void retire(const std::vector<MasterId>& disks) override;
   std::vector<MasterId> retired() const override;
   std::optional<MasterId> successor_of(MasterId master) const override;
@@ -136,6 +139,7 @@ class Node final : public Groups {
   Time next_tick_;
   uint64_t ticks_ = 0;
   bool leaving_ = false;
+  bool has_new_witnesses_ = false;
 };
 
 }  // namespace poolkv::consensus

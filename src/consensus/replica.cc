@@ -16,6 +16,15 @@ Replica::Replica(Context& context, GroupId group, StateMachine& machine, LogSumm
       timer_(context, group, now),
       memory_log_(context.options.memory_log_bytes) {}
 
+bool Replica::is_behind() const {
+  const Stamp newest = state_.lineage().newest();
+  const auto is_missed = [&](const Sighting& seen) {
+    return seen.reign_after == newest && !state_.has(seen.reign);
+  };
+  return std::ranges::any_of(witness_.owners_word(), is_missed) &&
+         enforced(Safeguard::kWitnessCommits);
+}
+
 void Replica::start_from(const Foundation& foundation, Time now) {
   state_.start_from(foundation, now);
   awaits_save_ = true;
@@ -74,6 +83,7 @@ void Replica::on(MasterId from, const Descent& descent, Time now) {
     stop_raft(now);
     rejoin_ = Rejoin(context_.options.self, LifeId{context_.random.next()});
     caught_up_ = false;
+    waiver_ = {};
     update_seat();
   }
 }
@@ -204,6 +214,7 @@ LogSummary Replica::summary() const {
       state_.last() < farewell_.last ? farewell_ : state_.summary(context_.options.self);
   summary.term = std::max(summary.term, state_.term());
   summary.is_outdated = !witness_.accepts(summary.lineage);
+  summary.is_behind = is_behind();
   return summary;
 }
 
@@ -239,11 +250,16 @@ void Replica::stop_raft(Time now) {
   known_leader_ = {};
 }
 
-void Replica::tick(bool is_beat, Time now) {
-  if (leader_ && is_outdated()) {
+void Replica::heed_witnesses(Time now) {
+  was_behind_ = is_behind();
+  if (leader_ && (was_behind_ || is_outdated())) {
     stop_raft(now);
   }
-  update_seat();  // After a snapshot, or news of another master's run.
+  update_seat();
+}
+
+void Replica::tick(bool is_beat, Time now) {
+  heed_witnesses(now);  // It also takes its seat after a snapshot, or news of another master's run.
   if (leader_) {
     last_in_step_ = now < leader_->sure_until() ? now : last_in_step_;
     leader_->tick(now);
@@ -265,7 +281,7 @@ void Replica::tick(bool is_beat, Time now) {
   const Membership& members = state_.membership();
   // A quorum that missed a reset would otherwise elect an old log in a term above the new one's.
   if (!leader_ && held_.empty() && has_reached_floor() && !state_.predates_reset() &&
-      !is_outdated() && members.role_of(context_.options.self) == Role::kVoter &&
+      !was_behind_ && !is_outdated() && members.role_of(context_.options.self) == Role::kVoter &&
       timer_.should_campaign(members, now)) {
     ++context_.counters.campaigns;
     raft_->campaign();
@@ -331,6 +347,9 @@ void Replica::handle(RaftOutput output, Time now) {
   state_.record(output.term_before_appended, std::move(output.appended), output.committed);
   if (leads && !leader_) {
     leader_.emplace(context_, group_, machine_, state_, *raft_, laggards_, now);
+    if (is_in_doubt()) {  // A witness has spoken during the campaign, or it was handed the group.
+      leader_->stop_serving();
+    }
   }
   // Quorum reads need this before anything is sent. Otherwise followers could vouch for a value
   // that their leader still denies, or for voters that are two changes out of date.
@@ -373,7 +392,8 @@ void Replica::update_seat() {
   Seat seat{is_reset_foundation(state_.applied()) ? Term{} : state_.applied().term};
   seat.lineage = state_.applied_lineage();
   witness_.remember(seat.lineage, state_.applied().index);
-  if (contains(voters, self) && (caught_up() || !enforced(Safeguard::kAbstainBelowFloor))) {
+  if (contains(voters, self) && !was_behind_ &&
+      (caught_up() || !enforced(Safeguard::kAbstainBelowFloor))) {
     seat.voters = voters;
   }
   for (const MasterId voter : seat.voters) {
@@ -450,6 +470,7 @@ void Replica::take_snapshot() {
     }
   } else if (state_.install(receiver_->intake())) {
     kin_ = {{receipt.from, {receipt.term, true, true}}};
+    context_.may_have_false_retired |= group_ == kRootGroup && !is_of_this_history;
     ++context_.counters.snapshots_received;
     raft_.reset();
     held_.clear();

@@ -24,9 +24,14 @@ class Replica {
   ReplicaState& state() { return state_; }
   Leader* leader() { return leader_ ? &*leader_ : nullptr; }
   Rejoin& rejoin() { return rejoin_; }
-  bool caught_up() const { return caught_up_ && !is_outdated(); }
+  bool caught_up() const {
+    return caught_up_ && !is_outdated() && !(rejoin_.is_lost() && is_behind());
+  }
   // Its log lacks a committed change of members. It may only be behind, or be a backup's.
   bool is_outdated() const { return !witness_.accepts(state_.lineage()); }
+  // The same for an entry that an owner has seen committed.
+  bool is_behind() const;
+  bool is_in_doubt() const { return is_outdated() || is_behind(); }
   // It has gone on to changes of its own, so no other history may overwrite it.
   bool is_supplanted() const { return is_supplanted_ && is_outdated(); }
   bool has_leader(Time now) const { return caught_up_ && (leader_ || !timer_.is_leaderless(now)); }
@@ -62,6 +67,7 @@ class Replica {
   void waive(const Waiver& waiver) { waiver_ = waiver; }
 
   void tell_descent(MasterId to);
+  void heed_witnesses(Time now);
   void tick(bool is_beat, Time now);
   // Does all that events, ticks and proposals have made due.
   void run(Time now);
@@ -129,6 +135,7 @@ class Replica {
   bool awaits_save_ = false;
   bool caught_up_ = false;
   bool is_supplanted_ = false;
+  bool was_behind_ = false;  // When it last heeded the witnesses.
 };
 
 }  // namespace poolkv::consensus

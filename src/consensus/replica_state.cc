@@ -92,6 +92,7 @@ size_t ReplicaState::apply_next(Time now) {
     lineage_.add(unapplied_stamps_.front());
     unapplied_stamps_.erase(unapplied_stamps_.begin());
   } else if (!entry.data.empty()) {
+    chronicle_.add(entry.id.term, entry.id.index, entry.data);
     machine_.apply(entry.id.index, entry.data, now);
   }
   return entry.data.size();
@@ -102,7 +103,8 @@ std::unique_ptr<Snapshot> ReplicaState::snapshot() {
                       .last = applied_,
                       .membership = membership_,
                       .lineage = lineage_,
-                      .branch = branch_},
+                      .branch = branch_,
+                      .chronicle = chronicle_},
                      applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
@@ -126,6 +128,7 @@ bool ReplicaState::load(SnapshotIntake& intake) {
   membership_ = intake.header()->membership;
   lineage_ = intake.header()->lineage;
   branch_ = intake.header()->branch;
+  chronicle_ = intake.header()->chronicle;
   return true;
 }
 
@@ -156,6 +159,22 @@ void ReplicaState::on_saved(const Checkpoint& checkpoint) {
 
 bool ReplicaState::has(EntryId id) const {
   return id.index >= applied_.index && id.index <= last().index && id_at(id.index) == id;
+}
+
+bool ReplicaState::has(Reign reign) const {
+  if (reign.last <= applied_.index) {
+    return reign.last < lineage_.horizon || chronicle_.has(reign);
+  }
+  if (reign.last > last().index) {
+    return false;
+  }
+  Chronicle whole = chronicle_;
+  for (const Entry& entry : unapplied_) {
+    if (!entry.changes_members && !entry.data.empty()) {
+      whole.add(entry.id.term, entry.id.index, entry.data);
+    }
+  }
+  return whole.has(reign);
 }
 
 EntryId ReplicaState::id_at(LogIndex index) const {

@@ -27,8 +27,10 @@ class ReplicaState {
   const Membership& membership() const { return membership_; }
   const Lineage& applied_lineage() const { return lineage_; }
   Lineage lineage() const;  // Of the whole log.
+  Reign applied_reign() const { return chronicle_.newest(); }
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
+  bool has(Reign reign) const;
   bool is_changing_members() const;
   // It has heard a term from after a reset, and its log is from before.
   bool predates_reset() const { return raw(term_) > raw(last().term) + kLeastResetLeap; }
@@ -73,6 +75,7 @@ class ReplicaState {
   Membership membership_;
   Lineage lineage_;
   std::vector<Stamp> unapplied_stamps_;
+  Chronicle chronicle_;
   uint64_t branch_ = 0;
   std::deque<Entry> unapplied_;
   uint64_t unapplied_bytes_ = 0;

@@ -118,6 +118,8 @@ struct MasterStatus {
   Witnesses witnesses;
   // The masters of another fleet that has lately taken this one's address for one of its own.
   std::vector<std::string> claimants;
+  // The owners that have seen what it lacks, in groups that it leads or that have stopped.
+  std::vector<std::string> objectors;
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "base/lineage.h"
+#include "base/chronicle.h"
 #include "protocol/admin.h"
 #include "protocol/fleet.h"
 #include "protocol/quorum.h"
@@ -20,8 +20,8 @@ struct CheckIn {
   // Those masters, if this one has said an earlier version, since its disk may have missed a
   // change, or another fleet, since it may have been formatted by mistake.
   std::vector<MasterInfo> masters;
-  // The newest that it has seen, by group. Left out if this master has been told them.
-  std::vector<Stamp> stamps;
+  // By group. Left out if this master has been told of the same stamps and reigns.
+  std::vector<Sighting> sightings;
   // The disks that have lately answered: this master's, and the others of its fleet.
   std::vector<MasterId> heard;
 };

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/chronicle.h"
 #include "base/clock.h"
 #include "base/digest.h"
 #include "base/ids.h"
@@ -140,7 +141,8 @@ struct FleetUpdate {
   Settings settings;
   std::vector<Member> changed;  // Since the heartbeat's version.
   RetentionPlan retention;
-  Time stamp;  // On the leader's clock; only echoed.
+  Time stamp;   // On the leader's clock; only echoed.
+  Reign reign;  // Only for a member.
 };
 
 // From a master that has lost touch with the root's leader to an owner, which passes it on to that

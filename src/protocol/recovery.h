@@ -27,6 +27,7 @@ struct ReplicaStatus {
   std::vector<MasterId> voters;
   std::vector<MasterId> next_voters;  // Once it has applied its whole log.
   bool is_outdated = false;  // It lacks a change of members that some owner or master has seen.
+  bool is_behind = false;    // It lacks an entry that some owner has seen committed.
 };
 
 // What one master said when the operator looked.

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/chronicle.h"
 #include "base/clock.h"
 #include "base/percent.h"
 #include "protocol/value.h"
@@ -122,6 +123,7 @@ struct Renewed {
   // writes until the next renewal. The rest are refused before their bytes have moved.
   Percent admitted_saves = kAll;
   bool is_whole = false;  // Every value of the shard has all its copies.
+  Reign reign;
 };
 
 // The leader does not know this epoch, or counts it as over.
@@ -174,6 +176,7 @@ struct Revoke {
 struct Decided {
   WriteId id;
   WriteOutcome outcome{};
+  Reign reign;  // So that the writer is a witness of it.
 };
 
 // Fetch this value, then send an Adopt.

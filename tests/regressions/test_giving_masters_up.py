@@ -55,9 +55,12 @@ def test_an_empty_disk_at_a_masters_address_does_not_give_that_master_up(hosts, 
     fleet.cut_power()
     fleet.restore("c")
 
-    fleet.start("a-empty", "b", "c")
+    with fleet.owners[0].paused(), fleet.owners[1].paused():  # They would stop the others anyway.
+        fleet.start("a-empty", "b", "c")
+        assert "recover --without a`" in assert_it_waits(fleet, "b")
 
-    assert "recover --without a`" in assert_it_waits(fleet, "b")
+    fleet.await_log("b", "this disk lacks writes")
+    fleet.assert_no_wrong_answer("new")
     fleet.kill("a-empty")
     fleet.listed["a"] = master_address(9) if has_moved else former
     assert_all_is_there_with(fleet, "a")

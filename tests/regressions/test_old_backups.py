@@ -168,8 +168,13 @@ def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts
     await_verdict(fleet, "a")
     are_all_there()
     fleet.start("b", "c", "d", "e")
-    fleet.await_health()
     wait_until(are_all_there, "every key on the other masters is answered")
+    # The backup was the only voter of the rest, which have lost their last writes.
+    wait_until(lambda: fleet.status()["leaderless_shards"] == 3, "only those have stopped")
+    fleet.assert_no_wrong_answer("new")
+    wait_until(lambda: fleet.tool("reset").returncode == 0, "they are reset")
+    fleet.await_health()
+    wait_until(are_all_there, "every key on the other masters is still answered")
 
 
 def test_a_backup_says_why_it_has_stopped_and_can_be_reset_if_the_others_are_gone(hosts):

@@ -3,8 +3,8 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim main.cc master_process.cc nemesis.cc network.cc operator.cc oracle.cc
-                          overload.cc owner_process.cc simulation.cc worker.cc world.cc)
+add_executable(poolkv-sim backups.cc main.cc master_process.cc nemesis.cc network.cc operator.cc
+                          oracle.cc overload.cc owner_process.cc simulation.cc worker.cc world.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
                                          poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
@@ -23,9 +23,15 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
+  foreach(safeguard witness-commits owners-witness masters-witness)
+    add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --backups --seeds 500)
+    set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
 elseif(POOLKV_SANITIZE)
   add_test(NAME sim COMMAND poolkv-sim --seeds 100)
 else()
   add_test(NAME sim COMMAND poolkv-sim --seeds 2000)
   add_test(NAME sim_overload COMMAND poolkv-sim --overload --seeds 40)
+  add_test(NAME sim_backups COMMAND poolkv-sim --backups --seeds 200)
 endif()

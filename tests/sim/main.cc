@@ -20,6 +20,7 @@ struct Options {
   unsigned jobs = std::thread::hardware_concurrency();
   bool verbose = false;
   bool overload = false;
+  bool backups = false;
   // With a safeguard switched off, the run succeeds only if that is caught.
   bool expect_failure = sabotaged() != Safeguard::kNone;
 };
@@ -57,6 +58,7 @@ class Campaign {
                 total_.quorum_reads, total_.quorum_reads_in_moves, total_.quorum_reads_in_rejoins);
     std::printf("%" PRIu64 " blocks were streamed\n", total_.streamed);
     if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
+        !options_.backups &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
          total_.streamed == 0)) {
       std::printf("so many seeds should have had some of each\n");
@@ -75,16 +77,19 @@ class Campaign {
   }
 
   const World& play(Simulation& simulation) const {
+    if (options_.backups) {
+      return simulation.run_with_backups();
+    }
     return options_.overload ? simulation.run_overloaded() : simulation.run();
   }
 
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
-    Simulation simulation(seed, options_.verbose);
+    Simulation simulation(seed, options_.verbose, options_.backups);
     const World& world = play(simulation);
     std::string failure = world.failure();
     if (failure.empty() && seed % kReplayEvery == 0) {
-      Simulation replay(seed, false);
+      Simulation replay(seed, false, options_.backups);
       failure = play(replay).fingerprint() != world.fingerprint() ? "the replay differs" : "";
     }
     const std::lock_guard lock(mutex_);
@@ -115,6 +120,8 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many to run");
   app.add_option("--jobs", options.jobs, "How many to run at once");
   app.add_flag("--overload", options.overload, "Overload the masters, in place of any fault");
+  app.add_flag("--backups", options.backups,
+               "Restore backups that can elect, in place of any fault");
   app.add_flag("--verbose", options.verbose, "Tell the story of each run");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, poolkv::sim::name_the_seed);

@@ -53,6 +53,10 @@ class MasterProcess::Witness : public consensus::StateMachine {
   void truncated(LogIndex index) override { real().truncated(index); }
   void seated(const consensus::Seat& seat) override { real().seated(seat); }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
+    if (!process_.lineage(group_).has(process_.astray_until_[group_])) {
+      real().apply(index, entry, now);
+      return;
+    }
     Oracle& oracle = process_.cluster_.oracle;
     // A quorum could have answered from the entry while this leader still denied it. The clock is
     // read afresh, since a thread that was stalled has an old `now`.

@@ -31,6 +31,10 @@ class MasterProcess : public Process,
   consensus::NodeStatus node_status() const { return node_->status(clock()); }  // As it logs.
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
+  Lineage lineage(GroupId group) const { return node_->lineage(group); }
+  // What a replica applies is of a false history, until it has its group's stamp.
+  void set_astray_until(std::map<GroupId, Stamp> stamps) { astray_until_ = std::move(stamps); }
+
   void give(const protocol::ToMaster& order);
   // As at SIGTERM: it hands its groups over, and ends.
   void stop();
@@ -78,6 +82,7 @@ class MasterProcess : public Process,
   MasterId id_{};
   consensus::MemoryDisk disk_;
   bool is_disk_stalled_ = false;
+  std::map<GroupId, Stamp> astray_until_;
   bool is_syncing_ = false;
   bool is_stopping_ = false;
   int batches_to_swamp_ = 0;

@@ -26,10 +26,10 @@ void Operator::replace(const MasterProcess& master) {
   go_on();
 }
 
-void Operator::order(protocol::Action action, const std::string& owner) {
+void Operator::order(protocol::Action action, const std::string& name, const std::string& address) {
   for (MasterProcess* master : cluster_.masters) {
     if (answers_the_tool(master) && master->status().leads_root) {
-      master->give(protocol::Order{action, owner, "", world_.random.next()});
+      master->give(protocol::Order{action, name, address, world_.random.next()});
     }
   }
 }

@@ -19,7 +19,7 @@ class Operator {
   // then the spare. Does nothing without a spare, or while another replacement is under way.
   void replace(const MasterProcess& master);
   // Once, to whichever master leads the root now, if one does.
-  void order(protocol::Action action, const std::string& owner);
+  void order(protocol::Action action, const std::string& name, const std::string& address = "");
   // These do nothing if the tool would refuse, and the first only what a master's log asks for.
   void recover_without(const MasterProcess& master);
   bool reset();

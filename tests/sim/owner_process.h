@@ -33,6 +33,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   // The keys of the copies that it has lost in this run.
   const std::set<Digest>& lost_keys() const { return lost_keys_; }
 
+  void dial(MasterProcess& master);
+
   // A worker's socket. It must have been attached in this run.
   void attach(WorkerId worker, Receive receive) { workers_[worker] = std::move(receive); }
   void request(WorkerId worker, protocol::WorkerRequest request);
@@ -48,7 +50,6 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void on_start() override;
   void on_kill() override;
   Time poll() override { return core_->poll(clock()); }
-  void dial(MasterProcess& master);
   bool is_intact(const owner::Copy& copy) const;
   const owner::Copy* choose_victim();
   void restart_soon();

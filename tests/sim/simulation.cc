@@ -11,11 +11,11 @@ constexpr Duration kTimeToHeal = 40s;
 constexpr Duration kCalmTimeout = 5s;
 constexpr Duration kTimeToGiveWay = 5s;
 
-protocol::Settings draw_settings(World& world) {
+protocol::Settings draw_settings(World& world, bool outlives_any_minority) {
   return {.replicas = static_cast<uint8_t>(world.chance(0.7) ? 2 : 1 + world.random.below(3)),
           .shard_replicas = static_cast<uint8_t>(world.chance(0.5) ? 3 : 5),
           .shards = static_cast<uint16_t>(1 + world.random.below(3)),
-          .accepts_loss_by_a_minority = true};
+          .accepts_loss_by_a_minority = !outlives_any_minority};
 }
 
 std::vector<Digest> draw_keys(World& world, size_t count) {
@@ -35,9 +35,9 @@ bool is_in_place(const MasterProcess* master) {
 
 }  // namespace
 
-Simulation::Simulation(uint64_t seed, bool verbose)
+Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups)
     : world_(seed),
-      settings_(draw_settings(world_)),
+      settings_(draw_settings(world_, is_for_backups)),
       oracle_(world_, settings_.replicas,
               {.is_gone = [this](Incarnation owner) { return running_as(owner) == nullptr; },
                .machine_of =
@@ -48,7 +48,12 @@ Simulation::Simulation(uint64_t seed, bool verbose)
                      return std::ranges::find_if(owners_, was)->machine();
                    }}) {
   world_.verbose = verbose;
-  found_masters(world_.chance(0.8) ? 3 : 5);
+  if (is_for_backups) {
+    found_masters(world_.chance(0.7) ? 1 : 3);
+  } else {
+    found_masters(world_.chance(0.8) ? 3 : 5);
+    add_standbys();
+  }
   add_owners(settings_.replicas + 1 + world_.random.below(world_.chance(0.2) ? 6 : 2));
   keys_ = {draw_keys(world_, 2 + world_.random.below(5)), draw_keys(world_, 20 * owners_.size())};
 }
@@ -114,6 +119,10 @@ void Simulation::found_masters(size_t count) {
     master.disk().crash(world_.random);
     master.start();
   }
+}
+
+void Simulation::add_standbys() {
+  const size_t count = cluster_.founders;
   if (world_.chance(0.4)) {
     cluster_.masters.push_back(&masters_.emplace_back(cluster_, "m" + std::to_string(count)));
     masters_.back().start();
@@ -474,6 +483,10 @@ void Simulation::use_and_empty_the_store() {
   world_.log("healed");
   // Long enough for every owner to hear of every other.
   world_.run_for(3 * protocol::kRenewalInterval);
+  for (const MasterProcess* master : cluster_.masters) {
+    world_.require(!master->is_running() || master->status().objectors.empty(),
+                   "after healing, " + master->name() + " lacks what an owner has seen");
+  }
   stream_every_value();
   std::vector<Digest> keys = keys_.hot;
   keys.insert(keys.end(), keys_.cold.begin(), keys_.cold.end());

@@ -7,15 +7,21 @@ namespace poolkv::sim {
 // One run: a cluster of a random shape takes traffic and faults, heals, and is then emptied.
 class Simulation {
  public:
-  Simulation(uint64_t seed, bool verbose);
+  // For backups, it has few founders, and nobody stands by.
+  Simulation(uint64_t seed, bool verbose, bool is_for_backups);
 
   // The world then tells what happened.
   const World& run();
   // Instead of that: no faults, but messages that take time to serve, and too many of them.
   const World& run_overloaded();
+  // Or the founders all come back on backups, after the fleet has grown or only gone on.
+  const World& run_with_backups();
 
  private:
+  using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
+
   void found_masters(size_t count);
+  void add_standbys();
   void add_owners(size_t count);
   OwnerProcess* running_as(Incarnation incarnation);
 
@@ -45,6 +51,13 @@ class Simulation {
   void keep_reading(Worker& reader, Duration until);
   std::map<GroupId, Term> terms_now() const;
   void watch_leases_and_leaders(const std::map<GroupId, Term>& terms);
+
+  void set_traffic(bool is_on);
+  void work_for(Duration span);
+  Disks copy_disks(bool stops_them);
+  void put_in(const Disks& disks, const std::map<GroupId, Stamp>& true_stamps);
+  void grow_to(size_t count);
+  void run_apart(const Disks& backups, const std::map<GroupId, Stamp>& true_stamps);
 
   World world_;
   Network network_{world_};

@@ -11,7 +11,9 @@ using protocol::WriteOutcome;
 
 void Worker::start_traffic(Duration mean_pause) {
   mean_pause_ = mean_pause;
-  take_turn();
+  if (!std::exchange(takes_turns_, true)) {
+    take_turn();
+  }
 }
 
 void Worker::die() {

@@ -62,6 +62,7 @@ class Worker {
   OwnerProcess& owner_;
   const Keys& keys_;
   std::optional<Duration> mean_pause_;
+  bool takes_turns_ = false;
   bool only_reads_ = false;
   Duration rush_ends_{};
 

@@ -69,13 +69,17 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
   census.lineage = best.lineage;
   // A former member may know of a change that no voter has, but it can never bring them up to it.
   const auto has_old_log = [&](MasterId voter) {
-    return logs.contains(voter) && logs.at(voter).is_intact && logs.at(voter).is_outdated;
+    const auto log = logs.find(voter);
+    return log != logs.end() && log->second.is_intact &&
+           (log->second.is_outdated || log->second.is_behind);
   };
-  census.is_outdated =
-      best.is_outdated || (!best.voters.empty() && std::ranges::all_of(best.voters, has_old_log));
   const auto may_vouch = [&](MasterId voter) {
     return logs.contains(voter) ? logs.at(voter).is_intact : !is_gone(voter);
   };
+  const auto may_have_all = [&](MasterId voter) { return may_vouch(voter) && !has_old_log(voter); };
+  census.is_outdated = best.is_outdated || (std::ranges::any_of(best.voters, has_old_log) &&
+                                            std::ranges::none_of(best.voters, may_have_all) &&
+                                            std::ranges::none_of(best.next_voters, may_have_all));
   for (const std::vector<MasterId>* voters : {&best.voters, &best.next_voters}) {
     for (const MasterId voter : *voters) {
       if (!logs.contains(voter) && !is_gone(voter) && !contains(census.awaited, voter)) {

@@ -21,6 +21,7 @@ struct LogSummary {
   bool is_intact = false;             // False if it has no state, or one from before a reset.
   Lineage lineage;                    // Of the whole log.
   bool is_outdated = false;           // That lacks a stamp which some witness knows.
+  bool is_behind = false;             // It lacks an entry that an owner has seen committed.
 };
 
 using Logs = std::map<MasterId, LogSummary>;
@@ -37,7 +38,7 @@ struct Census {
   std::vector<MasterId> awaited;
   // No majority of the voters can vouch for its log, so a committed entry may be on none of them.
   bool is_lost = false;
-  // Every voter's log lacks a committed change of members. Once none is awaited, that is a loss.
+  // Every voter's log lacks something that is committed. Once none is awaited, that is a loss.
   bool is_outdated = false;
 };
 

@@ -63,14 +63,16 @@ void Rejoin::tally(LogSummary own, bool has_reached_floor, const Waiver& waiver,
     census = take_census(answers_, is_given_up);
   }
   awaited_ = census.awaited;
-  is_lost_ = census.is_lost && awaited_.empty();
+  // An answer may be older than the change that it lacks, so it is asked for again.
+  is_lost_ = census.is_lost && awaited_.empty() && (!census.is_outdated || seemed_outdated_);
   is_outdated_ = census.is_outdated;
   if (!awaited_.empty() || census.voters.empty()) {
     return;
   }
+  seemed_outdated_ = census.is_outdated;
   // The first round only shows that no leader is left that could still use a forgotten promise.
   // Later floors replace earlier ones, since the best log may end in entries that are lost again.
-  const bool is_void = is_lost_ || contains(census.unconfirmed, self_);
+  const bool is_void = census.is_lost || contains(census.unconfirmed, self_);
   if (!std::exchange(is_first_round_, is_void) && !is_void && !has_reached_floor) {
     floor_ = Floor{census.term, census.last, true, census.lineage};
   }

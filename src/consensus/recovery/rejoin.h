@@ -57,6 +57,7 @@ class Rejoin {
   std::vector<MasterId> awaited_;
   bool is_lost_ = false;
   bool is_outdated_ = false;
+  bool seemed_outdated_ = false;  // At the end of the last round.
   std::optional<Floor> floor_;
 };
 

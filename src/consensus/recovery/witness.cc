@@ -11,7 +11,7 @@ bool Witness::accepts(const Lineage& lineage) const {
 }
 
 bool Witness::is_supplanted_by(const Lineage& lineage) const {
-  const auto is_news = [&](Stamp stamp) { return !own_in_.has(stamp); };
+  const auto is_news = [&](const Sighting& seen) { return !own_in_.has(seen.stamp); };
   return !lineage.has(own_) && satisfies_owners(lineage) && std::ranges::any_of(owners_, is_news);
 }
 
@@ -30,8 +30,8 @@ void Witness::hear(const Lineage& lineage, LogIndex applied) {
 }
 
 // The master that was heard may have had a false history, which must not keep the true one out.
-void Witness::take_owners_word(std::vector<Stamp> stamps) {
-  owners_ = std::move(stamps);
+void Witness::take_owners_word(std::vector<Sighting> sightings) {
+  owners_ = std::move(sightings);
   if (!satisfies_owners(heard_in_)) {
     heard_ = {};
   }
@@ -47,7 +47,8 @@ Stamp Witness::known_before(MasterId master) const {
 }
 
 bool Witness::satisfies_owners(const Lineage& lineage) const {
-  return std::ranges::all_of(owners_, [&](Stamp stamp) { return lineage.has(stamp); });
+  return std::ranges::all_of(owners_,
+                             [&](const Sighting& seen) { return lineage.has(seen.stamp); });
 }
 
 }  // namespace poolkv::consensus

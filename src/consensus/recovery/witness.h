@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "base/lineage.h"
+#include "base/chronicle.h"
 
 namespace poolkv::consensus {
 
@@ -19,7 +19,8 @@ class Witness {
   void remember(const Lineage& lineage, LogIndex applied);
   void hear(const Lineage& lineage, LogIndex applied);
   // Replaces what the owners have said before.
-  void take_owners_word(std::vector<Stamp> stamps);
+  void take_owners_word(std::vector<Sighting> sightings);
+  const std::vector<Sighting>& owners_word() const { return owners_; }
 
   // It has just heard of a new run of that master.
   void meet(MasterId master);
@@ -34,7 +35,7 @@ class Witness {
   Lineage own_in_;
   Stamp heard_;
   Lineage heard_in_;
-  std::vector<Stamp> owners_;
+  std::vector<Sighting> owners_;
   std::map<MasterId, Stamp> known_before_;
 };
 

@@ -15,6 +15,7 @@ struct SnapshotHeader {
   bool is_farewell = false;  // The replica was dismissed, and only this header is left of it.
   Lineage lineage;
   uint64_t branch = 0;  // See LogRecord. It means nothing on another disk.
+  Chronicle chronicle;
 };
 
 // `state` is null if there is none.

@@ -50,9 +50,14 @@ void Master::apply_waiting() {
 Time Master::poll(Time now) {
   if (context_.fleet.id() != context_.owners.fleet()) {
     context_.owners.change_fleet(affiliation_for({}));
+    pass_on_sightings();
   }
   if (root_->take_masters_changed()) {
     follow_shard_map();
+  }
+  for (const auto& [link, check_in] : std::exchange(unanswered_, {})) {
+    context_.outbox.send(link, affiliation_for(check_in));
+    greet(link);
   }
   for (Inbox::Item& item : shared_.inbox.take()) {
     const Overloaded handle{
@@ -70,15 +75,19 @@ Time Master::poll(Time now) {
     };
     std::visit(handle, item.body);
   }
-  if (reach_reports_.due(now)) {
+  const bool is_report_due = reach_reports_.due(now);
+  if (is_report_due) {
     context_.groups.set_reach(context_.owners.reach(now));
-    for (auto& [group, stamps] : context_.owners.take_changed_stamps()) {
-      context_.groups.witness(group, std::move(stamps));
-    }
+  }
+  if (is_report_due || !unanswered_.empty()) {
+    pass_on_sightings();
   }
   root_->poll(now);
   if (now >= (is_round_unfinished_ ? earliest_round_ : next_round())) {
     make_round(now);
+  }
+  if (!unanswered_.empty()) {
+    return now;
   }
   const bool is_idle = now > last_entry_ + kIdleAfter && !context_.needs_round.is_raised();
   return is_idle ? Time::max() : next_round();
@@ -115,6 +124,12 @@ void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
       [](const protocol::QuorumLookup&) {},
   };
   std::visit(handle, message);
+}
+
+void Master::pass_on_sightings() {
+  for (auto& [group, sightings] : context_.owners.take_changed_sightings()) {
+    context_.groups.witness(group, std::move(sightings));
+  }
 }
 
 Time Master::next_round() const {
@@ -164,7 +179,14 @@ protocol::MasterStatus Master::status(Time now) const {
   if (context_.owners.hearsay().version > facts.version) {
     status.hearsay = context_.owners.hearsay();
   }
+  std::set<std::string> objectors;
   for (const auto& [group, has_leader, log] : context_.groups.replicas(now)) {
+    const bool has_stopped = !has_leader && log.is_intact && (log.is_outdated || log.is_behind);
+    if (has_stopped || context_.groups.is_sure_leader(group, now)) {
+      context_.owners.add_objectors(
+          group, std::bind_front(&consensus::Groups::bears_out, &context_.groups, group),
+          objectors);
+    }
     status.groups.push_back({group,
                              has_leader,
                              log.is_intact,
@@ -173,8 +195,10 @@ protocol::MasterStatus Master::status(Time now) const {
                              {log.applied.term, log.applied.index},
                              log.voters,
                              log.next_voters,
-                             log.is_outdated});
+                             log.is_outdated,
+                             log.is_behind});
   }
+  status.objectors.assign(objectors.begin(), objectors.end());
   for (const consensus::GroupPlacement& placement : facts.shard_map) {
     status.shard_map.push_back(placement.voters);
   }
@@ -259,11 +283,27 @@ protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in)
   return affiliation;
 }
 
+// An owner takes nothing from a new link before the answer. So if it knows better than a replica
+// here, the answer waits for the next poll, by which that replica has stopped.
 void Master::take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now) {
-  context_.outbox.send(link, affiliation_for(check_in));
-  if (context_.owners.on_check_in(link, link_names_.at(link), check_in, now)) {
-    greet(link);
+  const bool is_new = context_.owners.on_check_in(link, link_names_.at(link), check_in, now);
+  if (is_new && !bears_out(check_in.sightings)) {
+    unanswered_.emplace_back(link, check_in);
+  } else if (std::ranges::count(unanswered_, link, &Unanswered::first) == 0) {
+    context_.outbox.send(link, affiliation_for(check_in));
+    if (is_new) {
+      greet(link);
+    }
   }
+}
+
+bool Master::bears_out(const std::vector<Sighting>& by_group) const {
+  for (size_t group = 0; group < by_group.size(); ++group) {
+    if (!context_.groups.bears_out(static_cast<GroupId>(group), by_group[group])) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void Master::greet(LinkId link) {

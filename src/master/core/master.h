@@ -37,7 +37,11 @@ class Master : public consensus::Application {
   void close(GroupId group) override;
 
  private:
+  using Unanswered = std::pair<LinkId, protocol::CheckIn>;
+
   void take(LinkId link, const protocol::ToMaster& message, Time now);
+  void pass_on_sightings();
+  bool bears_out(const std::vector<Sighting>& by_group) const;
   Time next_round() const;
   void make_round(Time now);
   protocol::Affiliation affiliation_for(const protocol::CheckIn& check_in) const;
@@ -59,6 +63,7 @@ class Master : public consensus::Application {
   std::deque<Frontend> frontends_;
   absl::flat_hash_map<LinkId, std::string> link_names_;
   std::map<std::string, Time> claims_;  // When each ends.
+  std::vector<Unanswered> unanswered_;
   Ticker reach_reports_{100ms};
   Time last_round_;
   Time last_entry_;

@@ -181,6 +181,9 @@ void Shard::apply_entry(const Committed& committed) {
   const auto keep = [&](ShardCommand& command) { commands_.push_back(std::move(command)); };
   // A replica that skipped what its peers applied would give wrong answers.
   POOLKV_CHECK(decode_each<ShardCommand>(entry, keep));
+  if (const std::lock_guard lock(mutex_); leader_) {
+    leader_->on_entry(index, entry);
+  }
   for (std::span rest(commands_); !rest.empty();) {
     const size_t few = std::min(rest.size(), RecordTable::kPrefetchKeys);
     apply_few(index, rest.first(few), now);

@@ -31,7 +31,7 @@ void explain_stop(const Server& server, const consensus::NodeStatus& node,
         fmt::join(strangers, ","));
   } else if (node.outdated > 0) {
     spdlog::error(
-        "{} groups have stopped, because this disk is from before a change of members that owners "
+        "{} groups have stopped, because this disk lacks writes or a change of members that owners "
         "or other masters have seen. Start every master, also those that were added since. If they "
         "all run, `poolkv status` says what to do",
         node.outdated);

@@ -30,8 +30,8 @@ if(POOLKV_SABOTAGE)
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
   # One test for each, since raft may abort on a false log, which would not count as a failure.
-  set(safeguards masters-witness replace-false-log drop-false-floor)
-  set(tests ALoneVoter WhatItHasCommitted AFloorFrom)
+  set(safeguards masters-witness replace-false-log drop-false-floor doubt-false-root)
+  set(tests ALoneVoter WhatItHasCommitted AFloorFrom AFalseRoot)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=BackupsTest.${test}*)

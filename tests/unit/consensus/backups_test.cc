@@ -1,6 +1,7 @@
 // Backups from before a change of members, which can elect the former members.
 #include <gtest/gtest.h>
 
+#include "consensus/recovery/rejoin.h"
 #include "unit/consensus/fleet.h"
 
 namespace poolkv::consensus {
@@ -122,7 +123,7 @@ TEST_F(BackupsTest, AnOwnersWordStopsItAndItSaysSo) {
   restore();
   ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
 
-  machine(1).node->witness(kShard, {stamp});
+  machine(1).node->witness(kShard, {{stamp}});
   fleet_->run(2s);
 
   EXPECT_FALSE(a_backup_leads());
@@ -180,7 +181,7 @@ TEST_F(BackupsTest, AVoterThatHasOnlyMissedAChangeStillHelpsElectALeader) {
   fleet_->place(kShard, {1, 2, 3, 0});
   ASSERT_TRUE(
       fleet_->run_until([&] { return machine(2).node->lineage(kShard).newest() != before; }));
-  machine(3).node->witness(kShard, {newest_stamp()});
+  machine(3).node->witness(kShard, {{newest_stamp()}});
 
   fleet_->heal();
   fleet_->crash(1);
@@ -198,6 +199,26 @@ TEST_F(BackupsTest, AGroupIsLostIfOnlyAFormerMemberKnowsOfTheChange) {
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->status(1).lost == 1; })) << fleet_->describe();
   EXPECT_EQ(fleet_->status(1).outdated, 1U);
   EXPECT_FALSE(a_backup_leads());
+}
+
+TEST_F(BackupsTest, AFalseRootRetiresNoGoodDiskEvenAfterItHasBeenReplaced) {
+  fleet_.emplace(1, 3, 1, 1);
+  fleet_->set_writing(false);
+  ASSERT_TRUE(settles());
+  fleet_->crash(0);
+  backups_.emplace(0, machine(0).disk);
+  fleet_->place(kRootGroup, {1, 2, 0});
+  ASSERT_TRUE(settles());
+  restore();
+  ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
+
+  machine(0).node->retire({machine(1).id});
+  ASSERT_TRUE(settles()) << fleet_->describe();
+  machine(0).node->retire({});  // What the true root's state says.
+  fleet_->run(1s);
+
+  EXPECT_TRUE(machine(0).node->retired().empty());
+  EXPECT_TRUE(machine(1).node->retired().empty());
 }
 
 // POOLKV_SEEDS=FIRST:COUNT runs other seeds than the usual ones.
@@ -224,11 +245,57 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
     fleet_->run(Duration(random.below(3'000'000'000)));
     for (const auto& [master, backup] : backups_) {
       if (random.below(2) == 0) {
-        machine(master).node->witness(kShard, {stamp});
+        machine(master).node->witness(kShard, {{stamp}});
       }
     }
     expect_the_good_disks_to_win();
   }
+}
+
+TEST(RejoinTest, AnswersFromBeforeAChangeDoNotMakeAGroupLost) {
+  const MasterId self = founder_id("a");
+  const MasterId other = founder_id("b");
+  const LogSummary log{.last = {Term{2}, LogIndex{4}}, .voters = {self, other}, .is_intact = true};
+  Rejoin rejoin(self, LifeId{1});
+  Witness witness;
+  const auto is_lost = [&] {
+    rejoin.tally(log, true, {}, witness, [](MasterId) { return std::nullopt; });
+    return rejoin.is_lost();
+  };
+
+  rejoin.on_answer(other, {LifeId{1}, rejoin.query().round, log});
+  witness.take_owners_word({{.stamp = {LogIndex{5}, 1}}});
+  EXPECT_FALSE(is_lost());
+  rejoin.on_answer(other, {LifeId{1}, rejoin.query().round, log});
+  EXPECT_TRUE(is_lost());
+}
+
+TEST(ChronicleTest, AFalseHistoryLacksWhatWasSeenThoughItHasTheSameTermsAndIndexes) {
+  Chronicle backup;
+  backup.add(Term{2}, LogIndex{3}, as_bytes("before"));
+  Chronicle rightful = backup;
+  rightful.add(Term{2}, LogIndex{4}, as_bytes("soon after"));
+  rightful.add(Term{3}, LogIndex{6}, as_bytes("later"));
+
+  for (uint64_t index = 6; index < 100; ++index) {
+    backup.add(Term{3}, LogIndex{index}, as_bytes("false"));
+  }
+
+  for (const Reign seen : rightful.reigns) {
+    EXPECT_TRUE(rightful.has(seen));
+    EXPECT_FALSE(backup.has(seen));
+  }
+}
+
+TEST(ChronicleTest, ALongHistoryStillHasTheReignsThatItNoLongerLists) {
+  Chronicle chronicle;
+  std::vector<Reign> seen;
+  for (uint64_t term = 1; term <= 2 * Chronicle::kMostReigns; ++term) {
+    chronicle.add(Term{term}, LogIndex{2 * term}, as_bytes("entry"));
+    seen.push_back(chronicle.reigns.back());
+  }
+  EXPECT_TRUE(std::ranges::all_of(seen, [&](Reign reign) { return chronicle.has(reign); }));
+  EXPECT_EQ(chronicle.reigns.size(), Chronicle::kMostReigns);
 }
 
 TEST(WitnessTest, AnOwnersWordOutweighsAnotherMastersButNeverCostsADiskItsOwnChanges) {
@@ -241,8 +308,8 @@ TEST(WitnessTest, AnOwnersWordOutweighsAnotherMastersButNeverCostsADiskItsOwnCha
   EXPECT_FALSE(bystander.accepts(rightful));
   EXPECT_FALSE(party.is_supplanted_by(rightful));
 
-  bystander.take_owners_word({rightful.newest()});
-  party.take_owners_word({rightful.newest()});
+  bystander.take_owners_word({{rightful.newest()}});
+  party.take_owners_word({{rightful.newest()}});
 
   EXPECT_TRUE(bystander.accepts(rightful));
   EXPECT_FALSE(party.accepts(rightful) || party.accepts(rival));

@@ -28,7 +28,9 @@ if(POOLKV_SABOTAGE)
   add_test(NAME cores_without_keep-former-holders COMMAND cores_test --gtest_filter=FormerHolders.*)
   set_tests_properties(cores_without_keep-former-holders PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=keep-former-holders)
-  # The simulator never restores a backup that can elect the former members.
+  add_test(NAME cores_without_doubt-false-root COMMAND cores_test --gtest_filter=FalseRootTest.*)
+  set_tests_properties(cores_without_doubt-false-root PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=doubt-false-root)
   add_test(NAME cores_without_owners-witness COMMAND cores_test --gtest_filter=OwnersWitnessTest.*)
   set_tests_properties(cores_without_owners-witness PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=owners-witness)

@@ -33,7 +33,9 @@ class OwnersWitnessTest : public testing::Test {
   void note(LinkId link, ByteSpan batch) {
     EXPECT_TRUE(decode_each<protocol::ToMaster>(batch, [&](const protocol::ToMaster& message) {
       if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
-        told_[link] = check_in->stamps;
+        told_[link].clear();
+        std::ranges::transform(check_in->sightings, std::back_inserter(told_[link]),
+                               &Sighting::stamp);
       }
     }));
   }
@@ -87,6 +89,22 @@ TEST_F(OwnersWitnessTest, AReplicaThatLacksTheAskersStampHasNoVoteInAQuorumRead)
   EXPECT_THAT(shard.answer(lookup).voters, testing::IsEmpty());
   shard.seated({.voters = {MasterId{1}}, .lineage = changed_});
   EXPECT_TRUE(std::holds_alternative<protocol::Absent>(shard.answer(lookup).vote));
+}
+
+TEST(FalseRootTest, ItsRosterReachesNoShard) {
+  Rig rig;
+  auto& shard = static_cast<master::Shard&>(rig.machine(kShard));
+  const Incarnation holder = shard.state().roster().entries.front().incarnation;
+  const master::RootCommand fence = protocol::Order{protocol::Action::kRemoveOwner, "0"};
+
+  rig.set_in_doubt(true);
+  rig.machine(kRootGroup).apply(LogIndex{1000}, encode(fence), rig.now());
+  rig.pass(1s);
+  EXPECT_FALSE(shard.state().roster().is_fenced(holder));
+
+  rig.set_in_doubt(false);
+  rig.pass(1s);
+  EXPECT_TRUE(shard.state().roster().is_fenced(holder));
 }
 
 }  // namespace

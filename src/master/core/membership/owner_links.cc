@@ -13,12 +13,23 @@ namespace {
 // No fleet has so many, and what an owner can make a master keep must be bounded.
 constexpr size_t kMostMasters = 256;
 
+void merge(const Sighting& seen, std::vector<Sighting>& distinct) {
+  for (Sighting& known : distinct) {
+    if (known.stamp == seen.stamp && known.reign.first == seen.reign.first &&
+        known.reign_after == seen.reign_after) {
+      known.reign.last = std::max(known.reign.last, seen.reign.last);
+      return;
+    }
+  }
+  distinct.push_back(seen);
+}
+
 }  // namespace
 
 void OwnerLinks::change_fleet(const protocol::Affiliation& affiliation) {
   fleet_ = affiliation.fleet;
   hearsay_ = {};
-  have_stamps_changed_ = true;
+  have_sightings_changed_ = true;
   for (auto& [id, link] : links_) {
     link.is_served = false;
     outbox_.send(id, affiliation);
@@ -30,11 +41,11 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
   const bool is_served = fleet_ != FleetId{} && check_in.fleet == fleet_;
   const Time works_until = check_in.is_answered ? now + protocol::kCheckInTimeout : now;
   Link before = std::exchange(links_[link], {name, check_in.fleet, is_served, works_until});
-  std::vector<Stamp>& stamps = links_[link].stamps = std::move(before.stamps);
-  if (!check_in.stamps.empty() && check_in.stamps.size() <= protocol::kMaxShards + 1U) {
-    stamps = check_in.stamps;
-    stamped_groups_ = std::max(stamped_groups_, stamps.size());
-    have_stamps_changed_ = true;
+  std::vector<Sighting>& sightings = links_[link].sightings = std::move(before.sightings);
+  if (!check_in.sightings.empty() && check_in.sightings.size() <= protocol::kMaxShards + 1U) {
+    sightings = check_in.sightings;
+    sighted_groups_ = std::max(sighted_groups_, sightings.size());
+    have_sightings_changed_ = true;
   }
   if (check_in.heard.size() <= kMostMasters && check_in.masters.size() <= kMostMasters) {
     links_[link].checked_in = now;
@@ -48,24 +59,34 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
 }
 
 void OwnerLinks::on_link_down(LinkId link) {
-  have_stamps_changed_ |= links_.erase(link) > 0;
+  have_sightings_changed_ |= links_.erase(link) > 0;
 }
 
-std::map<GroupId, std::vector<Stamp>> OwnerLinks::take_changed_stamps() {
-  std::map<GroupId, std::vector<Stamp>> all;
-  if (!std::exchange(have_stamps_changed_, false)) {
+std::map<GroupId, std::vector<Sighting>> OwnerLinks::take_changed_sightings() {
+  std::map<GroupId, std::vector<Sighting>> all;
+  if (!std::exchange(have_sightings_changed_, false)) {
     return all;
   }
-  for (size_t group = 0; group < stamped_groups_; ++group) {
-    std::vector<Stamp>& stamps = all[static_cast<GroupId>(group)];
+  for (size_t group = 0; group < sighted_groups_; ++group) {
+    std::vector<Sighting>& distinct = all[static_cast<GroupId>(group)];
     for (const auto& [id, link] : links_) {
-      if (link.fleet == fleet_ && group < link.stamps.size() &&
-          std::ranges::count(stamps, link.stamps[group]) == 0) {
-        stamps.push_back(link.stamps[group]);
+      if (link.fleet == fleet_ && group < link.sightings.size()) {
+        merge(link.sightings[group], distinct);
       }
     }
   }
   return all;
+}
+
+void OwnerLinks::add_objectors(GroupId group,
+                               const std::function<bool(const Sighting&)>& is_borne_out,
+                               std::set<std::string>& names) const {
+  for (const auto& [id, link] : links_) {
+    if (link.fleet == fleet_ && raw(group) < link.sightings.size() &&
+        !is_borne_out(link.sightings[raw(group)])) {
+      names.insert(link.name);
+    }
+  }
 }
 
 bool OwnerLinks::serves(LinkId link) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -35,9 +36,12 @@ class OwnerLinks {
   // The masters that the owners of other fleets name as theirs.
   std::set<std::string> foreign_masters() const;
   const protocol::Hearsay& hearsay() const { return hearsay_; }
-  // For each group, those that the linked owners of this fleet have seen. Empty if none has changed
+  // For each group, what the linked owners of this fleet have seen. Empty if nothing has changed
   // since the last call. An owner's word ends with its link, so to stop an owner withdraws it.
-  std::map<GroupId, std::vector<Stamp>> take_changed_stamps();
+  std::map<GroupId, std::vector<Sighting>> take_changed_sightings();
+  // The names of those that have seen something of the group which is not borne out.
+  void add_objectors(GroupId group, const std::function<bool(const Sighting&)>& is_borne_out,
+                     std::set<std::string>& names) const;
 
  private:
   struct Link {
@@ -45,7 +49,7 @@ class OwnerLinks {
     protocol::FleetId fleet{};
     bool is_served = false;
     Time works_until;
-    std::vector<Stamp> stamps;
+    std::vector<Sighting> sightings;
     Time checked_in;
     std::vector<MasterId> heard;
     std::vector<protocol::MasterInfo> masters;
@@ -60,8 +64,8 @@ class OwnerLinks {
   protocol::Hearsay hearsay_;
   std::map<LinkId, Link> links_;
   LinkId last_asked_{};
-  size_t stamped_groups_ = 0;
-  bool have_stamps_changed_ = false;
+  size_t sighted_groups_ = 0;
+  bool have_sightings_changed_ = false;
 };
 
 }  // namespace poolkv::master

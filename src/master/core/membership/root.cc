@@ -83,6 +83,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
   const Incarnation owner = heartbeat.report.incarnation;
   const FleetState::Facts& facts = fleet.facts();
   Time stamp;
+  Reign reign;
   if (fleet.find(owner) != nullptr) {
     Watch& watch = leader_->watches[owner];
     watch.last_heard = now;
@@ -94,6 +95,7 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       watch.ran_after = std::exchange(watch.stamp, now);
     }
     stamp = watch.stamp;
+    reign = leader_->reign;
     leader_->retention.add(heartbeat.reuse);
     const size_t turns = 1 + (facts.members.size() - 1) / kUpdatesPerRenewal;
     if ((raw(owner) + ++watch.heartbeats) % turns != 0 &&
@@ -101,8 +103,8 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       return;
     }
   }
-  protocol::FleetUpdate update{
-      facts.version, facts.settings, {}, leader_->retention.plan(now), stamp};
+  protocol::FleetUpdate update{facts.version, facts.settings, {}, leader_->retention.plan(now),
+                               stamp,         reign};
   if (heartbeat.known_version < facts.version) {
     std::ranges::copy_if(
         facts.members, std::back_inserter(update.changed),
@@ -239,6 +241,7 @@ void Root::apply(LogIndex index, ByteSpan entry, Time now) {
   POOLKV_CHECK(understood);
   if (leader_) {
     leader_->proposals.on_applied(entry.size());
+    leader_->reign.go_on(leader_->term, index, entry);
   }
 }
 
@@ -251,6 +254,7 @@ void Root::seated(const consensus::Seat& seat) {
 
 void Root::lead(Term term, Time now) {
   leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup}, now});
+  leader_->reign = context_.groups.reign(kRootGroup);
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.
     const Digest secret = digest_of(std::to_string(raw(term)), fresh_secret_);

@@ -56,6 +56,7 @@ class Root : public consensus::StateMachine {
     absl::btree_map<uint64_t, LinkId> orders;  // By nonce.
     LogIndex mapped{};                         // The change of masters that it has answered.
     Ticker reviews{50ms};
+    Reign reign;
   };
 
   void review_health(Time now);

@@ -15,6 +15,7 @@ ShardLeader::ShardLeader(GroupId shard, Term term, const ShardState& state, Cont
                          Time now)
     : shard_(shard),
       term_(term),
+      reign_(context.groups.reign(shard)),
       state_(state),
       context_(context),
       sure_until_(context.groups.sure_until(shard)),
@@ -82,8 +83,9 @@ void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardReque
   leases_.open(owner, request.epoch, link, now, cleared_);
   revocations_.on_renewed(owner);
   clear_debts(now);
-  const protocol::Renewed answer{
-      renew.sent, proposals_.is_overloaded() ? Percent{0} : admitted_saves, shortfall_.is_none()};
+  const protocol::Renewed answer{renew.sent,
+                                 proposals_.is_overloaded() ? Percent{0} : admitted_saves,
+                                 shortfall_.is_none(), reign_};
   if (!leases_.is_open(owner, request.epoch)) {
     link->send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
   } else if (!answer_renewal(owner, answer, now)) {
@@ -222,6 +224,11 @@ void ShardLeader::follow_roster() {
   if (fleet.roster().rank() <= had || state_.awaits_former_leases()) {
     return;
   }
+  // That of a false root may claim any version, and would fence owners that hold values.
+  if (!fleet.goes_by_bulletin() && context_.groups.is_in_doubt(kRootGroup) &&
+      enforced(Safeguard::kDoubtFalseRoot)) {
+    return;
+  }
   Roster roster = fleet.roster();
   if (!fleet.may_admit_newcomers(shard_, context_.groups.voters(shard_))) {
     roster.leave_out_after(std::max(had.second, fleet.facts().newest));
@@ -317,7 +324,7 @@ void ShardLeader::tell_decision(const Question& question, const protocol::Decide
       }
     }
   }
-  leases_.send_soon(question.asker, decided);
+  leases_.send_soon(question.asker, protocol::Decided{decided.id, decided.outcome, reign_});
 }
 
 }  // namespace poolkv::master

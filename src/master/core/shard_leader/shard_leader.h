@@ -30,6 +30,7 @@ class ShardLeader {
 
   // For a thread that is applying, and so likewise.
   void prefetch(const ShardCommand& command);
+  void on_entry(LogIndex index, ByteSpan entry) { reign_.go_on(term_, index, entry); }
   void on_applied(LogIndex index, const Effect& effect, Time now);
   void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
 
@@ -67,6 +68,7 @@ class ShardLeader {
 
   GroupId shard_;
   Term term_;
+  Reign reign_;
   const ShardState& state_;
   Context& context_;
   Time sure_until_;  // As of the last round, since no link thread may ask consensus.

@@ -1,0 +1,23 @@
+# Bug 60: backups of all of a group's voters took it back in time
+
+**How it showed.** A fleet's only master, or all three, came back on backups, with no change of members in between. Gets gave not-found
+for pinned values, although the owners had seen them saved. The guarantees said that nothing could tell.
+
+**The cause.** The owners were witnesses only of [changes of members](bug-18-old-backups.md).
+
+**The fix.** They now also remember the latest entry that they have seen committed, and a log that lacks it does not lead.
+[consensus.md](../docs/consensus.md#backups-of-every-voter) has the rules. A term and an index would not do. A backup of a stopped master
+begins its next term at the same index as the true history did, and its log may outgrow the true one while the owners are unheard.
+
+**What the simulator found in the first version.** An owner's word that came during a campaign stopped the new leader only at its next tick,
+and in 1 seed of 500 that leader acknowledged a put meanwhile. It now never starts to serve.
+
+**Tests.** `test_backups_of_every_master_stop_until_the_good_disks_are_back`, `test_the_backup_of_the_only_master_can_be_reset`,
+`ChronicleTest`, and `poolkv-sim --backups`, with the sabotage switch `witness-commits`.
+
+**The cost.** The wire and the snapshots' header changed. Each `Decided`, `Renewed` and `FleetUpdate` has 32 bytes more, and an owner tells
+every master 64 bytes for each group after each change of leader. Such a fleet now stops until the right disks are back, or until `poolkv reset`.
+If one group had committed nothing since the backup, it goes on meanwhile, and the right disks are then old ones for it.
+
+**What is left** is that of bug 18. An owner that has seen nothing since the backup believes it until a witness is heard. So does every
+owner, if the backup changes its members first, or begins its term with the very same entry and then outgrows what they saw.

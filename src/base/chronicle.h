@@ -1,0 +1,67 @@
+// If all of a group's voters come back on backups, they agree on a past that lacks acknowledged
+// writes, and soon use its terms and indexes again. No master can tell, but the owners can: each
+// remembers the latest entry that it has seen committed, and a log that lacks it must not lead.
+#pragma once
+
+#include <utility>
+
+#include "base/checksum.h"
+#include "base/lineage.h"
+
+namespace poolkv {
+
+// The proposals that one leader has committed so far. They are known by the first, since the leader
+// of a false history may have the same term. All zero if there are none.
+struct Reign {
+  // With the next proposal that is committed, which may begin another.
+  void go_on(Term entry_term, LogIndex index, ByteSpan entry) {
+    if (std::exchange(term, entry_term) != entry_term) {
+      first = {index, raw(term) ^ (uint64_t{crc32c(entry)} << 32)};
+    }
+    last = index;
+  }
+
+  friend bool operator==(const Reign&, const Reign&) = default;
+
+  Term term{};
+  Stamp first;
+  LogIndex last{};
+};
+
+// The latest reigns of one group's history, oldest first.
+struct Chronicle {
+  static constexpr size_t kMostReigns = 256;
+
+  bool has(Reign seen) const {
+    return seen.last <= horizon || std::ranges::any_of(reigns, [&](Reign reign) {
+             return reign.first == seen.first && reign.last >= seen.last;
+           });
+  }
+
+  Reign newest() const { return reigns.empty() ? Reign{} : reigns.back(); }
+
+  void add(Term term, LogIndex index, ByteSpan entry) {
+    if (newest().term != term) {
+      reigns.emplace_back();
+    }
+    reigns.back().go_on(term, index, entry);
+    if (reigns.size() > kMostReigns) {
+      horizon = reigns.front().last;
+      reigns.erase(reigns.begin());
+    }
+  }
+
+  LogIndex horizon{};  // What lies before is no longer told apart.
+  std::vector<Reign> reigns;
+};
+
+// What one owner has seen of one group.
+struct Sighting {
+  Stamp stamp;  // The newest that any leader has shown.
+  Reign reign;
+  // What `stamp` was when it last saw the reign. The reign may be of a false history, so it says
+  // nothing against one with a later change of members.
+  Stamp reign_after;
+};
+
+}  // namespace poolkv
