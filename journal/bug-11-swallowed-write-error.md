@@ -16,7 +16,7 @@ write-back once for each open file, so that call took the error, and the `fdatas
 | A small file's draft | A draft whose write had failed was used again. | Each draft is a new file. |
 | A new data folder | Its name was never synced. | It is, and so are those of new folders above it. |
 
-These four were found by reading, and have no test of their own.
+The last four were found by reading. Each has a case in `FileDiskTest`.
 
 **The test.** `test_a_snapshot_that_the_device_refused_never_replaces_the_good_one`, in tests/regressions/test_masters_disks.py, on
 ext4 in a store that fills up. It fails at 3b8f549.

@@ -1,11 +1,13 @@
 #include "consensus/storage/file_disk.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -87,6 +89,13 @@ class FileDiskTest : public testing::Test {
 
   Result<std::unique_ptr<FileDisk>> open(const std::string& name) {
     return FileDisk::open(folder_, name, {[] {}, [this](const Error&) { ++troubles_; }});
+  }
+
+  // In the place of the disk, so that the test chooses what stands for the manifest.
+  std::unique_ptr<FileLog> log_with_manifest(int file) {
+    disk_.reset();
+    const DiskEvents events{[] {}, [this](const Error&) { ++troubles_; }};
+    return std::make_unique<FileLog>(folder_, events, Fd(file), [] { return 0; });
   }
 
   Texts reopen() {
@@ -235,6 +244,44 @@ TEST_F(FileDiskTest, AFullDiskHoldsWritesUpAndLosesNone) {
   ASSERT_TRUE(syncs());
   EXPECT_TRUE(reopen() == Texts{large});
   EXPECT_EQ(read_snapshot(), Texts{"old"});
+}
+
+TEST_F(FileDiskTest, ARecordIsNotDurableUntilTheManifestHasIt) {
+  const Path manifest = folder_ / kManifestFile;
+  const int file = ::open(manifest.c_str(), O_RDONLY);
+  const auto log = log_with_manifest(file);
+
+  log->append(Bytes(3));
+  ASSERT_TRUE(eventually([&] { return troubles_ > 0; }));
+  EXPECT_EQ(log->durable(), 0);
+
+  ASSERT_EQ(dup2(open_for_writing(manifest)->get(), file), file);
+  EXPECT_TRUE(eventually([&] { return log->durable() == 3; }));
+}
+
+TEST_F(FileDiskTest, ASyncOfTheManifestThatFailsIsRepeated) {
+  const auto log = log_with_manifest(::open("/dev/null", O_WRONLY));  // It takes no sync.
+  log->append(Bytes(3));
+  EXPECT_TRUE(eventually([&] { return troubles_ >= 3; }));
+}
+
+TEST_F(FileDiskTest, ADraftThatWasLeftBehindIsNotUsedAgain) {
+  std::ofstream(folder_ / "failed") << "a write to this has failed";
+  fs::create_hard_link(folder_ / "failed", folder_ / "small-new");
+  ASSERT_TRUE(replace_file(folder_ / "small", as_bytes("content")));
+  EXPECT_FALSE(fs::equivalent(folder_ / "small", folder_ / "failed"));
+}
+
+TEST_F(FileDiskTest, TheNameOfANewFolderIsSyncedBeforeAnythingIsPutInIt) {
+  disk_.reset();
+  EXPECT_EXIT(
+      {
+        fail_every_call_of(SYS_fsync);
+        const auto disk = FileDisk::open(folder_ / "above" / "data", "m0", {});
+        std::fputs(disk.error().message.c_str(), stderr);
+        _exit(0);
+      },
+      testing::ExitedWithCode(0), "cannot sync the folder .*poolkv-disk-[0-9]+: ");
 }
 
 TEST_F(FileDiskTest, ASnapshotThatIsDamagedOrCutAnywhereIsNotBelieved) {
