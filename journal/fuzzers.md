@@ -24,7 +24,8 @@ fields, a master crashed after 615 random inputs. Without the inquest, a healthy
 
 ## What they found
 
-No crash, and no failure to serve. Three findings were the rig's own:
+No crash, and no failure to serve: in ten minutes of each under the sanitizers, and without them in 45,000 to 228,000 random inputs for each.
+Three findings were the rig's own:
 
 - It let a worker in before its owner had registered. A delete then named no writer, and the master closed the link. A daemon admits nobody until then.
 - It took the late answer to an erase for that of the next call.
