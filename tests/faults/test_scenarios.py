@@ -12,8 +12,8 @@ from faults.scenarios import SCENARIOS
 from network import cannot_run
 
 CORES_FOR_EACH = 3
-# A storm needs many rounds to be worth its time. `disaster` has one.
-SHORT = [name for name in SCENARIOS if "storm" not in name]
+# Storms need many rounds to be worth their time, so one stands for them all.
+SHORT = [name for name in SCENARIOS if "storm" not in name] + ["storm"]
 
 
 @pytest.fixture(scope="module")
