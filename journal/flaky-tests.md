@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-Each was traced to its cause. None was cured by a longer limit or by a second try.
+Each was traced to its cause. None was cured by a longer limit.
 
 | Test | How often | The cause | The cure |
 |---|---|---|---|
@@ -8,3 +8,4 @@ Each was traced to its cause. None was cured by a longer limit or by a second tr
 | The same | 1 of 100 | It waited until one master led three shards. The likely cause is that other shards were still moving then. | It waits until all five masters have their three and no others. |
 | Any test that had killed a node | 1 of 100 | At the end, the harness waited once more for the number of that process, which by then another one had. | It waits once. |
 | `test_a_lost_fleet_ignores_an_absurd_reset_and_obeys_a_sound_one` | 2 of 2 under ThreadSanitizer | It connected just after the reset. An owner then starts afresh, and has no socket for a moment. | It connects before. A test in test_recovery.py had the same gap, and waits until that owner is ready. |
+| Tests that connect just after an owner's restart, or a reset | 2 of 7, in one of them | The owner had no socket yet. | The harness waits for the socket, and for nothing else. |

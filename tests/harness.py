@@ -181,6 +181,17 @@ class Node:
             return bool(self.fetch("/readyz"))
         return False
 
+    def connect(self) -> poolkv.Client:
+        """An owner has no socket for a moment whenever it starts, or starts afresh."""
+        deadline = time.monotonic() + PATIENCE
+        while True:
+            try:
+                return poolkv.connect(self.socket, timeout=PATIENCE)
+            except poolkv.SystemFailure as error:
+                if "cannot connect" not in str(error) or time.monotonic() > deadline:
+                    raise
+            time.sleep(0.02)
+
     def terminate(self) -> None:
         os.kill(self.pid, signal.SIGTERM)
         self._await_end()
@@ -299,7 +310,7 @@ class Cluster:
         self.owners = [Node(entry, self.dir) for entry in nodes["owners"]]
 
     def connect(self, owner: int) -> poolkv.Client:
-        self._clients.append(poolkv.connect(self.owners[owner].socket, timeout=PATIENCE))
+        self._clients.append(self.owners[owner].connect())
         return self._clients[-1]
 
     def connect_to_all(self) -> list[poolkv.Client]:

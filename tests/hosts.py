@@ -74,7 +74,7 @@ class Hosts:
         return node
 
     def connect(self, owner: Node) -> poolkv.Client:
-        self._clients.append(poolkv.connect(owner.socket, timeout=PATIENCE))
+        self._clients.append(owner.connect())
         return self._clients[-1]
 
     def tool(self, masters: Masters, *arguments: object) -> subprocess.CompletedProcess[str]:
