@@ -4,6 +4,7 @@
 #pragma once
 
 #include <variant>
+#include <vector>
 
 #include "protocol/fleet.h"
 #include "protocol/value.h"
@@ -60,16 +61,21 @@ struct Verified {
   Incarnation sender{};
 };
 
+inline constexpr size_t kMostValuesInNote = 200;
+
 // From an owner that is stopping: may I count on your copies of the values that we share?
 struct Leaving {
   Incarnation sender{};
-  Time asked_at;  // By the sender's clock.
+  Time asked_at;                // By the sender's clock.
+  std::vector<WriteId> values;  // Some that you have not yet said that you hold.
 };
 
 // Yes: I will not go on the strength of anything that I have heard so far. A refusal is not sent.
 struct Staying {
   Incarnation sender{};
-  Time asked_at;  // That of the question.
+  Time asked_at;                // That of the question.
+  std::vector<WriteId> values;  // Those of the question that I hold together with you.
+  uint64_t damaged_copies = 0;  // When this grows, a value that I have named may be gone.
 };
 
 using PeerNote =

@@ -8,7 +8,20 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import BIN, KIB, MIB, PATIENCE, payload, put_eventually, read, running, wait_until
+from harness import (
+    BIN,
+    KIB,
+    MIB,
+    PATIENCE,
+    address_of,
+    back_door,
+    metric,
+    payload,
+    put_eventually,
+    read,
+    running,
+    wait_until,
+)
 from hosts import masters_at
 from network import dropping, throttled
 
@@ -141,6 +154,20 @@ def test_an_owner_stays_with_its_last_copies_while_it_is_cut_off_from_all_others
     assert leaver.exit_status() == 0
     leaver.restart()
     assert not lost(hosts, owners[1], values)
+
+
+def test_an_owner_stays_if_the_other_copy_has_gone_bad_while_the_masters_are_away(hosts):
+    leaver, other = owners = start_fleet(hosts, owners=2)
+    values = pin_values(hosts, owners)
+    view = hosts.connect(other).get("key 0", timeout=PATIENCE)
+    with dropping(*MASTERS_LINKS):
+        with view, back_door(other, address_of(view)) as write:
+            write(b"spoiled!")
+        wait_until(lambda: metric(other, "damaged_copies_total"), "the scrub has found it")
+        os.kill(leaver.pid, signal.SIGTERM)
+        wait_until(lambda: has_decided(leaver), "it has decided")
+    replace_as_they_end([leaver])
+    assert not lost(hosts, other, values)
 
 
 def test_an_owner_that_stood_still_does_not_take_its_fleet_for_gone(hosts):

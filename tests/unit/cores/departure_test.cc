@@ -1,4 +1,4 @@
-// Both owners of the rig hold its one value, and the first is the older.
+// The rig has one value, which its first and oldest owner holds together with another.
 #include <gtest/gtest.h>
 
 #include "unit/cores/rig.h"
@@ -6,8 +6,24 @@
 namespace poolkv {
 namespace {
 
+constexpr Duration kForEver = 1h;
+
 class Departures : public testing::Test {
  protected:
+  explicit Departures(size_t owners = Rig::kOwners) : rig_(owners) {}
+
+  const owner::Copy* saved_copy(size_t host) {
+    const auto& copies = rig_.owner(host).copies().by_slot();
+    const auto found = std::ranges::find(copies, owner::Role::kSaved, &owner::Copy::role);
+    return found != copies.end() && !found->ended ? &*found : nullptr;
+  }
+
+  void spoil(size_t host) {
+    rig_.fail_checks(host, 1);
+    rig_.call(host, protocol::Damaged{saved_copy(host)->slot});
+    ASSERT_EQ(saved_copy(host), nullptr);
+  }
+
   void stop(size_t host) {
     rig_.owner(host).leave();
     rig_.pass(2 * protocol::kRenewalInterval);
@@ -44,6 +60,78 @@ TEST_F(Departures, AnOwnerThatHasDecidedToGoAnswersNobody) {
   ASSERT_TRUE(goes(1));
   stop(0);
   EXPECT_FALSE(goes(0));
+}
+
+TEST_F(Departures, AHolderWhoseCopyIsBadDoesNotCount) {
+  rig_.set_full(true);  // So the record goes on naming it.
+  spoil(1);
+  stop(0);
+  EXPECT_FALSE(goes(0));
+}
+
+TEST_F(Departures, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
+  rig_.set_full(true);
+  stop(0);
+  ASSERT_EQ(rig_.owner(0).departure().last_copies(), 0);
+  spoil(1);
+  rig_.pass(2 * protocol::kRenewalInterval);
+  EXPECT_FALSE(goes(0));
+}
+
+TEST_F(Departures, AHolderIsAskedForMoreValuesThanOneNoteNames) {
+  for (uint64_t key = 1; key <= 2 * protocol::kMostValuesInNote; ++key) {
+    ASSERT_TRUE(rig_.put_and_get({key, key}));
+  }
+  stop(0);
+  EXPECT_TRUE(goes(0));
+}
+
+// The first owner never hears that the other copy has moved from its partner to the third owner.
+class DeparturesAfterAMove : public Departures {
+ protected:
+  DeparturesAfterAMove() : Departures(3) {}
+
+  void move_copy() {
+    rig_.set_latency(0, kForEver);
+    stop(partner_);
+    rig_.pass(1s);
+    ASSERT_NE(saved_copy(third_), nullptr);
+  }
+
+  const size_t partner_ = saved_copy(1) != nullptr ? 1 : 2;
+  const size_t third_ = 3 - partner_;
+};
+
+TEST_F(DeparturesAfterAMove, AFormerHolderDoesNotCount) {
+  move_copy();
+  stop(0);
+  EXPECT_FALSE(goes(0));
+}
+
+TEST_F(DeparturesAfterAMove, TheHoldersDoNotBothGoIfTheFormerHolderMissesTheNewsToo) {
+  rig_.set_latency(partner_, kForEver);
+  move_copy();
+  ASSERT_NE(saved_copy(partner_), nullptr);
+  stop(third_);
+  const bool has_third_gone = goes(third_);
+  stop(0);
+  EXPECT_FALSE(has_third_gone && goes(0));
+}
+
+TEST_F(DeparturesAfterAMove, AnOlderOwnerThatCannotGoHoldsUpNoneWithWhichItSharesNothing) {
+  rig_.set_latency(partner_, kForEver);
+  stop(partner_);
+  rig_.pass(1s);
+  stop(third_);
+  EXPECT_TRUE(goes(third_));
+}
+
+TEST_F(DeparturesAfterAMove, AnOwnerGoesOnceTheNewsHasCome) {
+  move_copy();
+  stop(0);
+  rig_.set_latency(0, 0s);
+  rig_.pass(2s);
+  EXPECT_TRUE(goes(0));
 }
 
 }  // namespace

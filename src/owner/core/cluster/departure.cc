@@ -8,6 +8,8 @@ namespace {
 
 // Notes may be slow or lost, but an owner that answered long ago may have died since.
 constexpr Duration kAnswerGoodFor = protocol::kSilentAfter;
+// So that the questions of a large pool neither hold the core up nor fill a link.
+constexpr size_t kSlotsPerRound = 32768;
 
 }  // namespace
 
@@ -20,23 +22,88 @@ void Departure::ask_others() {
   if (stage_ != Stage::kStopping) {
     return;
   }
-  for (const Incarnation other : fleet_.others_present()) {
-    fleet_.post(other, protocol::Leaving{context_.self, context_.now});
+  Questions questions = next_questions();
+  for (const auto& [partner, answered] : partners_) {
+    if (fleet_.is_present(partner)) {
+      ask(partner, questions[partner]);
+    }
   }
+}
+
+Departure::Questions Departure::next_questions() {
+  if (next_slot_ == copies_.slot_count()) {
+    next_slot_ = 0;
+    // To ask a former partner would only make it forget the answers that it has had.
+    std::erase_if(partners_, [](const auto& entry) { return !entry.second.is_named; });
+    for (auto& [incarnation, partner] : partners_) {
+      partner.is_named = false;
+    }
+  }
+  Questions questions;
+  const size_t end = std::min(copies_.slot_count(), next_slot_ + kSlotsPerRound);
+  for (; next_slot_ < end; ++next_slot_) {
+    const Copy& copy = copies_.by_slot()[next_slot_];
+    for (const Incarnation holder : protocol::named(copy.holders)) {
+      if (copy.role == Role::kSaved && !copy.ended && holder != context_.self) {
+        Partner& partner = partners_[holder];
+        partner.is_named = true;
+        if (!partner.values.contains(copy.value.id)) {
+          questions[holder].push_back(copy.value.id);
+        }
+      }
+    }
+  }
+  return questions;
+}
+
+// Even with no values, since only a recent answer counts.
+void Departure::ask(Incarnation partner, std::span<const WriteId> values) {
+  do {
+    const auto some = values.first(std::min(values.size(), protocol::kMostValuesInNote));
+    fleet_.post(partner,
+                protocol::Leaving{context_.self, context_.now, {some.begin(), some.end()}});
+    values = values.subspan(some.size());
+  } while (!values.empty());
 }
 
 // Of owners that stop together the oldest goes first, or each would undo the other's answers.
 void Departure::on_leaving(const protocol::Leaving& leaving) {
-  if (stage_ == Stage::kServing || (stage_ == Stage::kStopping && leaving.sender < context_.self)) {
-    last_answered_ = context_.now;
-    fleet_.post(leaving.sender, protocol::Staying{context_.self, leaving.asked_at});
+  const bool stays =
+      stage_ == Stage::kServing || (stage_ == Stage::kStopping && leaving.sender < context_.self);
+  if (!stays || leaving.values.size() > protocol::kMostValuesInNote) {
+    return;
   }
+  protocol::Staying staying{context_.self, leaving.asked_at, leaving.values,
+                            context_.counters.damaged_copies};
+  std::erase_if(staying.values, [&](WriteId value) { return !holds_with(leaving.sender, value); });
+  last_answered_ = context_.now;
+  fleet_.post(leaving.sender, staying);
+}
+
+// If the record here does not name the asker, it may be this owner that has missed a move. It could
+// then go too, on the word of a former holder that has missed it as well.
+bool Departure::holds_with(Incarnation asker, WriteId value) const {
+  const Copy* copy = copies_.peek(value);
+  return copy != nullptr && copy->whole &&
+         (awaits_record(*copy) ||
+          (copy->role == Role::kSaved && protocol::names(copy->holders, asker)));
 }
 
 void Departure::on_staying(const protocol::Staying& staying) {
-  if (fleet_.find(staying.sender) != nullptr && staying.asked_at <= context_.now) {
-    Time& asked_at = answers_[staying.sender];
-    asked_at = std::max(asked_at, staying.asked_at);
+  const auto found = partners_.find(staying.sender);
+  if (found == partners_.end() || staying.asked_at > context_.now ||
+      staying.damaged_copies < found->second.damaged_copies) {
+    return;
+  }
+  Partner& partner = found->second;
+  if (std::exchange(partner.damaged_copies, staying.damaged_copies) != staying.damaged_copies) {
+    partner.values.clear();
+  }
+  partner.asked_at = std::max(partner.asked_at, staying.asked_at);
+  for (const WriteId value : staying.values) {
+    if (copies_.peek(value) != nullptr) {
+      partner.values.insert(value);
+    }
   }
 }
 
@@ -63,23 +130,27 @@ size_t Departure::last_copies() const {
                                [&](const Copy& copy) { return may_be_last(copy); });
 }
 
-bool Departure::may_be_last(const Copy& copy) const {
-  if (copy.ended) {
-    return false;
-  }
-  const auto holders = protocol::named(copy.holders);
-  if (copy.role == Role::kPending) {
-    // Another's put or a repair may be committed with this copy before this owner hears of it.
-    return copy.value.id.writer != context_.self || !holders.empty();
-  }
-  return copy.role == Role::kSaved &&
-         std::ranges::none_of(holders, [&](Incarnation holder) { return can_count_on(holder); });
+// Another's put or a repair may be committed with this copy before this owner hears of it.
+bool Departure::awaits_record(const Copy& copy) const {
+  return copy.role == Role::kPending &&
+         (copy.value.id.writer != context_.self || !protocol::named(copy.holders).empty());
 }
 
-bool Departure::can_count_on(Incarnation holder) const {
-  const auto answer = answers_.find(holder);
-  return answer != answers_.end() && answer->second > last_answered_ &&
-         context_.now < answer->second + kAnswerGoodFor && fleet_.find(holder) != nullptr;
+bool Departure::may_be_last(const Copy& copy) const {
+  const auto has_it = [&](Incarnation holder) { return can_count_on(holder, copy.value.id); };
+  const bool is_only_here =
+      copy.role == Role::kSaved && std::ranges::none_of(protocol::named(copy.holders), has_it);
+  return !copy.ended && (awaits_record(copy) || is_only_here);
+}
+
+bool Departure::can_count_on(Incarnation holder, WriteId value) const {
+  const auto found = partners_.find(holder);
+  if (found == partners_.end() || fleet_.find(holder) == nullptr) {
+    return false;
+  }
+  const Partner& partner = found->second;
+  return partner.asked_at > last_answered_ && context_.now < partner.asked_at + kAnswerGoodFor &&
+         partner.values.contains(value);
 }
 
 }  // namespace poolkv::owner

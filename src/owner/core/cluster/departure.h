@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 
 #include "owner/core/cluster/fleet.h"
@@ -8,8 +10,9 @@
 namespace poolkv::owner {
 
 // When an owner that has been told to stop may go: only once, for each value that is saved here,
-// another holder has itself answered that it is still there. The roster cannot say that, since the
-// masters may be away, and silence never says that a value is not wanted any more.
+// another holder has itself answered that it has that value and is still there. Neither the roster
+// nor the value's record can say that, since the masters may be away, and silence never says that a
+// value is not wanted any more.
 //
 // An owner that answers forgets the answers that it has had. So in a chain of owners that count on
 // each other, each has asked later than the one before, and the chain cannot be a circle.
@@ -35,15 +38,29 @@ class Departure {
  private:
   enum class Stage : uint8_t { kServing, kStopping, kGone };
 
+  // Another holder of values that are saved here, and what it has answered.
+  struct Partner {
+    Time asked_at;
+    absl::flat_hash_set<WriteId> values;
+    uint64_t damaged_copies = 0;
+    bool is_named = false;  // By some copy, in this lap over the slots.
+  };
+  using Questions = std::map<Incarnation, std::vector<WriteId>>;
+
+  Questions next_questions();
+  void ask(Incarnation partner, std::span<const WriteId> values);
+  bool holds_with(Incarnation asker, WriteId value) const;
+  bool awaits_record(const Copy& copy) const;
   bool may_be_last(const Copy& copy) const;
-  bool can_count_on(Incarnation holder) const;
+  bool can_count_on(Incarnation holder, WriteId value) const;
 
   const Context& context_;
   Fleet& fleet_;
   const Copies& copies_;
   Stage stage_ = Stage::kServing;
   Time last_answered_;
-  std::map<Incarnation, Time> answers_;  // With when each was asked for.
+  std::map<Incarnation, Partner> partners_;
+  size_t next_slot_ = 0;
 };
 
 }  // namespace poolkv::owner

@@ -62,14 +62,9 @@ bool Fleet::is_live(Incarnation owner) const {
   return member != nullptr && member->state == OwnerState::kLive;
 }
 
-std::vector<Incarnation> Fleet::others_present() const {
-  std::vector<Incarnation> others;
-  for (const auto& [incarnation, member] : members_) {
-    if (incarnation != context_.self && member.state != OwnerState::kSilent) {
-      others.push_back(incarnation);
-    }
-  }
-  return others;
+bool Fleet::is_present(Incarnation owner) const {
+  const Member* member = find(owner);
+  return member != nullptr && member->state != OwnerState::kSilent;
 }
 
 void Fleet::suspect(Incarnation owner, Duration span) {

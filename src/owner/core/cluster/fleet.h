@@ -34,8 +34,8 @@ class Fleet {
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
   bool is_live(Incarnation owner) const;
-  // The other owners that are live or draining.
-  std::vector<Incarnation> others_present() const;
+  // Whether it is live or draining.
+  bool is_present(Incarnation owner) const;
   size_t live_machines() const { return live_machines_; }
   // In order of incarnation.
   std::span<const Incarnation> live_owners() const { return live_owners_; }
