@@ -31,7 +31,6 @@ That costs two new notes between owners, and a second signal for a fleet's last 
 `--drain-timeout` of zero, an owner waits up to 200 ms to ask.
 
 The fault harness healed overlapping faults one by one, and so could wait for such an owner's end while the fault that kept it went on. Where there are other
-faults, and the owner has logged that it stays, the harness now gives the second signal. Its pool counted as lost already.
+faults of daemons or of the network, and the owner has logged that it stays, the harness now gives the second signal. Its pool counted as lost already.
 
-**What it rests on.** An answer speaks for an owner, and not for each of its copies. The asker takes a value's holders from the last record that it was
-sent, and the holder that answered may die the next moment, as any may.
+At first an answer spoke for an owner, and not for each of its copies. That was [bug 64](bug-64-an-answer-for-no-copy.md).

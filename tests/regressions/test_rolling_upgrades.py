@@ -1,4 +1,4 @@
-"""Bugs 2, 3 and 57: no owner stops too soon, whether by `/readyz`, `poolkv wait` or by itself."""
+"""Bugs 2, 3, 57 and 64: no owner stops too soon, by `/readyz`, by `poolkv wait` or by itself."""
 
 import os
 import signal

@@ -138,6 +138,7 @@ class Cluster:
         """Either the address is led to the new host, as when a name in the DNS is moved, or the
         new host has another. The other masters' configurations stay as they are."""
         new = self.spare_master(old.name)
+        old.disk.was_damaged = new.disk.was_damaged = True
         if not (keeps_address and self.network.divert(self.address_of(old), new.address)):
             self._addresses[new.name] = new.address
         self.masters[self.masters.index(old)] = new
@@ -186,11 +187,13 @@ class Cluster:
         wait_for("every group to have a leader", complaint)
 
     def recover_if_asked(self):
-        """Only as the status asks, and only if every master runs. Then the disks that it names have
-        been wiped or replaced, and are gone for good."""
+        """Only as the status asks, and only if every master runs. A sound disk is never given up,
+        so a group that cannot go on without that order fails the run."""
         if all(master.page("/healthz") is not None for master in self.masters):
             problems = str((self.tool.status() or {}).get("problems"))
-            if advice := re.search(r"`poolkv (recover --without \S+)`", problems):
+            advice = re.search(r"`poolkv (recover --without (\S+))`", problems)
+            sound = {each.name for each in self.masters if not each.disk.was_damaged}
+            if advice and sound.isdisjoint(advice[2].split(",")):
                 self.tool.order(*advice[1].split(), *self.without_owners(), "--timeout", "10s")
 
     def without_owners(self) -> list[str]:

@@ -10,6 +10,7 @@ from faults.record import audit
 from faults.record.tool import wait_for
 
 STAYING = "staying beyond the --drain-timeout"
+CANNOT_KEEP_AN_OWNER = ("kill_worker", "stop_worker", "terminate_owner")
 
 
 @contextlib.contextmanager
@@ -67,7 +68,8 @@ def terminate(rig: Rig, victim):
         yield [victim]
 
         def complaint():
-            if len(rig.faults_in_force) > 1 and victim.times_logged(STAYING) > said_before:
+            others = [name for name in rig.faults_in_force if name not in CANNOT_KEEP_AN_OWNER]
+            if others and victim.times_logged(STAYING) > said_before:
                 victim.insist()
                 return None
             return not victim.has_exited and "it still runs"
