@@ -135,6 +135,7 @@ def test_a_removed_owner_is_told_and_stops(start_cluster):
     wait_until(cluster.owners[2].died_by_itself, "it stops")
     cluster.owners[2].kill()
     assert "fenced" in (cluster.dir / "o2.log").read_text()
+    assert owner_named(cluster, "o2")["state"] in ("removing", "removed")
     wait_until(lambda: owner_named(cluster, "o2")["state"] == "removed", "every shard says so")
 
 
