@@ -43,6 +43,8 @@ device, a write after an abort became part of the value of the next worker to fi
 
 **Tried first.** Punching a hole in the room before it goes to another writer, so that it gets fresh pages. In small pages that worked. In a
 huge page it did not: the kernel cannot split one that is pinned, so it only zeroed the range, and the late write still landed there.
+Nor could a hole help after a commit, in pages of any size: if a slot lies in the pool, the pages that the device has pinned are the saved value.
+Only a copy parts the two, and nothing tells a process reliably whether a page is pinned, so every commit must make one.
 
 **Fix.** No pool page is ever writable at an address that the caller knows. A slot's buffer is fresh private memory, and its commit is the copy that
 a `put` makes. The kernel keeps pinned pages from everybody else. A closed client can no longer write to the pool at all, so the owner's
@@ -60,6 +62,20 @@ use `save`, which is unchanged. From Python, with a load of 56 on 32 cores, medi
 | In slots of 2 MiB | 20, 20 ms | 25, 26 ms |
 | In slots of 256 KiB | 29, 34 ms | 60, 65 ms |
 | `put_many` of 2 MiB each | 15, 17 ms | 14, 16 ms |
+
+## A slot that was kept still took room twice
+
+**How it showed.** In a full pool, the commit of a slot under a live array was refused, though its room had been reserved. And since
+[a hash of a slot keeps it too](bug-28-released-memoryviews.md#an-extension-that-keeps-a-bare-address), a worker that hashed its slots, committed them and kept
+them in a list ran over its budget.
+
+**Cause.** A kept slot still committed a copy in other room, as it had to while its buffer lay in the pool. Its own room stayed empty and reserved.
+
+**Fix.** It commits its own room, and keeps only its buffer. The owner no longer lets any worker reserve a second third of the pool.
+
+**Tests.** `test_a_slot_under_a_live_array_needs_no_room_but_its_own` and `test_slots_that_were_hashed_count_for_nothing_once_committed`. Both fail at 24c22cd.
+
+**Cost.** In C++ a kept slot can no longer be committed a second time. Buffers that are kept after their commits are bounded only by their number.
 
 ## Why a view is not verified
 

@@ -35,6 +35,7 @@ So did one that asked with the flags by which the binding knew its own calls.
 exists, which answers the objection above. Beyond 1,024 such mappings, and for a slot, the object keeps its share instead. The binding now knows its own calls by the address of their `Py_buffer`.
 
 **Test.** `test_an_extension_that_keeps_only_the_view_sees_no_recycled_bytes`, which fails at d6e4290.
+At first an empty value, which has no page to map, kept its lease once it had been hashed: `test_a_released_view_of_nothing_holds_no_lease_for_having_been_hashed`.
 
 **What stays.** An extension that keeps not even the view has a pointer to a freed object, as it would with `bytes`. That faults until 64 GiB more have been mapped.
 

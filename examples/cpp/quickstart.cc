@@ -1,4 +1,4 @@
-// Writes a chain of blocks in place through one owner, and restores it through another.
+// Writes a chain of blocks through one owner, and restores it through another.
 #include <poolkv/client.h>
 
 #include <algorithm>

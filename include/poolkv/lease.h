@@ -50,22 +50,23 @@ class POOLKV_API Slot {
   Slot& operator=(Slot&& other) noexcept;
   ~Slot();
 
-  MutableByteSpan buffer() const { return attachment_ ? buffer_ : MutableByteSpan(); }
+  MutableByteSpan buffer() const { return pages_ ? buffer_ : MutableByteSpan(); }
 
   // Returns once the value is saved. Whatever the result, the buffer is no longer the caller's,
   // and to touch it faults.
   Result<> commit(PutOptions options = {}, Timeout timeout = kDefaultTimeout);
-  // For a buffer that something may go on writing to. From now on a commit takes other room,
-  // which does not count against the budget, and the slot and its buffer stay the caller's.
+  // For a buffer that something may go on writing to. It then outlasts the commit, and is the
+  // caller's until the slot is destroyed.
   void keep_after_commit() { is_kept_ = true; }
 
  private:
   friend class client::Attachment;
   Slot() = default;
 
-  client::AttachmentHandle attachment_;
-  MutableByteSpan buffer_;  // A mapping of its own.
-  ByteSpan in_pool_;        // Its room, read-only.
+  client::AttachmentHandle attachment_;  // For as long as it has its room.
+  std::shared_ptr<void> pages_;          // Its end unmaps the buffer.
+  MutableByteSpan buffer_;
+  ByteSpan in_pool_;  // Its room, read-only.
   uint32_t slot_ = 0;
   uint16_t segment_ = 0;
   bool is_kept_ = false;

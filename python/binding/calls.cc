@@ -130,7 +130,7 @@ void bind_single_keys(nb::class_<Calls>& calls) {
 
 A value with `pin` is never evicted. `if_absent` leaves a value that is there.)");
   calls.def("reserve", &reserve, "key"_a, "size"_a, timeout_argument(),
-            "A Slot of `size` bytes, to be filled in place and committed.");
+            "A Slot of `size` bytes, to be filled and committed.");
   calls.def("get", &Calls::get, "key"_a, timeout_argument(),
             "A View of the key's value, or None if it has none.");
   calls.def("delete", &with_key<&Client::delete_>, "key"_a, timeout_argument(),

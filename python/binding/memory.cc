@@ -70,6 +70,9 @@ void Memory::release() {
 // numpy.ndarray(buffer=...) and an __array_interface__ release the buffer at once, and keep the
 // address and the object that they were given. Any extension may do the same.
 ByteSpan Memory::bytes_for_a_stranger(int flags) {
+  if (bytes_.empty()) {
+    return bytes_;
+  }
   const bool may_fault = asks_only_to_read(flags) && !writable_ && !kept_for_consumers_;
   if (may_fault && (window_ || open_window())) {
     return window_->bytes();
@@ -80,7 +83,7 @@ ByteSpan Memory::bytes_for_a_stranger(int flags) {
 
 bool Memory::open_window() {
   void* const held = lease().get();
-  window_ = bytes_.empty() ? nullptr : Window::open(bytes_);
+  window_ = Window::open(bytes_);
   if (window_) {
     lease_ = {held, [inner = lease_, window = window_](void* /*held*/) { window->close(); }};
   }
@@ -116,7 +119,8 @@ nb::object Memory::to_dlpack(const nb::kwargs& options) const {
 
 void bind_memory(nb::module_& module) {
   check_memoryviews();
-  nb::class_<Memory>(module, "Memory", "Bytes in the pool, for the buffer protocol and DLPack.",
+  nb::class_<Memory>(module, "Memory",
+                     "The bytes of a view or a slot, for the buffer protocol and DLPack.",
                      nb::type_slots(kBufferSlots))
       .def("__len__", &Memory::size)
       .def("__bool__", [](const Memory&) { return true; })  // An empty value is still a hit.

@@ -10,7 +10,7 @@ namespace poolkv::python {
 
 namespace nb = nanobind;
 
-// Bytes of the pool as Python sees them, with a share of the lease that keeps them there.
+// A view's or a slot's bytes as Python sees them, with a share of the lease that keeps them there.
 //
 // Every memoryview, array or tensor made from a Memory refers to a copy of it. So the lease ends
 // only with the last of them, and none can be left on recycled bytes.

@@ -51,7 +51,7 @@ std::vector<Result<>> Commit::run(Client& client, PutOptions options, Timeout ti
     slots.push_back(std::move(reservation->slot));
   }
   std::vector<Result<>> results = client.commit_many(slots, options, timeout);
-  // Those that were kept go back to the arrays that refer to them.
+  // The buffers that were kept go back to the arrays that refer to them.
   for (size_t i = 0; i < slots.size(); ++i) {
     reservations_[i]->slot = std::move(slots[i]);
   }
@@ -60,15 +60,17 @@ std::vector<Result<>> Commit::run(Client& client, PutOptions options, Timeout ti
 
 void bind_slot(nb::module_& module) {
   nb::class_<PySlot, Memory> slot(
-      module, "Slot", "Room in the pool for one value. Leaving `with` without a commit aborts it.");
+      module, "Slot", R"(Room in the pool for one value, and a buffer that the commit copies there.
+
+Leaving `with` without a commit aborts it.)");
   slot.def_prop_ro(
       "buffer", [](nb::handle self) { return nb::memoryview(self); },
       "A writable memoryview of the slot.");
   slot.def("commit", &commit_one, "pin"_a = false, "if_absent"_a = false, timeout_argument(),
            R"(Returns once the value is saved. Whatever the result, the slot is used up.
 
-If a memoryview, array or tensor still refers to the slot, it keeps bytes of its own, and the slot
-counts against the budget until it is gone. Releasing a memoryview is not enough for that.)");
+If a memoryview, array or tensor still refers to the slot, it keeps the buffer, and what it writes
+there afterwards changes no value.)");
   slot.def("abort", &PySlot::release, "Gives the room back, once nothing refers to it.");
   bind_context_manager(slot, &PySlot::release);
 }

@@ -27,7 +27,7 @@ class PySlot : public Memory {
 
 // Slots taken from Python, to be committed without the GIL.
 //
-// An array that outlives the commit would fault. So a slot that something still refers to is kept
+// An array that outlives the commit would fault. So a buffer that something still refers to is kept
 // until that is gone.
 class Commit {
  public:

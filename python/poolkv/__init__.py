@@ -1,4 +1,4 @@
-"""The client of poolkv. A worker reads and writes the pool of the owner on its host, in place.
+"""The client of poolkv. A worker reads the pool of its host's owner in place, and copies into it.
 
     with poolkv.connect("/run/poolkv/owner.sock") as store:
         store.put("key", b"value")

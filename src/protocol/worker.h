@@ -96,7 +96,7 @@ struct Reserve {
   RequestId id{};
   Time deadline;
   std::vector<uint32_t> sizes;
-  bool copies_slots = false;  // Each is for a copy of a slot that the worker holds already.
+  bool unused = false;  // It keeps the message's length.
 };
 
 // With kApplied, the slot is the worker's until it commits it, abandons it or dies.
@@ -173,11 +173,6 @@ using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived
 // No worker may hold more than this in reservations, nor more than this in read leases.
 constexpr uint64_t worker_budget(uint64_t pool_bytes) {
   return pool_bytes / 3;
-}
-
-// A copy lasts only until its commit, and must be possible with the whole budget in slots.
-constexpr uint64_t reservation_limit(const Reserve& request, uint64_t pool_bytes) {
-  return worker_budget(pool_bytes) * (request.copies_slots ? 2 : 1);
 }
 
 }  // namespace poolkv::protocol

@@ -3,6 +3,7 @@
 import ctypes
 import gc
 import zlib
+from mmap import PAGESIZE
 from types import SimpleNamespace
 
 import numpy as np
@@ -126,6 +127,40 @@ def test_a_whole_budget_of_slots_is_committed_under_live_arrays(start_cluster):
     for index, array in enumerate(arrays):
         array.fill(255)
         assert read(store, keys[index]) == bytes([index]) * MIB
+
+
+def test_a_slot_under_a_live_array_needs_no_room_but_its_own(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16)
+    stores = [cluster.connect(0) for _ in range(3)]
+    slots = [store.reserve("key", 5 * MIB, timeout=PATIENCE) for store in stores]  # Now it is full.
+    array = np.frombuffer(slots[0], np.uint8)
+    array.fill(1)
+
+    slots[0].commit(pin=True, timeout=PATIENCE)  # Or so full a pool would evict it.
+
+    array.fill(2)
+    assert read(stores[0], "key") == b"\1" * (5 * MIB)
+
+
+def test_slots_that_were_hashed_count_for_nothing_once_committed(start_cluster):
+    store = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16).connect(0)
+    committed = []
+    for _ in range(2 * store.limits().budget_bytes // MIB):
+        with store.reserve("key", MIB, timeout=PATIENCE) as slot:
+            assert zlib.crc32(slot) == zlib.crc32(bytes(MIB))
+            slot.commit(timeout=PATIENCE)
+        committed.append(slot)
+
+
+def test_a_released_view_of_nothing_holds_no_lease_for_having_been_hashed(start_cluster):
+    store = start_cluster(masters=1, owners=1, replicas=1, pool_mib=16).connect(0)
+    keys = [str(index) for index in range(store.limits().budget_bytes // PAGESIZE + 1)]
+    wait_until(lambda: not any(store.save(keys, [b""] * len(keys), timeout=PATIENCE)), "saved")
+    released = []
+    for key in keys:
+        with store.get(key, timeout=PATIENCE) as view:
+            assert zlib.crc32(view) == 0
+        released.append(view)
 
 
 def test_a_released_view_lends_nothing(store, key):

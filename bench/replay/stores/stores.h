@@ -5,7 +5,7 @@
 
 namespace poolkv::bench {
 
-// Workers read views, and write in place.
+// Workers read views, and write into slots.
 Result<std::unique_ptr<Store>> start_poolkv(const StoreOptions& options);
 // Workers copy to and from buffers of their own, as they must with most of the peers.
 Result<std::unique_ptr<Store>> start_poolkv_with_copies(const StoreOptions& options);

@@ -27,7 +27,7 @@ struct Views {
   std::vector<ds::ReadOnlyBuffer*> latched;
 };
 
-// It reads views and writes in place, as poolkv's session does.
+// It reads views, as poolkv's session does, and writes in place.
 class YuanrongSession final : public Session {
  public:
   explicit YuanrongSession(const ds::ConnectOptions& options) : client_(options) {}

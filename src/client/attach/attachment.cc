@@ -125,7 +125,23 @@ Result<Slot> Attachment::with_buffer(Slot slot) {
   }
   ++buffers_of_this_process;
   slot.buffer_ = *buffer;
+  slot.pages_ = {buffer->data(), [buffer = *buffer, fork_guard = ForkGuard()](void* /*start*/) {
+                   if (fork_guard.is_this_process()) {
+                     unmap_alone(buffer);
+                     --buffers_of_this_process;
+                   }
+                 }};
   return slot;
+}
+
+Slot Attachment::take_for_commit(Slot& slot) {
+  Slot left;
+  if (slot.is_kept_) {
+    left.pages_ = slot.pages_;
+    left.buffer_ = slot.buffer_;
+    left.is_kept_ = true;
+  }
+  return std::exchange(slot, std::move(left));
 }
 
 bool Attachment::verify(const View& view, uint32_t checksum) {
@@ -133,13 +149,6 @@ bool Attachment::verify(const View& view, uint32_t checksum) {
     view.attachment_->channel_->report_damage(SlotId{view.slot_});
   }
   return checksum == view.checksum_;
-}
-
-void Attachment::drop_buffer(Slot& slot) {
-  if (!slot.buffer_.empty()) {
-    unmap_alone(std::exchange(slot.buffer_, {}));
-    --buffers_of_this_process;
-  }
 }
 
 Result<AttachmentGuard> Attachment::acquire_owner_of(const Slot& slot) {
@@ -166,7 +175,6 @@ void Attachment::surrender(Slot& slot) {
 
 void Attachment::abandon(Slot& slot) {
   if (slot.attachment_ && slot.attachment_->fork_guard_.is_this_process()) {
-    drop_buffer(slot);
     slot.attachment_->channel_->abandon(SlotId{slot.slot_});
     surrender(slot);
   }

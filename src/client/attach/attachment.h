@@ -66,10 +66,11 @@ class alignas(64) Attachment {
   // For a slot that goes to the caller, who is never given pages of the pool to write to: a device
   // could pin those, and write to them when they hold another value.
   static Result<Slot> with_buffer(Slot slot);
-  static void drop_buffer(Slot& slot);
+  // Leaves nothing in `slot` but its buffer, and that only if it is to be kept.
+  static Slot take_for_commit(Slot& slot);
+  static void drop_buffer(Slot& slot) { slot.pages_.reset(); }
   static ByteSpan room_of(const Slot& slot) { return slot.in_pool_; }
   static void abandon(Slot& slot);
-  static bool is_kept(const Slot& slot) { return slot.is_kept_; }
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
   static Result<AttachmentGuard> acquire_owner_of(const Slot& slot);
   static protocol::FilledSlot describe(const Slot& slot);

@@ -8,24 +8,14 @@
 namespace poolkv::client {
 namespace {
 
-Result<Slot> other_room_for(Attachment& owner, const Slot& slot, Deadline& deadline) {
-  const Digest key = Attachment::describe(slot).key;
-  protocol::Reserve request{.sizes = {static_cast<uint32_t>(slot.buffer().size())},
-                            .copies_slots = true};
-  auto rooms = ask_for_room(owner, std::move(request), {&key, 1}, deadline);
-  return rooms ? std::move(rooms->front().slot) : lost_slot_error();
-}
-
-Result<Filled> prepare(Attachment& owner, Slot& slot, size_t index, Deadline& deadline) {
+Result<Filled> prepare(Slot slot, size_t index, Deadline& deadline) {
   const ByteSpan value = slot.buffer();
-  Result<Slot> target =
-      Attachment::is_kept(slot) ? other_room_for(owner, slot, deadline) : std::move(slot);
-  const Result<uint32_t> checksum = target ? fill(*target, {&value, 1}, deadline) : target.error();
+  const Result<uint32_t> checksum = fill(slot, {&value, 1}, deadline);
   if (!checksum) {
     return checksum.error();
   }
-  Attachment::drop_buffer(*target);
-  return Filled{index, *std::move(target), *checksum};
+  Attachment::drop_buffer(slot);
+  return Filled{index, std::move(slot), *checksum};
 }
 
 }  // namespace
@@ -90,9 +80,7 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
   for (size_t next = 0; next < slots.size();) {
     const Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slots[next]);
     if (!owner) {
-      if (!Attachment::is_kept(slots[next])) {
-        Attachment::abandon(slots[next]);
-      }
+      Attachment::take_for_commit(slots[next]);  // It is used up all the same.
       results[next++] = owner.error();
       continue;
     }
@@ -101,7 +89,8 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
                              has_room(window.size(), bytes);
          ++next) {
       bytes += slots[next].buffer().size();
-      if (Result<Filled> filled = prepare(**owner, slots[next], next, deadline)) {
+      Result<Filled> filled = prepare(Attachment::take_for_commit(slots[next]), next, deadline);
+      if (filled) {
         window.push_back(*std::move(filled));
       } else {
         results[next] = filled.error();

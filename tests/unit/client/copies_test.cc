@@ -232,7 +232,10 @@ TEST_F(Copies, AWholeBudgetOfKeptSlotsIsCommitted) {
     slots[i].buffer()[0] = ~slots[i].buffer()[0];
     EXPECT_TRUE(holds(client_.get(chain.keys[i]), chain.blocks[i]));
   }
-  EXPECT_THAT(client_.reserve("more", 1), FailsWith(kRefused, "over budget"));
+  EXPECT_EQ(owner_->reserved(), 0);
+  EXPECT_EQ(owner_->reservations_made(), kBlocksInBudget);
+  EXPECT_THAT(slots[0].commit(), FailsWith(kInvalidArgument, "already"));
+  EXPECT_EQ(slots[0].buffer()[0], ~chain.blocks[0][0]);
 }
 
 }  // namespace

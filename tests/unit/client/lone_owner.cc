@@ -147,7 +147,7 @@ void LoneOwner::handle(WorkerId worker, const Reserve& reserve) {
   Reserved reserved{reserve.id};
   for (const uint32_t size : reserve.sizes) {
     const std::optional<SlotId> slot = free_slot();
-    if (held + size > reservation_limit(reserve, options_.pool_bytes)) {
+    if (held + size > worker_budget(options_.pool_bytes)) {
       reserved.reservations.push_back({WriteOutcome::kOverBudget});
     } else if (!slot || size > options_.slot_bytes) {
       reserved.reservations.push_back({WriteOutcome::kPoolFull});

@@ -47,11 +47,10 @@ void Reservations::find_room(WorkerId worker, const protocol::Reserve& message) 
   const size_t count = message.sizes.size();
   const auto request = std::make_shared<Request>(Request{worker, {message.id}, count + 1});
   request->reply.reservations.resize(count);
-  const uint64_t limit = protocol::reservation_limit(message, context_.identity.pool_bytes);
   for (size_t index = 0; index < count; ++index) {
     Hold copy;
     protocol::Reservation& reservation = request->reply.reservations[index];
-    reservation.outcome = admit(account, message.sizes[index], limit, copy);
+    reservation.outcome = admit(account, message.sizes[index], copy);
     if (!copy) {
       close_one(*request);
       continue;
@@ -86,12 +85,12 @@ uint64_t Reservations::budget_charge(uint32_t size) const {
   return pool::budget_charge(size, context_.identity.pool_bytes);
 }
 
-WriteOutcome Reservations::admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy) {
+WriteOutcome Reservations::admit(Worker& worker, uint32_t size, Hold& copy) {
   const uint64_t budget = protocol::worker_budget(context_.identity.pool_bytes);
   if (size > context_.settings.max_value_bytes || size > budget) {
     return WriteOutcome::kTooLarge;
   }
-  if (worker.bytes + budget_charge(size) > limit) {
+  if (worker.bytes + budget_charge(size) > budget) {
     return WriteOutcome::kOverBudget;
   }
   copy = copies_.add_reservation(size);

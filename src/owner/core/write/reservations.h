@@ -47,7 +47,7 @@ class Reservations {
   void probe_holders(const protocol::Reserve& message);
   void find_room(WorkerId worker, const protocol::Reserve& message);
   uint64_t budget_charge(uint32_t size) const;
-  protocol::WriteOutcome admit(Worker& worker, uint32_t size, uint64_t limit, Hold& copy);
+  protocol::WriteOutcome admit(Worker& worker, uint32_t size, Hold& copy);
   void on_room(Request& request, size_t index, const Copy* copy);
   void start_filling(WorkerId id, SlotId slot_id);
   void close_one(Request& request);
