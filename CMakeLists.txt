@@ -1,8 +1,15 @@
 cmake_minimum_required(VERSION 3.25)
 project(poolkv VERSION 0.1.0 LANGUAGES C CXX)
 
+# Spares a build Go and the daemons' libraries; the time saved was not measured. Off, since the
+# tests need the daemons. Turn it on to build a worker alone, as pip does. See
+# journal/installing.md.
 option(POOLKV_CLIENT_ONLY "Build only the client library, which needs no Go" OFF)
+# Shows that the tests can fail; there is no gain to measure. Off, since one variable can then make
+# a daemon give wrong answers. Turn it on only for those tests. See journal/simulator.md.
 option(POOLKV_SABOTAGE "Let tests switch safety mechanisms off; never for a real fleet" OFF)
+# Finds races and misuse of memory. Off, since it multiplies time and memory, by a factor that was
+# not measured. Turn it on for tests, through the presets. See journal/races.md.
 set(POOLKV_SANITIZE "" CACHE STRING "Sanitizers, as -fsanitize takes them")
 
 set(programs poolkv poolkv-master poolkv-owner poolkv-bench)

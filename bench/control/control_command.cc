@@ -324,12 +324,17 @@ class ControlCommand final : public Command {
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() * 13 / 32);
+  // Lets either side use cores that the other leaves idle; that gain was not measured. Off, so that
+  // the load does not take the masters' time. Turn it on where cores are too few to part. See
+  // journal/master-threads.md.
   bool shares_cores_ = false;
   uint32_t master_cores_ = 0;
   uint32_t master_count_ = 3;
   uint32_t shard_replicas_ = protocol::kUsualVoters;
   std::vector<std::string> master_flags_;
   uint32_t shards_ = protocol::Settings{}.shards;
+  // Leaves TLS out of the figures; its share was not measured. Off, since real fleets have it. Turn
+  // it on to profile the masters' own work, as journal/raft-costs.md did.
   bool no_tls_ = false;
   std::string programs_;
   std::string fault_ = "none";

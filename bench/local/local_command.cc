@@ -131,6 +131,8 @@ class LocalCommand final : public Command {
   double seconds_ = 2;
   double rate_ = 0;
   uint64_t pool_bytes_ = kGiB;
+  // Gains nothing: the first read of a MiB took 48 µs instead of 8. Off, as it is for owners. Turn
+  // it on to see a host that has no huge pages. See journal/pool-memory.md.
   bool no_huge_pages_ = false;
   std::string socket_;
   Report report_;

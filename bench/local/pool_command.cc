@@ -205,6 +205,8 @@ class PoolCommand final : public Command {
 
   uint32_t workers_ = 24;
   uint64_t pool_bytes_ = 4 * kGiB;
+  // Gains nothing: the first read of a MiB took 48 µs instead of 8. Off, as it is for owners. Turn
+  // it on to see a host that has no huge pages. See journal/pool-memory.md.
   bool no_huge_pages_ = false;
   Report report_;
 };

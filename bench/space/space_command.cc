@@ -133,9 +133,15 @@ class SpaceCommand : public Command {
   uint32_t seconds_ = 0;
   uint64_t block_size_ = kMiB;
   Variation variation_;
+  // Gives the hits to hold a flood's against; it is no gain in itself. Off, so that a workload runs
+  // as it is defined. Turn it on for a second run, to see what floods cost. See
+  // journal/eviction.md.
   bool calm_ = false;
   uint32_t owners_ = 8;
   uint64_t pool_ = 2 * kGiB;
+  // Shows how placement fills pools of different sizes; it is no gain in itself. Off, since a
+  // fleet's hosts are mostly alike. Turn it on after a change to placement. See
+  // journal/placement.md.
   bool uneven_ = false;
   uint32_t writers_ = 0;
   uint32_t joiners_ = 0;

@@ -27,9 +27,15 @@ inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(5);
 
 struct PutOptions {
-  bool pin = false;  // Never evict the value.
+  // Never evict the value; the gain in hits was not measured. Off, since pins take room from the
+  // cache until they are deleted. Set it for a value that cannot be computed again. See
+  // journal/scattered-pins.md.
+  bool pin = false;
   // Leave a value that is there, once its holders have verified their copies. One that is short of
   // copies is evicted for the new one, unless it is pinned: then the put waits for its repair.
+  // It spares the transfer: a `save` of 64 blocks of 1 MiB took 5 ms where they were there, and 17
+  // where they were new. Off, since a put is expected to replace. Set it where a key can have only
+  // one value. See journal/bug-04-save-on-dead-holders.md.
   bool if_absent = false;
 };
 

@@ -124,6 +124,7 @@ nb::object limits(Calls& self, Seconds seconds) {
 }
 
 void bind_single_keys(nb::class_<Calls>& calls) {
+  // PutOptions in poolkv/types.h explains `pin` and `if_absent`, here and below.
   calls.def("put", &put, "key"_a, "data"_a, "pin"_a = false, "if_absent"_a = false,
             timeout_argument(),
             R"(Returns once the bytes are on R machines and their placement is committed.

@@ -66,6 +66,7 @@ Leaving `with` without a commit aborts it.)");
   slot.def_prop_ro(
       "buffer", [](nb::handle self) { return nb::memoryview(self); },
       "A writable memoryview of the slot.");
+  // PutOptions in poolkv/types.h explains `pin` and `if_absent`.
   slot.def("commit", &commit_one, "pin"_a = false, "if_absent"_a = false, timeout_argument(),
            R"(Returns once the value is saved. Whatever the result, the slot is used up.
 

@@ -65,7 +65,12 @@ int up(Flags& flags, const Arguments& arguments) {
   std::vector<std::string> pools;
   std::string master_flags;
   std::string owner_flags;
+  // Saves each new link a handshake of 1.2 ms. Off, since any local user could then join the
+  // cluster or give it orders. Turn it on to look at the traffic, on a machine that is yours alone.
+  // See journal/securing-links.md.
   bool no_tls = false;
+  // Gives the terminal back; there is no gain to measure, and no journal entry. Off, so that Ctrl-C
+  // leaves nothing running. Turn it on in a script, and end with `poolkv down`.
   bool detach = false;
   flags.add("--dir", options.dir, "a folder for the cluster's files").required();
   flags.add("--masters", options.masters, "how many masters", 1, kMaxLocalNodes);

@@ -105,7 +105,7 @@ Result<> write_file(const std::string& path, ByteSpan bytes) {
 int put(Flags& flags, const Arguments& arguments) {
   KeyCommand command(flags);
   std::string path;
-  PutOptions options;
+  PutOptions options;  // poolkv/types.h explains its switches.
   flags.add("FILE", path, "the value, or - for standard input").required();
   flags.add("--pin", options.pin, "never evict the value");
   flags.add("--if-absent", options.if_absent, "leave a value that is already there");

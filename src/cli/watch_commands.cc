@@ -46,6 +46,8 @@ Result<> check_health(const admin::Access& access, const std::string& name, Time
 }  // namespace
 
 int status(Flags& flags, const Arguments& arguments) {
+  // Gives output that a program can read; there is no gain to measure, and no journal entry. Off,
+  // since people read the status more often. Turn it on in a script.
   bool json = false;
   Duration patience = 2s;
   flags.add("--json", json, "print JSON");

@@ -21,8 +21,12 @@ struct Settings {
   uint8_t shard_replicas = 0;  // Zero for the default: see `voters_of_a_shard`.
   uint16_t shards = 48;
   uint32_t max_value_bytes = 64 * kMiB;
-  DigestSecret secret{};                    // Drawn by the root's first leader.
-  bool accepts_loss_by_a_minority = false;  // Of the masters.
+  DigestSecret secret{};  // Drawn by the root's first leader.
+  // Lets seven masters or more share out the keys' memory and the log's writes; that gain was not
+  // measured. Off, since three masters of seven could then take values with them. Turn it on if no
+  // master can hold every shard, and the values can be computed again. See
+  // journal/bug-16-three-of-seven.md.
+  bool accepts_loss_by_a_minority = false;
 };
 
 inline constexpr uint16_t kMaxShards = 1024;

@@ -15,8 +15,17 @@ struct DaemonOptions {
   std::string http;
   std::vector<std::string> masters;
   std::string credentials;
+  // Spares a fleet its credentials; what that saves in time was not measured. Off, since whoever
+  // reaches a port could then read and change every value. Turn it on only for a trial on a closed
+  // network. See journal/securing-links.md.
   bool insecure = false;
+  // Lets a browser or a scraper in without a certificate; no gain in speed was measured. Off, since
+  // it shows the fleet's status to the whole network, and probes work without it. Turn it on where
+  // all who reach --http are trusted. See journal/installing.md.
   bool plain_http = false;
+  // With 20 ms, the median remote get of 256 KiB took 281 µs instead of about 510, and one of 1 MiB
+  // 488 instead of about 830. Off, since it costs an owner up to five cores. Turn it on where cores
+  // are spare and single small gets matter. See journal/wake-ups.md.
   Duration spin{};
   std::string log_level = "info";
 };

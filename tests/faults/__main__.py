@@ -114,6 +114,8 @@ def parser() -> argparse.ArgumentParser:
     add("--scenario", choices=SCENARIOS, default="storm")
     add("--seconds", type=float, default=60, help="start no new round of faults after this")
     add("--faults", nargs="+", choices=FAULTS_BY_NAME, help="a storm of only these instead")
+    # Both are off as they are in a fleet: src/service/daemon.h and src/owner/daemon/options.h say
+    # why. Turn them on to check those paths too, as journal/independent-check.md did.
     add("--spin", default="0", help="for every daemon")
     add("--encrypt-data", action="store_true", help="for every owner")
     command(check_command, "record", "--build")

@@ -18,8 +18,15 @@ struct Options {
   uint64_t first = 1;
   uint64_t seeds = 1;
   unsigned jobs = std::thread::hardware_concurrency();
+  // Tells each run's story; there is no gain to measure. Off, since that buries the verdicts of
+  // many seeds. Turn it on for one seed that has failed. See journal/simulator.md.
   bool verbose = false;
+  // Found a lost lease in one seed of 200. Off, since it takes the place of all faults. Turn it on
+  // after a change to how masters shed load. See journal/load-shedding.md.
   bool overload = false;
+  // Reaches false histories, which the usual faults do not; its yield was not measured. Off, since
+  // it takes their place. Turn it on after a change to the witnesses. See
+  // journal/bug-18-old-backups.md.
   bool backups = false;
   // With a safeguard switched off, the run succeeds only if that is caught.
   bool expect_failure = sabotaged() != Safeguard::kNone;

@@ -2,6 +2,8 @@
 
 # If true, the release only formats the masters' volumes, and runs no fleet. Give it to a fleet's
 # first `helm install`, and then upgrade with false.
+# There is no gain to measure. It is off, since masters that had lost their volumes would found an
+# empty fleet unasked. See journal/installing.md.
 founding: false
 
 # These are read only at the founding, and hold for the fleet's life.
@@ -9,7 +11,11 @@ fleet:
   replicas: 2       # Copies of each value, on as many nodes.
   shards: 48
   shardReplicas: 0  # Masters in each shard. 0 is five, or as many as outlive any minority.
-  acceptLossByAMinority: false  # If true, shardReplicas holds however many masters there are.
+  # If true, shardReplicas holds however many masters there are, so seven or more share out the
+  # memory and the writes; that gain was not measured. Off, since a minority of them could then take
+  # values with them. Turn it on if no master can hold every shard, and the values can be computed
+  # again. See journal/bug-16-three-of-seven.md.
+  acceptLossByAMinority: false
   maxValue: 64Mi
 
 image:
@@ -43,11 +49,17 @@ owners:
   memoryLimit: ""  # The pool counts towards it. By default, the pool, a sixteenth more, and 1Gi.
   cpu: 2           # A request, with no limit.
   socketFolder: /run/poolkv  # On the node. Engines' pods mount it.
-  hostNetwork: false         # If true, values bypass the pods' network, on ports 7200 and 9200.
+  # If true, values bypass the pods' network; that gain was not measured. Off, since it opens ports
+  # 7200 and 9200 on every node. Turn it on if the pods' network is slower than the nodes'. See
+  # journal/installing.md.
+  hostNetwork: false
   hostPID: true              # Before Linux 6.5, an owner needs it to see that a worker has died.
   drainSeconds: 60           # How long an owner that is stopped may move its values away.
   lastCopySeconds: 31536000  # And how much longer, while it has some value's last copy. Then it is killed.
-  replaceUnready: false      # If true, an upgrade may begin while several owners are not ready.
+  # If true, an upgrade may begin while several owners are not ready; there is no gain to measure.
+  # Off, since Kubernetes stops all of those at once, which refuses puts and evicts values. Turn it
+  # on for an upgrade that is their remedy. See journal/bug-57-all-owners-stop-at-once.md.
+  replaceUnready: false
   nodeSelector: {}
   tolerations:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
@@ -56,5 +68,7 @@ owners:
 
 # A PodMonitor and alerts for the Prometheus Operator, and a dashboard for Grafana's sidecar.
 monitoring:
+  # There is no gain to measure. Off, since the install fails where the Prometheus Operator is
+  # missing. Turn it on where it runs. journal/health.md says what is watched.
   enabled: false
   labels: {}  # Those by which your Prometheus selects them.

@@ -124,6 +124,8 @@ class PoolKVStorage(HiCacheStorage):
         return self._move(transfers, self._cache.save)
 
     # Without `interface_v1`, SGLang makes a flat copy of each page, in another order of bytes.
+    # Turning it on saves that copy, which was not measured. It is off only because that is
+    # SGLang's default, so turn it on, on all servers that share pages. See journal/engines.md.
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1

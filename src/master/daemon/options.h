@@ -11,6 +11,9 @@ struct Options {
   uint64_t log_bytes = 64 * kMiB;
   uint32_t link_threads = 0;  // Zero: as many as the links call for.
 
+  // Founds a fleet, which nothing else does; there is no gain to measure. Off, since masters that
+  // had lost their disks would found an empty fleet unasked. Give it once to each founder, before
+  // its first start. See journal/origins.md and journal/installing.md.
   bool format = false;
   protocol::Settings settings;
   uint64_t max_value_bytes = settings.max_value_bytes;

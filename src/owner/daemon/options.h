@@ -14,7 +14,14 @@ struct Options {
   std::string socket;
   std::string socket_group;
   uint64_t pool_bytes = 0;
+  // Keeps the kernel from gathering the pool into huge pages; no gain from that was measured. Off,
+  // since small pages cost a pool of 64 GB with 24 workers 2.9 GiB more instead of 65 MiB, and the
+  // first read of a MiB 48 µs instead of 8. Turn it on if huge pages trouble a host's kernel. See
+  // journal/pool-memory.md.
   bool no_huge_pages = false;
+  // Keeps somebody on the network's path from reading or changing values. Off, since it halves the
+  // bytes that a core moves, and took a restore's p99 from 5 ms to 14. Turn it on, on every owner,
+  // if the network is not yours alone. See journal/securing-links.md.
   bool encrypt_data = false;
   std::string congestion_control = "cubic";
   unsigned transfer_threads = 0;

@@ -33,6 +33,8 @@ from poolkv.integrations.vllm_connector._saves import Saves
 from poolkv.integrations.vllm_weights.facts import plain
 from poolkv.integrations.vllm_weights.watcher import watcher_of
 
+# LMCache's own switches, which are off by default. What they gain was not measured. Never turn them
+# on with poolkv, for the reasons here. See journal/bug-23-lmcache-keys.md.
 _REFUSED_OPTIONS = {
     "eager_prefetch": "looks a request up before its adapter has been read",
     "lazy_offload": "stores chunks without a check of the weights",
