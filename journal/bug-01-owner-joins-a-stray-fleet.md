@@ -1,5 +1,7 @@
 # Bug 1: an owner joins a stray master's fleet
 
+**Found by** a test that failed now and then, and traced in a review of 3b8f549.
+
 **How it showed.** `test_owners_take_nothing_from_the_leaders_of_another_fleet` failed now and then. With one master of
 three formatted by mistake, owners that started while the other two were late said that they were ready, missed saved
 values, and confirmed puts that nobody else saw.

@@ -1,5 +1,7 @@
 # Bug 2: a rolling upgrade lost pinned values
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** With no fault, the chart's upgrade lost values whenever an owner's drain timed out.
 
 **Cause.** `/readyz` meant only that an owner had its leases, so the DaemonSet stopped the next owner while the

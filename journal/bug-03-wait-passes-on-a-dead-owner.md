@@ -1,5 +1,7 @@
 # Bug 3: `poolkv wait` passed on a dead owner
 
+**Found by** the independent check of 3b8f549.
+
 **How it showed.** After an owner was killed and started, about one `wait` in twenty returned at once. The next restart lost values.
 
 **Cause.** The root counts a dead incarnation as live for 1.5 s, and kept showing its last report. Only two things

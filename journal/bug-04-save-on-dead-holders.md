@@ -1,5 +1,7 @@
 # Bug 4: a save was acknowledged on dead holders
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** For 1.5 s after a holder's death, `save` and `if_absent` succeeded from the record alone. One more failure
 then lost the value. With both holders dead, a put's two fresh copies were thrown away, and the key was gone.
 

@@ -1,5 +1,7 @@
 # Bug 5: a save was acknowledged on a copy that had gone bad
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** One holder's copy was changed, a `save` of the right bytes succeeded, and the other holder's death lost the value.
 
 **The cause.** Nothing read the copies. An earlier recheck had done so on the saving host alone, and was

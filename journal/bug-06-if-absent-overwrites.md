@@ -1,5 +1,7 @@
 # Bug 6: `if_absent` overwrote a pinned value
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** With one holder paused for two seconds, a `save` of other bytes replaced a pinned value that every host could read. No event told of it.
 
 **The cause.** The shard let `if_absent` replace any value that was short of a copy, on the guess that the new bytes were the same. The fault

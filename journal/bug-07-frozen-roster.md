@@ -1,5 +1,7 @@
 # Bug 7: shards with a frozen roster
 
+**Found by** the review of 3b8f549's protocol.
+
 **How it showed.** With the link between the root's leader and one other master down, that master's shards repaired nothing, and gave
 no lease to a new owner.
 

@@ -1,5 +1,7 @@
 # Bug 8: a late `Saved` published a copy that no leader knew of
 
+**Found by** the review of 3b8f549's protocol.
+
 **How it showed.** A host served an old value after an acknowledged overwrite, and after its delete.
 
 **The cause.** `Saved` is a grant that the holder has not asked for. While one was held up, the holder was drained, found its copy bad and sent `Forget`,

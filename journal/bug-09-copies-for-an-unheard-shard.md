@@ -1,5 +1,7 @@
 # Bug 9: an owner took copies for shards that it could not hear
 
+**Found by** the review of 3b8f549's protocol.
+
 **How it showed.** An owner that was cut off from one master filled up with undecided copies, and evicted good values for them in a fleet that was 80% empty.
 
 **Cause.** It took every `Store`, but only the shard can free a copy whose put has been committed.

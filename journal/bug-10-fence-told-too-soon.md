@@ -1,5 +1,7 @@
 # Bug 10: a fence was told before it held
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** A stopped owner's workers went on hitting for 0.9 s after `poolkv remove` had returned and `poolkv events` had told of the fence.
 
 **Cause.** Both spoke when the root committed the fence. The shards hear of it later, and the leases that they have granted run on.

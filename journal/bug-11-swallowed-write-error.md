@@ -1,5 +1,7 @@
 # Bug 11: a snapshot that the device refused replaced the good one
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** Two masters' thin volumes were full for ten seconds. Afterwards the status said "Healthy.", and at the next
 clean reboot both found a snapshot damaged and set their disks aside. Every group was lost.
 

@@ -1,5 +1,7 @@
 # Bug 12: a restarted master believed pages that its device lacked
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** Two masters were restarted while their thin volumes were full. They went on, the status said "Healthy.", and at the next
 clean reboot both found a hole in their logs and set their disks aside. Every group was lost.
 

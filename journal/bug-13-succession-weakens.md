@@ -1,5 +1,7 @@
 # Bug 13: a succession took the vote from a living predecessor first
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** One of three masters lost its disk just as another, healthy one was being replaced. Some groups were then
 lost for good, although two hosts with every entry still ran.
 

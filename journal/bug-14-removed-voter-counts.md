@@ -1,5 +1,7 @@
 # Bug 14: a voter that had been removed still counted after a power loss
 
+**Found by** the review of 3b8f549 that tried it under load.
+
 **How it showed.** Long after a dead master's groups had moved on, a power loss with one lost disk left them lost: the logs
 still named four voters, two of them gone. Chaos seed 7770901 met this too.
 

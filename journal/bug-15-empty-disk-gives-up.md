@@ -1,5 +1,7 @@
 # Bug 15: masters gave a voter up because an empty disk answered at its address
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** A master started once with its volume not mounted, while another had been restored from a backup and the
 third had missed the last writes. The two elected a log without those writes, and the good disk was retired when it came back.
 

@@ -1,5 +1,7 @@
 # Bug 16: three masters of seven took everything with them
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** Of seven masters, the first three lost their disks. The root was lost, and the only way on emptied every shard.
 
 **The cause.** The root always had five voters, and so had shards by default. The guarantees admitted it, but the promise is *any* minority.

@@ -1,5 +1,7 @@
 # Bug 17: masters that had missed a change of members advised orders that lost values
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** The masters that ran knew only of former members. They advised `recover --without` or `reset` for masters
 that were indeed gone, and the tool took the order while the newcomer with the latest writes was only down.
 

@@ -1,5 +1,7 @@
 # Bug 18: a backup from before a change of members elected the former members
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** After a power cut one master of three came back on an old backup, alone or with former hosts. Gets gave not-found for
 8 to 96 of 96 pinned values. The backup of a lone master told the two good disks that they were no members, and they deleted their replicas.
 

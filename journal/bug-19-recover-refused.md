@@ -1,5 +1,7 @@
 # Bug 19: the tool refused the `recover` that the masters asked for
 
+**Found by** the review of 3b8f549's masters.
+
 **How it showed.** The masters waited for a predecessor's disk, and the tool refused since the successor answered to that name.
 Or they waited for a master that the root had forgotten, and advised a name that the tool did not take.
 

@@ -1,5 +1,7 @@
 # Bug 20: another connector's pages were saved as our own
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** In a `MultiConnector`, another connector's load failed within a step. A second server, which saw none of that, then gave wrong tokens
 for the prompt. The same happened with no failure at all, when the other connector brought pages of other weights, as a prefill server does during a
 rolling update. The documents had only warned of that.

@@ -1,5 +1,7 @@
 # Bug 21: the tier gave one user the blocks of another's image
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** With prefix caching and the processor's cache both off, vLLM numbers images instead of hashing them. The first image of every server
 then had one key.
 

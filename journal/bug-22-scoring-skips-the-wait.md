@@ -1,5 +1,7 @@
 # Bug 22: a request that scored its prompt changed another's adapter
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** A request with `prompt_logprobs` and an adapter ran at once. Its step read the adapter's files again under a running request, or on a CPU
 gave the adapter to requests that had none. Their blocks were saved under the old names, and another server gave wrong tokens.
 

@@ -1,5 +1,7 @@
 # Bug 23: LMCache's keys named neither the weights nor the adapter
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** Two vLLM servers had an LMCache server each, joined only by poolkv. After one reloaded its
 weights, or served a LoRA request, the other gave wrong tokens. So did the first, from LMCache's own memory.
 

@@ -1,5 +1,7 @@
 # Bug 24: SGLang's keys covered only eight of its arguments
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** A Mamba state of 100.0, saved in bfloat16, was read as 3.39 by a server in float16. Servers with
 different `--training-free-loop` or `--kt-weight-path` shared pages too.
 

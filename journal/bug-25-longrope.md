@@ -1,5 +1,7 @@
 # Bug 25: servers that rotated their keys differently shared blocks
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** A LongRoPE server with `--max-model-len auto` had the key prefix of one that was given the fitted length, and gave it wrong tokens.
 
 **The cause.** The layer chooses its factors by `max_model_len` as it is built. vLLM lowers that field afterwards, and we read it only then. The choice

@@ -1,5 +1,7 @@
 # Bug 26, in vLLM: weights that were written with no call poisoned other servers
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** A thread wrote to one server's weights. Until its next audit it saved blocks under the old name, and a second server gave wrong tokens.
 
 **The cause.** The weights were checked before a step, and its blocks were saved on the strength of that.

@@ -1,5 +1,7 @@
 # Bug 26, in SGLang: weights that were written with no request were never noticed
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** After such a write the server saved its pages under the old name for ever, and a server with the old
 weights loaded them.
 

@@ -1,5 +1,7 @@
 # Bug 27: one worker's stray write changed another's value
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** A worker wrote to its slot after the commit. The next reservation had the same address, so the write
 became part of another worker's value, under a valid checksum, on every host. An overrun changed saved and leased values,
 and `restore_into` passed the changed bytes on.

@@ -1,5 +1,7 @@
 # Bug 28: a tensor or an array was left on recycled bytes
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** `torch.frombuffer(lent)`, where `lent` is a memoryview that is then released, showed other keys' bytes, or
 rewrote a saved value. So did an array made through `__array_interface__`.
 

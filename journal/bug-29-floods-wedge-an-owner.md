@@ -1,5 +1,7 @@
 # Bug 29: a flood of reads or saves wedged an owner
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** 24 workers with 32 threads each asked for 1,024 keys at a time. The owner lost every lease and did not get
 them back, even once the workers were dead. With `save`, it made 3,074 puts in 20 s, and local hits failed throughout.
 

@@ -1,5 +1,7 @@
 # Bug 30: a long chain was restored once, and then gave nothing
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** The first restore of a chain that was larger than the room in a pool gave every block. Each later one waited
 2 s and gave none, with no error. Among pins, a first restore could come up short too.
 

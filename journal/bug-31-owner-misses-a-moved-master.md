@@ -1,5 +1,7 @@
 # Bug 31: an owner never finds a master that has moved
 
+**Found by** the review of 3b8f549 that tried it under load.
+
 **How it showed.** After the root's leader got a new address, an owner that had slept through that, or was restarted, never
 served again. A wrong port in `add-master` for every master stranded all owners, even once it was corrected.
 

@@ -1,5 +1,7 @@
 # Bug 32: a data link's handshake had no deadline
 
+**Found by** the review of 3b8f549 that tried it under load.
+
 **How it showed.** An owner was stopped while its kernel took another's greeting, and the network between them then
 failed for eight seconds. Long after it had healed, every put that needed that link was still refused.
 

@@ -1,5 +1,7 @@
 # Bug 33: concurrent reads held and waited for each other's room
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** 24 workers each copied a fifth of the pool at once. The host fetched nothing for 2 s, and then many keys failed
 with "the pool is full", though nobody kept a view.
 

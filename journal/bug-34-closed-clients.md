@@ -1,5 +1,7 @@
 # Bug 34: a closed client kept all that was on its way to it
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** A worker closed its client in the middle of a stream, and kept one view. The owner's answer leased the rest of the
 prefix to it, and nobody dropped those leases. Four such views held a whole pool. Late reservations stayed likewise.
 

@@ -1,5 +1,7 @@
 # Bug 35: cancelled calls lived on at the owner
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** With one shard stopped, cancelled reads without a timeout held a whole pool, and 4,096 of them used up a client's
 mailboxes, after which its calls failed for healthy shards too.
 

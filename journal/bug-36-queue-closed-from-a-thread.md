@@ -1,5 +1,7 @@
 # Bug 36: closing a queue from outside its loop left its awaiters asleep
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** A task awaited a call, and another thread or a signal handler closed the queue. The task slept on beyond its timeout.
 
 **Cause.** The waiters' futures were completed from outside the event loop, which nothing woke.

@@ -1,5 +1,7 @@
 # Bug 37: one put that waited for room blocked all of its host's puts
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** While a put of 32 MiB waited 3 s for room between open slots, puts of 4 KiB were refused as "more writes
 waiting than it can take".
 

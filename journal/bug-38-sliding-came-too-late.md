@@ -1,5 +1,7 @@
 # Bug 38: in a large pool, sliding came too late
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** In a pool of 1 GiB with scattered pins, a put of 36 KiB was refused after 3 s and 20,000 evictions.
 
 **Cause.** Blocks slid only once an eighth of the pool was free, and each round of evictions freed only the waiter's size.

@@ -1,5 +1,7 @@
 # Bug 39: small values took an owner beyond its memory
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** An owner asked for a 64th beyond its pool. Full of small values, and with 24 workers, it used about ten times that.
 
 **Cause.** A pool took a value for each 4 KiB, and each value costs records, an entry in the index, and a word in every worker's lease table.

@@ -1,5 +1,7 @@
 # Bug 40: vLLM could not sleep or reset while a save held pages
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** In its caller's process, `sleep()` after `generate` raised an error. On a busy server a reset of running requests answered 500.
 
 **The cause.** A save gave its pages back only when a later step reported its end, and a reset takes no step. Loads held theirs likewise. With overlapping

@@ -1,5 +1,7 @@
 # Bug 41: in a MultiConnector a failed load failed its request
 
+**Found by** the review of 3b8f549's engine integrations.
+
 **How it showed.** With the documented entry inside a `MultiConnector`, a load that timed out was an HTTP 500.
 
 **The cause.** The connector checked `kv_load_failure_policy` in its own entry. vLLM reads only the outermost, whose default is `fail`.

@@ -1,5 +1,7 @@
 # Bug 42: `poolkv events` goes deaf
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** After masters were added or moved, or the fleet was founded anew, a running `poolkv events` printed
 nothing more, neither a gap nor an error. Losses went unreported.
 

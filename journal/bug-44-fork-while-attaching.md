@@ -1,5 +1,7 @@
 # Bug 44: a child that was forked during an attach kept the whole pool
 
+**Found by** the review of 3b8f549's clients and owners.
+
 **How it showed.** One thread attached while another forked. The child had the pool's descriptors for life, so the pool stayed in
 memory after its owner had ended.
 

@@ -1,5 +1,7 @@
 # Bug 45: refused puts were also counted as saved
 
+**Found by** the review of 3b8f549 that went through its admitted limits.
+
 **How it showed.** A fleet that refused all of 100 puts showed "100 saved, 100 refused", so its alert said 50%.
 
 **The cause.** The metric and the status printed the count of attempts as that of saves.

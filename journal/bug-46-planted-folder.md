@@ -1,5 +1,7 @@
 # Bug 46: `poolkv up` and `down` obey another user's folder
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** Another user made `/tmp/demo` first. Root's `poolkv up` and `down` then overwrote a file, deleted a tree and killed
 a process. Apart from that, a second `poolkv up` deleted a `credentials` folder that was the user's own. And an owner only warned of a
 socket that another user could take.

@@ -1,5 +1,7 @@
 # Bug 47: a stranger with half a core all but stopped puts
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** A process without credentials kept 480 connections open to each master, and showed 16 KB of its own certificates on each.
 
 **The cause.** Each such handshake costs a master about 10 ms, and all ran on the consensus thread. Heartbeats waited behind them until leases had run out.

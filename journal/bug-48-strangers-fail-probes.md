@@ -1,5 +1,7 @@
 # Bug 48: a stranger could make Kubernetes kill every owner
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** 600 recorded TLS hellos a second, sent to an owner's HTTP port, made six liveness probes of six fail. On all owners at once, that loses every value.
 
 **The cause.** The chart's liveness and startup probes went to a port that strangers can reach, and each hello could ask for P-384, which costs 3 ms.

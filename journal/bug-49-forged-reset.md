@@ -1,5 +1,7 @@
 # Bug 49: a forged reset crashes masters, or empties a healthy fleet
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** A `Reset` with absurd settings and voters was obeyed, and then crashed the root's leader at every restart. A sound one
 emptied a fleet that had lost nothing. `poolkv reset` sends neither, but anybody with the operator's key could.
 

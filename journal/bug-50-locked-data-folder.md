@@ -1,5 +1,7 @@
 # Bug 50: any local user could lock a master out of its folder
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** `flock /var/lib/poolkv sleep inf`, run by `nobody`, got the lock at the master's next restart. The master exited with 2, on which
 systemd does not start it again.
 

@@ -1,5 +1,7 @@
 # Bug 51: a worker froze its owner with digests that collide
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** A worker sent a megabyte of reads whose digests differed only in their high halves. The owner lost its leases.
 
 **Cause.** Workers send digests and not keys, and every table went by the low half alone.

@@ -1,5 +1,7 @@
 # Bug 52: a worker hung its owner with a file that does not close
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** A worker sent a socket with unsent bytes and `SO_LINGER`. The owner's `recv` dropped it, and that last close blocked its main
 thread for as long as the worker liked.
 

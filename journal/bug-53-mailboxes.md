@@ -1,5 +1,7 @@
 # Bug 53: a worker's mailboxes took its owner beyond its memory
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** Twenty-four connections, each naming all its mailboxes, added 1.9 GiB to the owner.
 
 **Cause.** The owner writes a mailbox first, so its pages are charged to the owner, and nothing counted them. They also stayed charged for

@@ -1,5 +1,7 @@
 # Bug 54: an owner's certificate could read the status
 
+**Found by** the review of 3b8f549's security.
+
 **How it showed.** `/status.json` on a master's HTTP port answered to the `owner` certificate, which the control port refuses.
 
 **The cause.** The HTTP server only told a certificate from none.

@@ -1,5 +1,7 @@
 # Bug 55: one client's views of tiny values could hold all of a small pool
 
+**Found by** a review of the fixes to owners' memory.
+
 **How it showed.** A client of a pool of 16 MiB kept views of 3,072 values of four bytes, which is three quarters of the pool. It may hold a third.
 Values of a page and a byte could hold two thirds.
 

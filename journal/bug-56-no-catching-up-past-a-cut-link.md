@@ -1,5 +1,7 @@
 # Bug 56: a master did not catch up while its link to another stayed down
 
+**Found by** the simulator.
+
 **How it showed.** The simulator's seeds 97102333 and 97105489 failed at 8aac36b. In both, a master was replaced, the link between two others was cut and left so,
 and 40 s later one of those had not caught up.
 

@@ -1,5 +1,7 @@
 # Bug 57: owners that were stopped all at once left with every value
 
+**Found by** a review of the fix of bug 2.
+
 **How it showed.** By reading. Kubernetes' DaemonSet controller deletes every old pod that is unready at once, whatever
 `maxUnavailable` says. All pods can be unready though they hold values: each started while some value could not be repaired, or
 their nodes lost touch with the API server. On real processes, four owners that got SIGTERM together lost pinned values.

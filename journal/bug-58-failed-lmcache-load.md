@@ -1,5 +1,7 @@
 # Bug 58: through LMCache, a failed load gave wrong tokens
 
+**Found by** a review of the fix of bug 23.
+
 **How it showed.** It was found by reading. On a model whose layers all have a sliding window, a load that went on from vLLM's own hit failed, as one does when
 LMCache's server dies. The request then got wrong tokens.
 

@@ -1,5 +1,7 @@
 # Bug 59: in its caller's process, vLLM's reset waits for poolkv
 
+**Found by** a review of the fix of bug 40.
+
 **Open.** It is what remains of [bug 40](bug-40-reset-during-a-save.md), and breaks promise V6. It gives no wrong answer.
 
 **How it shows.** `reset_prefix_cache()` or `sleep()` returns only once the loads and saves that are under way have ended. A silent store makes that the

@@ -1,5 +1,7 @@
 # Bug 60: backups of all of a group's voters took it back in time
 
+**Found by** a review of the fix of bug 18.
+
 **How it showed.** A fleet's only master, or all three, came back on backups, with no change of members in between. Gets gave not-found
 for pinned values, although the owners had seen them saved. The guarantees said that nothing could tell.
 

@@ -1,5 +1,7 @@
 # Bug 61: a false root retired good disks, and fenced good owners
 
+**Found by** a review of the fix of bug 18.
+
 **How it showed.** By reading, and then in unit tests. A root that [a backup had elected](bug-18-old-backups.md) could commit that a good
 disk was succeeded. That disk believed it, and the status told the operator to wipe it. And a master with such a root gave its roster to
 any sound shard that it led, which would take the holders of its values for fenced.

@@ -1,5 +1,7 @@
 # Bug 62: an owner that has joined a backup stops the good masters
 
+**Found by** a review of the fix of bug 18.
+
 **How it showed.** A restored backup ran where no witness reached it, a new owner joined it, and it was given another master. When the good
 disks returned, that owner spoke against them, and every group stopped. The status did not say which owner it was.
 

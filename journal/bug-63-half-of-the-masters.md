@@ -1,5 +1,7 @@
 # Bug 63: half of the masters restart, and the fleet waits for an order
 
+**Found by** the independent check.
+
 **Open.** No answer was wrong, and no value was lost.
 
 **How it showed.** In a storm of faults on four masters, one lost its disk and a second restarted before the first had a successor. The other two ran

@@ -1,5 +1,7 @@
 # Bug 64: a stopping owner counted on a holder that no longer had the value
 
+**Found by** a review of the fix of bug 2.
+
 **How it showed.** By reading [bug 2's fix](bug-02-upgrade-loses-values.md). On real processes: while the masters were away, one holder's scrub dropped a
 damaged copy of a pinned value. The other holder was stopped, left with the only good copy, and the value was lost. On the cores, an owner that had
 missed the news of a move left on the word of the former holder.

@@ -1,5 +1,7 @@
 # A passing failure of DNS ends an owner for good
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** An owner that could not resolve `--advertise` exited with 2, which systemd never restarts.
 
 **Cause.** Every failure to resolve was reported as a wrong argument.

@@ -1,5 +1,7 @@
 # A burst of tiny pulls failed healthy links
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** 24,000 pulls of one source at once ended as unreachable.
 
 **Cause.** The receiver put every ask into its link's outbox at once, and took 512 KiB there for a peer that had stopped

@@ -1,5 +1,7 @@
 # `under_replicated` counted copies
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** The status said that 136 values were short of copies when 68 were.
 
 **Cause.** A shard counts each owner's copies, and added up those of the owners that were away.

@@ -1,5 +1,7 @@
 # Calls that copy failed while views filled the budget
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** With a third of the pool in views, `restore_into` and `get_many_into` waited out their timeouts, although they
 are documented to go on in rounds.
 

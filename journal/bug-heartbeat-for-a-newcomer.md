@@ -1,5 +1,7 @@
 # An owner could have a newcomer drained
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** By reading, and then in a unit test. An owner sent a heartbeat that asked to leave, in the name of the incarnation that the
 root was about to give out. The newcomer was drained.
 

@@ -1,5 +1,7 @@
 # A master's lap overran its limit within one frame
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** `poolkv-sim --overload` lost a lease in about one seed of 200.
 
 **Cause.** A link thread decided once for each frame whether to serve its reads. A few large frames made a lap of half a second.

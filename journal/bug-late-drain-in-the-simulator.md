@@ -1,5 +1,7 @@
 # The simulator's late drain
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** Seed 2950 said that a drain took a value's last copy.
 
 **Cause.** The check, and not the system. An order to drain was committed only after the restart that was to end it. The one owner that was meant to stay

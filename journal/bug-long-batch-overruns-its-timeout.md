@@ -1,5 +1,7 @@
 # A call with 200,000 keys overran its timeout
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** With a stopped owner and a timeout of 0.1 s, Python's batch calls took 0.47 to 0.65 s.
 
 **Cause.** Most of that went into making an exception for each key.

@@ -1,5 +1,7 @@
 # A handover failed if one frame was lost
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator, a master that no owner could reach came to lead the root.
 
 **Cause.** Raft tells an heir only once to take over. That frame was overtaken, and so dropped. The leader stepped down after 300 ms, and the group went to whoever campaigned first.

@@ -1,5 +1,7 @@
 # An order that has worked reports a failure
 
+**Found by** the audit of 3b8f549's tests and documents.
+
 **How it showed.** `test_a_master_that_is_well_can_be_replaced` failed now and then with "this master does not lead the root".
 In one operator's storm, `remove-master` worked and reported a failure, and a repeat said that there is no such master.
 

@@ -1,5 +1,7 @@
 # A passing read error cost a master its disk
 
+**Found by** a reading of the masters' storage after the fix of bug 11.
+
 **How it showed.** By reading, after [bug 11](bug-11-swallowed-write-error.md), and then in a unit test. A master that started while its reads failed set its disk
 aside, though nothing on it was wrong. If a majority's network disks are away together, every group stops, and the status advises a reset.
 The fix of [bug 12](bug-12-cached-pages-believed.md) made it likelier, since every start now reads the device.

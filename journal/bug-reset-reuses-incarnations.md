@@ -1,5 +1,7 @@
 # A second reset gave out incarnations again
 
+**Found by** the simulator.
+
 **How it showed.** Seed 88100416 of the simulator failed with "o0 took its fleet for replaced". A reset of the root had reached only some masters, and
 was given again. The new fleet was to count its owners from 65,537, while owners 65,540 to 65,544 of the lost one still ran.
 

@@ -1,5 +1,7 @@
 # A stalled LMCache server stored another request's pages
 
+**Found by** a review of the fix of bug 23.
+
 **How it showed.** LMCache's server was stopped with a store in its queue, and vLLM served other prompts meanwhile. When the
 server went on, it stored those prompts' pages under the first one's keys, and put them into the pool. The first prompt then
 got wrong tokens.

@@ -1,5 +1,7 @@
 # The tool took a stray master for the fleet
 
+**Found by** a review of the fix of bug 1.
+
 **How it showed.** One master of three had been formatted by mistake, as in [bug 1](bug-01-owner-joins-a-stray-fleet.md), and the other two were silent for two seconds.
 `poolkv drain` said that nothing depended on an owner any more, which still had the only copy of a value. `add-master` gave its order to the stray master, and succeeded.
 
