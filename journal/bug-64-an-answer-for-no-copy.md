@@ -21,6 +21,9 @@ missed the news of a move left on the word of the former holder.
 **Cost.** Both notes are longer. An owner asks about 32,768 slots five times a second, so one with a million values needs six seconds before it can go with
 any of them unmoved. Its drain goes on meanwhile.
 
+**What failed.** The first version never began a second lap over the slots while their number kept growing, and so did not ask again
+(`AnOwnerAsksAgainThoughItsSlotsKeepGrowing`). That only kept an owner waiting. Its test also showed [bug 65](bug-65-a-reservation-keeps-its-owner.md).
+
 **What was not chosen.** A digest of the values that two owners share would hardly ever match while a drain moves them. To go only under serving leases
 would keep every stopping owner through any outage of the masters.
 

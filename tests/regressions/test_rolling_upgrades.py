@@ -1,4 +1,6 @@
-"""Bugs 2, 3, 57 and 64: no owner stops too soon, by `/readyz`, by `poolkv wait` or by itself."""
+"""Bugs 2, 3, 57 and 64: no owner stops too soon, by `/readyz`, by `poolkv wait` or by itself.
+Bug 65: nor does it stay for nothing.
+"""
 
 import os
 import signal
@@ -234,6 +236,15 @@ def test_a_second_signal_gives_the_last_copies_up(hosts):
     with dropping(*DATA_LINKS):
         stop_and_see_it_stay(owners[0])
         owners[0].terminate()
+
+
+def test_a_slot_that_is_never_committed_does_not_keep_its_owner(hosts):
+    owners = start_fleet(hosts)
+    values = pin_values(hosts, owners)
+    slot = hosts.connect(owners[0]).reserve("key 0", KIB, timeout=PATIENCE)
+    owners[0].terminate()
+    slot.abort()
+    assert not lost(hosts, owners[1], values)
 
 
 def test_both_holders_of_a_value_may_be_stopped_at_once(hosts):

@@ -86,6 +86,12 @@ TEST_F(Departures, AHolderIsAskedForMoreValuesThanOneNoteNames) {
   EXPECT_TRUE(goes(0));
 }
 
+TEST_F(Departures, AReservationThatIsNeverCommittedKeepsNoOwner) {
+  ASSERT_TRUE(rig_.reserve({1, 1}));
+  stop(0);
+  EXPECT_TRUE(goes(0));
+}
+
 // The first owner never hears that the other copy has moved from its partner to the third owner.
 class DeparturesAfterAMove : public Departures {
  protected:
@@ -131,6 +137,17 @@ TEST_F(DeparturesAfterAMove, AnOwnerGoesOnceTheNewsHasCome) {
   stop(0);
   rig_.set_latency(0, 0s);
   rig_.pass(2s);
+  EXPECT_TRUE(goes(0));
+}
+
+TEST_F(DeparturesAfterAMove, AnOwnerAsksAgainThoughItsSlotsKeepGrowing) {
+  move_copy();
+  stop(0);
+  rig_.set_latency(0, 0s);
+  for (uint64_t key = 1; key <= 40; ++key) {
+    ASSERT_TRUE(rig_.reserve({key, key}));
+    rig_.pass(50ms);
+  }
   EXPECT_TRUE(goes(0));
 }
 

@@ -31,14 +31,6 @@ void Departure::ask_others() {
 }
 
 Departure::Questions Departure::next_questions() {
-  if (next_slot_ == copies_.slot_count()) {
-    next_slot_ = 0;
-    // To ask a former partner would only make it forget the answers that it has had.
-    std::erase_if(partners_, [](const auto& entry) { return !entry.second.is_named; });
-    for (auto& [incarnation, partner] : partners_) {
-      partner.is_named = false;
-    }
-  }
   Questions questions;
   const size_t end = std::min(copies_.slot_count(), next_slot_ + kSlotsPerRound);
   for (; next_slot_ < end; ++next_slot_) {
@@ -53,7 +45,19 @@ Departure::Questions Departure::next_questions() {
       }
     }
   }
+  if (next_slot_ == copies_.slot_count()) {
+    end_lap();
+  }
   return questions;
+}
+
+// To ask a former partner would only make it forget the answers that it has had.
+void Departure::end_lap() {
+  next_slot_ = 0;
+  std::erase_if(partners_, [](const auto& entry) { return !entry.second.is_named; });
+  for (auto& [incarnation, partner] : partners_) {
+    partner.is_named = false;
+  }
 }
 
 // Even with no values, since only a recent answer counts.
@@ -130,9 +134,10 @@ size_t Departure::last_copies() const {
                                [&](const Copy& copy) { return may_be_last(copy); });
 }
 
-// Another's put or a repair may be committed with this copy before this owner hears of it.
+// Another's put or a repair may be committed with this copy before this owner hears of it. A
+// reservation is no write yet.
 bool Departure::awaits_record(const Copy& copy) const {
-  return copy.role == Role::kPending &&
+  return copy.role == Role::kPending && copy.value.id != WriteId{} &&
          (copy.value.id.writer != context_.self || !protocol::named(copy.holders).empty());
 }
 

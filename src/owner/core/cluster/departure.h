@@ -48,6 +48,7 @@ class Departure {
   using Questions = std::map<Incarnation, std::vector<WriteId>>;
 
   Questions next_questions();
+  void end_lap();
   void ask(Incarnation partner, std::span<const WriteId> values);
   bool holds_with(Incarnation asker, WriteId value) const;
   bool awaits_record(const Copy& copy) const;
