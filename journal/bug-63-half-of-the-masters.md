@@ -10,7 +10,16 @@ throughout. No group had a leader 75 s later, and the status asked for `poolkv r
 **The cause.** A restarted replica [gets its floor](../docs/consensus.md#coming-back) from a commit without it, or from every voter. Two of four commit nothing,
 and the lost disk never answers. An empty disk used to stand in for it, until the fix of [bug 15](bug-15-empty-disk-gives-up.md). The same goes for three of six.
 
-**What might mend it.** Every quorum of three has one of the two that never restarted, so their word alone should do for a floor. That is a third way of
-coming back, which needs its model and its sabotage switch. It has not been tried.
+**What was tried.** Every quorum of three has one of the two that never restarted, so their word alone seemed to do for a floor. It does not. A trial model in Spin had
+four replicas, two restarts and elections only, and asked that no term have two leaders. The present rule held. The new one failed in two ways:
+
+- **Just after a change of voters, with one old disk.** D has been added to A, B and C, and A does not know that this is committed. A wins a term with B's vote alone, which is a
+  quorum of three. B comes back from a backup, takes its floor from C and D, who know nothing of that term, and votes in it again. That is within the promises, so
+  a stop would have become a lost write. The two must therefore know that the change is [sealed](../docs/consensus.md#moves), and today only a leader knows that.
+- **With two old disks.** A candidate still counts the votes that both have forgotten. That is within the promises for six voters, and four survive it today.
+  A leader forgets a master's acknowledgements when it hears of a new run, but a candidate keeps its votes. With candidates that give up then, this error went, and the first stayed.
+
+**What is left to try.** Three changes together: beats say that the voters are sealed, a candidate gives up at a new run, and answers say whether they come from a floor.
+That needs a model with logs and a change of voters, while four replicas without logs already take three million states. It was not built, since the stop loses nothing and the status gives the way on.
 
 **The test.** `test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart`, in tests/regressions/test_even_fleets.py. It passes at 3b8f549.
