@@ -255,8 +255,9 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
 
     wait_until(lambda: len(cluster.status()["lost_groups"]) == 49, "the status tells of the loss")
     wait_until(lambda: "poolkv_master_groups_lost 49" in m0.fetch("/metrics"), "m0 tells of it")
+    reader = cluster.connect(1)
     with pytest.raises(poolkv.Retry):
-        cluster.connect(1).get("key/never-put", timeout=3)
+        reader.get("key/never-put", timeout=3)
 
     assert "m1,m2 does not answer with its own disk" in refusal(cluster, "reset")
     with cluster.following_events() as events:
@@ -264,7 +265,7 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
         wait_until(lambda: [e["event"] for e in events()].count("reset") == 49, "all are told")
     cluster.tool("wait")
     put_eventually(store, "fresh", b"value")
-    wait_until(cluster.owners[1].is_ready, "it has started afresh, which `wait` cannot know of")
+    assert read(reader, "fresh") == b"value"
     assert read(cluster.connect(1), "fresh") == b"value"
     assert values(store) == {None}
     assert "nothing was reset" in refusal(cluster, "reset")

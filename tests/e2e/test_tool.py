@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+import poolkv
 from harness import (
     BIN,
     KIB,
@@ -44,6 +45,7 @@ def test_up_and_down_in_a_deep_folder_twice(tmp_path):
             assert output_of("poolkv", "get", "key", *at) == b"value"
             nodes[2].restart()
             wait_until(lambda at=nodes[2]: at.is_ready(), "the restarted owner serves")
+            poolkv.connect(nodes[2].socket, timeout=PATIENCE).close()  # At the first try.
         finally:
             output_of("poolkv", "down", "--dir", tmp_path / relative)
         assert not any(node.is_running() for node in nodes)

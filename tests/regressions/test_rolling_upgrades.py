@@ -151,7 +151,7 @@ def test_an_owner_stays_with_its_last_copies_while_it_is_cut_off_from_all_others
     leaver = owners[0]
     with dropping(*MASTERS_LINKS, *DATA_LINKS):
         stop_and_see_it_stay(leaver)
-        wait_until(lambda: times_stayed(leaver) >= 4 or not leaver.is_running(), "it has waited")
+        wait_until(lambda: times_stayed(leaver) >= 8 or not leaver.is_running(), "it has waited")
         assert leaver.is_running()
     assert leaver.exit_status() == 0
     leaver.restart()
@@ -195,6 +195,7 @@ def test_a_whole_fleet_stops_at_the_second_signal_that_its_logs_ask_for(hosts, c
             assert owner.is_running()
             assert "whole fleet is shut down, send a second signal" in owner.log()
             owner.terminate()
+            assert "stopping at once, with what may be the last copies" in owner.log()
 
 
 def replace_as_they_end(owners):
@@ -209,7 +210,6 @@ def replace_as_they_end(owners):
         return not old
 
     wait_until(are_replaced, "every owner is replaced")
-    wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
 
 
 def test_all_owners_may_be_stopped_at_once_for_an_upgrade(hosts):
@@ -218,6 +218,7 @@ def test_all_owners_may_be_stopped_at_once_for_an_upgrade(hosts):
     stop_together(owners)
     replace_as_they_end(owners)
     assert not lost(hosts, owners[0], values)
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
 
 
 def test_all_owners_may_be_stopped_at_once_while_the_masters_are_away(hosts):
@@ -228,6 +229,7 @@ def test_all_owners_may_be_stopped_at_once_while_the_masters_are_away(hosts):
         wait_until(lambda: all(map(has_decided, owners)), "all have decided")
     replace_as_they_end(owners)
     assert not lost(hosts, owners[0], values)
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
 
 
 def test_a_second_signal_gives_the_last_copies_up(hosts):
