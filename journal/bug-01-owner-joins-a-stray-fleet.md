@@ -37,6 +37,11 @@ one that answers, so that an interrupted reset can be given again as it was.
 
 **Cost.** The operator names more, and a reset needs one owner that runs. The tool waits up to ten seconds before it refuses. A check-in grows by eight bytes for each master.
 
+**What that missed.** A review of the fix let m1 go on alone after a reset, and then started m0 on its old disk, cut off from m1. The owners told m0 only of the disks of
+its former fleet, and still counted as heard. So `reset --without m1,m2` was obeyed there with no owner named, and emptied the fleet that ran on. Now they tell such a master of
+their own fleet's disks too, and the tool counts an owner as heard only by a master of the owner's fleet. The test is
+`test_a_master_that_has_missed_a_reset_cannot_empty_the_fleet_that_came_of_it`.
+
 **Not taken.** Owners could refuse to follow while their old fleet serves them. That only delays the loss, since the old masters take the new generation once they
 meet it. If those refused too, two fleets would serve the same keys for good, and a lost value would become a wrong answer.
 
@@ -47,12 +52,13 @@ it would if those hosts had burnt, when the reset must succeed. Both sides take 
 
 **Fix.** The fleet goes on dialling that address. So a master tells the tool which masters of another fleet have dialled it within ten seconds, and, if it has no owners, which
 masters foreign owners name. The tool refuses if those that the fleet does not know are as many as it has ever had. An owner's word does not count against a fleet with owners,
-or one bad owner could keep the tool from removing it.
+or one bad owner could keep the tool from removing it. Nor does it count at an empty disk, as it did at first: one false check-in there ended every `poolkv status`.
 
-**Test.** `test_a_stray_master_is_not_taken_for_the_fleet_if_its_address_is_the_only_one_given`.
+**Tests.** `test_a_stray_master_is_not_taken_for_the_fleet_if_its_address_is_the_only_one_given` and `HearsayTest`.
 
 **Cost.** A fleet that is founded anew with half as many masters or fewer has no status while the leftovers of the old one dial it.
 
 **What is left.** If no node of the fleet reaches the stray master, neither it nor the tool's list differs from those of a new fleet of one, which must answer.
+Two more cases are left by choice, so that no single node can silence a sound fleet: a stray fleet with owners that only owners dial, and one with more masters than dial it.
 
 Each remainder has a test that is expected to fail.

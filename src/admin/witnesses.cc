@@ -19,12 +19,19 @@ std::string name_of_disk(const MasterStatus& answer, MasterId disk) {
       }
     }
   }
-  return label_of(disk);
+  return label_of(disk) + " (perhaps a removed master that is still in that owner's --masters)";
 }
 
 bool has_left(const protocol::Member& member) {
   return member.state == OwnerState::kRemoved ||
          (member.state == OwnerState::kSilent && member.leaving);
+}
+
+// An owner's news of the masters is taken only by one of its own fleet. An empty disk is none, and
+// nor is one that has missed a reset.
+bool has_had_its_say(const std::string& owner, const MasterStatus& answer) {
+  return answer.fleet != protocol::FleetId{} &&
+         std::ranges::count(answer.strays, protocol::StrayOwner{owner, true}) == 0;
 }
 
 // One that is silent counts too, since it may have come back in a part of the history that these
@@ -38,7 +45,9 @@ std::set<std::string> unheard_owners(const std::vector<MasterStatus>& answers) {
   }
   for (const MasterStatus& answer : answers) {
     for (const std::string& name : answer.witnesses.owners) {
-      names.erase(name);
+      if (has_had_its_say(name, answer)) {
+        names.erase(name);
+      }
     }
   }
   return names;
@@ -67,11 +76,12 @@ Result<> check_with_owners(const Survey& survey, const std::vector<std::string>&
   if (unheard.empty()) {
     return {};
   }
-  return Error{ErrorCode::kRetry,
-               fmt::format("some owners reach none of the masters that answer, and may know of "
-                           "others that have later writes; bring them back, or only if they are "
-                           "down add --without-owners {}",
-                           fmt::join(unheard, ","))};
+  return Error{
+      ErrorCode::kRetry,
+      fmt::format("some owners reach no master of their own fleet that answers with its "
+                  "disk, and may know of others that have later writes; bring them back or "
+                  "mend the network, or only if they are down add --without-owners {}",
+                  fmt::join(unheard, ","))};
 }
 
 Result<> check_voters_are_reached(const Survey& survey, const protocol::Reset& order) {
@@ -82,8 +92,8 @@ Result<> check_voters_are_reached(const Survey& survey, const protocol::Reset& o
     if (answer.witnesses.owners.empty() && std::ranges::any_of(order.groups, votes_in)) {
       return Error{ErrorCode::kRetry,
                    fmt::format("no owner reaches {0}, so it may only be cut off from a fleet that "
-                               "runs on; mend the network, or start an owner that has {0} in its "
-                               "--masters",
+                               "runs on; mend the network, or start an owner whose --masters has "
+                               "the present address of {0}",
                                answer.name)};
     }
   }

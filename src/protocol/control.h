@@ -22,7 +22,8 @@ struct CheckIn {
   std::vector<MasterInfo> masters;
   // By group. Left out if this master has been told of the same stamps and reigns.
   std::vector<Sighting> sightings;
-  // The disks that have lately answered: this master's, and the others of its fleet.
+  // The disks that have lately answered: this master's, the others of its fleet, and those of the
+  // owner's fleet if a reset has made that out of this master's.
   std::vector<MasterId> heard;
 };
 

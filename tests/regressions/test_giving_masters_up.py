@@ -11,6 +11,7 @@ from changing_fleet import ChangingFleet
 from harness import BIN, PATIENCE, wait_until
 from hosts import master_address, masters_at
 from known_bugs import known_bug, promise
+from network import between, dropping
 
 # One of these is in the log of a master that has waited for five seconds, or that has gone on.
 VERDICTS = ("recovery waits", "have stopped", "caught up in all")
@@ -160,6 +161,21 @@ def test_no_order_is_taken_while_the_owners_that_could_tell_of_a_newcomer_are_un
     current, fleet.listed = fleet.listed, masters_at(*"abc")
 
     with fleet.owners[0].paused(), fleet.owners[1].paused():
+        fleet.start("b", "c")
+        fleet.await_log("b", *VERDICTS)
+        await_refusal(fleet, "recover", "--without", "a", saying="--without-owners o0,o1")
+
+    fleet.listed = current
+    assert_all_is_there_with(fleet, "d")
+
+
+def test_an_owner_that_reaches_only_an_empty_disk_does_not_count_as_heard(hosts):
+    fleet = swap_a_for_d_while_b_is_down(hosts)
+    current, fleet.listed = fleet.listed, masters_at(*"abc")
+    pairs = [(owner.address, fleet.listed[name]) for owner in fleet.owners for name in "bc"]
+
+    with dropping(*(rule for pair in pairs for rule in between(*pair))):
+        fleet.start("a", at=master_address(0))
         fleet.start("b", "c")
         fleet.await_log("b", *VERDICTS)
         await_refusal(fleet, "recover", "--without", "a", saying="--without-owners o0,o1")

@@ -111,6 +111,50 @@ def test_a_forged_reset_of_a_master_that_is_cut_off_does_not_empty_the_fleet(
     fleet.assert_all_is_kept()
 
 
+def test_the_fleet_serves_on_however_long_a_master_that_is_cut_off_is_told_to_reset(fleet):
+    def is_kept_after_both_orders():
+        assert fleet.reset().returncode != 0
+        fleet.forge()
+        return {read(fleet.store, key) for key in (*KEYS, "later")} == {b"kept"}
+
+    with fleet.cut():
+        fleet.await_stop()
+        put_eventually(fleet.store, "later", b"kept", pin=True)
+        throughout(is_kept_after_both_orders)
+
+    fleet.assert_all_is_kept()
+
+
+@pytest.mark.parametrize("order", ["plain", "forged", "while m1 is away"])
+def test_a_master_that_has_missed_a_reset_cannot_empty_the_fleet_that_came_of_it(fleet, order):
+    def have_owners_followed_m1():
+        fleet.hosts.tool({"m1": m1.address}, "reset", "--without", "m0,m2")
+        return all(owner.log().count("joined the fleet") > 1 for owner in fleet.owners)
+
+    def is_reached():
+        return "owners of another fleet: o0, o1" in str(fleet.hosts.status(LONER).get("problems"))
+
+    m1, m2 = fleet.rest
+    fleet.loner.kill()
+    m2.kill()
+    m1.restart()  # Or it might still count on the root's leader, and only shards would be reset.
+    wait_until(have_owners_followed_m1, "m1 goes on alone")
+    put_eventually(fleet.store, "later", b"kept", pin=True)
+
+    with fleet.cut():
+        fleet.loner.restart()
+        wait_until(is_reached, "the owners reach m0")
+        if order == "plain":
+            fleet.await_refusal(saying="still hears m1")
+        elif order == "forged":
+            for _ in range(3):
+                fleet.forge()
+        else:
+            with m1.paused():
+                fleet.await_refusal(saying="--without-owners o0,o1")
+        assert read(fleet.store, "later") == b"kept"
+
+
 @pytest.mark.parametrize(
     "is_forged", [pytest.param(False, marks=known_bug(1)), pytest.param(True, marks=known_bug(49))]
 )

@@ -224,10 +224,12 @@ void Master::on_claim(const std::string& master, Time now) {
   claims_[master] = now + kClaimLasts;
 }
 
-// Owners count only against a fleet that has none, or one of them could keep the tool from any.
+// Owners count only against a fleet that has none, or one of them could keep the tool from any. An
+// empty disk does not know whether its fleet has.
 std::vector<std::string> Master::claimants(Time now) const {
   std::set<std::string> names;
-  if (context_.fleet.facts().members.empty()) {
+  const FleetState::Facts& facts = context_.fleet.facts();
+  if (!facts.masters.empty() && facts.members.empty()) {
     names = context_.owners.foreign_masters();
   }
   for (const auto& [master, until] : claims_) {

@@ -130,6 +130,19 @@ TEST(Allegiance, TellsEachMasterWhichDisksOfItsFleetHaveLatelyAnswered) {
   EXPECT_EQ(heard(5), (std::vector{MasterId{2}, MasterId{3}, MasterId{5}}));
 }
 
+TEST(Allegiance, TellsAMasterThatHasMissedAResetWhichDisksHaveGoneOn) {
+  Affiliation before = of(kOurs);
+  before.disk = MasterId{1};
+  Affiliation after = of(kTheirs, true, 1000);
+  after.origin = kOurs;
+  after.disk = MasterId{2};
+  Allegiance allegiance(kConfigured, after);
+  hear(allegiance, 1, before, kStart);
+  hear(allegiance, 2, after, kStart);
+  EXPECT_EQ(allegiance.check_in(LinkId{1}, kStart).heard, (std::vector{MasterId{1}, MasterId{2}}));
+  EXPECT_EQ(allegiance.check_in(LinkId{2}, kStart).heard, (std::vector{MasterId{2}}));
+}
+
 TEST(Allegiance, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {
   for (const FleetId fleet : {kTheirs, FleetId{}}) {
     Rig rig;

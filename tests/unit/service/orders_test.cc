@@ -22,6 +22,7 @@ class OrdersTest : public testing::Test {
                                .id = founder_id(name),
                                .version = LogIndex{1},
                                .masters = {{voters[0], "a"}, {voters[1], "b"}, {voters[2], "c"}},
+                               .fleet = protocol::FleetId{1},
                                .groups = {{.is_intact = true, .last = {Term{2}}, .voters = voters}},
                                .shard_map = {voters}});
   }
@@ -160,6 +161,21 @@ TEST_F(OrdersTest, NoOrderPassesOverAnOwnerThatIsNeitherHeardNorNamed) {
   EXPECT_THAT(objection_of_owners({}), testing::EndsWith("--without-owners live,silent"));
   EXPECT_THAT(objection_of_owners({"live"}), testing::EndsWith("--without-owners silent"));
   EXPECT_EQ(objection_of_owners({"live", "silent"}), "");
+}
+
+TEST_F(OrdersTest, AnOwnerThatReachesOnlyAnEmptyDiskIsNotHeard) {
+  hear("b").owners = {{{.identity = {"o"}}}};
+  hear_empty("a");
+  survey_.answers[1].witnesses.owners = {"o"};
+  EXPECT_THAT(objection_of_owners({}), testing::EndsWith("--without-owners o"));
+}
+
+TEST_F(OrdersTest, AnOwnerThatHasGoneOnToAnotherFleetIsNotHeard) {
+  protocol::MasterStatus& answer = hear("b");
+  answer.owners = {{{.identity = {"o"}}}};
+  answer.witnesses.owners = {"o"};
+  answer.strays = {{.name = "o", .is_foreign = true}};
+  EXPECT_THAT(objection_of_owners({}), testing::EndsWith("--without-owners o"));
 }
 
 TEST_F(OrdersTest, NoOrderPassesOverADiskThatAnOwnerHears) {

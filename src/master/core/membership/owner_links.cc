@@ -10,8 +10,17 @@ using protocol::FleetId;
 
 namespace {
 
-// No fleet has so many, and what an owner can make a master keep must be bounded.
+// No fleet comes near these. What an owner says goes into the status, which must fit in a frame.
 constexpr size_t kMostMasters = 256;
+constexpr size_t kMostBytesOfAMaster = 512;
+
+bool is_within_bounds(const protocol::CheckIn& check_in) {
+  const auto is_short = [](const protocol::MasterInfo& master) {
+    return master.name.size() + master.address.size() <= kMostBytesOfAMaster;
+  };
+  return check_in.heard.size() <= kMostMasters && check_in.masters.size() <= kMostMasters &&
+         std::ranges::all_of(check_in.masters, is_short);
+}
 
 void merge(const Sighting& seen, std::vector<Sighting>& distinct) {
   for (Sighting& known : distinct) {
@@ -47,13 +56,13 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
     sighted_groups_ = std::max(sighted_groups_, sightings.size());
     have_sightings_changed_ = true;
   }
-  if (check_in.heard.size() <= kMostMasters && check_in.masters.size() <= kMostMasters) {
+  if (is_within_bounds(check_in)) {
     links_[link].checked_in = now;
     links_[link].heard = check_in.heard;
     links_[link].masters = check_in.masters;
-  }
-  if (is_served && !check_in.masters.empty() && check_in.known_version > hearsay_.version) {
-    hearsay_ = {check_in.known_version, check_in.masters};
+    if (is_served && !check_in.masters.empty() && check_in.known_version > hearsay_.version) {
+      hearsay_ = {check_in.known_version, check_in.masters};
+    }
   }
   return is_served && !before.is_served;
 }

@@ -58,12 +58,13 @@ protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
 }
 
 // The founders of two fleets have the same ids, so a master is told only of its own fleet's. One
-// that has none yet is told of this owner's.
+// that has none yet is told of this owner's, and so is one that has missed a reset.
 std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const {
   const FleetId fleet = asker.said.fleet != FleetId{} ? asker.said.fleet : own_.fleet;
   std::vector<MasterId> disks;
   for (const auto& [id, link] : links_) {
-    const bool is_of_fleet = &link == &asker || (fleet != FleetId{} && link.said.fleet == fleet);
+    const bool is_of_fleet = &link == &asker || (fleet != FleetId{} && link.said.fleet == fleet) ||
+                             (is_kin(asker.said) && link.said.fleet == own_.fleet);
     const Duration lately = &link == &asker ? protocol::kCheckInTimeout : kMasterGoneAfter;
     if (is_of_fleet && link.disk != MasterId{} && now - link.heard < lately) {
       disks.push_back(link.disk);
@@ -85,15 +86,18 @@ std::vector<LinkId> Allegiance::foreign_links() const {
 std::optional<Affiliation> Allegiance::successor(Time now) const {
   for (const LinkId id : foreign_links()) {
     const Affiliation& other = links_.at(id).said;
-    const bool is_kin = own_.origin != FleetId{} && other.origin == own_.origin;
     const bool is_by_founding = now - root_heard_ > kRootGoneAfter && other.leads_root &&
                                 has_most_of(addresses_of_masters(), other.fleet) &&
                                 !has_most_of(configured_, own_.fleet);
-    if (is_kin ? other.version > own_.version : is_by_founding) {
+    if (is_kin(other) ? other.version > own_.version : is_by_founding) {
       return other;
     }
   }
   return std::nullopt;
+}
+
+bool Allegiance::is_kin(const Affiliation& other) const {
+  return own_.origin != FleetId{} && other.origin == own_.origin;
 }
 
 void Allegiance::take_news() {

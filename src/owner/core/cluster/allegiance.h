@@ -64,6 +64,7 @@ class Allegiance {
   };
 
   std::vector<MasterId> disks_heard(const Link& asker, Time now) const;
+  bool is_kin(const protocol::Affiliation& other) const;  // Only resets lie between the two.
   void take_news();
   Addresses addresses_of_masters() const;
   bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;
