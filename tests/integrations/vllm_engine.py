@@ -65,6 +65,11 @@ class Rank:
         self._groups = kv_cache_config.kv_cache_groups
         self._slots = {name: cache.view(torch.int32).numpy() for name, cache in caches.items()}
 
+    def begin_step(self, orders):
+        orders = pickle.loads(pickle.dumps(orders))
+        self.connector.handle_preemptions(orders)
+        self.connector.bind_connector_metadata(orders)
+
     def compute(self, states, start, tables, is_mixed):
         for group, table in zip(self._groups, tables, strict=True):
             window = getattr(group.manager_config.params, "sliding_window", len(states))
@@ -80,9 +85,8 @@ class Rank:
                 is_right = (slots[pages, :, offsets] == right).all()
                 assert is_right or is_mixed, f"a wrong block in {name}"
 
-    def end_step(self, orders, finished_ids):
+    def end_step(self, finished_ids):
         """The calls that vLLM's model runner makes after a forward pass."""
-        self.connector.bind_connector_metadata(pickle.loads(pickle.dumps(orders)))
         self.connector.start_load_kv(None)
         self.connector.wait_for_save()
         results = self.connector.get_transfer_results(finished_ids)
@@ -235,6 +239,8 @@ class Engine:
         return np.array(states)
 
     def _execute(self, plan):
+        for rank in self.ranks:
+            rank.begin_step(plan.kv_connector_metadata)
         sampled = []
         for name, count in plan.num_scheduled_tokens.items():
             request, tokens = self.scheduler.requests[name], self._tokens[name]
@@ -254,9 +260,7 @@ class Engine:
             ModelRunnerOutput(
                 list(plan.num_scheduled_tokens),
                 sampled,
-                kv_connector_output=rank.end_step(
-                    plan.kv_connector_metadata, plan.finished_req_ids
-                ),
+                kv_connector_output=rank.end_step(plan.finished_req_ids),
             )
             for rank in self.ranks
         ]

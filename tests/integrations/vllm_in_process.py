@@ -3,6 +3,7 @@
 import json
 import sys
 import time
+from pathlib import Path
 from unittest import mock
 
 from vllm import LLM, SamplingParams
@@ -15,16 +16,19 @@ SAMPLING = SamplingParams(max_tokens=1, temperature=0, detokenize=False)
 
 
 def start(model: str, transfer: str, **options: object) -> LLM:
-    return LLM(
-        model,
-        skip_tokenizer_init=True,
-        enforce_eager=True,
-        dtype="float32",
-        gpu_memory_utilization=0.01,
-        kv_cache_memory_bytes=64 << 20,
-        kv_transfer_config=KVTransferConfig(**json.loads(transfer)),
-        **options,
-    )
+    # The CPU build does this by a search of all modules, which fails once LMCache's are among them.
+    current_platform.register_triton_kernel_overrides()
+    with mock.patch.object(type(current_platform), "register_triton_kernel_overrides"):
+        return LLM(
+            model,
+            skip_tokenizer_init=True,
+            enforce_eager=True,
+            dtype="float32",
+            gpu_memory_utilization=0.01,
+            kv_cache_memory_bytes=64 << 20,
+            kv_transfer_config=KVTransferConfig(**json.loads(transfer)),
+            **options,
+        )
 
 
 def generate(engine: LLM, seed: str) -> tuple[int, list[int]]:
@@ -47,10 +51,7 @@ def reset_and_sleep(model: str, transfer: str) -> None:
 
 def reset_during_a_load(model: str, transfer: str) -> None:
     """Of LMCache's, which ends only once the reset waits for it."""
-    # The CPU build does this by a search of all modules, which fails once LMCache's are among them.
-    current_platform.register_triton_kernel_overrides()
-    with mock.patch.object(type(current_platform), "register_triton_kernel_overrides"):
-        engine = start(model, transfer, worker_extension_cls="vllm_held_loads.HeldLoads")
+    engine = start(model, transfer, worker_extension_cls="vllm_held_loads.HeldLoads")
     _, tokens = generate(engine, "in a process")
     assert engine.reset_prefix_cache()
     engine.collective_rpc("hold_next_load")
@@ -67,6 +68,30 @@ def reset_during_a_load(model: str, transfer: str) -> None:
     while not (replies := engine.llm_engine.step()):
         pass
     assert replies[0].outputs[0].token_ids == tokens
+
+
+def preempt_a_planned_request(model: str, transfer: str, seed: str, reply_file: str) -> None:
+    """Its third step takes the last free page, and then an urgent request needs one."""
+    sizes = {"block_size": 32, "max_model_len": 1120, "num_gpu_blocks_override": 36}
+    steps = {"max_num_batched_tokens": 384, "long_prefill_token_threshold": 352, "max_num_seqs": 8}
+    engine = start(model, transfer, scheduling_policy="priority", **sizes, **steps).llm_engine
+    scheduler = engine.engine_core.engine_core.scheduler
+
+    def add(name: str, length: int, priority: int, **options: object) -> None:
+        sampling = SamplingParams(max_tokens=8, temperature=0, ignore_eos=True, **options)
+        tokens = {"prompt_token_ids": prompt(name, length)}
+        engine.add_request(name, tokens, sampling, priority=priority)
+
+    add(seed, 1100, priority=1)
+    while not scheduler.running:
+        engine.step()
+    (preempted,) = scheduler.running
+    add("urgent", 32, priority=0, skip_reading_prefix_cache=True)  # So it waits for no lookup.
+    while engine.has_unfinished_requests():
+        engine.step()
+    assert preempted.num_preemptions == 1
+    assert engine.reset_prefix_cache()  # It waits for the saves.
+    Path(reply_file).write_text(json.dumps([*preempted.output_token_ids]))
 
 
 if __name__ == "__main__":
