@@ -17,3 +17,9 @@ test_cut_links.py, fails on the old daemons. It replaces the test that ran the t
 and catches `lend-to-laggards`.
 
 **Cost.** The groups concerned change leader twice. A promise has one more field, and there is one more message between masters.
+
+**What the fix broke.** A starved borrower gave the group back at once, as any starved leader does, and was lent it again 3 s later. In one run of the unit tests' fleet a shard changed
+leader 52 times in 90 s, and the laggard never caught up. Only a leader that cannot serve at all now leaves a laggard that its heir does not reach. So a starved one keeps
+its groups for as long as it alone can help. `AStarvedBorrowerKeepsTheGroupUntilTheLaggardHasCaughtUp` failed before.
+
+A voter that gets fewer than about thirteen ticks a second speaks to the laggard too seldom to count as in touch, and is lent nothing. If no other reaches the laggard, it waits.

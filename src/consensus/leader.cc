@@ -400,7 +400,8 @@ bool Leader::would_abandon_laggard(MasterId heir, Time now) const {
   return has_laggard_beyond(laggards_.in_touch(now), followers_.at(heir).laggards, heir);
 }
 
-// It need not be steady, since it has the group only until the laggard has caught up.
+// It need not be steady, since it has the group only until the laggard has caught up. A starved one
+// keeps it for that long too, or it would be lent the group again and again.
 std::optional<MasterId> Leader::choose_borrower(Time now) const {
   for (const auto& [master, follower] : followers_) {
     const std::optional<Time>& since = follower.reaches_missed_laggard_since;
@@ -438,7 +439,7 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
     }
     const Duration probation = candidate == candidates.front() ? kProbation : kStandInsProbation;
     if (!could_lead(candidate, wants_to_go ? Duration{} : probation, now) ||
-        (!wants_to_go && !is_outgoing && would_abandon_laggard(candidate, now))) {
+        (!must_go(now) && !is_outgoing && would_abandon_laggard(candidate, now))) {
       continue;
     }
     if (followers_.at(candidate).is_steady) {

@@ -413,6 +413,35 @@ TEST_P(LaggardTest, ANewMemberGetsItsVote) {
   expect_the_shard_to_return_and_stay();
 }
 
+TEST_F(NodeTest, AStarvedBorrowerKeepsTheGroupUntilTheLaggardHasCaughtUp) {
+  for (const Duration pause : {150ms, 200ms}) {
+    begin(5, 5);
+    fleet_->set_writing(false);
+    const auto starve_master_0 = [&](int periods) {
+      for (; periods > 0; --periods) {
+        machine(0).is_paused = true;
+        fleet_->run(pause);
+        machine(0).is_paused = false;
+        fleet_->run(pause / 2);
+      }
+    };
+    fleet_->crash(4);
+    starve_master_0(15);
+    const Term term = fleet_->replicas(1)[raw(kShard)].log.term;
+    for (const int other : {1, 2, 3}) {
+      fleet_->cut(other, 4);
+      fleet_->cut(4, other);
+    }
+    machine(4).lag = 50ms;
+    fleet_->start(4);
+    starve_master_0(200);
+
+    EXPECT_TRUE(machine(4).node->caught_up());
+    EXPECT_EQ(fleet_->sure_leader(kShard), 1);
+    EXPECT_EQ(raw(fleet_->replicas(1)[raw(kShard)].log.term), raw(term) + 2);
+  }
+}
+
 TEST_F(NodeTest, NoGroupMovesForARestartedMasterWhoseLinksComeUpOneByOne) {
   fleet_->crash(2);
   fleet_->run(10s);
