@@ -150,9 +150,10 @@ class Groups {
 
   // As far as the replica here has applied. Empty if there is none.
   virtual Lineage lineage(GroupId group) const = 0;
-  virtual Reign reign(GroupId group) const = 0;  // The newest, likewise.
-  // Whether a history has every stamp that this master knows to be committed.
-  virtual bool believes(GroupId group, const Lineage& lineage) const = 0;
+  virtual Chronicle chronicle(GroupId group) const = 0;  // Likewise.
+  // Whether a history has every stamp and every entry that this master knows to be committed.
+  virtual bool believes(GroupId group, const Lineage& lineage,
+                        const Chronicle& chronicle) const = 0;
   // Whether the replica here has lately had all that a working leader had committed.
   virtual bool is_in_step(GroupId group, Time now) const = 0;
   // All that callers now say they have seen. From the next poll on, a log that lacks any of it

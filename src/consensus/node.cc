@@ -372,9 +372,20 @@ Lineage Node::lineage(GroupId group) const {
   return replica ? replica->state().applied_lineage() : Lineage{};
 }
 
-bool Node::believes(GroupId group, const Lineage& lineage) const {
+bool Node::believes(GroupId group, const Lineage& lineage, const Chronicle& chronicle) const {
+  const auto has = [&](Reign reign) {
+    return reign.last < lineage.horizon || chronicle.has(reign);
+  };
+  const auto is_missed = [&](const Sighting& seen) {
+    return seen.reign_after == lineage.newest() && !has(seen.reign);
+  };
+  if (Replica* own = find(group); own && !has(own->state().applied_chronicle().newest())) {
+    return false;
+  }
   const auto witness = context_.witnesses.find(group);
-  return witness == context_.witnesses.end() || witness->second.accepts(lineage);
+  return witness == context_.witnesses.end() ||
+         (witness->second.accepts(lineage) &&
+          std::ranges::none_of(witness->second.owners_word(), is_missed));
 }
 
 bool Node::is_in_step(GroupId group, Time now) const {
@@ -382,9 +393,9 @@ bool Node::is_in_step(GroupId group, Time now) const {
   return replica && replica->is_in_step(now);
 }
 
-Reign Node::reign(GroupId group) const {
+Chronicle Node::chronicle(GroupId group) const {
   Replica* replica = find(group);
-  return replica ? replica->state().applied_reign() : Reign{};
+  return replica ? replica->state().applied_chronicle() : Chronicle{};
 }
 
 void Node::witness(GroupId group, std::vector<Sighting> sightings) {

@@ -83,9 +83,9 @@ class Node final : public Groups {
   void place(GroupId group, const GroupPlacement& placement) override;
   void set_reach(uint32_t callers) override { callers_ = callers; }
   Lineage lineage(GroupId group) const override;
-  bool believes(GroupId group, const Lineage& lineage) const override;
+  bool believes(GroupId group, const Lineage& lineage, const Chronicle& chronicle) const override;
   bool is_in_step(GroupId group, Time now) const override;
-  Reign reign(GroupId group) const override;
+  Chronicle chronicle(GroupId group) const override;
   void witness(GroupId group, std::vector<Sighting> sightings) override;
   bool bears_out(GroupId group, const Sighting& sighting) const override;
   bool is_in_doubt(GroupId group) const override;

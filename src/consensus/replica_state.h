@@ -27,7 +27,7 @@ class ReplicaState {
   const Membership& membership() const { return membership_; }
   const Lineage& applied_lineage() const { return lineage_; }
   Lineage lineage() const;  // Of the whole log.
-  Reign applied_reign() const { return chronicle_.newest(); }
+  const Chronicle& applied_chronicle() const { return chronicle_; }
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool has(Reign reign) const;

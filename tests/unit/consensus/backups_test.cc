@@ -115,6 +115,21 @@ TEST_F(BackupsTest, ALoneVoterThatHasElectedItselfCostsNoGoodDiskItsReplica) {
   expect_the_good_disks_to_win();
 }
 
+TEST_F(BackupsTest, NoHistoryIsBelievedThatLacksAnEntryThoughItHasEveryStamp) {
+  back_up({1});
+  const Chronicle backups = machine(1).node->chronicle(kShard);
+  ASSERT_TRUE(commits());
+  const Lineage lineage = machine(1).node->lineage(kShard);
+  const Chronicle rightful = machine(1).node->chronicle(kShard);
+
+  // The first has applied that entry. The second has no replica, and an owner tells it.
+  machine(2).node->witness(kShard, {{lineage.newest(), rightful.newest(), lineage.newest()}});
+  for (const int master : {1, 2}) {
+    EXPECT_TRUE(machine(master).node->believes(kShard, lineage, rightful));
+    EXPECT_FALSE(machine(master).node->believes(kShard, lineage, backups));
+  }
+}
+
 TEST_F(BackupsTest, AnOwnersWordStopsItAndItSaysSo) {
   back_up({1});
   move_to({1, 2, 3});

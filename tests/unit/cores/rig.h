@@ -34,7 +34,8 @@ class Rig : private master::Host, private consensus::Groups {
   void pass(Duration span);  // Delivers everything, and lets the time go by.
   void set_sure(bool is_sure) { is_sure_ = is_sure; }  // Whether the leaders' leases hold.
   void set_full(bool is_full) { is_full_ = is_full; }  // Whether consensus takes no proposals.
-  void set_in_doubt(bool is_in_doubt) { is_in_doubt_ = is_in_doubt; }  // The root's log.
+  void set_in_doubt(bool is_in_doubt) { is_in_doubt_ = is_in_doubt; }      // The root's log.
+  void set_believing(bool is_believing) { is_believing_ = is_believing; }  // Any bulletin.
   void set_clock_lag(Duration lag) {
     clock_lag_ = lag;
   }                                                 // Of the time that entries are applied with.
@@ -78,9 +79,12 @@ class Rig : private master::Host, private consensus::Groups {
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_reach(uint32_t /*callers*/) override {}
   Lineage lineage(GroupId /*group*/) const override { return {}; }
-  bool believes(GroupId /*group*/, const Lineage& /*lineage*/) const override { return true; }
+  bool believes(GroupId /*group*/, const Lineage& /*lineage*/,
+                const Chronicle& /*chronicle*/) const override {
+    return is_believing_;
+  }
   bool is_in_step(GroupId /*group*/, Time /*now*/) const override { return true; }
-  Reign reign(GroupId /*group*/) const override { return {}; }
+  Chronicle chronicle(GroupId /*group*/) const override { return {}; }
   void witness(GroupId /*group*/, std::vector<Sighting> /*sightings*/) override {}
   bool bears_out(GroupId /*group*/, const Sighting& /*sighting*/) const override { return true; }
   bool is_in_doubt(GroupId /*group*/) const override { return is_in_doubt_; }
@@ -98,6 +102,7 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_sure_ = true;
   bool is_full_ = false;
   bool is_in_doubt_ = false;
+  bool is_believing_ = true;
   Duration clock_lag_{};
   std::vector<transfer::Pull> pulls_;
   std::optional<transfer::PullResult> next_failure_;

@@ -107,5 +107,44 @@ TEST(FalseRootTest, ItsRosterReachesNoShard) {
   EXPECT_TRUE(shard.state().roster().is_fenced(holder));
 }
 
+// The master follows in every group. It has believed a bulletin by which all owners are fenced.
+class FalseBulletinTest : public testing::Test {
+ protected:
+  FalseBulletinTest() {
+    Bytes facts;
+    rig_.machine(kRootGroup).snapshot()->next(facts);
+    const master::Bulletin nobody{.version = LogIndex{1'000'000},
+                                  .newest = Incarnation{100},
+                                  .shard_map = master::ShardMap(3)};
+    const protocol::ToMaster sealed =
+        seal(nobody, decode<master::FleetState::Facts>(facts).value().bulletin_key, {});
+    for (const GroupId group : {kRootGroup, kShard, GroupId{2}}) {
+      rig_.machine(group).follow();
+    }
+    EXPECT_TRUE(rig_.frontend().on_batch(LinkId{1}, encode(sealed), rig_.now()));
+    rig_.pass(100ms);
+  }
+
+  bool fences_a_holder_once_it_leads() {
+    auto& shard = static_cast<master::Shard&>(rig_.machine(kShard));
+    const Incarnation holder = shard.state().roster().entries.front().incarnation;
+    shard.lead(Term{3}, rig_.now());
+    rig_.pass(1s);
+    return shard.state().roster().is_fenced(holder);
+  }
+
+  Rig rig_;
+};
+
+TEST_F(FalseBulletinTest, ItIsActedOnWhileNothingSpeaksAgainstIt) {
+  rig_.set_in_doubt(true);
+  EXPECT_TRUE(fences_a_holder_once_it_leads());
+}
+
+TEST_F(FalseBulletinTest, ItIsDroppedOnceAWitnessHas) {
+  rig_.set_believing(false);
+  EXPECT_FALSE(fences_a_holder_once_it_leads());
+}
+
 }  // namespace
 }  // namespace poolkv

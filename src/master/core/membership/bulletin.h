@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "base/lineage.h"
+#include "base/chronicle.h"
 #include "master/core/membership/shard_map.h"
 #include "protocol/fleet.h"
 
@@ -14,6 +14,7 @@ namespace poolkv::master {
 struct Bulletin {
   LogIndex version{};
   Lineage lineage;
+  Chronicle chronicle;
   Incarnation newest{};
   std::vector<protocol::Member> members;
   ShardMap shard_map;

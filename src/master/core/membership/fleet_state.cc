@@ -60,6 +60,11 @@ void FleetState::take(Bulletin bulletin) {
   }
 }
 
+void FleetState::drop_bulletin() {
+  const std::lock_guard lock(mutex_);
+  ahead_.reset();
+}
+
 // A shard whose voters are not those of the bulletin's map may be a backup's, from before a move.
 // It would give old values to owners that are too new to have witnessed the move.
 bool FleetState::may_admit_newcomers(GroupId shard, const std::vector<MasterId>& voters) const {

@@ -96,7 +96,8 @@ class FleetState {
   // It is no part of the replicated state, and stands beside the facts until they have caught up.
   void take(Bulletin bulletin);
   const Roster& roster() const { return ahead_ ? ahead_->roster : roster_; }
-  bool goes_by_bulletin() const { return ahead_.has_value(); }
+  void drop_bulletin();
+  const Bulletin* bulletin() const { return ahead_ ? &ahead_->bulletin : nullptr; }
   // Whether a shard with these voters may take in the owners that only a bulletin tells of.
   bool may_admit_newcomers(GroupId shard, const std::vector<MasterId>& voters) const;
 

@@ -121,18 +121,26 @@ void Root::on_register(const protocol::Register& request) {
 
 void Root::on_bulletin_request(LinkId link, const protocol::AskBulletin& request) {
   if (const FleetState::Facts& facts = context_.fleet.facts();
-      facts.version > request.known_version) {
-    const Bulletin bulletin{facts.version, context_.groups.lineage(kRootGroup), facts.newest,
-                            facts.members, facts.shard_map};
+      facts.version > request.known_version && !context_.groups.is_in_doubt(kRootGroup)) {
+    const Bulletin bulletin{.version = facts.version,
+                            .lineage = context_.groups.lineage(kRootGroup),
+                            .chronicle = context_.groups.chronicle(kRootGroup),
+                            .newest = facts.newest,
+                            .members = facts.members,
+                            .shard_map = facts.shard_map};
     context_.outbox.send(link, seal(bulletin, facts.bulletin_key, request.asker));
   }
 }
 
 // A backup has the key too, so its history is judged as it would be if it came over a master's
 // link.
+bool Root::believes(const Bulletin& bulletin) const {
+  return context_.groups.believes(kRootGroup, bulletin.lineage, bulletin.chronicle);
+}
+
 void Root::on_bulletin(const protocol::SealedBulletin& sealed) {
   std::optional<Bulletin> bulletin = unseal(sealed, context_.fleet.facts().bulletin_key);
-  if (bulletin && !leader_ && context_.groups.believes(kRootGroup, bulletin->lineage)) {
+  if (bulletin && !leader_ && believes(*bulletin)) {
     context_.fleet.take(std::move(*bulletin));
   }
 }
@@ -147,6 +155,11 @@ void Root::on_order(LinkId link, const protocol::Order& order) {
 }
 
 void Root::poll(Time now) {
+  // A witness may speak at any time. If the bulletin was only too old, the next one makes up for
+  // it.
+  if (const Bulletin* bulletin = context_.fleet.bulletin(); bulletin && !believes(*bulletin)) {
+    context_.fleet.drop_bulletin();
+  }
   if (!leader_) {
     if (bulletin_requests_.due(now) && !context_.groups.is_in_step(kRootGroup, now) &&
         enforced(Safeguard::kFetchBulletins)) {
@@ -254,7 +267,7 @@ void Root::seated(const consensus::Seat& seat) {
 
 void Root::lead(Term term, Time now) {
   leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup}, now});
-  leader_->reign = context_.groups.reign(kRootGroup);
+  leader_->reign = context_.groups.chronicle(kRootGroup).newest();
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.
     const Digest secret = digest_of(std::to_string(raw(term)), fresh_secret_);

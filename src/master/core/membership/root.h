@@ -59,6 +59,7 @@ class Root : public consensus::StateMachine {
     Reign reign;
   };
 
+  bool believes(const Bulletin& bulletin) const;
   void review_health(Time now);
   void review_masters();
   uint64_t evictable_bytes() const;

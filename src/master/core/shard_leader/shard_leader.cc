@@ -15,7 +15,7 @@ ShardLeader::ShardLeader(GroupId shard, Term term, const ShardState& state, Cont
                          Time now)
     : shard_(shard),
       term_(term),
-      reign_(context.groups.reign(shard)),
+      reign_(context.groups.chronicle(shard).newest()),
       state_(state),
       context_(context),
       sure_until_(context.groups.sure_until(shard)),
@@ -225,7 +225,7 @@ void ShardLeader::follow_roster() {
     return;
   }
   // That of a false root may claim any version, and would fence owners that hold values.
-  if (!fleet.goes_by_bulletin() && context_.groups.is_in_doubt(kRootGroup) &&
+  if (fleet.bulletin() == nullptr && context_.groups.is_in_doubt(kRootGroup) &&
       enforced(Safeguard::kDoubtFalseRoot)) {
     return;
   }
