@@ -17,7 +17,7 @@ its floor is false, so it could have helped a good but lagging disk to an electi
 and `witness.pml`. The sabotage switches are `owners-witness`, `masters-witness`, `replace-false-log` and `drop-false-floor`.
 `poolkv-sim --backups` lets backups elect the former members, of a fleet that has grown from one master to three, or from three to seven.
 
-**The cost.** The wire and disk formats changed. Each beat comes with up to 0.5 KiB of stamps, and a quorum lookup has 16 bytes more. A master that has missed
+**The cost.** The wire and disk formats changed. Each beat comes with 16 bytes for each change of members since the last reset, and a quorum lookup has 16 bytes more. A master that has missed
 a change of members now always takes a snapshot, and a new leader that needs its vote for a commit waits for that. The operator is needed in two new cases, both
 of which were silent losses: to wipe a backup that changed its own members before any witness reached it, and to reset a group whose disks all lack a stamp.
 
@@ -27,12 +27,15 @@ stamp, so the census did not count the group as lost, though nobody could lead i
 until its next round, so that verdict now takes two rounds (`RejoinTest`). The same review found bugs [60](bug-60-every-voter-restored.md),
 [61](bug-61-false-root.md) and [62](bug-62-owner-of-a-backup.md).
 
+**A lineage that forgot.** At first it kept only 32 stamps, and passed for having any that was older. A backup that made more changes of its own, before any witness reached it,
+then outranked the good disks, and gave not-found for 96 of 96 pinned values. It now keeps them all. A filter of a fixed size for the older ones would only have
+moved the line. A replacement of a master leaves four stamps, so after a hundred a beat has up to 6 KiB more; that was reckoned, and not measured.
+`test_a_backup_that_has_changed_its_members_many_times_still_stops_for_a_witness` and `AHistoryHasItsOwnStampsAndNoOthersHoweverManyChangesFollow` failed before.
+The reverse, a backup from more than 32 changes ago, did no harm, and has a test too.
+
 **What is left, and why nothing can mend it.** An owner that has started since the change, and has heard no good leader, takes the backup's answers
 until a witness reaches that backup. Compare two runs. In one, a fleet's only master loses power just after its backup, and comes back to find its owners
 gone and a new one calling. In the other, the fleet has grown since the backup, the backup is restored, and all other masters and all earlier owners are out of
 reach. The disk, the settings and every message that the master and the new owner get are the same, so they must act alike. In the first run
 they have to serve, or no power cut would ever heal without an operator. A longer wait only moves the line, since a witness may be silent for longer. The same holds with three former hosts in the place of
 one. The test of this case is marked as a known bug.
-
-A backup that makes more than 32 changes of its own meanwhile, as in nine replacements of masters, can no longer be told from a history that a witness
-has fallen far behind. It then outranks the good disks. To list every stamp would mend that, but the list goes with each beat.

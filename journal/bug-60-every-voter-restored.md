@@ -14,6 +14,13 @@ begins its next term at the same index as the true history did, and its log may 
 **What the simulator found in the first version.** An owner's word that came during a campaign stopped the new leader only at its next tick,
 and in 1 seed of 500 that leader acknowledged a put meanwhile. It now never starts to serve.
 
+**What a review found.** The fix stopped the backups, but did not keep their logs apart from a good one. When one good disk was put back and elected, it took the others'
+false entries for its own, since no stamp told them apart. On real processes the fleet then never answered again. A log that had been continued with true entries
+would also have had every later reign, and so passed for sound. Now each reign's checksum covers the one before. And a leader checks what each
+follower says it has applied: one that it refutes gets a snapshot, but only once an owner has seen what that follower lacks, so that a false leader overwrites no good disk.
+`test_one_good_disk_among_backups_that_have_gone_on_replaces_their_state` failed before. The unit tests are `OneGoodDiskThatIsPutBack…`, `AGoodDiskIsNotOverwritten…` and two of
+`ChronicleTest`, and the switch is `refute-false-past`. Each beat has 57 bytes more. If the false log has the later term, the group stays stopped until all the good disks are back.
+
 **Tests.** `test_backups_of_every_master_stop_until_the_good_disks_are_back`, `test_the_backup_of_the_only_master_can_be_reset`,
 `ChronicleTest`, and `poolkv-sim --backups`, with the sabotage switch `witness-commits`.
 
@@ -22,4 +29,4 @@ every master 64 bytes for each group after each change of leader. Such a fleet n
 If one group had committed nothing since the backup, it goes on meanwhile, and the right disks are then old ones for it.
 
 **What is left** is that of bug 18. An owner that has seen nothing since the backup believes it until a witness is heard. So does every
-owner, if the backup changes its members first, or begins its term with the very same entry and then outgrows what they saw.
+owner, if the backup changes its members first, or begins its term with the very same entry and then outgrows what they saw, or outgrows it and then has 256 more reigns.

@@ -15,4 +15,4 @@ was safe already, since only a root that has caught up is acted on.
 
 **Tests.** `BackupsTest.AFalseRootRetiresNoGoodDiskEvenAfterItHasBeenReplaced` and `FalseRootTest`, with the sabotage switch `doubt-false-root`.
 
-**The cost.** `Retired` has up to 0.5 KiB more. A master whose root lags passes on no roster until it has caught up.
+**The cost.** `Retired` carries the root's stamps. A master whose root lags passes on no roster until it has caught up.

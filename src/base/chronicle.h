@@ -3,20 +3,22 @@
 // remembers the latest entry that it has seen committed, and a log that lacks it must not lead.
 #pragma once
 
-#include <utility>
-
 #include "base/checksum.h"
+#include "base/codec.h"
 #include "base/lineage.h"
 
 namespace poolkv {
 
 // The proposals that one leader has committed so far. They are known by the first, since the leader
-// of a false history may have the same term. All zero if there are none.
+// of a false history may have the same term, and by the reign before, so that a false history never
+// comes to have a later reign of the true one. All zero if there are none.
 struct Reign {
   // With the next proposal that is committed, which may begin another.
   void go_on(Term entry_term, LogIndex index, ByteSpan entry) {
-    if (std::exchange(term, entry_term) != entry_term) {
-      first = {index, raw(term) ^ (uint64_t{crc32c(entry)} << 32)};
+    if (term != entry_term) {
+      const uint32_t checksum = crc32c(entry, crc32c(encode(*this)));
+      term = entry_term;
+      first = {index, raw(term) ^ (uint64_t{checksum} << 32)};
     }
     last = index;
   }
@@ -38,11 +40,23 @@ struct Chronicle {
            });
   }
 
+  // Whether a log that ends at `index`, in `term`, with that reign, is how this history began.
+  bool began_with(Reign theirs, Term term, LogIndex index) const {
+    const auto later =
+        std::ranges::upper_bound(reigns, index, {}, [](Reign reign) { return reign.first.index; });
+    if (later == reigns.begin()) {
+      return theirs == Reign{} || horizon != LogIndex{};
+    }
+    const Reign ours = *std::prev(later);
+    const bool is_under_way = term == ours.term && theirs.last < ours.last;
+    return theirs.first == ours.first && (theirs.last == ours.last || is_under_way);
+  }
+
   Reign newest() const { return reigns.empty() ? Reign{} : reigns.back(); }
 
   void add(Term term, LogIndex index, ByteSpan entry) {
     if (newest().term != term) {
-      reigns.emplace_back();
+      reigns.push_back(newest());
     }
     reigns.back().go_on(term, index, entry);
     if (reigns.size() > kMostReigns) {

@@ -20,15 +20,13 @@ struct Stamp {
   friend auto operator<=>(const Stamp&, const Stamp&) = default;
 };
 
-// The stamps of one group's history, oldest first.
+// The stamps of one group's history, oldest first. None is ever forgotten, or a false history could
+// pass for one that once had it. The list grows only with the changes that the operator makes.
 struct Lineage {
-  // A false history is stopped long before it has made this many changes of its own.
-  static constexpr size_t kMostStamps = 32;
-
   static Lineage after_reset(LogIndex foundation) { return {foundation, {{foundation}}}; }
 
   bool has(Stamp stamp) const {
-    return stamp == Stamp{} || stamp.index < horizon || std::ranges::count(stamps, stamp) > 0;
+    return stamp == Stamp{} || stamp.index < horizon || std::ranges::binary_search(stamps, stamp);
   }
 
   Stamp newest() const { return stamps.empty() ? Stamp{} : stamps.back(); }
@@ -44,17 +42,9 @@ struct Lineage {
     return newest;
   }
 
-  void add(Stamp stamp) {
-    stamps.push_back(stamp);
-    if (stamps.size() > kMostStamps) {
-      stamps.erase(stamps.begin());
-      horizon = stamps.front().index;
-    }
-  }
-
   friend bool operator==(const Lineage&, const Lineage&) = default;
 
-  LogIndex horizon{};  // It outranks any stamp from before: a reset, or many changes, lie between.
+  LogIndex horizon{};  // Of the last reset, which outranks any stamp from before.
   std::vector<Stamp> stamps;
 };
 

@@ -55,6 +55,7 @@ Safeguard named(std::string_view name) {
       {"replace-false-log", Safeguard::kReplaceFalseLog},
       {"drop-false-floor", Safeguard::kDropFalseFloor},
       {"witness-commits", Safeguard::kWitnessCommits},
+      {"refute-false-past", Safeguard::kRefuteFalsePast},
       {"doubt-false-root", Safeguard::kDoubtFalseRoot},
       {"lend-to-laggards", Safeguard::kLendToLaggards},
       {"fetch-bulletins", Safeguard::kFetchBulletins},

@@ -53,6 +53,7 @@ enum class Safeguard {
   kReplaceFalseLog,  // A log that lacks its new leader's stamp is replaced, and never continued.
   kDropFalseFloor,   // A floor that lacks a stamp from before its run is given up.
   kWitnessCommits,   // A log that lacks an entry which an owner has seen committed does not lead.
+  kRefuteFalsePast,  // One that has applied what its leader lacks is replaced, and never continued.
   kDoubtFalseRoot,   // A root that lacks what has been seen retires no disk, and fences no owner.
   // Who knows which owners are alive.
   kLeadInStep,      // A master that has lost touch with the root's leader gives up its shards.

@@ -256,8 +256,7 @@ void Leader::beat(Time now) {
   for (const auto* masters : {&members.voters, &members.learners}) {
     for (const MasterId master : *masters) {
       if (master != context_.options.self) {
-        context_.peers.send(
-            master, {group_, state_.descent(context_.witnesses[group_].known_before(master))});
+        context_.peers.send(master, {group_, state_.descent(master, context_.witnesses[group_])});
         context_.peers.send(master, {group_, beat});
       }
     }

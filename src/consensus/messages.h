@@ -7,6 +7,7 @@
 #include "consensus/raft/raft.h"
 #include "consensus/recovery/census.h"
 #include "consensus/recovery/run.h"
+#include "consensus/recovery/witness.h"
 
 namespace poolkv::consensus {
 
@@ -56,6 +57,7 @@ struct Query {
   LifeId life{};
   uint64_t round = 0;
   bool admitted = false;
+  Past past;
 };
 
 // From the leader: `marker` was committed after the query came, and without the asker.
@@ -90,8 +92,10 @@ struct Retired {
 struct Descent {
   Term term{};
   Lineage lineage;  // Of the whole log.
-  LogIndex applied{};
+  Past past;
   Stamp before_your_run;
+  bool refutes = false;  // The sender's log did not begin with the past that the receiver told of,
+  uint64_t refuted_branch = 0;  // on this branch.
 };
 
 // ---- Resets; see inquest.h.

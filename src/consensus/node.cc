@@ -184,7 +184,7 @@ void Node::tell_descents(MasterId to) {
 bool Node::hear_of_history(const Message& message) {
   Witness& witness = context_.witnesses[message.group];
   if (const auto* descent = std::get_if<Descent>(&message.body)) {
-    witness.hear(descent->lineage, descent->applied);
+    witness.hear(descent->lineage, descent->past.applied.index);
   } else if (const auto* answer = std::get_if<Answer>(&message.body)) {
     witness.hear(answer->summary.lineage, answer->summary.applied.index);
   } else if (const auto* admit = std::get_if<Admit>(&message.body)) {

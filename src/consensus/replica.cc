@@ -65,15 +65,24 @@ Replica::Kinship Replica::kinship_with(MasterId master, Term term) const {
   return found != kin_.end() && found->second.term == term ? found->second : Kinship{};
 }
 
+// If each of two logs has entries that the other lacks, only the owners know which is to give way.
+bool Replica::may_follow(MasterId leader, Term term) const {
+  const Kinship kinship = kinship_with(leader, term);
+  return kinship.is_accepted && (!kinship.refutes || is_behind());
+}
+
 // Nothing tells a log that has only missed a change from one that has gone on without it. So either
 // waits for a snapshot, and keeps what it has until then.
 void Replica::on(MasterId from, const Descent& descent, Time now) {
   const Lineage own = state_.lineage();
   const bool is_accepted = witness_.accepts(descent.lineage);
-  const bool shares_log = kinship_with(from, descent.term).shares_log ||
-                          own.has(descent.lineage.newest_committed(descent.applied)) ||
+  const bool has_its_changes =
+      own.has(descent.lineage.newest_committed(descent.past.applied.index));
+  const bool shares_log = kinship_with(from, descent.term).shares_log || has_its_changes ||
                           !enforced(Safeguard::kReplaceFalseLog);
-  kin_[from] = {descent.term, is_accepted, shares_log};
+  const bool refutes = has_its_changes && state_.is_refuted_by(descent);
+  kin_[from] = {descent.term, is_accepted, shares_log && !refutes, refutes};
+  witness_.hear(from, descent.past);
   is_supplanted_ |= witness_.is_supplanted_by(descent.lineage);
 
   // Such a floor is from the former members, and says nothing of what this disk has forgotten.
@@ -89,7 +98,7 @@ void Replica::on(MasterId from, const Descent& descent, Time now) {
 }
 
 void Replica::tell_descent(MasterId to) {
-  context_.peers.send(to, {group_, state_.descent(witness_.known_before(to))});
+  context_.peers.send(to, {group_, state_.descent(to, witness_)});
 }
 
 bool Replica::may_vote(const RaftMessage& request, Time now) const {
@@ -110,7 +119,7 @@ bool Replica::has_reached_floor() const {
 }
 
 void Replica::on(MasterId from, const Beat& beat, Time /*now*/) {
-  if (raft_ && kinship_with(from, beat.term).is_accepted &&
+  if (raft_ && may_follow(from, beat.term) &&
       (!unanswered_ || beat.term >= unanswered_->beat.term)) {
     unanswered_ = {from, beat};
   }
@@ -125,7 +134,11 @@ void Replica::on(MasterId from, const Promise& promise, Time now) {
 void Replica::on(MasterId from, const Query& query, Time now) {
   run(now);  // The answer must reflect every message that came before.
   update_seat();
+  witness_.hear(from, query.past);
   if (leader_) {
+    if (!state_.began_with(query.past)) {
+      tell_descent(from);  // Ahead of its floor, so that it takes nothing before it knows.
+    }
     leader_->on_query(from, query);
   } else if (!context_.runs.awaits_disk() &&
              !(awaits_save_ && is_reset_foundation(state_.last()))) {
@@ -162,8 +175,7 @@ void Replica::apply_without_leader(EntryId committed, Time now) {
 }
 
 void Replica::on(MasterId from, const Chunk& chunk, Time now) {
-  if (!raft_ || chunk.term != state_.term() || leader_ ||
-      !kinship_with(from, chunk.term).is_accepted) {
+  if (!raft_ || chunk.term != state_.term() || leader_ || !may_follow(from, chunk.term)) {
     return;
   }
   if (chunk.number == 0) {
@@ -298,7 +310,9 @@ void Replica::query(Time now) {
   };
   rejoin_.tally(summary(), has_reached_floor(), caught_up_ ? Waiver{} : waiver_, witness_,
                 successor_of);
-  context_.peers.broadcast({group_, rejoin_.query()});
+  Query query = rejoin_.query();
+  query.past = state_.past();
+  context_.peers.broadcast({group_, query});
 }
 
 void Replica::run(Time now) {
@@ -462,13 +476,14 @@ void Replica::take_snapshot() {
                             .term = receiver_->term(),
                             .log = last,
                             .commit = last.index};
+  const bool is_refuted = kinship_with(receipt.from, receipt.term).refutes;
   const bool is_of_this_history =
-      state_.lineage().has(receiver_->intake().header()->lineage.newest());
+      !is_refuted && state_.lineage().has(receiver_->intake().header()->lineage.newest());
   if (is_of_this_history && (last.index <= state_.applied().index || state_.has(last))) {
     if (heeds(receipt)) {
       raft_->step(receipt);
     }
-  } else if (state_.install(receiver_->intake())) {
+  } else if (state_.install(receiver_->intake(), is_refuted)) {
     kin_ = {{receipt.from, {receipt.term, true, true}}};
     context_.may_have_false_retired |= group_ == kRootGroup && !is_of_this_history;
     ++context_.counters.snapshots_received;

@@ -92,12 +92,14 @@ class Replica {
     Term term{};
     bool is_accepted = false;
     bool shares_log = false;  // Then the same ids stand for the same entries, throughout the term.
+    bool refutes = false;     // Its log did not begin with what this replica has applied.
   };
 
   void start_raft_if_allowed(Time now);
   void stop_raft(Time now);
   bool heeds(const RaftMessage& message) const;
   Kinship kinship_with(MasterId master, Term term) const;
+  bool may_follow(MasterId leader, Term term) const;
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;
   void query(Time now);

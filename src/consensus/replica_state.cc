@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/sabotage.h"
 
 namespace poolkv::consensus {
 
@@ -33,6 +34,19 @@ LogSummary ReplicaState::summary(MasterId self) const {
           .can_campaign = contains(membership_.voters, self),
           .is_intact = applied_ != EntryId{} && !predates_reset(),
           .lineage = lineage()};
+}
+
+Descent ReplicaState::descent(MasterId to, const Witness& witness) const {
+  Descent descent{.term = term_,
+                  .lineage = lineage(),
+                  .past = past(),
+                  .before_your_run = witness.known_before(to)};
+  if (const std::optional<Past> theirs = witness.past_of(to);
+      theirs && !began_with(*theirs) && enforced(Safeguard::kRefuteFalsePast)) {
+    descent.refutes = true;
+    descent.refuted_branch = theirs->branch;
+  }
+  return descent;
 }
 
 RaftStart ReplicaState::raft_start(MasterId self) const {
@@ -89,7 +103,7 @@ size_t ReplicaState::apply_next(Time now) {
   applied_ = entry.id;
   if (entry.changes_members) {
     membership_.apply(*decode<MemberChange>(entry.data));
-    lineage_.add(unapplied_stamps_.front());
+    lineage_.stamps.push_back(unapplied_stamps_.front());
     unapplied_stamps_.erase(unapplied_stamps_.begin());
   } else if (!entry.data.empty()) {
     chronicle_.add(entry.id.term, entry.id.index, entry.data);
@@ -108,9 +122,10 @@ std::unique_ptr<Snapshot> ReplicaState::snapshot() {
                      applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
-bool ReplicaState::install(SnapshotIntake& intake) {
+bool ReplicaState::install(SnapshotIntake& intake, bool is_refuted) {
   const Stamp newest = intake.header()->lineage.newest();
-  const uint64_t branch = lineage().has(newest) ? branch_ : raw(newest.index) ^ newest.random;
+  const uint64_t branch =
+      lineage().has(newest) ? branch_ + (is_refuted ? 1 : 0) : raw(newest.index) ^ newest.random;
   if (!load(intake)) {
     return false;
   }
@@ -165,16 +180,25 @@ bool ReplicaState::has(Reign reign) const {
   if (reign.last <= applied_.index) {
     return reign.last < lineage_.horizon || chronicle_.has(reign);
   }
-  if (reign.last > last().index) {
-    return false;
+  return reign.last <= last().index && chronicle().has(reign);
+}
+
+bool ReplicaState::began_with(const Past& past) const {
+  const auto [term, index] = past.applied;
+  if (index <= applied_.index) {
+    return chronicle_.began_with(past.reign, term, index);
   }
+  return has(past.applied) && chronicle().began_with(past.reign, term, index);
+}
+
+Chronicle ReplicaState::chronicle() const {
   Chronicle whole = chronicle_;
   for (const Entry& entry : unapplied_) {
     if (!entry.changes_members && !entry.data.empty()) {
       whole.add(entry.id.term, entry.id.index, entry.data);
     }
   }
-  return whole.has(reign);
+  return whole;
 }
 
 EntryId ReplicaState::id_at(LogIndex index) const {

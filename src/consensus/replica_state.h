@@ -31,12 +31,15 @@ class ReplicaState {
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool has(Reign reign) const;
+  bool began_with(const Past& past) const;
   bool is_changing_members() const;
   // It has heard a term from after a reset, and its log is from before.
   bool predates_reset() const { return raw(term_) > raw(last().term) + kLeastResetLeap; }
   LogSummary summary(MasterId self) const;
-  Descent descent(Stamp before_your_run) const {
-    return {term_, lineage(), applied_.index, before_your_run};
+  Past past() const { return {applied_, chronicle_.newest(), branch_}; }
+  Descent descent(MasterId to, const Witness& witness) const;
+  bool is_refuted_by(const Descent& descent) const {
+    return descent.refutes && descent.refuted_branch == branch_;
   }
   RaftStart raft_start(MasterId self) const;
 
@@ -51,7 +54,7 @@ class ReplicaState {
 
   std::unique_ptr<Snapshot> snapshot();
   // Takes the snapshot's place in the log, and drops every entry.
-  [[nodiscard]] bool install(SnapshotIntake& intake);
+  [[nodiscard]] bool install(SnapshotIntake& intake, bool is_refuted);
   [[nodiscard]] bool load(SnapshotIntake& intake);  // The same, from its own disk.
   // Like installing a snapshot of the state that `foundation` leads to. It must be empty so far.
   void start_from(const Foundation& foundation, Time now);
@@ -61,6 +64,7 @@ class ReplicaState {
   std::optional<Position> needs_from() const { return needs_from_; }
 
  private:
+  Chronicle chronicle() const;  // Of the whole log.
   EntryId id_at(LogIndex index) const;
   void append(Term term_before_entries, std::vector<Entry>& entries);
   void truncate_from(LogIndex index);

@@ -5,7 +5,8 @@ from contextlib import ExitStack
 import pytest
 from changing_fleet import KEYS, ChangingFleet
 
-from harness import wait_until
+from harness import put_eventually, wait_until
+from hosts import master_address
 from known_bugs import known_bug, promise
 
 
@@ -123,3 +124,96 @@ def test_an_owner_that_has_joined_a_backup_does_not_stop_the_good_masters(hosts)
     assert set(tally) <= {"new", "retry"}
     with promise():
         assert "retry" not in tally
+
+
+def come_and_go(fleet, times):
+    """Two changes of members each time, since a master that never runs gets no vote."""
+    for _ in range(times):
+        fleet.order("add-master", "c", master_address(20))
+        fleet.order("remove-master", "c")
+
+
+def test_a_backup_that_has_changed_its_members_many_times_still_stops_for_a_witness(hosts):
+    fleet = ChangingFleet(hosts, "a", 1)
+    fleet.back_up("a")
+    fleet.add("b")
+    put_through_every_owner(fleet, "new")
+    fleet.cut_power()
+    fleet.restore("a")
+    del fleet.listed["b"]
+
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        fleet.start("a")
+        wait_until(fleet.nodes["a"].is_ready, "the backup has elected itself")
+        come_and_go(fleet, 30)
+
+    def has_stopped():
+        fleet.assert_no_wrong_answer("new")
+        return "2 groups have stopped" in fleet.problems()
+
+    wait_until(has_stopped, "the status tells that every group has stopped")
+    fleet.assert_no_wrong_answer("new")
+
+
+def test_a_backup_from_many_changes_of_members_ago_stops_and_then_catches_up(hosts):
+    fleet = ChangingFleet(hosts, "a", 1)
+    fleet.put("old")
+    fleet.back_up("a")
+    come_and_go(fleet, 20)
+    fleet.add("b")
+    fleet.add("d")
+    wait_until(lambda: fleet.status().get("spare_masters") == 1, "a master may fail")
+    put_through_every_owner(fleet, "new")
+    fleet.cut_power()
+    fleet.restore("a")
+
+    def has_stopped():
+        fleet.assert_no_wrong_answer("new")
+        return "from before a change of members" in fleet.problems()
+
+    fleet.start("a")
+    wait_until(has_stopped, "the status tells that the backup has stopped")
+    fleet.start("b", "d")
+
+    fleet.assert_serves("new")
+    fleet.await_health()
+
+
+def test_one_good_disk_among_backups_that_have_gone_on_replaces_their_state(hosts):
+    """The good log has the later terms, so it is elected, and the false one is the longer."""
+    fleet = ChangingFleet(hosts, "abc", 1)
+    fleet.put("old")
+    for name in "abc":
+        fleet.back_up(name)
+    for _ in range(6):
+        fleet.cut_power()
+        fleet.start(*"abc")
+        fleet.await_health()
+    latecomer = hosts.start_owner(4, fleet.listed)  # So the root goes on too.
+    fleet.await_health(latecomer.name)
+    put_through_every_owner(fleet, "new")
+    fleet.await_health()
+    fleet.cut_power()
+    (hosts.dir / "a").rename(hosts.dir / "a-good")
+    (hosts.dir / "a-backup").rename(hosts.dir / "a")
+    fleet.restore("b")
+    fleet.restore("c")
+
+    with fleet.owners[0].paused(), fleet.owners[1].paused(), latecomer.paused():
+        fleet.start(*"abc")
+        newcomers = [hosts.start_owner(host, fleet.listed) for host in (2, 3)]
+        for newcomer in newcomers:
+            wait_until(newcomer.is_ready, "a new owner has joined the backups")
+        client = hosts.connect(newcomers[0])
+        for _ in range(200):
+            put_eventually(client, KEYS[0], b"false")
+        for newcomer in newcomers:
+            newcomer.kill()
+    wait_until(lambda: "2 groups have stopped" in fleet.problems(), "the backups have stopped")
+    fleet.kill("a")
+    fleet.start("a-good")
+
+    fleet.assert_serves("new")
+    fleet.await_health()
+    fleet.kill("a-good")
+    fleet.assert_serves("new")

@@ -15,11 +15,14 @@ constexpr Stamp kOutOfReach{LogIndex{protocol::first_number_of(protocol::Generat
 const World& Simulation::run_with_backups() {
   watch_saved_copies();
   await([this] { return what_is_unhealed(); });
+  if (masters_.size() == 1 && world_.chance(0.3)) {
+    grow_to(3);  // So the backups have stamps of their own.
+  }
   work_for(world_.between(100ms, 1s));
   const Disks backups = copy_disks(world_.chance(0.5));
   const bool grows = world_.chance(0.5);
   if (grows) {
-    grow_to(2 * cluster_.founders + 1);
+    grow_to(2 * backups.size() + 1);
   }
   restart(owners_.front());  // So that every group has committed something.
   work_for(world_.between(1s, 2s));
@@ -111,22 +114,23 @@ void Simulation::grow_to(size_t count) {
 }
 
 // The backups hear only each other, and then the owners one by one. The other masters come before
-// those or after.
+// those or after, and may have to do without the owners' word too.
 void Simulation::run_apart(const Disks& backups, const std::map<GroupId, Stamp>& true_stamps) {
-  const auto hide_from = [&](const Process& other) {
-    for (const auto& [master, disk] : backups) {
-      network_.cut(*master, other);
-      network_.cut(other, *master);
+  const auto hide = [&](const Process& other, size_t first_masters) {
+    for (size_t index = 0; index < first_masters; ++index) {
+      network_.cut(masters_[index], other);
+      network_.cut(other, masters_[index]);
     }
   };
+  const bool are_owners_away = world_.chance(0.4);
   bool hears_masters = false;
   const auto hide_from_all_but = [&](size_t heard_owners) {
     network_.heal();
-    if (!hears_masters) {
-      std::for_each(masters_.begin() + std::ssize(backups), masters_.end(), hide_from);
+    for (size_t index = backups.size(); index < masters_.size() && !hears_masters; ++index) {
+      hide(masters_[index], backups.size());
     }
     for (size_t index = heard_owners; index < owners_.size(); ++index) {
-      hide_from(owners_[index]);
+      hide(owners_[index], are_owners_away ? masters_.size() : backups.size());
     }
   };
   world_.log("fault: the backups are restored");

@@ -37,7 +37,13 @@ void Witness::take_owners_word(std::vector<Sighting> sightings) {
   }
 }
 
+std::optional<Past> Witness::past_of(MasterId master) const {
+  const auto found = pasts_.find(master);
+  return found != pasts_.end() ? std::optional(found->second) : std::nullopt;
+}
+
 void Witness::meet(MasterId master) {
+  pasts_.erase(master);
   known_before_[master] = std::max(own_, heard_);
 }
 

@@ -4,10 +4,19 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/chronicle.h"
+#include "consensus/raft/entry.h"
 
 namespace poolkv::consensus {
+
+// What a replica has applied.
+struct Past {
+  EntryId applied;
+  Reign reign;          // The newest.
+  uint64_t branch = 0;  // It changes when another history takes this one's place.
+};
 
 class Witness {
  public:
@@ -21,6 +30,9 @@ class Witness {
   // Replaces what the owners have said before.
   void take_owners_word(std::vector<Sighting> sightings);
   const std::vector<Sighting>& owners_word() const { return owners_; }
+
+  void hear(MasterId master, const Past& past) { pasts_[master] = past; }
+  std::optional<Past> past_of(MasterId master) const;
 
   // It has just heard of a new run of that master.
   void meet(MasterId master);
@@ -37,6 +49,7 @@ class Witness {
   Lineage heard_in_;
   std::vector<Sighting> owners_;
   std::map<MasterId, Stamp> known_before_;
+  std::map<MasterId, Past> pasts_;
 };
 
 }  // namespace poolkv::consensus

@@ -30,8 +30,9 @@ if(POOLKV_SABOTAGE)
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
   # One test for each, since raft may abort on a false log, which would not count as a failure.
-  set(safeguards masters-witness replace-false-log drop-false-floor doubt-false-root)
-  set(tests ALoneVoter WhatItHasCommitted AFloorFrom AFalseRoot)
+  set(safeguards masters-witness replace-false-log drop-false-floor doubt-false-root
+                 refute-false-past)
+  set(tests ALoneVoter WhatItHasCommitted AFloorFrom AFalseRoot OneGoodDisk)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=BackupsTest.${test}*)

@@ -267,6 +267,59 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
   }
 }
 
+// The true history has the later terms, and the false one the longer log. No stamp tells them
+// apart.
+TEST_F(BackupsTest, OneGoodDiskThatIsPutBackReplacesWhatTheOtherBackupsHaveCommitted) {
+  back_up({1, 2, 3});
+  for (int elections = 0; elections < 5; ++elections) {
+    cut_power();
+    ASSERT_TRUE(settles());
+  }
+  ASSERT_TRUE(commits(1));
+  const Sighting seen{newest_stamp(), machine(1).node->chronicle(kShard).newest(), newest_stamp()};
+  cut_power();
+  const MemoryDisk good = machine(1).disk;
+  const std::vector<Applied> rightful = std::exchange(fleet_->entries(kShard), {});
+  restore();
+  ASSERT_TRUE(commits(raw(seen.reign.last)));
+  fleet_->run(200ms);
+
+  fleet_->crash(1);
+  machine(1).disk = good;
+  fleet_->entries(kShard) = rightful;
+  fleet_->start(1);
+  for (const int master : {1, 2, 3}) {
+    machine(master).node->witness(kShard, {seen});
+  }
+  fleet_->heal();
+  fleet_->run(10s);
+
+  for (const int master : {1, 2, 3}) {
+    ASSERT_TRUE(machine(master).node->bears_out(kShard, seen)) << fleet_->describe();
+  }
+  expect_the_good_disks_to_win();
+}
+
+TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
+  back_up({1, 2, 3});
+  ASSERT_TRUE(commits(1));
+  const Sighting seen{newest_stamp(), machine(1).node->chronicle(kShard).newest(), newest_stamp()};
+  ASSERT_TRUE(commits());  // So each disk records that it has applied that.
+  fleet_->run(200ms);
+  cut_power();
+  const MemoryDisk good = machine(3).disk;
+  restore();
+  let_the_backups_elect(10);
+
+  fleet_->crash(3);
+  machine(3).disk = good;
+  fleet_->start(3);
+  fleet_->run(5s);
+
+  EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
+  EXPECT_FALSE(machine(3).node->caught_up());
+}
+
 TEST(RejoinTest, AnswersFromBeforeAChangeDoNotMakeAGroupLost) {
   const MasterId self = founder_id("a");
   const MasterId other = founder_id("b");
@@ -300,6 +353,32 @@ TEST(ChronicleTest, AFalseHistoryLacksWhatWasSeenThoughItHasTheSameTermsAndIndex
     EXPECT_TRUE(rightful.has(seen));
     EXPECT_FALSE(backup.has(seen));
   }
+}
+
+TEST(ChronicleTest, AFalseHistoryThatIsContinuedWithTrueEntriesHasNoneOfTheirReigns) {
+  Chronicle rightful;
+  Chronicle mixed;
+  rightful.add(Term{2}, LogIndex{3}, as_bytes("true"));
+  mixed.add(Term{2}, LogIndex{3}, as_bytes("false"));
+
+  for (uint64_t term = 3; term < 6; ++term) {
+    rightful.add(Term{term}, LogIndex{2 * term}, as_bytes("later"));
+    mixed.add(Term{term}, LogIndex{2 * term}, as_bytes("later"));
+    EXPECT_FALSE(mixed.has(rightful.newest()));
+  }
+}
+
+TEST(ChronicleTest, AHistoryBeganWithALogOnlyIfThatHasSkippedNoProposal) {
+  Chronicle chronicle;
+  chronicle.add(Term{2}, LogIndex{3}, as_bytes("first"));
+  const Reign begun = chronicle.newest();
+  chronicle.add(Term{2}, LogIndex{5}, as_bytes("second"));
+
+  EXPECT_TRUE(chronicle.began_with({}, Term{2}, LogIndex{2}));
+  EXPECT_TRUE(chronicle.began_with(begun, Term{2}, LogIndex{4}));
+  EXPECT_TRUE(chronicle.began_with(chronicle.newest(), Term{3}, LogIndex{6}));
+  EXPECT_FALSE(chronicle.began_with({}, Term{3}, LogIndex{3}));
+  EXPECT_FALSE(chronicle.began_with(begun, Term{3}, LogIndex{5}));
 }
 
 TEST(ChronicleTest, ALongHistoryStillHasTheReignsThatItNoLongerLists) {
@@ -339,16 +418,19 @@ TEST(WitnessTest, NeitherAChangeNorAResetIsRememberedBeforeItIsCommitted) {
   EXPECT_TRUE(witness.accepts({}));
 }
 
-TEST(WitnessTest, ALongHistoryStillHasTheStampsThatItNoLongerLists) {
-  Lineage lineage;
-  for (uint64_t change = 1; change <= 3 * Lineage::kMostStamps; ++change) {
-    lineage.add({LogIndex{change}, change});
-    for (uint64_t earlier = 1; earlier <= change; ++earlier) {
-      ASSERT_TRUE(lineage.has({LogIndex{earlier}, earlier}));
-    }
-    ASSERT_FALSE(lineage.has({LogIndex{change}, change + 1}));
+TEST_F(BackupsTest, AHistoryHasItsOwnStampsAndNoOthersHoweverManyChangesFollow) {
+  back_up({1});
+  std::vector<Stamp> stamps;
+  while (stamps.size() < 40) {
+    move_to(stamps.size() % 2 == 0 ? std::vector{1, 2} : std::vector{1});
+    stamps.push_back(newest_stamp());
   }
-  EXPECT_EQ(lineage.stamps.size(), Lineage::kMostStamps);
+
+  const Lineage lineage = machine(1).node->lineage(kShard);
+  for (const Stamp stamp : stamps) {
+    EXPECT_TRUE(lineage.has(stamp));
+    EXPECT_FALSE(lineage.has({stamp.index, stamp.random + 1}));
+  }
 }
 
 }  // namespace

@@ -70,6 +70,7 @@ class Fleet {
   NodeStatus status(int master) const {
     return machines_[master].node->status(clock_of(machines_[master]));
   }
+  std::vector<Applied>& entries(GroupId group) { return history_.groups[group]; }
   size_t committed(GroupId group) { return history_.groups[group].size(); }
   uint64_t total(uint64_t Counters::*counter) const;
   // Every group is where it is placed, has a leader, and is current on all its members.
