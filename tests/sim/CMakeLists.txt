@@ -23,7 +23,7 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
-  foreach(safeguard witness-commits)
+  foreach(safeguard witness-commits owners-witness masters-witness)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --backups --seeds 500)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
