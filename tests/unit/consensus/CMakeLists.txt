@@ -21,6 +21,11 @@ if(POOLKV_SABOTAGE)
            COMMAND consensus_test --gtest_filter=NodeTest.ALeaderThatIsCutOffFromTheRoots*)
   set_tests_properties(consensus_without_lead-in-step PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=lead-in-step)
+  # The simulator catches this too seldom to be relied on.
+  add_test(NAME consensus_without_abstain-below-floor
+           COMMAND consensus_test --gtest_filter=NodeTest.AnOldDiskVotesInNoQuorumRead*)
+  set_tests_properties(consensus_without_abstain-below-floor PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=abstain-below-floor)
   # The simulator seldom strikes at the very moment that these need.
   foreach(safeguard successor-first one-vote-for-a-name leave-as-learner seal-changes share-commits
                     await-order hear-whom-tool-heard)

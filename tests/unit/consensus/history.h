@@ -30,6 +30,9 @@ class ListMachine final : public StateMachine {
   bool leads() const { return leads_; }
   bool is_current() const { return list_.size() == history_.groups[group_].size(); }
 
+  const Seat& seat() const { return seat_; }
+
+  void seated(const Seat& seat) override { seat_ = seat; }
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
   void follow() override;
@@ -42,6 +45,7 @@ class ListMachine final : public StateMachine {
   History& history_;
   GroupId group_;
   std::vector<Applied> list_;
+  Seat seat_;
   bool leads_ = false;
 };
 

@@ -530,6 +530,23 @@ TEST_F(NodeTest, AnOldDiskDoesNotHelpElectAStaleLog) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NodeTest, AnOldDiskVotesInNoQuorumReadUntilItHasCaughtUp) {
+  const auto has_a_vote = [&] { return !machine(2).lists->find(kShard)->seat().voters.empty(); };
+  const MemoryDisk old_disk = machine(2).disk;
+  ASSERT_TRUE(commits());
+  fleet_->crash(2);
+  machine(2).disk = old_disk;
+  fleet_->isolate(2);
+  fleet_->start(2);
+
+  fleet_->run(1s);
+  EXPECT_FALSE(has_a_vote());
+
+  fleet_->heal();
+  ASSERT_TRUE(settles());
+  EXPECT_TRUE(has_a_vote());
+}
+
 TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
   for (int master = 0; master < 3; ++master) {
     fleet_->crash(master);

@@ -14,13 +14,16 @@ if(POOLKV_SABOTAGE)
   add_test(NAME cores_without_quorum-term COMMAND cores_test --gtest_filter=QuorumReadsTest.AnswersFromBefore*)
   set_tests_properties(cores_without_quorum-term PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=quorum-term)
-  # The simulator catches these three too seldom to be relied on.
+  # The simulator catches these four too seldom to be relied on.
   add_test(NAME cores_without_quorum-members COMMAND cores_test --gtest_filter=QuorumReadsTest.OnlyVotersOfOne*)
   set_tests_properties(cores_without_quorum-members PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=quorum-members)
   add_test(NAME cores_without_quorum-runs COMMAND cores_test --gtest_filter=QuorumReadsTest.AMasterThatOthersKnow*)
   set_tests_properties(cores_without_quorum-runs PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=quorum-runs)
+  add_test(NAME cores_without_fresh-quorum COMMAND cores_test --gtest_filter=FreshQuorumTest.*)
+  set_tests_properties(cores_without_fresh-quorum PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=fresh-quorum)
   add_test(NAME cores_without_abort-after-reset COMMAND cores_test --gtest_filter=Resets.*)
   set_tests_properties(cores_without_abort-after-reset PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=abort-after-reset)

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "owner/core/read/reader_cap.h"
+#include "unit/cores/rig.h"
 
 namespace poolkv::owner {
 namespace {
@@ -306,6 +307,27 @@ TEST_F(QuorumReadsTest, FramesAreGatheredOnlyWhileTheMastersAreSlow) {
     links_.on_renewed(kShard, {state_.now - 100us});
   }
   EXPECT_EQ(send(), "2");
+}
+
+TEST(FreshQuorumTest, AVerdictAnswersNoGetThatBeganAfterItsRound) {
+  Rig rig;
+  rig.set_latency(0, 10s);
+  const auto get = [&](protocol::RequestId id) {
+    rig.request(
+        protocol::Read{.id = id, .deadline = rig.now() + 5s, .budget_bytes = kMiB, .keys = {kKey}});
+  };
+  get(protocol::RequestId{1});
+  rig.pass(100ms);
+  get(protocol::RequestId{2});
+  rig.pass(1ms);
+
+  const protocol::FromMaster answer =
+      QuorumAnswer{{}, MasterId{1}, Term{9}, masters({1}), 0, Absent{}};
+  ASSERT_TRUE(rig.owner(0).on_master_batch(LinkId{1}, encode(answer), rig.now()));
+  rig.pass(1ms);
+
+  ASSERT_TRUE(rig.reply());
+  EXPECT_EQ(raw(std::get<protocol::ReadDone>(*rig.reply()).id), 1U);
 }
 
 TEST(HedgePolicyTest, ItIsJudgedByMostMastersAndNotByTheSlowOnes) {
