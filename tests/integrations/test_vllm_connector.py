@@ -307,6 +307,7 @@ def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_st
         ({"change": lambda c: setattr(c.parallel_config, "world_size", 2)}, "pipeline"),
         ({"layout": "LHBNC"}, "not one run of bytes"),
         ({"settings": {"chunk_tokens": 24}}, "multiple of 16"),
+        ({"settings": {"chunk_tokens": 64.0}}, "an integer"),
         (
             {"layers": [ChunkedLocalAttentionManager.layer_config(SPEC, attention_chunk_size=64)]},
             "ChunkedLocalAttentionManager",
@@ -318,6 +319,18 @@ def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_st
 def test_what_it_cannot_handle_is_refused_with_the_reason(start, options, reason):
     with pytest.raises(ValueError, match=f"poolkv cannot (serve|name).*{reason}"):
         start(0, **options)
+
+
+@pytest.mark.parametrize("name", ["timeout", "lookup_timeout"])
+@pytest.mark.parametrize("value", [None, "0.5", True, 0, -1, float("nan")])
+def test_a_timeout_that_is_no_length_of_time_is_refused_at_the_start(start, name, value):
+    with pytest.raises(ValueError, match=f"`{name}` must be a number of seconds"):
+        start(0, settings={name: value})
+
+
+def test_a_namespace_that_is_no_string_is_refused_at_the_start(start):
+    with pytest.raises(ValueError, match="`namespace` must be a string, not None"):
+        start(0, settings={"namespace": None})
 
 
 def test_a_frozen_owner_costs_only_hits(start, cluster):

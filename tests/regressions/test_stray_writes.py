@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from contextlib import suppress
 from mmap import MADV_REMOVE, PAGESIZE, mmap
 from pathlib import Path
@@ -131,6 +132,31 @@ def test_slots_leave_a_process_the_mappings_that_it_needs(start_cluster, most_sl
     assert read(store, "0") == b"\7"
     slots.clear()
     store.put("more", b"more", timeout=PATIENCE)
+
+
+def test_a_commit_whose_time_has_run_out_leaves_its_buffers_to_another_thread(
+    start_cluster, most_slots
+):
+    store = start_cluster(masters=1, owners=1, replicas=1, pool_mib=512).connect(0)
+    keys = [str(index) for index in range(most_slots - 1000)]
+
+    def reserve_all():
+        slots = store.reserve_many(keys, [1] * len(keys), timeout=PATIENCE)
+        assert all(isinstance(slot, poolkv.Slot) for slot in slots)
+        return slots
+
+    def work_of(call):
+        """This thread's own time on a core, which a busy machine does not stretch."""
+        began = time.thread_time()
+        return call(), time.thread_time() - began
+
+    slots = reserve_all()
+    (_, *results), committing = work_of(lambda: store.commit_many(slots, timeout=0))
+    assert {type(result) for result in results} == {poolkv.Refused}
+    again = reserve_all()  # It is not refused for buffers that are on their way out.
+    _, dropping = work_of(again.clear)
+    assert committing < dropping / 2
+    assert not any(store.contains_many(keys[1:], timeout=PATIENCE))
 
 
 FULL_PARENT = """

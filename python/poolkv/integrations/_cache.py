@@ -28,6 +28,12 @@ def fingerprint(facts: object) -> str:
     return hashlib.sha256(text.encode()).hexdigest()[:32]
 
 
+def _seconds(setting: str, value: object) -> float:
+    if isinstance(value, bool) or not isinstance(value, int | float) or not value > 0:
+        raise ValueError(f"poolkv's `{setting}` must be a number of seconds above 0, not {value!r}")
+    return value
+
+
 class Deadline:
     def __init__(self, seconds: float) -> None:
         self._end = time.monotonic() + seconds
@@ -49,8 +55,10 @@ class BlockCache:
         lookup_timeout: float = 0.5,
         timeout: float = 2.0,
     ) -> None:
-        self.lookup_timeout = lookup_timeout
-        self.timeout = timeout
+        if not isinstance(namespace, str):
+            raise ValueError(f"poolkv's `namespace` must be a string, not {namespace!r}")
+        self.lookup_timeout = _seconds("lookup_timeout", lookup_timeout)
+        self.timeout = _seconds("timeout", timeout)
         self._socket = socket
         self._prefix = f"{namespace}\0".encode()
         self._client: poolkv.Client | None = None

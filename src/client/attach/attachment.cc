@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "client/attach/lone_mapping.h"
 #include "client/errors.h"
+#include "client/threads.h"
 #include "pool/read_lease.h"
 
 namespace poolkv::client {
@@ -22,10 +24,22 @@ size_t most_buffers() {
 
 const size_t kMostBuffers = most_buffers();
 std::atomic<size_t> buffers_of_this_process = 0;
+std::atomic<size_t> unmapping_threads = 0;
 
 // A child has none of its parent's.
 [[gnu::constructor]] void watch_forks() {
-  pthread_atfork(nullptr, nullptr, [] { buffers_of_this_process = 0; });
+  pthread_atfork(nullptr, nullptr, [] {
+    buffers_of_this_process = 0;
+    unmapping_threads = 0;
+  });
+}
+
+// A buffer that is on its way out causes no refusal. The wait is for one call to the kernel.
+bool may_map_a_buffer() {
+  while (buffers_of_this_process >= kMostBuffers && unmapping_threads > 0) {
+    std::this_thread::sleep_for(100us);
+  }
+  return buffers_of_this_process < kMostBuffers;
 }
 
 }  // namespace
@@ -117,9 +131,8 @@ Result<Slot> Attachment::with_buffer(Slot slot) {
   if (slot.in_pool_.empty()) {
     return slot;
   }
-  const Result<MutableByteSpan> buffer = buffers_of_this_process < kMostBuffers
-                                             ? map_fresh_pages_alone(slot.in_pool_.size())
-                                             : too_many_slots_error();
+  const Result<MutableByteSpan> buffer =
+      may_map_a_buffer() ? map_fresh_pages_alone(slot.in_pool_.size()) : too_many_slots_error();
   if (!buffer) {
     return buffer.error();
   }
@@ -142,6 +155,22 @@ Slot Attachment::take_for_commit(Slot& slot) {
     left.is_kept_ = true;
   }
   return std::exchange(slot, std::move(left));
+}
+
+void Attachment::unmap_in_background(std::vector<Buffer> buffers) {
+  if (buffers.empty()) {
+    return;
+  }
+  ++unmapping_threads;
+  Result<std::thread> thread = start_thread("poolkv-unmap", [all = std::move(buffers)]() mutable {
+    all.clear();
+    --unmapping_threads;
+  });
+  if (thread) {
+    thread->detach();
+  } else {
+    --unmapping_threads;  // They have been unmapped on this one instead.
+  }
 }
 
 bool Attachment::verify(const View& view, uint32_t checksum) {

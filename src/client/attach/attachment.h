@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "client/attach/channel.h"
 #include "client/attach/closable_ref_count.h"
@@ -19,6 +20,9 @@ struct LeaveAttachment {
   void operator()(Attachment* attachment) const;
 };
 using AttachmentGuard = std::unique_ptr<Attachment, LeaveAttachment>;
+
+// A share of a slot's buffer. The end of the last one unmaps it.
+using Buffer = std::shared_ptr<void>;
 
 // A worker's hold on one incarnation of its owner. Once it is retired, each piece of shared memory
 // goes as soon as no view, slot or call is using it.
@@ -68,7 +72,9 @@ class alignas(64) Attachment {
   static Result<Slot> with_buffer(Slot slot);
   // Leaves nothing in `slot` but its buffer, and that only if it is to be kept.
   static Slot take_for_commit(Slot& slot);
-  static void drop_buffer(Slot& slot) { slot.pages_.reset(); }
+  static Buffer take_buffer(Slot& slot) { return std::move(slot.pages_); }
+  // On a thread of its own, since that takes time in proportion to their size.
+  static void unmap_in_background(std::vector<Buffer> buffers);
   static ByteSpan room_of(const Slot& slot) { return slot.in_pool_; }
   static void abandon(Slot& slot);
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }

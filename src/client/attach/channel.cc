@@ -152,6 +152,15 @@ void Channel::abandon(SlotId slot) {
   }
 }
 
+void Channel::abandon(std::span<const SlotId> slots) {
+  const std::lock_guard lock(mutex_);
+  abandoned_.insert(abandoned_.end(), slots.begin(), slots.end());
+  send_in_batches<protocol::Abandon>(abandoned_);
+  if (!abandoned_.empty()) {
+    chores_->signal();
+  }
+}
+
 void Channel::report_damage(SlotId slot) {
   try_send(encode(WorkerRequest(protocol::Damaged{slot})));
 }

@@ -80,6 +80,7 @@ class Channel {
 
   // These never wait.
   void abandon(SlotId slot);
+  void abandon(std::span<const SlotId> slots);
   // Is dropped if the socket is full. The next read that meets the damage reports it again.
   void report_damage(SlotId slot);
 

@@ -14,8 +14,31 @@ Result<Filled> prepare(Slot slot, size_t index, Deadline& deadline) {
   if (!checksum) {
     return checksum.error();
   }
-  Attachment::drop_buffer(slot);
+  Attachment::take_buffer(slot).reset();
   return Filled{index, std::move(slot), *checksum};
+}
+
+// For slots whose turn has come after the deadline, so it touches neither room nor buffer.
+void give_up(std::span<Slot> slots, std::span<Result<>> results) {
+  std::vector<Buffer> buffers;
+  for (size_t next = 0; next < slots.size();) {
+    const Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slots[next]);
+    const Attachment* const attachment = Attachment::of(slots[next]);
+    std::vector<SlotId> rooms;
+    for (; next < slots.size() && Attachment::of(slots[next]) == attachment; ++next) {
+      Slot slot = Attachment::take_for_commit(slots[next]);
+      buffers.push_back(Attachment::take_buffer(slot));
+      results[next] = owner ? late_copy_error(ErrorCode::kRefused) : owner.error();
+      if (owner) {
+        rooms.push_back(Attachment::describe(slot).slot);
+        Attachment::surrender(slot);
+      }
+    }
+    if (owner) {
+      (*owner)->channel().abandon(rooms);
+    }
+  }
+  Attachment::unmap_in_background(std::move(buffers));
 }
 
 }  // namespace
@@ -77,7 +100,12 @@ bool Commits::finish_oldest() {
 std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, Deadline& deadline) {
   std::vector<Result<>> results(slots.size());
   std::optional<Commits> commits(std::in_place, options, /*is_chain=*/true, deadline, results);
-  for (size_t next = 0; next < slots.size();) {
+  size_t next = 0;
+  // The first is tried in any case, as a single commit is.
+  const auto may_go_on = [&] {
+    return next < slots.size() && (next == 0 || !deadline.has_passed());
+  };
+  while (may_go_on()) {
     const Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slots[next]);
     if (!owner) {
       Attachment::take_for_commit(slots[next]);  // It is used up all the same.
@@ -85,7 +113,7 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
       continue;
     }
     std::vector<Filled> window;
-    for (uint64_t bytes = 0; next < slots.size() && Attachment::of(slots[next]) == owner->get() &&
+    for (uint64_t bytes = 0; may_go_on() && Attachment::of(slots[next]) == owner->get() &&
                              has_room(window.size(), bytes);
          ++next) {
       bytes += slots[next].buffer().size();
@@ -101,6 +129,7 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
     }
   }
   commits.reset();
+  give_up(slots.subspan(next), std::span(results).subspan(next));
   return results;
 }
 

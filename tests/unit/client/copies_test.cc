@@ -238,5 +238,23 @@ TEST_F(Copies, AWholeBudgetOfKeptSlotsIsCommitted) {
   EXPECT_EQ(slots[0].buffer()[0], ~chain.blocks[0][0]);
 }
 
+TEST_F(Copies, SlotsThatACommitHasNoTimeForAreUsedUpAndKeepOnlyWhatWasToBeKept) {
+  const Chain chain("block", kBlocksInBudget, kBlock);
+  std::vector<Slot> slots;
+  for (const Key key : chain.keys) {
+    slots.push_back(*client_.reserve(key, kBlock));
+  }
+  slots.back().keep_after_commit();
+  const std::vector<Result<>> results = client_.commit_many(slots, {}, 0s);
+  for (size_t i = 1; i < slots.size(); ++i) {
+    EXPECT_EQ(code_of(results[i]), kRefused);
+    EXPECT_EQ(slots[i].buffer().empty(), i + 1 < slots.size());
+    EXPECT_THAT(slots[i].commit(), FailsWith(kInvalidArgument, "already"));
+    EXPECT_FALSE(*client_.get(chain.keys[i]));
+  }
+  EXPECT_TRUE(eventually([&] { return owner_->reserved() == 0; }));
+  slots.back().buffer()[0] = std::byte{1};
+}
+
 }  // namespace
 }  // namespace poolkv::test

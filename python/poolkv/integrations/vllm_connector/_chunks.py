@@ -37,7 +37,10 @@ class Chunking:
             tokens = unit
             while 2 * tokens <= min(_MAX_CHUNK_TOKENS, _MAX_VALUE_BYTES // token_bytes):
                 tokens *= 2
-        require(tokens > 0 and tokens % unit == 0, f"chunk_tokens must be a multiple of {unit}")
+        require(
+            isinstance(tokens, int) and tokens > 0 and tokens % unit == 0,
+            f"chunk_tokens must be an integer and a multiple of {unit}, not {tokens!r}",
+        )
         self.tokens = tokens
 
     @staticmethod
