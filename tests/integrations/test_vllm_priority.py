@@ -4,6 +4,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 from test_vllm_connector import model  # noqa: F401
+from vllm.v1.core.sched.interface import PauseState
 from vllm.v1.request import RequestStatus
 from vllm_offloading import OffloadingEngine
 
@@ -40,6 +41,8 @@ def test_pages_that_were_planned_and_never_computed_are_no_hit_anywhere(start):
     engine.step()
     assert preempted.status == RequestStatus.PREEMPTED
     _, own_hit, *_ = engine.scheduler.kv_cache_manager.get_computed_blocks(preempted)
+    engine.pause()  # Until its saves have ended, or the last chunks might find them at their limit.
+    engine.scheduler.set_pause_state(PauseState.UNPAUSED)
     engine.drain()
     assert start(3).run(tokens) >= 480
     assert own_hit == 464, "vLLM keeps the pages that it did compute"
