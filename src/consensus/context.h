@@ -65,6 +65,7 @@ struct Context {
   Duration patience{};  // See kMostPatience.
   Duration unrest{};    // See kMostUnrest.
   Time next_rebalance;
+  uint64_t round = 0;  // Of telling descents to every master.
   int snapshot_streams = 0;
 };
 

@@ -24,6 +24,8 @@ constexpr Duration kLogKeptFor = 10s;
 constexpr Duration kSoundFor = 1s;
 // For so long without a break, poor reach may be put down to a want of cores.
 constexpr Duration kLongestExcuse = 30s;
+// By then a follower has forgotten the backers that were lost along with this leader's.
+constexpr Duration kLongestBlockage = 2s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
@@ -39,6 +41,7 @@ Leader::Leader(Context& context, GroupId group, StateMachine& machine, ReplicaSt
       term_(state.term()),
       elected_(now),
       give_up_at_(now + kLongestPause),
+      could_commit_(now),
       applied_at_last_beat_(state.applied().index),
       voters_(state.membership().voters),
       former_voters_(voters_) {
@@ -112,7 +115,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
     return;
   }
   const bool is_unbroken = promise.sent < follower.promised + kLeaderLease;
-  if (!promise.keeps_up || !promise.would_lead) {
+  if (!promise.keeps_up || !promise.would_lead || !promise.is_backed) {
     follower.would_lead_since.reset();
   } else if (!follower.would_lead_since || !is_unbroken) {
     follower.would_lead_since = now;
@@ -121,7 +124,11 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
     follower.sound_until = now + kSoundFor;
   }
   follower.promised = std::max(follower.promised, promise.sent);
+  if (promise.can_write) {
+    follower.could_write = std::max(follower.could_write, promise.sent);
+  }
   follower.keeps_up = promise.keeps_up;
+  follower.is_backed = promise.is_backed;
   follower.reach = promise.reach;
   follower.laggards = promise.laggards;
   if (!has_laggard_beyond(promise.laggards, laggards_.in_touch(now), context_.options.self)) {
@@ -281,14 +288,19 @@ void Leader::tick(Time now) {
   for (auto& [master, follower] : followers_) {
     send_snapshot(master, follower, now);
   }
+  could_write_ = context_.log.is_stalled() ? could_write_ : now;
+  could_commit_ = std::max(could_commit_, quorum_time(&Follower::could_write, could_write_));
+  if (const auto rescuer = is_blocked(now) ? choose_rescuer(now) : std::nullopt) {
+    note_relief(now);
+    hand_over(*rescuer, now);
+  }
   if (phase_ != Phase::kServing) {
     return;
   }
   compare_reach(now);
   if (const auto successor = choose_successor(now)) {
     if (context_.fitness.is_starved() || is_unreached(now) || context_.log.is_stalled()) {
-      context_.fitness.on_relieved(now);
-      ++context_.counters.reliefs;
+      note_relief(now);
     }
     hand_over(*successor, now);
   } else if (!state_.is_changing_members()) {
@@ -343,6 +355,22 @@ void Leader::move_toward_placement(Time now) {
     change->stamp = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }
+}
+
+// A follower whose disk has stalled still promises, so the lease can outlast all commits. Where no
+// disk has stalled, the two times are the same, however late the followers answer.
+bool Leader::is_blocked(Time now) {
+  return phase_ != Phase::kHandingOver && quorum_time(&Follower::promised, now) >
+                                              could_commit_ + kLongestBlockage + context_.patience;
+}
+
+// Any that could commit will do, since it can pass the group on. Without one this leader stays, as
+// it can still answer lookups.
+std::optional<MasterId> Leader::choose_rescuer(Time now) const {
+  const std::vector<MasterId>& voters = state_.membership().voters;
+  const auto found =
+      std::ranges::find_if(voters, [&](MasterId voter) { return could_commit(voter, now); });
+  return found == voters.end() ? std::nullopt : std::optional(*found);
 }
 
 void Leader::compare_reach(Time now) {
@@ -457,7 +485,7 @@ bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {
   return !lacked_reach_at || now > *lacked_reach_at + proven_for;
 }
 
-bool Leader::would_lead(MasterId master, Duration proven_for, Time now) const {
+bool Leader::could_commit(MasterId master, Time now) const {
   const auto found = followers_.find(master);
   if (found == followers_.end() || state_.membership().role_of(master) != Role::kVoter) {
     return false;
@@ -465,8 +493,20 @@ bool Leader::would_lead(MasterId master, Duration proven_for, Time now) const {
   const Follower& follower = found->second;
   // A starved leader's news is never fresh.
   const Duration lately = 6 * kTick + std::min(context_.patience, kLeaderLease);
-  return follower.would_lead_since && now >= *follower.would_lead_since + proven_for &&
-         now < follower.heard + lately;
+  return follower.is_backed && now < follower.heard + lately;
+}
+
+bool Leader::would_lead(MasterId master, Duration proven_for, Time now) const {
+  if (!could_commit(master, now)) {
+    return false;
+  }
+  const std::optional<Time>& since = followers_.at(master).would_lead_since;
+  return since && now >= *since + proven_for;
+}
+
+void Leader::note_relief(Time now) {
+  context_.fitness.on_relieved(now);
+  ++context_.counters.reliefs;
 }
 
 // The successor's election overrides the followers' promises, however late it comes. So the lease

@@ -48,9 +48,11 @@ class Leader {
   enum class Phase { kElected, kServing, kHandingOver };
 
   struct Follower {
-    Time promised;  // When the latest beat that it answered was sent.
-    Time heard;     // When that or any later answer came.
+    Time promised;     // When the latest beat that it answered was sent.
+    Time heard;        // When that or any later answer came.
+    Time could_write;  // When the latest beat that it answered with a working disk was sent.
     bool keeps_up = false;
+    bool is_backed = false;
     Time sound_until;
     std::optional<Time> would_lead_since;
     bool is_steady = false;
@@ -76,6 +78,8 @@ class Leader {
   void admit_if_marked(MasterId master, const Follower& follower);
   void send_snapshot(MasterId master, Follower& follower, Time now);
   void move_toward_placement(Time now);
+  bool is_blocked(Time now);
+  std::optional<MasterId> choose_rescuer(Time now) const;
   void compare_reach(Time now);
   bool is_unreached(Time now) const;
   bool must_go(Time now) const;
@@ -86,9 +90,11 @@ class Leader {
   bool would_abandon_laggard(MasterId heir, Time now) const;
   std::optional<MasterId> choose_borrower(Time now) const;
   std::optional<MasterId> choose_successor(Time now) const;
+  bool could_commit(MasterId master, Time now) const;
   bool would_lead(MasterId master, Duration proven_for, Time now) const;
   // And callers have reached it for as long.
   bool could_lead(MasterId master, Duration proven_for, Time now) const;
+  void note_relief(Time now);
   void hand_over(MasterId successor, Time now);
 
   Context& context_;
@@ -105,6 +111,8 @@ class Leader {
   Time give_up_at_;
   std::optional<RaftMessage> take_over_;
   std::optional<Time> poor_reach_since_;
+  Time could_write_;   // When its own disk last worked,
+  Time could_commit_;  // and those of a quorum that it is in touch with.
   Time last_beat_;
   LogIndex applied_at_last_beat_;
   std::vector<MasterId> voters_;

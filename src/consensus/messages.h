@@ -41,6 +41,8 @@ struct Promise {
   LogIndex applied{};
   bool keeps_up = false;
   bool would_lead = false;         // Its disk works, and it is not leaving.
+  bool can_write = false;          // Its disk works.
+  bool is_backed = false;          // See election/backers.h.
   bool is_steady = false;          // See election/fitness.h.
   uint32_t reach = 0;              // See election/reach.h.
   bool needs_snapshot = false;     // Its log may be of another history.
@@ -49,6 +51,9 @@ struct Promise {
 
 // The reply to a Descent, from a master that has yet to take its full place in the group.
 struct Lagging {};
+
+// The reply to a Descent, from a replica that could vote for the sender and take its entries.
+struct Backing {};
 
 // ---- Rejoining; see rejoin.h.
 
@@ -129,7 +134,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, Inquiry, Testimony, Descent, Lagging>
+               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing>
       body;
 };
 

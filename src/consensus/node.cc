@@ -322,6 +322,7 @@ void Node::tick(Time now) {
   context_.peers.tick();
   tell_the_retired();
   if (ticks_ % kTicksBetweenDescents == 0) {
+    ++context_.round;
     std::ranges::for_each(context_.network.connected(), [&](MasterId to) { tell_descents(to); });
   }
   for (auto& [group, pending] : inquests_) {

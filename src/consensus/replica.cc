@@ -95,6 +95,33 @@ void Replica::on(MasterId from, const Descent& descent, Time now) {
     waiver_ = {};
     update_seat();
   }
+  if (is_accepted && raft_ && has_reached_floor() && !context_.log.is_stalled()) {
+    context_.peers.send(from, {group_, Backing{}});
+  }
+}
+
+void Replica::on(MasterId from, const Backing& /*backing*/, Time /*now*/) {
+  backers_.on_heard(from, context_.round);
+}
+
+bool Replica::is_backed() const {
+  return !context_.log.is_stalled() &&
+         backers_.make_quorum_with(context_.options.self, state_.membership().voters,
+                                   context_.round);
+}
+
+// A master that has just started may be needed as an heir before its next round.
+void Replica::seek_backers(Time now) {
+  const std::vector<MasterId>& voters = state_.membership().voters;
+  if (!has_leader(now) || !context_.would_lead || !contains(voters, context_.options.self) ||
+      is_backed()) {
+    return;
+  }
+  for (const MasterId master : context_.network.connected()) {
+    if (contains(voters, master)) {
+      tell_descent(master);
+    }
+  }
 }
 
 void Replica::tell_descent(MasterId to) {
@@ -280,6 +307,7 @@ void Replica::tick(bool is_beat, Time now) {
     }
   } else if (is_beat) {
     query(now);
+    seek_backers(now);
   }
   start_raft_if_allowed(now);
   if (!raft_) {
@@ -457,6 +485,8 @@ void Replica::answer_beat(Time now) {
                              .applied = applied,
                              .keeps_up = may_count && caught_up_ && applied >= beat.expected,
                              .would_lead = context_.would_lead,
+                             .can_write = !context_.log.is_stalled(),
+                             .is_backed = is_backed(),
                              .is_steady = context_.fitness.is_steady(now),
                              .reach = context_.reach,
                              .needs_snapshot = !shares_log,

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "consensus/context.h"
+#include "consensus/election/backers.h"
 #include "consensus/election/election_timer.h"
 #include "consensus/leader.h"
 #include "consensus/raft/memory_log.h"
@@ -51,6 +52,7 @@ class Replica {
   void on(MasterId from, const Beat& beat, Time now);
   void on(MasterId from, const Promise& promise, Time now);
   void on(MasterId from, const Lagging& /*lagging*/, Time now) { laggards_.on_heard(from, now); }
+  void on(MasterId from, const Backing& backing, Time now);
   void on(MasterId from, const Query& query, Time now);
   void on(MasterId from, const Admit& admit, Time now);
   void on(MasterId from, const Answer& answer, Time now);
@@ -102,6 +104,8 @@ class Replica {
   bool may_follow(MasterId leader, Term term) const;
   bool has_reached_floor() const;
   bool may_vote(const RaftMessage& request, Time now) const;
+  bool is_backed() const;
+  void seek_backers(Time now);
   void query(Time now);
   void release_durable();
   void handle(RaftOutput output, Time now);
@@ -121,6 +125,7 @@ class Replica {
   ElectionTimer timer_;
   MemoryLog memory_log_;
   Laggards laggards_;
+  Backers backers_;
 
   std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
   std::optional<Leader> leader_;

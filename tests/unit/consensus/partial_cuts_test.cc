@@ -1,0 +1,153 @@
+// Who leads where some links between masters stay down, and the others stay up.
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "unit/consensus/fleet.h"
+
+namespace poolkv::consensus {
+namespace {
+
+constexpr GroupId kShard{1};
+
+// Every master votes in both groups. Master 0 leads the root, and stands in for master 1,
+// which leads the shard.
+class PartialCutTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_EQ(fleet_->history().violation, ""); }
+
+  void begin(int masters) {
+    fleet_.emplace(1, masters, 2, masters);
+    std::vector<int> voters(masters);
+    std::iota(voters.begin(), voters.end(), 0);
+    std::swap(voters[0], voters[1]);
+    fleet_->place(kShard, voters);
+    fleet_->set_writing(false);
+    ASSERT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
+    fleet_->set_writing(true);
+    fleet_->run(1s);
+  }
+
+  void cut_off(int master, const std::vector<int>& others) {
+    for (const int other : others) {
+      fleet_->cut(master, other);
+      fleet_->cut(other, master);
+    }
+  }
+
+  bool commits(Duration limit) {
+    const size_t goal = fleet_->committed(kShard) + 20;
+    return fleet_->run_until([&] { return fleet_->committed(kShard) >= goal; }, limit);
+  }
+
+  void expect_a_stand_in_to_stay() {
+    fleet_->run(10s);
+    const uint64_t terms = fleet_->total(&Counters::terms_led);
+    fleet_->run(30s);
+    EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+    EXPECT_TRUE(commits(1s));
+  }
+
+  void expect_the_groups_to_return() {
+    fleet_->heal();
+    fleet_->set_writing(false);
+    EXPECT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
+  }
+
+  Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
+
+  std::optional<Fleet> fleet_;
+};
+
+TEST_F(PartialCutTest, AMasterThatReachesTheLeaderButNoQuorumIsHandedNothing) {
+  for (const int masters : {4, 5, 7}) {
+    begin(masters);
+    for (int other = masters / 2; other < masters; ++other) {
+      cut_off(1, {other});
+    }
+    expect_a_stand_in_to_stay();
+    expect_the_groups_to_return();
+  }
+}
+
+TEST_F(PartialCutTest, AMasterThatOnlyHearsAQuorumOrIsOnlyHeardByOneIsHandedNothing) {
+  for (const bool hears : {false, true}) {
+    begin(5);
+    for (const int other : {2, 3, 4}) {
+      hears ? fleet_->cut(1, other) : fleet_->cut(other, 1);
+    }
+    expect_a_stand_in_to_stay();
+  }
+}
+
+TEST_F(PartialCutTest, AMasterWhoseQuorumNeedsAVoterThatHasYetToRejoinIsHandedNothing) {
+  begin(5);
+  fleet_->crash(1);
+  fleet_->crash(2);
+  fleet_->run(1s);
+  fleet_->heal();
+  cut_off(1, {3, 4});
+  cut_off(2, {0, 3, 4});
+  expect_a_stand_in_to_stay();
+  expect_the_groups_to_return();
+}
+
+TEST_F(PartialCutTest, ALeavingLeaderPassesOverAnHeirWithoutAQuorum) {
+  begin(5);
+  fleet_->place(kRootGroup, {1, 0, 2, 3, 4});
+  fleet_->run(5s);
+  cut_off(0, {2, 3, 4});
+  fleet_->run(2s);
+  machine(1).node->leave();
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) > 1; }, 100ms));
+}
+
+TEST_F(PartialCutTest, ALeaderWhoseQuorumNeedsAFullDiskGivesWay) {
+  begin(5);
+  machine(0).disk.set_full(true);
+  fleet_->run(3s);
+  cut_off(1, {3, 4});
+  EXPECT_TRUE(commits(3s));
+  expect_a_stand_in_to_stay();
+  expect_the_groups_to_return();
+}
+
+TEST_F(PartialCutTest, ALeaderWhoseFirstCommitNeedsAFullDiskGivesWay) {
+  begin(5);
+  fleet_->crash(1);
+  fleet_->run(10s);
+  fleet_->start(1);
+  cut_off(1, {3, 4});
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->status(1).leads > 0; }));
+  machine(0).disk.set_full(true);
+  EXPECT_TRUE(commits(5s));
+}
+
+// It can still answer lookups, which no successor could.
+TEST_F(PartialCutTest, ALeaderThatCannotCommitStaysIfNoOtherCould) {
+  for (const int masters : {3, 5}) {
+    begin(masters);
+    for (int other = 2; other < 2 + masters / 2; ++other) {
+      fleet_->crash(other);
+    }
+    machine(0).disk.set_full(true);
+    EXPECT_FALSE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) != 1; }, 20s));
+  }
+}
+
+TEST_F(PartialCutTest, AFullDiskDoesNotMakeStarvedMastersChangeLeaders) {
+  begin(5);
+  machine(4).disk.set_full(true);
+  fleet_->run(3s);
+  const uint64_t handovers = fleet_->total(&Counters::handovers);
+  for (int step = 0; step < 3000; ++step) {
+    for (int master = 0; master < 5; ++master) {
+      machine(master).is_paused = fleet_->random().below(16) != 0;
+    }
+    fleet_->run(20ms);
+  }
+  EXPECT_EQ(fleet_->total(&Counters::handovers), handovers);
+}
+
+}  // namespace
+}  // namespace poolkv::consensus
