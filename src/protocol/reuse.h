@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/percent.h"
 
 namespace poolkv::protocol {
 
@@ -65,6 +66,12 @@ struct RetentionPlan {
 struct Room {
   int64_t surplus_bytes = 0;  // Without evicting.
   float victim_age = 0;       // The share of its retention that the next victim has had.
+};
+
+// What a shard's leader needs to know of an owner's pool, to choose where copies go.
+struct Fill {
+  Percent room = 0;  // Without evicting.
+  Percent pinned = 0;
 };
 
 }  // namespace poolkv::protocol

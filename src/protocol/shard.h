@@ -18,6 +18,7 @@ namespace poolkv::protocol {
 struct Renew {
   Term term{};
   Time sent;  // On the owner's clock; only echoed.
+  Fill fill;
 };
 
 struct Lookup {
@@ -183,6 +184,8 @@ struct Decided {
 struct Repair {
   Record record;
   Incarnation replaces{};
+  // Only if that holder stays, and is being relieved of pins: decline rather than go beyond this.
+  Percent most_pinned = kAll;
 };
 
 struct ShardReply {

@@ -17,6 +17,7 @@ struct LocalState {
   Time now;            // Of the event being handled.
   Incarnation self{};  // Zero until registered.
   protocol::Settings settings;
+  protocol::Fill fill;  // As its renewals tell it.
 
   GroupId shard_of(const Digest& key) const { return poolkv::shard_of(key, settings.shards); }
 };

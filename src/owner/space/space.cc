@@ -201,6 +201,11 @@ protocol::Room Space::room(Time now) const {
   return {surplus(), victim ? static_cast<float>(policy_.used_up(*victim, now)) : 0};
 }
 
+protocol::Fill Space::fill() const {
+  const auto room = static_cast<uint64_t>(std::max<int64_t>(surplus(), 0));
+  return {percent_of(room, pool_bytes()), percent_of(pinned_footprint(), pool_bytes())};
+}
+
 int64_t Space::surplus() const {
   // Once fragments are well beyond what is tolerable, it is for moves to make room of them.
   const uint64_t unusable = std::min(fragment_bytes(), headroom_.tolerable_fragments() * 4 / 3);

@@ -70,6 +70,7 @@ class Space {
   void finish_move(const Move& move, bool moved);
 
   protocol::Room room(Time now) const;
+  protocol::Fill fill() const;
   // What the saved copies of this host's own puts take up.
   uint64_t own_bytes() const { return blocks_.own_bytes(); }
 

@@ -1,5 +1,7 @@
 #include "master/core/shard_leader/repairer.h"
 
+#include <numeric>
+
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -15,6 +17,11 @@ constexpr int kPagesPerStep = 16;
 constexpr Duration kRestBetweenSteps = 1ms;
 constexpr Duration kRestBetweenLaps = 200ms;  // What is left may be beyond repair for now.
 constexpr Duration kRepairTimeout = 3s;
+constexpr Duration kDoubtLasts = 10s;
+constexpr Percent kRoomOfAFullPool = 5;  // Less than this comes and goes with every eviction.
+constexpr Percent kRoomOfADoubtedOwner = 2;
+constexpr Percent kCrowdedWithPins = 80;
+constexpr Percent kGapWorthRelief = 10;
 
 }  // namespace
 
@@ -34,13 +41,58 @@ void Repairer::review_owners(Time now) {
       going_.push_back(owner);
     }
   }
+  is_relieving_ = going_.empty();
+  if (is_relieving_) {
+    find_crowded_owners();
+  }
   std::ranges::sort(going_);
-  absl::erase_if(under_way_, [&](const auto& repair) { return now >= repair.second; });
+  absl::erase_if(doubted_until_, [&](const auto& doubt) { return now >= doubt.second; });
+  for (const auto& [key, order] : under_way_) {
+    if (now >= order.expires) {
+      doubted_until_[order.target] = now + kDoubtLasts;
+    }
+  }
+  absl::erase_if(under_way_, [&](const auto& repair) { return now >= repair.second.expires; });
   if (going_.empty()) {
     next_page_ = 0;
     pinned_lap_ = true;
     found_.clear();
   }
+}
+
+bool Repairer::can_take_copies(const Roster::Entry& entry) const {
+  return entry.state == OwnerState::kLive && leases_.is_open(entry.incarnation);
+}
+
+// Evictions even out all other values in time. Pins stay wherever a repair has heaped them.
+void Repairer::find_crowded_owners() {
+  Percent least = kAll;
+  for (const Roster::Entry& entry : state_.roster().entries) {
+    if (can_take_copies(entry)) {
+      const Percent pinned = leases_.fill_of(entry.incarnation).pinned;
+      least = std::min(least, pinned);
+      if (pinned > kCrowdedWithPins && state_.copies().contains(entry.incarnation)) {
+        going_.push_back(entry.incarnation);
+      }
+    }
+  }
+  std::erase_if(going_, [&](Incarnation owner) {
+    return leases_.fill_of(owner).pinned < least + kGapWorthRelief;
+  });
+}
+
+// Halfway, so that a target never gets as crowded as the holder was, and pins never go round.
+Percent Repairer::most_pinned(Incarnation target, Incarnation replaces) const {
+  return is_relieving_
+             ? std::midpoint(leases_.fill_of(target).pinned, leases_.fill_of(replaces).pinned)
+             : kAll;
+}
+
+bool Repairer::is_relief(Incarnation target, uint64_t pool_bytes, uint32_t size,
+                         Incarnation replaces) const {
+  const Percent pinned = leases_.fill_of(target).pinned;
+  return pinned + kGapWorthRelief <= leases_.fill_of(replaces).pinned &&
+         pinned + percent_of(size, pool_bytes) <= most_pinned(target, replaces);
 }
 
 void Repairer::step(Time now) {
@@ -60,6 +112,12 @@ void Repairer::step(Time now) {
   }
 }
 
+void Repairer::on_declined(const Digest& key, Time now) {
+  if (const auto order = under_way_.extract(key)) {
+    doubted_until_[order.mapped().target] = now + kDoubtLasts;
+  }
+}
+
 void Repairer::scan_next_page(Time now) {
   for (const Record& record : state_.records().page(next_page_)) {
     if (record.pinned == pinned_lap_ &&
@@ -69,7 +127,7 @@ void Repairer::scan_next_page(Time now) {
   }
   if (++next_page_ == state_.records().page_count()) {
     next_page_ = 0;
-    pinned_lap_ = !pinned_lap_;
+    pinned_lap_ = !pinned_lap_ || is_relieving_;
     if (pinned_lap_) {
       rest_until_ = now + kRestBetweenLaps;
     }
@@ -78,7 +136,7 @@ void Repairer::scan_next_page(Time now) {
 
 void Repairer::repair(const Digest& key, Time now) {
   const Record* record = state_.records().find(key);
-  if (record == nullptr || under_way_.contains(key)) {
+  if (record == nullptr || under_way_.contains(key) || (is_relieving_ && !record->pinned)) {
     return;
   }
   const Roster& roster = state_.roster();
@@ -95,8 +153,8 @@ void Repairer::repair(const Digest& key, Time now) {
     for (const Incarnation holder : holders) {
       const bool is_due = must_go(holder) && roster.is_away(holder) == away;
       if (const auto target = is_due ? choose_target(*record, holder) : std::nullopt) {
-        leases_.send(*target, protocol::Repair{*record, holder});
-        under_way_[key] = now + kRepairTimeout;
+        leases_.send(*target, protocol::Repair{*record, holder, most_pinned(*target, holder)});
+        under_way_[key] = {*target, now + kRepairTimeout};
         return;
       }
     }
@@ -104,31 +162,41 @@ void Repairer::repair(const Digest& key, Time now) {
 }
 
 std::optional<Incarnation> Repairer::choose_target(const Record& record, Incarnation replaces) {
-  // Any of the first few that can take it, from a random start, in proportion to their pools.
+  // Not neighbours in the roster: those have started together, and are all full or all empty.
   constexpr int kEnoughCandidates = 8;
   const Roster& roster = state_.roster();
-  const uint64_t start = context_.random.next() >> 1;
+  std::vector<Roster::Entry> untried = roster.entries;
   std::optional<Incarnation> chosen;
-  uint64_t total_bytes = 0;
-  int candidates = 0;
-  for (size_t i = 0; i < roster.entries.size() && candidates < kEnoughCandidates; ++i) {
-    const Roster::Entry& entry = roster.entries[(start + i) % roster.entries.size()];
-    if (entry.state != OwnerState::kLive || !leases_.is_open(entry.incarnation) ||
+  double total_weight = 0;
+  for (int candidates = 0; !untried.empty() && candidates < kEnoughCandidates; untried.pop_back()) {
+    std::swap(untried[context_.random.below(untried.size())], untried.back());
+    const Roster::Entry& entry = untried.back();
+    if (!can_take_copies(entry) ||
         !roster.can_replace(record.holders, replaces, entry.incarnation)) {
       continue;
     }
     const auto identity = context_.fleet.identity_of(entry.incarnation);
-    if (!identity) {
+    if (!identity || (is_relieving_ && !is_relief(entry.incarnation, identity->pool_bytes,
+                                                  record.value.size, replaces))) {
       continue;
     }
     ++candidates;
-    total_bytes += identity->pool_bytes;
-    if (context_.random.fraction() * static_cast<double>(total_bytes) <=
-        static_cast<double>(identity->pool_bytes)) {
+    const double weight = weight_of(entry.incarnation, identity->pool_bytes);
+    total_weight += weight;
+    if (context_.random.fraction() * total_weight <= weight) {
       chosen = entry.incarnation;
     }
   }
   return chosen;
+}
+
+// Steep, so that a rolling restart refills the owners that it has emptied and spares the last ones.
+// But the emptiest does not simply win: every shard would pick it, on the same old news.
+double Repairer::weight_of(Incarnation target, uint64_t pool_bytes) const {
+  const double room = doubted_until_.contains(target)
+                          ? kRoomOfADoubtedOwner
+                          : std::max(leases_.fill_of(target).room, kRoomOfAFullPool);
+  return static_cast<double>(pool_bytes) * room * room * room * room;
 }
 
 }  // namespace poolkv::master

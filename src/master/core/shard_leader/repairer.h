@@ -11,6 +11,7 @@ namespace poolkv::master {
 
 // Walks a shard's records a few pages at a time, pinned values first, and has the copies of owners
 // that are fenced, draining or long silent made again elsewhere. It fills vacancies likewise.
+// With none of that to do, it relieves owners that have far more pins than others.
 class Repairer {
  public:
   Repairer(const ShardState& state, Context& context, ServingLeases& leases,
@@ -22,12 +23,24 @@ class Repairer {
   void step(Time now);
   bool is_active() const { return !going_.empty(); }
   void stop_waiting(const Digest& key) { under_way_.erase(key); }
+  void on_declined(const Digest& key, Time now);
 
  private:
+  struct Order {
+    Incarnation target{};
+    Time expires;
+  };
+
   bool must_go(Incarnation holder) const { return std::ranges::binary_search(going_, holder); }
+  bool can_take_copies(const Roster::Entry& entry) const;
+  void find_crowded_owners();
+  Percent most_pinned(Incarnation target, Incarnation replaces) const;
+  bool is_relief(Incarnation target, uint64_t pool_bytes, uint32_t size,
+                 Incarnation replaces) const;
   void scan_next_page(Time now);
   void repair(const Digest& key, Time now);
   std::optional<Incarnation> choose_target(const protocol::Record& record, Incarnation replaces);
+  double weight_of(Incarnation target, uint64_t pool_bytes) const;
 
   const ShardState& state_;
   Context& context_;
@@ -36,12 +49,16 @@ class Repairer {
 
   absl::btree_map<Incarnation, Time> silent_since_;
   std::vector<Incarnation> going_;  // Sorted. Only those that some record still names.
+  bool is_relieving_ = false;       // Then they stay, and only some of their pins go.
 
   size_t next_page_ = 0;
   bool pinned_lap_ = true;
   Time rest_until_;
   std::vector<Digest> found_;
-  absl::btree_map<Digest, Time> under_way_;  // Until when each is waited for.
+  absl::btree_map<Digest, Order> under_way_;
+  // Owners that have failed an order are seldom chosen for a while. Otherwise one that is empty,
+  // because it can fetch nothing, would draw every order.
+  absl::btree_map<Incarnation, Time> doubted_until_;
 };
 
 }  // namespace poolkv::master

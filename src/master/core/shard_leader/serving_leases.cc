@@ -22,6 +22,12 @@ void ServingLeases::extend(Incarnation owner, Time now) {
   }
 }
 
+void ServingLeases::note_fill(Incarnation owner, protocol::Fill fill) {
+  if (Lease* lease = find_open(owner)) {
+    lease->fill = {std::min(fill.room, kAll), std::min(fill.pinned, kAll)};
+  }
+}
+
 void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
   const auto is_in_force = [&](const Revocation& owed) { return now >= owed.in_force_by; };
   const auto is_due = [&](Incarnation /*owner*/, const Lease& lease) {
@@ -52,6 +58,11 @@ bool ServingLeases::is_overdue(Incarnation owner, Time now) const {
   const auto found = leases_.find(owner);
   return found != leases_.end() &&
          now > found->second.expires - with_drift(kServingLease) + protocol::kRenewalOverdue;
+}
+
+protocol::Fill ServingLeases::fill_of(Incarnation owner) const {
+  const auto found = leases_.find(owner);
+  return found != leases_.end() ? found->second.fill : protocol::Fill{};
 }
 
 void ServingLeases::send(Incarnation owner, const Body& body) {

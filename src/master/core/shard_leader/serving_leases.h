@@ -21,6 +21,7 @@ class ServingLeases {
   void open(Incarnation owner, Epoch epoch, const std::shared_ptr<LinkQueue>& link, Time now,
             std::vector<Digest>& cleared);
   void extend(Incarnation owner, Time now);
+  void note_fill(Incarnation owner, protocol::Fill fill);
   void expire(Time now, std::vector<Digest>& cleared);
 
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
@@ -28,6 +29,7 @@ class ServingLeases {
   bool is_open(Incarnation owner, Epoch epoch) const;
   // It has missed a renewal: a sign of failure long before the root calls it silent.
   bool is_overdue(Incarnation owner, Time now) const;
+  protocol::Fill fill_of(Incarnation owner) const;  // By its latest renewal.
 
   // These do nothing unless the owner's lease is open. The owner audits its copies in the next.
   void send(Incarnation owner, const Body& body);
@@ -50,6 +52,7 @@ class ServingLeases {
     std::shared_ptr<LinkQueue> link;
     Time expires;
     bool open = false;  // Once closed, an epoch stays closed: its revocations were skipped.
+    protocol::Fill fill;
     uint64_t confirmed = 0;
     std::vector<Revocation> owed;
   };

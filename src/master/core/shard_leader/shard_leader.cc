@@ -55,7 +55,7 @@ void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const Shard
         ask({.key = lookup.key, .asker = owner, .epoch = request.epoch, .about = lookup}, now);
       },
       [&](const protocol::Evict& body) { evict(owner, body, now); },
-      [&](const protocol::Decline& decline) { repairer_.stop_waiting(decline.key); },
+      [&](const protocol::Decline& decline) { repairer_.on_declined(decline.key, now); },
       [&](const protocol::Confirm& confirm) {
         leases_.confirm(owner, confirm.revocations, cleared_);
         clear_debts(now);
@@ -81,6 +81,7 @@ void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardReque
     return;
   }
   leases_.open(owner, request.epoch, link, now, cleared_);
+  leases_.note_fill(owner, renew.fill);
   revocations_.on_renewed(owner);
   clear_debts(now);
   const protocol::Renewed answer{renew.sent,

@@ -36,7 +36,7 @@ void Repairs::start(const protocol::Repair& repair) {
   const protocol::Value& value = repair.record.value;
   // That Disown is about the old copy. Until it is decided, it would hide the need for another.
   // And an owner that is leaving could take the place of a last copy just as it goes.
-  if (disowns_.is_under_way(value.id) || fleet_.is_leaving()) {
+  if (disowns_.is_under_way(value.id) || fleet_.is_leaving() || would_be_crowded(repair)) {
     decline(value.key);
     return;
   }
@@ -65,6 +65,14 @@ void Repairs::start(const protocol::Repair& repair) {
   } else {
     fetcher_.fetch(copy, transfer::Urgency::kRepair, [go_on](FetchResult /*result*/) { go_on(); });
   }
+}
+
+// The leader goes by old news, and does not know what the other shards' leaders have ordered.
+bool Repairs::would_be_crowded(const protocol::Repair& repair) const {
+  const Space& space = copies_.space();
+  const uint64_t pinned = space.pinned_footprint() + space.bytes(BlockState::kPending) +
+                          space.footprint(repair.record.value.size);
+  return percent_of(pinned, context_.identity.pool_bytes) > repair.most_pinned;
 }
 
 void Repairs::decline(const Digest& key) {

@@ -1,0 +1,17 @@
+# Bug 70: after one restart, pins filled the other owners for good
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Three owners were each 70% pinned. One was restarted, or paused for 20 s. It ended at 9% and the others at 100%, every put was refused, and `poolkv wait` never passed.
+
+**The cause.** While it was away, its copies were rightly made again on the other two. Nothing ever moved a copy off a live owner, and pins are never evicted.
+
+**The fix.** Shards' leaders [relieve an owner](../docs/protocol.md#members-silence-and-repair) that has far more pins than another, by the same orders as a repair.
+A leader's figures are old, and other shards' leaders act on them too. So the target itself stops halfway, and no move makes anybody as crowded as its source was.
+
+**The test.** `test_pins_spread_again_when_an_owner_is_back`.
+
+**The cost.** A `Repair` has one more field. Beyond 80% of a pool, pinned copies may move with no fault, are told as `repair` events, and may evict unpinned values where they arrive.
+Puts are still refused while the owner is away and the others are full. Relief waits while any copy of the shard is missing.
+
+**Not chosen.** Keeping a part of each pool from repairs. Pinned values would then stay short of copies although there is room for them.

@@ -1,0 +1,85 @@
+"""Bugs 68 and 70: repairs go where there is room, and leave no owner crowded with pins."""
+
+from contextlib import contextmanager
+
+import pytest
+
+from harness import KIB, MIB, Node, payload, put_eventually, read, wait_until
+from hosts import masters_at
+from network import dropping
+
+MASTERS = masters_at("m0", "m1", "m2")
+POOL_MIB = 32
+VALUE_BYTES = 64 * KIB
+
+
+def start_owners(hosts, numbers):
+    owners = [hosts.start_owner(host, MASTERS, pool_mib=POOL_MIB) for host in numbers]
+    for owner in owners:
+        hosts.await_health(MASTERS, owner.name)
+    return owners
+
+
+def fill(hosts, owners, share, pin=False):
+    stores = [hosts.connect(owner) for owner in owners]
+    count = int(share * len(owners) * POOL_MIB * MIB / (2 * VALUE_BYTES))
+    values = {f"key {number}": payload(number, VALUE_BYTES) for number in range(count)}
+    for number, (key, value) in enumerate(values.items()):
+        put_eventually(stores[number % len(stores)], key, value, pin=pin)
+    return values
+
+
+@pytest.mark.parametrize("pin", [False, True])
+def test_a_rolling_restart_of_a_half_empty_fleet_ends_and_evicts_nothing(hosts, pin):
+    hosts.found(MASTERS, "--shards", 6)
+    owners = start_owners(hosts, range(8))
+    values = fill(hosts, owners, 0.5, pin)
+    for owner in owners:
+        owner.terminate()
+        owner.restart()
+        hosts.await_health(MASTERS, owner.name)
+    store = hosts.connect(owners[-1])
+    assert not [key for key, value in values.items() if read(store, key) != value]
+
+
+def test_an_empty_owner_that_can_fetch_nothing_does_not_draw_every_repair(hosts):
+    hosts.found(MASTERS, "--shards", 6)
+    full = start_owners(hosts, range(3))
+    fill(hosts, full, 1.5)
+    start_owners(hosts, [3])
+    with dropping("ip saddr 127.0.2.4 tcp dport 7200"):
+        full[0].kill()
+        assert hosts.tool(MASTERS, "remove", full[0].name).returncode == 0
+        wait_until(
+            lambda: hosts.status(MASTERS).get("under_replicated") == 0, "all values are repaired"
+        )
+
+
+def pinned_shares(hosts):
+    return [each["pinned_bytes"] / each["pool_bytes"] for each in hosts.status(MASTERS)["owners"]]
+
+
+@contextmanager
+def stopped(owner):
+    owner.terminate()
+    yield
+    owner.restart()
+
+
+@pytest.mark.parametrize("away", [stopped, Node.paused])
+def test_pins_spread_again_when_an_owner_is_back(hosts, away):
+    hosts.found(MASTERS, "--shards", 6)
+    owners = [
+        hosts.start_owner(host, MASTERS, "--drain-timeout", "0s", pool_mib=POOL_MIB)
+        for host in range(3)
+    ]
+    for owner in owners:
+        hosts.await_health(MASTERS, owner.name)
+    values = fill(hosts, owners, 0.7, pin=True)
+    with away(owners[0]):
+        wait_until(lambda: sum(share > 0.95 for share in pinned_shares(hosts)) == 2, "two are full")
+    hosts.await_health(MASTERS, owners[0].name)
+    for owner in owners:
+        put_eventually(hosts.connect(owner), owner.name, payload(0, VALUE_BYTES))
+    store = hosts.connect(owners[1])
+    assert not [key for key, value in values.items() if read(store, key) != value]
