@@ -193,8 +193,7 @@ void check_data_ports(const FleetStatus& status, Problems& found) {
       }
     }
   }
-  name_some("owners that cannot exchange values (check --advertise, --encrypt-data and firewalls)",
-            pairs, found);
+  name_some("owners that cannot exchange values (check --advertise and firewalls)", pairs, found);
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ constexpr Duration kRepeatInterval = 250ms;
 // Owners reach a master that has just started, and miss one that has just stopped, well within
 // this.
 constexpr Duration kPatienceWithOwners = 10s;
+// A leader that has lost its followers steps down well within this.
+constexpr Duration kPatienceWithLeaders = 6s;
 
 // A lost root may have numbered more owners than its surviving replicas know of.
 constexpr uint32_t kIncarnationsSkipped = 65'536;
@@ -73,6 +75,20 @@ bool is_lost(const std::vector<MasterStatus>& answers, const std::vector<MasterI
   const consensus::Census census = take_census(logs_of(answers, group), is_gone);
   return census.voters.empty() ? std::ranges::all_of(masters, is_gone, &MasterInfo::id)
                                : census.is_lost;
+}
+
+// For a moment after most of its disks are lost, a group's survivors still name a leader.
+bool has_doomed_leader(const std::vector<MasterStatus>& answers,
+                       const std::vector<std::string>& without) {
+  std::vector<MasterId> gone;
+  std::ranges::transform(without, std::back_inserter(gone), id_called);
+  for (size_t number = 0; number < newest(answers).shard_map.size(); ++number) {
+    const auto group = static_cast<GroupId>(number);
+    if (has_leader(answers, group) && is_lost(answers, gone, group)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // A disk that is no recorded master's may be that of a removed one, or of one that was added later.
@@ -237,7 +253,7 @@ Result<> insist(const Access& access, const protocol::ToMaster& order,
   return {};
 }
 
-// Looks at the fleet again for a while, if all that `plan` lacks is the word of some owners.
+// Looks at the fleet again for a while, if `plan` asks for that.
 template <class Plan>
 std::invoke_result_t<Plan, Survey> look_and_plan(const Access& access, Duration patience,
                                                  const Plan& plan) {
@@ -412,17 +428,25 @@ Result<> recover(const Access& access, const Gone& gone, Duration patience) {
 }
 
 Result<std::vector<GroupId>> reset(const Access& access, const Gone& gone, Duration patience) {
-  const auto order = look_and_plan(access, patience, [&](const Survey& survey) {
-    Result<protocol::Reset> planned = plan_reset(survey, gone.masters, generation_by_the_clock());
-    if (!planned) {
-      return planned;
-    }
-    Result<> checked = check_with_owners(survey, gone.owners);
-    if (checked) {
-      checked = check_voters_are_reached(survey, *planned);
-    }
-    return checked ? planned : checked.error();
-  });
+  const Time settled = Clock::now() + kPatienceWithLeaders;
+  const auto order =
+      look_and_plan(access, patience, [&](const Survey& survey) -> Result<protocol::Reset> {
+        if (Clock::now() < settled && has_doomed_leader(survey.answers, gone.masters)) {
+          return Error{
+              ErrorCode::kRetry,
+              "some groups have only just lost their disks, so nothing was reset; run this again"};
+        }
+        Result<protocol::Reset> planned =
+            plan_reset(survey, gone.masters, generation_by_the_clock());
+        if (!planned) {
+          return planned;
+        }
+        Result<> checked = check_with_owners(survey, gone.owners);
+        if (checked) {
+          checked = check_voters_are_reached(survey, *planned);
+        }
+        return checked ? planned : checked.error();
+      });
   if (!order) {
     return order.error();
   }

@@ -313,6 +313,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
     return std::pair<size_t, std::string_view>(name.size(), name);  // So o9 comes before o10.
   });
 
+  status.latest_events[kRootGroup] = newest.root_events;
   const auto shards = shards_with_leaders(answers);
   std::map<std::string, uint32_t> leads;
   std::multiset<MasterId> votes(newest.root_voters.begin(), newest.root_voters.end());

@@ -46,7 +46,7 @@ struct FleetStatus {
   std::set<std::string> to_give_up;  // Whom `poolkv recover` has to name, if it is called for.
   uint64_t values = 0;               // These three leave the leaderless shards out.
   uint64_t under_replicated = 0;
-  std::map<GroupId, uint64_t> latest_events;  // Each shard's sequence number.
+  std::map<GroupId, uint64_t> latest_events;  // Each group's sequence number.
   // No incarnation that was fenced by this version of the root can still serve any key.
   LogIndex fences_hold_through{};
   // How many more masters may fail, whichever they are, before some group stops.

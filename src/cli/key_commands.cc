@@ -1,10 +1,13 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poolkv/client.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <iostream>
 
+#include "base/system.h"
 #include "cli/commands.h"
 #include "cli/local/cluster.h"
 
@@ -71,24 +74,28 @@ struct KeyCommand {
   std::string dir_;
 };
 
-Result<std::string> read_file(const std::string& path, size_t limit) {
-  std::ifstream file(path == "-" ? "/dev/stdin" : path, std::ios::binary);
-  std::string bytes;
-  std::string piece(kMiB, '\0');
-  while (file && bytes.size() <= limit) {
-    file.read(piece.data(), std::ssize(piece));
-    bytes.append(piece, 0, file.gcount());
-  }
-  if (bytes.size() > limit) {
-    return Error{ErrorCode::kInvalidArgument,
-                 fmt::format("{} is too large for a value, which may have {} bytes at most; split "
-                             "it over several keys",
-                             path, limit)};
-  }
-  if (!file.eof()) {
+// Opening /dev/stdin would start a file again from its beginning.
+Result<std::string> read_file(const std::string& path, const Fd& input, size_t limit) {
+  const Fd file(path == "-" ? dup(input.get()) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) {
     return errno_error("cannot read " + path);
   }
-  return bytes;
+  std::string bytes;
+  std::string piece(kMiB, '\0');
+  while (bytes.size() <= limit) {
+    const ssize_t count = read(file.get(), piece.data(), piece.size());
+    if (count < 0) {
+      return errno_error("cannot read " + path);
+    }
+    if (count == 0) {
+      return bytes;
+    }
+    bytes.append(piece, 0, count);
+  }
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("{} is too large for a value, which may have {} bytes at most; split "
+                           "it over several keys",
+                           path, limit)};
 }
 
 Result<> write_file(const std::string& path, ByteSpan bytes) {
@@ -103,6 +110,7 @@ Result<> write_file(const std::string& path, ByteSpan bytes) {
 }  // namespace
 
 int put(Flags& flags, const Arguments& arguments) {
+  const Fd input(dup(STDIN_FILENO));  // If it is closed, the connection will take its number.
   KeyCommand command(flags);
   std::string path;
   PutOptions options;  // poolkv/types.h explains its switches.
@@ -111,7 +119,7 @@ int put(Flags& flags, const Arguments& arguments) {
   flags.add("--if-absent", options.if_absent, "leave a value that is already there");
   return command.run(arguments, [&](Client& client) {
     const Result<Limits> limits = client.limits(command.timeout);
-    const auto value = limits ? read_file(path, limits->max_value_bytes) : limits.error();
+    const auto value = limits ? read_file(path, input, limits->max_value_bytes) : limits.error();
     return exit_status(value ? client.put(command.key, as_bytes(*value), options, command.timeout)
                              : value.error());
   });

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <functional>
 #include <thread>
 
 #include "admin/order.h"
@@ -16,22 +17,34 @@ constexpr Duration kFencePatience = 30s;
 constexpr Duration kMovePatience = 10min;
 constexpr Duration kPollInterval = 100ms;
 
-// What a change is still waiting for, in words. Empty once it is done.
-using Obstacle = std::string (*)(const admin::FleetStatus& status, const std::string& name);
+// What a change is still waiting for, in words. Empty once it is done, and an error if it
+// never will be.
+using Obstacle =
+    std::function<Result<std::string>(const admin::FleetStatus& status, const std::string& name)>;
 
-std::string copies_left(const admin::FleetStatus& status, const std::string& name) {
+// `leaver` keeps the first incarnation that was seen since the order.
+Result<std::string> copies_left(std::optional<Incarnation>& leaver,
+                                const admin::FleetStatus& status, const std::string& name) {
   for (const auto& [member, report, copies, since_proof_of_life] : status.owners) {
     if (member.identity.name != name) {
       continue;
     }
+    leaver = leaver.value_or(member.incarnation);
+    if (!member.leaving && member.state != protocol::OwnerState::kRemoved) {
+      if (member.incarnation > *leaver) {
+        return Error{ErrorCode::kRefused,
+                     name + " has restarted, which ends a drain; run this again"};
+      }
+      return std::string("it is not draining, as after a restart");
+    }
     if (member.state == protocol::OwnerState::kDraining && !report.leaving) {
-      return "it has not heard of the drain yet, and may still take new copies";
+      return std::string("it has not heard of the drain yet, and may still take new copies");
     }
     if (copies > 0) {
       return fmt::format("it holds {} copies, and other machines must have room for them", copies);
     }
   }
-  return "";
+  return std::string();
 }
 
 std::string leases_left(const admin::FleetStatus& status, const std::string& name) {
@@ -56,22 +69,26 @@ std::string replicas_left(const admin::FleetStatus& status, const std::string& n
 }
 
 Result<> order_and_wait(const admin::Access& access, const protocol::Order& order,
-                        Obstacle obstacle, Duration patience) {
+                        const Obstacle& obstacle, Duration patience) {
   if (auto given = admin::give_order(access, order, kOrderPatience); !given) {
     return given;
   }
   const Time deadline = Clock::now() + patience;
   while (true) {
     const auto status = admin::fetch_status(access);
-    const std::string waiting_for =
-        status && status->is_complete() ? obstacle(*status, order.name) : "not every shard answers";
-    if (waiting_for.empty()) {
+    const Result<std::string> waiting_for = status && status->is_complete()
+                                                ? obstacle(*status, order.name)
+                                                : std::string("not every shard answers");
+    if (!waiting_for) {
+      return waiting_for.error();
+    }
+    if (waiting_for->empty()) {
       return {};
     }
     if (Clock::now() > deadline) {
       return Error{ErrorCode::kOutcomeUnknown,
                    fmt::format("{} is still leaving: {}. Run this again to go on waiting",
-                               order.name, waiting_for)};
+                               order.name, *waiting_for)};
     }
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -92,7 +109,9 @@ int drain(Flags& flags, const Arguments& arguments) {
   flags.add("NAME", order.name, "the owner").required();
   flags.add("--timeout", patience, "how long to wait for its last copy to move");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    return tell_if_done(order_and_wait(access, order, copies_left, patience), order.name);
+    std::optional<Incarnation> leaver;
+    const Obstacle obstacle = std::bind_front(copies_left, std::ref(leaver));
+    return tell_if_done(order_and_wait(access, order, obstacle, patience), order.name);
   });
 }
 

@@ -120,6 +120,7 @@ struct MasterStatus {
   std::vector<std::string> claimants;
   // The owners that have seen what it lacks, in groups that it leads or that have stopped.
   std::vector<std::string> objectors;
+  uint64_t root_events = 0;  // The sequence number of the root's latest Event, at `version`.
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

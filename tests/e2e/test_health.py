@@ -6,8 +6,6 @@ import threading
 from contextlib import contextmanager, suppress
 from select import select
 
-import pytest
-
 from harness import MIB, PATIENCE, complaint, free_port, put_eventually, read, wait_until
 
 
@@ -94,11 +92,10 @@ def test_a_fleet_of_one_master_is_healthy_and_says_that_it_has_none_to_spare(sta
     assert "none to spare" in cluster.tool("status")
 
 
-@pytest.mark.parametrize("mistake", [["--advertise", "127.0.0.1:1"], ["--encrypt-data"]])
-def test_status_names_owners_that_cannot_exchange_values(start_cluster, mistake):
+def test_status_names_owners_that_cannot_exchange_values(start_cluster):
     cluster = start_cluster(owners=3)
     owner = cluster.owners[2]
-    owner.restart(owner.argv + mistake)
+    owner.restart([*owner.argv, "--advertise", "127.0.0.1:1"])
     wait_until(owner.is_ready, "it has its leases")
 
     await_problem(cluster, "o0 with o2, o1 with o2")

@@ -174,6 +174,7 @@ protocol::MasterStatus Master::status(Time now) const {
       .newest = facts.newest,
       .witnesses = context_.owners.witnesses(shared_.self, now),
       .claimants = claimants(now),
+      .root_events = facts.events,
   };
   status.settings.secret = {};
   if (context_.owners.hearsay().version > facts.version) {

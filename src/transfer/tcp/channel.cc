@@ -144,9 +144,10 @@ Channel::Handshake Channel::bind_to(const Introduction& theirs) {
   const bool is_dialer = side_ == net::Side::kDialer;
   outgoing_mac_ = mac_for(is_dialer ? kRequestKeyLabel : kReplyKeyLabel, stream_);
   incoming_mac_ = mac_for(is_dialer ? kReplyKeyLabel : kRequestKeyLabel, stream_);
+  const bool is_asked = ours_.always_encrypts || theirs.always_encrypts;
   // An intruder's relay looks just like an honest NAT, so neither is refused, or shown anything.
-  encrypts_ = ours_.always_encrypts || (stream_.is_authenticated() && !is_direct(ours_, theirs));
-  if (encrypts_ && !ours_.always_encrypts) {
+  encrypts_ = stream_.is_authenticated() && (is_asked || !is_direct(ours_, theirs));
+  if (encrypts_ && !is_asked) {
     ++context_.indirect_links;
     warn_of_indirect_link(peer_);
   }

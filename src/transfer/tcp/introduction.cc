@@ -25,9 +25,6 @@ Result<> check_peer(const Introduction& ours, const Introduction& theirs) {
         "a call for one owner has reached another; it has restarted, or another program has its "
         "port");
   }
-  if (theirs.always_encrypts != ours.always_encrypts) {
-    return refusal("only one side encrypts values; give every owner the same setting");
-  }
   return {};
 }
 

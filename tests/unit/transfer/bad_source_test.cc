@@ -184,15 +184,14 @@ TEST_F(BadSourceTest, SendsTheRightBytesAfterTheLease) {
   EXPECT_EQ(receiver.result_of(late), PullResult::kUnreachable);
 }
 
-TEST(SecurityTest, OnlyOwnersOfOneFleetWithOneSettingTalk) {
+TEST(SecurityTest, OnlyOwnersOfOneFleetTalk) {
   const FleetCredentials ours;
   const FleetCredentials theirs;
   TestOwner member({.credentials = &ours.owner});
   for (const TcpOptions& options :
        {TcpOptions{}, TcpOptions{.credentials = &theirs.owner},
         TcpOptions{.credentials = &ours.master}, TcpOptions{.credentials = &ours.tool},
-        TcpOptions{.credentials = &ours.monitor},
-        TcpOptions{.credentials = &ours.owner, .encrypt = true}}) {
+        TcpOptions{.credentials = &ours.monitor}}) {
     TestOwner stranger(options);
     EXPECT_EQ(stranger.result_of(stranger.pull(member.peer(), member.store(100))),
               PullResult::kUnreachable);
