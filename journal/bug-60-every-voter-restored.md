@@ -26,7 +26,7 @@ follower says it has applied: one that it refutes gets a snapshot, but only once
 
 **The cost.** The wire and the snapshots' header changed. Each `Decided`, `Renewed` and `FleetUpdate` has 32 bytes more, and an owner tells
 every master 64 bytes for each group after each change of leader. Such a fleet now stops until the right disks are back, or until `poolkv reset`.
-If one group had committed nothing since the backup, it goes on meanwhile, and the right disks are then old ones for it.
+A group that had committed nothing since the backup went on meanwhile, which was bugs [66](bug-66-idle-groups-on-backups.md) and [67](bug-67-terms-of-backups.md).
 
 **What is left** is that of bug 18. An owner that has seen nothing since the backup believes it until a witness is heard. So does every
 owner, if the backup changes its members first, or begins its term with the very same entry and then outgrows what they saw, or outgrows it and then has 256 more reigns.

@@ -76,6 +76,7 @@ struct Sighting {
   // What `stamp` was when it last saw the reign. The reign may be of a false history, so it says
   // nothing against one with a later change of members.
   Stamp reign_after;
+  Term term{};  // The highest in which the group has had a leader.
 };
 
 }  // namespace poolkv

@@ -56,6 +56,8 @@ Safeguard named(std::string_view name) {
       {"drop-false-floor", Safeguard::kDropFalseFloor},
       {"witness-commits", Safeguard::kWitnessCommits},
       {"refute-false-past", Safeguard::kRefuteFalsePast},
+      {"suspect-disks", Safeguard::kSuspectDisks},
+      {"outbid-backups", Safeguard::kOutbidBackups},
       {"doubt-false-root", Safeguard::kDoubtFalseRoot},
       {"lend-to-laggards", Safeguard::kLendToLaggards},
       {"fetch-bulletins", Safeguard::kFetchBulletins},

@@ -54,6 +54,8 @@ enum class Safeguard {
   kDropFalseFloor,   // A floor that lacks a stamp from before its run is given up.
   kWitnessCommits,   // A log that lacks an entry which an owner has seen committed does not lead.
   kRefuteFalsePast,  // One that has applied what its leader lacks is replaced, and never continued.
+  kSuspectDisks,     // An owner uses no group of a master that may be a backup in another.
+  kOutbidBackups,    // A leader goes beyond any term that owners have heard from backups.
   kDoubtFalseRoot,   // A root that lacks what has been seen retires no disk, and fences no owner.
   // Who knows which owners are alive.
   kLeadInStep,      // A master that has lost touch with the root's leader gives up its shards.

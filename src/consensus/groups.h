@@ -161,6 +161,8 @@ class Groups {
   virtual void witness(GroupId group, std::vector<Sighting> sightings) = 0;
   // Whether the log here has all of that. True if there is none.
   virtual bool bears_out(GroupId group, const Sighting& sighting) const = 0;
+  // Whether it lacks some of that, and has no later change of members to show that it was false.
+  virtual bool lacks(GroupId group, const Sighting& sighting) const = 0;
   // The log here lacks what some witness has seen. It may only be behind, or be a backup's.
   virtual bool is_in_doubt(GroupId group) const = 0;
 

@@ -410,6 +410,11 @@ bool Node::bears_out(GroupId group, const Sighting& sighting) const {
          (replica->state().lineage().has(sighting.stamp) && replica->state().has(sighting.reign));
 }
 
+bool Node::lacks(GroupId group, const Sighting& sighting) const {
+  Replica* replica = find(group);
+  return replica && (!replica->state().lineage().has(sighting.stamp) || replica->misses(sighting));
+}
+
 bool Node::is_in_doubt(GroupId group) const {
   const Replica* replica = find(group);
   return replica && replica->is_in_doubt();

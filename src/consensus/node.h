@@ -88,6 +88,7 @@ class Node final : public Groups {
   Chronicle chronicle(GroupId group) const override;
   void witness(GroupId group, std::vector<Sighting> sightings) override;
   bool bears_out(GroupId group, const Sighting& sighting) const override;
+  bool lacks(GroupId group, const Sighting& sighting) const override;
   bool is_in_doubt(GroupId group) const override;
   void retire(const std::vector<MasterId>& disks) override;
   std::vector<MasterId> retired() const override;

@@ -17,11 +17,11 @@ Replica::Replica(Context& context, GroupId group, StateMachine& machine, LogSumm
       memory_log_(context.options.memory_log_bytes) {}
 
 bool Replica::is_behind() const {
-  const Stamp newest = state_.lineage().newest();
-  const auto is_missed = [&](const Sighting& seen) {
-    return seen.reign_after == newest && !state_.has(seen.reign);
-  };
-  return std::ranges::any_of(witness_.owners_word(), is_missed) &&
+  return std::ranges::any_of(witness_.owners_word(), std::bind_front(&Replica::misses, this));
+}
+
+bool Replica::misses(const Sighting& seen) const {
+  return !state_.has(seen.reign) && seen.reign_after == state_.lineage().newest() &&
          enforced(Safeguard::kWitnessCommits);
 }
 
@@ -294,7 +294,21 @@ void Replica::heed_witnesses(Time now) {
   if (leader_ && (was_behind_ || is_outdated())) {
     stop_raft(now);
   }
+  outbid_backups(now);
   update_seat();
+}
+
+// No later leader can have been elected while this one is sure of its place. So a later term that
+// an owner has heard was that of backups, and the owner ignores this leader until it has gone
+// beyond.
+void Replica::outbid_backups(Time now) {
+  if (!leader_ || now >= leader_->sure_until() || !enforced(Safeguard::kOutbidBackups)) {
+    return;
+  }
+  if (const Term heard = witness_.highest_term_near(state_.term()); heard > state_.term()) {
+    stop_raft(now);
+    state_.raise_term(heard);
+  }
 }
 
 void Replica::tick(bool is_beat, Time now) {

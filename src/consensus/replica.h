@@ -32,6 +32,7 @@ class Replica {
   bool is_outdated() const { return !witness_.accepts(state_.lineage()); }
   // The same for an entry that an owner has seen committed.
   bool is_behind() const;
+  bool misses(const Sighting& seen) const;
   bool is_in_doubt() const { return is_outdated() || is_behind(); }
   // It has gone on to changes of its own, so no other history may overwrite it.
   bool is_supplanted() const { return is_supplanted_ && is_outdated(); }
@@ -99,6 +100,7 @@ class Replica {
 
   void start_raft_if_allowed(Time now);
   void stop_raft(Time now);
+  void outbid_backups(Time now);
   bool heeds(const RaftMessage& message) const;
   Kinship kinship_with(MasterId master, Term term) const;
   bool may_follow(MasterId leader, Term term) const;

@@ -20,11 +20,19 @@ struct CheckIn {
   // Those masters, if this one has said an earlier version, since its disk may have missed a
   // change, or another fleet, since it may have been formatted by mistake.
   std::vector<MasterInfo> masters;
-  // By group. Left out if this master has been told of the same stamps and reigns.
+  // By group. Left out if this master has been told of the same stamps, reigns and terms.
   std::vector<Sighting> sightings;
   // The disks that have lately answered: this master's, the others of its fleet, and those of the
   // owner's fleet if a reset has made that out of this master's.
   std::vector<MasterId> heard;
+  bool suspects_disk = false;  // The owner takes nothing from this master, which may be a backup.
+};
+
+// How one voter's log compares with what an owner has seen of the group.
+struct Standing {
+  GroupId group{};
+  bool lacks = false;
+  uint16_t voters = 0;  // How many the group has, by that log.
 };
 
 // Which fleet a master is of. It is also sent unasked when that changes. An owner takes nothing
@@ -40,6 +48,8 @@ struct Affiliation {
   std::vector<MasterInfo> masters;  // Left out for an owner that knows this version.
   Lineage lineage;                  // The root's. Left out with the masters.
   MasterId disk{};                  // The sender's. It is never blank.
+  // In answer to sightings, even while the rest is blank: one for each group that it votes in.
+  std::vector<Standing> standings;
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

@@ -19,12 +19,18 @@ const World& Simulation::run_with_backups() {
     grow_to(3);  // So the backups have stamps of their own.
   }
   work_for(world_.between(100ms, 1s));
+  if (world_.chance(0.3)) {
+    take_back_elections();
+  }
   const Disks backups = copy_disks(world_.chance(0.5));
   const bool grows = world_.chance(0.5);
   if (grows) {
     grow_to(2 * backups.size() + 1);
   }
-  restart(owners_.front());  // So that every group has committed something.
+  const bool is_root_idle = !grows && world_.chance(0.5);
+  if (!is_root_idle) {
+    restart(owners_.front());  // So that every group has committed something.
+  }
   work_for(world_.between(1s, 2s));
 
   std::map<GroupId, Stamp> true_stamps;
@@ -32,13 +38,17 @@ const World& Simulation::run_with_backups() {
     const auto group = static_cast<GroupId>(id);
     true_stamps[group] = grows ? masters_.back().lineage(group).newest() : kOutOfReach;
   }
+  const bool puts_back = !grows && world_.chance(0.5);
+  if (is_root_idle && !puts_back) {
+    true_stamps.erase(kRootGroup);  // It will not be reset, so what it commits will stand.
+  }
   set_traffic(true);
   world_.run_for(world_.between(0ms, 100ms));
   const Disks good = copy_disks(!grows || world_.chance(0.5));
   run_apart(backups, true_stamps);
   network_.heal();
   world_.run_for(world_.between(1s, 3s));
-  if (!grows && world_.chance(0.5)) {
+  if (puts_back) {
     world_.log("the good disks are put back");
     put_in(good, {});
   } else if (!grows) {
@@ -50,6 +60,32 @@ const World& Simulation::run_with_backups() {
   use_and_empty_the_store();
   await([this] { return what_has_leaked(); });
   return world_;
+}
+
+// Copies of an idle fleet's disks elect in ever higher terms, and then the disks themselves go
+// back.
+void Simulation::take_back_elections() {
+  const auto reigns = [this] {
+    std::vector<Reign> newest;
+    for (const MasterProcess& master : masters_) {
+      for (size_t id = 0; id <= settings_.shards; ++id) {
+        newest.push_back(master.reign(static_cast<GroupId>(id)));
+      }
+    }
+    return newest;
+  };
+  world_.run_for(3s);
+  const std::vector<Reign> before = reigns();
+  const Disks own = copy_disks(/*stops_them=*/false);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    copy_disks(/*stops_them=*/true);
+    await([this] { return what_is_unhealed(); });
+  }
+  if (reigns() == before) {
+    world_.log("fault: the masters go back to earlier terms");
+    put_in(own, {});
+    await([this] { return what_is_unhealed(); });
+  }
 }
 
 void Simulation::set_traffic(bool is_on) {

@@ -32,6 +32,7 @@ class MasterProcess : public Process,
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
   Lineage lineage(GroupId group) const { return node_->lineage(group); }
+  Reign reign(GroupId group) const { return node_->chronicle(group).newest(); }
   // What a replica applies is of a false history, until it has its group's stamp.
   void set_astray_until(std::map<GroupId, Stamp> stamps) { astray_until_ = std::move(stamps); }
 

@@ -52,6 +52,7 @@ class Simulation {
   std::map<GroupId, Term> terms_now() const;
   void watch_leases_and_leaders(const std::map<GroupId, Term>& terms);
 
+  void take_back_elections();
   void set_traffic(bool is_on);
   void work_for(Duration span);
   Disks copy_disks(bool stops_them);

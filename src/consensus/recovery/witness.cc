@@ -42,6 +42,17 @@ std::optional<Past> Witness::past_of(MasterId master) const {
   return found != pasts_.end() ? std::optional(found->second) : std::nullopt;
 }
 
+Term Witness::highest_term_near(Term own) const {
+  constexpr uint64_t kSpan = kLeastResetLeap / 2;
+  Term highest = own;
+  for (const Sighting& seen : owners_) {
+    if (raw(seen.term) / kSpan == raw(own) / kSpan) {
+      highest = std::max(highest, seen.term);
+    }
+  }
+  return highest;
+}
+
 void Witness::meet(MasterId master) {
   pasts_.erase(master);
   known_before_[master] = std::max(own_, heard_);

@@ -30,6 +30,9 @@ class Witness {
   // Replaces what the owners have said before.
   void take_owners_word(std::vector<Sighting> sightings);
   const std::vector<Sighting>& owners_word() const { return owners_; }
+  // Of those that the owners have heard. One so far beyond `own` that it could pass for a reset's
+  // does not count.
+  Term highest_term_near(Term own) const;
 
   void hear(MasterId master, const Past& past) { pasts_[master] = past; }
   std::optional<Past> past_of(MasterId master) const;

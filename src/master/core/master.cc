@@ -94,7 +94,8 @@ Time Master::poll(Time now) {
 }
 
 void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
-  const bool is_served = context_.owners.serves(link);
+  // A new owner has seen nothing, and would join a backup that the others keep away from.
+  const bool is_served = context_.owners.serves(link) && !context_.owners.is_suspect();
   const Overloaded handle{
       [&](const protocol::Hello&) { greet(link); },
       [&](const protocol::CheckIn& check_in) { take_check_in(link, check_in, now); },
@@ -274,6 +275,7 @@ protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in)
   const FleetState::Facts& facts = context_.fleet.facts();
   protocol::Affiliation affiliation{context_.fleet.id(), root_->leading_term().has_value()};
   affiliation.disk = shared_.self;
+  affiliation.standings = standings(check_in.sightings);
   if (!context_.fleet.has_secret()) {
     return affiliation;
   }
@@ -307,6 +309,20 @@ bool Master::bears_out(const std::vector<Sighting>& by_group) const {
     }
   }
   return true;
+}
+
+std::vector<protocol::Standing> Master::standings(const std::vector<Sighting>& by_group) const {
+  std::vector<protocol::Standing> standings;
+  for (size_t number = 0; number < std::min<size_t>(by_group.size(), protocol::kMaxShards + 1U);
+       ++number) {
+    const auto group = static_cast<GroupId>(number);
+    if (const std::vector<MasterId> voters = context_.groups.voters(group);
+        consensus::contains(voters, shared_.self)) {
+      standings.push_back({group, context_.groups.lacks(group, by_group[number]),
+                           static_cast<uint16_t>(voters.size())});
+    }
+  }
+  return standings;
 }
 
 void Master::greet(LinkId link) {

@@ -46,6 +46,7 @@ class Master : public consensus::Application {
   void make_round(Time now);
   protocol::Affiliation affiliation_for(const protocol::CheckIn& check_in) const;
   void take_check_in(LinkId link, const protocol::CheckIn& check_in, Time now);
+  std::vector<protocol::Standing> standings(const std::vector<Sighting>& by_group) const;
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
   void recover(const protocol::Recover& order);

@@ -13,6 +13,7 @@ add_library(poolkv_owner_core STATIC
   read/lookups.cc
   cluster/master_links.cc
   cluster/prober.cc
+  cluster/suspect_disks.cc
   owner.cc
   write/puts.cc
   read/quorum_tally.cc

@@ -34,6 +34,10 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(consensus_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
+  add_test(NAME consensus_without_outbid-backups
+           COMMAND consensus_test --gtest_filter=BackupsTest.ALeaderGoesBeyond*)
+  set_tests_properties(consensus_without_outbid-backups PROPERTIES LABELS sabotage WILL_FAIL ON
+                       ENVIRONMENT POOLKV_WITHOUT=outbid-backups)
   # One test for each, since raft may abort on a false log, which would not count as a failure.
   set(safeguards masters-witness replace-false-log drop-false-floor doubt-false-root
                  refute-false-past)

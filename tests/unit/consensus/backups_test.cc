@@ -95,6 +95,11 @@ class BackupsTest : public testing::Test {
     EXPECT_TRUE(commits());
   }
 
+  Term term_of(int master) {
+    const std::vector<ReplicaReport> replicas = fleet_->replicas(master);
+    return std::ranges::find(replicas, kShard, &ReplicaReport::group)->log.term;
+  }
+
   Stamp newest_stamp() {
     return machine(fleet_->sure_leader(kShard).value()).node->lineage(kShard).newest();
   }
@@ -144,6 +149,28 @@ TEST_F(BackupsTest, AnOwnersWordStopsItAndItSaysSo) {
   EXPECT_FALSE(a_backup_leads());
   EXPECT_EQ(fleet_->status(1).outdated, 1U);
   expect_the_good_disks_to_win();
+}
+
+TEST_F(BackupsTest, ALeaderGoesBeyondATermThatAnOwnerHasHeard) {
+  back_up({1, 2, 3});
+  const Term heard{raw(term_of(1)) + 50};
+
+  machine(1).node->witness(kShard, {{.term = heard}, {.term = Term{kLeastResetLeap - 1}}});
+
+  ASSERT_TRUE(fleet_->run_until([&] { return term_of(2) > heard; }));
+  ASSERT_TRUE(settles());
+  EXPECT_TRUE(commits());
+  EXPECT_LT(raw(term_of(2)), raw(heard) + 10);
+}
+
+TEST_F(BackupsTest, AFollowerDisturbsNobodyForATermThatAnOwnerHasHeard) {
+  back_up({1, 2, 3});
+  const Term term = term_of(1);
+
+  machine(2).node->witness(kShard, {{.term = successor(term)}});
+  fleet_->run(2s);
+
+  EXPECT_EQ(term_of(1), term);
 }
 
 TEST_F(BackupsTest, WhatItHasCommittedByItselfNeverPassesForTheLeadersEntries) {

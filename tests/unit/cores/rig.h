@@ -87,6 +87,7 @@ class Rig : private master::Host, private consensus::Groups {
   Chronicle chronicle(GroupId /*group*/) const override { return {}; }
   void witness(GroupId /*group*/, std::vector<Sighting> /*sightings*/) override {}
   bool bears_out(GroupId /*group*/, const Sighting& /*sighting*/) const override { return true; }
+  bool lacks(GroupId /*group*/, const Sighting& /*sighting*/) const override { return false; }
   bool is_in_doubt(GroupId /*group*/) const override { return is_in_doubt_; }
   void retire(const std::vector<MasterId>& /*disks*/) override {}
   std::vector<MasterId> retired() const override { return {}; }

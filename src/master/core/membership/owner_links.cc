@@ -25,7 +25,7 @@ bool is_within_bounds(const protocol::CheckIn& check_in) {
 void merge(const Sighting& seen, std::vector<Sighting>& distinct) {
   for (Sighting& known : distinct) {
     if (known.stamp == seen.stamp && known.reign.first == seen.reign.first &&
-        known.reign_after == seen.reign_after) {
+        known.reign_after == seen.reign_after && known.term == seen.term) {
       known.reign.last = std::max(known.reign.last, seen.reign.last);
       return;
     }
@@ -38,6 +38,7 @@ void merge(const Sighting& seen, std::vector<Sighting>& distinct) {
 void OwnerLinks::change_fleet(const protocol::Affiliation& affiliation) {
   fleet_ = affiliation.fleet;
   hearsay_ = {};
+  suspecting_.clear();
   have_sightings_changed_ = true;
   for (auto& [id, link] : links_) {
     link.is_served = false;
@@ -48,7 +49,12 @@ void OwnerLinks::change_fleet(const protocol::Affiliation& affiliation) {
 bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
                              const protocol::CheckIn& check_in, Time now) {
   const bool is_served = fleet_ != FleetId{} && check_in.fleet == fleet_;
-  const Time works_until = check_in.is_answered ? now + protocol::kCheckInTimeout : now;
+  const bool works = check_in.is_answered && !check_in.suspects_disk;
+  const Time works_until = works ? now + protocol::kCheckInTimeout : now;
+  suspecting_.erase(link);
+  if (is_served && check_in.suspects_disk) {
+    suspecting_.insert(link);
+  }
   Link before = std::exchange(links_[link], {name, check_in.fleet, is_served, works_until});
   std::vector<Sighting>& sightings = links_[link].sightings = std::move(before.sightings);
   if (!check_in.sightings.empty() && check_in.sightings.size() <= protocol::kMaxShards + 1U) {
@@ -68,6 +74,7 @@ bool OwnerLinks::on_check_in(LinkId link, const std::string& name,
 }
 
 void OwnerLinks::on_link_down(LinkId link) {
+  suspecting_.erase(link);
   have_sightings_changed_ |= links_.erase(link) > 0;
 }
 

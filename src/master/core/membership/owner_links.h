@@ -24,6 +24,8 @@ class OwnerLinks {
   void on_link_down(LinkId link);
 
   bool serves(LinkId link) const;
+  // Whether more than half of the linked owners suspect that this master's disk is a backup.
+  bool is_suspect() const { return 2 * suspecting_.size() > links_.size(); }
   // How many owners hear this master and are heard by it. Those that have chosen no fleet count
   // too, since it may be the root's leader that they lack.
   uint32_t reach(Time now) const;
@@ -63,6 +65,7 @@ class OwnerLinks {
   protocol::FleetId fleet_{};
   protocol::Hearsay hearsay_;
   std::map<LinkId, Link> links_;
+  std::set<LinkId> suspecting_;
   LinkId last_asked_{};
   size_t sighted_groups_ = 0;
   bool have_sightings_changed_ = false;

@@ -167,7 +167,7 @@ void Root::poll(Time now) {
     }
     return;
   }
-  if (!context_.groups.is_sure_leader(kRootGroup, now) ||
+  if (!context_.groups.is_sure_leader(kRootGroup, now) || context_.owners.is_suspect() ||
       now - leader_->reviews.next() > protocol::kSilentAfter / 2) {
     leader_->listening_since = now;
   }

@@ -1,0 +1,42 @@
+// One log holds all of a master's groups, so a disk that is a backup in one is a backup in all. If
+// the owner wrote to a group that has been idle since the backup, neither that disk nor the right
+// one would have everything. So it takes nothing from a new link whose master lacks something that
+// it has seen, until some voter shows that it has that. The master then only lags.
+//
+// This is the owner's rule and not the masters', so that a mistaken owner shuts out only itself.
+#pragma once
+
+#include <map>
+
+#include "protocol/control.h"
+
+namespace poolkv::owner {
+
+class SuspectDisks {
+ public:
+  // With every answer to a check-in. True if all masters should be asked again at once.
+  [[nodiscard]] bool on_answer(LinkId link, MasterId disk,
+                               const std::vector<protocol::Standing>& standings);
+  void on_link_down(LinkId link);
+
+  bool suspects(LinkId link) const;
+  bool suspects_any() const;
+  // Most masters are suspect, with every voter of some group. The rest cannot show that they are.
+  bool suspects_all() const { return suspects_all_; }
+
+ private:
+  struct Link {
+    MasterId disk{};
+    std::map<GroupId, protocol::Standing> standings;
+    bool is_suspect = false;  // Once cleared it stays so, since no disk changes under a link.
+  };
+
+  bool is_unexplained(const protocol::Standing& standing) const;
+  bool is_unanimous(const protocol::Standing& standing) const;
+  bool judge();
+
+  std::map<LinkId, Link> links_;
+  bool suspects_all_ = false;
+};
+
+}  // namespace poolkv::owner

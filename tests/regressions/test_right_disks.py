@@ -1,0 +1,145 @@
+"""Every master is restored from a backup that is current in some groups, and then put right."""
+
+import shutil
+from contextlib import ExitStack
+
+import pytest
+from changing_fleet import KEYS, ChangingFleet
+
+from harness import put_eventually, wait_until
+
+OTHER_KEYS = [f"other/{number}" for number in range(32)]
+SPARES = shutil.ignore_patterns("spare-*")
+
+
+def back_up_every_master(hosts, names):
+    fleet = ChangingFleet(hosts, names, 4)
+    fleet.put("old")
+    fleet.await_health()
+    for name in names:
+        fleet.back_up(name)
+    return fleet
+
+
+def overwrite_one_key(fleet):
+    """Through each owner, so both are witnesses. The root and three shards stay idle."""
+    for client in (fleet.writer, fleet.reader):
+        put_eventually(client, KEYS[0], b"old", pin=True)
+
+
+def start_on_the_backups(fleet, names):
+    fleet.cut_power()
+    fleet.start(*(f"{name}-backup" for name in names))
+
+
+def await_the_verdict(fleet):
+    wait_until(lambda: "their disks lack" in fleet.problems(), "the status tells of the backups")
+
+
+def saved_others(client):
+    errors = client.put_many(OTHER_KEYS, [b"x"] * len(OTHER_KEYS), pin=True, timeout=2)
+    return [key for key, error in zip(OTHER_KEYS, errors, strict=True) if not error]
+
+
+@pytest.mark.parametrize("are_owners_heard", [True, False], ids=["heard", "unheard"])
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_idle_shards_save_nothing_on_backups_and_the_right_disks_go_on(
+    hosts, names, are_owners_heard
+):
+    fleet = back_up_every_master(hosts, names)
+    overwrite_one_key(fleet)
+    with ExitStack() as pauses:
+        for owner in [] if are_owners_heard else fleet.owners:
+            pauses.enter_context(owner.paused())
+        start_on_the_backups(fleet, names)
+        if not are_owners_heard:
+            wait_until(fleet.nodes["a-backup"].is_ready, "the backups have elected their leaders")
+    await_the_verdict(fleet)
+
+    assert saved_others(fleet.writer) == []
+    fleet.cut_power()
+    fleet.start(*names)
+
+    fleet.assert_serves("old")
+    fleet.await_health()
+
+
+def test_an_owner_does_not_join_backups_that_most_owners_keep_away_from(hosts):
+    fleet = back_up_every_master(hosts, "abc")
+    overwrite_one_key(fleet)
+    start_on_the_backups(fleet, "abc")
+    await_the_verdict(fleet)
+    wait_until(lambda: fleet.problems().count(": o0, o1") >= 3, "every master hears both owners")
+    assert saved_others(fleet.writer) == saved_others(fleet.reader) == []
+
+    newcomer = hosts.start_owner(2, fleet.listed)
+    assert fleet.tool("wait", newcomer.name, "--timeout", "3s").returncode != 0
+    assert newcomer.name not in [owner["name"] for owner in fleet.status()["owners"]]
+    fleet.cut_power()
+    fleet.start(*"abc")
+
+    fleet.assert_serves("old")
+    fleet.await_health(newcomer.name)
+
+
+def test_the_right_disks_can_go_back_one_at_a_time_while_workers_save(hosts):
+    fleet = back_up_every_master(hosts, "abc")
+    overwrite_one_key(fleet)
+    start_on_the_backups(fleet, "abc")
+    await_the_verdict(fleet)
+
+    with fleet.saving("old"):
+        for name in "abc":
+            fleet.kill(f"{name}-backup")
+            fleet.start(name)
+            fleet.await_health()
+
+    fleet.assert_serves("old")
+
+
+def test_a_reset_of_the_backups_keeps_the_values_of_the_idle_shards(hosts):
+    fleet = back_up_every_master(hosts, "abc")
+    overwrite_one_key(fleet)
+    start_on_the_backups(fleet, "abc")
+    await_the_verdict(fleet)
+
+    lost = set()
+
+    def serves_after_a_reset():
+        lost.update(fleet.status()["lost_groups"])
+        fleet.tool("reset")
+        return "retry" not in fleet.gets()
+
+    wait_until(serves_after_a_reset, "every key is answered")
+
+    # On a busy machine an owner may have fallen silent since the backup, which every group records.
+    assert fleet.gets()["old"] > 0 or 0 in lost
+    fleet.put("new")
+    fleet.await_health()
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_owners_follow_the_right_disks_after_the_backups_have_led_in_later_terms(hosts, names):
+    """Nothing is written meanwhile, so the two sets of disks differ only in their terms."""
+    fleet = ChangingFleet(hosts, names, 4)
+    fleet.put("old")
+
+    def has_stopped():
+        return "their disks lack" in fleet.problems()
+
+    def goes_back_to_earlier_terms(attempt):
+        """False if an owner fell silent meanwhile, as on a busy machine. The root records that."""
+        fleet.cut_power()
+        earlier = [f"{name}{attempt}" for name in names]
+        for name, copy in zip(names, earlier, strict=True):
+            shutil.copytree(hosts.dir / name, hosts.dir / copy, ignore=SPARES)
+        for _ in range(4):
+            fleet.start(*names)
+            fleet.await_health()
+            fleet.cut_power()
+        fleet.start(*earlier)
+        wait_until(lambda: fleet.status().get("healthy") or has_stopped(), "the owners follow")
+        return not has_stopped()
+
+    assert any(map(goes_back_to_earlier_terms, range(5)))
+    fleet.assert_serves("old")
