@@ -1,4 +1,4 @@
-"""Bugs 2, 3, 57 and 64: no owner stops too soon, by `/readyz`, by `poolkv wait` or by itself.
+"""Bugs 2, 3, 57, 64 and 81: no owner stops too soon, by `/readyz`, by `poolkv wait` or by itself.
 Bug 65: nor does it stay for nothing.
 """
 
@@ -10,6 +10,7 @@ from contextlib import ExitStack
 
 import pytest
 
+import poolkv
 from harness import (
     BIN,
     KIB,
@@ -170,6 +171,27 @@ def test_an_owner_stays_if_the_other_copy_has_gone_bad_while_the_masters_are_awa
         wait_until(lambda: has_decided(leaver), "it has decided")
     replace_as_they_end([leaver])
     assert not lost(hosts, other, values)
+
+
+def test_an_owner_stays_with_the_only_copy_of_its_own_undecided_put(hosts):
+    writer, other = start_fleet(hosts, owners=2, replicas=1)
+    store, reader = hosts.connect(writer), hosts.connect(other)
+    put_eventually(reader, "key", b"old", pin=True)
+
+    def is_put_unheard():
+        """A put that finds its owner without a lease is refused, and has no effect."""
+        wait_until(writer.is_ready, "the writer has its leases")
+        with dropping(f"ip daddr {writer.address.split(':')[0]} tcp sport 7100"):
+            with pytest.raises(poolkv.Error):
+                store.put("key", b"new", pin=True, timeout=1)
+            if read(reader, "key") != b"new":
+                return False
+            stop_and_see_it_stay(writer)
+            return True
+
+    wait_until(is_put_unheard, "the put is committed, and its writer has not heard")
+    replace_as_they_end([writer])
+    assert read(reader, "key") == b"new"
 
 
 def test_an_owner_that_stood_still_does_not_take_its_fleet_for_gone(hosts):

@@ -33,6 +33,13 @@ class Departures : public testing::Test {
     return rig_.owner(host).try_to_go(true, rig_.now() + later);
   }
 
+  // From the leader of that copy's shard, to the first owner.
+  void tell(const owner::Copy& about, const auto& news) {
+    const GroupId shard = shard_of(about.value.key, 2);
+    const protocol::FromMaster reply = protocol::ShardReply{shard, about.grant, news};
+    ASSERT_TRUE(rig_.owner(0).on_master_batch(LinkId{1}, encode(reply), rig_.now()));
+  }
+
   Rig rig_;
 };
 
@@ -88,6 +95,57 @@ TEST_F(Departures, AHolderIsAskedForMoreValuesThanOneNoteNames) {
 
 TEST_F(Departures, AReservationThatIsNeverCommittedKeepsNoOwner) {
   ASSERT_TRUE(rig_.reserve({1, 1}));
+  stop(0);
+  EXPECT_TRUE(goes(0));
+}
+
+TEST_F(Departures, AnOwnerStaysUntilItsOwnPutIsDecided) {
+  rig_.set_latency(0, kForEver);
+  rig_.start_put({1, 1});
+  stop(0);
+  EXPECT_FALSE(goes(0));
+  rig_.set_latency(0, 0s);
+  rig_.pass(1s);
+  EXPECT_TRUE(goes(0));
+}
+
+TEST_F(Departures, AWriterThatHasNotHeardOfItsPutsEndConfirmsItsCopy) {
+  rig_.set_latency(0, kForEver);
+  rig_.start_put({1, 1});
+  stop(1);
+  EXPECT_TRUE(goes(1));
+}
+
+TEST_F(Departures, AnOwnPutThatIsGivenUpBeforeItIsSentKeepsNoOwner) {
+  rig_.set_latency(0, kForEver);
+  protocol::Commit commit = rig_.reserve({1, 1}).value();
+  rig_.pass(2 * protocol::kServingLease);
+  commit.deadline = rig_.now() + 100ms;
+  rig_.commit(commit);
+  stop(0);
+  EXPECT_TRUE(goes(0));
+}
+
+// It has missed that its copy was moved away, and hears of that only after the order to repair.
+TEST_F(Departures, AnOwnerStaysWhileItsRepairIsUndecidedWhateverElseItHearsOfTheValue) {
+  const owner::Copy& copy = *saved_copy(0);
+  const protocol::Record record{copy.value, {rig_.owner(1).report(rig_.now()).incarnation}};
+  rig_.set_full(true);
+  tell(copy, protocol::Repair{record, record.holders[0]});
+  rig_.pass(100ms);
+  tell(copy, protocol::Found{record});
+  stop(0);
+  EXPECT_FALSE(goes(0));
+  rig_.set_full(false);
+  rig_.pass(1s);
+  EXPECT_TRUE(goes(0));
+}
+
+TEST_F(Departures, AnOwnerThatIsToldToStopInTheMiddleOfARepairAdoptsNothing) {
+  const owner::Copy& copy = *saved_copy(0);
+  rig_.set_full(true);
+  tell(copy, protocol::Repair{{copy.value, copy.holders}, copy.holders[1]});
+  rig_.owner(0).poll(rig_.now());
   stop(0);
   EXPECT_TRUE(goes(0));
 }

@@ -89,7 +89,7 @@ void Departure::on_leaving(const protocol::Leaving& leaving) {
 bool Departure::holds_with(Incarnation asker, WriteId value) const {
   const Copy* copy = copies_.peek(value);
   return copy != nullptr && copy->whole &&
-         (awaits_record(*copy) ||
+         (copy->offers > 0 ||
           (copy->role == Role::kSaved && protocol::names(copy->holders, asker)));
 }
 
@@ -134,18 +134,11 @@ size_t Departure::last_copies() const {
                                [&](const Copy& copy) { return may_be_last(copy); });
 }
 
-// Another's put or a repair may be committed with this copy before this owner hears of it. A
-// reservation is no write yet.
-bool Departure::awaits_record(const Copy& copy) const {
-  return copy.role == Role::kPending && copy.value.id != WriteId{} &&
-         (copy.value.id.writer != context_.self || !protocol::named(copy.holders).empty());
-}
-
 bool Departure::may_be_last(const Copy& copy) const {
   const auto has_it = [&](Incarnation holder) { return can_count_on(holder, copy.value.id); };
   const bool is_only_here =
       copy.role == Role::kSaved && std::ranges::none_of(protocol::named(copy.holders), has_it);
-  return !copy.ended && (awaits_record(copy) || is_only_here);
+  return !copy.ended && (copy.offers > 0 || is_only_here);
 }
 
 bool Departure::can_count_on(Incarnation holder, WriteId value) const {

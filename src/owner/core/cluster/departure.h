@@ -51,7 +51,6 @@ class Departure {
   void end_lap();
   void ask(Incarnation partner, std::span<const WriteId> values);
   bool holds_with(Incarnation asker, WriteId value) const;
-  bool awaits_record(const Copy& copy) const;
   bool may_be_last(const Copy& copy) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
 

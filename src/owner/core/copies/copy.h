@@ -47,6 +47,8 @@ struct Copy {
   Time fetch_had_room;
   Duration fetch_connecting{};
 
+  uint8_t offers = 0;  // Kept by Offer.
+
   // Kept by Copies.
   uint32_t holds = 0;
   BlockState block_state = BlockState::kCached;
@@ -86,6 +88,27 @@ class Hold {
  private:
   Copy* copy_ = nullptr;
   std::vector<SlotId>* review_ = nullptr;
+};
+
+// Lasts while a put or a repair may make this owner a holder of the copy before it hears of that.
+// The copy's role cannot tell: the news of another write, or of an older record, may change it.
+class Offer {
+ public:
+  Offer() = default;
+  explicit Offer(Hold copy) : copy_(std::move(copy)) { ++copy_->offers; }
+  Offer(Offer&& other) noexcept = default;
+  Offer& operator=(Offer other) noexcept {
+    std::swap(copy_, other.copy_);
+    return *this;
+  }
+  ~Offer() {
+    if (copy_) {
+      --copy_->offers;
+    }
+  }
+
+ private:
+  Hold copy_;
 };
 
 }  // namespace poolkv::owner

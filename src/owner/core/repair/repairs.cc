@@ -41,7 +41,7 @@ void Repairs::start(const protocol::Repair& repair) {
     return;
   }
   const Hold copy = copies_.find_or_add(value);
-  if (!copy || !under_way_.insert(value.id).second) {
+  if (!copy || !under_way_.try_emplace(value.id).second) {
     return;
   }
   replicas_.on_committed(value.id);
@@ -53,7 +53,7 @@ void Repairs::start(const protocol::Repair& repair) {
   fetching_bytes_ += value.size;
   const auto go_on = [this, copy, replaces = repair.replaces] {
     fetching_bytes_ -= copy->value.size;
-    if (copy->whole && !copy->ended) {
+    if (copy->whole && !copy->ended && !fleet_.is_leaving()) {
       adopt(copy, replaces);
     } else {
       decline(copy->value.key);
@@ -81,6 +81,7 @@ void Repairs::decline(const Digest& key) {
 
 void Repairs::adopt(const Hold& copy, Incarnation replaces) {
   const protocol::Value& value = copy->value;
+  under_way_.at(value.id) = Offer(copy);
   const WriteId id = writes_.begin(value.key);
   writes_.submit(value.key, id, protocol::Adopt{id, value.key, value.id, replaces},
                  [this, copy](protocol::WriteOutcome /*outcome*/) { finish(*copy); });

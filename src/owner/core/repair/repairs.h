@@ -49,7 +49,7 @@ class Repairs {
   const Disowns& disowns_;
   Scrubber& scrubber_;
   std::deque<Order> orders_;
-  std::set<WriteId> under_way_;
+  std::map<WriteId, Offer> under_way_;  // Each is empty until its Adopt is submitted.
   uint64_t fetching_bytes_ = 0;
 };
 

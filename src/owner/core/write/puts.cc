@@ -343,6 +343,9 @@ void Puts::submit(Put& put) {
       put.commit.holders[count++] = target.owner;
     }
   }
+  if (protocol::names(put.commit.holders, context_.self)) {
+    put.offer = Offer(put.copy);
+  }
   put.submitted = true;
   put.share = {};
   put.reminder = {};

@@ -55,6 +55,7 @@ class Puts {
     Deadline deadline;
     std::optional<Time> found_value;  // When it first learned that the key is taken.
     bool submitted = false;
+    Offer offer;  // If it has been submitted with this owner among its holders.
     std::vector<Target> targets;
     Duration patience{};
     Alarms::Handle reminder;

@@ -38,8 +38,9 @@ void Replicas::on_store(const protocol::Store& store) {
   }
   copy->role = Role::kPending;
   copy->position = store.position;
-  waiting_[id] = {copy, context_.alarms.set(context_.now + protocol::kPlacementLease,
-                                            [this, id] { on_lease_expired(id); })};
+  waiting_[id] = {copy, Offer(copy),
+                  context_.alarms.set(context_.now + protocol::kPlacementLease,
+                                      [this, id] { on_lease_expired(id); })};
   fetcher_.fetch_from(copy, {id.writer, writer->identity.address}, [=, this](FetchResult result) {
     const bool ok = result == FetchResult::kWhole && !copy->ended;
     if (!ok && !copy->ended) {

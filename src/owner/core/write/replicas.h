@@ -24,6 +24,7 @@ class Replicas {
  private:
   struct Waiting {
     Hold copy;
+    Offer offer;
     Alarms::Handle placement_lease;
   };
 
