@@ -30,6 +30,13 @@ lasting starvation a group may move that often. `StarvationDoesNotExcuseACutOffL
 
 Afterwards, five such floods on one core changed no leader, though two of them cost every owner leases. No leader stepped down in the traced runs. The real case's count can also include groups that are still going to their places after the masters' start.
 
-**What is left.** A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
+**The third fix.** The independent check later saw 50 changes of leader in 10 s, with all masters on one core beside 12 busy loops. None had stalled or called an election: two handed over by themselves.
+Their logs do not say why. But where most ticks are only a little late, a few lucky ones pay a small debt off, and a peer was steady from that instant. A starved leader now counts only peers that have not been kept waiting for 2 s.
+
+In the unit tests' fleet, 100 minutes of five such loads had 69 handovers before. A wait of 1 s left 8, and one of 2 s left none. To overlook ticks that left a debt under 100 ms left 4, even with a wait of 5 s.
+`AFewLuckyTicksDoNotMakeAStarvedMasterAnHeir` failed before. On real processes we could not make it happen again, in 20 floods without the fix or in 20 with it, so we cannot say that this was the cause of what the check saw.
+The cost is that a starved leader stays for up to 2 s longer after a peer's late tick.
+
+**What is left.** A starved leader still hands over if most of its peers have had two good seconds, and so does one that owners find late before it counts as starved. A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
 a starved master takes over a second to answer a renewal. Only a longer lease would mend that, and every overwrite during a failure would wait for it, so we did not try one.
 Nothing was tried against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).

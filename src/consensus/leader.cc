@@ -111,6 +111,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   Follower& follower = followers_[from];
   follower.heard = now;
   follower.is_steady = promise.is_steady;
+  follower.gets_its_cores = promise.gets_its_cores;
   if (promise.sent == Time{}) {
     return;
   }
@@ -409,7 +410,8 @@ bool Leader::is_worse_than_most(Time now) const {
   for (const auto& [master, follower] : followers_) {
     if (contains(voters_, master) && now < follower.heard + kMostPatience) {
       ++answering;
-      steady += follower.is_steady && follower.promised >= context_.fitness.starved_since() ? 1 : 0;
+      const bool is_news = follower.promised >= context_.fitness.starved_since();
+      steady += is_news && follower.is_steady && follower.gets_its_cores ? 1 : 0;
     }
   }
   return (context_.fitness.is_starved() || is_unreached(now)) && 2 * steady > answering;

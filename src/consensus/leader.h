@@ -56,6 +56,7 @@ class Leader {
     Time sound_until;
     std::optional<Time> would_lead_since;
     bool is_steady = false;
+    bool gets_its_cores = false;
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};

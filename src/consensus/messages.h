@@ -44,6 +44,7 @@ struct Promise {
   bool can_write = false;          // Its disk works.
   bool is_backed = false;          // See election/backers.h.
   bool is_steady = false;          // See election/fitness.h.
+  bool gets_its_cores = false;     // The same.
   uint32_t reach = 0;              // See election/reach.h.
   bool needs_snapshot = false;     // Its log may be of another history.
   std::vector<MasterId> laggards;  // See election/laggards.h.

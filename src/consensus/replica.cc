@@ -502,6 +502,7 @@ void Replica::answer_beat(Time now) {
                              .can_write = !context_.log.is_stalled(),
                              .is_backed = is_backed(),
                              .is_steady = context_.fitness.is_steady(now),
+                             .gets_its_cores = context_.fitness.gets_its_cores(now),
                              .reach = context_.reach,
                              .needs_snapshot = !shares_log,
                              .laggards = laggards_.in_touch(now)}});

@@ -12,6 +12,7 @@ constexpr Duration kLateTick = 2 * kTick;
 constexpr Duration kStarvedDebt = 200ms;
 constexpr Duration kMostDebtForOneTick = kStarvedDebt / 2;  // So no single stall is enough.
 constexpr Duration kMostDebt = 1s;
+constexpr Duration kLongerThanLuck = 2s;
 
 // A master that leads nothing may only look well, and the only test is to try it again.
 constexpr Duration kFirstHoldDown = 5s;
@@ -29,6 +30,9 @@ void Fitness::on_tick(Duration lateness, Duration cpu_time, Time now) {
   was_kept_waiting_ = lateness > kLateTick && 2 * used < kTick + lateness;
   const Duration owed = was_kept_waiting_ ? std::min(lateness, kMostDebtForOneTick) : -kTick / 2;
   debt_ = std::clamp<Duration>(debt_ + owed, 0s, kMostDebt);
+  if (was_kept_waiting_) {
+    gets_its_cores_from_ = now + kLongerThanLuck;
+  }
   if (is_starved()) {
     starved_since_ = was_starved_lately(now) ? starved_since_ : now;
     starved_lately_until_ = now + kMostPatience;

@@ -28,11 +28,14 @@ class Fitness {
   Duration least_patience() const;
   // Whether it may be given a group whose leader could also keep it.
   bool is_steady(Time now) const;
+  // Whether it has not been kept waiting for some seconds. A few lucky ticks pay off a small debt.
+  bool gets_its_cores(Time now) const { return now >= gets_its_cores_from_; }
 
  private:
   Duration cpu_time_{};
   bool was_kept_waiting_ = false;  // At the last tick.
   Duration debt_{};                // Such ticks add their lateness, and the others pay it off.
+  Time gets_its_cores_from_;
   Time starved_since_;
   Time starved_lately_until_;
   Duration hold_down_{};

@@ -157,6 +157,22 @@ TEST_F(NodeTest, StarvedMastersKeepTheirLeaders) {
   EXPECT_TRUE(settles());
 }
 
+// As on one crowded core: most ticks are only a little late, so a debt is often paid off.
+TEST_F(NodeTest, AFewLuckyTicksDoNotMakeAStarvedMasterAnHeir) {
+  for (const uint64_t share : {40, 33, 28}) {
+    begin(3, 3);
+    fleet_->set_writing(false);
+    const uint64_t handovers = fleet_->total(&Counters::handovers);
+    for (int step = 0; step < 60'000; ++step) {
+      for (int master = 0; master < 3; ++master) {
+        machine(master).is_paused = fleet_->random().below(100) >= share;
+      }
+      fleet_->run(10ms);
+    }
+    EXPECT_EQ(fleet_->total(&Counters::handovers), handovers) << share;
+  }
+}
+
 // The others were well when it last heard from them, but have not been run since.
 TEST_F(NodeTest, TheFirstMasterToNoticeThatAllAreStarvedKeepsItsGroups) {
   fleet_->set_writing(false);
