@@ -8,6 +8,8 @@
 
 **The fix.** It reads the descriptor that it was given, and fails if that is closed.
 
-**The test.** `test_a_put_takes_only_what_is_left_on_its_standard_input`.
+A tester of that fix found that it failed on a pipe that does not block. It now waits for one.
+
+**Tests.** `test_a_put_takes_only_what_is_left_on_its_standard_input` and `test_a_put_waits_for_a_pipe_that_does_not_block`.
 
 **The cost.** None.

@@ -9,6 +9,6 @@ the last owner.
 
 **The fix.** A link is encrypted if either end asks. An owner that asks still never sends or takes plain bytes.
 
-**The test.** `test_a_rolling_restart_can_turn_encryption_on`. It replaces the two cases that demanded the refusal.
+**Tests.** `test_a_rolling_restart_can_turn_encryption_on` and `test_a_link_is_encrypted_if_either_end_asks`. They replace the two cases that demanded the refusal.
 
 **The cost.** The status no longer points to an owner that was left out. It takes two such owners for a link to be plain.

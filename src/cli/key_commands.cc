@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <poolkv/client.h>
 #include <unistd.h>
 
@@ -84,6 +85,11 @@ Result<std::string> read_file(const std::string& path, const Fd& input, size_t l
   std::string piece(kMiB, '\0');
   while (bytes.size() <= limit) {
     const ssize_t count = read(file.get(), piece.data(), piece.size());
+    if (count < 0 && errno == EAGAIN) {
+      pollfd readable{file.get(), POLLIN};
+      poll(&readable, 1, -1);
+      continue;
+    }
     if (count < 0) {
       return errno_error("cannot read " + path);
     }

@@ -184,6 +184,7 @@ struct Decided {
 struct Repair {
   Record record;
   Incarnation replaces{};
+  bool is_missing = true;  // Otherwise that holder still has its copy.
   // Only if that holder stays, and is being relieved of pins: decline rather than go beyond this.
   Percent most_pinned = kAll;
 };

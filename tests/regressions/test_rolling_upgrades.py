@@ -243,6 +243,15 @@ def test_all_owners_may_be_stopped_at_once_for_an_upgrade(hosts):
     wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
 
 
+def test_owners_that_are_stopped_at_once_come_back_though_no_pool_could_hold_all_pins(hosts):
+    owners = start_fleet(hosts, owners=6)
+    values = pin_values(hosts, owners, count=384, size=256 * KIB)
+    stop_together(owners)
+    replace_as_they_end(owners)
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
+    assert not lost(hosts, owners[0], values)
+
+
 def test_all_owners_may_be_stopped_at_once_while_the_masters_are_away(hosts):
     owners = start_fleet(hosts, owners=4)
     values = pin_values(hosts, owners)

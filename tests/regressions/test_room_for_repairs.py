@@ -1,11 +1,15 @@
 """Bugs 68 and 70: repairs go where there is room, and leave no owner crowded with pins."""
 
+import os
+import signal
 from contextlib import contextmanager
 
 import pytest
 
+import poolkv
 from harness import KIB, MIB, Node, payload, put_eventually, read, wait_until
 from hosts import masters_at
+from known_bugs import known_bug, promise
 from network import dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -83,3 +87,17 @@ def test_pins_spread_again_when_an_owner_is_back(hosts, away):
         put_eventually(hosts.connect(owner), owner.name, payload(0, VALUE_BYTES))
     store = hosts.connect(owners[1])
     assert not [key for key, value in values.items() if read(store, key) != value]
+
+
+@known_bug(70)
+def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts):
+    hosts.found(MASTERS, "--shards", 6)
+    owners = start_owners(hosts, range(3))
+    fill(hosts, owners, 0.7, pin=True)
+    os.kill(owners[0].pid, signal.SIGTERM)
+    wait_until(lambda: sum(share > 0.95 for share in pinned_shares(hosts)) == 2, "two are full")
+    with promise():
+        try:
+            hosts.connect(owners[1]).put("key", payload(0, 4 * MIB))
+        except poolkv.Refused as refusal:
+            raise AssertionError(refusal) from refusal

@@ -2,11 +2,14 @@
 
 import os
 import shutil
-from contextlib import ExitStack
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
 
 from harness import (
     BIN,
     KIB,
+    MIB,
     PATIENCE,
     complaint,
     output_of,
@@ -41,6 +44,14 @@ def test_a_put_takes_only_what_is_left_on_its_standard_input(hosts):
     assert read(hosts.connect(owners[1]), "key") == b"body\n"
 
 
+def test_a_put_waits_for_a_pipe_that_does_not_block(hosts):
+    _, owners = start_fleet(hosts)
+    value = payload(0, 16 * MIB)  # So that the pipe runs empty many times.
+    put = ("poolkv", "put", "key", "-", "--socket", owners[0].socket, "--timeout", f"{PATIENCE}s")
+    output_of(*put, input=value, preexec_fn=lambda: os.set_blocking(0, False))
+    assert read(hosts.connect(owners[1]), "key") == value
+
+
 def test_a_drain_fails_if_its_owner_restarts(hosts):
     _, owners = start_fleet(hosts)
     store = hosts.connect(owners[0])
@@ -53,12 +64,13 @@ def test_a_drain_fails_if_its_owner_restarts(hosts):
     drain = [BIN / "poolkv", "drain", "o0", "--masters", ",".join(MASTERS.values())]
     with ExitStack() as stack:
         with dropping("tcp dport 7200"):
-            tool = stack.enter_context(running(*drain, "--timeout", "30s"))
+            tool = stack.enter_context(running(*drain, "--timeout", "30s", stderr=subprocess.PIPE))
             wait_until(lambda: state() == ["draining"], "the drain has begun")
             owners[0].kill()
             owners[0].restart()
             wait_until(lambda: state() == ["live"], "its successor has joined")
         assert tool.wait(PATIENCE) == 1
+        assert "restart" in tool.stderr.read()
 
 
 def test_the_latest_events_count_the_fences(hosts):
@@ -109,3 +121,25 @@ def test_a_rolling_restart_can_turn_encryption_on(start_cluster):
         owner.restart([*owner.argv, "--encrypt-data"])
         cluster.tool("wait", owner.name)
     assert {key: read(store, key) for key in values} == values
+
+
+def shows_on_the_wire(owner):
+    """Whether a value that is put there is seen in some packet."""
+    every_protocol, force_buffer_size = socket.htons(3), 33
+    store, value = owner.connect(), os.urandom(32)
+    with store, socket.socket(socket.AF_PACKET, socket.SOCK_RAW, every_protocol) as tap:
+        tap.setsockopt(socket.SOL_SOCKET, force_buffer_size, 256 * MIB)
+        put_eventually(store, "key", value)
+        with suppress(BlockingIOError):
+            while value not in tap.recv(MIB, socket.MSG_DONTWAIT):
+                pass
+            return True
+    return False
+
+
+def test_a_link_is_encrypted_if_either_end_asks(own_network, start_cluster):
+    cluster = start_cluster(masters=1, owners=2)
+    assert all(map(shows_on_the_wire, cluster.owners))
+    cluster.owners[0].restart([*cluster.owners[0].argv, "--encrypt-data"])
+    cluster.tool("wait", "o0")
+    assert not any(map(shows_on_the_wire, cluster.owners))

@@ -153,7 +153,8 @@ void Repairer::repair(const Digest& key, Time now) {
     for (const Incarnation holder : holders) {
       const bool is_due = must_go(holder) && roster.is_away(holder) == away;
       if (const auto target = is_due ? choose_target(*record, holder) : std::nullopt) {
-        leases_.send(*target, protocol::Repair{*record, holder, most_pinned(*target, holder)});
+        leases_.send(*target,
+                     protocol::Repair{*record, holder, away, most_pinned(*target, holder)});
         under_way_[key] = {*target, now + kRepairTimeout};
         return;
       }

@@ -36,7 +36,8 @@ void Repairs::start(const protocol::Repair& repair) {
   const protocol::Value& value = repair.record.value;
   // That Disown is about the old copy. Until it is decided, it would hide the need for another.
   // And an owner that is leaving could take the place of a last copy just as it goes.
-  if (disowns_.is_under_way(value.id) || fleet_.is_leaving() || would_be_crowded(repair)) {
+  if (disowns_.is_under_way(value.id) || fleet_.is_leaving() || must_keep_room(repair) ||
+      would_be_crowded(repair)) {
     decline(value.key);
     return;
   }
@@ -65,6 +66,12 @@ void Repairs::start(const protocol::Repair& repair) {
   } else {
     fetcher_.fetch(copy, transfer::Urgency::kRepair, [go_on](FetchResult /*result*/) { go_on(); });
   }
+}
+
+// A new pool is first for the copies that its predecessor took along. Owners that are stopping wait
+// for those, and their own pins would fill it.
+bool Repairs::must_keep_room(const protocol::Repair& repair) const {
+  return repair.record.pinned && !repair.is_missing && links_.shards_never_whole() > 0;
 }
 
 // The leader goes by old news, and does not know what the other shards' leaders have ordered.

@@ -33,6 +33,7 @@ class Repairs {
   };
 
   void start(const protocol::Repair& repair);
+  bool must_keep_room(const protocol::Repair& repair) const;
   bool would_be_crowded(const protocol::Repair& repair) const;
   void adopt(const Hold& copy, Incarnation replaces);
   void decline(const Digest& key);

@@ -1,0 +1,19 @@
+# Bug 86: owners that were stopped together never came back
+
+**Found by** a tester of the fixes of bugs 68 and 70.
+
+**How it showed.** Six owners, half full of pins, all got SIGTERM, and each was started again as it ended. The first successor filled up, the other five stayed draining for good,
+and every put was refused. One more node filled up too. It happened whenever the pinned values together exceeded one pool.
+
+**The cause.** The leaders moved the copies of all draining owners to the only live one. Those took the room for the few missing copies that the next owner was waiting for.
+The tests of [bug 57](bug-57-all-owners-stop-at-once.md) had too few values to show it.
+
+**The fix.** A `Repair` says whether the copy is missing. An owner that has never been ready declines a pinned one that is not. Its predecessor's copies therefore
+come first, and they fit, since they did before.
+
+**The test.** `test_owners_that_are_stopped_at_once_come_back_though_no_pool_could_hold_all_pins`.
+
+**The cost.** A `Repair` has one more field. While some value cannot be repaired, a new owner takes no pins from a drain.
+Such an upgrade may still take a `drain_timeout`, and leaves the first successors crowded until they are [relieved](bug-70-pins-stay-heaped.md).
+
+**Not chosen.** Having each leader order its missing copies first. A shard that had none left would fill the pool while another still had some.
