@@ -30,6 +30,7 @@ class ListMachine final : public StateMachine {
   bool leads() const { return leads_; }
   bool is_current() const { return list_.size() == history_.groups[group_].size(); }
 
+  size_t size() const { return list_.size(); }
   const Seat& seat() const { return seat_; }
 
   void seated(const Seat& seat) override { seat_ = seat; }

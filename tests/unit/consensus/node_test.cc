@@ -563,6 +563,27 @@ TEST_F(NodeTest, AnOldDiskVotesInNoQuorumReadUntilItHasCaughtUp) {
   EXPECT_TRUE(has_a_vote());
 }
 
+// On such a network it is often told its floor before it has the entries.
+TEST_F(NodeTest, AnOldDiskVotesInNoQuorumReadThoughItKnowsItsFloor) {
+  for (int round = 0; round < 30; ++round) {
+    const MemoryDisk old_disk = machine(2).disk;
+    fleet_->run(1s);
+    fleet_->crash(2);
+    const size_t committed = fleet_->committed(kShard);
+    machine(2).disk = old_disk;
+    fleet_->set_weather(0.2, 20ms);
+    fleet_->start(2);
+
+    const auto list = [&] { return machine(2).lists->find(kShard); };
+    const auto has_a_vote = [&] { return !list()->seat().voters.empty(); };
+    fleet_->run_until(has_a_vote, 3s);
+    fleet_->heal();
+    ASSERT_TRUE(fleet_->run_until(has_a_vote));
+    ASSERT_GE(list()->size(), committed);
+    ASSERT_TRUE(settles());
+  }
+}
+
 TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
   for (int master = 0; master < 3; ++master) {
     fleet_->crash(master);
