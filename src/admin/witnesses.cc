@@ -89,7 +89,18 @@ Result<> check_voters_are_reached(const Survey& survey, const protocol::Reset& o
     const auto votes_in = [&](const protocol::Reset::Group& group) {
       return std::ranges::count(group.voters, answer.id) > 0;
     };
-    if (answer.witnesses.owners.empty() && std::ranges::any_of(order.groups, votes_in)) {
+    if (std::ranges::none_of(order.groups, votes_in)) {
+      continue;
+    }
+    if (!answer.witnesses.orphaned.empty()) {
+      return Error{
+          ErrorCode::kRetry,
+          fmt::format("some owners are not of {}'s fleet, and hear no master of their own, "
+                      "which may only be away; bring one back, or only if all are gone "
+                      "for good restart these owners: {}",
+                      answer.name, fmt::join(answer.witnesses.orphaned, ","))};
+    }
+    if (answer.witnesses.owners.empty()) {
       return Error{ErrorCode::kRetry,
                    fmt::format("no owner reaches {0}, so it may only be cut off from a fleet that "
                                "runs on; mend the network, or start an owner whose --masters has "

@@ -88,6 +88,9 @@ struct Witnesses {
 
   std::vector<std::string> owners;
   std::vector<Heard> heard;
+  // Those that are not of this master's fleet, and hear no master of their own. It obeys no reset
+  // while there is one.
+  std::vector<std::string> orphaned;
 };
 
 struct MasterStatus {

@@ -26,6 +26,8 @@ struct CheckIn {
   // owner's fleet if a reset has made that out of this master's.
   std::vector<MasterId> heard;
   bool suspects_disk = false;  // The owner takes nothing from this master, which may be a backup.
+  // It has chosen a fleet, and hears neither a master of that nor one that is founding the next.
+  bool is_orphaned = false;
 };
 
 // How one voter's log compares with what an owner has seen of the group.
@@ -50,6 +52,7 @@ struct Affiliation {
   MasterId disk{};                  // The sender's. It is never blank.
   // In answer to sightings, even while the rest is blank: one for each group that it votes in.
   std::vector<Standing> standings;
+  bool is_founding = false;  // It has been reset or formatted, and that is not confirmed yet.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

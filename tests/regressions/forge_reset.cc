@@ -1,7 +1,7 @@
 // Orders a reset that `poolkv reset` would never give, to masters that have no credentials.
 // It returns once each of them has read it.
 //
-//   forge-reset whole|one-shard|no-replicas|strange-voters HOST:PORT...
+//   forge-reset whole|one-shard|one-voter|no-replicas|strange-voters HOST:PORT...
 #include "admin/session.h"
 #include "base/check.h"
 
@@ -35,6 +35,9 @@ protocol::Reset forge(std::string_view kind, const Answers& answers) {
     voters.push_back(answer.id);
     std::ranges::find(order.masters, answer.name, &protocol::MasterInfo::name)->id = answer.id;
     order.seen.push_back({answer.id, answer.known_runs, answer.groups});
+  }
+  if (kind == "one-voter") {
+    voters = {std::ranges::min_element(answers, {}, version_of)->second.id};
   }
   for (size_t group = 0; group <= known.settings.shards; ++group) {
     order.groups.push_back({static_cast<GroupId>(group), voters});

@@ -1,14 +1,15 @@
-"""A master that is cut off from the others cannot empty a fleet that runs on (bugs 1 and 49)."""
+"""A master that is cut off from the others cannot empty a fleet that runs on (bugs 1, 49, 82)."""
 
 import itertools
+import shutil
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from harness import BIN, PATIENCE, put_eventually, read, wait_until
-from hosts import masters_at
+from hosts import master_address, masters_at
 from known_bugs import known_bug, promise, throughout
 from network import between, dropping
 
@@ -58,10 +59,36 @@ class Fleet:
 
         wait_until(is_refused, f"the tool says '{saying}'")
 
-    def forge(self, kind="whole"):
-        command = [BIN.parent / "test-bin/forge-reset", kind, self.loner.address]
+    def forge(self, kind="whole", *also_to):
+        addresses = [master.address for master in (self.loner, *also_to)]
+        command = [BIN.parent / "test-bin/forge-reset", kind, *addresses]
         subprocess.run(command, check=True, timeout=2 * PATIENCE)
         time.sleep(TIME_TO_OBEY)
+
+    def go_on_without_loner(self):
+        """m1 is reset alone, and the owners follow it."""
+
+        def have_owners_followed():
+            self.hosts.tool({"m1": m1.address}, "reset", "--without", "m0,m2")
+            return all(owner.log().count("joined the fleet") > 1 for owner in self.owners)
+
+        m1, m2 = self.rest
+        self.loner.kill()
+        m2.kill()
+        m1.restart()  # Or it might still count on the root's leader, and reset only shards.
+        wait_until(have_owners_followed, "m1 goes on alone")
+        put_eventually(self.store, "later", b"kept", pin=True)
+
+    def bring_loner_back(self):
+        def is_reached():
+            problems = str(self.hosts.status(LONER).get("problems"))
+            return "owners of another fleet: o0, o1" in problems
+
+        self.loner.restart()
+        wait_until(is_reached, "the owners reach m0")
+
+    def has_loner_obeyed(self):
+        return any(each["leads_root"] for each in self.hosts.status(LONER).get("masters", []))
 
     def assert_all_is_kept(self):
         self.hosts.await_health(MASTERS)
@@ -127,32 +154,105 @@ def test_the_fleet_serves_on_however_long_a_master_that_is_cut_off_is_told_to_re
 
 @pytest.mark.parametrize("order", ["plain", "forged", "while m1 is away"])
 def test_a_master_that_has_missed_a_reset_cannot_empty_the_fleet_that_came_of_it(fleet, order):
-    def have_owners_followed_m1():
-        fleet.hosts.tool({"m1": m1.address}, "reset", "--without", "m0,m2")
-        return all(owner.log().count("joined the fleet") > 1 for owner in fleet.owners)
-
-    def is_reached():
-        return "owners of another fleet: o0, o1" in str(fleet.hosts.status(LONER).get("problems"))
-
-    m1, m2 = fleet.rest
-    fleet.loner.kill()
-    m2.kill()
-    m1.restart()  # Or it might still count on the root's leader, and only shards would be reset.
-    wait_until(have_owners_followed_m1, "m1 goes on alone")
-    put_eventually(fleet.store, "later", b"kept", pin=True)
-
+    fleet.go_on_without_loner()
     with fleet.cut():
-        fleet.loner.restart()
-        wait_until(is_reached, "the owners reach m0")
+        fleet.bring_loner_back()
         if order == "plain":
             fleet.await_refusal(saying="still hears m1")
         elif order == "forged":
             for _ in range(3):
                 fleet.forge()
         else:
-            with m1.paused():
+            with fleet.rest[0].paused():
                 fleet.await_refusal(saying="--without-owners o0,o1")
         assert read(fleet.store, "later") == b"kept"
+
+
+def start_empty(master):
+    master.kill()
+    shutil.rmtree(master.data_dir)
+    master.restart()
+
+
+def test_a_master_that_has_missed_a_reset_obeys_no_forgery_while_the_later_fleet_is_silent(fleet):
+    fleet.go_on_without_loner()
+    with fleet.cut():
+        fleet.bring_loner_back()
+        with fleet.rest[0].paused():
+            fleet.await_refusal(saying="--without-owners o0,o1")  # So they have given m1 up.
+            for _ in range(3):
+                fleet.forge()
+        assert read(fleet.store, "later") == b"kept"
+
+
+def test_an_empty_disk_obeys_no_forgery_while_the_owners_fleet_is_silent(fleet):
+    m1, m2 = fleet.rest
+    fleet.go_on_without_loner()
+    m1.kill()
+    start_empty(m2)
+    fleet.bring_loner_back()
+    for _ in range(3):
+        fleet.forge("one-voter", m2)
+    fleet.loner.kill()
+    m1.restart()
+    assert read(fleet.store, "later") == b"kept"
+
+
+def test_a_master_that_has_missed_a_reset_obeys_no_forgery_though_it_knows_no_disk_that_runs(fleet):
+    def is_done(*order):
+        return hosts.tool(masters, *order).returncode == 0
+
+    hosts, (m1, m2) = fleet.hosts, fleet.rest
+    masters = {"m1": m1.address, "m2": m2.address, "m3": master_address(3)}
+    fleet.go_on_without_loner()
+    start_empty(m2)
+    fleet.rest.append(hosts.start_master("m3", masters))
+    wait_until(lambda: is_done("add-master", "m3", masters["m3"]), "m3 is added")
+    wait_until(lambda: is_done("remove-master", "m0"), "m0 is removed")
+    hosts.await_health(masters)
+    start_empty(m1)
+    hosts.await_health(masters)
+
+    with fleet.cut():
+        fleet.bring_loner_back()
+        for _ in range(3):
+            fleet.forge()
+        assert read(fleet.store, "later") == b"kept"
+
+
+def test_a_master_that_has_missed_a_reset_takes_a_true_one_once_the_owners_have_restarted(fleet):
+    def is_reset():
+        fleet.reset("--without-owners", "o0,o1")
+        return fleet.has_loner_obeyed()
+
+    fleet.go_on_without_loner()
+    fleet.rest[0].kill()
+    fleet.bring_loner_back()
+    fleet.await_refusal("--without-owners", "o0,o1", saying="restart these owners: o")
+    for owner in fleet.owners:
+        owner.restart()
+    wait_until(is_reset, "m0 goes on alone")
+    for master in fleet.rest:
+        start_empty(master)
+    for owner in fleet.owners:
+        fleet.hosts.await_health(MASTERS, owner.name)
+    put_eventually(fleet.hosts.connect(fleet.owners[0]), "last", b"kept")
+
+
+@known_bug(49)
+def test_a_forged_reset_does_not_empty_a_fleet_whose_other_masters_only_stand_still(fleet):
+    def has_obeyed():
+        fleet.forge()
+        return fleet.has_loner_obeyed()
+
+    with ExitStack() as pauses:
+        for master in fleet.rest:
+            pauses.enter_context(master.paused())
+        fleet.await_stop()
+        with promise():
+            throughout(lambda: not has_obeyed())
+
+    fleet.assert_all_is_kept()
 
 
 @pytest.mark.parametrize(
@@ -164,8 +264,7 @@ def test_a_master_that_is_cut_off_with_an_owner_cannot_empty_the_fleet(fleet, is
             fleet.forge()
         else:
             fleet.reset("--without-owners", "o0")
-        masters = fleet.hosts.status(LONER).get("masters", [])
-        return any(master["leads_root"] for master in masters)
+        return fleet.has_loner_obeyed()
 
     with fleet.cut(with_loner=fleet.owners[1:], with_rest=fleet.owners[:1]):
         fleet.await_stop()

@@ -45,10 +45,12 @@ std::optional<bool> Inquest::is_lost(GroupId group, const Testimony& own,
   if (asks_ < kMostAsks && !std::ranges::all_of(connected, has_testified)) {
     return std::nullopt;
   }
-  const Census census = take_census(logs, [&](MasterId disk) { return !contains(running_, disk); });
-  // Where no log names the voters, any disk that runs may be one.
-  return !has_leader && (census.voters.empty() ? std::ranges::all_of(running_, has_testified)
-                                               : census.is_lost && census.awaited.empty());
+  // Any disk that runs may be a voter, since these logs may have missed its coming.
+  if (has_leader || !std::ranges::all_of(running_, has_testified)) {
+    return false;
+  }
+  const Census census = take_census(logs, [](MasterId) { return true; });
+  return census.voters.empty() || census.is_lost;
 }
 
 }  // namespace poolkv::consensus

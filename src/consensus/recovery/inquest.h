@@ -19,8 +19,8 @@ class Inquest {
   void on_testimony(MasterId from, const Testimony& testimony);
   EntryId foundation() const { return foundation_; }
 
-  // Empty while it waits for a master that is connected. The others count as gone unless owners
-  // hear them, since the operator may give up on any master that answers nobody.
+  // Empty while it waits for a master that is connected. False if owners hear one that has not
+  // testified. The rest count as gone, since the operator may give up on any that answers nobody.
   std::optional<bool> is_lost(GroupId group, const Testimony& own,
                               const std::vector<MasterId>& connected) const;
 

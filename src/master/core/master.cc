@@ -277,6 +277,7 @@ protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in)
   affiliation.disk = shared_.self;
   affiliation.standings = standings(check_in.sightings);
   if (!context_.fleet.has_secret()) {
+    affiliation.is_founding = !facts.masters.empty();
     return affiliation;
   }
   affiliation.origin = facts.origin;
@@ -373,13 +374,15 @@ void Master::reset(const protocol::Reset& order, Time now) {
     return;
   }
   // A master that hears nobody cannot tell a fleet that is gone from one that it is cut off from.
+  // Nor can one that is empty, or has missed a reset, speak for a fleet whose disks are silent.
   std::vector<MasterId> running;
   if (enforced(Safeguard::kAskOwners)) {
-    for (const auto& heard : context_.owners.witnesses(shared_.self, now).heard) {
-      running.push_back(heard.disk);
-    }
-    if (running.empty()) {
+    const protocol::Witnesses witnesses = context_.owners.witnesses(shared_.self, now);
+    if (witnesses.owners.empty() || !witnesses.orphaned.empty()) {
       return;
+    }
+    for (const auto& heard : witnesses.heard) {
+      running.push_back(heard.disk);
     }
   }
   for (auto& [group, foundation] : foundations(order)) {

@@ -143,6 +143,26 @@ TEST(Allegiance, TellsAMasterThatHasMissedAResetWhichDisksHaveGoneOn) {
   EXPECT_EQ(allegiance.check_in(LinkId{2}, kStart).heard, (std::vector{MasterId{2}}));
 }
 
+TEST(Allegiance, AnOwnerIsOrphanedFromTheMomentThatItNamesNoDiskOfItsFleet) {
+  Affiliation own = of(kOurs);
+  own.disk = MasterId{2};
+  Allegiance allegiance(kConfigured, own);
+  hear(allegiance, 1, {}, kStart);
+  hear(allegiance, 2, own, kStart);
+  const Time gone = kStart + Allegiance::kMasterGoneAfter;
+  EXPECT_EQ(allegiance.check_in(LinkId{1}, gone - 1ns).heard, std::vector{own.disk});
+  EXPECT_FALSE(allegiance.check_in(LinkId{1}, gone - 1ns).is_orphaned);
+  EXPECT_TRUE(allegiance.check_in(LinkId{1}, gone).is_orphaned);
+}
+
+TEST(Allegiance, AnOwnerIsNotOrphanedByAResetThatWasInterrupted) {
+  Allegiance allegiance(kConfigured, of(kOurs));
+  hear(allegiance, 1, {}, kStart);
+  EXPECT_TRUE(allegiance.check_in(LinkId{1}, kStart).is_orphaned);
+  hear(allegiance, 2, {.is_founding = true}, kStart);
+  EXPECT_FALSE(allegiance.check_in(LinkId{1}, kStart).is_orphaned);
+}
+
 TEST(Allegiance, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {
   for (const FleetId fleet : {kTheirs, FleetId{}}) {
     Rig rig;

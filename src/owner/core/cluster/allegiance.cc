@@ -12,6 +12,7 @@ using protocol::FleetId;
 void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Time now) {
   links_.at(link).disk = affiliation.disk;
   links_.at(link).heard = now;
+  links_.at(link).is_founding = affiliation.is_founding;
   if (affiliation.fleet == FleetId{}) {
     return;
   }
@@ -54,6 +55,7 @@ protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
     check_in.masters = own_.masters;
   }
   check_in.heard = disks_heard(link, now);
+  check_in.is_orphaned = is_orphaned(now);
   return check_in;
 }
 
@@ -71,6 +73,15 @@ std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const
     }
   }
   return disks;
+}
+
+// A master that has obeyed a reset is of no fleet until that is confirmed, which may take another.
+bool Allegiance::is_orphaned(Time now) const {
+  return has_chosen() && std::ranges::none_of(links_, [&](const auto& entry) {
+           const Link& link = entry.second;
+           return (link.said.fleet == own_.fleet || link.is_founding) &&
+                  now - link.heard < kMasterGoneAfter;
+         });
 }
 
 std::vector<LinkId> Allegiance::foreign_links() const {

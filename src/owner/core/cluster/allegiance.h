@@ -59,11 +59,13 @@ class Allegiance {
     protocol::Affiliation said;
     MasterId disk{};
     Time heard;
+    bool is_founding = false;
     // It stays so while the link lasts, since no message may be missed in the middle of a link.
     bool is_at_masters_address = false;
   };
 
   std::vector<MasterId> disks_heard(const Link& asker, Time now) const;
+  bool is_orphaned(Time now) const;
   bool is_kin(const protocol::Affiliation& other) const;  // Only resets lie between the two.
   void take_news();
   Addresses addresses_of_masters() const;
