@@ -137,6 +137,11 @@ class SchedulerSide:
         self._admission.end_step(lambda each: each not in scheduled_tokens and self._has_load(each))
         orders, self._orders = self._orders, Orders()
         orders.keeps_partial_loads = [group.window for group in self._chunking.groups] == [None]
+        orders.step = self._watcher.quarantine.steps_planned
+        orders.steps_ended = self._watcher.quarantine.steps_ended
+        # vLLM counts the ranks' reports, and might take one that came twice for another rank's.
+        if self._config.parallel_config.tensor_parallel_size == 1:
+            orders.steps_to_report_again = self._watcher.failed_steps
         return orders
 
     def forget(self, request: Any) -> None:

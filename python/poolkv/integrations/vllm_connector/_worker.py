@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import logging
 import weakref
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any
@@ -48,6 +48,10 @@ class WorkerSide:
         self._savers = ThreadPoolExecutor(threads, thread_name_prefix="poolkv-save")
         self._loads: dict[str, Future[list[Value]]] = {}
         self._saves: dict[int, Future[None]] = {}
+        self._step = 0
+        # Until it is known whether the step that told of its end had an output: that step, and the
+        # transfer as it was in one of the two tables above.
+        self._reported: deque[tuple[int, dict[Any, Any], Any, Future[Any]]] = deque()
         self._keeps_partial_loads = False
         self._bad_pages: set[int] = set()
 
@@ -73,6 +77,8 @@ class WorkerSide:
         self.format = RankFormat(fingerprint(plain(facts)), page_bytes)
 
     def start_loads(self, orders: Orders) -> None:
+        self._step = orders.step
+        self._take_back_lost_reports(orders)
         self._keeps_partial_loads = orders.keeps_partial_loads
         for request_id, values in orders.loads.items():
             self._loads[request_id] = self._loaders.submit(self._load, values, self._pages.fence())
@@ -97,7 +103,7 @@ class WorkerSide:
         ended = {request_id for request_id, load in self._loads.items() if load.done()}
         failed = set()
         for request_id in ended:
-            missing = self._loads.pop(request_id).result()
+            missing = self._take(self._loads, request_id).result()
             if self._keeps_partial_loads:
                 self._bad_pages.update(p for each in missing for p in each.pages if p is not None)
             elif missing:
@@ -111,13 +117,25 @@ class WorkerSide:
     def take_report(self) -> Report | None:
         ended = [number for number, save in self._saves.items() if save.done()]
         for number in ended:
-            if error := self._saves.pop(number).exception():
+            if error := self._take(self._saves, number).exception():
                 _log.error("a save failed", exc_info=error)
         return Report(Counter(ended)) if ended else None
 
     def close(self) -> None:
         self._loaders.shutdown(cancel_futures=True)
         self._savers.shutdown(cancel_futures=True)
+
+    def _take(self, table: dict[Any, Any], key: Any) -> Future[Any]:
+        transfer: Future[Any] = table.pop(key)
+        self._reported.append((self._step, table, key, transfer))
+        return transfer
+
+    def _take_back_lost_reports(self, orders: Orders) -> None:
+        """vLLM asks for reports even in a step that raises, and then drops them."""
+        while self._reported and self._reported[0][0] <= orders.steps_ended:
+            step, table, key, transfer = self._reported.popleft()
+            if step in orders.steps_to_report_again:
+                table[key] = transfer
 
     def _load(self, values: list[Value], fence: Any) -> list[Value]:
         """Gives the values from the first that did not load."""

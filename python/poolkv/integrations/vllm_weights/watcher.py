@@ -64,6 +64,8 @@ class Watcher:
         """The images, and the like, that other weights have left in the encoder's cache."""
         self.is_mixed = False
         """Whether other weights have run since the engine's and its connector's last reset."""
+        self.failed_steps: frozenset[int] = frozenset()
+        """Those whose output vLLM has dropped, as the quarantine numbers them."""
         self.quarantine = Quarantine()
         self.resets = Resets()
         self.before_call: Callable[[], object] = lambda: None
@@ -153,6 +155,7 @@ class Watcher:
         # A caller in the engine's process may go on after a step has raised, or was interrupted.
         while self._under_way.popleft() is not plan:
             _log.error("a step has failed: poolkv drops all that may have come from it")
+            self.failed_steps |= {self.quarantine.steps_planned - len(self._under_way)}
             self._rename(None)
             self._is_suspect = True
         self.quarantine.steps_ended = self.quarantine.steps_planned - len(self._under_way)

@@ -1,0 +1,116 @@
+"""A caller in the engine's process goes on after a Ctrl-C, for which vLLM drops a step's output."""
+
+from contextlib import nullcontext
+from unittest import mock
+
+import pytest
+from test_vllm_connector import CHUNK, TOKENS, failing_loads, held_up, model, start  # noqa: F401
+from vllm.v1.request import RequestStatus
+
+from known_bugs import known_bug, promise
+from poolkv.integrations.vllm_connector._worker import wait_for_transfers
+
+# ruff: noqa: F811
+
+either_way = pytest.mark.parametrize("overlap_steps", [False, True])
+
+
+def end_transfers(engine):
+    engine.scheduler.poolkv_watcher.call_workers(wait_for_transfers)
+
+
+def interrupt_a_step(engine):
+    """Once the workers have made their reports."""
+    interrupt = mock.patch.object(engine._aggregator, "aggregate", side_effect=KeyboardInterrupt)
+    with interrupt, pytest.raises(KeyboardInterrupt):
+        engine.step()
+
+
+def add_with_an_unreported_load(engine):
+    with held_up("load") as is_waiting:
+        request = engine.add(TOKENS, 3)
+        engine.step_until(is_waiting, "its load has begun")
+    end_transfers(engine)
+    return request
+
+
+def stops_waiting(engine, request):
+    """No step races with a transfer here, so a few are enough."""
+    for _ in range(10):
+        end_transfers(engine)
+        engine.step()
+    return request.status != RequestStatus.WAITING_FOR_REMOTE_KVS
+
+
+@either_way
+@pytest.mark.parametrize("load_fails", [False, True])
+@pytest.mark.parametrize("steps", ["x", "xx", "x.x", "x..x", ".x"])
+def test_a_request_goes_on_if_the_step_that_reports_its_load_is_interrupted(
+    start, overlap_steps, load_fails, steps
+):
+    """Each x is interrupted: also a step that would repeat the report, or one that follows it."""
+    start(0).run(TOKENS)
+    engine = start(3, overlap_steps=overlap_steps)
+    with failing_loads(lambda index, name: index == 2) if load_fails else nullcontext():
+        request = add_with_an_unreported_load(engine)
+    with mock.patch.object(engine.scheduler, "max_num_scheduled_tokens", 0):  # None is half done.
+        for step in steps:
+            interrupt_a_step(engine) if step == "x" else engine.step()
+    assert stops_waiting(engine, request)
+    engine.drain()
+    assert request.num_output_tokens == 3
+
+
+@either_way
+def test_an_aborted_request_gives_back_the_pages_of_a_load_whose_report_was_lost(
+    start, overlap_steps
+):
+    start(0).run(TOKENS)
+    engine = start(3, overlap_steps=overlap_steps)
+    request = add_with_an_unreported_load(engine)
+    interrupt_a_step(engine)
+    engine.scheduler.finish_requests(request.request_id, RequestStatus.FINISHED_ABORTED)
+    engine.drain()
+    assert engine.run(TOKENS) == 5 * CHUNK
+
+
+@either_way
+def test_a_save_gives_back_its_pages_if_the_step_that_reports_it_is_interrupted(
+    start, overlap_steps
+):
+    engine = start(0, overlap_steps=overlap_steps)
+    with held_up("save") as is_waiting:
+        request = engine.add(TOKENS)
+        engine.step_until(lambda: request.is_finished() and is_waiting(), "only saves are left")
+    end_transfers(engine)
+    interrupt_a_step(engine)
+    engine.drain()
+
+
+@known_bug(87)
+def test_a_request_on_two_ranks_goes_on_after_an_interrupted_step(start):
+    start(0, ranks=2).run(TOKENS)
+    engine = start(3, ranks=2)
+    request = add_with_an_unreported_load(engine)
+    interrupt_a_step(engine)
+    has_stopped = stops_waiting(engine, request)
+    with promise():
+        assert has_stopped
+
+
+@known_bug(87)
+def test_a_request_goes_on_if_the_step_that_orders_its_load_never_reaches_the_worker(start):
+    start(0).run(TOKENS)
+    engine = start(3)
+    request, execute = engine.add(TOKENS), engine._execute
+
+    def interrupt_a_load(plan):
+        if plan.kv_connector_metadata.loads:
+            raise KeyboardInterrupt
+        return execute(plan)
+
+    with mock.patch.object(engine, "_execute", interrupt_a_load), pytest.raises(KeyboardInterrupt):
+        engine.step_until(request.is_finished, "its load is ordered")
+    has_stopped = stops_waiting(engine, request)
+    with promise():
+        assert has_stopped
