@@ -13,7 +13,7 @@ and have a working disk now reply that they *back* it. A promise says whether a 
 See `consensus/election/backers.h`. The wait for a fence is as it was.
 
 **Also weighed.** The list of a master's links says nothing of a peer whose disk is full, or that has yet to rejoin. To hold an heir down after a failed handover would still depose a sound leader
-each time that ran out, and a borrower is chosen even while it is held down.
+each time that ran out, and a borrower is chosen even while it is held down. It proved to be needed as well: see [bug 88](bug-88-failed-handover-repeated.md).
 
 **Tests.** `PartialCutTest`, in partial_cuts_test.cc, has four, five and seven masters, cuts in one direction, a quorum that needs a laggard, and a leader that is told to stop.
 `test_shards_serve_while_a_master_reaches_the_roots_leader_but_no_quorum`, in test_partial_cuts.py, fails on the old daemons.

@@ -26,6 +26,8 @@ constexpr Duration kSoundFor = 1s;
 constexpr Duration kLongestExcuse = 30s;
 // By then a follower has forgotten the backers that were lost along with this leader's.
 constexpr Duration kLongestBlockage = 2s;
+// Long enough to settle fences and serve, between two handovers that will probably fail.
+constexpr Duration kReignBeforeRetry = 5s;
 constexpr uint64_t kMaxUncommittedBytes = 4 * kMiB;
 
 }  // namespace
@@ -112,6 +114,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   follower.heard = now;
   follower.is_steady = promise.is_steady;
   follower.gets_its_cores = promise.gets_its_cores;
+  follower.failed_as_heir = promise.failed_as_heir;
   if (promise.sent == Time{}) {
     return;
   }
@@ -256,6 +259,9 @@ void Leader::beat(Time now) {
   const Beat beat{term_, is_deaf ? Time{} : now,
                   std::exchange(applied_at_last_beat_, state_.applied().index)};
   if (phase_ == Phase::kHandingOver) {
+    if (heir_) {
+      context_.peers.send(*heir_, {group_, Bequest{term_}});
+    }
     if (take_over_) {
       context_.peers.send(take_over_->to, {group_, *take_over_});
     }
@@ -368,10 +374,9 @@ bool Leader::is_blocked(Time now) {
 // Any that could commit will do, since it can pass the group on. Without one this leader stays, as
 // it can still answer lookups.
 std::optional<MasterId> Leader::choose_rescuer(Time now) const {
-  const std::vector<MasterId>& voters = state_.membership().voters;
-  const auto found =
-      std::ranges::find_if(voters, [&](MasterId voter) { return could_commit(voter, now); });
-  return found == voters.end() ? std::nullopt : std::optional(*found);
+  std::vector<MasterId> able = state_.membership().voters;
+  std::erase_if(able, [&](MasterId voter) { return !could_commit(voter, now); });
+  return choose_last_resort(able, now);
 }
 
 void Leader::compare_reach(Time now) {
@@ -435,7 +440,7 @@ std::optional<MasterId> Leader::choose_borrower(Time now) const {
   for (const auto& [master, follower] : followers_) {
     const std::optional<Time>& since = follower.reaches_missed_laggard_since;
     if (since && now >= *since + kMissedLaggardFor && could_lead(master, {}, now) &&
-        !would_abandon_laggard(master, now)) {
+        !follower.failed_as_heir && !would_abandon_laggard(master, now)) {
       return master;
     }
   }
@@ -461,7 +466,7 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
   if (wants_to_go || is_outgoing) {
     candidates.insert(candidates.end(), voters.begin(), voters.end());
   }
-  std::optional<MasterId> last_resort;
+  std::vector<MasterId> unsteady;
   for (const MasterId candidate : candidates) {
     if (candidate == context_.options.self && !wants_to_go && !is_outgoing) {
       break;
@@ -474,9 +479,24 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
     if (followers_.at(candidate).is_steady) {
       return candidate;
     }
-    last_resort = last_resort.value_or(candidate);
+    unsteady.push_back(candidate);
   }
-  return must_go(now) ? last_resort : std::nullopt;
+  return must_go(now) ? choose_last_resort(unsteady, now) : std::nullopt;
+}
+
+// If all have failed as heirs, a leader that is of some use serves for a while first. It then draws
+// lots, so that one that always fails does not stand in the way of the others.
+std::optional<MasterId> Leader::choose_last_resort(const std::vector<MasterId>& able,
+                                                   Time now) const {
+  for (const MasterId master : able) {
+    if (!followers_.at(master).failed_as_heir) {
+      return master;
+    }
+  }
+  if (able.empty() || (context_.would_lead && now < elected_ + kReignBeforeRetry)) {
+    return std::nullopt;
+  }
+  return able[context_.random.below(able.size())];
 }
 
 bool Leader::could_lead(MasterId master, Duration proven_for, Time now) const {
@@ -515,6 +535,8 @@ void Leader::note_relief(Time now) {
 // is given up first, and for the rest of the term.
 void Leader::hand_over(MasterId successor, Time now) {
   stop_serving();
+  heir_ = successor;
+  context_.peers.send(successor, {group_, Bequest{term_}});
   raft_.hand_over(successor);
   give_up_at_ = now + kHandoverLimit;
   context_.next_rebalance = now + kTick;

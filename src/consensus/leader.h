@@ -57,6 +57,7 @@ class Leader {
     std::optional<Time> would_lead_since;
     bool is_steady = false;
     bool gets_its_cores = false;
+    bool failed_as_heir = false;
     uint32_t reach = 0;
     std::optional<Time> lacked_reach_at;  // Last.
     LogIndex needs_from{};
@@ -91,6 +92,7 @@ class Leader {
   bool would_abandon_laggard(MasterId heir, Time now) const;
   std::optional<MasterId> choose_borrower(Time now) const;
   std::optional<MasterId> choose_successor(Time now) const;
+  std::optional<MasterId> choose_last_resort(const std::vector<MasterId>& able, Time now) const;
   bool could_commit(MasterId master, Time now) const;
   bool would_lead(MasterId master, Duration proven_for, Time now) const;
   // And callers have reached it for as long.
@@ -110,6 +112,7 @@ class Leader {
   const Time elected_;
   Time lease_end_;
   Time give_up_at_;
+  std::optional<MasterId> heir_;
   std::optional<RaftMessage> take_over_;
   std::optional<Time> poor_reach_since_;
   Time could_write_;   // When its own disk last worked,

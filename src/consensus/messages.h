@@ -45,6 +45,7 @@ struct Promise {
   bool is_backed = false;          // See election/backers.h.
   bool is_steady = false;          // See election/fitness.h.
   bool gets_its_cores = false;     // The same.
+  bool failed_as_heir = false;     // The same.
   uint32_t reach = 0;              // See election/reach.h.
   bool needs_snapshot = false;     // Its log may be of another history.
   std::vector<MasterId> laggards;  // See election/laggards.h.
@@ -55,6 +56,11 @@ struct Lagging {};
 
 // The reply to a Descent, from a replica that could vote for the sender and take its entries.
 struct Backing {};
+
+// From a leader that is handing over, to its heir. Raft tells only an heir that has caught up.
+struct Bequest {
+  Term term{};
+};
 
 // ---- Rejoining; see rejoin.h.
 
@@ -135,7 +141,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing>
+               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing, Bequest>
       body;
 };
 

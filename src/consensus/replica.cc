@@ -104,6 +104,12 @@ void Replica::on(MasterId from, const Backing& /*backing*/, Time /*now*/) {
   backers_.on_heard(from, context_.round);
 }
 
+void Replica::on(MasterId /*from*/, const Bequest& bequest, Time /*now*/) {
+  if (bequest.term == state_.term()) {
+    heir_of_ = bequest.term;
+  }
+}
+
 bool Replica::is_backed() const {
   return !context_.log.is_stalled() &&
          backers_.make_quorum_with(context_.options.self, state_.membership().voters,
@@ -314,7 +320,10 @@ void Replica::outbid_backups(Time now) {
 void Replica::tick(bool is_beat, Time now) {
   heed_witnesses(now);  // It also takes its seat after a snapshot, or news of another master's run.
   if (leader_) {
-    last_in_step_ = now < leader_->sure_until() ? now : last_in_step_;
+    if (now < leader_->sure_until()) {
+      last_in_step_ = now;
+      heir_of_.reset();
+    }
     leader_->tick(now);
     if (is_beat) {
       leader_->beat(now);
@@ -484,6 +493,11 @@ void Replica::answer_beat(Time now) {
   if (binds) {
     timer_.on_beat(from, now);
   }
+  // The heir keeps this record, since the next leader may know nothing of the handover.
+  if (heir_of_ && beat.term > *heir_of_) {
+    heir_of_.reset();
+    context_.fitness.on_failed_as_heir(now);
+  }
   const bool shares_log = kinship_with(from, beat.term).shares_log;
   const LogIndex applied = shares_log ? state_.applied().index : LogIndex{};
   if (binds && applied >= beat.expected) {
@@ -503,6 +517,7 @@ void Replica::answer_beat(Time now) {
                              .is_backed = is_backed(),
                              .is_steady = context_.fitness.is_steady(now),
                              .gets_its_cores = context_.fitness.gets_its_cores(now),
+                             .failed_as_heir = context_.fitness.failed_as_heir(now),
                              .reach = context_.reach,
                              .needs_snapshot = !shares_log,
                              .laggards = laggards_.in_touch(now)}});

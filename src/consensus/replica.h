@@ -54,6 +54,7 @@ class Replica {
   void on(MasterId from, const Promise& promise, Time now);
   void on(MasterId from, const Lagging& /*lagging*/, Time now) { laggards_.on_heard(from, now); }
   void on(MasterId from, const Backing& backing, Time now);
+  void on(MasterId from, const Bequest& bequest, Time now);
   void on(MasterId from, const Query& query, Time now);
   void on(MasterId from, const Admit& admit, Time now);
   void on(MasterId from, const Answer& answer, Time now);
@@ -132,6 +133,7 @@ class Replica {
   std::optional<Raft> raft_;  // Absent until there is a floor, and while a save is awaited.
   std::optional<Leader> leader_;
   MasterId known_leader_{};
+  std::optional<Term> heir_of_;  // Until it serves, or follows the leader of a later term.
   std::map<MasterId, Kinship> kin_;
   Waiver waiver_;
   Time last_in_step_ = Time::min();

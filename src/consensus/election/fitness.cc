@@ -48,6 +48,11 @@ void Fitness::on_relieved(Time now) {
   held_down_until_ = now + hold_down_;
 }
 
+void Fitness::on_failed_as_heir(Time now) {
+  on_relieved(now);
+  failed_as_heir_until_ = held_down_until_;
+}
+
 void Fitness::on_catching_up(Time now) {
   catching_up_until_ = now + kBetweenSnapshots;
 }

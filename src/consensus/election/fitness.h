@@ -15,6 +15,8 @@ class Fitness {
   void on_tick(Duration lateness, Duration cpu_time, Time now);
   // It has lost a group, or handed it over, because it could not serve it.
   void on_relieved(Time now);
+  // It was handed a group, and another master came to lead that. It is held down for this too.
+  void on_failed_as_heir(Time now);
   // A snapshot is coming in, for any group. Lookups would have to share it with that work.
   void on_catching_up(Time now);
 
@@ -30,6 +32,8 @@ class Fitness {
   bool is_steady(Time now) const;
   // Whether it has not been kept waiting for some seconds. A few lucky ticks pay off a small debt.
   bool gets_its_cores(Time now) const { return now >= gets_its_cores_from_; }
+  // Whether a handover to it would probably depose a leader for nothing.
+  bool failed_as_heir(Time now) const { return now < failed_as_heir_until_; }
 
  private:
   Duration cpu_time_{};
@@ -40,6 +44,7 @@ class Fitness {
   Time starved_lately_until_;
   Duration hold_down_{};
   Time held_down_until_;
+  Time failed_as_heir_until_;
   Time catching_up_until_;
 };
 

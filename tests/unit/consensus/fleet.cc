@@ -322,8 +322,11 @@ void Fleet::step() {
 
 void Fleet::step(Machine& machine) {
   const Time now = clock_of(machine);
-  if (!machine.is_disk_stalled && machine.disk.has_work() && random_.below(2) == 0) {
+  machine.syncing_for = machine.disk.has_work() ? machine.syncing_for + kStep : 0s;
+  if (!machine.is_disk_stalled && machine.syncing_for > machine.sync_time &&
+      random_.below(2) == 0) {
     machine.disk.sync();
+    machine.syncing_for = {};
   }
   for (const auto& [from, bytes] : std::exchange(machine.inbox, {})) {
     POOLKV_CHECK(machine.node->on_frame(from, bytes, now));

@@ -24,7 +24,9 @@ class Fleet {
     double clock_rate = 1;
     uint32_t reach = 0;
     Duration cpu_time{};
-    Duration lag{};  // Of all that it hears.
+    Duration lag{};        // Of all that it hears.
+    Duration sync_time{};  // At least.
+    Duration syncing_for{};
     bool is_paused = false;
     bool is_disk_stalled = false;
     bool is_astray = false;  // It may lead a false history, which no owner would heed.

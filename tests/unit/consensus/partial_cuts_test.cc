@@ -1,4 +1,5 @@
 // Who leads where some links between masters stay down, and the others stay up.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -7,6 +8,10 @@
 
 namespace poolkv::consensus {
 namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
 
 constexpr GroupId kShard{1};
 
@@ -52,6 +57,23 @@ class PartialCutTest : public testing::Test {
     fleet_->heal();
     fleet_->set_writing(false);
     EXPECT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
+  }
+
+  // Master 1 loses the shard, and is then backed only with the help of a vote that comes too late.
+  void begin_with_a_slow_backer() {
+    begin(5);
+    fleet_->set_writing(false);
+    machine(2).sync_time = 900ms;
+    cut_off(1, {3, 4});
+    machine(1).is_paused = true;
+    fleet_->run(2s);
+    machine(1).is_paused = false;
+  }
+
+  uint64_t handovers_in(Duration span) {
+    const uint64_t before = fleet_->total(&Counters::handovers);
+    fleet_->run(span);
+    return fleet_->total(&Counters::handovers) - before;
   }
 
   Fleet::Machine& machine(int master) { return (*fleet_)[master]; }
@@ -100,6 +122,57 @@ TEST_F(PartialCutTest, ALeavingLeaderPassesOverAnHeirWithoutAQuorum) {
   fleet_->run(2s);
   machine(1).node->leave();
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) > 1; }, 100ms));
+}
+
+TEST_F(PartialCutTest, AnHeirWhoseVotesComeTooLateIsTriedEverMoreSeldom) {
+  begin_with_a_slow_backer();
+  EXPECT_THAT(handovers_in(60s), AllOf(Ge(1), Le(3)));
+  machine(2).sync_time = {};
+  fleet_->heal();
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }, Fitness::kLongestHoldDown));
+}
+
+// Raft never tells it to take over.
+TEST_F(PartialCutTest, AnHeirThatCatchesUpTooLateIsTriedEverMoreSeldom) {
+  begin(3);
+  machine(2).sync_time = 100ms;
+  fleet_->place(kShard, {2, 1, 0});
+  const auto handovers = [&] { return fleet_->total(&Counters::handovers); };
+  int tries = 0;
+  for (const Duration end = fleet_->elapsed() + 60s; fleet_->elapsed() < end;) {
+    const uint64_t before = handovers();
+    if (fleet_->run_until([&] { return handovers() > before; }, 1s)) {
+      ++tries;
+      machine(2).is_disk_stalled = true;
+      fleet_->run(700ms);
+      machine(2).is_disk_stalled = false;
+    }
+  }
+  EXPECT_THAT(tries, AllOf(Ge(1), Le(6)));
+}
+
+TEST_F(PartialCutTest, ALeaderThatMustGoServesBetweenHandoversThatFail) {
+  begin_with_a_slow_backer();
+  fleet_->run(60s);
+  machine(1).reach = 100;  // Callers reach no other.
+  EXPECT_THAT(handovers_in(60s), AllOf(Ge(2), Le(24)));
+  machine(2).sync_time = {};
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 1; }, 10s));
+}
+
+TEST_F(PartialCutTest, ALeavingLeaderTakesAnHeirThatHasFailedIfThereIsNoOther) {
+  begin(3);
+  machine(2).is_disk_stalled = true;
+  fleet_->place(kShard, {2, 1, 0});
+  ASSERT_GT(handovers_in(1s), 0);
+  machine(2).is_disk_stalled = false;
+  fleet_->run(1s);
+  const int leader = fleet_->sure_leader(kShard).value();
+  ASSERT_NE(leader, 2);
+  machine(1 - leader).node->leave();
+  fleet_->run(100ms);
+  machine(leader).node->leave();
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 2; }, 100ms));
 }
 
 TEST_F(PartialCutTest, ALeaderWhoseQuorumNeedsAFullDiskGivesWay) {
