@@ -19,7 +19,7 @@ false entries for its own, since no stamp told them apart. On real processes the
 would also have had every later reign, and so passed for sound. Now each reign's checksum covers the one before. And a leader checks what each
 follower says it has applied: one that it refutes gets a snapshot, but only once an owner has seen what that follower lacks, so that a false leader overwrites no good disk.
 `test_one_good_disk_among_backups_that_have_gone_on_replaces_their_state` failed before. The unit tests are `OneGoodDiskThatIsPutBack…`, `AGoodDiskIsNotOverwritten…` and two of
-`ChronicleTest`, and the switch is `refute-false-past`. Each beat has 57 bytes more. If the false log has the later term, the group stays stopped until all the good disks are back.
+`ChronicleTest`, and the switch is `refute-false-past`. Each beat has 57 bytes more. If the false log has the later term, the group stays stopped until [most good disks are back](bug-84-one-backup-stops-the-rest.md).
 
 **Tests.** `test_backups_of_every_master_stop_until_the_good_disks_are_back`, `test_the_backup_of_the_only_master_can_be_reset`,
 `ChronicleTest`, and `poolkv-sim --backups`, with the sabotage switch `witness-commits`.

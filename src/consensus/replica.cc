@@ -260,6 +260,12 @@ LogSummary Replica::summary() const {
   summary.term = std::max(summary.term, state_.term());
   summary.is_outdated = !witness_.accepts(summary.lineage);
   summary.is_behind = is_behind();
+  for (const MasterId voter : summary.voters) {
+    if (const std::optional<Past> past = witness_.past_of(voter);
+        summary.is_behind && past && !state_.has(past->reign)) {
+      summary.voters_ahead.push_back(voter);
+    }
+  }
   return summary;
 }
 
@@ -335,6 +341,9 @@ void Replica::tick(bool is_beat, Time now) {
   start_raft_if_allowed(now);
   if (!raft_) {
     return;
+  }
+  if (is_beat) {
+    state_.record_commits();
   }
   const LogIndex applied = state_.applied().index;
   if (const auto through =

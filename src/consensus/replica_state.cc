@@ -69,6 +69,7 @@ void ReplicaState::replay(Position position, LogRecord& record, Time now) {
     while (applied_ != record.committed) {
       apply_next(now);
     }
+    recorded_commit_ = applied_.index;
   }
 }
 
@@ -93,6 +94,17 @@ void ReplicaState::record(Term term_before_entries, std::vector<Entry> entries,
       LogRecord{group_, term_, committed_id, term_before_entries, std::move(entries), branch_};
   write(item);
   append(term_before_entries, std::get<LogRecord>(item).entries);
+  recorded_commit_ = committed;
+}
+
+// An idle group has no later entry to say that its last proposal is committed. After a restart that
+// would pass for one that never was, and a leader among backups would overwrite it.
+void ReplicaState::record_commits() {
+  if (const Reign reign = chronicle_.newest(); reign.last > recorded_commit_) {
+    write(LogRecord{
+        .group = group_, .term = term_, .committed = {reign.term, reign.last}, .branch = branch_});
+    recorded_commit_ = reign.last;
+  }
 }
 
 size_t ReplicaState::apply_next(Time now) {
@@ -140,6 +152,7 @@ bool ReplicaState::load(SnapshotIntake& intake) {
   truncate_from(LogIndex{});
   term_ = std::max(term_, intake.header()->term);
   applied_ = intake.header()->last;
+  recorded_commit_ = applied_.index;
   membership_ = intake.header()->membership;
   lineage_ = intake.header()->lineage;
   branch_ = intake.header()->branch;

@@ -47,6 +47,7 @@ class ReplicaState {
   // These write to the log what is new.
   void raise_term(Term term);
   void record(Term term_before_entries, std::vector<Entry> entries, LogIndex committed);
+  void record_commits();
   // Returns the size of the entry.
   size_t apply_next(Time now);
   // Everything that this replica has written lies before here.
@@ -83,6 +84,7 @@ class ReplicaState {
   uint64_t branch_ = 0;
   std::deque<Entry> unapplied_;
   uint64_t unapplied_bytes_ = 0;
+  LogIndex recorded_commit_{};  // A restart would apply at least this much.
   Position written_ = 0;
   std::optional<Position> needs_from_;
 };

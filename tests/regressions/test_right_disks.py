@@ -1,12 +1,13 @@
 """Every master is restored from a backup that is current in some groups, and then put right."""
 
 import shutil
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, suppress
 
 import pytest
 from changing_fleet import KEYS, ChangingFleet
 
-from harness import put_eventually, wait_until
+from harness import PATIENCE, put_eventually, wait_until
 
 OTHER_KEYS = [f"other/{number}" for number in range(32)]
 SPARES = shutil.ignore_patterns("spare-*")
@@ -143,3 +144,84 @@ def test_owners_follow_the_right_disks_after_the_backups_have_led_in_later_terms
 
     assert any(map(goes_back_to_earlier_terms, range(5)))
     fleet.assert_serves("old")
+
+
+def await_idle_disks(fleet, names):
+    """Until no master has written to its log for a second, though all of them answer."""
+    changed_at = {}
+
+    def are_idle():
+        fleet.await_health()
+        manifests = tuple((fleet.hosts.dir / name / "manifest").read_bytes() for name in names)
+        return time.monotonic() > changed_at.setdefault(manifests, time.monotonic()) + 1
+
+    wait_until(are_idle, "the disks are idle")
+
+
+def save_once_and_let_the_backups_elect(hosts, pauses):
+    """The owners are paused until `pauses` ends."""
+    fleet = ChangingFleet(hosts, "abc", 1)
+    fleet.put("old")
+    await_idle_disks(fleet, "abc")
+    for name in "abc":
+        fleet.back_up(name)
+    put_eventually(fleet.writer, OTHER_KEYS[0], b"new", pin=True)
+    await_idle_disks(fleet, "abc")
+    fleet.cut_power()
+    for owner in fleet.owners:
+        pauses.enter_context(owner.paused())
+    start_on_the_backups(fleet, "abc")
+    for name in "abc":
+        wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    return fleet
+
+
+def assert_nothing_is_lost(fleet):
+    fleet.assert_serves("old")
+    with fleet.reader.get(OTHER_KEYS[0], timeout=PATIENCE) as view:
+        assert bytes(view) == b"new"
+    fleet.await_health()
+
+
+def test_backups_do_not_overwrite_the_only_put_that_the_right_disks_have_beyond_them(hosts):
+    with ExitStack() as pauses:
+        fleet = save_once_and_let_the_backups_elect(hosts, pauses)
+        for name in "abc":
+            fleet.kill(f"{name}-backup")
+            fleet.start(name)
+            with suppress(AssertionError):  # It is ready only if it has taken the backups' log.
+                wait_until(fleet.nodes[name].is_ready, "it follows the backups", patience=2)
+
+    assert_nothing_is_lost(fleet)
+
+
+def test_two_right_disks_go_on_though_the_third_is_a_backup_with_later_terms(hosts):
+    with ExitStack() as pauses:
+        fleet = save_once_and_let_the_backups_elect(hosts, pauses)
+    await_the_verdict(fleet)
+
+    fleet.kill("a-backup", "b-backup")
+    fleet.start("a", "b")
+
+    assert_nothing_is_lost(fleet)
+
+
+def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(hosts):
+    fleet = back_up_every_master(hosts, "abc")
+    overwrite_one_key(fleet)
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        start_on_the_backups(fleet, "abc")
+        for name in "abc":
+            wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    wait_until(lambda: fleet.problems().count(": o0, o1") >= 3, "every master hears both owners")
+    assert saved_others(fleet.writer) == []
+    fleet.kill("a-backup")
+    fleet.start("a")
+    saved_others(fleet.writer)
+
+    fleet.kill("a")
+    saved = [key for client in (fleet.writer, fleet.reader) for key in saved_others(client)]
+
+    # If the right disk had the later term, as it may on a busy machine, it has mended the others.
+    problems = fleet.problems()
+    assert not (saved and "master b lacks" in problems and "master c lacks" in problems)

@@ -28,6 +28,16 @@ bool is_disobeyed(const LogSummary& log, const Logs& logs) {
   });
 }
 
+// A log that lacks a committed entry holds no later one, whatever its term. An owner's word does
+// not show that, since the owner may have followed backups. But among a majority is a good disk.
+bool is_overruled(const LogSummary& log, const Logs& logs) {
+  return !log.voters.empty() && has_quorum(log.voters, [&](MasterId voter) {
+    const auto other = logs.find(voter);
+    return contains(log.voters_ahead, voter) && other != logs.end() && other->second.is_intact &&
+           !other->second.is_outdated && !other->second.is_behind;
+  });
+}
+
 }  // namespace
 
 Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
@@ -58,8 +68,10 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
     if (log.is_outdated && has_current_log) {
       continue;
     }
-    // What only a learner has is not committed, and nobody could ever be elected with it.
-    census.last = std::max(census.last, log.can_campaign ? log.last : log.applied);
+    if (!is_overruled(log, logs)) {
+      // What only a learner has is not committed, and nobody could ever be elected with it.
+      census.last = std::max(census.last, log.can_campaign ? log.last : log.applied);
+    }
     if (std::tie(log.last, log.applied) > std::tie(best.last, best.applied)) {
       best = log;
     }

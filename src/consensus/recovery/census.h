@@ -22,6 +22,8 @@ struct LogSummary {
   Lineage lineage;                    // Of the whole log.
   bool is_outdated = false;           // That lacks a stamp which some witness knows.
   bool is_behind = false;             // It lacks an entry that an owner has seen committed.
+  // If so, the voters that have applied a proposal which it lacks.
+  std::vector<MasterId> voters_ahead;
 };
 
 using Logs = std::map<MasterId, LogSummary>;

@@ -40,6 +40,16 @@ class BackupsTest : public testing::Test {
     return has_committed;
   }
 
+  // The group then falls idle. Returns what an owner has seen.
+  Sighting commit_one_entry() {
+    const size_t before = fleet_->committed(kShard);
+    Node& leader = *machine(fleet_->sure_leader(kShard).value()).node;
+    EXPECT_TRUE(leader.propose(kShard, encode(uint64_t{1} << 60)));
+    fleet_->run(500ms);
+    EXPECT_EQ(fleet_->committed(kShard), before + 1);
+    return {newest_stamp(), leader.chronicle(kShard).newest(), newest_stamp()};
+  }
+
   // They hear only each other.
   void restore() {
     for (const auto& [master, backup] : backups_) {
@@ -345,6 +355,110 @@ TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
 
   EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
   EXPECT_FALSE(machine(3).node->caught_up());
+}
+
+TEST_F(BackupsTest, NorIsItIfItsLastEntryIsAllThatTheBackupsLack) {
+  back_up({1, 2, 3});
+  const Sighting seen = commit_one_entry();
+  cut_power();
+  const MemoryDisk good = machine(3).disk;
+  restore();
+  let_the_backups_elect(10);
+
+  fleet_->crash(3);
+  machine(3).disk = good;
+  fleet_->start(3);
+  fleet_->run(5s);
+
+  EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
+}
+
+TEST_F(BackupsTest, MostGoodDisksGoOnThoughTheLastBackupHasALaterTerm) {
+  back_up({1, 2, 3});
+  const Sighting seen = commit_one_entry();
+  cut_power();
+  const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
+  restore();
+  let_the_backups_elect(10);
+
+  for (const auto& [master, disk] : good) {
+    fleet_->crash(master);
+    machine(master).disk = disk;
+    fleet_->start(master);
+  }
+  fleet_->run(5s);  // The backup has the best log, until an owner is heard.
+  for (const int master : {1, 2, 3}) {
+    machine(master).node->witness(kShard, {seen});
+  }
+
+  expect_the_good_disks_to_win();
+  for (const int master : {1, 2, 3}) {
+    EXPECT_TRUE(machine(master).node->bears_out(kShard, seen));
+  }
+}
+
+// Each return of a follower adds an empty entry to the true log, as each election does to the
+// false.
+TEST_F(BackupsTest, ABackupCatchesUpThoughItDiffersFromTheLeaderOnlyInEmptyEntries) {
+  back_up({1, 2, 3});
+  for (int restarts = 0; restarts < 15; ++restarts) {
+    fleet_->crash(3);
+    ASSERT_TRUE(settles());
+  }
+  const Sighting seen = commit_one_entry();
+  cut_power();
+  const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
+  restore();
+  let_the_backups_elect(5);
+
+  for (const auto& [master, disk] : good) {
+    fleet_->crash(master);
+    machine(master).disk = disk;
+    fleet_->start(master);
+  }
+  for (const int master : {1, 2, 3}) {
+    machine(master).node->witness(kShard, {seen});
+  }
+
+  expect_the_good_disks_to_win();
+}
+
+// Only 1 and 2 had the entry, and 2 has forgotten it.
+TEST_F(BackupsTest, AMistakenOwnerDoesNotLowerTheFloorBelowACommittedEntry) {
+  back_up({1, 2, 3});
+  fleet_->crash(3);
+  const Sighting seen = commit_one_entry();
+  Sighting mistaken = seen;
+  ++mistaken.reign.first.random;
+  cut_power();
+  machine(2).disk = backups_.at(2);
+  fleet_->heal();
+
+  machine(1).node->witness(kShard, {mistaken});
+  fleet_->run(5s);
+
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  machine(1).node->witness(kShard, {});
+  expect_the_good_disks_to_win();
+  EXPECT_TRUE(machine(2).node->bears_out(kShard, seen));
+}
+
+TEST(CensusTest, OnlyAMajorityThatNoOwnerDoubtsOverrulesALog) {
+  const std::vector<MasterId> voters{founder_id("a"), founder_id("b"), founder_id("c")};
+  const LogSummary good{
+      .last = {Term{2}, LogIndex{9}}, .voters = voters, .can_campaign = true, .is_intact = true};
+  LogSummary backup = good;
+  backup.last = {Term{3}, LogIndex{5}};
+  backup.is_behind = true;
+  backup.voters_ahead = {voters[0]};
+  Logs logs{{voters[0], good}, {voters[1], good}, {voters[2], backup}};
+  const auto floor = [&] { return take_census(logs, [](MasterId) { return false; }).last; };
+
+  EXPECT_EQ(floor(), backup.last);
+  logs[voters[2]].voters_ahead.push_back(voters[1]);
+  EXPECT_EQ(floor(), good.last);
+  logs[voters[1]].is_behind = true;
+  EXPECT_EQ(floor(), backup.last);
 }
 
 TEST(RejoinTest, AnswersFromBeforeAChangeDoNotMakeAGroupLost) {

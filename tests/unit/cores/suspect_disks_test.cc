@@ -86,6 +86,24 @@ TEST_F(SuspectDisksTest, OtherMastersAreFollowedUntilEveryVoterIsSuspect) {
   EXPECT_TRUE(follows(4));
 }
 
+TEST_F(SuspectDisksTest, TheFirstRightDiskClearsNoneOfTheOtherBackups) {
+  for (const uint64_t master : {1, 2, 3}) {
+    lacks(master);
+  }
+  for (const uint64_t master : {1, 2}) {
+    links_.on_link_down(LinkId{master});
+    links_.on_link_up(LinkId{master}, {std::to_string(master), std::to_string(master)});
+  }
+  lacks(2);
+  has_all(1);
+
+  EXPECT_TRUE(follows(1));
+  EXPECT_FALSE(follows(2));
+  EXPECT_FALSE(follows(3));
+  has_all(3);
+  EXPECT_TRUE(follows(3));
+}
+
 TEST_F(SuspectDisksTest, OneOldDiskThatIsAShardsOnlyVoterStopsNoOtherMaster) {
   answer(4, {{kIdle, false, 1}});
   answer(1, {{kBusy, true, 1}});

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 #include <ranges>
-#include <set>
 
 #include "base/sabotage.h"
 
@@ -25,6 +24,9 @@ bool SuspectDisks::on_answer(LinkId link, MasterId disk, const std::vector<Stand
   }
   for (const Standing& standing : standings) {
     found->second.standings[standing.group] = standing;
+  }
+  if (!standings.empty() && std::ranges::none_of(standings, &Standing::lacks)) {
+    backups_.erase(disk);
   }
   return judge() || is_new_suspect;
 }
@@ -68,7 +70,8 @@ bool SuspectDisks::judge() {
   };
   bool has_cleared = false;
   for (Link& link : values(links_)) {
-    if (link.is_suspect && !any_standing(link, &SuspectDisks::is_unexplained)) {
+    if (link.is_suspect && !backups_.contains(link.disk) &&
+        !any_standing(link, &SuspectDisks::is_unexplained)) {
       link.is_suspect = false;
       has_cleared = true;
     }
@@ -80,6 +83,11 @@ bool SuspectDisks::judge() {
   const size_t suspects = std::ranges::count_if(values(links_), &Link::is_suspect);
   suspects_all_ = suspects > 1 && 2 * suspects > links_.size() &&
                   std::ranges::any_of(values(links_), shows_loss);
+  for (const Link& link : values(links_)) {
+    if (suspects_all_ && link.is_suspect) {
+      backups_.insert(link.disk);
+    }
+  }
   return has_cleared;
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/control.h"
 
@@ -36,6 +37,8 @@ class SuspectDisks {
   bool judge();
 
   std::map<LinkId, Link> links_;
+  // They were suspect when all were, so they do not just lag. Only their own word clears them.
+  std::set<MasterId> backups_;
   bool suspects_all_ = false;
 };
 
