@@ -22,6 +22,7 @@ of every owner that reaches it. A check-in and its answer have a byte more each.
 **What was not chosen.** The tool also wants every owner heard or named. A master cannot, since a forger would name them all, and an owner that has burnt is never heard again.
 
 **What failed.** At first only the master that was in the middle of a reset overlooked orphaned owners. In the simulator, the empty disks beside it then never obeyed
-an interrupted reset. Now such a master says so, and an owner that hears one is not orphaned.
+an interrupted reset. Now such a master says so, and an owner that hears one is not orphaned. A tester then found that a master which had been formatted by mistake
+said so too. It no longer does: `test_nor_does_it_beside_a_master_that_has_been_formatted_by_mistake`.
 
 **What remains** is [that of bug 49](bug-49-forged-reset.md).

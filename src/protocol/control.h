@@ -52,7 +52,7 @@ struct Affiliation {
   MasterId disk{};                  // The sender's. It is never blank.
   // In answer to sightings, even while the rest is blank: one for each group that it votes in.
   std::vector<Standing> standings;
-  bool is_founding = false;  // It has been reset or formatted, and that is not confirmed yet.
+  bool is_being_reset = false;  // It has obeyed a reset, which is not confirmed yet.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

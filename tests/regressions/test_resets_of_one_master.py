@@ -185,6 +185,23 @@ def test_a_master_that_has_missed_a_reset_obeys_no_forgery_while_the_later_fleet
         assert read(fleet.store, "later") == b"kept"
 
 
+def test_nor_does_it_beside_a_master_that_has_been_formatted_by_mistake(fleet):
+    m1, m2 = fleet.rest
+    fleet.go_on_without_loner()
+    shutil.rmtree(m2.data_dir, ignore_errors=True)
+    fleet.hosts.format("m2", MASTERS, "--shards", 6)
+    with fleet.cut():
+        fleet.bring_loner_back()
+        with m1.paused():
+            fleet.await_refusal(saying="--without-owners o0,o1")
+            m2.restart()
+            for _ in range(6):
+                fleet.forge()
+            m2.kill()
+        time.sleep(2 * TIME_TO_OBEY)
+        assert read(fleet.store, "later") == b"kept"
+
+
 def test_an_empty_disk_obeys_no_forgery_while_the_owners_fleet_is_silent(fleet):
     m1, m2 = fleet.rest
     fleet.go_on_without_loner()

@@ -277,7 +277,7 @@ protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in)
   affiliation.disk = shared_.self;
   affiliation.standings = standings(check_in.sightings);
   if (!context_.fleet.has_secret()) {
-    affiliation.is_founding = !facts.masters.empty();
+    affiliation.is_being_reset = facts.newest != Incarnation{};  // A format numbers no owners.
     return affiliation;
   }
   affiliation.origin = facts.origin;

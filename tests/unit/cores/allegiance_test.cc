@@ -159,7 +159,7 @@ TEST(Allegiance, AnOwnerIsNotOrphanedByAResetThatWasInterrupted) {
   Allegiance allegiance(kConfigured, of(kOurs));
   hear(allegiance, 1, {}, kStart);
   EXPECT_TRUE(allegiance.check_in(LinkId{1}, kStart).is_orphaned);
-  hear(allegiance, 2, {.is_founding = true}, kStart);
+  hear(allegiance, 2, {.is_being_reset = true}, kStart);
   EXPECT_FALSE(allegiance.check_in(LinkId{1}, kStart).is_orphaned);
 }
 

@@ -12,7 +12,7 @@ using protocol::FleetId;
 void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Time now) {
   links_.at(link).disk = affiliation.disk;
   links_.at(link).heard = now;
-  links_.at(link).is_founding = affiliation.is_founding;
+  links_.at(link).is_being_reset = affiliation.is_being_reset;
   if (affiliation.fleet == FleetId{}) {
     return;
   }
@@ -79,7 +79,7 @@ std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const
 bool Allegiance::is_orphaned(Time now) const {
   return has_chosen() && std::ranges::none_of(links_, [&](const auto& entry) {
            const Link& link = entry.second;
-           return (link.said.fleet == own_.fleet || link.is_founding) &&
+           return (link.said.fleet == own_.fleet || link.is_being_reset) &&
                   now - link.heard < kMasterGoneAfter;
          });
 }

@@ -59,7 +59,7 @@ class Allegiance {
     protocol::Affiliation said;
     MasterId disk{};
     Time heard;
-    bool is_founding = false;
+    bool is_being_reset = false;
     // It stays so while the link lasts, since no message may be missed in the middle of a link.
     bool is_at_masters_address = false;
   };
