@@ -28,6 +28,18 @@ def overwrite_one_key(fleet):
         put_eventually(client, KEYS[0], b"old", pin=True)
 
 
+def await_idle_disks(fleet, names):
+    """Until no master has written to its log for a second, though all of them answer."""
+    changed_at = {}
+
+    def are_idle():
+        fleet.await_health()
+        manifests = tuple((fleet.hosts.dir / name / "manifest").read_bytes() for name in names)
+        return time.monotonic() > changed_at.setdefault(manifests, time.monotonic()) + 1
+
+    wait_until(are_idle, "the disks are idle")
+
+
 def start_on_the_backups(fleet, names):
     fleet.cut_power()
     fleet.start(*(f"{name}-backup" for name in names))
@@ -86,6 +98,7 @@ def test_an_owner_does_not_join_backups_that_most_owners_keep_away_from(hosts):
 def test_the_right_disks_can_go_back_one_at_a_time_while_workers_save(hosts):
     fleet = back_up_every_master(hosts, "abc")
     overwrite_one_key(fleet)
+    await_idle_disks(fleet, "abc")  # Or only the other two may have the last put.
     start_on_the_backups(fleet, "abc")
     await_the_verdict(fleet)
 
@@ -144,18 +157,6 @@ def test_owners_follow_the_right_disks_after_the_backups_have_led_in_later_terms
 
     assert any(map(goes_back_to_earlier_terms, range(5)))
     fleet.assert_serves("old")
-
-
-def await_idle_disks(fleet, names):
-    """Until no master has written to its log for a second, though all of them answer."""
-    changed_at = {}
-
-    def are_idle():
-        fleet.await_health()
-        manifests = tuple((fleet.hosts.dir / name / "manifest").read_bytes() for name in names)
-        return time.monotonic() > changed_at.setdefault(manifests, time.monotonic()) + 1
-
-    wait_until(are_idle, "the disks are idle")
 
 
 def save_once_and_let_the_backups_elect(hosts, pauses):
