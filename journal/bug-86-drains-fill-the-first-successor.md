@@ -11,9 +11,12 @@ The tests of [bug 57](bug-57-all-owners-stop-at-once.md) had too few values to s
 **The fix.** A `Repair` says whether the copy is missing. An owner that has never been ready declines a pinned one that is not. Its predecessor's copies therefore
 come first, and they fit, since they did before.
 
-**The test.** `test_owners_that_are_stopped_at_once_come_back_though_no_pool_could_hold_all_pins`.
+A tester of that fix found that a new owner then took no drain at all while some value was beyond repair. So it keeps its room only until no missing copy
+has been ordered from it for ten seconds.
 
-**The cost.** A `Repair` has one more field. While some value cannot be repaired, a new owner takes no pins from a drain.
+**Tests.** `test_owners_that_are_stopped_at_once_come_back_though_no_pool_could_hold_all_pins` and `test_a_new_owner_takes_a_drain_though_some_values_are_beyond_repair`.
+
+**The cost.** A `Repair` has one more field. While some value cannot be repaired, a drain to a new owner starts ten seconds late.
 Such an upgrade may still take a `drain_timeout`, and leaves the first successors crowded until they are [relieved](bug-70-pins-stay-heaped.md).
 
 **Not chosen.** Having each leader order its missing copies first. A shard that had none left would fill the pool while another still had some.

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 import pytest
 
 import poolkv
-from harness import KIB, MIB, Node, payload, put_eventually, read, wait_until
+from harness import KIB, MIB, PATIENCE, Node, payload, put_eventually, read, wait_until
 from hosts import masters_at
 from known_bugs import known_bug, promise
 from network import dropping
@@ -101,3 +101,14 @@ def test_other_hosts_can_put_while_an_owner_with_many_pins_stops(hosts):
             hosts.connect(owners[1]).put("key", payload(0, 4 * MIB))
         except poolkv.Refused as refusal:
             raise AssertionError(refusal) from refusal
+
+
+def test_a_new_owner_takes_a_drain_though_some_values_are_beyond_repair(hosts):
+    hosts.found(MASTERS, "--shards", 6, "--replicas", 1)
+    dead, leaver = start_owners(hosts, range(2))
+    fill(hosts, [dead, leaver], 0.2, pin=True)
+    dead.kill()
+    wait_until(lambda: hosts.status(MASTERS).get("under_replicated"), "the shards miss its values")
+    hosts.start_owner(2, MASTERS, pool_mib=POOL_MIB)
+    done = hosts.tool(MASTERS, "drain", leaver.name, "--timeout", f"{PATIENCE}s")
+    assert done.returncode == 0, done.stderr

@@ -5,12 +5,16 @@ namespace poolkv::owner {
 namespace {
 
 constexpr size_t kMostOrders = 1024;
-constexpr Duration kOrderLifetime = 2s;  // The leader will give the order again, to someone.
+constexpr Duration kOrderLifetime = 2s;    // The leader will give the order again, to someone.
+constexpr Duration kWaitForMissing = 10s;  // Then those that are left may be beyond repair.
 constexpr uint64_t kFetchingBytes = 8 * kMiB;
 
 }  // namespace
 
 void Repairs::on_repair(const protocol::Repair& repair) {
+  if (repair.is_missing || expects_missing_until_ == Time{}) {
+    expects_missing_until_ = context_.now + kWaitForMissing;
+  }
   if (orders_.size() >= kMostOrders) {
     return;
   }
@@ -71,7 +75,8 @@ void Repairs::start(const protocol::Repair& repair) {
 // A new pool is first for the copies that its predecessor took along. Owners that are stopping wait
 // for those, and their own pins would fill it.
 bool Repairs::must_keep_room(const protocol::Repair& repair) const {
-  return repair.record.pinned && !repair.is_missing && links_.shards_never_whole() > 0;
+  return repair.record.pinned && !repair.is_missing && links_.shards_never_whole() > 0 &&
+         context_.now < expects_missing_until_;
 }
 
 // The leader goes by old news, and does not know what the other shards' leaders have ordered.

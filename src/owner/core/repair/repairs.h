@@ -52,6 +52,7 @@ class Repairs {
   std::deque<Order> orders_;
   std::map<WriteId, Offer> under_way_;  // Each is empty until its Adopt is submitted.
   uint64_t fetching_bytes_ = 0;
+  Time expects_missing_until_;
 };
 
 }  // namespace poolkv::owner
