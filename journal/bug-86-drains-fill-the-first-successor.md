@@ -19,4 +19,7 @@ has been ordered from it for ten seconds.
 **The cost.** A `Repair` has one more field. While some value cannot be repaired, a drain to a new owner starts ten seconds late.
 Such an upgrade may still take a `drain_timeout`, and leaves the first successors crowded until they are [relieved](bug-70-pins-stay-heaped.md).
 
+**What is left.** With R = 1 no copy is missing, so a machine that is added fills with a part of each stopping owner's pins, and frees none of them. Nothing is lost.
+To drain only the oldest owner while room is scarce should mend that, and has not been tried. `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` is expected to fail.
+
 **Not chosen.** Having each leader order its missing copies first. A shard that had none left would fill the pool while another still had some.

@@ -20,6 +20,9 @@ again what was dropped, failures included. To the scheduler that is a report tha
   does not count as a failed step.
 - LMCache's connector, whose reports are its own. That is by reading, and no test shows it. The tier was not examined.
 
+A tester of the fix also saw vLLM give wrong tokens from its *own* cache in the first step after a Ctrl-C: 187 answers of 1,795, with no connector at all.
+With poolkv it did so too, but none of 600 replays from the pool was wrong.
+
 **What was considered, and not built.** After a failed step the scheduler could report every load that it still waits for as ended, which would also mend lost orders. But
 an overlapping step may already carry the true report, and vLLM stops at a second. And a Ctrl-C can come between the start of a load's thread and the worker's note of it,
 so that the pages would be given away under that thread. Either is worse than the stall.

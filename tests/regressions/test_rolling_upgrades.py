@@ -26,6 +26,7 @@ from harness import (
     wait_until,
 )
 from hosts import masters_at
+from known_bugs import known_bug, promise
 from network import dropping, throttled
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -250,6 +251,21 @@ def test_owners_that_are_stopped_at_once_come_back_though_no_pool_could_hold_all
     replace_as_they_end(owners)
     wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
     assert not lost(hosts, owners[0], values)
+
+
+@known_bug(86, by_a_race=True)
+def test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once(hosts):
+    owners = start_fleet(hosts, owners=4, replicas=1)
+    pin_values(hosts, owners, count=460, size=256 * KIB)
+    stop_together(owners)
+    wait_until(lambda: all(map(has_decided, owners)), "all have decided")
+    hosts.start_owner(4, MASTERS)
+    try:
+        with promise():
+            wait_until(lambda: not all(each.is_running() for each in owners), "one goes", 15)
+    finally:
+        for owner in owners:
+            owner.kill()
 
 
 def test_all_owners_may_be_stopped_at_once_while_the_masters_are_away(hosts):
