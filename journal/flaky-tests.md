@@ -9,6 +9,6 @@ Each was traced to its cause. None was cured by a longer limit.
 | Any test that had killed a node | 1 of 100 | At the end, the harness waited once more for the number of that process, which by then another one had. | It waits once. |
 | `test_a_lost_fleet_ignores_an_absurd_reset_and_obeys_a_sound_one` | 2 of 2 under ThreadSanitizer | It connected just after the reset. An owner then starts afresh, and has no socket for a moment. | It connects before. A test in test_recovery.py had the same gap, and waits until that owner is ready. |
 | Tests that connect just after an owner's restart, or a reset | 2 of 7, in one of them | The owner had no socket yet. | The harness waits for the socket, and for nothing else. |
-| `test_the_right_disks_can_go_back_one_at_a_time_while_workers_save` | 5 of 150 | It cut the power right after a put, and demanded that the first right disk have that put. Two disks of three are enough for a commit. Each time, the second disk ended the stop. | It waits until all three disks are idle before the cut. |
+| `test_the_right_disks_can_go_back_one_at_a_time_while_workers_save` | 5 of 150 | It cut the power right after a put, and demanded that the first right disk have that put. Two disks of three are enough for a commit. Each time, the second disk ended the stop. | It waits until all three disks are idle before the cut. A second test has a first disk that lags. |
 | The simulator without `abstain-below-floor` | Always, at some commits | Every change shifts what the seeds do, and 5,000 of them seldom reached that rule or `fresh-quorum`. | Unit tests catch both switches. |
 | Fault scenarios on a machine with ten times more work than cores | 8 and 10 of 113 | Their masters stood still for 0.2 to 0.4 s, several times a second, and so kept no lease. With cores, all 113 passed. | None: they need a machine of their own. See [bug 43](bug-43-groups-go-round.md). |

@@ -226,3 +226,23 @@ def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(h
     # If the right disk had the later term, as it may on a busy machine, it has mended the others.
     problems = fleet.problems()
     assert not (saved and "master b lacks" in problems and "master c lacks" in problems)
+
+
+def test_the_right_disks_can_go_back_one_at_a_time_though_the_first_lacks_the_last_put(hosts):
+    fleet = back_up_every_master(hosts, "abc")
+    fleet.kill("a")
+    for client in (fleet.writer, fleet.reader):
+        put_eventually(client, OTHER_KEYS[0], b"new", pin=True)
+    start_on_the_backups(fleet, "abc")
+    await_the_verdict(fleet)
+
+    with fleet.saving("old"):
+        fleet.kill("a-backup")
+        fleet.start("a")
+        assert fleet.tool("wait", "--timeout", "3s").returncode != 0
+        for name in "bc":
+            fleet.kill(f"{name}-backup")
+            fleet.start(name)
+            fleet.await_health()
+
+    assert_nothing_is_lost(fleet)
