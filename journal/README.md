@@ -30,3 +30,4 @@ ones break. [The unreleased work](unreleased-work.md) tells what became of a lin
 | Load and links | [29: floods wedge an owner](bug-29-floods-wedge-an-owner.md), [31: an owner misses a moved master](bug-31-owner-misses-a-moved-master.md), [32: a handshake without a deadline](bug-32-handshake-without-a-deadline.md), [39: small values](bug-39-small-values.md), [43: groups go round](bug-43-groups-go-round.md) (**partly open**), [79: an heir without a quorum](bug-79-heir-without-a-quorum.md), [80: a leader that cannot commit](bug-80-leader-that-cannot-commit.md), [88: a failed handover is repeated](bug-88-failed-handover-repeated.md), [89: a removal past a cut](bug-89-removal-past-a-cut.md) (**open**), [a burst of tiny pulls](bug-burst-of-tiny-pulls.md), [a lap overruns within a frame](bug-lap-overruns-within-a-frame.md), [a passing failure of DNS](bug-advertise-and-dns.md), [68: repairs ignore room](bug-68-repairs-ignore-room.md), [70: pins stay heaped](bug-70-pins-stay-heaped.md) (**partly open**), [86: drains fill the first successor](bug-86-drains-fill-the-first-successor.md) (**partly open**) |
 | False reports | [42: `events` goes deaf](bug-42-events-go-deaf.md), [45: refused puts counted as saved](bug-45-refused-puts-counted-as-saved.md), [copies counted as values](bug-copies-counted-as-values.md), [an order that worked reports a failure](bug-order-reports-failure.md), [the tool believes a stray master](bug-tool-believes-a-stray-master.md), [SGLang's clear](bug-sglang-clear.md), [the simulator's late drain](bug-late-drain-in-the-simulator.md), [74: drain ends unnoticed](bug-74-drain-ends-unnoticed.md), [75: latest events lack the root](bug-75-latest-events-lack-the-root.md), [77: reset stops halfway](bug-77-reset-stops-halfway.md) |
 | Security | [46: a planted folder](bug-46-planted-folder.md), [47: handshakes on the consensus thread](bug-47-handshakes-on-the-consensus-thread.md), [48: strangers fail probes](bug-48-strangers-fail-probes.md), [49: a forged reset](bug-49-forged-reset.md) (**partly open**), [82: a forged reset after a missed one](bug-82-forged-reset-after-a-missed-one.md), [50: a locked data folder](bug-50-locked-data-folder.md), [51: colliding digests](bug-51-colliding-digests.md), [52: a lingering socket](bug-52-lingering-socket.md), [53: mailboxes](bug-53-mailboxes.md), [54: any certificate read the status](bug-54-any-certificate-read-the-status.md), [a heartbeat for a newcomer](bug-heartbeat-for-a-newcomer.md), [78: encryption cannot be rolled](bug-78-encryption-cannot-be-rolled.md) |
+| Not traced yet | [90: a shard stays leaderless](bug-90-shard-stays-leaderless.md) (**open**), [91: no catching up during a replacement](bug-91-no-catching-up-during-a-replacement.md) (**open**), [92: objection to a sound master](bug-92-objection-to-a-sound-master.md) (**open**) |
