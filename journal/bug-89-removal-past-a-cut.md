@@ -1,15 +1,17 @@
-# Bug 89: a running master with a dead link is never done leaving (open)
+# Bug 89: a running master with a dead link was never done leaving
 
 **Found by** a tester of the fixes of bugs 79 and 80, with four and seven masters under random cuts.
 
-**How it shows.** The link between two masters stays down, and one of them is removed. `poolkv remove-master` says for ever that it "has replicas of" some shards, and the status
-says that its disk is from before a change of members. The fleet serves, and nothing is lost.
+**How it showed.** The link between two masters stayed down, and one of them was removed. `poolkv remove-master` said for ever that it "has replicas of" some shards.
+The fleet served, and nothing was lost.
 
-**Cause,** from reading the code. Its votes are gone, but only a group's leader dismisses a replica, and no group is lent for the sake of a master that is no longer a member.
-The tool waits for the replicas of a master that runs.
+**The cause.** Its votes were gone, but only a group's leader dismisses a replica, and the tool waited for all the replicas of a master that runs.
 
-**The way on.** That message comes only once the master has no vote left. Stop it, and give the command again.
+**The fix.** Nothing depends on a replica once every group's leader has it on a quorum's disks that it has no vote, and the tool has never waited for those of a master
+that is down. It now gives a running one 5 s more to be dismissed, and then goes on. No answer and no value rests on that time.
 
-**Why it is open.** There was no time to try a fix. A follower could dismiss the replica, but that deletes a log on the word of a master that may be out of date, and needs more care than we could give it.
+**The test.** `test_a_master_with_a_dead_link_can_be_removed_while_it_runs`, in test_partial_cuts.py.
 
-**Test.** `test_a_master_with_a_dead_link_can_be_removed_while_it_runs`, in test_partial_cuts.py, is expected to fail.
+**The cost.** Such a master keeps those replicas on its disk, as a dead one does. If it is added again, it catches up or is dismissed.
+
+**Not chosen.** Letting a follower dismiss the replica. That deletes a log on the word of a master that may be out of date, only to tidy a disk that is about to be thrown away.

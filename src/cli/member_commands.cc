@@ -15,6 +15,8 @@ using protocol::Action;
 constexpr Duration kOrderPatience = 10s;
 constexpr Duration kFencePatience = 30s;
 constexpr Duration kMovePatience = 10min;
+// A leader that reaches a former member has dismissed its replica well within this.
+constexpr Duration kDismissalPatience = 5s;
 constexpr Duration kPollInterval = 100ms;
 
 // What a change is still waiting for, in words. Empty once it is done, and an error if it
@@ -55,17 +57,24 @@ std::string leases_left(const admin::FleetStatus& status, const std::string& nam
   return std::ranges::any_of(status.owners, may_serve) ? "its serving leases have yet to end" : "";
 }
 
-std::string replicas_left(const admin::FleetStatus& status, const std::string& name) {
-  for (const admin::MasterSummary& master : status.masters) {
-    if (master.info.name == name && master.votes > 0) {
-      return fmt::format("it has a vote in {} groups, until its successors there have caught up",
-                         master.votes);
-    }
-    if (master.info.name == name && (master.replicas > 0 || master.leads_root)) {
-      return fmt::format("it has replicas of {} shards", master.replicas);
-    }
+// Nothing depends on a replica without a vote. Only its group's leader can dismiss it, and that one
+// may be out of its reach for good.
+std::string replicas_left(std::optional<Time>& voteless_since, const admin::FleetStatus& status,
+                          const std::string& name) {
+  const auto master = std::ranges::find_if(
+      status.masters, [&](const admin::MasterSummary& any) { return any.info.name == name; });
+  if (master == status.masters.end()) {
+    return "";
   }
-  return "";
+  if (master->votes > 0 || master->leads_root) {
+    voteless_since.reset();
+    return fmt::format("it has a vote in {} groups, until its successors there have caught up",
+                       std::max(master->votes, 1U));
+  }
+  voteless_since = voteless_since.value_or(Clock::now());
+  return master->replicas > 0 && Clock::now() < *voteless_since + kDismissalPatience
+             ? fmt::format("it has replicas of {} shards", master->replicas)
+             : "";
 }
 
 Result<> order_and_wait(const admin::Access& access, const protocol::Order& order,
@@ -141,7 +150,9 @@ int remove_master(Flags& flags, const Arguments& arguments) {
   flags.add("NAME", order.name, "the master").required();
   flags.add("--timeout", patience, "how long to wait for its last replica to move");
   return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    const Result<> moved = order_and_wait(access, order, replicas_left, patience);
+    std::optional<Time> voteless_since;
+    const Obstacle obstacle = std::bind_front(replicas_left, std::ref(voteless_since));
+    const Result<> moved = order_and_wait(access, order, obstacle, patience);
     order.action = Action::kForgetMaster;
     return tell_if_done(moved ? admin::give_order(access, order, kOrderPatience) : moved,
                         order.name);

@@ -6,7 +6,6 @@ import time
 import poolkv
 from harness import Node, put_eventually, read, wait_until
 from hosts import Masters, masters_at
-from known_bugs import known_bug, promise
 from network import between, dropping
 
 KEYS = [f"key {number}" for number in range(300)]
@@ -75,13 +74,12 @@ def test_a_leader_whose_quorum_needs_a_full_disk_gives_way(hosts):
         assert_the_fleet_outlasts_a_restart_of(owners[2], store)
 
 
-@known_bug(89, by_a_race=True)  # It shows only while `far` leads one of the leaver's shards.
 def test_a_master_with_a_dead_link_can_be_removed_while_it_runs(hosts):
     listed = masters_at("m0", "m1", "m2", "m3")
     masters = hosts.found(listed, "--shards", 12)
     start_owners(hosts, listed)
     *_, leaver, far = roots_leader_first(masters)
 
-    with cutting_off(leaver, [far]), promise():
+    with cutting_off(leaver, [far]):
         removal = hosts.tool(listed, "remove-master", leaver.name, "--timeout", "15s")
         assert removal.returncode == 0, removal.stderr
