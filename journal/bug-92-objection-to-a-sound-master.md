@@ -1,10 +1,11 @@
-# Bug 92: a simulated owner objects to a sound master
+# Bug 92: a former master said that owners had seen what it lacks
 
 **Found by** the simulator, in one of 8,000 fresh seeds at 6f9748f.
 
-**Open.** The cause has not been traced, and no fix has been tried. It may lie in the simulator's own check. No answer was wrong.
+**How it showed.** In seed 320007500 a master had just been removed, and its status named an owner as having seen what it lacks. That is how a restored backup shows.
 
-**How it shows.** `poolkv-sim --seed 320007500 --verbose`. Just after the healing, with one link between masters left cut, a master's status named an
-owner as having seen what it lacks. On real processes too, testers saw the status say that of a master that only lagged.
+**The cause.** A leader sends a former member nothing, and dismisses it only when it asks, some seconds later. Meanwhile the replica had no leader and lacked newer entries, which passed for a group that has stopped.
 
-**The test.** `test_no_simulated_owner_objects_to_a_sound_master`.
+**The fix.** Only a voter's replica counts as stopped. `poolkv status` still says of a voter that is cut off that it lacks writes which owners have seen, as it does. It names those owners only while some group has no leader.
+
+**The test.** That seed, in test_simulated_seeds.py. The fix costs nothing.

@@ -572,7 +572,9 @@ void Node::add_what_stops_groups(NodeStatus& status, Time now) const {
       add_silent(rejoin.dispensable(connected), status.to_give_up);
     }
   }
-  if (const auto root = context_.placements.find(kRootGroup); root != context_.placements.end()) {
+  // A master that the root has dismissed hears of no later change, so its list means nothing.
+  if (const auto root = context_.placements.find(kRootGroup);
+      root != context_.placements.end() && find(kRootGroup)) {
     add_silent(root->second.voters, status.unheard);
     add_silent(root->second.observers, status.unheard);
   }

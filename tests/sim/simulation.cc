@@ -1,5 +1,7 @@
 #include "sim/simulation.h"
 
+#include <fmt/format.h>
+
 #include "consensus/recovery/format.h"
 #include "master/core/membership/bootstrap.h"
 
@@ -30,6 +32,19 @@ bool is_in_place(const MasterProcess* master) {
   const protocol::MasterStatus status = master->status();
   return std::ranges::all_of(status.groups, [&](const protocol::ReplicaStatus& replica) {
     return std::ranges::is_permutation(replica.voters, status.shard_map.at(raw(replica.group)));
+  });
+}
+
+// Such a group has no master to spare, though all that run have caught up.
+bool counts_on_a_lost_disk(const std::vector<MasterProcess*>& members) {
+  const auto is_lost = [&](MasterId disk) {
+    return std::ranges::count(members, disk, &MasterProcess::id) == 0;
+  };
+  const auto counts_on_one = [&](const protocol::ReplicaStatus& replica) {
+    return replica.has_leader && std::ranges::any_of(replica.voters, is_lost);
+  };
+  return std::ranges::any_of(members, [&](const MasterProcess* master) {
+    return std::ranges::any_of(master->status().groups, counts_on_one);
   });
 }
 
@@ -316,7 +331,34 @@ std::string Simulation::what_has_leaked() {
 
 void Simulation::await(const std::function<std::string()>& what_is_wrong) {
   if (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
+    log_the_masters();
     world_.require(false, "long after healing, " + what_is_wrong());
+  }
+}
+
+void Simulation::log_the_masters() const {
+  const auto list = [](const std::vector<MasterId>& disks) {
+    std::string text;
+    for (const MasterId disk : disks) {
+      text += fmt::format(" {:x}", raw(disk));
+    }
+    return "[" + text + " ]";
+  };
+  for (const MasterProcess* master : cluster_.master_hosts()) {
+    if (!master->is_running()) {
+      continue;
+    }
+    const consensus::NodeStatus node = master->node_status();
+    world_.log(fmt::format("{} is {:x}, awaits {}, and asks to give up {}", master->name(),
+                           raw(master->id()), list(node.awaited), list(node.to_give_up)));
+    for (const protocol::ReplicaStatus& replica : master->status().groups) {
+      world_.log(fmt::format("  group {}: {}, term {}, applied {} of {}, voters {} and then {}{}{}",
+                             raw(replica.group), replica.has_leader ? "led" : "stopped",
+                             raw(replica.term), raw(replica.applied.index), raw(replica.last.index),
+                             list(replica.voters), list(replica.next_voters),
+                             replica.is_outdated ? ", outdated" : "",
+                             replica.is_behind ? ", behind" : ""));
+    }
   }
 }
 
@@ -379,6 +421,7 @@ std::vector<MasterProcess*> Simulation::members() const {
 // Every group keeps its majority, so an owner must be able to join, and its values be repaired.
 void Simulation::repair_with_two_masters_apart() {
   const std::vector<MasterProcess*> members = this->members();
+  await([&] { return counts_on_a_lost_disk(members) ? "a lost disk still has a vote" : ""; });
   const size_t one = world_.random.below(members.size());
   const size_t other = (one + 1 + world_.random.below(members.size() - 1)) % members.size();
   cut_link(*members[one], *members[other]);

@@ -34,6 +34,7 @@ class Simulation {
   std::string what_is_unhealed();
   std::string what_has_leaked();
   void await(const std::function<std::string()>& what_is_wrong);
+  void log_the_masters() const;
   void await_success(Worker& worker, const std::string& call);
   void serve_without_a_master();
   void end_late_drains();

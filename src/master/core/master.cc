@@ -183,7 +183,9 @@ protocol::MasterStatus Master::status(Time now) const {
   }
   std::set<std::string> objectors;
   for (const auto& [group, has_leader, log] : context_.groups.replicas(now)) {
-    const bool has_stopped = !has_leader && log.is_intact && (log.is_outdated || log.is_behind);
+    // A former member is left behind on purpose.
+    const bool has_stopped = !has_leader && log.is_intact && (log.is_outdated || log.is_behind) &&
+                             consensus::contains(log.voters, shared_.self);
     if (has_stopped || context_.groups.is_sure_leader(group, now)) {
       context_.owners.add_objectors(
           group, std::bind_front(&consensus::Groups::bears_out, &context_.groups, group),

@@ -175,6 +175,21 @@ TEST_F(MembersTest, AnEmptyDiskAtAVotersAddressDoesNotGiveThatVoterUp) {
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
 }
 
+TEST_F(MembersTest, AMasterThatTheRootHasDismissedGivesNoAdviceFromItsOldList) {
+  const std::vector<MasterId> others{fleet_->id_of(0), fleet_->id_of(1), fleet_->id_of(2)};
+  for (int master = 0; master < 3; ++master) {
+    machine(master).node->place(kRootGroup, {others});
+  }
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->replicas(3).size() == 1; }));
+  fleet_->run(1s);
+  fleet_->crash(2);
+  fleet_->crash(3);
+  fleet_->start(3);
+  machine(3).node->place(kRootGroup, {others, {vacant_id("one that has come since")}});
+  fleet_->run(5s);
+  EXPECT_THAT(fleet_->status(3).to_give_up, ElementsAre(fleet_->id_of(2)));
+}
+
 TEST_F(MembersTest, NoVoterIsGivenUpWithoutHearingEveryMasterThatTheOperatorHeard) {
   fleet_->crash(2);
   const MemoryDisk backup = machine(2).disk;
