@@ -23,6 +23,6 @@ of every owner that reaches it. A check-in and its answer have a byte more each.
 
 **What failed.** At first only the master that was in the middle of a reset overlooked orphaned owners. In the simulator, the empty disks beside it then never obeyed
 an interrupted reset. Now such a master says so, and an owner that hears one is not orphaned. A tester then found that a master which had been formatted by mistake
-said so too. It no longer does: `test_nor_does_it_beside_a_master_that_has_been_formatted_by_mistake`.
+said so too. It no longer does: `test_a_master_that_has_missed_a_reset_obeys_no_forgery_beside_one_formatted_by_mistake`.
 
 **What remains** is [that of bug 49](bug-49-forged-reset.md).

@@ -1,6 +1,6 @@
 # Tests that failed now and then
 
-Each was traced to its cause. None was cured by a longer limit.
+Each was traced to its cause. None was cured by a longer limit, except Chaos's wait for a master that is held down.
 
 | Test | How often | The cause | The cure |
 |---|---|---|---|
@@ -12,3 +12,20 @@ Each was traced to its cause. None was cured by a longer limit.
 | `test_the_right_disks_can_go_back_one_at_a_time_while_workers_save` | 5 of 150 | It cut the power right after a put, and demanded that the first right disk have that put. Two disks of three are enough for a commit. Each time, the second disk ended the stop. | It waits until all three disks are idle before the cut. A second test has a first disk that lags. |
 | The simulator without `abstain-below-floor` | Always, at some commits | Every change shifts what the seeds do, and 5,000 of them seldom reached that rule or `fresh-quorum`. | Unit tests catch both switches. |
 | Fault scenarios on a machine with ten times more work than cores | 8 and 10 of 113 | Their masters stood still for 0.2 to 0.4 s, several times a second, and so kept no lease. With cores, all 113 passed. | None: they need a machine of their own. See [bug 43](bug-43-groups-go-round.md). |
+
+## Those that the audit of 3b8f549 named
+
+| Test | The cause | The cure |
+|---|---|---|
+| `test_owners_take_nothing_from_the_leaders_of_another_fleet` | The system | [Bug 1](bug-01-owner-joins-a-stray-fleet.md) |
+| `test_a_master_that_is_well_can_be_replaced`, and *operator-storm* | The system | [An order takes effect once, and says so.](bug-order-reports-failure.md) |
+| *calls-storm* | The system | [Bug 32](bug-32-handshake-without-a-deadline.md) |
+| The simulator's `--overload` | The system | [A lap is cut short within a frame.](bug-lap-overruns-within-a-frame.md) |
+| Chaos, seed 7770901 | The system | [Bug 14](bug-14-removed-voter-counts.md) |
+| Chaos, 10 other seeds of 9,600 | It waited 30 s for a leader that was held down for 80, by design. | Every group must still be in place, with a leader, within 30 s. Only its return to its first voter may take the longest hold-down besides. |
+| `test_leases_that_fill_a_pool_refuse_puts_until_they_end` | A value was evicted before its get. | It puts that value again. |
+| `twin_of`, in test_recovery.py | `free_port()` gave one port twice. | A port stays claimed for as long as the process that got it runs. |
+| `test_a_failed_pull_has_the_source_recheck_its_copy` | The pull from the bad holder was withdrawn before it failed. | The good holder is paused meanwhile. |
+| `test_alerts_and_dashboard_use_metrics_that_promtool_accepts` | A master that leads nothing lacks some metrics. | It waits until that master leads. |
+| The simulator's seed 2950 | The check | [A late drain is ended first.](bug-late-drain-in-the-simulator.md) |
+| The rolling restart, `test_masters_are_added_replaced_and_removed`, and *refounding* | Five runnable threads for each core | None: they need their cores. See [bug 43](bug-43-groups-go-round.md). |

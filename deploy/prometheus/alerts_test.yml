@@ -120,3 +120,93 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: "Copies on a have been damaged, or are missing."}
+  - name: Each of the other alerts is silent at first, and fires once its trouble has lasted
+    interval: 1m
+    input_series:
+      - {series: 'poolkv_master_groups_lost', values: 0x4 3x25}
+      - {series: 'up{job="poolkv", instance="a"}', values: 1 0 1x3 0x24}
+      - {series: 'poolkv_ready{instance="a"}', values: 0 0 1x3 0x24}
+      - {series: 'poolkv_master_disk_stalled{instance="a"}', values: 0 1 0x3 1x24}
+      - {series: 'poolkv_master_owners{state="silent"}', values: 1x2 0x2 2x24}
+      - {series: 'poolkv_master_owners{state="live"}', values: 9x30}
+      - {series: 'poolkv_master_under_replicated', values: 9x2 0x2 68x24}
+      - {series: 'poolkv_owner_pinned_bytes{instance="a"}', values: 70x5 90x24}
+      - {series: 'poolkv_owner_pool_bytes{instance="a"}', values: 100x30}
+      - {series: 'poolkv_owner_oldest_lease_seconds{instance="a"}', values: 0+60x30}
+      - {series: 'poolkv_owner_pulls_total{result="corrupt", instance="a"}', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: PoolkvShardsLost}
+      - eval_time: 20m
+        alertname: PoolkvShardsLost
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Some shards have stopped, because most of their masters have empty disks.
+      - {eval_time: 1m, alertname: PoolkvNodeDown}
+      - eval_time: 20m
+        alertname: PoolkvNodeDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: poolkv, instance: a}
+            exp_annotations:
+              summary: a does not answer.
+      - {eval_time: 1m, alertname: PoolkvNodeNotReady}
+      - eval_time: 20m
+        alertname: PoolkvNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: a runs, but is not ready.
+      - {eval_time: 1m, alertname: PoolkvMasterDiskStalled}
+      - eval_time: 20m
+        alertname: PoolkvMasterDiskStalled
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations:
+              summary: The disk of a is full or does not respond.
+      - {eval_time: 1m, alertname: PoolkvOwnersSilent}
+      - eval_time: 20m
+        alertname: PoolkvOwnersSilent
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The masters do not hear from 2 owners.
+      - {eval_time: 1m, alertname: PoolkvUnderReplicated}
+      - eval_time: 20m
+        alertname: PoolkvUnderReplicated
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: 68 values are short of copies, and repair has not made them good.
+      - {eval_time: 1m, alertname: PoolkvPoolMostlyPinned}
+      - eval_time: 20m
+        alertname: PoolkvPoolMostlyPinned
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: Little of the pool of a can be evicted.
+      - {eval_time: 1m, alertname: PoolkvOldReadLease}
+      - eval_time: 20m
+        alertname: PoolkvOldReadLease
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: A worker of a has held a view for over ten minutes.
+      - {eval_time: 1m, alertname: PoolkvCorruptTransfers}
+      - eval_time: 20m
+        alertname: PoolkvCorruptTransfers
+        exp_alerts:
+          - exp_labels: {severity: ticket, result: corrupt, instance: a}
+            exp_annotations:
+              summary: a was sent bytes that failed their checksum.
+  - name: The certificates end on day 30 and one hour
+    interval: 1m
+    input_series:
+      - {series: poolkv_credentials_expiry_timestamp_seconds, values: 2595600x150}
+    alert_rule_test:
+      - {eval_time: 90m, alertname: PoolkvCredentialsExpiring}
+      - eval_time: 130m
+        alertname: PoolkvCredentialsExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The fleet's certificates end within 30 days.

@@ -116,8 +116,9 @@ def test_leases_that_fill_a_pool_refuse_puts_until_they_end(start_cluster):
     readers = [cluster.connect(0) for _ in range(8)]
     views = []
     with pytest.raises(poolkv.Refused, match="full"):
-        while len(views) <= 32:
+        for _ in range(100):
             number = len(views)
+            assert number <= 32, "the leases take more than the pool"
             writer.put(f"{number}", block(number, MIB), timeout=PATIENCE)
             # In a pool that is all but full of leases, a new value may be evicted at once.
             if (view := readers[number % 8].get(f"{number}", timeout=PATIENCE)) is not None:

@@ -49,7 +49,10 @@ def test_alerts_and_dashboard_use_metrics_that_promtool_accepts(cluster):
     served = set(re.findall(r"^poolkv_\w+", "".join(pages), re.MULTILINE))
     assert set(re.findall(r"poolkv_\w+", alerts + dashboard)) <= served
     runbook = (ROOT / "docs/operations.md").read_text()
-    assert all(name in runbook for name in re.findall(r"alert: (\w+)", alerts))
+    names = re.findall(r"alert: (\w+)", alerts)
+    assert all(name in runbook for name in names)
+    cases = (ROOT / "deploy/prometheus/alerts_test.yml").read_text()
+    assert set(re.findall(r"alertname: (\w+)\s+exp_alerts", cases)) == set(names)
 
 
 def test_every_panel_of_the_dashboard_gets_figures_from_prometheus(cluster, store, key, tmp_path):

@@ -81,3 +81,19 @@ def test_an_owner_that_has_no_link_during_a_reset_follows_the_one_master_that_is
 
     put_eventually(store, "fresh", b"value")
     assert read(store, "key") is None
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [("--replicas", 3), ("--shards", 5), ("--shard-replicas", 3), ("--max-value", "1MiB")],
+)
+def test_a_founder_with_other_settings_is_refused_and_named(hosts, setting):
+    for name in OURS:
+        hosts.format(name, OURS, *(setting if name == "m2" else ()))
+    *alike, odd = [hosts.start_master(name, OURS) for name in OURS]
+
+    def is_named():
+        return any("m2 is of another fleet" in master.log() for master in alike)
+
+    wait_until(is_named, "the others refuse it")
+    assert not odd.is_ready()

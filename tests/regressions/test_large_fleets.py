@@ -1,6 +1,7 @@
 """Any minority of the masters may fail, however many there are."""
 
 import shutil
+import time
 
 import pytest
 
@@ -9,6 +10,7 @@ from hosts import masters_at
 
 SEVEN = masters_at(*"abcdefg")
 KEYS = [f"key/{number}" for number in range(48)]
+BEYOND_GIVING_WAY = 5  # Seconds. A leader that cannot hear the root hands over sooner, if it can.
 
 
 @pytest.mark.parametrize("founders", [7, 3])
@@ -44,3 +46,32 @@ def test_shards_that_a_minority_could_end_are_refused_unless_that_is_accepted(ho
     said = complaint("poolkv-master", "--format", "--shard-replicas", 5, *flags)
     assert "at least 7" in said and "--accept-loss-by-a-minority" in said
     hosts.format("a", SEVEN, "--shard-replicas", 5, "--accept-loss-by-a-minority")
+
+
+def test_shards_that_keep_their_majority_serve_while_the_root_has_no_leader(hosts):
+    few_voters = ("--shard-replicas", 3, "--accept-loss-by-a-minority")
+    masters = hosts.found(SEVEN, "--shards", 14, *few_voters)
+    owners = [hosts.start_owner(host, SEVEN, pool_mib=16) for host in range(3)]
+    for owner in owners:
+        hosts.await_health(SEVEN, owner.name)
+    writer, reader = map(hosts.connect, owners[:2])
+    keys, saved = [f"key {number}" for number in range(300)], set()
+    for key in keys:
+        put_eventually(writer, key, b"old", pin=True)
+
+    def are_many_saved():
+        errors = writer.put_many(keys, [b"new"] * len(keys), pin=True, timeout=2)
+        saved.update(key for key, error in zip(keys, errors, strict=True) if not error)
+        return len(saved) > len(keys) / 3  # Eight shards of the fourteen are left.
+
+    for master in masters[:3]:  # Most of the root's five voters.
+        master.kill()
+    time.sleep(BEYOND_GIVING_WAY)
+    wait_until(are_many_saved, "the shards that are left take puts")
+    assert {read(reader, key) for key in saved} == {b"new"}
+    assert "the root group has no leader" in str(hosts.status(SEVEN)["problems"])
+
+    for master in masters[:3]:
+        master.restart()
+    hosts.await_health(SEVEN)
+    assert {read(reader, key) for key in keys} <= {b"old", b"new"}

@@ -185,7 +185,7 @@ def test_a_master_that_has_missed_a_reset_obeys_no_forgery_while_the_later_fleet
         assert read(fleet.store, "later") == b"kept"
 
 
-def test_nor_does_it_beside_a_master_that_has_been_formatted_by_mistake(fleet):
+def test_a_master_that_has_missed_a_reset_obeys_no_forgery_beside_one_formatted_by_mistake(fleet):
     m1, m2 = fleet.rest
     fleet.go_on_without_loner()
     shutil.rmtree(m2.data_dir, ignore_errors=True)

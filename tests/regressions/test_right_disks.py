@@ -208,6 +208,10 @@ def test_two_right_disks_go_on_though_the_third_is_a_backup_with_later_terms(hos
 
 
 def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(hosts):
+    def are_both_others_suspect():
+        problems = fleet.problems()
+        return "master b lacks" in problems and "master c lacks" in problems
+
     fleet = back_up_every_master(hosts, "abc")
     overwrite_one_key(fleet)
     with fleet.owners[0].paused(), fleet.owners[1].paused():
@@ -215,6 +219,7 @@ def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(h
         for name in "abc":
             wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
     wait_until(lambda: fleet.problems().count(": o0, o1") >= 3, "every master hears both owners")
+    wait_until(are_both_others_suspect, "the status names each backup")
     assert saved_others(fleet.writer) == []
     fleet.kill("a-backup")
     fleet.start("a")
@@ -224,8 +229,7 @@ def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(h
     saved = [key for client in (fleet.writer, fleet.reader) for key in saved_others(client)]
 
     # If the right disk had the later term, as it may on a busy machine, it has mended the others.
-    problems = fleet.problems()
-    assert not (saved and "master b lacks" in problems and "master c lacks" in problems)
+    assert not (saved and are_both_others_suspect())
 
 
 def test_the_right_disks_can_go_back_one_at_a_time_though_the_first_lacks_the_last_put(hosts):

@@ -259,8 +259,11 @@ def test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once(ho
     pin_values(hosts, owners, count=460, size=256 * KIB)
     stop_together(owners)
     wait_until(lambda: all(map(has_decided, owners)), "all have decided")
-    hosts.start_owner(4, MASTERS)
+    newcomer = hosts.start_owner(4, MASTERS)
     try:
+        assert all(owner.is_running() for owner in owners)
+        wait_until(lambda: times_joined(newcomer), "the new owner has joined")
+        wait_until(lambda: metric(newcomer, "pinned_bytes") > 16 * MIB, "it takes pins")
         with promise():
             wait_until(lambda: not all(each.is_running() for each in owners), "one goes", 15)
     finally:

@@ -350,5 +350,19 @@ TEST_F(FileDiskTest, AFolderBelongsToOneProcessAndOneMaster) {
   EXPECT_THAT(open("m1").error().message, HasSubstr("belongs to the master 'm0'"));
 }
 
+TEST_F(FileDiskTest, AnotherFormatIsRefusedWithBothVersionsAndLeftAsItIs) {
+  ASSERT_TRUE(save({"kept"}));
+  disk_.reset();
+  fs::copy(folder_ / "label", folder_ / "own");
+  ASSERT_TRUE(replace_file(folder_ / "label", encode(uint32_t{99})));
+
+  EXPECT_THAT(open("m0").error().message,
+              testing::ContainsRegex("has format 99, .* only format [0-9]+"));
+
+  fs::rename(folder_ / "own", folder_ / "label");
+  reopen();
+  EXPECT_EQ(read_snapshot(), Texts{"kept"});
+}
+
 }  // namespace
 }  // namespace poolkv::consensus

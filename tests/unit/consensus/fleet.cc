@@ -193,9 +193,13 @@ void Fleet::recover_if_asked() {
   if (!std::ranges::all_of(machines_, runs)) {
     return;
   }
+  const auto is_gone = [&](MasterId disk) {
+    return std::ranges::count(machines_, disk, &Machine::id) == 0;
+  };
   for (int master = 0; master < size(); ++master) {
-    if (const std::vector<MasterId> gone = status(master).to_give_up; !gone.empty()) {
-      return recover_without(gone);
+    const std::vector<MasterId> disks = status(master).to_give_up;
+    if (!disks.empty() && std::ranges::all_of(disks, is_gone)) {
+      return recover_without(disks);
     }
   }
 }

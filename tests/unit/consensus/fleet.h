@@ -55,7 +55,7 @@ class Fleet {
 
   // As the tool does, which hears every master that runs.
   void recover_without(const std::vector<MasterId>& gone);
-  // If a master's log asks for that order, and every master runs.
+  // If a master's log asks for that order, every master runs, and none has a disk that it names.
   void recover_if_asked();
 
   void set_writing(bool writing) { is_writing_ = writing; }

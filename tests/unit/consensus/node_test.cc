@@ -642,6 +642,9 @@ TEST_F(NodeTest, AnOrderToRecoverThatIsFromAnEarlierIncidentIsIgnored) {
     machine(master).node->recover_without(seen[master], {.gone = {fleet_->id_of(2)}});
   }
   EXPECT_FALSE(commits(1, 10s));
+
+  recover_without_master_2();
+  EXPECT_TRUE(commits());
 }
 
 TEST_F(NodeTest, DisksThatWereReplacedDoNotOutvoteTheirSuccessors) {

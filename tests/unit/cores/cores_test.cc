@@ -57,6 +57,24 @@ TEST(WriteWindow, WhileWritesQueueAValueThatIsThereIsNotSentAgain) {
   }
 }
 
+TEST(Allocations, OneWaitsThreeSecondsAtMostForEvictionsThatDoNotCome) {
+  Rig rig;
+  for (uint64_t number = 0; number < 128; ++number) {
+    rig.commit(rig.reserve({2, number}, kBlock).value());
+    rig.pass(10ms);
+  }
+  rig.set_full(true);
+
+  const Time began = rig.now();
+  const auto reply =
+      rig.call(0, protocol::Reserve{.deadline = began + 1h, .sizes = {Rig::kPoolBytes / 4}});
+
+  EXPECT_EQ(std::get<protocol::Reserved>(reply.value()).reservations.at(0).outcome,
+            protocol::WriteOutcome::kPoolFull);
+  EXPECT_GT(rig.now() - began, 2s);
+  EXPECT_LT(rig.now() - began, 3200ms);
+}
+
 // The new generation cannot know that it was applied, and would apply it over later writes.
 TEST(Resets, APutThatWasUndecidedIsNotSentAgain) {
   Rig rig;
