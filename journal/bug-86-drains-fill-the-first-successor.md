@@ -19,7 +19,11 @@ has been ordered from it for ten seconds.
 **The cost.** A `Repair` has one more field. While some value cannot be repaired, a drain to a new owner starts ten seconds late.
 Such an upgrade may still take a `drain_timeout`, and leaves the first successors crowded until they are [relieved](bug-70-pins-stay-heaped.md).
 
-**What is left.** With R = 1 no copy is missing, so a machine that is added fills with a part of each stopping owner's pins, and frees none of them. Nothing is lost.
-To drain only the oldest owner while room is scarce should mend that, and has not been tried. `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` is expected to fail.
+**With one copy.** With R = 1 no copy is missing, so a machine that was added filled with a part of each stopping owner's pins, and freed none of them.
+Now draining owners [take turns](../docs/protocol.md#members-silence-and-repair) while room is scarce. Each leader sees from an owner's renewals how much is pinned there in all shards,
+so one that has finished with the first owner waits for the others. A first owner that cannot be drained holds the rest up for ten seconds. A pool so large that a hundredth of it
+takes longer than that to move passes for such a one, and then all move together, as before.
+The tests are `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` and `test_a_drain_that_is_stuck_does_not_hold_up_the_next`.
 
 **Not chosen.** Having each leader order its missing copies first. A shard that had none left would fill the pool while another still had some.
+Draining the oldest owner first: it may be too large for the added machine, while another would fit.

@@ -1,5 +1,5 @@
 """Bugs 2, 3, 57, 64 and 81: no owner stops too soon, by `/readyz`, by `poolkv wait` or by itself.
-Bug 65: nor does it stay for nothing.
+Bugs 65 and 86: nor does it stay for nothing.
 """
 
 import os
@@ -26,7 +26,6 @@ from harness import (
     wait_until,
 )
 from hosts import masters_at
-from known_bugs import known_bug, promise
 from network import dropping, throttled
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -253,22 +252,32 @@ def test_owners_that_are_stopped_at_once_come_back_though_no_pool_could_hold_all
     assert not lost(hosts, owners[0], values)
 
 
-@known_bug(86, by_a_race=True)
 def test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once(hosts):
     owners = start_fleet(hosts, owners=4, replicas=1)
-    pin_values(hosts, owners, count=460, size=256 * KIB)
+    values = pin_values(hosts, owners, count=460, size=256 * KIB)
     stop_together(owners)
     wait_until(lambda: all(map(has_decided, owners)), "all have decided")
     newcomer = hosts.start_owner(4, MASTERS)
-    try:
-        assert all(owner.is_running() for owner in owners)
-        wait_until(lambda: times_joined(newcomer), "the new owner has joined")
-        wait_until(lambda: metric(newcomer, "pinned_bytes") > 16 * MIB, "it takes pins")
-        with promise():
-            wait_until(lambda: not all(each.is_running() for each in owners), "one goes", 15)
-    finally:
-        for owner in owners:
-            owner.kill()
+    wait_until(lambda: times_joined(newcomer), "the new owner has joined")
+    wait_until(lambda: metric(newcomer, "pinned_bytes") > 16 * MIB, "it takes pins")
+    wait_until(lambda: not all(each.is_running() for each in owners), "one goes", 15)
+    replace_as_they_end(owners)
+    assert not lost(hosts, owners[0], values)
+
+
+def test_a_drain_that_is_stuck_does_not_hold_up_the_next(hosts):
+    owners = start_fleet(hosts, owners=2, replicas=1)
+    values = pin_values(hosts, owners, count=230, size=256 * KIB)
+    stuck, leaver = sorted(owners, key=lambda owner: metric(owner, "pinned_bytes"))
+    with dropping(*(f"ip saddr {stuck.address.split(':')[0]} {link}" for link in DATA_LINKS)):
+        with dropping(*DATA_LINKS):
+            stop_together(owners)
+            wait_until(lambda: all(map(has_decided, owners)), "both have decided")
+        hosts.start_owner(2, MASTERS)
+        assert leaver.exit_status() == 0
+    leaver.restart()
+    replace_as_they_end([stuck])
+    assert not lost(hosts, leaver, values)
 
 
 def test_all_owners_may_be_stopped_at_once_while_the_masters_are_away(hosts):

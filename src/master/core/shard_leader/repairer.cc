@@ -30,6 +30,7 @@ void Repairer::review_owners(Time now) {
   absl::erase_if(silent_since_, [&](const auto& silent) {
     return !roster.is_away(silent.first) || roster.is_fenced(silent.first);
   });
+  drain_line_.review(roster, now);
   going_.clear();
   for (const auto& [owner, count] : state_.copies()) {
     const Roster::Entry* entry = roster.find(owner);
@@ -41,6 +42,7 @@ void Repairer::review_owners(Time now) {
       going_.push_back(owner);
     }
   }
+  std::erase_if(going_, [&](Incarnation owner) { return drain_line_.must_wait(owner); });
   is_relieving_ = going_.empty();
   if (is_relieving_) {
     find_crowded_owners();

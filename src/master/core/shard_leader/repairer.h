@@ -4,7 +4,7 @@
 
 #include "master/core/context.h"
 #include "master/core/proposals.h"
-#include "master/core/shard_leader/serving_leases.h"
+#include "master/core/shard_leader/drain_line.h"
 #include "master/core/shard_state/shard_state.h"
 
 namespace poolkv::master {
@@ -47,6 +47,7 @@ class Repairer {
   ServingLeases& leases_;
   Proposals<ShardCommand>& proposals_;
 
+  DrainLine drain_line_{context_.fleet, leases_};
   absl::btree_map<Incarnation, Time> silent_since_;
   std::vector<Incarnation> going_;  // Sorted. Only those that some record still names.
   bool is_relieving_ = false;       // Then they stay, and only some of their pins go.

@@ -1,0 +1,64 @@
+#include "master/core/shard_leader/drain_line.h"
+
+namespace poolkv::master {
+
+using protocol::OwnerState;
+
+namespace {
+
+constexpr Duration kStuckAfter = 10s;
+
+}  // namespace
+
+void DrainLine::review(const Roster& roster, Time now) {
+  waiting_.clear();
+  const std::vector<Drain> drains = drains_in_order(roster);
+  if (drains.size() < 2) {
+    first_ = {};
+    return;
+  }
+  const uint64_t room = room_for_pins(roster);
+  // If the first does not fit, no other does. If it fits and does not move, it holds nobody up.
+  if (std::exchange(first_, drains.front()) != drains.front() || first_.pinned_bytes > room) {
+    stuck_at_ = now + kStuckAfter;
+  }
+  if (now >= stuck_at_) {
+    return;
+  }
+  uint64_t wanted = 0;
+  for (const Drain& drain : drains) {
+    wanted += drain.pinned_bytes;
+    // Only half, since the figures of the room may be older than those of the pins that took it.
+    if (drain != first_ && wanted > room / 2) {
+      waiting_.push_back(drain.owner);
+    }
+  }
+}
+
+std::vector<DrainLine::Drain> DrainLine::drains_in_order(const Roster& roster) const {
+  std::vector<Drain> drains;
+  for (const auto& [owner, state, machine] : roster.entries) {
+    if (state == OwnerState::kDraining && leases_.fill_of(owner).pinned > 0) {
+      drains.push_back({part_of_pool(owner, leases_.fill_of(owner).pinned), owner});
+    }
+  }
+  std::ranges::sort(drains);
+  return drains;
+}
+
+uint64_t DrainLine::room_for_pins(const Roster& roster) const {
+  uint64_t room = 0;
+  for (const auto& [owner, state, machine] : roster.entries) {
+    if (state == OwnerState::kLive && leases_.is_open(owner)) {
+      room += part_of_pool(owner, kAll - leases_.fill_of(owner).pinned);
+    }
+  }
+  return room;
+}
+
+uint64_t DrainLine::part_of_pool(Incarnation owner, Percent share) const {
+  const auto identity = fleet_.identity_of(owner);
+  return identity ? identity->pool_bytes / kAll * share : 0;
+}
+
+}  // namespace poolkv::master

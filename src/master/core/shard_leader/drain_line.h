@@ -1,0 +1,38 @@
+#pragma once
+
+#include "master/core/membership/fleet_state.h"
+#include "master/core/shard_leader/serving_leases.h"
+
+namespace poolkv::master {
+
+// While room for pins is scarce, draining owners take turns, or the room could go to a part of each
+// and free none. The one with the fewest pinned bytes is first. Every shard's leader hears the same
+// figures, and moves only make that one's smaller, so the leaders agree without a word.
+class DrainLine {
+ public:
+  DrainLine(const FleetState& fleet, const ServingLeases& leases)
+      : fleet_(fleet), leases_(leases) {}
+
+  void review(const Roster& roster, Time now);
+  bool must_wait(Incarnation owner) const { return std::ranges::count(waiting_, owner) > 0; }
+
+ private:
+  struct Drain {
+    uint64_t pinned_bytes = 0;
+    Incarnation owner{};
+
+    friend auto operator<=>(const Drain&, const Drain&) = default;
+  };
+
+  std::vector<Drain> drains_in_order(const Roster& roster) const;
+  uint64_t room_for_pins(const Roster& roster) const;
+  uint64_t part_of_pool(Incarnation owner, Percent share) const;
+
+  const FleetState& fleet_;
+  const ServingLeases& leases_;
+  std::vector<Incarnation> waiting_;
+  Drain first_;
+  Time stuck_at_;  // Unless the first has moved some more by then.
+};
+
+}  // namespace poolkv::master
