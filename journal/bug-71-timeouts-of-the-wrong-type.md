@@ -14,4 +14,7 @@ connector refuses a `chunk_tokens` that is not an integer. Each error names the 
 **The tests.** `test_a_timeout_that_is_no_length_of_time_is_refused_at_the_start`, and the two tests beside it in tests/integrations/test_vllm_connector.py. They
 fail without the fix.
 
+**A remainder.** An integer too large for a float, such as `10**400`, passed that check and failed at the first lookup. A timeout now counts as a year at most, as it does for
+the client. `test_a_timeout_may_be_of_any_length` shows it.
+
 **The cost.** A namespace that was written as a number now needs quotes, and keeps its blocks. A timeout of 0, which made everything a miss, is refused.

@@ -31,6 +31,15 @@ def test_one_odd_block_does_not_make_its_batch_miss(cluster, chain):
     connector.close()
 
 
+def test_a_timeout_may_be_of_any_length(cluster, key):
+    connector = PoolKVConnector(
+        socket=cluster.owners[0].socket, timeout=10**400, lookup_timeout=10**400, benchmark=True
+    )
+    assert flags_of(connector, connector.submit_batch_set([key], [memoryview(b"chunk")])) == [1]
+    assert flags_of(connector, connector.submit_batch_exists([key])) == [1]
+    connector.close()
+
+
 FORKING = """
     import os, select, sys
     from poolkv.integrations.lmcache import PoolKVConnector

@@ -18,6 +18,7 @@ Block = Sequence[memoryview]  # Its pieces, in the engine's own memory.
 
 _REST_SECONDS = 1.0
 _MAX_KEY_BYTES = 1024
+_FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
 
 _log = logging.getLogger("poolkv")
 
@@ -31,7 +32,7 @@ def fingerprint(facts: object) -> str:
 def _seconds(setting: str, value: object) -> float:
     if isinstance(value, bool) or not isinstance(value, int | float) or not value > 0:
         raise ValueError(f"poolkv's `{setting}` must be a number of seconds above 0, not {value!r}")
-    return value
+    return min(value, _FOREVER)
 
 
 class Deadline:
@@ -66,7 +67,7 @@ class BlockCache:
         self._warned_at = -_REST_SECONDS
         renew_after_fork(self)
         try:
-            self._client = poolkv.connect(socket, timeout)
+            self._client = poolkv.connect(socket, self.timeout)
         except poolkv.InvalidArgument:
             raise  # The configuration is wrong, and time will not mend it.
         except poolkv.Error as error:
