@@ -12,7 +12,7 @@ A leader's figures are old, and other shards' leaders act on them too. So the ta
 **The test.** `test_pins_spread_again_when_an_owner_is_back`.
 
 **The cost.** A `Repair` has one more field. Beyond 80% of a pool, pinned copies may move with no fault, are told as `repair` events, and may evict unpinned values where they arrive.
-Relief waits while any copy of the shard is missing.
+Relief waits until [every missing copy has been tried](bug-104-no-relief-while-stuck.md).
 
 **What is left.** Puts are still refused while the owner drains or is away, if its pins fill the others. Nobody knows then that it will be back, and we put
 a pinned value's copies before new puts. `test_other_hosts_can_put_while_an_owner_with_many_pins_stops` is expected to fail.

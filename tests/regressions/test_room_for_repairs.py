@@ -1,4 +1,4 @@
-"""Bugs 68 and 70: repairs go where there is room, and leave no owner crowded with pins."""
+"""Bugs 68, 70 and 104: repairs go where there is room, and leave no owner crowded with pins."""
 
 import os
 import signal
@@ -112,3 +112,19 @@ def test_a_new_owner_takes_a_drain_though_some_values_are_beyond_repair(hosts):
     hosts.start_owner(2, MASTERS, pool_mib=POOL_MIB)
     done = hosts.tool(MASTERS, "drain", leaver.name, "--timeout", f"{PATIENCE}s")
     assert done.returncode == 0, done.stderr
+
+
+def test_pins_make_way_for_missing_copies_that_only_crowded_owners_can_take(hosts):
+    hosts.found(MASTERS, "--shards", 6)
+    values = fill(hosts, start_owners(hosts, range(2)), 0.7, pin=True)
+    roomy, dead = (hosts.start_owner(host, MASTERS, pool_mib=256) for host in (2, 3))
+    for owner in roomy, dead:
+        hosts.await_health(MASTERS, owner.name)
+    store = hosts.connect(dead)
+    for number in range(26 * MIB // VALUE_BYTES):
+        put_eventually(store, f"more {number}", payload(number, VALUE_BYTES), pin=True)
+    dead.kill()
+    assert hosts.tool(MASTERS, "remove", dead.name).returncode == 0
+    hosts.await_health(MASTERS)
+    store = hosts.connect(roomy)
+    assert not [key for key, value in values.items() if read(store, key) != value]

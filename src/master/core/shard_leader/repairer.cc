@@ -26,12 +26,33 @@ constexpr Percent kGapWorthRelief = 10;
 }  // namespace
 
 void Repairer::review_owners(Time now) {
+  find_going_owners(now);
+  crowded_.clear();
+  // The repairs that are left may be waiting for the very room that a relief would make.
+  if (going_.empty() || has_tried_all_) {
+    find_crowded_owners();
+  }
+  absl::erase_if(doubted_until_, [&](const auto& doubt) { return now >= doubt.second; });
+  for (const auto& [key, order] : under_way_) {
+    if (now >= order.expires) {
+      doubted_until_[order.errand] = now + kDoubtLasts;
+    }
+  }
+  absl::erase_if(under_way_, [&](const auto& repair) { return now >= repair.second.expires; });
+  if (!is_active()) {
+    next_page_ = 0;
+    pinned_lap_ = true;
+    found_.clear();
+  }
+}
+
+void Repairer::find_going_owners(Time now) {
   const Roster& roster = state_.roster();
   absl::erase_if(silent_since_, [&](const auto& silent) {
     return !roster.is_away(silent.first) || roster.is_fenced(silent.first);
   });
   drain_line_.review(roster, now);
-  going_.clear();
+  const std::vector<Incarnation> before = std::exchange(going_, {});
   for (const auto& [owner, count] : state_.copies()) {
     const Roster::Entry* entry = roster.find(owner);
     if (entry != nullptr && entry->state == OwnerState::kSilent) {
@@ -43,23 +64,16 @@ void Repairer::review_owners(Time now) {
     }
   }
   std::erase_if(going_, [&](Incarnation owner) { return drain_line_.must_wait(owner); });
-  is_relieving_ = going_.empty();
-  if (is_relieving_) {
-    find_crowded_owners();
-  }
   std::ranges::sort(going_);
-  absl::erase_if(doubted_until_, [&](const auto& doubt) { return now >= doubt.second; });
-  for (const auto& [key, order] : under_way_) {
-    if (now >= order.expires) {
-      doubted_until_[order.target] = now + kDoubtLasts;
-    }
-  }
-  absl::erase_if(under_way_, [&](const auto& repair) { return now >= repair.second.expires; });
-  if (going_.empty()) {
-    next_page_ = 0;
-    pinned_lap_ = true;
-    found_.clear();
-  }
+  has_tried_all_ = has_tried_all_ && std::ranges::includes(before, going_);
+}
+
+Repairer::Purpose Repairer::purpose_for(Incarnation holder) const {
+  return is_crowded(holder) ? Purpose::kRelief : Purpose::kRepair;
+}
+
+bool Repairer::is_due(const Record& record, Incarnation holder) const {
+  return must_go(holder) || (record.pinned && is_crowded(holder));
 }
 
 bool Repairer::can_take_copies(const Roster::Entry& entry) const {
@@ -74,18 +88,18 @@ void Repairer::find_crowded_owners() {
       const Percent pinned = leases_.fill_of(entry.incarnation).pinned;
       least = std::min(least, pinned);
       if (pinned > kCrowdedWithPins && state_.copies().contains(entry.incarnation)) {
-        going_.push_back(entry.incarnation);
+        crowded_.push_back(entry.incarnation);
       }
     }
   }
-  std::erase_if(going_, [&](Incarnation owner) {
+  std::erase_if(crowded_, [&](Incarnation owner) {
     return leases_.fill_of(owner).pinned < least + kGapWorthRelief;
   });
 }
 
 // Halfway, so that a target never gets as crowded as the holder was, and pins never go round.
 Percent Repairer::most_pinned(Incarnation target, Incarnation replaces) const {
-  return is_relieving_
+  return is_crowded(replaces)
              ? std::midpoint(leases_.fill_of(target).pinned, leases_.fill_of(replaces).pinned)
              : kAll;
 }
@@ -98,7 +112,7 @@ bool Repairer::is_relief(Incarnation target, uint64_t pool_bytes, uint32_t size,
 }
 
 void Repairer::step(Time now) {
-  if (going_.empty()) {
+  if (!is_active()) {
     return;
   }
   if (found_.empty() && now >= rest_until_) {
@@ -116,21 +130,22 @@ void Repairer::step(Time now) {
 
 void Repairer::on_declined(const Digest& key, Time now) {
   if (const auto order = under_way_.extract(key)) {
-    doubted_until_[order.mapped().target] = now + kDoubtLasts;
+    doubted_until_[order.mapped().errand] = now + kDoubtLasts;
   }
 }
 
 void Repairer::scan_next_page(Time now) {
   for (const Record& record : state_.records().page(next_page_)) {
-    if (record.pinned == pinned_lap_ &&
-        std::ranges::any_of(named(record.holders), [&](auto holder) { return must_go(holder); })) {
+    const auto must_move = [&](Incarnation holder) { return is_due(record, holder); };
+    if (record.pinned == pinned_lap_ && std::ranges::any_of(named(record.holders), must_move)) {
       found_.push_back(record.value.key);
     }
   }
   if (++next_page_ == state_.records().page_count()) {
     next_page_ = 0;
-    pinned_lap_ = !pinned_lap_ || is_relieving_;
+    pinned_lap_ = !pinned_lap_ || going_.empty();
     if (pinned_lap_) {
+      has_tried_all_ = true;
       rest_until_ = now + kRestBetweenLaps;
     }
   }
@@ -138,7 +153,7 @@ void Repairer::scan_next_page(Time now) {
 
 void Repairer::repair(const Digest& key, Time now) {
   const Record* record = state_.records().find(key);
-  if (record == nullptr || under_way_.contains(key) || (is_relieving_ && !record->pinned)) {
+  if (record == nullptr || under_way_.contains(key)) {
     return;
   }
   const Roster& roster = state_.roster();
@@ -153,11 +168,11 @@ void Repairer::repair(const Digest& key, Time now) {
   // With targets scarce, a copy that is gone matters more than one that is only draining.
   for (const bool away : {true, false}) {
     for (const Incarnation holder : holders) {
-      const bool is_due = must_go(holder) && roster.is_away(holder) == away;
-      if (const auto target = is_due ? choose_target(*record, holder) : std::nullopt) {
+      const bool is_next = is_due(*record, holder) && roster.is_away(holder) == away;
+      if (const auto target = is_next ? choose_target(*record, holder) : std::nullopt) {
         leases_.send(*target,
                      protocol::Repair{*record, holder, away, most_pinned(*target, holder)});
-        under_way_[key] = {*target, now + kRepairTimeout};
+        under_way_[key] = {{*target, purpose_for(holder)}, now + kRepairTimeout};
         return;
       }
     }
@@ -179,12 +194,13 @@ std::optional<Incarnation> Repairer::choose_target(const Record& record, Incarna
       continue;
     }
     const auto identity = context_.fleet.identity_of(entry.incarnation);
-    if (!identity || (is_relieving_ && !is_relief(entry.incarnation, identity->pool_bytes,
-                                                  record.value.size, replaces))) {
+    if (!identity || (is_crowded(replaces) && !is_relief(entry.incarnation, identity->pool_bytes,
+                                                         record.value.size, replaces))) {
       continue;
     }
     ++candidates;
-    const double weight = weight_of(entry.incarnation, identity->pool_bytes);
+    const double weight =
+        weight_of({entry.incarnation, purpose_for(replaces)}, identity->pool_bytes);
     total_weight += weight;
     if (context_.random.fraction() * total_weight <= weight) {
       chosen = entry.incarnation;
@@ -195,10 +211,10 @@ std::optional<Incarnation> Repairer::choose_target(const Record& record, Incarna
 
 // Steep, so that a rolling restart refills the owners that it has emptied and spares the last ones.
 // But the emptiest does not simply win: every shard would pick it, on the same old news.
-double Repairer::weight_of(Incarnation target, uint64_t pool_bytes) const {
-  const double room = doubted_until_.contains(target)
+double Repairer::weight_of(Errand errand, uint64_t pool_bytes) const {
+  const double room = doubted_until_.contains(errand)
                           ? kRoomOfADoubtedOwner
-                          : std::max(leases_.fill_of(target).room, kRoomOfAFullPool);
+                          : std::max(leases_.fill_of(errand.first).room, kRoomOfAFullPool);
   return static_cast<double>(pool_bytes) * room * room * room * room;
 }
 

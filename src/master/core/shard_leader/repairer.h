@@ -11,7 +11,7 @@ namespace poolkv::master {
 
 // Walks a shard's records a few pages at a time, pinned values first, and has the copies of owners
 // that are fenced, draining or long silent made again elsewhere. It fills vacancies likewise.
-// With none of that to do, it relieves owners that have far more pins than others.
+// Once it has tried all of that, it also relieves owners that have far more pins than others.
 class Repairer {
  public:
   Repairer(const ShardState& state, Context& context, ServingLeases& leases,
@@ -21,18 +21,25 @@ class Repairer {
   // Finds out whose copies must go. Cheap, but not for every round.
   void review_owners(Time now);
   void step(Time now);
-  bool is_active() const { return !going_.empty(); }
+  bool is_active() const { return !going_.empty() || !crowded_.empty(); }
   void stop_waiting(const Digest& key) { under_way_.erase(key); }
   void on_declined(const Digest& key, Time now);
 
  private:
+  enum class Purpose : uint8_t { kRepair, kRelief };
+  using Errand = std::pair<Incarnation, Purpose>;  // A target, and what it is wanted for.
+
   struct Order {
-    Incarnation target{};
+    Errand errand;
     Time expires;
   };
 
   bool must_go(Incarnation holder) const { return std::ranges::binary_search(going_, holder); }
+  bool is_crowded(Incarnation holder) const { return std::ranges::binary_search(crowded_, holder); }
+  Purpose purpose_for(Incarnation holder) const;
+  bool is_due(const protocol::Record& record, Incarnation holder) const;
   bool can_take_copies(const Roster::Entry& entry) const;
+  void find_going_owners(Time now);
   void find_crowded_owners();
   Percent most_pinned(Incarnation target, Incarnation replaces) const;
   bool is_relief(Incarnation target, uint64_t pool_bytes, uint32_t size,
@@ -40,7 +47,7 @@ class Repairer {
   void scan_next_page(Time now);
   void repair(const Digest& key, Time now);
   std::optional<Incarnation> choose_target(const protocol::Record& record, Incarnation replaces);
-  double weight_of(Incarnation target, uint64_t pool_bytes) const;
+  double weight_of(Errand errand, uint64_t pool_bytes) const;
 
   const ShardState& state_;
   Context& context_;
@@ -49,8 +56,9 @@ class Repairer {
 
   DrainLine drain_line_{context_.fleet, leases_};
   absl::btree_map<Incarnation, Time> silent_since_;
-  std::vector<Incarnation> going_;  // Sorted. Only those that some record still names.
-  bool is_relieving_ = false;       // Then they stay, and only some of their pins go.
+  std::vector<Incarnation> going_;    // Sorted. Only those that some record still names.
+  std::vector<Incarnation> crowded_;  // Likewise. These stay, and only some of their pins go.
+  bool has_tried_all_ = false;  // A lap has ended since another owner was last found to be going.
 
   size_t next_page_ = 0;
   bool pinned_lap_ = true;
@@ -58,8 +66,9 @@ class Repairer {
   std::vector<Digest> found_;
   absl::btree_map<Digest, Order> under_way_;
   // Owners that have failed an order are seldom chosen for a while. Otherwise one that is empty,
-  // because it can fetch nothing, would draw every order.
-  absl::btree_map<Incarnation, Time> doubted_until_;
+  // because it can fetch nothing, would draw every order. One that has had its share of a relief
+  // may still be the best for a repair.
+  absl::btree_map<Errand, Time> doubted_until_;
 };
 
 }  // namespace poolkv::master
