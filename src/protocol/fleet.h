@@ -119,7 +119,8 @@ struct OwnerReport {
   uint32_t workers = 0;
   uint32_t oldest_lease_pid = 0;
   uint32_t oldest_lease_seconds = 0;
-  bool leaving = false;  // It takes no new copies, by its own wish or because it has been told.
+  bool leaving = false;   // It takes no new copies, by its own wish or because it has been told.
+  bool is_spent = false;  // It is leaving, and no record names it, nor any write that is undecided.
   std::vector<GroupId> unleased_shards;        // Its workers can neither get nor put their keys.
   std::vector<Incarnation> unreachable_peers;  // Of the few that it probes.
 };

@@ -129,6 +129,12 @@ bool Departure::is_drained() const {
          (kept == 0 || fleet_.live_machines() < context_.settings.replicas);
 }
 
+bool Departure::is_or_may_be_holder() const {
+  return std::ranges::any_of(copies_.by_slot(), [](const Copy& copy) {
+    return !copy.ended && (copy.offers > 0 || copy.role == Role::kSaved);
+  });
+}
+
 size_t Departure::last_copies() const {
   return std::ranges::count_if(copies_.by_slot(),
                                [&](const Copy& copy) { return may_be_last(copy); });

@@ -32,6 +32,8 @@ class Departure {
   bool try_to_go(bool is_overdue);
   // Whether nothing is saved here any more, or too few machines are left to take more of it.
   bool is_drained() const;
+  // Whether any copy is saved here, or has been offered to a write that is undecided.
+  bool is_or_may_be_holder() const;
   // How many values might end with it.
   size_t last_copies() const;
 

@@ -233,6 +233,12 @@ void Puts::on_unreachable(Incarnation peer) {
   }
 }
 
+bool Puts::may_name_self() const {
+  return std::ranges::any_of(puts_, [&](const auto& entry) {
+    return std::ranges::count(entry.second.targets, context_.self, &Target::owner) > 0;
+  });
+}
+
 void Puts::advance(Put& put) {
   if (put.copy->integrity == Integrity::kDamaged) {
     give_up(put, WriteOutcome::kBytesChanged);

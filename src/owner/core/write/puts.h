@@ -31,6 +31,8 @@ class Puts {
   void on_stored(const protocol::Stored& stored);
   void on_unreachable(Incarnation peer);
   void on_worker_gone(WorkerId worker) { runs_.erase(worker); }
+  // Whether a put that is under way counts on this owner as one of its holders.
+  bool may_name_self() const;
 
  private:
   enum class Standing : uint8_t {
