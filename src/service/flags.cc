@@ -46,6 +46,9 @@ Result<> assign(const Flags::Flag& flag, const std::vector<std::string>& texts) 
   if (texts.empty() && flag.is_required) {
     return usage_error(flag.name + " is required: " + flag.help);
   }
+  if (flag.is_given != nullptr) {
+    *flag.is_given = !texts.empty();
+  }
   for (const std::string& text : texts) {
     if (const Result<> done = flag.set(text); !done) {
       return usage_error(flag.name + ": " + done.error().message);

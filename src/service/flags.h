@@ -34,8 +34,10 @@ class Flags {
     bool is_list = false;
     bool is_required = false;
     std::string variable;
+    bool* is_given = nullptr;
 
     void required() { is_required = true; }
+    void note_if_given(bool& note) { is_given = &note; }
     Flag& or_from(std::string environment_variable);
   };
 

@@ -14,6 +14,10 @@ class HealthReporter {
  public:
   void update(Server& server, Time now);
   service::Vitals for_monitor(service::HttpRoutes pages);
+  // For the main thread. Null until this master has read them from the root's log.
+  const protocol::Settings* fleet_settings() const {
+    return status_.masters.empty() ? nullptr : &status_.settings;
+  }
 
  private:
   void collect(service::Metrics& metrics);

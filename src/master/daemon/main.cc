@@ -50,8 +50,16 @@ void log_disk_trouble(const Error& error) {
   _exit(service::kExitFenced);
 }
 
+void end_if_misconfigured(const Options& options, const protocol::Settings* of_fleet) {
+  if (const Result<> checked =
+          of_fleet != nullptr ? check_settings(options, *of_fleet) : Result<>();
+      !checked) {
+    _exit(service::complain(checked.error()));
+  }
+}
+
 [[noreturn]] void serve(Server& server, net::EventLoop& loop, service::Endpoints& endpoints,
-                        admin::StatusPage& page, const std::string& data_dir) {
+                        admin::StatusPage& page, const Options& options) {
   HealthReporter vitals;
   const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
   std::optional<Time> exit_by;
@@ -65,8 +73,9 @@ void log_disk_trouble(const Error& error) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());
     if (const std::optional<consensus::Exit> reason = server.node().exit()) {
-      end_for_good(*reason, data_dir);
+      end_for_good(*reason, options.data_dir);
     }
+    end_if_misconfigured(options, vitals.fleet_settings());
   }
   server.poll();
   spdlog::info("stopped");
@@ -97,7 +106,7 @@ Result<> run(const Options& options) {
                server.node().status(Clock::now()).replicas, raw((*disk)->id()), options.data_dir,
                options.daemon.listen);
   admin::StatusPage page({{own_address}, endpoints->credentials});
-  serve(server, loop, *endpoints, page, options.data_dir);
+  serve(server, loop, *endpoints, page, options);
 }
 
 }  // namespace

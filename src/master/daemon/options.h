@@ -17,9 +17,20 @@ struct Options {
   bool format = false;
   protocol::Settings settings;
   uint64_t max_value_bytes = settings.max_value_bytes;
+  struct {
+    bool replicas = false;
+    bool shards = false;
+    bool shard_replicas = false;
+    bool accepts_loss = false;
+    bool max_value = false;
+  } is_given;
 };
 
 void add_flags(service::Flags& flags, Options& options);
+
+// Only a format heeds those flags. Whoever gives others later would believe in copies that nobody
+// makes.
+Result<> check_settings(const Options& options, const protocol::Settings& of_fleet);
 
 // With the ids that they would have as founders.
 Result<std::vector<protocol::MasterInfo>> listed_masters(const Options& options);
