@@ -1,6 +1,8 @@
 #include "cli/local/folder.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <fstream>
 
@@ -69,19 +71,39 @@ Result<> make_credentials(const fs::path& folder) {
   return net::issue_credentials(folder);
 }
 
+// Whoever can open a file can lock it, so the lock is a file that only this user can open.
+Result<Fd> lock_folder(const std::string& dir) {
+  const std::string path = dir + "/up.lock";
+  Fd lock(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!lock) {
+    return errno_error("cannot write " + path);
+  }
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return Error{ErrorCode::kInvalidArgument, "another `poolkv up` is starting a cluster in " +
+                                                  dir + "; wait for it, or choose another --dir"};
+  }
+  return lock;
+}
+
 }  // namespace
 
-Result<> prepare_folder(const std::string& dir) {
+Result<Fd> prepare_folder(const std::string& dir) {
   if (const Result<> made = make_private_folder(dir); !made) {
     return Error{made.error().code,
                  made.error().message + "; give --dir a folder that only you can change"};
   }
-  if (!is_there(dir + "/cluster.json")) {
-    return {};
+  Result<Fd> lock = lock_folder(dir);
+  if (!lock || !is_there(dir + "/cluster.json")) {
+    return lock;
   }
   const Result<Cluster> old = read_cluster(fs::canonical(dir));
-  return old ? clear_out(*old)
-             : Error{old.error().code, old.error().message + "; move it, or choose another --dir"};
+  if (!old) {
+    return Error{old.error().code, old.error().message + "; move it, or choose another --dir"};
+  }
+  if (const Result<> cleared = clear_out(*old); !cleared) {
+    return cleared.error();
+  }
+  return lock;
 }
 
 Result<> furnish_folder(const Cluster& cluster) {

@@ -1,13 +1,14 @@
 // What `poolkv up` makes in its folder, and how it leaves alone what it did not make.
 #pragma once
 
+#include "base/system.h"
 #include "cli/local/cluster.h"
 
 namespace poolkv::local {
 
 // Makes it if need be, and deletes the disks and credentials of an earlier cluster that has
-// stopped.
-Result<> prepare_folder(const std::string& dir);
+// stopped. Gives a lock that keeps any other `poolkv up` out.
+Result<Fd> prepare_folder(const std::string& dir);
 
 // Writes cluster.json and the credentials, unless something is in the way.
 Result<> furnish_folder(const Cluster& cluster);

@@ -129,8 +129,9 @@ Result<Cluster> launch(LaunchOptions options) {
                              options.settings.replicas, options.owners)};
   }
   umask(umask(0) | S_IWGRP | S_IWOTH);  // Nothing that the cluster makes is for others to change.
-  if (auto prepared = prepare_folder(options.dir); !prepared) {
-    return prepared.error();
+  const Result<Fd> lock = prepare_folder(options.dir);
+  if (!lock) {
+    return lock.error();
   }
   options.dir = fs::canonical(options.dir);
   PortPicker ports;
