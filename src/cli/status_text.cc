@@ -76,10 +76,10 @@ std::string totals(const admin::FleetStatus& status) {
   return lay_out({
       {"values", fmt::format("{}, with {} copies each; {} under-replicated", status.values,
                              status.settings.replicas, status.under_replicated)},
-      {"pools", fmt::format("{} of {} full: {} saved, of which {} pinned, and {} cached",
+      {"pools", fmt::format("{} of {} full: {} saved and {} cached; pins take up {}",
                             share(sum.saved_bytes + sum.cached_bytes, pool_bytes),
                             format_size(pool_bytes), format_size(sum.saved_bytes),
-                            format_size(sum.pinned_bytes), format_size(sum.cached_bytes))},
+                            format_size(sum.cached_bytes), format_size(sum.pinned_bytes))},
       {"gets", fmt::format("{}; hit ratio {}; local share of hits {}", hits + sum.misses,
                            hit_ratio(sum), share(sum.local_hits, hits))},
       {"puts", fmt::format("{} saved, {} refused", sum.saved_puts, sum.refused_puts)},

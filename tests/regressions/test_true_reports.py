@@ -1,10 +1,13 @@
-"""Bugs 73 to 77, and 78: the tool does what it says, and the guide's steps work."""
+"""Bugs 73 to 78, 103, and 105 to 107: the tool does what it says, and the guide's steps work."""
 
 import os
 import shutil
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+
+import pytest
 
 from harness import (
     BIN,
@@ -12,10 +15,12 @@ from harness import (
     MIB,
     PATIENCE,
     complaint,
+    metric,
     output_of,
     payload,
     put_eventually,
     read,
+    run,
     running,
     wait_until,
 )
@@ -71,6 +76,70 @@ def test_a_drain_fails_if_its_owner_restarts(hosts):
             wait_until(lambda: state() == ["live"], "its successor has joined")
         assert tool.wait(PATIENCE) == 1
         assert "restart" in tool.stderr.read()
+
+
+def drain(hosts, owner):
+    done = hosts.tool(MASTERS, "drain", owner.name, "--timeout", f"{PATIENCE}s")
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_drain_waits_for_an_undecided_put_that_names_its_owner(hosts):
+    hosts.found(MASTERS, "--shards", 6, "--replicas", 1)
+    writer, holder = owners = [hosts.start_owner(host, MASTERS) for host in range(2)]
+    for owner in owners:
+        hosts.await_health(MASTERS, owner.name)
+    drain(hosts, writer)  # So that it keeps none of its puts itself.
+    store = hosts.connect(writer)
+
+    def puts(result):
+        return metric(writer, f'puts_total{{result="{result}"}}')
+
+    def is_decided():
+        return puts("saved") + puts("refused")
+
+    with ThreadPoolExecutor() as threads:
+        with dropping(f"ip saddr {writer.address.split(':')[0]} tcp dport 7100"):
+            threads.submit(store.put, "key", b"value", pin=True, timeout=PATIENCE)
+            wait_until(lambda: metric(holder, "passing_bytes") or is_decided(), "it is sent")
+            drain(hosts, holder)
+            holder.kill()
+        wait_until(is_decided, "the put is decided")
+    assert not puts("saved")
+
+
+def test_the_status_does_not_call_the_padding_of_pins_saved(hosts):
+    _, owners = start_fleet(hosts)
+    put_eventually(hosts.connect(owners[0]), "key", b"tiny", pin=True)
+    told = "8B saved and 0B cached; pins take up 8KiB"
+    wait_until(lambda: told in hosts.tool(MASTERS, "status").stdout, "the status tells them apart")
+
+
+def test_of_several_ups_in_one_folder_one_succeeds_and_the_others_say_why(tmp_path):
+    up = ("poolkv", "up", "--dir", tmp_path, "--detach", "--pool", "16MiB", "--shards", 6)
+    with ThreadPoolExecutor(6) as threads:
+        ups = [threads.submit(run, *up, text=True) for _ in range(6)]
+    try:
+        refusals = [each.result().stderr for each in ups if each.result().returncode != 0]
+        assert len(refusals) == len(ups) - 1, refusals
+        assert all("is starting" in each or "is running" in each for each in refusals), refusals
+        output_of("poolkv", "wait", "--dir", tmp_path)
+    finally:
+        run("poolkv", "down", "--dir", tmp_path)
+
+
+@pytest.mark.parametrize("setting", ["replicas = 3", "shards = 48", 'max_value = "1MiB"'])
+def test_a_master_does_not_run_with_a_setting_that_its_fleet_lacks(hosts, setting):
+    masters, _ = start_fleet(hosts)
+    config = hosts.dir / "master.toml"
+    argv = [*masters[0].argv, "--config", str(config)]
+    config.write_text(setting)
+    masters[0].restart(argv)
+    assert masters[0].exit_status() == 2
+    assert "but this fleet was formatted with" in masters[0].log()
+
+    config.write_text('replicas = 2\nshards = 6\nshard_replicas = 0\nmax_value = "64MiB"')
+    masters[0].restart(argv)
+    hosts.await_health(MASTERS, masters[0].name)
 
 
 def test_the_latest_events_count_the_fences(hosts):
