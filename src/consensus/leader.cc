@@ -481,7 +481,9 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
     }
     unsteady.push_back(candidate);
   }
-  return must_go(now) ? choose_last_resort(unsteady, now) : std::nullopt;
+  // A disk that stalls for a moment may be as good as any of the others.
+  const bool may_be_slow = context_.log.is_stalled() && !context_.log.is_dead();
+  return must_go(now) && !may_be_slow ? choose_last_resort(unsteady, now) : std::nullopt;
 }
 
 // If all have failed as heirs, a leader that is of some use serves for a while first. It then draws

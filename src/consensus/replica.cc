@@ -517,19 +517,20 @@ void Replica::answer_beat(Time now) {
   const bool may_count =
       !context_.retired.contains(self) || contains(state_.membership().voters, self);
   context_.peers.send(
-      from, {group_, Promise{.term = beat.term,
-                             .sent = beat.sent,
-                             .applied = applied,
-                             .keeps_up = may_count && caught_up_ && applied >= beat.expected,
-                             .would_lead = context_.would_lead,
-                             .can_write = !context_.log.is_stalled(),
-                             .is_backed = is_backed(),
-                             .is_steady = context_.fitness.is_steady(now),
-                             .gets_its_cores = context_.fitness.gets_its_cores(now),
-                             .failed_as_heir = context_.fitness.failed_as_heir(now),
-                             .reach = context_.reach,
-                             .needs_snapshot = !shares_log,
-                             .laggards = laggards_.in_touch(now)}});
+      from,
+      {group_, Promise{.term = beat.term,
+                       .sent = beat.sent,
+                       .applied = applied,
+                       .keeps_up = may_count && caught_up_ && applied >= beat.expected,
+                       .would_lead = context_.would_lead,
+                       .can_write = !context_.log.is_stalled(),
+                       .is_backed = is_backed(),
+                       .is_steady = context_.fitness.is_steady(now) && !context_.log.is_slow(now),
+                       .gets_its_cores = context_.fitness.gets_its_cores(now),
+                       .failed_as_heir = context_.fitness.failed_as_heir(now),
+                       .reach = context_.reach,
+                       .needs_snapshot = !shares_log,
+                       .laggards = laggards_.in_touch(now)}});
 }
 
 // Raft is started afresh from the snapshot, as it would be after a restart. An empty append that

@@ -29,6 +29,8 @@ inline constexpr Duration kMostUnrest = 200ms;
 
 // A disk that has made no headway for this long is stalled.
 inline constexpr Duration kDiskStall = 1s;
+// Where all disks take up to this long for each headway, the groups still keep their leaders.
+inline constexpr Duration kSlowestDisk = 3s;
 
 // A group that has had no leader for this long is not about to elect one in the ordinary way.
 inline constexpr Duration kLeaderless = 1s;

@@ -49,9 +49,11 @@ bool ElectionTimer::is_leaderless(Time now) const {
   return now >= last_had_leader_ + kLeaderless;
 }
 
-// The wait grows, so that an election can finish however slow the disks and the network are.
+// The wait grows, so that an election can finish however slow the network is. A vote waits for the
+// sync that is under way, and then for its own.
 void ElectionTimer::defer(Time now) {
-  const Duration wait = kRetry * std::min(1 + attempts_, 8);
+  const Duration wait =
+      std::max<Duration>(kRetry * std::min(1 + attempts_, 8), 2 * context_.log.pace());
   const Duration jitter(context_.random.below(static_cast<uint64_t>(wait.count())));
   first_campaign_ = std::max(first_campaign_, now + wait + jitter);
 }

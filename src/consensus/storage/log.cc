@@ -28,7 +28,17 @@ void Log::flush() {
 void Log::observe(Time now) {
   const Duration awake = std::min(now - std::exchange(last_observed_, now), kOwnStall);
   const Position before = std::exchange(durable_, disk_.durable());
+  if (durable_ != before) {
+    pace_ = std::min({std::exchange(last_wait_, without_headway_), without_headway_, kSlowestDisk});
+  }
   without_headway_ = durable_ != before || durable_ == end() ? 0s : without_headway_ + awake;
+  if (2 * without_headway_ > kDiskStall) {
+    slow_until_ = now + kSlowestDisk;
+  }
+}
+
+bool Log::is_dead() const {
+  return without_headway_ > kSlowestDisk;
 }
 
 bool Log::is_stalled() const {

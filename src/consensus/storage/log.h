@@ -37,6 +37,12 @@ class Log {
   Position end() const { return flushed_ + unflushed_.size(); }
   Position durable() const { return durable_; }
   bool is_stalled() const;
+  // For so long that it is not just a slow disk between two syncs.
+  bool is_dead() const;
+  // It has lately taken half as long as a stall, or longer.
+  bool is_slow(Time now) const { return now < slow_until_; }
+  // How long it takes to make headway. One long wait says nothing of the next.
+  Duration pace() const { return pace_; }
   // So much waits for the disk that no more entries should be taken.
   bool is_backed_up() const { return end() - durable_ > 64 * kMiB; }
 
@@ -47,6 +53,9 @@ class Log {
   Position durable_ = 0;
   Time last_observed_;
   Duration without_headway_{};
+  Duration last_wait_{};
+  Duration pace_{};
+  Time slow_until_;
 };
 
 }  // namespace poolkv::consensus

@@ -1,0 +1,19 @@
+# Bug 96: where every disk was slow, the groups went round and served nothing
+
+**Found by** a tester of the fix of [bug 88](bug-88-failed-handover-repeated.md), as a lead, and shown on real processes by a tester of the core.
+
+**How it showed.** Each sync of each master's log took 550 or 800 ms. Within ten seconds most keys took no put, and stayed so. Three masters changed leaders over 100 times in 40 s.
+Nothing was lost, and no answer was wrong.
+
+**The cause.** The log syncs its manifest too, so such a disk makes headway every 1.1 to 1.6 s, and counts as stalled for a part of each round. Each leader then handed over to a peer that was in the other part.
+And the elections seldom ended, since followers campaigned again sooner than a vote could be synced.
+
+**The fix.** A master whose disk has kept it waiting for half a second is not steady for the next 3 s, so no group is handed to it by choice. A leader whose own disk has stalled takes such an heir only after 3 s without headway.
+A campaign is given at least twice the time that the disk has taken in each of its last two rounds.
+
+**The tests.** `SlowDisksTest`, and `test_every_key_takes_puts_while_all_the_masters_disks_are_slow`. With the fix, three and five real masters changed no leader at 550 and 800 ms. At 1.2 s they changed once, and no key waited for over 10 s.
+
+**The cost.** A leader whose disk has stopped keeps its groups for 3 s, not one, if none of its peers is steady. It commits on their disks meanwhile. A master gets its groups back 3 s after its last slow sync at the earliest.
+While disks are slow, the groups stay where they are, even if one master has them all.
+
+**What is left.** Disks that take over 3 s for each headway count as stopped.
