@@ -231,7 +231,9 @@ class Engine:
 
     def _states(self, request, weights, length):
         state = zlib.crc32(repr(weights).encode())
-        images = {each.mm_position.offset: each.identifier for each in request.mm_features}
+        images = defaultdict(list)
+        for each in request.mm_features:
+            images[each.mm_position.offset].append(each.identifier)
         states = []
         for position, token in enumerate(self._tokens[request.request_id][:length]):
             state = zlib.crc32(f"{token}/{images.get(position)}".encode(), state)

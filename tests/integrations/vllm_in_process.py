@@ -21,13 +21,12 @@ def start(model: str, transfer: str, **options: object) -> LLM:
     with mock.patch.object(type(current_platform), "register_triton_kernel_overrides"):
         return LLM(
             model,
-            skip_tokenizer_init=True,
             enforce_eager=True,
             dtype="float32",
             gpu_memory_utilization=0.01,
             kv_cache_memory_bytes=64 << 20,
             kv_transfer_config=KVTransferConfig(**json.loads(transfer)),
-            **options,
+            **{"skip_tokenizer_init": True, **options},
         )
 
 

@@ -113,6 +113,28 @@ def windows(tmp_path_factory):
         yield fleet
 
 
+def test_a_neighbor_with_other_pages_spoils_no_load(versions):
+    """Both of the second host's servers have one model's path, and share an LMCache server."""
+    with ExitStack() as stack:
+        cluster = stack.enter_context(closing(Cluster(pool_mib=256)))
+        here, there = (
+            on_lmcache(stack.enter_context(lmcache_server(config)))
+            for config in (
+                documented_config("lmcache", cluster.owners[i].socket, **PATIENT) for i in (0, 3)
+            )
+        )
+        first, second = stack.enter_context(serving(versions[0], here, there))
+        stack.enter_context(serving(versions[0], [*there, "--dtype", "bfloat16"]))
+        tokens = prompt("beside a neighbor", 600)
+
+        reference = first.complete(tokens)
+        wait_until(lambda: cluster.status()["values"] == 2, "its chunks are in the pool")
+
+        answer = second.complete(tokens)
+        answer.check_against(reference)
+        assert answer.cached_tokens == 512
+
+
 class TestOneRank:
     def test_a_server_on_another_owner_has_the_prefix_and_gives_the_same_tokens(self, fleet):
         tokens = prompt("shared", 1100)

@@ -24,6 +24,7 @@ from vllm.v1.request import RequestStatus
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import digest
+from poolkv.integrations.vllm_weights.hashes import rehash
 from poolkv.integrations.vllm_weights.watcher import Watcher
 
 _log = logging.getLogger("vllm.poolkv")
@@ -224,8 +225,7 @@ class Provenance:
         self._rehash(request)
 
     def _rehash(self, request: Any) -> None:
-        request.block_hashes.clear()
-        request.update_block_hashes()
+        rehash(request)
         self._on_renamed(request.request_id)
 
     def _activate(self, loras: list[Any]) -> None:

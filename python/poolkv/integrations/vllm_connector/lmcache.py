@@ -1,8 +1,8 @@
 """LMCache's connector for vLLM, with keys that name what computed a chunk. See docs/lmcache.md.
 
 LMCache keys a chunk by the model's path, the tokens and the request's salt. So the salt that it is
-given here is a digest of the weights, the configuration, the adapter and the request's own salt,
-which keeps chunks apart in LMCache's memory too.
+given here is a digest of the weights, the configuration, the adapter, the inputs and the request's
+own salt, which keeps chunks apart in LMCache's memory too.
 
 LMCache would also store a chunk as its step ends, even if the step failed or the weights changed
 under it. So it only loads by itself, and stores what has passed the watcher's quarantine.
@@ -31,6 +31,7 @@ from poolkv.integrations.vllm_connector._recall import PageRecall
 from poolkv.integrations.vllm_connector._refusals import check_config, require, window_of
 from poolkv.integrations.vllm_connector._saves import Saves
 from poolkv.integrations.vllm_weights.facts import plain
+from poolkv.integrations.vllm_weights.hashes import describe
 from poolkv.integrations.vllm_weights.watcher import watcher_of
 
 # LMCache's own switches, which are off by default. What they gain was not measured. Never turn them
@@ -52,6 +53,11 @@ class _Store:
     request_configs: Any
 
 
+@dataclass
+class _NamedFormat(RankFormat):
+    model_name: str  # By which LMCache knows the model and its pages.
+
+
 class NamedLMCacheConnector(LMCacheMPConnector):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         transfer = vllm_config.kv_transfer_config
@@ -69,10 +75,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         self._can_store = False
         # Told of failed pages, vLLM would go on from those before them, whose window it has freed.
         self._report_request_errors = True
-        if role == KVConnectorRole.SCHEDULER:
-            self.scheduler_adapter.model_name = MODEL_PREFIX + self.scheduler_adapter.model_name
-        else:
-            self.worker_adapter.model_name = MODEL_PREFIX + self.worker_adapter.model_name
+        if role == KVConnectorRole.WORKER:
             # In this mode each rank reports the end of each store.
             self.lazy_offload = self.worker_adapter.lazy_offload = True
             self.transfers = Transfers(self.worker_adapter)
@@ -90,6 +93,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         self._tables = self._watcher.scheduler.kv_cache_manager
         managers = self._tables.coordinator.single_type_managers
         self._format = plain([lmcache.__version__, metadata, [*map(window_of, managers)]])
+        self.scheduler_adapter.model_name = metadata[0].model_name
         self._provenance = Provenance(self._watcher, on_renamed=lambda _: None)
         self._saves = Saves(
             self._watcher,
@@ -151,7 +155,9 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         if not self._provenance.is_shared(request) or request.prompt_embeds is not None:
             return ""
         adapter = self._provenance.adapter_of(request)
-        return fingerprint([self._watcher.name, self._format, adapter, request.cache_salt])
+        # LMCache writes each input's name over its tokens, which may be few, or another's too.
+        inputs = describe(request.mm_features)
+        return fingerprint([self._watcher.name, self._format, adapter, inputs, request.cache_salt])
 
     def _plan_store(self, request: Any, scheduled_tokens: int) -> None:
         """The chunks that will be whole after this step."""
@@ -193,12 +199,15 @@ class NamedLMCacheConnector(LMCacheMPConnector):
     # In a worker.
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
-        super().register_kv_caches(kv_caches)
         facts = [
             [n, each.dtype, each.shape[1:], each.stride()[1:]] for n, each in kv_caches.items()
         ]
+        # LMCache's server keeps one layout for each name, whoever has registered it last.
+        name = f"{MODEL_PREFIX}{self._vllm_config.model_config.model}#{fingerprint(plain(facts))}"
+        self.worker_adapter.model_name = name
+        super().register_kv_caches(kv_caches)
         copier = type(self.worker_adapter.transfer_ctx).__name__
-        self._rank_format = RankFormat(fingerprint(plain([facts, copier])), page_bytes=[])
+        self._rank_format = _NamedFormat(fingerprint(plain([facts, copier])), [], name)
 
     def get_handshake_metadata(self) -> RankFormat:
         return self._rank_format

@@ -20,6 +20,7 @@ def register() -> None:
 
     from poolkv.integrations._digest import watch_packing
     from poolkv.integrations.vllm_weights.facts import note_choices, server_facts
+    from poolkv.integrations.vllm_weights.hashes import mend_hashes
     from poolkv.integrations.vllm_weights.planned import PlannedPages
     from poolkv.integrations.vllm_weights.refusals import refuse_in_callers_process
     from poolkv.integrations.vllm_weights.resets import Reset
@@ -48,6 +49,7 @@ def register() -> None:
         start_scheduler(scheduler, *args, **kwargs)
         if _uses_poolkv(scheduler.vllm_config):
             PlannedPages(scheduler)
+            mend_hashes(scheduler)
             watcher = watcher_of(scheduler.vllm_config.kv_transfer_config.engine_id)
             watcher.attach(scheduler)
             scheduler.poolkv_watcher = watcher
