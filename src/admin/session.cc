@@ -56,6 +56,7 @@ bool Session::on_frame(LinkId link, ByteSpan payload) {
 void Session::on_link_down(LinkId link) {
   up_.erase(link);
   disks_.erase(link);
+  dial_the_unheard();
 }
 
 void Session::on_trouble(const net::Peer& peer, const std::string& reason) {
@@ -70,6 +71,10 @@ void Session::discover(LinkId from, const protocol::MasterStatus& status) {
       return std::ranges::count(masters_, master) == 0;
     });
   }
+  dial_the_unheard();
+}
+
+void Session::dial_the_unheard() {
   for (const protocol::MasterInfo& master : masters_) {
     const auto is_it = [&](const auto& link) {
       const auto disk = disks_.find(link.first);

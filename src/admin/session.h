@@ -40,6 +40,7 @@ class Session : private net::LinkEvents {
   void on_link_down(LinkId link) override;
   void on_trouble(const net::Peer& peer, const std::string& reason) override;
   void discover(LinkId from, const protocol::MasterStatus& status);
+  void dial_the_unheard();
 
   std::vector<std::string> addresses_;
   std::map<LinkId, net::Peer> up_;

@@ -24,9 +24,9 @@ class Follower:
 
 
 @contextmanager
-def following(hosts):
+def following(hosts, masters=FOUNDERS):
     follower = Follower(hosts.dir)
-    command = [BIN / "poolkv", "events", "--masters", ",".join(FOUNDERS.values())]
+    command = [BIN / "poolkv", "events", "--masters", ",".join(masters.values())]
     with (
         follower.output.open("w") as output,
         follower.notices.open("w") as notices,
@@ -56,6 +56,10 @@ def cause_evictions(hosts, masters, store):
 
 def numbers_of(events):
     return {(event.get("group"), event.get("sequence")) for event in events}
+
+
+def states_of_owners(hosts, masters):
+    return {owner["state"] for owner in hosts.status(masters).get("owners", [])}
 
 
 def order(hosts, masters, *words):
@@ -102,6 +106,23 @@ def test_a_new_founding_is_told_and_then_its_events_from_the_first(hosts):
 
         since = follower.events().index(founding)
         wait_until(lambda: events <= numbers_of(follower.events()[since:]), "every event is told")
+
+
+def test_events_come_from_the_only_master_after_its_move(hosts):
+    before, after = masters_at("m0"), {"m0": master_address(8)}
+    (master,) = hosts.found(before, "--shards", 12)
+    owners = [hosts.start_owner(host, before, pool_mib=16) for host in range(2)]
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "the owners serve")
+    with following(hosts, before) as follower:
+        order(hosts, before, "add-master", "m0", after["m0"])
+        wait_until(lambda: states_of_owners(hosts, before) == {"silent"}, "they have left it")
+        master.terminate()
+        hosts.start_master("m0", after)
+
+        hosts.await_health(after)
+        events = cause_evictions(hosts, after, hosts.connect(owners[0]))
+
+        wait_until(lambda: events <= numbers_of(follower.events()), "every event is told")
 
 
 def test_a_follower_that_hears_no_master_says_so(hosts):
