@@ -22,4 +22,4 @@ four replicas, two restarts and elections only, and asked that no term have two 
 **What is left to try.** Three changes together: beats say that the voters are sealed, a candidate gives up at a new run, and answers say whether they come from a floor.
 That needs a model with logs and a change of voters, while four replicas without logs already take three million states. It was not built, since the stop loses nothing and the status gives the way on.
 
-**The test.** `test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart`, in tests/regressions/test_even_fleets.py. It passes at 3b8f549.
+**The test.** `test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart`, in tests/regressions/test_lost_disk_and_restart.py. It passes at 3b8f549.

@@ -69,3 +69,30 @@ def test_an_owner_that_knows_its_masters_by_other_addresses_counts_once(hosts):
     wait_until(
         lambda: hosts.status(masters)["masters"][0]["owners_reached"] == 2, "each counts once"
     )
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_disks_that_still_vote_find_each_other_wherever_their_names_have_gone(hosts, restart):
+    """Bug 99. The masters' own lists are out of date, and the new hosts are slow to come."""
+    stale = {name: master_address(20 + host) for host, name in enumerate(FOUNDERS)}
+    moved = {name: master_address(30 + host) for host, name in enumerate(FOUNDERS)}
+    founders = hosts.found(FOUNDERS, "--shards", 6)
+    owner, _ = (hosts.start_owner(host, FOUNDERS) for host in range(2))
+    wait_until(owner.is_ready, "the owner serves")
+    store = hosts.connect(owner)
+    put_eventually(store, "key", b"value", pin=True)
+    for number, (name, address) in enumerate(FOUNDERS.items()):
+        founders[number].kill()
+        founders[number] = hosts.start_master(name, stale | {name: address})
+        hosts.await_health(FOUNDERS, name)
+
+    for name, address in moved.items():
+        assert hosts.tool(FOUNDERS, "add-master", name, address).returncode == 0
+    for founder in founders if restart else []:
+        founder.restart()
+    for name in moved:
+        hosts.start_master(name, moved, disk=f"{name}-successor")
+
+    assert [founder.exit_status() for founder in founders] == [3, 3, 3]
+    hosts.await_health(moved)
+    assert read(store, "key") == b"value"

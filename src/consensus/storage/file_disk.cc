@@ -12,7 +12,7 @@ namespace poolkv::consensus {
 namespace {
 
 // Raise it with every change to what is on disk: records, log entries or snapshots.
-constexpr uint32_t kFormatVersion = 6;
+constexpr uint32_t kFormatVersion = 7;
 constexpr const char* kLabelFile = "label";
 constexpr const char* kLockFile = "lock";
 

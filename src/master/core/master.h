@@ -31,6 +31,9 @@ class Master : public consensus::Application {
   void on_claim(const std::string& master, Time now);
 
   protocol::MasterStatus status(Time now) const;
+  const std::vector<protocol::MasterInfo>& former_addresses() const {
+    return context_.fleet.facts().former_addresses;
+  }
   uint64_t refused_reads() const;
 
   consensus::StateMachine& open(GroupId group) override;

@@ -18,6 +18,9 @@ constexpr size_t kLinksPerThread = 100;
 // Raft sends again what is lost, so nothing is gained by queueing for a master that does not read.
 constexpr size_t kMaxRaftBacklog = 32 * kMiB;
 
+// Who has a vote changes without a word to the server.
+constexpr Duration kDialInterval = 500ms;
+
 // Those that are not needed sleep.
 Threading threading_for(const Options& options) {
   const unsigned cores = usable_cores();
@@ -74,6 +77,9 @@ Time Server::poll() {
   const Time next = master_.poll(Clock::now());
   const Time next_for_node = node_.poll(Clock::now());
   master_.flush();
+  if (const Time now = Clock::now(); now >= next_dial_) {
+    dial_masters(now);
+  }
   return std::min(next, next_for_node);
 }
 
@@ -246,14 +252,19 @@ absl::InlinedVector<LinkId, 2> Server::links_to(MasterId master) const {
   return chosen;
 }
 
-// The command line's addresses are dialled too, so that masters which have all moved find each
-// other. This master's own name is dialled only if the root has it elsewhere, where a successor may
-// be.
 void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
   masters_ = masters;
+  next_dial_ = {};
+}
+
+// The command line's addresses are dialled too, so that masters which have all moved find each
+// other. This master's own name is dialled only if the root has it elsewhere, where a successor may
+// be. And a disk is looked for where it used to be, for as long as it has a vote.
+void Server::dial_masters(Time now) {
+  next_dial_ = now + kDialInterval;
   std::vector<std::string> addresses;
   net::Links::Directory directory;
-  for (const protocol::MasterInfo& master : masters) {
+  for (const protocol::MasterInfo& master : masters_) {
     const auto listed = std::ranges::find(listed_, master.name, &protocol::MasterInfo::name);
     directory.emplace(master.name, master.address);
     if (listed == listed_.end() || listed->address != master.address) {
@@ -264,8 +275,23 @@ void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
       addresses.push_back(listed->address);
     }
   }
+  for (const protocol::MasterInfo& former : master_.former_addresses()) {
+    if (std::ranges::count(addresses, former.address) == 0 && misses_voter(former.id, now)) {
+      directory.emplace(former.name, former.address);
+      addresses.push_back(former.address);
+    }
+  }
   links_.dial(addresses);
   links_.set_directory(std::move(directory));
+}
+
+bool Server::misses_voter(MasterId disk, Time now) const {
+  const auto counts_on_it = [&](const consensus::ReplicaReport& replica) {
+    return consensus::contains(replica.log.voters, disk) ||
+           consensus::contains(replica.log.next_voters, disk);
+  };
+  return disk != self_ && disk_at_address_of(disk) != disk &&
+         std::ranges::any_of(node_.replicas(now), counts_on_it);
 }
 
 }  // namespace poolkv::master

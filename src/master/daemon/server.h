@@ -53,6 +53,8 @@ class Server final : net::LinkEvents, consensus::Network, Host {
     uint64_t process = 0;
   };
 
+  void dial_masters(Time now);
+  bool misses_voter(MasterId disk, Time now) const;
   bool check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs);
   const protocol::MasterInfo* record_of(MasterId master) const;
   bool is_at_its_address(const RaftLink& link) const;
@@ -70,6 +72,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   ClusterId cluster_id_;
   std::set<std::string> foreigners_;           // Reported already.
   std::vector<protocol::MasterInfo> masters_;  // As the root has them, or else as they are listed.
+  Time next_dial_;
   net::Links links_;
   std::map<LinkId, RaftLink> raft_links_;
   consensus::Node node_;

@@ -15,6 +15,8 @@ namespace {
 
 // The tool repeats an order for half a minute, in which every owner of a fleet might be drained.
 constexpr size_t kRememberedOrders = 1024;
+// Far more than can change while one disk is being succeeded.
+constexpr size_t kRememberedAddresses = 256;
 
 Roster roster_of(LogIndex version, Incarnation newest, const std::vector<Member>& members) {
   Roster roster{version, newest};
@@ -213,6 +215,9 @@ std::string FleetState::change_masters(const protocol::Order& order) {
   }
   if (order.action == Action::kAddMaster) {
     MasterInfo& added = master != masters.end() ? *master : masters.emplace_back(MasterInfo{id});
+    if (added.id != id && added.address != order.address) {
+      remember_address(added);
+    }
     added = {added.id, order.name, order.address};
     std::erase(facts_.former_masters, order.name);
     return "";
@@ -236,6 +241,15 @@ std::string FleetState::change_masters(const protocol::Order& order) {
     master->leaving = true;
   }
   return "";
+}
+
+void FleetState::remember_address(const MasterInfo& master) {
+  std::vector<MasterInfo>& former = facts_.former_addresses;
+  std::erase(former, master);
+  if (former.size() == kRememberedAddresses) {
+    former.erase(former.begin());
+  }
+  former.push_back(master);
 }
 
 Member* FleetState::member_named(const std::string& name) {

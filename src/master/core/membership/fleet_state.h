@@ -82,6 +82,8 @@ class FleetState {
         latest_orders;  // So that one that is sent again gets the same answer.
     std::vector<std::string> former_masters;
     DigestSecret bulletin_key{};  // No owner or operator is ever told it.
+    // Where disks were, or were looked for, before their names got other addresses. Oldest first.
+    std::vector<protocol::MasterInfo> former_addresses;
   };
 
   RootEffect apply(LogIndex index, const RootCommand& command);
@@ -125,6 +127,7 @@ class FleetState {
   std::string change_owner(const protocol::Order& order, RootEffect& effect);
   std::string change_masters(const protocol::Order& order);
 
+  void remember_address(const protocol::MasterInfo& master);
   protocol::Member* member_named(const std::string& name);
   void set_health(protocol::Member& member, bool silent, bool leaving) const;
   void index_members();

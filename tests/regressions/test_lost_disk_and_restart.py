@@ -1,4 +1,4 @@
-"""Half of the masters are no majority, so their restart should need no order (bug 63)."""
+"""Bugs 63 and 97: one lost disk and one restart stop a fleet until it is given an order."""
 
 from changing_fleet import ChangingFleet
 
@@ -6,9 +6,9 @@ from harness import wait_until
 from known_bugs import known_bug, promise
 
 
-def lose_a_disk_and_restart_a_second_of_four(hosts):
+def lose_a_disk_and_restart_a_second(hosts, names):
     """Returns once the second has caught up, or the status asks for an order."""
-    fleet = ChangingFleet(hosts, "abcd")
+    fleet = ChangingFleet(hosts, names)
     fleet.put("saved")
     fleet.kill("b")
     fleet.wipe("a")
@@ -22,7 +22,16 @@ def lose_a_disk_and_restart_a_second_of_four(hosts):
 
 @known_bug(63)
 def test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart(hosts):
-    fleet = lose_a_disk_and_restart_a_second_of_four(hosts)
+    fleet = lose_a_disk_and_restart_a_second(hosts, "abcd")
+
+    with promise():
+        wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
+    fleet.assert_serves("saved")
+
+
+@known_bug(97)
+def test_three_masters_resume_by_themselves_after_a_lost_disk_and_a_restart(hosts):
+    fleet = lose_a_disk_and_restart_a_second(hosts, "abc")
 
     with promise():
         wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
