@@ -65,6 +65,11 @@ std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags) {
           }};
 }
 
+bool holds_python_objects(nb::handle object) {
+  const auto buffer = borrow_buffer(object, PyBUF_ND | PyBUF_FORMAT);
+  return has_python_objects(object, buffer ? buffer->format : nullptr);
+}
+
 MutableByteSpan borrow_bytes(nb::handle object, bool for_writing, const char* argument,
                              Loans& loans) {
   const bool has_protocol = PyObject_CheckBuffer(object.ptr()) != 0;

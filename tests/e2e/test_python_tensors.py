@@ -120,6 +120,14 @@ def test_what_is_not_one_run_of_bytes_is_refused(store, key, value, reason):
         store.restore_into([key], [value])
 
 
+@pytest.mark.parametrize("dtype", [object, np.dtypes.StringDType()])
+def test_a_key_of_python_objects_is_refused(store, dtype):
+    column = np.array([["a name" * 10]], dtype)
+    with pytest.raises(TypeError, match="a key must be bytes or str"):
+        store.put_many(column, [b"value"])
+    assert store.get(np.arange(4)) is None
+
+
 @pytest.mark.parametrize(
     "value", [Tensor(flags=READ_ONLY), Tensor(flags=IS_COPIED), np.frombuffer(bytes(8))]
 )
