@@ -97,3 +97,15 @@ def test_a_founder_with_other_settings_is_refused_and_named(hosts, setting):
 
     wait_until(is_named, "the others refuse it")
     assert not odd.is_ready()
+
+
+def test_a_founder_that_spells_an_address_otherwise_is_refused_and_named(hosts):
+    for name in OURS:
+        hosts.format(name, OURS | ({"m0": "first.example:7100"} if name == "m2" else {}))
+    *alike, odd = [hosts.start_master(name, OURS) for name in OURS]
+
+    def is_named():
+        return any("m2 is of another fleet" in master.log() for master in alike)
+
+    wait_until(is_named, "the others refuse it")
+    assert not odd.is_ready()

@@ -15,9 +15,9 @@ ClusterId draw_cluster_id(const protocol::Settings& settings,
     names.push_back(founder.name);
   }
   std::ranges::sort(names);
-  ClusterId id{.charter = crc32c(encode(names), crc32c(encode(settings)))};
+  ClusterId id;
   for (const BootstrapGroup& group : bootstrap_groups(settings, founders)) {
-    id.charter = crc32c(encode(group.placement), id.charter);
+    id.charter = crc32c(group.first_entry, id.charter);
   }
   for (const std::string& name : names) {
     id.lots.push_back(name == self ? entropy() | 1 : 0);

@@ -16,7 +16,7 @@ inline constexpr const char* kClusterIdFile = "cluster-id";
 
 // Which founding a disk descends from. A disk that started empty has none until it meets a master.
 struct ClusterId {
-  uint32_t charter = 0;  // A checksum of the settings, the founders' names and the first shard map.
+  uint32_t charter = 0;  // A checksum of the settings, the founders and the first shard map.
   // What each founder drew when it was formatted, in the order of their names. Zero if not known.
   std::vector<uint64_t> lots;
 

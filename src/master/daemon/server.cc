@@ -195,8 +195,8 @@ bool Server::check_cluster_id(LinkId link, const std::string& name, const Cluste
     }
     if (foreigners_.insert(name).second) {
       spdlog::error(
-          "{} is of another fleet: it was formatted at another time, or with other masters or "
-          "settings. Stop whichever does not belong, and start it on an empty disk",
+          "{} is of another fleet: it was formatted at another time, or with other masters, "
+          "addresses or settings. Stop whichever does not belong, and start it on an empty disk",
           name);
     }
     return false;
