@@ -193,7 +193,8 @@ void check_data_ports(const FleetStatus& status, Problems& found) {
       }
     }
   }
-  name_some("owners that cannot exchange values (check --advertise and firewalls)", pairs, found);
+  name_some("owners that cannot exchange values (check --advertise, firewalls and the MTU)", pairs,
+            found);
 }
 
 }  // namespace

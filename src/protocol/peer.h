@@ -29,12 +29,16 @@ struct Discard {
   WriteId value;
 };
 
+// More than a jumbo frame holds.
+inline constexpr size_t kBallastBytes = 9 * kKiB;
+
 // Shows that each of two owners can reach the other's data port, even while no value moves. A
 // writer also sends it to learn who has room.
 struct Probe {
   Incarnation sender{};
   bool is_answer = false;
-  Room room;  // In an answer.
+  Room room;      // In an answer.
+  Bytes ballast;  // So that it is lost wherever a value would be. Its answer has some too.
 };
 
 // From an owner whose pull failed: your bytes did not match their checksum, or you declined a value

@@ -34,3 +34,18 @@ def test_puts_resume_after_a_link_was_cut_in_the_midst_of_its_handshake(hosts):
         wait_until(lambda: not greeted & connections_to(holder.address), "the holder has hung up")
 
     put_eventually(hosts.connect(writer), "key", b"value")
+
+
+def test_the_status_names_owners_between_which_large_packets_are_lost(hosts):
+    masters = masters_at("m0")
+    hosts.found(masters)
+    one, other = (hosts.start_owner(host, masters) for host in range(2))
+    hosts.await_health(masters, other.name)
+    port = one.address.split(":")[1]
+
+    def problems() -> str:
+        return "\n".join(hosts.status(masters).get("problems", []))
+
+    with dropping(*(f"tcp {end} {port} meta length > 8950" for end in ("sport", "dport"))):
+        wait_until(lambda: "o0 with o1" in problems(), "the status names the pair")
+    hosts.await_health(masters)

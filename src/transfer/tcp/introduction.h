@@ -10,7 +10,7 @@
 
 namespace poolkv::transfer {
 
-inline constexpr uint16_t kWireVersion = 2;
+inline constexpr uint16_t kWireVersion = 3;
 
 // Of one size, so that nothing beyond it is read before encryption is dropped.
 struct Introduction {

@@ -8,7 +8,7 @@
 
 namespace poolkv::transfer {
 
-inline constexpr size_t kMaxNoteBytes = 4 * kKiB;
+inline constexpr size_t kMaxNoteBytes = 10 * kKiB;
 inline constexpr size_t kMaxChunkBytes = kMiB;
 inline constexpr size_t kMaxOpenAsks = 16384;  // On one link.
 

@@ -37,7 +37,8 @@ void Prober::step() {
   }
   for (const auto& [peer, watch] : watches_) {
     if (context_.now >= watch.next_probe) {
-      fleet_.post(peer, protocol::Probe{context_.self});
+      fleet_.post(peer, protocol::Probe{.sender = context_.self,
+                                        .ballast = Bytes(protocol::kBallastBytes)});
     }
   }
 }
