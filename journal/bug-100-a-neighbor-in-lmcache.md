@@ -6,7 +6,7 @@
 
 **The cause.** LMCache keeps one layout for each model's name, that of the last server to register, and shapes whatever it fetches by it. The pages' format was only in the salt.
 
-**The fix.** The name that LMCache is given ends in a digest of the pages' layers, type, shape and strides. The workers tell it to the scheduler.
+**The fix.** The name that LMCache is given ends in a digest of the pages' layers, groups, windows, type, shape and strides. The workers tell it to the scheduler.
 
 **The test.** `test_a_neighbor_with_other_pages_spoils_no_load`.
 

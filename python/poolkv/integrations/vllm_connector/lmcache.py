@@ -203,7 +203,8 @@ class NamedLMCacheConnector(LMCacheMPConnector):
             [n, each.dtype, each.shape[1:], each.stride()[1:]] for n, each in kv_caches.items()
         ]
         # LMCache's server keeps one layout for each name, whoever has registered it last.
-        name = f"{MODEL_PREFIX}{self._vllm_config.model_config.model}#{fingerprint(plain(facts))}"
+        layout = fingerprint(plain([facts, self._kv_cache_config.kv_cache_groups]))
+        name = f"{MODEL_PREFIX}{self._vllm_config.model_config.model}#{layout}"
         self.worker_adapter.model_name = name
         super().register_kv_caches(kv_caches)
         copier = type(self.worker_adapter.transfer_ctx).__name__
