@@ -53,6 +53,7 @@ struct Context {
   std::map<GroupId, GroupPlacement> placements;
   std::set<MasterId> retired;            // As far as this master has heard.
   std::map<GroupId, Witness> witnesses;  // Also of groups that have no replica here.
+  std::map<MasterId, Time> stranded;     // Until when each is to follow the root all the same.
   Counters counters;
   Fitness fitness;
 

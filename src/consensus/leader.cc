@@ -356,8 +356,14 @@ void Leader::move_toward_placement(Time now) {
       keeping_up.push_back(master);
     }
   }
-  auto change =
-      next_change(state_.membership(), placement->second, context_.options.self, keeping_up);
+  GroupPlacement wanted = placement->second;
+  for (const auto& [master, until] : context_.stranded) {
+    if (group_ == kRootGroup && !contains(wanted.voters, master) &&
+        !contains(wanted.observers, master)) {
+      wanted.observers.push_back(master);
+    }
+  }
+  auto change = next_change(state_.membership(), wanted, context_.options.self, keeping_up);
   if (change) {
     change->stamp = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});

@@ -62,6 +62,9 @@ struct Bequest {
   Term term{};
 };
 
+// To every master, from one that the root has dismissed, and that still has to lead a shard.
+struct Stranded {};
+
 // ---- Rejoining; see rejoin.h.
 
 // To every master, from a replica that is rejoining or that has lost touch with its group.
@@ -141,7 +144,7 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing, Bequest>
+               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing, Bequest, Stranded>
       body;
 };
 

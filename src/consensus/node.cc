@@ -13,6 +13,9 @@ namespace {
 
 // So that masters who lead a false history, and so ask nobody anything, hear of the true one.
 constexpr uint64_t kTicksBetweenDescents = 500ms / kTick;
+// A leader without the root has handed over by then, if it has any heir.
+constexpr Duration kStrandedAfter = 1s;
+constexpr Duration kStrandedRememberedFor = 3s;
 
 // Only a leader or a candidate can know that this master is meant to have a replica.
 bool calls_for_replica(const Message& message) {
@@ -174,6 +177,26 @@ void Node::tell_the_retired() {
   }
 }
 
+// The root lets a retired disk go as soon as it can do without it. But a shard whose voters are all
+// such disks has to be led by one, and that can give it to their successors only by the root's map.
+void Node::check_if_stranded(Time now) {
+  const bool leads_a_shard = std::ranges::any_of(replicas_, [](const auto& item) {
+    return item.first != kRootGroup && item.second->leader();
+  });
+  if (!leads_a_shard || find(kRootGroup)) {
+    leads_without_root_since_.reset();
+    is_stranded_ &= leads_a_shard;
+  } else if (!leads_without_root_since_) {
+    leads_without_root_since_ = now;
+  } else if (now >= *leads_without_root_since_ + kStrandedAfter) {
+    is_stranded_ = true;
+  }
+  if (is_stranded_) {
+    context_.peers.broadcast({kRootGroup, Stranded{}});
+  }
+  std::erase_if(context_.stranded, [&](const auto& item) { return now >= item.second; });
+}
+
 void Node::tell_descents(MasterId to) {
   for (const auto& [group, replica] : replicas_) {
     replica->tell_descent(to);
@@ -217,6 +240,10 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
     }
     return;
   }
+  if (std::holds_alternative<Stranded>(message.body)) {
+    context_.stranded[from] = now + kStrandedRememberedFor;
+    return;
+  }
   if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) {
     context_.peers.send(from, {group, testify(group, inquiry->inquest, now)});
     return;
@@ -255,9 +282,12 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
         replica->is_voided_by(admit) ? dismiss(group, {}) : replica->on(from, admit, now);
       },
       [&](const Answer& answer) {
-        replica->is_outlived_by(answer) ? dismiss(group, {}) : replica->on(from, answer, now);
+        const bool is_needed = group == kRootGroup && is_stranded_;
+        replica->is_outlived_by(answer) && !is_needed ? dismiss(group, {})
+                                                      : replica->on(from, answer, now);
       },
       [](const Retired&) {},
+      [](const Stranded&) {},
       [](const Inquiry&) {},
       [](const Testimony&) {},
       [&]<class Body>(const Body& body) { replica->on(from, body, now); },
@@ -323,6 +353,7 @@ void Node::tick(Time now) {
   tell_the_retired();
   if (ticks_ % kTicksBetweenDescents == 0) {
     ++context_.round;
+    check_if_stranded(now);
     std::ranges::for_each(context_.network.connected(), [&](MasterId to) { tell_descents(to); });
   }
   for (auto& [group, pending] : inquests_) {
@@ -529,6 +560,16 @@ bool Node::caught_up() const {
   return find(kRootGroup) && !context_.retired.contains(self) &&
          std::ranges::all_of(replicas_, [&](const auto& item) {
            return item.second->caught_up() && !item.second->state().membership().namesake_of(self);
+         });
+}
+
+bool Node::awaits_votes() const {
+  const MasterId self = context_.options.self;
+  return context_.placements_are_current &&
+         std::ranges::any_of(context_.placements, [&](const auto& item) {
+           Replica* replica = find(item.first);
+           return contains(item.second.voters, self) &&
+                  !(replica && contains(replica->state().membership().voters, self));
          });
 }
 

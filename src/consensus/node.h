@@ -70,6 +70,9 @@ class Node final : public Groups {
   // Whether it still leads a group that another master could take.
   bool can_hand_over(Time now) const;
 
+  // Whether the root has placed it in a group in which it has no vote yet.
+  bool awaits_votes() const;
+
   NodeStatus status(Time now) const;
   std::optional<Exit> exit() const;
 
@@ -114,6 +117,7 @@ class Node final : public Groups {
   void on_new_runs(const std::vector<Run>& runs, Time now);
   void check_own_run();
   void tell_the_retired();
+  void check_if_stranded(Time now);
   void tell_descents(MasterId to);
   bool hear_of_history(const Message& message);
   void add_what_stops_groups(NodeStatus& status, Time now) const;
@@ -139,6 +143,8 @@ class Node final : public Groups {
   uint32_t callers_ = 0;
   Time next_tick_;
   uint64_t ticks_ = 0;
+  std::optional<Time> leads_without_root_since_;
+  bool is_stranded_ = false;
   bool leaving_ = false;
   bool has_new_witnesses_ = false;
 };

@@ -1,9 +1,10 @@
-"""A change of members leaves no group weaker than it seems (bugs 13 and 14)."""
+"""A change of members leaves no group weaker than it seems (bugs 13 and 14), nor stuck (bug 116)."""
 
 import os
 import signal
 import subprocess
 import time
+from contextlib import contextmanager
 
 import pytest
 from changing_fleet import ChangingFleet
@@ -15,6 +16,19 @@ SLOW_SYNC = b"""
 #include <unistd.h>
 int fdatasync(int fd) { usleep(100000); return syscall(SYS_fdatasync, fd); }
 """
+
+
+@contextmanager
+def slow_syncs(hosts, monkeypatch):
+    """For the daemons that are started meanwhile."""
+    library = hosts.dir / "slow.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_SYNC, check=True
+    )
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library), prepend=":")
+        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+        yield
 
 
 def assert_it_heals_by_itself(fleet):
@@ -72,14 +86,8 @@ def test_both_hosts_of_a_master_may_be_lost_while_it_is_replaced(hosts, delay):
 
 def test_another_host_may_fall_silent_while_a_slow_master_is_replaced(hosts, monkeypatch):
     fleet = ChangingFleet(hosts, shards=48)
-    library = hosts.dir / "slow.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=SLOW_SYNC, check=True
-    )
     fleet.kill("c")
-    with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(library), prepend=":")
-        patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+    with slow_syncs(hosts, monkeypatch):
         fleet.start("c")
     fleet.await_health("c")
     fleet.put("saved")
@@ -163,4 +171,23 @@ def test_two_dead_masters_of_five_are_replaced_under_new_names(hosts):
         fleet.order("remove-master", name, "--timeout", f"{PATIENCE}s")
 
     fleet.await_health()
+    fleet.assert_serves("saved")
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_the_only_master_is_replaced_though_its_shards_move_long_after_the_root(
+    hosts, monkeypatch, restart
+):
+    fleet = ChangingFleet(hosts, "a", 96)
+    fleet.put("saved")
+    first = dict(fleet.listed)
+    with slow_syncs(hosts, monkeypatch):
+        fleet.start_on_new_host("a2")
+    assert hosts.tool(first, "add-master", "a", fleet.listed["a"]).returncode == 0
+    if restart:
+        wait_until(lambda: len([*(hosts.dir / "a2").glob("snapshot-*")]) > 48, "half have moved")
+        if fleet.nodes["a"].is_running():
+            fleet.nodes["a"].restart()
+
+    assert fleet.nodes["a"].exit_status() == 3
     fleet.assert_serves("saved")

@@ -15,6 +15,13 @@ def leads_root(hosts, masters, name):
     return any(master["name"] == name and master["leads_root"] for master in listed)
 
 
+def give_new_addresses(hosts, masters, first_host):
+    moved = {name: master_address(first_host + host) for host, name in enumerate(masters)}
+    for name, address in moved.items():
+        assert hosts.tool(masters, "add-master", name, address).returncode == 0
+    return moved
+
+
 @pytest.mark.parametrize("absence", ["asleep", "restarted"])
 def test_an_owner_that_misses_the_move_of_the_roots_leader_finds_it(hosts, absence):
     m0, *_ = hosts.found(FOUNDERS, "--shards", 6)
@@ -75,7 +82,6 @@ def test_an_owner_that_knows_its_masters_by_other_addresses_counts_once(hosts):
 def test_disks_that_still_vote_find_each_other_wherever_their_names_have_gone(hosts, restart):
     """Bug 99. The masters' own lists are out of date, and the new hosts are slow to come."""
     stale = {name: master_address(20 + host) for host, name in enumerate(FOUNDERS)}
-    moved = {name: master_address(30 + host) for host, name in enumerate(FOUNDERS)}
     founders = hosts.found(FOUNDERS, "--shards", 6)
     owner, _ = (hosts.start_owner(host, FOUNDERS) for host in range(2))
     wait_until(owner.is_ready, "the owner serves")
@@ -86,8 +92,7 @@ def test_disks_that_still_vote_find_each_other_wherever_their_names_have_gone(ho
         founders[number] = hosts.start_master(name, stale | {name: address})
         hosts.await_health(FOUNDERS, name)
 
-    for name, address in moved.items():
-        assert hosts.tool(FOUNDERS, "add-master", name, address).returncode == 0
+    moved = give_new_addresses(hosts, FOUNDERS, 30)
     for founder in founders if restart else []:
         founder.restart()
     for name in moved:
@@ -95,4 +100,31 @@ def test_disks_that_still_vote_find_each_other_wherever_their_names_have_gone(ho
 
     assert [founder.exit_status() for founder in founders] == [3, 3, 3]
     hosts.await_health(moved)
+    assert read(store, "key") == b"value"
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_owners_with_old_lists_hear_that_a_wrong_address_has_been_corrected(hosts, count):
+    """Bug 117."""
+    first = dict(list(FOUNDERS.items())[:count])
+    founders = hosts.found(first, "--shards", 6)
+    owner, _ = (hosts.start_owner(host, first) for host in range(2))
+    wait_until(owner.is_ready, "the owner serves")
+    store = hosts.connect(owner)
+    put_eventually(store, "key", b"value", pin=True)
+    masters = dict(first)
+    for host, founder in enumerate(founders):
+        known = dict(masters)
+        masters[founder.name] = master_address(20 + host)
+        hosts.start_master(founder.name, masters, disk=f"{founder.name}-successor")
+        assert hosts.tool(known, "add-master", founder.name, masters[founder.name]).returncode == 0
+        assert founder.exit_status() == 3
+        hosts.await_health(masters, founder.name)
+
+    for wrong in give_new_addresses(hosts, masters, 30).values():
+        wait_until(lambda wrong=wrong: wrong in owner.log(), "the owner has tried that address")
+    wait_until(lambda: not owner.is_ready(), "its leases have ended")
+    give_new_addresses(hosts, masters, 20)
+
+    hosts.await_health(masters)
     assert read(store, "key") == b"value"

@@ -159,16 +159,23 @@ void Daemon::report_lack_of_fleet() {
   }
 }
 
-// The configured addresses are never given up, since those that the root has may be mistaken.
+// The addresses that the root has may be mistaken. So the configured ones are never given up, and
+// the former ones only once the root's leader has answered at a new one.
 void Daemon::dial(const std::vector<protocol::MasterInfo>& masters) {
   std::vector<std::string> addresses;
   net::Links::Directory directory;
+  for (const protocol::MasterInfo& master : std::exchange(masters_, masters)) {
+    former_addresses_.insert(master.address);
+  }
   for (const protocol::MasterInfo& master : masters) {
+    former_addresses_.erase(master.address);
     addresses.push_back(master.address);
     directory.emplace(master.name, master.address);
   }
   links_.dial(addresses);  // This ends the other links. Those that come back only bring news.
-  for (const std::string& address : parts_.masters) {
+  std::set<std::string> others = former_addresses_;
+  others.insert(parts_.masters.begin(), parts_.masters.end());
+  for (const std::string& address : others) {
     if (std::ranges::count(addresses, address) == 0) {
       addresses.push_back(address);
       for (const protocol::MasterInfo& master : masters) {
@@ -180,8 +187,23 @@ void Daemon::dial(const std::vector<protocol::MasterInfo>& masters) {
   links_.set_directory(std::move(directory));
 }
 
+void Daemon::give_up_former_addresses() {
+  bool has_found_root = false;
+  tell([&](Time) {
+    has_found_root =
+        core_.allegiance().has_found_root() && core_.allegiance().masters() == masters_;
+  });
+  if (has_found_root) {
+    former_addresses_.clear();
+    dial(std::vector(masters_));
+  }
+}
+
 void Daemon::do_chores() {
   last_chores_ = Clock::now();
+  if (!former_addresses_.empty()) {
+    give_up_former_addresses();
+  }
   report_foreign_masters();
   report_lack_of_fleet();
   const WorkerFacts facts = parts_.gateway->facts();

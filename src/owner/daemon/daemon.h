@@ -52,6 +52,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void act();
 
   void on_stop_signal();
+  void give_up_former_addresses();
   void do_chores();
   void explain_unreadiness();
   void stop_when_drained();
@@ -101,6 +102,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   std::atomic<bool> awaits_lookup_ = false;
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.
   std::atomic<uint32_t> master_links_ = 0;
+  std::vector<protocol::MasterInfo> masters_;  // Those that it dials.
+  std::set<std::string> former_addresses_;
   Time next_word_on_fleet_;
   Ending ending_;
 

@@ -190,6 +190,20 @@ TEST_F(MembersTest, AMasterThatTheRootHasDismissedGivesNoAdviceFromItsOldList) {
   EXPECT_THAT(fleet_->status(3).to_give_up, ElementsAre(fleet_->id_of(2)));
 }
 
+TEST_F(MembersTest, AShardsOnlyVoterPassesItOnThoughTheRootHasDismissedIt) {
+  fleet_->place(kShard, {3});
+  ASSERT_TRUE(settles());
+  for (int master = 0; master < fleet_->size(); ++master) {
+    machine(master).node->place(kRootGroup,
+                                {{fleet_->id_of(0), fleet_->id_of(1), fleet_->id_of(2)}});
+  }
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->replicas(3).size() == 1; }));
+
+  fleet_->place(kShard, {0});
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->replicas(3).empty(); }));
+  EXPECT_TRUE(commits());
+}
+
 TEST_F(MembersTest, NoVoterIsGivenUpWithoutHearingEveryMasterThatTheOperatorHeard) {
   fleet_->crash(2);
   const MemoryDisk backup = machine(2).disk;

@@ -38,6 +38,15 @@ bool Allegiance::choose(Time now) {
   return false;
 }
 
+bool Allegiance::has_found_root() const {
+  return std::ranges::any_of(links_, [&](const auto& entry) {
+    const Link& link = entry.second;
+    return link.said.fleet == own_.fleet && link.said.leads_root &&
+           link.said.version >= own_.version &&
+           addresses_of_masters().contains(link.master.address);
+  });
+}
+
 bool Allegiance::is_own(LinkId link) const {
   const auto found = links_.find(link);
   return found != links_.end() && found->second.is_at_masters_address &&

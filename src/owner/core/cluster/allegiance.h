@@ -42,6 +42,10 @@ class Allegiance {
   // The latest that any master of the fleet has told.
   const std::vector<protocol::MasterInfo>& masters() const { return own_.masters; }
 
+  // Whether the root's leader answers at one of those addresses, and so can tell of the next
+  // change.
+  bool has_found_root() const;
+
   // Whether it leads to a master of the fleet, at that master's address. Any other link only brings
   // news of the masters, so a master that is reached in two ways serves over one.
   bool is_own(LinkId link) const;
