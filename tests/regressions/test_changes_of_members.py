@@ -1,4 +1,4 @@
-"""A change of members leaves no group weaker than it seems (bugs 13 and 14), nor stuck (bug 116)."""
+"""A change of members leaves no group weaker than it seems, nor stuck (bugs 13, 14 and 116)."""
 
 import os
 import signal
