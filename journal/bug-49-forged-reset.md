@@ -22,4 +22,4 @@ master that no owner reaches obeys no reset. Nothing in an order waives either r
 **What remains.** A master that is cut off together with an owner, and from all others, cannot tell a forgery from the true order after the loss of all other hosts, and
 [obeys](bug-01-owner-joins-a-stray-fleet.md#a-reset-on-one-masters-word). `test_resets_of_one_master.py` shows that, and is expected to fail. The same key could end every value with `poolkv remove`.
 So does a master whose fellows are all down or stand still for some seconds, which has such a test too. One that has missed a reset was [bug 82](bug-82-forged-reset-after-a-missed-one.md).
-A forged order that is ignored leaves no line in the log.
+A forged `recover` was [bug 93](bug-93-forged-recover.md).

@@ -29,4 +29,4 @@ every master 64 bytes for each group after each change of leader. Such a fleet n
 A group that had committed nothing since the backup went on meanwhile, which was bugs [66](bug-66-idle-groups-on-backups.md) and [67](bug-67-terms-of-backups.md).
 
 **What is left** is that of bug 18. An owner that has seen nothing since the backup believes it until a witness is heard. So does every
-owner, if the backup changes its members first, or begins its term with the very same entry and then outgrows what they saw, or outgrows it and then has 256 more reigns.
+owner, if the backup changes its members first, or begins its term with the very same entry and then outgrows what they saw. That it could also outlast their memory was [bug 95](bug-95-forgotten-reigns.md).

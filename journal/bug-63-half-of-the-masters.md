@@ -19,7 +19,12 @@ four replicas, two restarts and elections only, and asked that no term have two 
 - **With two old disks.** A candidate still counts the votes that both have forgotten. That is within the promises for six voters, and four survive it today.
   A leader forgets a master's acknowledgements when it hears of a new run, but a candidate keeps its votes. With candidates that give up then, this error went, and the first stayed.
 
-**What is left to try.** Three changes together: beats say that the voters are sealed, a candidate gives up at a new run, and answers say whether they come from a floor.
-That needs a model with logs and a change of voters, while four replicas without logs already take three million states. It was not built, since the stop loses nothing and the status gives the way on.
+**A second attempt.** Three changes together: beats say that the voters are sealed, a candidate gives up at a new run, and answers say whether they come from a floor.
+A second trial model had logs of three entries, three terms, two restarts, one old disk, and a change from three voters to four. It held, in 27 million states and 154 s. Without
+the word that the voters are sealed, one term had two leaders again. The other two changes were not needed at that size, so the model says nothing for them.
+
+**What is left to try.** That model is too narrow to build on. The fleet of this bug goes straight on to a succession, with two disks sharing a vote, and the model has neither that, nor a second change
+that begins while the answers are collected, nor the two present ways to a floor beside the new one. Six voters with two old disks are beyond it too. The next step is to add the rule, for four voters only,
+to `succession.pml`. Nothing was built, since the stop loses nothing and the status gives the way on.
 
 **The test.** `test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart`, in tests/regressions/test_lost_disk_and_restart.py. It passes at 3b8f549.

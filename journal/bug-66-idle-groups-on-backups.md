@@ -15,7 +15,7 @@ return. A reset empties only the groups that are lost, and the rest then serve a
 puts would be acknowledged meanwhile. And one owner that is mistaken about one group would stop all groups for everyone.
 
 **A dead end.** At first an owner gave up every master once all the voters of one group were suspect. Where shards have one voter, one old disk then stopped the fleet, as
-`test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too` showed. It now takes most of the masters too.
+`test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too` showed. It now takes more than one suspect.
 
 **Tests.** `tests/regressions/test_right_disks.py`, `SuspectDisksTest`, `SuspectMasterTest`, and `poolkv-sim --backups`, whose root now stays idle in some runs.
 The sabotage switch is `suspect-disks`.
@@ -25,6 +25,6 @@ lags when a link begins is used one round trip later. If the owner then reaches 
 until it does, also for the other groups that it leads. An owner that has followed a false history in one group serves in none until it is restarted.
 
 **What is left** is that of bugs [18](bug-18-old-backups.md) and [62](bug-62-owner-of-a-backup.md), and has their tests. An owner that has seen nothing since the backup
-has no reason to suspect it. A new one is kept out only once most linked owners do, since a single owner must not be able to close a fleet. And where some
-masters do not vote in any group that was written, an owner follows those until it suspects most masters, with all the voters of one. In each case the right disks then lack what it has seen, and
+has no reason to suspect it. A new one is kept out only once most linked owners do, since a single owner must not be able to close a fleet. Masters that
+vote in no group that was written are [bug 94](bug-94-backup-that-lacks-nothing.md). In each case the right disks then lack what it has seen, and
 the status names it. To restart it is enough, and loses only what it saved through the backups.

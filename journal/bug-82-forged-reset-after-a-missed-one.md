@@ -15,6 +15,7 @@ And any owner counted as a witness, even one whose own fleet had no master there
 - If their fleet is really gone, the operator restarts them. They then have no fleet, and no values that the reset would have left them. The operator's key cannot do that.
 
 **Tests.** Three in `test_resets_of_one_master.py` whose names have `obeys_no_forgery`, and `test_a_master_that_has_missed_a_reset_takes_a_true_one_once_the_owners_have_restarted`.
+`InquestTest` and `ForgedOrdersTest` catch the sabotage switches `hear-all-that-run` and `heed-orphans`, and `inquest.pml` has both rules.
 
 **Cost.** A reset waits while a new voter cannot reach some master that owners hear, even one that votes in no lost group. To reset from a disk that has missed a reset takes a restart
 of every owner that reaches it. A check-in and its answer have a byte more each.

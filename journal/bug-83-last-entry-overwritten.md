@@ -14,6 +14,7 @@ an idle group's last proposal looked like one that was never committed, and Raft
 empty entries are not recorded, since to drop those loses nothing.
 
 **Tests.** `test_backups_do_not_overwrite_the_only_put_that_the_right_disks_have_beyond_them` and `BackupsTest.NorIsItIfItsLastEntryIsAllThatTheBackupsLack`.
+The second catches the sabotage switch `record-commits`, and `backups.pml` has the rule.
 
 **The cost.** One more sync of the log after a burst of writes, at most 20 times a second for all of a master's groups. No put waits for it to be acknowledged, though the next may queue behind it.
 That was reckoned, and not measured.

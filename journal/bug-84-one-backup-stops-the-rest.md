@@ -13,6 +13,7 @@ Its term still counts. While most disks are good, one of those voters is, so the
 that is mistaken about the first would then have the other two elect without the entry. `BackupsTest.AMistakenOwnerDoesNotLowerTheFloorBelowACommittedEntry` holds that off.
 
 **Tests.** `test_two_right_disks_go_on_though_the_third_is_a_backup_with_later_terms`, `BackupsTest.MostGoodDisksGoOnThoughTheLastBackupHasALaterTerm` and `CensusTest`.
+The sabotage switch is `overrule-backups`. `backups.pml` has the rule, and shows that each of its two conditions is needed.
 
 **The cost.** The wire changed: an answer to a census has a list of voters, which is empty unless the log lacks what an owner has seen.
 

@@ -13,6 +13,7 @@ when that one lacks nothing. Idle shards are then led by the right disk or by no
 **What we did not do.** To ask always that most voters have what was seen would keep owners off a follower that is only cut off, in fleets that have never seen a backup.
 
 **Tests.** `SuspectDisksTest.TheFirstRightDiskClearsNoneOfTheOtherBackups` and `test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone`.
+The first catches the sabotage switch `remember-backups`, and `suspects.pml` has the rule.
 
 **The cost.** While one right disk runs among backups, it alone serves the idle shards.
 

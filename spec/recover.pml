@@ -4,6 +4,9 @@
  * The operator names as gone only masters that are. No floor may lack a committed entry, and no
  * reset may be given while the disks that are left could go on.
  *
+ * An order may also be forged, and name masters that run. That is safe too, if each of those is linked
+ * to the master that obeys, or heard by an owner, whether or not that owner reaches the master.
+ *
  * The history is one line, so a log is only its length. Of the masters that have a vote in the end,
  * one may have an old copy of its disk. rejoin.pml covers what follows from a floor.
  *
@@ -11,6 +14,9 @@
  *   BREAK=2  `recover` waits until every master on the operator's list is heard or named as gone
  *   BREAK=3  a census that gives a voter up includes every master that the tool heard
  *   BREAK=4  `reset` waits like `recover`
+ *   BREAK=5  a master gives a voter up only while an owner reaches it
+ *   BREAK=6  and only in a census that includes every master that the owner hears
+ *   BREAK=7  and every master that it is linked to
  */
 #ifndef BREAK
 #define BREAK 0
@@ -41,6 +47,7 @@ byte committed;
 byte gone;    /* for good */
 byte running; /* on their own disks */
 byte some;
+byte linked, needed;
 hidden byte i, best;
 
 inline find_best(set) {
@@ -56,6 +63,20 @@ inline find_best(set) {
 inline take_census(given_up) {
   find_best(some);
   assert(best >= committed || (ALL_VOTERS(best) & ~some & ~(given_up)) || !CAN_VOUCH(some))
+}
+
+/* The owner hears those that are not linked. */
+inline obey_forgery() {
+  SOME(linked, running);
+  if
+  :: needed = (RULE(6) -> running & ~linked : 0)
+  :: !RULE(5) -> needed = 0 /* It does not reach this master. */
+  fi;
+  needed = needed | (RULE(7) -> linked : 0);
+  if
+  :: (needed & ~some) == 0 -> take_census(EVERYONE)
+  :: else
+  fi
 }
 
 active proctype fleet() {
@@ -89,6 +110,7 @@ active proctype fleet() {
     :: find_best(running);
        if
        :: MAY_ORDER(2) && (some == running || !RULE(3)) -> take_census(gone)
+       :: (running | gone) == EVERYONE -> obey_forgery()
        :: MAY_ORDER(4) -> assert(CAN_VOUCH(running))
        :: else
        fi

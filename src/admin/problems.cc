@@ -50,7 +50,8 @@ void check_groups(const FleetStatus& status, Problems& found) {
   if (!lost.empty() && status.unheard.empty() && has_old_disks) {
     found.push_back(fmt::format(
         "{} groups have stopped, because their disks lack changes or writes that have been seen; "
-        "put the right disks back, or restart any owner that joined while a backup ran by itself. "
+        "put the right disks back in the masters that lack them, and in no others, or restart any "
+        "owner that joined while a backup ran by itself. "
         "Only if neither helps, restart the groups empty with {}",
         lost.size(), reset));
   } else if (!lost.empty() && status.unheard.empty()) {

@@ -417,7 +417,10 @@ Result<> recover(const Access& access, const Gone& gone, Duration patience) {
       return planned;
     }
     diagnosis = diagnose(survey, planned->without);
-    const Result<> checked = check_with_owners(survey, gone.owners);
+    Result<> checked = check_with_owners(survey, gone.owners);
+    if (checked) {
+      checked = check_waiting_masters_are_reached(survey);
+    }
     return checked ? planned : checked.error();
   });
   if (!order) {

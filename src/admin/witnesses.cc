@@ -53,6 +53,14 @@ std::set<std::string> unheard_owners(const std::vector<MasterStatus>& answers) {
   return names;
 }
 
+Error unreached(const MasterStatus& answer) {
+  return {ErrorCode::kRetry,
+          fmt::format("no owner reaches {0}, so it may only be cut off from a fleet that runs on; "
+                      "mend the network, or start an owner whose --masters has the present address "
+                      "of {0}",
+                      answer.name)};
+}
+
 }  // namespace
 
 Result<> check_with_owners(const Survey& survey, const std::vector<std::string>& gone_owners) {
@@ -101,11 +109,20 @@ Result<> check_voters_are_reached(const Survey& survey, const protocol::Reset& o
                       answer.name, fmt::join(answer.witnesses.orphaned, ","))};
     }
     if (answer.witnesses.owners.empty()) {
-      return Error{ErrorCode::kRetry,
-                   fmt::format("no owner reaches {0}, so it may only be cut off from a fleet that "
-                               "runs on; mend the network, or start an owner whose --masters has "
-                               "the present address of {0}",
-                               answer.name)};
+      return unreached(answer);
+    }
+  }
+  return {};
+}
+
+Result<> check_waiting_masters_are_reached(const Survey& survey) {
+  for (const MasterStatus& answer : survey.answers) {
+    const auto waits = [&](const protocol::ReplicaStatus& replica) {
+      return !answer.caught_up && !replica.has_leader &&
+             std::ranges::count(replica.voters, answer.id) > 0;
+    };
+    if (protocol::is_deserted(answer) && std::ranges::any_of(answer.groups, waits)) {
+      return unreached(answer);
     }
   }
   return {};

@@ -13,5 +13,7 @@ Result<> check_with_owners(const Survey& survey, const std::vector<std::string>&
 // A master obeys a reset only while some owner reaches it, and none of those is orphaned. This says
 // so in place of its silence.
 Result<> check_voters_are_reached(const Survey& survey, const protocol::Reset& order);
+// Nor does it give a voter up.
+Result<> check_waiting_masters_are_reached(const Survey& survey);
 
 }  // namespace poolkv::admin

@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/lineage.h"
+#include "base/sabotage.h"
 
 namespace poolkv {
 
@@ -30,26 +31,32 @@ struct Reign {
   LogIndex last{};
 };
 
-// The latest reigns of one group's history, oldest first.
+// The latest reigns of one group's history, oldest first. It cannot tell an earlier one from that
+// of another history, and so vouches for none.
 struct Chronicle {
-  static constexpr size_t kMostReigns = 256;
+  // They fill one chunk of a snapshot. An owner that misses as many stops the group when it
+  // returns.
+  static constexpr size_t kMostReigns = 8192;
 
   bool has(Reign seen) const {
-    return seen.last <= horizon || std::ranges::any_of(reigns, [&](Reign reign) {
-             return reign.first == seen.first && reign.last >= seen.last;
-           });
+    const Reign ours = reign_at(seen.last);
+    return (ours.first == seen.first && ours.last >= seen.last) ||
+           (ours == Reign{} && reigns.size() == kMostReigns &&
+            !enforced(Safeguard::kDoubtForgotten));
   }
 
   // Whether a log that ends at `index`, in `term`, with that reign, is how this history began.
   bool began_with(Reign theirs, Term term, LogIndex index) const {
-    const auto later =
-        std::ranges::upper_bound(reigns, index, {}, [](Reign reign) { return reign.first.index; });
-    if (later == reigns.begin()) {
-      return theirs == Reign{} || horizon != LogIndex{};
-    }
-    const Reign ours = *std::prev(later);
+    const Reign ours = reign_at(index);
     const bool is_under_way = term == ours.term && theirs.last < ours.last;
     return theirs.first == ours.first && (theirs.last == ours.last || is_under_way);
+  }
+
+  // The last to have begun by then.
+  Reign reign_at(LogIndex index) const {
+    const auto later =
+        std::ranges::upper_bound(reigns, index, {}, [](Reign reign) { return reign.first.index; });
+    return later == reigns.begin() ? Reign{} : *std::prev(later);
   }
 
   Reign newest() const { return reigns.empty() ? Reign{} : reigns.back(); }
@@ -60,12 +67,10 @@ struct Chronicle {
     }
     reigns.back().go_on(term, index, entry);
     if (reigns.size() > kMostReigns) {
-      horizon = reigns.front().last;
       reigns.erase(reigns.begin());
     }
   }
 
-  LogIndex horizon{};  // What lies before is no longer told apart.
   std::vector<Reign> reigns;
 };
 

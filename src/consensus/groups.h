@@ -180,7 +180,8 @@ class Groups {
 
   // An operator's orders. Each does nothing if `known_runs` is no longer what the operator saw.
   //
-  // The replicas that are rejoining now need not hear from those that are gone.
+  // The replicas that are rejoining now need not hear from those that are gone, once every master
+  // that the operator heard, or that is linked to this one, has answered.
   virtual void recover_without(uint64_t seen_runs, const Waiver& waiver) = 0;
   // Gives up all that this master knows of the group, if the other masters bear out that the lost
   // group is lost, and its log here has not changed. The foundation counts only once all its voters

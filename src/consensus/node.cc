@@ -475,10 +475,16 @@ uint64_t Node::known_runs() const {
 }
 
 void Node::recover_without(uint64_t seen_runs, const Waiver& waiver) {
+  if (seen_runs != known_runs()) {
+    ++context_.counters.ignored_orders;
+    return;
+  }
+  Waiver widened = waiver;
+  if (enforced(Safeguard::kHearLinkedMasters)) {
+    std::ranges::copy(context_.network.connected(), std::back_inserter(widened.heard));
+  }
   for (const auto& [group, replica] : replicas_) {
-    if (seen_runs == known_runs()) {
-      replica->waive(waiver);
-    }
+    replica->waive(widened);
   }
 }
 
@@ -505,12 +511,15 @@ Testimony Node::testify(GroupId group, uint64_t inquest, Time now) const {
 void Node::conclude_inquests(Time now) {
   std::erase_if(inquests_, [&](const auto& entry) {
     const auto& [inquest, resets] = entry.second;
+    const Testimony own = testify(entry.first, 0, now);
     const std::optional<bool> is_lost =
-        inquest.is_lost(entry.first, testify(entry.first, 0, now), context_.network.connected());
+        inquest.is_lost(entry.first, own, context_.network.connected());
     if (is_lost.value_or(false)) {
       for (const auto& [group, order] : resets) {
         reset_if_unchanged(group, order.first, order.second);
       }
+    } else if (is_lost.has_value() && own.summary.last < inquest.foundation()) {
+      ++context_.counters.ignored_orders;
     }
     return is_lost.has_value();
   });
@@ -529,8 +538,11 @@ void Node::carry_out_resets(Time now) {
     const EntryId lost = last_of(seen.lost);
     const bool is_as_seen =
         known_runs() == seen.runs && (lost == seen.last || lost == foundation.id);
-    if ((!is_as_seen && enforced(Safeguard::kResetAsSeen)) ||
-        std::max(last_of(group), farewell_of(group).last) >= foundation.id) {
+    if (std::max(last_of(group), farewell_of(group).last) >= foundation.id) {
+      continue;
+    }
+    if (!is_as_seen && enforced(Safeguard::kResetAsSeen)) {
+      ++context_.counters.ignored_orders;
       continue;
     }
     // One that is no voter of the new generation is dismissed by its leader.

@@ -342,7 +342,7 @@ void Replica::tick(bool is_beat, Time now) {
   if (!raft_) {
     return;
   }
-  if (is_beat) {
+  if (is_beat && enforced(Safeguard::kRecordCommits)) {
     state_.record_commits();
   }
   const LogIndex applied = state_.applied().index;
@@ -503,7 +503,7 @@ void Replica::answer_beat(Time now) {
     timer_.on_beat(from, now);
   }
   // The heir keeps this record, since the next leader may know nothing of the handover.
-  if (heir_of_ && beat.term > *heir_of_) {
+  if (heir_of_ && beat.term > *heir_of_ && enforced(Safeguard::kRestFailedHeirs)) {
     heir_of_.reset();
     context_.fitness.on_failed_as_heir(now);
   }

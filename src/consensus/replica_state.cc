@@ -193,7 +193,7 @@ bool ReplicaState::has(Reign reign) const {
   if (reign.last <= applied_.index) {
     return reign.last < lineage_.horizon || chronicle_.has(reign);
   }
-  return reign.last <= last().index && chronicle().has(reign);
+  return reign.last <= last().index && chronicle_ahead().has(reign);
 }
 
 bool ReplicaState::began_with(const Past& past) const {
@@ -201,17 +201,17 @@ bool ReplicaState::began_with(const Past& past) const {
   if (index <= applied_.index) {
     return chronicle_.began_with(past.reign, term, index);
   }
-  return has(past.applied) && chronicle().began_with(past.reign, term, index);
+  return has(past.applied) && chronicle_ahead().began_with(past.reign, term, index);
 }
 
-Chronicle ReplicaState::chronicle() const {
-  Chronicle whole = chronicle_;
+Chronicle ReplicaState::chronicle_ahead() const {
+  Chronicle ahead{{chronicle_.newest()}};
   for (const Entry& entry : unapplied_) {
     if (!entry.changes_members && !entry.data.empty()) {
-      whole.add(entry.id.term, entry.id.index, entry.data);
+      ahead.add(entry.id.term, entry.id.index, entry.data);
     }
   }
-  return whole;
+  return ahead;
 }
 
 EntryId ReplicaState::id_at(LogIndex index) const {

@@ -65,7 +65,7 @@ class ReplicaState {
   std::optional<Position> needs_from() const { return needs_from_; }
 
  private:
-  Chronicle chronicle() const;  // Of the whole log.
+  Chronicle chronicle_ahead() const;  // From the newest applied reign to the end of the log.
   EntryId id_at(LogIndex index) const;
   void append(Term term_before_entries, std::vector<Entry>& entries);
   void truncate_from(LogIndex index);

@@ -126,6 +126,14 @@ struct MasterStatus {
   uint64_t root_events = 0;  // The sequence number of the root's latest Event, at `version`.
 };
 
+// No owner reaches it, though all should. They stop calling a disk that is on its way out, which
+// may still have a vote.
+inline bool is_deserted(const MasterStatus& status) {
+  const auto own = std::ranges::find(status.masters, status.id, &MasterInfo::id);
+  return status.witnesses.owners.empty() && own != status.masters.end() && !own->leaving &&
+         std::ranges::count(status.retired, status.id) == 0;
+}
+
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };
 
 // Every replica reports the same events in the same order.

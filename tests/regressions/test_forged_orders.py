@@ -25,7 +25,7 @@ def forge_reset(cluster, kind):
     """More than once, since a master ignores it if its log has grown since the forger looked."""
     addresses = [master.address for master in cluster.masters]
     for _ in range(3):
-        command = [BIN.parent / "test-bin/forge-reset", kind, *addresses]
+        command = [BIN.parent / "test-bin/forge-order", kind, *addresses]
         subprocess.run(command, check=True, timeout=2 * PATIENCE)
         time.sleep(TIME_TO_OBEY / 3)
 

@@ -217,6 +217,7 @@ def test_no_order_is_taken_while_only_owners_that_no_disk_knows_could_tell_of_a_
     fleet.listed = masters_at(*"abc")
 
     with later[0].paused(), later[1].paused():
+        fleet.owners[0].restart()  # The order needs some owner, and this one knows nothing.
         fleet.start("b", "c")
         fleet.await_log("b", *VERDICTS)
         order = fleet.tool("recover", "--without", "a", "--without-owners", "o0,o1")

@@ -61,7 +61,7 @@ class Fleet:
 
     def forge(self, kind="whole", *also_to):
         addresses = [master.address for master in (self.loner, *also_to)]
-        command = [BIN.parent / "test-bin/forge-reset", kind, *addresses]
+        command = [BIN.parent / "test-bin/forge-order", kind, *addresses]
         subprocess.run(command, check=True, timeout=2 * PATIENCE)
         time.sleep(TIME_TO_OBEY)
 
@@ -136,6 +136,17 @@ def test_a_forged_reset_of_a_master_that_is_cut_off_does_not_empty_the_fleet(
             fleet.forge(kind)
 
     fleet.assert_all_is_kept()
+
+
+@pytest.mark.parametrize(
+    ("kind", "reason"), [("whole", "do not bear it out"), ("no-replicas", "cannot be this fleet's")]
+)
+def test_a_master_logs_why_it_ignores_a_reset(fleet, kind, reason):
+    def has_logged_it():
+        fleet.forge(kind, *fleet.rest)
+        return reason in fleet.loner.log()
+
+    wait_until(has_logged_it, "m0 gives its reason")
 
 
 def test_the_fleet_serves_on_however_long_a_master_that_is_cut_off_is_told_to_reset(fleet):

@@ -7,14 +7,14 @@ from contextlib import ExitStack, suppress
 import pytest
 from changing_fleet import KEYS, ChangingFleet
 
-from harness import PATIENCE, put_eventually, wait_until
+from harness import PATIENCE, put_eventually, read, wait_until
 
 OTHER_KEYS = [f"other/{number}" for number in range(32)]
 SPARES = shutil.ignore_patterns("spare-*")
 
 
-def back_up_every_master(hosts, names):
-    fleet = ChangingFleet(hosts, names, 4)
+def back_up_every_master(hosts, names, *flags, shards=4):
+    fleet = ChangingFleet(hosts, names, shards, *flags)
     fleet.put("old")
     fleet.await_health()
     for name in names:
@@ -75,6 +75,56 @@ def test_idle_shards_save_nothing_on_backups_and_the_right_disks_go_on(
 
     fleet.assert_serves("old")
     fleet.await_health()
+
+
+def test_nothing_is_saved_through_a_backup_that_votes_in_no_shard_that_was_written(hosts):
+    """Each shard leaves out one of the six masters, so one shard elects though a master is late."""
+    names = "abcdef"
+    fleet = back_up_every_master(hosts, names, shards=6)
+    overwrite_one_key(fleet)
+    await_idle_disks(fleet, names)
+
+    def has_elected_or_stopped():
+        status = fleet.status()
+        return status.get("leaderless_shards", 6) < 6 or status.get("lost_groups")
+
+    for late in "ab":  # At least one of them votes in the shard that was written.
+        start_on_the_backups(fleet, names.replace(late, ""))
+        wait_until(has_elected_or_stopped, "the shard that has all its voters has a verdict")
+        wait_until(lambda: fleet.problems().count(": o0, o1") >= 4, "the masters hear both owners")
+        assert saved_others(fleet.writer) == saved_others(fleet.reader) == []
+    fleet.cut_power()
+    fleet.start(*names)
+
+    fleet.assert_serves("old")
+
+
+def test_what_is_saved_through_backups_is_kept_if_only_the_disks_that_lack_writes_go_back(hosts):
+    """Each shard has one voter, so nothing shows that the other two disks are backups too."""
+    layout = ("--shard-replicas", 1, "--accept-loss-by-a-minority")
+    fleet = back_up_every_master(hosts, "abc", *layout, shards=3)
+    overwrite_one_key(fleet)
+    start_on_the_backups(fleet, "abc")
+    await_the_verdict(fleet)
+    saved = []
+
+    def named():
+        problems = fleet.problems()
+        return [name for name in "abc" if f"master {name} lacks writes" in problems]
+
+    def has_saved():
+        """On a busy machine an owner may have fallen silent since the backup, which all record."""
+        saved.extend(saved_others(fleet.writer))
+        return saved or len(named()) > 1
+
+    wait_until(has_saved, "idle shards take puts")
+
+    for name in named():
+        fleet.kill(f"{name}-backup")
+        fleet.start(name)
+
+    fleet.assert_serves("old")
+    assert {read(fleet.reader, key) for key in saved} == {b"x"}
 
 
 def test_an_owner_does_not_join_backups_that_most_owners_keep_away_from(hosts):

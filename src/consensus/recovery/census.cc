@@ -68,7 +68,7 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
     if (log.is_outdated && has_current_log) {
       continue;
     }
-    if (!is_overruled(log, logs)) {
+    if (!is_overruled(log, logs) || !enforced(Safeguard::kOverruleBackups)) {
       // What only a learner has is not committed, and nobody could ever be elected with it.
       census.last = std::max(census.last, log.can_campaign ? log.last : log.applied);
     }

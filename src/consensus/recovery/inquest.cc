@@ -1,5 +1,6 @@
 #include "consensus/recovery/inquest.h"
 
+#include "base/sabotage.h"
 #include "consensus/raft/quorum.h"
 #include "consensus/timing.h"
 
@@ -46,7 +47,8 @@ std::optional<bool> Inquest::is_lost(GroupId group, const Testimony& own,
     return std::nullopt;
   }
   // Any disk that runs may be a voter, since these logs may have missed its coming.
-  if (has_leader || !std::ranges::all_of(running_, has_testified)) {
+  if (has_leader ||
+      (!std::ranges::all_of(running_, has_testified) && enforced(Safeguard::kHearAllThatRun))) {
     return false;
   }
   const Census census = take_census(logs, [](MasterId) { return true; });

@@ -25,6 +25,10 @@ constexpr Duration kLongestGap = 8ms;
 // A master that still wants an address dials it several times in this span.
 constexpr Duration kClaimLasts = 10s;
 
+// Why an order is ignored.
+constexpr const char* kNotSeen = "whoever gave it has not heard this master";
+constexpr const char* kNotReached = "no owner reaches this master, which may only be cut off";
+
 }  // namespace
 
 Master::Master(std::string name, MasterId self, DigestSecret fresh_secret,
@@ -118,8 +122,8 @@ void Master::take(LinkId link, const protocol::ToMaster& message, Time now) {
       [&](const protocol::AskStatus&) { context_.outbox.send(link, status(now)); },
       [&](const protocol::Subscribe& request) { subscribe(link, request); },
       [&](const protocol::Order& order) { root_->on_order(link, order); },
-      [&](const protocol::Recover& order) { recover(order); },
-      [&](const protocol::Reset& order) { reset(order, now); },
+      [&](const protocol::Recover& order) { note_ignored("recover", recover(order, now)); },
+      [&](const protocol::Reset& order) { note_ignored("reset", reset(order, now)); },
       // The link threads serve these themselves.
       [](const protocol::ShardRequest&) {},
       [](const protocol::QuorumLookup&) {},
@@ -356,10 +360,19 @@ void Master::subscribe(LinkId link, const protocol::Subscribe& request) {
   }
 }
 
-void Master::recover(const protocol::Recover& order) {
+void Master::note_ignored(std::string_view order, const std::string& reason) {
+  if (!reason.empty()) {
+    ignored_order_ = "an order to " + std::string(order) + ", because " + reason;
+  }
+}
+
+std::string Master::recover(const protocol::Recover& order, Time now) {
   const auto seen = std::ranges::find(order.seen, shared_.self, &protocol::SeenMaster::id);
   if (seen == order.seen.end()) {
-    return;
+    return kNotSeen;
+  }
+  if (seen->groups.empty()) {
+    return "";  // An empty disk waits for no voter.
   }
   consensus::Waiver waiver{.gone = order.without};
   for (const protocol::SeenMaster& master : order.seen) {
@@ -367,21 +380,39 @@ void Master::recover(const protocol::Recover& order) {
       waiver.heard.push_back(master.id);
     }
   }
+  if (enforced(Safeguard::kAskOwnersToRecover)) {
+    const protocol::MasterStatus own = status(now);
+    if (protocol::is_deserted(own)) {
+      return kNotReached;
+    }
+    for (const auto& [disk, owner] : own.witnesses.heard) {
+      if (std::ranges::count(order.seen, disk, &protocol::SeenMaster::id) == 0) {
+        return "the owner " + owner + " hears a master that the order leaves out";
+      }
+      waiver.heard.push_back(disk);  // Even if the order says that it is empty.
+    }
+  }
   context_.groups.recover_without(seen->known_runs, waiver);
+  return "";
 }
 
-void Master::reset(const protocol::Reset& order, Time now) {
+std::string Master::reset(const protocol::Reset& order, Time now) {
   const auto seen = std::ranges::find(order.seen, shared_.self, &protocol::SeenMaster::id);
-  if (seen == order.seen.end() || !is_sound(order, context_.fleet.facts())) {
-    return;
+  if (seen == order.seen.end()) {
+    return kNotSeen;
   }
-  // A master that hears nobody cannot tell a fleet that is gone from one that it is cut off from.
-  // Nor can one that is empty, or has missed a reset, speak for a fleet whose disks are silent.
+  if (!is_sound(order, context_.fleet.facts())) {
+    return "its settings, masters or groups cannot be this fleet's";
+  }
   std::vector<MasterId> running;
   if (enforced(Safeguard::kAskOwners)) {
     const protocol::Witnesses witnesses = context_.owners.witnesses(shared_.self, now);
-    if (witnesses.owners.empty() || !witnesses.orphaned.empty()) {
-      return;
+    if (witnesses.owners.empty()) {
+      return kNotReached;
+    }
+    // A disk that is empty, or has missed a reset, cannot speak for a fleet whose disks are silent.
+    if (!witnesses.orphaned.empty() && enforced(Safeguard::kHeedOrphans)) {
+      return "the owner " + witnesses.orphaned.front() + " hears no master of its own fleet";
     }
     for (const auto& heard : witnesses.heard) {
       running.push_back(heard.disk);
@@ -394,6 +425,7 @@ void Master::reset(const protocol::Reset& order, Time now) {
     context_.groups.reset(group, {seen->known_runs, lost, {last.term, last.index}, running},
                           std::move(foundation));
   }
+  return "";
 }
 
 void Master::follow_shard_map() {

@@ -35,6 +35,8 @@ class Master : public consensus::Application {
     return context_.fleet.facts().former_addresses;
   }
   uint64_t refused_reads() const;
+  // The last since the previous call, with the reason. Empty if there was none.
+  std::string take_ignored_order() { return std::exchange(ignored_order_, {}); }
 
   consensus::StateMachine& open(GroupId group) override;
   void close(GroupId group) override;
@@ -52,8 +54,10 @@ class Master : public consensus::Application {
   std::vector<protocol::Standing> standings(const std::vector<Sighting>& by_group) const;
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
-  void recover(const protocol::Recover& order);
-  void reset(const protocol::Reset& order, Time now);
+  // Each returns why it has ignored the order, or nothing.
+  std::string recover(const protocol::Recover& order, Time now);
+  std::string reset(const protocol::Reset& order, Time now);
+  void note_ignored(std::string_view order, const std::string& reason);
   std::vector<std::string> claimants(Time now) const;
   void follow_shard_map();
 
@@ -68,6 +72,7 @@ class Master : public consensus::Application {
   absl::flat_hash_map<LinkId, std::string> link_names_;
   std::map<std::string, Time> claims_;  // When each ends.
   std::vector<Unanswered> unanswered_;
+  std::string ignored_order_;
   Ticker reach_reports_{100ms};
   Time last_round_;
   Time last_entry_;

@@ -130,6 +130,7 @@ void HealthReporter::update(Server& server, Time now) {
   consensus::NodeStatus node = server.node().status(now);
   log_changes(server, node, status.caught_up, now);
   log_foreign_owners(status_.strays, status.strays);
+  log_ignored_order(server.take_ignored_order(), node, now);
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
   node_ = std::move(node);
@@ -170,6 +171,19 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
       explain_wait(server, node, status_.hearsay);
     }
     next_complaint_ = now + kComplaintInterval;
+  }
+}
+
+// The tool repeats an order several times a second.
+void HealthReporter::log_ignored_order(std::string order, const consensus::NodeStatus& node,
+                                       Time now) {
+  if (order.empty() && node.counters.ignored_orders != node_.counters.ignored_orders) {
+    order = "an order, because it is out of date, or the other masters do not bear it out";
+  }
+  if (!order.empty() && (order != ignored_order_ || now >= ignored_at_ + kComplaintInterval)) {
+    spdlog::warn("ignored {}", order);
+    ignored_order_ = std::move(order);
+    ignored_at_ = now;
   }
 }
 

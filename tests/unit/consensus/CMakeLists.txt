@@ -40,11 +40,13 @@ if(POOLKV_SABOTAGE)
                        ENVIRONMENT POOLKV_WITHOUT=outbid-backups)
   # One test for each, since raft may abort on a false log, which would not count as a failure.
   set(safeguards masters-witness replace-false-log drop-false-floor doubt-false-root
-                 refute-false-past)
-  set(tests ALoneVoter WhatItHasCommitted AFloorFrom AFalseRoot OneGoodDisk)
+                 refute-false-past record-commits overrule-backups doubt-forgotten hear-all-that-run
+                 hear-linked-masters rest-failed-heirs)
+  set(tests ALoneVoter WhatItHasCommitted AFloorFrom AFalseRoot OneGoodDisk NorIsItIfItsLastEntry
+            MostGoodDisks ALongHistoryVouches NoGroupIsLostWhile NoOrderGivesUp AnHeirWhoseVotes)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME consensus_without_${safeguard}
-             COMMAND consensus_test --gtest_filter=BackupsTest.${test}*)
+             COMMAND consensus_test --gtest_filter=*.${test}*)
     set_tests_properties(consensus_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()

@@ -443,6 +443,24 @@ TEST_F(BackupsTest, AMistakenOwnerDoesNotLowerTheFloorBelowACommittedEntry) {
   EXPECT_TRUE(machine(2).node->bears_out(kShard, seen));
 }
 
+TEST_F(BackupsTest, AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOfLeadersSince) {
+  back_up({1});
+  const Sighting seen = commit_one_entry();
+  const auto bears_it_out_after_many_reigns = [&] {
+    for (int reigns = 0; reigns < 300; ++reigns) {
+      fleet_->crash(1);
+      fleet_->start(1);
+      EXPECT_TRUE(commits(1));
+    }
+    return machine(1).node->bears_out(kShard, seen);
+  };
+
+  EXPECT_TRUE(bears_it_out_after_many_reigns());
+  restore();
+  fleet_->entries(kShard).clear();
+  EXPECT_FALSE(bears_it_out_after_many_reigns());
+}
+
 TEST(CensusTest, OnlyAMajorityThatNoOwnerDoubtsOverrulesALog) {
   const std::vector<MasterId> voters{founder_id("a"), founder_id("b"), founder_id("c")};
   const LogSummary good{
@@ -522,15 +540,24 @@ TEST(ChronicleTest, AHistoryBeganWithALogOnlyIfThatHasSkippedNoProposal) {
   EXPECT_FALSE(chronicle.began_with(begun, Term{3}, LogIndex{5}));
 }
 
-TEST(ChronicleTest, ALongHistoryStillHasTheReignsThatItNoLongerLists) {
-  Chronicle chronicle;
-  std::vector<Reign> seen;
-  for (uint64_t term = 1; term <= 2 * Chronicle::kMostReigns; ++term) {
-    chronicle.add(Term{term}, LogIndex{2 * term}, as_bytes("entry"));
-    seen.push_back(chronicle.reigns.back());
+TEST(ChronicleTest, ALongHistoryVouchesForItsLatestReignsAndNeverForThoseOfAnother) {
+  Chronicle rightful;
+  rightful.add(Term{1}, LogIndex{2}, as_bytes("true"));
+  const Reign seen = rightful.newest();
+
+  Chronicle backup;
+  std::vector<Reign> own;
+  for (uint64_t term = 1; term <= Chronicle::kMostReigns + 10; ++term) {
+    backup.add(Term{term}, LogIndex{2 * term}, as_bytes("false"));
+    own.push_back(backup.newest());
+    ASSERT_FALSE(backup.has(seen));
+    ASSERT_FALSE(backup.began_with(seen, seen.term, seen.last));
   }
-  EXPECT_TRUE(std::ranges::all_of(seen, [&](Reign reign) { return chronicle.has(reign); }));
-  EXPECT_EQ(chronicle.reigns.size(), Chronicle::kMostReigns);
+
+  EXPECT_TRUE(backup.has({}));
+  EXPECT_TRUE(
+      std::all_of(own.begin() + 10, own.end(), [&](Reign reign) { return backup.has(reign); }));
+  EXPECT_EQ(backup.reigns.size(), Chronicle::kMostReigns);
 }
 
 TEST(WitnessTest, AnOwnersWordOutweighsAnotherMastersButNeverCostsADiskItsOwnChanges) {

@@ -615,6 +615,22 @@ TEST_F(NodeTest, AnOperatorCanRecoverWithoutAVoter) {
   EXPECT_TRUE(commits());
 }
 
+TEST_F(NodeTest, NoOrderGivesUpAVoterThatIsLinkedButSlowToAnswer) {
+  for (int master = 0; master < 3; ++master) {
+    fleet_->crash(master);
+  }
+  fleet_->heal();
+  machine(2).is_paused = true;
+  fleet_->run(1s);
+
+  for (const int master : {0, 1}) {
+    Node& node = *machine(master).node;
+    node.recover_without(node.known_runs(), {.gone = {fleet_->id_of(2)}});
+  }
+
+  EXPECT_FALSE(commits(1, 3s));
+}
+
 TEST_F(NodeTest, AVoterThatIsGivenUpCountsAsOneThatHasForgotten) {
   for (int master = 0; master < 3; ++master) {
     fleet_->crash(master);
@@ -893,6 +909,19 @@ TEST_F(ResetTest, NoMasterObeysWhileTheOthersShowThatTheGroupIsNotLost) {
   for (int master = 0; master < 3; ++master) {
     EXPECT_LT(log_of(master).last.index, kFresh.index);
   }
+}
+
+TEST(InquestTest, NoGroupIsLostWhileOwnersHearADiskThatHasNotTestified) {
+  const MasterId self = founder_id("a");
+  const Testimony own{.summary = {.last = {Term{2}, LogIndex{4}},
+                                  .voters = {self, founder_id("b"), founder_id("c")},
+                                  .is_intact = true}};
+  const auto is_lost = [&](const std::vector<MasterId>& running) {
+    return Inquest(self, 1, {Term{100}, LogIndex{100}}, running).is_lost(kShard, own, {});
+  };
+
+  EXPECT_EQ(is_lost({self}), true);
+  EXPECT_EQ(is_lost({self, founder_id("newcomer")}), false);
 }
 
 TEST_F(ResetTest, ItTakesEffectOnceEveryVoterHasObeyed) {

@@ -72,17 +72,27 @@ TEST_F(SuspectDisksTest, AMasterThatFallsBehindWhileItIsLinkedIsNoSuspect) {
   EXPECT_TRUE(follows(1));
 }
 
-TEST_F(SuspectDisksTest, OtherMastersAreFollowedUntilEveryVoterIsSuspect) {
+TEST_F(SuspectDisksTest, NoMasterIsFollowedFromWhenMostVotersAreSuspectUntilNoneOfThemIsLeft) {
   answer(4, {{kIdle, false, 3}});
   lacks(1);
-  lacks(2);
   EXPECT_TRUE(follows(4));
 
-  lacks(3);
+  lacks(2);
   EXPECT_EQ(links_.last_leader(kIdle), LinkId{});
   EXPECT_FALSE(follows(4));
 
-  links_.on_link_down(LinkId{3});
+  links_.on_link_down(LinkId{2});
+  EXPECT_FALSE(follows(4));
+  links_.on_link_down(LinkId{1});
+  EXPECT_TRUE(follows(4));
+}
+
+TEST_F(SuspectDisksTest, AnOldDiskAndALaggardStopNoMasterOnceTheThirdVoterHasAnswered) {
+  answer(4, {{kIdle, false, 3}});
+  lacks(1);
+  lacks(2);
+  has_all(3);
+  EXPECT_TRUE(follows(3));
   EXPECT_TRUE(follows(4));
 }
 

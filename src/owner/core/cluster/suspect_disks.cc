@@ -52,15 +52,16 @@ bool SuspectDisks::is_unexplained(const Standing& standing) const {
          });
 }
 
-// A master that answers at two addresses counts once.
-bool SuspectDisks::is_unanimous(const Standing& standing) const {
+// What is committed is on most voters' disks, so one of them has gone back in time. A master that
+// answers at two addresses counts once.
+bool SuspectDisks::is_lacked_by_most(const Standing& standing) const {
   std::set<MasterId> disks;
   for (const Link& link : values(links_)) {
     if (link.is_suspect && link.standings.contains(standing.group)) {
       disks.insert(link.disk);
     }
   }
-  return disks.size() >= standing.voters && is_unexplained(standing);
+  return 2 * disks.size() > standing.voters && is_unexplained(standing);
 }
 
 // True if it has cleared some link.
@@ -76,15 +77,20 @@ bool SuspectDisks::judge() {
       has_cleared = true;
     }
   }
+  // One old disk may be a shard's only voter, and says nothing of the rest.
+  const bool are_several = std::ranges::count_if(values(links_), &Link::is_suspect) > 1;
   const auto shows_loss = [&](const Link& link) {
-    return link.is_suspect && any_standing(link, &SuspectDisks::is_unanimous);
+    if (backups_.contains(link.disk)) {
+      return any_standing(link, &SuspectDisks::is_unexplained);
+    }
+    return are_several && any_standing(link, &SuspectDisks::is_lacked_by_most);
   };
-  // One old disk may be a shard's only voter, and a few among many say nothing of the rest.
-  const size_t suspects = std::ranges::count_if(values(links_), &Link::is_suspect);
-  suspects_all_ = suspects > 1 && 2 * suspects > links_.size() &&
-                  std::ranges::any_of(values(links_), shows_loss);
+  suspects_all_ = enforced(Safeguard::kSuspectAll) &&
+                  std::ranges::any_of(values(links_), [&](const Link& link) {
+                    return link.is_suspect && shows_loss(link);
+                  });
   for (const Link& link : values(links_)) {
-    if (suspects_all_ && link.is_suspect) {
+    if (suspects_all_ && link.is_suspect && enforced(Safeguard::kRememberBackups)) {
       backups_.insert(link.disk);
     }
   }

@@ -4,6 +4,7 @@
 // it has seen, until some voter shows that it has that. The master then only lags.
 //
 // This is the owner's rule and not the masters', so that a mistaken owner shuts out only itself.
+// spec/suspects.pml checks it.
 #pragma once
 
 #include <map>
@@ -22,7 +23,7 @@ class SuspectDisks {
 
   bool suspects(LinkId link) const;
   bool suspects_any() const;
-  // Most masters are suspect, with every voter of some group. The rest cannot show that they are.
+  // Most voters of some group seem to be backups. Those that do not vote in it may well be too.
   bool suspects_all() const { return suspects_all_; }
 
  private:
@@ -33,11 +34,11 @@ class SuspectDisks {
   };
 
   bool is_unexplained(const protocol::Standing& standing) const;
-  bool is_unanimous(const protocol::Standing& standing) const;
+  bool is_lacked_by_most(const protocol::Standing& standing) const;
   bool judge();
 
   std::map<LinkId, Link> links_;
-  // They were suspect when all were, so they do not just lag. Only their own word clears them.
+  // They were suspect when all were, so they may not just lag. Only their own word clears them.
   std::set<MasterId> backups_;
   bool suspects_all_ = false;
 };

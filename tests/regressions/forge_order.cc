@@ -1,9 +1,11 @@
-// Orders a reset that `poolkv reset` would never give, to masters that have no credentials.
-// It returns once each of them has read it.
+// Gives an order that `poolkv reset` or `poolkv recover` would never give, to masters that have no
+// credentials. It returns once each of them has read it.
 //
-//   forge-reset whole|one-shard|one-voter|no-replicas|strange-voters HOST:PORT...
+//   forge-order whole|one-shard|one-voter|no-replicas|strange-voters HOST:PORT...
+//   forge-order recover-without=NAME HOST:PORT...
 #include "admin/session.h"
 #include "base/check.h"
+#include "base/master_id.h"
 
 namespace poolkv {
 namespace {
@@ -22,7 +24,7 @@ Answers ask_all(admin::Session& session, size_t masters) {
   return answers;
 }
 
-protocol::Reset forge(std::string_view kind, const Answers& answers) {
+protocol::Reset forge_reset(std::string_view kind, const Answers& answers) {
   const auto version_of = [](const auto& answer) { return answer.second.version; };
   const MasterStatus& known = std::ranges::max_element(answers, {}, version_of)->second;
   protocol::Reset order{.generation = protocol::Generation{1 << 28},
@@ -48,6 +50,18 @@ protocol::Reset forge(std::string_view kind, const Answers& answers) {
     order.settings.replicas = 0;
   } else if (kind == "strange-voters") {
     order.groups.at(1).voters = {MasterId{12345}};
+  }
+  return order;
+}
+
+protocol::ToMaster forge(std::string_view kind, const Answers& answers) {
+  constexpr std::string_view kRecovery = "recover-without=";
+  if (!kind.starts_with(kRecovery)) {
+    return forge_reset(kind, answers);
+  }
+  protocol::Recover order{{vacant_id(kind.substr(kRecovery.size()))}};
+  for (const auto& [link, answer] : answers) {
+    order.seen.push_back({answer.id, answer.known_runs, answer.groups});
   }
   return order;
 }
