@@ -22,6 +22,8 @@ constexpr Duration kStandInsProbation = 5s;
 constexpr Duration kLogKeptFor = 10s;
 // A busy follower is often a beat behind, which is no reason to alarm an operator.
 constexpr Duration kSoundFor = 1s;
+// A lease that rested on promises as late as this would end before the next one came.
+constexpr Duration kLatePromise = kLeaderLease - 2 * kTick;
 // For so long without a break, poor reach may be put down to a want of cores.
 constexpr Duration kLongestExcuse = 30s;
 // By then a follower has forgotten the backers that were lost along with this leader's.
@@ -124,7 +126,7 @@ void Leader::on_promise(MasterId from, const Promise& promise, Time now) {
   } else if (!follower.would_lead_since || !is_unbroken) {
     follower.would_lead_since = now;
   }
-  if (promise.keeps_up && promise.would_lead) {
+  if (promise.keeps_up && promise.would_lead && now < promise.sent + kLatePromise) {
     follower.sound_until = now + kSoundFor;
   }
   follower.promised = std::max(follower.promised, promise.sent);

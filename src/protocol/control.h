@@ -15,7 +15,7 @@ namespace poolkv::protocol {
 // link only while the last of these named its own fleet.
 struct CheckIn {
   FleetId fleet{};           // Zero until the owner has chosen one.
-  bool is_answered = false;  // The master has lately answered one, so the link works both ways.
+  bool is_answered = false;  // The master has lately answered one in time for a lease.
   LogIndex known_version{};  // Of the latest Affiliation that named the masters.
   // Those masters, if this one has said an earlier version, since its disk may have missed a
   // change, or another fleet, since it may have been formatted by mistake.
@@ -28,6 +28,7 @@ struct CheckIn {
   bool suspects_disk = false;  // The owner takes nothing from this master, which may be a backup.
   // It has chosen a fleet, and hears neither a master of that nor one that is founding the next.
   bool is_orphaned = false;
+  Time sent;  // By the owner's clock.
 };
 
 // How one voter's log compares with what an owner has seen of the group.
@@ -53,6 +54,7 @@ struct Affiliation {
   // In answer to sightings, even while the rest is blank: one for each group that it votes in.
   std::vector<Standing> standings;
   bool is_being_reset = false;  // It has obeyed a reset, which is not confirmed yet.
+  Time asked;                   // When the check-in that it answers was sent, if there was one.
 };
 
 // An owner's first message on a link, repeated while it lacks a leader. It is told what this master

@@ -16,6 +16,8 @@ inline constexpr Duration kRenewalOverdue = kRenewalInterval * 3 / 2;
 // A link between an owner and a master works while check-ins and their answers are no further apart
 // than this. Any longer, and the owner could not keep a lease over it.
 inline constexpr Duration kCheckInTimeout = kServingLease;
+// Nor could it if each answer took this long, since the lease would end before the next one came.
+inline constexpr Duration kLateAnswer = kServingLease - kRenewalInterval;
 
 // A leader tells a value's holders of its reads no more often than this.
 inline constexpr Duration kTouchInterval = 20ms;

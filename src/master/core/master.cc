@@ -281,6 +281,7 @@ protocol::Affiliation Master::affiliation_for(const protocol::CheckIn& check_in)
   const FleetState::Facts& facts = context_.fleet.facts();
   protocol::Affiliation affiliation{context_.fleet.id(), root_->leading_term().has_value()};
   affiliation.disk = shared_.self;
+  affiliation.asked = check_in.sent;
   affiliation.standings = standings(check_in.sightings);
   if (!context_.fleet.has_secret()) {
     affiliation.is_being_reset = facts.newest != Incarnation{};  // A format numbers no owners.

@@ -504,6 +504,17 @@ TEST_F(NodeTest, ALeaderDoesNotCountOnAVoterThatIsCutOffOrHasAFullDisk) {
               testing::UnorderedElementsAre(fleet_->id_of(0), fleet_->id_of(1)));
 }
 
+TEST_F(NodeTest, ALeaderDoesNotCountOnAVoterWhosePromisesComeTooLateForALease) {
+  fleet_->set_writing(false);
+  machine(2).lag = 250ms;
+  fleet_->run(3s);
+  EXPECT_EQ(fleet_->sound_voters(1, kShard).size(), 3);
+  machine(2).lag = 400ms;
+  fleet_->run(3s);
+  EXPECT_THAT(fleet_->sound_voters(1, kShard),
+              testing::UnorderedElementsAre(fleet_->id_of(0), fleet_->id_of(1)));
+}
+
 TEST_F(NodeTest, ALeaderWhoseDiskIsFullGoesOnCommittingAndThenGivesUpLeading) {
   machine(1).disk.set_full(true);
   EXPECT_TRUE(commits(10, 900ms));

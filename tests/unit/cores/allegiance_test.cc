@@ -81,6 +81,19 @@ TEST(Allegiance, TakesTheLatestAddressesFromAnyMasterAndIsServedOnlyAtThose) {
   EXPECT_TRUE(allegiance.is_own(LinkId{4}));
 }
 
+TEST(Allegiance, AMasterReachesOnlyTheOwnersThatItAnswersInTimeForALease) {
+  Rig rig;
+  const auto reach_with = [&](Duration latency) {
+    rig.set_latency(0, latency);
+    rig.pass(3s);
+    return rig.reach();
+  };
+  EXPECT_EQ(reach_with(700ms), Rig::kOwners);
+  EXPECT_EQ(reach_with(900ms), Rig::kOwners - 1);
+  EXPECT_EQ(reach_with(1200ms), Rig::kOwners - 1);
+  EXPECT_EQ(reach_with(0ms), Rig::kOwners);
+}
+
 TEST(Allegiance, OutlastsItsRootWhileTheOtherFleetHasAMinorityOfTheMasters) {
   Allegiance allegiance = joined();
   allegiance.on_link_down(LinkId{1});

@@ -108,6 +108,9 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     rig.pulls_.push_back(pull);
     check_in_pool(pull.into);
     POOLKV_CHECK(pull.into.size == pull.value.size);
+    if (std::exchange(rig.holds_next_pull_, false)) {
+      return;
+    }
     if (const auto failure = std::exchange(rig.next_failure_, std::nullopt)) {
       later([=, this] { core.on_pulled(pull.id, *failure, rig.now_); });
       return;
@@ -235,6 +238,10 @@ void Rig::restart(size_t host) {
   while (nodes_[host]->self == Incarnation{}) {
     pass(kStep);
   }
+}
+
+size_t Rig::host_of(Incarnation owner) const {
+  return std::ranges::find(nodes_, owner, &Node::self) - nodes_.begin();
 }
 
 owner::Owner& Rig::owner(size_t host) {

@@ -23,6 +23,8 @@ class Rig : private master::Host, private consensus::Groups {
   ~Rig() override;
 
   Time now() const { return now_; }
+  size_t host_of(Incarnation owner) const;
+  uint32_t reach() const { return reach_; }
   master::Master& master() { return master_; }
   consensus::Groups& groups() { return *this; }
   master::Frontend& frontend() { return master_.frontend(0); }
@@ -43,7 +45,8 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_replaced(size_t host) const;              // Whether that owner wants to start afresh.
   void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
   void fail_next_pull(std::optional<transfer::PullResult> result) { next_failure_ = result; }
-  void restart(size_t host);  // As a new incarnation, with an empty pool.
+  void hold_next_pull() { holds_next_pull_ = true; }  // It is for the test to end.
+  void restart(size_t host);                          // As a new incarnation, with an empty pool.
   uint64_t pulls() const { return pulls_.size(); }
   const std::vector<transfer::Pull>& pull_log() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
@@ -77,7 +80,7 @@ class Rig : private master::Host, private consensus::Groups {
   std::vector<MasterId> sound_voters(GroupId /*group*/, Time /*now*/) const override { return {}; }
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
-  void set_reach(uint32_t /*callers*/) override {}
+  void set_reach(uint32_t callers) override { reach_ = callers; }
   Lineage lineage(GroupId /*group*/) const override { return {}; }
   bool believes(GroupId /*group*/, const Lineage& /*lineage*/,
                 const Chronicle& /*chronicle*/) const override {
@@ -105,6 +108,8 @@ class Rig : private master::Host, private consensus::Groups {
   bool is_in_doubt_ = false;
   bool is_believing_ = true;
   Duration clock_lag_{};
+  uint32_t reach_ = 0;
+  bool holds_next_pull_ = false;
   std::vector<transfer::Pull> pulls_;
   std::optional<transfer::PullResult> next_failure_;
   std::deque<std::function<void()>> under_way_;

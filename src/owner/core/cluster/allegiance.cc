@@ -12,6 +12,9 @@ using protocol::FleetId;
 void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Time now) {
   links_.at(link).disk = affiliation.disk;
   links_.at(link).heard = now;
+  if (affiliation.asked > now - protocol::kLateAnswer) {
+    links_.at(link).answered_in_time = now;
+  }
   links_.at(link).is_being_reset = affiliation.is_being_reset;
   if (affiliation.fleet == FleetId{}) {
     return;
@@ -56,7 +59,7 @@ bool Allegiance::is_own(LinkId link) const {
 protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
   const Link& link = links_.at(id);
   const bool is_answered =
-      link.said.fleet != FleetId{} && now - link.heard < protocol::kCheckInTimeout;
+      link.said.fleet != FleetId{} && now - link.answered_in_time < protocol::kCheckInTimeout;
   protocol::CheckIn check_in{
       own_.fleet, is_answered && (link.is_at_masters_address || !has_chosen()), own_.version};
   if (link.said.fleet == own_.fleet ? link.said.version < own_.version
@@ -65,6 +68,7 @@ protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
   }
   check_in.heard = disks_heard(link, now);
   check_in.is_orphaned = is_orphaned(now);
+  check_in.sent = now;
   return check_in;
 }
 

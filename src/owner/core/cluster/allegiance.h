@@ -63,6 +63,7 @@ class Allegiance {
     protocol::Affiliation said;
     MasterId disk{};
     Time heard;
+    Time answered_in_time;
     bool is_being_reset = false;
     // It stays so while the link lasts, since no message may be missed in the middle of a link.
     bool is_at_masters_address = false;
