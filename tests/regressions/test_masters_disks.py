@@ -1,6 +1,7 @@
 """A master's data folder, when its device fails for a while or a local user meddles."""
 
 import itertools
+import os
 import subprocess
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -122,3 +123,16 @@ def test_no_other_user_can_lock_a_master_out_of_its_folder(start_cluster):
         master.restart()
         wait_until(lambda: master.is_ready() or master.died_by_itself(), "it serves or gives up")
         assert master.is_ready()
+
+
+def test_a_master_that_restarts_keeps_no_unused_room_in_its_earlier_segments(hosts):
+    """Bug 111."""
+    [master] = hosts.found(masters_at("a"), "--shards", 2, "--replicas", 1)
+    wait_until(master.is_ready, "the master has its groups")
+    master.kill()
+    segment = master.data_dir / "log-0"
+    os.truncate(segment, 8 * MIB)  # As it is anyway, unless no spare was ready for the first write.
+    master.restart()
+    wait_until(lambda: segment.stat().st_size < MIB, "the segment has only its records")
+    wait_until(master.is_ready, "the master has its groups again")
+    assert not (master.data_dir / "set-aside").exists()

@@ -114,7 +114,8 @@ std::optional<std::string> find_damage(const Path& folder,
       return snapshot_path(folder, group).string();
     }
   }
-  const Position whole_until = read_segments(folder, *manifest, [](Position, ByteSpan) {});
+  const Position whole_until =
+      read_segments(folder, *manifest, [](Position, ByteSpan) {}).whole_until;
   if (whole_until < manifest->log_end) {
     return "the log in " + folder.string() + ", at byte " + std::to_string(whole_until) + " of " +
            std::to_string(manifest->log_end) + ",";

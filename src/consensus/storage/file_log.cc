@@ -14,19 +14,24 @@ constexpr auto kManifestSyncInterval = 250ms;
 
 }  // namespace
 
-Position read_segments(const Path& folder, const Manifest& manifest,
-                       const std::function<void(Position, ByteSpan)>& add) {
+SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
+                           const std::function<void(Position, ByteSpan)>& add) {
   Position whole_until = manifest.log_start;
+  std::vector<std::pair<Path, uint64_t>> used_bytes;
   std::optional<RecordReader> before_the_gap;
   for (Position position : list_segments(folder)) {
     const bool follows_on = position <= whole_until;
-    RecordReader reader(segment_path(folder, position));
+    const Path path = segment_path(folder, position);
+    RecordReader reader(path);
     while (const auto record = reader.next_if_readable(position)) {
       add(position, *record);
       if (position <= whole_until) {
         whole_until = std::max(whole_until, position + record->size());
       }
       position += record->size();
+    }
+    if (const auto used = reader.end_of_records()) {
+      used_bytes.emplace_back(path, *used);
     }
     if (follows_on) {
       before_the_gap = std::move(reader);
@@ -36,7 +41,7 @@ Position read_segments(const Path& folder, const Manifest& manifest,
   if (before_the_gap && whole_until < manifest.log_end) {
     before_the_gap->give_up_if_unreadable();
   }
-  return whole_until;
+  return {whole_until, std::move(used_bytes)};
 }
 
 FileLog::FileLog(Path folder, DiskEvents events, Fd manifest,
@@ -52,13 +57,17 @@ FileLog::FileLog(Path folder, DiskEvents events, Fd manifest,
 Position FileLog::read(const std::function<void(Position, ByteSpan)>& add) {
   Position end = start_;
   const Manifest manifest = read_manifest(folder_).value_or(Manifest{});
-  const Position whole_until =
+  const SegmentsRead found =
       read_segments(folder_, manifest, [&](Position position, ByteSpan record) {
         add(position, record);
         end = std::max(end, position + record.size());
       });
   // It was whole when the disk was opened. If the disk has failed since, the next start will see.
-  POOLKV_CHECK(whole_until >= manifest.log_end);
+  POOLKV_CHECK(found.whole_until >= manifest.log_end);
+  for (const auto& [path, used] : found.used_bytes) {
+    std::error_code only_wastes_room;
+    std::filesystem::resize_file(path, used, only_wastes_room);
+  }
   durable_ = written_ = end;
   return end;
 }

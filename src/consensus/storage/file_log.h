@@ -8,10 +8,14 @@
 
 namespace poolkv::consensus {
 
-// Passes on each segment's records, up to the first that is torn or damaged. Returns how far they
-// go on from the manifest's start without a gap.
-Position read_segments(const Path& folder, const Manifest& manifest,
-                       const std::function<void(Position, ByteSpan)>& add);
+struct SegmentsRead {
+  Position whole_until = 0;  // How far the records go on from the manifest's start without a gap.
+  std::vector<std::pair<Path, uint64_t>> used_bytes;  // Of each segment that could be read.
+};
+
+// Passes on each segment's records, up to the first that is torn or damaged.
+SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
+                           const std::function<void(Position, ByteSpan)>& add);
 
 // Writes on a thread of its own. All that is appended during one sync shares the next. It also
 // keeps the manifest, for which `count_snapshots` says how many of those are durable.
@@ -19,6 +23,7 @@ class FileLog {
  public:
   FileLog(Path folder, DiskEvents events, Fd manifest, std::function<uint64_t()> count_snapshots);
 
+  // It also gives back the room that earlier runs have left unused in their segments.
   Position read(const std::function<void(Position, ByteSpan)>& add);
   void append(Bytes bytes);
   Position durable() const { return durable_; }

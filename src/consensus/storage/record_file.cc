@@ -81,7 +81,12 @@ std::optional<ByteSpan> RecordReader::next_if_readable(uint64_t place) {
   if (!read(payload_.data(), header.size) || checksum_of(place, payload_) != header.checksum) {
     return std::nullopt;
   }
+  end_of_records_ = offset_;
   return payload_;
+}
+
+std::optional<uint64_t> RecordReader::end_of_records() const {
+  return error_ ? std::nullopt : std::optional(end_of_records_);
 }
 
 bool RecordReader::read(void* into, size_t size) {

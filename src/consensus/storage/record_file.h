@@ -27,6 +27,9 @@ class RecordReader {
   std::optional<ByteSpan> next_if_readable(uint64_t place);
   void give_up_if_unreadable() const;
 
+  // Where the records that it has given end in the file. Empty if a read has failed.
+  std::optional<uint64_t> end_of_records() const;
+
  private:
   bool read(void* into, size_t size);
 
@@ -34,6 +37,7 @@ class RecordReader {
   Fd file_;
   std::error_code error_;
   uint64_t offset_ = 0;
+  uint64_t end_of_records_ = 0;
   uint64_t file_size_ = 0;
   Bytes payload_;
 };

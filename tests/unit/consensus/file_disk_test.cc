@@ -154,6 +154,19 @@ TEST_F(FileDiskTest, TheLogGoesOnAcrossRuns) {
   EXPECT_EQ(troubles_, 0);
 }
 
+TEST_F(FileDiskTest, ARunKeepsNoMoreOfTheDiskThanItHasWritten) {
+  for (const std::string text : {"one", "two", "six"}) {
+    const Path segment = segment_path(folder_, end_);
+    append(text);
+    disk_.reset();
+    fs::resize_file(segment, kSegmentBytes);  // As it is if a spare was ready.
+    reopen();
+    EXPECT_EQ(fs::file_size(segment), 8 + text.size());
+  }
+  EXPECT_THAT(reopen(), ElementsAre("one", "two", "six"));
+  EXPECT_EQ(troubles_, 0);
+}
+
 TEST_F(FileDiskTest, AWriteThatWasTornBeforeItWasSyncedIsNoDamage) {
   const MasterId id = disk_->id();
   append("one");
