@@ -27,6 +27,7 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
   }
   fetch->attempts = plan(*copy);
   fetch->is_from_quorum = copy->is_from_quorum;
+  fetch->is_from_members = true;
   if (fetch->attempts.are_over()) {
     finish(copy->slot, FetchResult::kNoSource);
   } else {
@@ -46,7 +47,7 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   Fetch& fetch = fetches_.at(slot);
   fetch.copy->fetch_connecting += connecting;
   const Incarnation source = fetch.attempts.source().incarnation;
-  if (result == PullResult::kComplete) {
+  if (result == PullResult::kComplete && !is_fenced_off(fetch)) {
     fleet_.trust(source);
     fetch.copy->whole = true;
     copies_.refresh(*fetch.copy);
@@ -84,6 +85,7 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done) {
   }
   const auto [entry, is_new] = fetches_.try_emplace(copy->slot, Fetch{copy, urgency});
   entry->second.waiters.push_back(std::move(done));
+  entry->second.has_readers |= is_for_a_read(urgency);
   fetches_for_reads_ += is_new && is_for_a_read(urgency) ? 1 : 0;
   return is_new ? &entry->second : nullptr;
 }
@@ -106,6 +108,13 @@ Attempts Fetcher::plan(const Copy& copy) const {
   return attempts;
 }
 
+// A get may have joined after the fence. A repair that is alone takes the bytes, which are right,
+// and may be the last.
+bool Fetcher::is_fenced_off(const Fetch& fetch) const {
+  return fetch.is_from_members && fetch.has_readers &&
+         fleet_.find(fetch.attempts.source().incarnation) == nullptr;
+}
+
 void Fetcher::find_room(SlotId slot) {
   budget_.on_first_attempt();
   allocations_.enter(fetches_.at(slot).copy, context_.now + kLongestWaitForRoom,
@@ -123,6 +132,9 @@ void Fetcher::find_room(SlotId slot) {
 
 void Fetcher::pull_next(Fetch& fetch) {
   const Copy& copy = *fetch.copy;
+  while (!fetch.attempts.are_over() && is_fenced_off(fetch)) {
+    fetch.attempts.on_refusal();
+  }
   if (fetch.attempts.are_over() || copy.ended) {
     finish(copy.slot, FetchResult::kNoSource);
     return;

@@ -39,6 +39,8 @@ class Fetcher {
     transfer::Urgency urgency{};
     Attempts attempts;
     bool is_from_quorum = false;
+    bool is_from_members = false;  // So a source that the fleet lacks has been fenced since.
+    bool has_readers = false;
     Alarms::Handle hedge;
     std::vector<Done> waiters;
   };
@@ -46,6 +48,7 @@ class Fetcher {
   // Null if a fetch was under way already, or none is needed.
   Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done);
   Attempts plan(const Copy& copy) const;
+  bool is_fenced_off(const Fetch& fetch) const;
   void find_room(SlotId slot);
   void pull_next(Fetch& fetch);
   void finish(SlotId slot, FetchResult result);
