@@ -12,7 +12,8 @@
 **The fix.** An answer counts only if a lease that rested on such answers would be unbroken. A check-in carries its time of sending, which the master returns, and the limit is 800 ms.
 A leader already had the time of each beat that is answered, and the limit is 330 ms. The late leader now hands over as one that is cut off does, and the status names the late master in both cases.
 
-One timely answer in a second is still enough. A starved master answers in bursts, of which the last answer is timely, so it is judged much as before, and the excuses of [bug 43](bug-43-groups-go-round.md) still hold for it.
+One timely answer in a second is still enough. A master that stalls and then catches up is therefore judged as before, and the excuses of [bug 43](bug-43-groups-go-round.md) still hold for one that starves.
+That bug's own case had 0, 5, 14 and 16 handovers with this fix, and 1, 3 and 10 without, on a busy machine. Its masters now count as reaching almost no owner, where they counted a quarter.
 
 **The tests.** `AMasterReachesOnlyTheOwnersThatItAnswersInTimeForALease`, `ALeaderDoesNotCountOnAVoterWhosePromisesComeTooLateForALease`, and test_late_masters.py on real processes.
 
