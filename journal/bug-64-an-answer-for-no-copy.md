@@ -27,5 +27,5 @@ any of them unmoved. Its drain goes on meanwhile.
 **What was not chosen.** A digest of the values that two owners share would hardly ever match while a drain moves them. To go only under serving leases
 would keep every stopping owner through any outage of the masters.
 
-**What it rests on.** A copy that has gone bad and that no scrub has found yet is confirmed. A holder may die just after its answer. And an owner that
-hears no news of a move still counts on the former holder's earlier word, which is too little if the new holder then dies.
+**What it rests on.** A copy that has gone bad and that no scrub has found yet is confirmed. A holder may die just after its answer.
+A former holder's earlier word still counted too, which was [bug 108](bug-108-former-holders-word.md).

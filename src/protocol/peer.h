@@ -79,7 +79,7 @@ struct Staying {
   Incarnation sender{};
   Time asked_at;                // That of the question.
   std::vector<WriteId> values;  // Those of the question that I hold together with you.
-  uint64_t damaged_copies = 0;  // When this grows, a value that I have named may be gone.
+  uint64_t withdrawals = 0;     // When this grows, I may no longer hold a value that I have named.
 };
 
 using PeerNote =

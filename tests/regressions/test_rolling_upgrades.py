@@ -1,5 +1,5 @@
-"""Bugs 2, 3, 57, 64 and 81: no owner stops too soon, by `/readyz`, by `poolkv wait` or by itself.
-Bugs 65 and 86: nor does it stay for nothing.
+"""Bugs 2, 3, 57, 64, 81 and 108: no owner stops too soon, by `/readyz`, by `poolkv wait` or by
+itself. Bugs 65 and 86: nor does it stay for nothing.
 """
 
 import os
@@ -26,6 +26,7 @@ from harness import (
     wait_until,
 )
 from hosts import masters_at
+from known_bugs import known_bug, promise
 from network import dropping, throttled
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -171,6 +172,50 @@ def test_an_owner_stays_if_the_other_copy_has_gone_bad_while_the_masters_are_awa
         wait_until(lambda: has_decided(leaver), "it has decided")
     replace_as_they_end([leaver])
     assert not lost(hosts, other, values)
+
+
+def start_two_holders_and_an_heir(hosts):
+    hosts.found(MASTERS, "--shards", 6)
+    holders = [hosts.start_owner(host, MASTERS, "--drain-timeout", "8s") for host in range(2)]
+    for owner in holders:
+        hosts.await_health(MASTERS, owner.name)
+    values = pin_values(hosts, holders)
+    heir = hosts.start_owner(2, MASTERS)
+    hosts.await_health(MASTERS, heir.name)
+    return values, *holders, heir
+
+
+def links_to_masters(owner):
+    host = owner.address.split(":")[0]
+    return f"ip daddr {host} tcp sport 7100", f"ip saddr {host} tcp dport 7100"
+
+
+def test_an_owner_does_not_go_on_the_word_of_a_holder_whose_copies_have_moved_since(hosts):
+    values, leaver, former, heir = start_two_holders_and_an_heir(hosts)
+    with dropping(*links_to_masters(leaver)):
+        os.kill(leaver.pid, signal.SIGTERM)
+        time.sleep(0.6)  # For the other holder to confirm the values. Nothing shows when it has.
+        hosts.tool(MASTERS, "drain", former.name, "--timeout", "2s")
+        heir.kill()
+        wait_until(lambda: has_decided(leaver), "it has decided")
+    heir.restart()
+    replace_as_they_end([leaver])
+    assert not lost(hosts, heir, values)
+
+
+@known_bug(108, by_a_race=True)
+def test_an_owner_does_not_go_on_the_word_of_a_former_holder_that_is_cut_off_too(hosts):
+    values, leaver, former, heir = start_two_holders_and_an_heir(hosts)
+    with dropping(*links_to_masters(leaver), *links_to_masters(former)):
+        hosts.tool(MASTERS, "drain", former.name, "--timeout", "2s")
+        heir.kill()
+        os.kill(leaver.pid, signal.SIGTERM)
+        wait_until(lambda: has_decided(leaver), "it has decided")
+    heir.restart()
+    replace_as_they_end([leaver])
+    missing = lost(hosts, heir, values)
+    with promise():
+        assert not missing
 
 
 def test_an_owner_stays_with_the_only_copy_of_its_own_undecided_put(hosts):

@@ -85,6 +85,16 @@ TEST_F(Departures, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
   EXPECT_FALSE(goes(0));
 }
 
+TEST_F(Departures, AHolderWhoseCopyMovesAfterItsAnswerCountsNoLonger) {
+  rig_.set_full(true);
+  stop(1);
+  ASSERT_EQ(rig_.owner(1).departure().last_copies(), 0);
+  const owner::Copy& copy = *saved_copy(0);
+  tell(copy, protocol::Released{copy.value.key, copy.value.id});
+  rig_.pass(2 * protocol::kRenewalInterval);
+  EXPECT_FALSE(goes(1));
+}
+
 TEST_F(Departures, AHolderIsAskedForMoreValuesThanOneNoteNames) {
   for (uint64_t key = 1; key <= 2 * protocol::kMostValuesInNote; ++key) {
     ASSERT_TRUE(rig_.put_and_get({key, key}));

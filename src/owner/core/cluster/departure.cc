@@ -77,30 +77,21 @@ void Departure::on_leaving(const protocol::Leaving& leaving) {
   if (!stays || leaving.values.size() > protocol::kMostValuesInNote) {
     return;
   }
-  protocol::Staying staying{context_.self, leaving.asked_at, leaving.values,
-                            context_.counters.damaged_copies};
-  std::erase_if(staying.values, [&](WriteId value) { return !holds_with(leaving.sender, value); });
+  protocol::Staying staying{context_.self, leaving.asked_at, leaving.values, copies_.withdrawals()};
+  std::erase_if(staying.values,
+                [&](WriteId value) { return !copies_.vouch_for(value, leaving.sender); });
   last_answered_ = context_.now;
   fleet_.post(leaving.sender, staying);
-}
-
-// If the record here does not name the asker, it may be this owner that has missed a move. It could
-// then go too, on the word of a former holder that has missed it as well.
-bool Departure::holds_with(Incarnation asker, WriteId value) const {
-  const Copy* copy = copies_.peek(value);
-  return copy != nullptr && copy->whole &&
-         (copy->offers > 0 ||
-          (copy->role == Role::kSaved && protocol::names(copy->holders, asker)));
 }
 
 void Departure::on_staying(const protocol::Staying& staying) {
   const auto found = partners_.find(staying.sender);
   if (found == partners_.end() || staying.asked_at > context_.now ||
-      staying.damaged_copies < found->second.damaged_copies) {
+      staying.withdrawals < found->second.withdrawals) {
     return;
   }
   Partner& partner = found->second;
-  if (std::exchange(partner.damaged_copies, staying.damaged_copies) != staying.damaged_copies) {
+  if (std::exchange(partner.withdrawals, staying.withdrawals) != staying.withdrawals) {
     partner.values.clear();
   }
   partner.asked_at = std::max(partner.asked_at, staying.asked_at);

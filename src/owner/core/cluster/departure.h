@@ -18,7 +18,7 @@ namespace poolkv::owner {
 // each other, each has asked later than the one before, and the chain cannot be a circle.
 class Departure {
  public:
-  Departure(const Context& context, Fleet& fleet, const Copies& copies)
+  Departure(const Context& context, Fleet& fleet, Copies& copies)
       : context_(context), fleet_(fleet), copies_(copies) {}
 
   // Asks the masters to move this owner's values away.
@@ -44,7 +44,7 @@ class Departure {
   struct Partner {
     Time asked_at;
     absl::flat_hash_set<WriteId> values;
-    uint64_t damaged_copies = 0;
+    uint64_t withdrawals = 0;
     bool is_named = false;  // By some copy, in this lap over the slots.
   };
   using Questions = std::map<Incarnation, std::vector<WriteId>>;
@@ -52,13 +52,12 @@ class Departure {
   Questions next_questions();
   void end_lap();
   void ask(Incarnation partner, std::span<const WriteId> values);
-  bool holds_with(Incarnation asker, WriteId value) const;
   bool may_be_last(const Copy& copy) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
 
   const Context& context_;
   Fleet& fleet_;
-  const Copies& copies_;
+  Copies& copies_;
   Stage stage_ = Stage::kServing;
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;

@@ -17,6 +17,12 @@ BlockState state_of(const Copy& copy) {
   return copy.role == Role::kPending ? BlockState::kPending : BlockState::kCached;
 }
 
+// A good saved copy ends only with its value, on which nobody counts any more.
+bool is_given_up(const Copy& copy) {
+  return copy.role == Role::kCached ||
+         (copy.ended && (copy.role == Role::kPending || copy.integrity == Integrity::kDamaged));
+}
+
 template <class Key>
 void erase_if_names(absl::flat_hash_map<Key, SlotId>& index, const Key& key, SlotId slot) {
   const auto found = index.find(key);
@@ -100,6 +106,10 @@ void Copies::refresh(Copy& copy) {
   if (!copy.extent) {
     return;
   }
+  if (copy.is_vouched_for && is_given_up(copy)) {
+    copy.is_vouched_for = false;
+    ++withdrawals_;
+  }
   if (const BlockState state = state_of(copy); state != copy.block_state) {
     copy.block_state = state;
     space_.set_state(copy.slot, state, context_.now);
@@ -162,6 +172,19 @@ bool Copies::relocate(Copy& copy, Extent to) {
   }
   refresh(copy);
   return is_free_to_move;
+}
+
+// If the record here does not name the asker, it may be this owner that has missed a move. It could
+// then go too, on the word of a former holder that has missed it as well.
+bool Copies::vouch_for(WriteId value, Incarnation asker) {
+  const Hold copy = find(value);
+  if (!copy || !copy->whole || is_given_up(*copy)) {
+    return false;
+  }
+  const bool is_held =
+      copy->offers > 0 || (copy->role == Role::kSaved && protocol::names(copy->holders, asker));
+  copy->is_vouched_for |= is_held;
+  return is_held;
 }
 
 void Copies::note_read(Copy& copy, bool tell_holders) {

@@ -46,6 +46,11 @@ class Copies : private BlockUsage {
   // Switches to the bytes at `to`, unless someone besides the caller is using the old ones.
   [[nodiscard]] bool relocate(Copy& copy, Extent to);
 
+  // Whether this owner holds the value together with `asker`, which may then count on that.
+  bool vouch_for(WriteId value, Incarnation asker);
+  // How many of those it has ceased to hold, though their values may live on.
+  uint64_t withdrawals() const { return withdrawals_; }
+
   // Counts a read for eviction. With `tell_holders`, on the value's other holders too.
   void note_read(Copy& copy, bool tell_holders);
   // Passes the workers' local hits on to Space, and to the values' other holders.
@@ -83,6 +88,7 @@ class Copies : private BlockUsage {
   std::vector<SlotId> leased_;
   std::vector<SlotId> hits_;
   Time allocated_at_;
+  uint64_t withdrawals_ = 0;
   std::vector<protocol::Forget> forgotten_;
 };
 

@@ -53,7 +53,8 @@ struct Copy {
   uint32_t holds = 0;
   BlockState block_state = BlockState::kCached;
   bool published = false;
-  bool in_use = false;  // False while the slot is free.
+  bool is_vouched_for = false;  // An owner that is stopping has been told that it is held here.
+  bool in_use = false;          // False while the slot is free.
   bool in_review = false;
 };
 
