@@ -18,3 +18,5 @@ Relief waits until [every missing copy has been tried](bug-104-no-relief-while-s
 a pinned value's copies before new puts. `test_other_hosts_can_put_while_an_owner_with_many_pins_stops` is expected to fail.
 
 **Not chosen.** Keeping a part of each pool from repairs. Pinned values would then stay short of copies although there is room for them.
+Not beginning a drain whose pins cannot all fit. That helps only if the successor joins within 3.5 s, since the repairs fill the pools after that. And it leaves all of the owner's pins
+with one copy during the restart, where now only those are that find no room.

@@ -19,11 +19,19 @@ has been ordered from it for ten seconds.
 **The cost.** A `Repair` has one more field. While some value cannot be repaired, a drain to a new owner starts ten seconds late.
 Such an upgrade may still take a `drain_timeout`, and leaves the first successors crowded until they are [relieved](bug-70-pins-stay-heaped.md).
 
+**With many pins.** A tester found that those ten seconds passed in a shard with 25,000 pins, while its leader walked over drains that were all declined. The successor then filled up as before.
+So the missing copies now have a walk of their own, which takes turns with that of the drains, and an owner that declines a drain is not doubted for a missing copy.
+The test is `test_owners_that_are_stopped_at_once_come_back_though_their_shard_has_many_pins`.
+
 **With one copy.** With R = 1 no copy is missing, so a machine that was added filled with a part of each stopping owner's pins, and freed none of them.
 Now draining owners [take turns](../docs/protocol.md#members-silence-and-repair) while room is scarce. Each leader sees from an owner's renewals how much is pinned there in all shards,
 so one that has finished with the first owner waits for the others. A first owner that cannot be drained holds the rest up for ten seconds. A pool so large that a hundredth of it
 takes longer than that to move passes for such a one, and then all move together, as before.
 The tests are `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` and `test_a_drain_that_is_stuck_does_not_hold_up_the_next`.
+
+**What is left.** If a second owner stands still meanwhile, in a fleet that is 70% pinned, its copies count as missing too. They take the room of those that only it could have given, and once it is back
+no owner can go. Nobody knows beforehand that it will be back. The mend would be to move copies back to owners that are stopping, which take none, and has not been tried. Nothing is lost, and one more
+machine takes the missing copies. `test_owners_that_are_stopped_at_once_come_back_though_one_stands_still_for_a_while` is expected to fail.
 
 **Not chosen.** Having each leader order its missing copies first. A shard that had none left would fill the pool while another still had some.
 Draining the oldest owner first: it may be too large for the added machine, while another would fit.

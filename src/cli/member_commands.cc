@@ -45,6 +45,11 @@ Result<std::string> copies_left(std::optional<Incarnation>& leaver,
     if (copies > 0) {
       return fmt::format("it holds {} copies, and other machines must have room for them", copies);
     }
+    if (member.state == protocol::OwnerState::kSilent && !report.is_spent) {
+      return std::string(
+          "it is silent, and so cannot say whether an undecided write names it; bring it back, or "
+          "`poolkv remove` it if it is dead");
+    }
     if (member.state == protocol::OwnerState::kDraining && !report.is_spent) {
       return std::string("a write that may name it is undecided; is its writer cut off?");
     }

@@ -34,9 +34,9 @@ DATA_LINKS = ("tcp dport 7200", "tcp sport 7200")
 MASTERS_LINKS = ("tcp dport 7100", "tcp sport 7100")
 
 
-def start_fleet(hosts, owners=3, replicas=2):
+def start_fleet(hosts, owners=3, replicas=2, shards=6):
     """Every drain times out at once."""
-    hosts.found(MASTERS, "--shards", 6, "--replicas", replicas)
+    hosts.found(MASTERS, "--shards", shards, "--replicas", replicas)
     started = [hosts.start_owner(host, MASTERS, "--drain-timeout", "0s") for host in range(owners)]
     for owner in started:
         wait_until(owner.is_ready, f"{owner.name} is ready")
@@ -265,7 +265,7 @@ def test_a_whole_fleet_stops_at_the_second_signal_that_its_logs_ask_for(hosts, c
             assert "stopping at once, with what may be the last copies" in owner.log()
 
 
-def replace_as_they_end(owners):
+def replace_as_they_end(owners, patience=PATIENCE, all_but=0):
     """As a DaemonSet does."""
     old = list(owners)
 
@@ -274,9 +274,9 @@ def replace_as_they_end(owners):
             assert owner.exit_status() == 0
             owner.restart()
             old.remove(owner)
-        return not old
+        return len(old) <= all_but
 
-    wait_until(are_replaced, "every owner is replaced")
+    wait_until(are_replaced, "every owner is replaced", patience)
 
 
 def test_all_owners_may_be_stopped_at_once_for_an_upgrade(hosts):
@@ -295,6 +295,51 @@ def test_owners_that_are_stopped_at_once_come_back_though_no_pool_could_hold_all
     replace_as_they_end(owners)
     wait_until(lambda: all(owner.is_ready() for owner in owners), "their successors are ready")
     assert not lost(hosts, owners[0], values)
+
+
+def save_pinned(store, keys, value):
+    wait_until(
+        lambda: not any(store.put_many(keys, [value] * len(keys), pin=True)), "all are saved"
+    )
+
+
+@pytest.mark.timeout(10 * PATIENCE)
+def test_owners_that_are_stopped_at_once_come_back_though_their_shard_has_many_pins(hosts):
+    owners = start_fleet(hosts, owners=6, shards=1)
+    keys = [f"key {number}" for number in range(34560)]
+    for number, owner in enumerate(owners):
+        store = hosts.connect(owner)
+        for first in range(number * 5760, (number + 1) * 5760, 128):
+            save_pinned(store, keys[first : first + 128], bytes(4 * KIB))
+    hosts.await_health(MASTERS)
+    stop_together(owners)
+    try:
+        # The third goes only once the second successor has all that its predecessor had.
+        replace_as_they_end(owners, 6 * PATIENCE, all_but=3)
+    finally:
+        for owner in owners:
+            owner.kill()
+
+
+@known_bug(86, by_a_race=True)
+def test_owners_that_are_stopped_at_once_come_back_though_one_stands_still_for_a_while(hosts):
+    owners = start_fleet(hosts, owners=6)
+    pin_values(hosts, owners, count=2150, size=64 * KIB)
+    ages = {each["name"]: each["incarnation"] for each in hosts.status(MASTERS)["owners"]}
+    first, second, *rest = sorted(owners, key=lambda owner: ages[owner.name])
+    try:
+        with dropping(*DATA_LINKS):  # So that the oldest goes first, however late it is told.
+            stop_together(owners)
+            wait_until(lambda: all(map(has_decided, owners)), "all have decided")
+        assert first.exit_status() == 0
+        with second.paused():
+            first.restart()
+            time.sleep(8)
+        with promise():
+            replace_as_they_end([second, *rest], 30)
+    finally:
+        for owner in owners:
+            owner.kill()
 
 
 def test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once(hosts):

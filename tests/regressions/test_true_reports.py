@@ -107,6 +107,19 @@ def test_a_drain_waits_for_an_undecided_put_that_names_its_owner(hosts):
     assert not puts("saved")
 
 
+def test_a_drain_does_not_end_for_an_owner_that_cannot_say_what_it_has_taken(hosts):
+    _, owners = start_fleet(hosts)
+
+    def is_told_why():
+        done = hosts.tool(MASTERS, "drain", owners[0].name, "--timeout", "1s")
+        assert done.returncode != 0
+        return "it is silent" in done.stderr
+
+    with owners[0].paused():
+        wait_until(is_told_why, "the tool says what it waits for")
+    drain(hosts, owners[0])
+
+
 def test_the_status_does_not_call_the_padding_of_pins_saved(hosts):
     _, owners = start_fleet(hosts)
     put_eventually(hosts.connect(owners[0]), "key", b"tiny", pin=True)

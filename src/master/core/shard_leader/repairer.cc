@@ -29,9 +29,14 @@ void Repairer::review_owners(Time now) {
   find_going_owners(now);
   crowded_.clear();
   // The repairs that are left may be waiting for the very room that a relief would make.
-  if (going_.empty() || has_tried_all_) {
+  const auto is_away = [&](Incarnation owner) { return state_.roster().is_away(owner); };
+  const bool is_any_missing = std::ranges::any_of(going_, is_away);
+  const bool is_any_draining = !std::ranges::all_of(going_, is_away);
+  if ((!is_any_missing || missing_.has_tried_all) && (!is_any_draining || moving_.has_tried_all)) {
     find_crowded_owners();
   }
+  set_active(missing_, is_any_missing);
+  set_active(moving_, is_any_draining || !crowded_.empty());
   absl::erase_if(doubted_until_, [&](const auto& doubt) { return now >= doubt.second; });
   for (const auto& [key, order] : under_way_) {
     if (now >= order.expires) {
@@ -39,11 +44,13 @@ void Repairer::review_owners(Time now) {
     }
   }
   absl::erase_if(under_way_, [&](const auto& repair) { return now >= repair.second.expires; });
-  if (!is_active()) {
-    next_page_ = 0;
-    pinned_lap_ = true;
-    found_.clear();
+}
+
+void Repairer::set_active(Walk& walk, bool is_active) {
+  if (!is_active) {
+    walk = {.is_for_missing = walk.is_for_missing};
   }
+  walk.is_active = is_active;
 }
 
 void Repairer::find_going_owners(Time now) {
@@ -65,11 +72,16 @@ void Repairer::find_going_owners(Time now) {
   }
   std::erase_if(going_, [&](Incarnation owner) { return drain_line_.must_wait(owner); });
   std::ranges::sort(going_);
-  has_tried_all_ = has_tried_all_ && std::ranges::includes(before, going_);
+  if (!std::ranges::includes(before, going_)) {
+    missing_.has_tried_all = moving_.has_tried_all = false;
+  }
 }
 
 Repairer::Purpose Repairer::purpose_for(Incarnation holder) const {
-  return is_crowded(holder) ? Purpose::kRelief : Purpose::kRepair;
+  if (state_.roster().is_away(holder)) {
+    return Purpose::kRepair;
+  }
+  return is_crowded(holder) ? Purpose::kRelief : Purpose::kDrain;
 }
 
 bool Repairer::is_due(const Record& record, Incarnation holder) const {
@@ -112,19 +124,13 @@ bool Repairer::is_relief(Incarnation target, uint64_t pool_bytes, uint32_t size,
 }
 
 void Repairer::step(Time now) {
-  if (!is_active()) {
-    return;
-  }
-  if (found_.empty() && now >= rest_until_) {
-    rest_until_ = now + kRestBetweenSteps;
-    for (int page = 0; page < kPagesPerStep && rest_until_ <= now + kRestBetweenSteps; ++page) {
-      scan_next_page(now);
-    }
-    std::ranges::reverse(found_);
-  }
-  while (!found_.empty() && under_way_.size() < kMostUnderWay) {
-    repair(found_.back(), now);
-    found_.pop_back();
+  scan(missing_, now);
+  scan(moving_, now);
+  while (under_way_.size() < kMostUnderWay && !(missing_.found.empty() && moving_.found.empty())) {
+    was_missing_last_ = moving_.found.empty() || (!missing_.found.empty() && !was_missing_last_);
+    std::vector<Digest>& found = (was_missing_last_ ? missing_ : moving_).found;
+    repair(found.back(), now);
+    found.pop_back();
   }
 }
 
@@ -134,19 +140,32 @@ void Repairer::on_declined(const Digest& key, Time now) {
   }
 }
 
-void Repairer::scan_next_page(Time now) {
-  for (const Record& record : state_.records().page(next_page_)) {
-    const auto must_move = [&](Incarnation holder) { return is_due(record, holder); };
-    if (record.pinned == pinned_lap_ && std::ranges::any_of(named(record.holders), must_move)) {
-      found_.push_back(record.value.key);
+void Repairer::scan(Walk& walk, Time now) {
+  if (!walk.is_active || !walk.found.empty() || now < walk.rest_until) {
+    return;
+  }
+  walk.rest_until = now + kRestBetweenSteps;
+  for (int page = 0; page < kPagesPerStep && walk.rest_until <= now + kRestBetweenSteps; ++page) {
+    scan_next_page(walk, now);
+  }
+  std::ranges::reverse(walk.found);
+}
+
+void Repairer::scan_next_page(Walk& walk, Time now) {
+  for (const Record& record : state_.records().page(walk.next_page)) {
+    const auto is_sought = [&](Incarnation holder) {
+      return is_due(record, holder) && state_.roster().is_away(holder) == walk.is_for_missing;
+    };
+    if (record.pinned == walk.pinned_lap && std::ranges::any_of(named(record.holders), is_sought)) {
+      walk.found.push_back(record.value.key);
     }
   }
-  if (++next_page_ == state_.records().page_count()) {
-    next_page_ = 0;
-    pinned_lap_ = !pinned_lap_ || going_.empty();
-    if (pinned_lap_) {
-      has_tried_all_ = true;
-      rest_until_ = now + kRestBetweenLaps;
+  if (++walk.next_page == state_.records().page_count()) {
+    walk.next_page = 0;
+    walk.pinned_lap = !walk.pinned_lap || going_.empty();
+    if (walk.pinned_lap) {
+      walk.has_tried_all = true;
+      walk.rest_until = now + kRestBetweenLaps;
     }
   }
 }

@@ -21,17 +21,29 @@ class Repairer {
   // Finds out whose copies must go. Cheap, but not for every round.
   void review_owners(Time now);
   void step(Time now);
-  bool is_active() const { return !going_.empty() || !crowded_.empty(); }
+  bool is_active() const { return missing_.is_active || moving_.is_active; }
   void stop_waiting(const Digest& key) { under_way_.erase(key); }
   void on_declined(const Digest& key, Time now);
 
  private:
-  enum class Purpose : uint8_t { kRepair, kRelief };
+  enum class Purpose : uint8_t { kRepair, kDrain, kRelief };
   using Errand = std::pair<Incarnation, Purpose>;  // A target, and what it is wanted for.
 
   struct Order {
     Errand errand;
     Time expires;
+  };
+
+  // Laps over the records. Missing copies have a walk of their own, so that they never wait for
+  // the end of a long lap of drains: a new owner keeps its room only for as long as they come.
+  struct Walk {
+    bool is_for_missing = false;
+    bool is_active = false;
+    bool has_tried_all = false;  // A lap has ended since another owner was last found to be going.
+    size_t next_page = 0;
+    bool pinned_lap = true;
+    Time rest_until;
+    std::vector<Digest> found;
   };
 
   bool must_go(Incarnation holder) const { return std::ranges::binary_search(going_, holder); }
@@ -44,7 +56,9 @@ class Repairer {
   Percent most_pinned(Incarnation target, Incarnation replaces) const;
   bool is_relief(Incarnation target, uint64_t pool_bytes, uint32_t size,
                  Incarnation replaces) const;
-  void scan_next_page(Time now);
+  static void set_active(Walk& walk, bool is_active);
+  void scan(Walk& walk, Time now);
+  void scan_next_page(Walk& walk, Time now);
   void repair(const Digest& key, Time now);
   std::optional<Incarnation> choose_target(const protocol::Record& record, Incarnation replaces);
   double weight_of(Errand errand, uint64_t pool_bytes) const;
@@ -58,16 +72,14 @@ class Repairer {
   absl::btree_map<Incarnation, Time> silent_since_;
   std::vector<Incarnation> going_;    // Sorted. Only those that some record still names.
   std::vector<Incarnation> crowded_;  // Likewise. These stay, and only some of their pins go.
-  bool has_tried_all_ = false;  // A lap has ended since another owner was last found to be going.
 
-  size_t next_page_ = 0;
-  bool pinned_lap_ = true;
-  Time rest_until_;
-  std::vector<Digest> found_;
+  Walk missing_{.is_for_missing = true};
+  Walk moving_;
+  bool was_missing_last_ = false;  // The walks take turns.
   absl::btree_map<Digest, Order> under_way_;
   // Owners that have failed an order are seldom chosen for a while. Otherwise one that is empty,
-  // because it can fetch nothing, would draw every order. One that has had its share of a relief
-  // may still be the best for a repair.
+  // because it can fetch nothing, would draw every order. One that declines a drain or a relief
+  // may still be the best for a missing copy.
   absl::btree_map<Errand, Time> doubted_until_;
 };
 
