@@ -9,6 +9,6 @@ but a later request found its pages in vLLM's own cache, and saved them with its
 
 **The fix.** The plugin gives each streaming session a salt that no other request has. That holds for the connector, the tier and LMCache alike.
 
-**The test.** `test_no_other_request_finds_the_pages_of_a_streaming_session`. The tester's case on real servers gives right tokens too.
+**The test.** `test_no_other_request_finds_the_pages_of_a_streaming_session`, for the connector and the tier. The tester's case on real servers gives right tokens too.
 
 **The cost.** A streaming session gets no hit from vLLM's own cache, and leaves none. The tier still saves its pages, which nobody will ask for.

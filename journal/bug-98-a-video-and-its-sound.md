@@ -11,6 +11,6 @@ range, so only the second remains. It also names an input by as little as 31 bit
 **The fix.** The plugin shows vLLM's hash overlapping inputs as one, which is named for them all. That mends the connector, the tier and vLLM's own cache, whose wrong hits would otherwise be extended and saved.
 LMCache's salt covers the name and the place of every input.
 
-**The tests.** serving/test_clips.py, on real engines, and `test_a_hit_ends_before_a_clip_with_another_video_or_sound`. Each fails without the fix. The tier has no test of its own for this.
+**The tests.** serving/test_clips.py, on real engines, and `test_a_hit_ends_before_a_clip_with_another_video_or_sound`, for the connector and the tier. Each fails without the fix.
 
 **The cost.** Through LMCache, two prompts share nothing unless they have the same images, videos and sounds, not even the text before those. All of LMCache's keys have changed.

@@ -169,32 +169,6 @@ def test_a_hit_ends_before_another_image(start):
     assert [with_image(0, "cat"), with_image(3, "dog"), with_image(3, "cat")] == [0, 128, 320]
 
 
-def test_a_hit_ends_before_a_clip_with_another_video_or_sound(start):
-    def with_clip(owner, *identifiers):
-        engine = start(owner)
-        inputs = [
-            MultiModalFeatureSpec(None, "", each, PlaceholderRange(150, 160))
-            for each in identifiers
-        ]
-        with mock.patch("vllm.v1.request.Request.has_encoder_inputs", False):
-            return engine.run(TOKENS, mm_features=inputs)
-
-    assert with_clip(0, "cat", "purr") == 0
-    assert [with_clip(3, "cat", "hiss"), with_clip(3, "dog", "purr")] == [128, 128]
-    assert with_clip(3, "cat", "purr") == 320
-
-
-def test_no_other_request_finds_the_pages_of_a_streaming_session(start):
-    engine = start(0)
-    session = engine.add(TOKENS, resumable=True, is_misled=True)
-    engine.step_until(lambda: session.num_output_tokens > 0, "its first turn is over")
-    engine.scheduler.finish_requests(session.request_id, RequestStatus.FINISHED_ABORTED)
-    engine.drain()
-
-    assert engine.run(TOKENS) == 0
-    assert start(3).run(TOKENS) == 320
-
-
 def test_a_role_may_only_load_or_only_save(start):
     start(0, transfer={"kv_role": "kv_consumer"}).run(TOKENS)
     assert start(0).run(TOKENS) == 0

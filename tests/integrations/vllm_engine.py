@@ -18,7 +18,10 @@ import torch
 from vllm import SamplingParams
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
-from vllm.distributed.kv_transfer.kv_connector.utils import KVOutputAggregator
+from vllm.distributed.kv_transfer.kv_connector.utils import (
+    KVOutputAggregator,
+    get_transferred_mrope_position_delta,
+)
 from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.platforms import current_platform
@@ -230,13 +233,21 @@ class Engine:
         )
 
     def _states(self, request, weights, length):
-        state = zlib.crc32(repr(weights).encode())
-        images = defaultdict(list)
+        delta = get_transferred_mrope_position_delta(
+            self.scheduler.vllm_config, request.sampling_params
+        )
+        shift = delta if delta and not request.mm_features else 0
+        state = zlib.crc32(repr([weights, shift]).encode())
+        inputs = defaultdict(list)
         for each in request.mm_features:
-            images[each.mm_position.offset].append(each.identifier)
+            inputs[each.mm_position.offset].append(each.identifier)
+        embeddings = [] if request.prompt_embeds is None else request.prompt_embeds.tolist()
+        for position, row in enumerate(embeddings):
+            if not (request.prompt_is_token_ids and request.prompt_is_token_ids[position]):
+                inputs[position].append(row)
         states = []
         for position, token in enumerate(self._tokens[request.request_id][:length]):
-            state = zlib.crc32(f"{token}/{images.get(position)}".encode(), state)
+            state = zlib.crc32(f"{token}/{inputs.get(position)}".encode(), state)
             states.append(state)
         return np.array(states)
 

@@ -24,7 +24,7 @@ from vllm.v1.request import RequestStatus
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import digest
-from poolkv.integrations.vllm_weights.hashes import rehash
+from poolkv.integrations.vllm_weights.hashes import has_unnameable_pages, rehash
 from poolkv.integrations.vllm_weights.watcher import Watcher
 
 _log = logging.getLogger("vllm.poolkv")
@@ -62,8 +62,7 @@ class Provenance:
     def is_shared(self, request: Any) -> bool:
         if not self._weights:
             return False
-        # A streaming session can take back tokens that it has computed.
-        return not (request.resumable or request.request_id in self._private)
+        return not (has_unnameable_pages(request) or request.request_id in self._private)
 
     def adapter_of(self, request: Any) -> str | None:
         """Its digest, which a shared request has from before its lookup."""
