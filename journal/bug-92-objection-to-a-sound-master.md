@@ -6,6 +6,9 @@
 
 **The cause.** A leader sends a former member nothing, and dismisses it only when it asks, some seconds later. Meanwhile the replica had no leader and lacked newer entries, which passed for a group that has stopped.
 
-**The fix.** Only a voter's replica counts as stopped. `poolkv status` still says of a voter that is cut off that it lacks writes which owners have seen, as it does. It names those owners only while some group has no leader.
+**The fix.** Only a voter's replica counts as stopped.
 
-**The test.** That seed, in test_simulated_seeds.py. The fix costs nothing.
+**What that missed.** The independent check then saw `poolkv status` name every owner against a voter that only lagged, while its group waited for a lost disk. The tool named them whenever any group had no leader.
+It now does so only against a leader, or if in some group every voter that answers lacks what has been seen. It still says of a voter that lags that it lacks writes, as it does.
+
+**The tests.** That seed, in test_simulated_seeds.py, and `FleetStatus.NamesNoOwnerForHavingSeenWhatOnlySomeVotersLack`. The fixes cost nothing.

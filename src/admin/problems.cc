@@ -116,14 +116,13 @@ std::string ailment_of(const MasterSummary& master, size_t owners) {
 
 void check_masters(const FleetStatus& status, Problems& found) {
   const size_t owners = std::ranges::count_if(status.owners, is_present);
-  const bool is_any_stopped = !status.root_has_leader || status.leaderless_shards > 0;
   for (const MasterSummary& master : status.masters) {
     if (const std::string ailment = ailment_of(master, owners);
         !ailment.empty() && master.state != MasterState::kForeign) {
       found.push_back(fmt::format("master {} {}", master.info.name, ailment));
     }
-    // Where others lead, a master that lags says nothing about the owners.
-    if (is_any_stopped || master.outdated + master.behind == 0) {
+    // Where another has it all, a master that lags says nothing about the owners.
+    if (status.has_doubted_group || master.outdated + master.behind == 0) {
       name_some(fmt::format("owners that have seen what master {} lacks (restart them only if they "
                             "joined a restored backup)",
                             master.info.name),

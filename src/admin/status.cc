@@ -58,6 +58,19 @@ MasterSummary summarize(const protocol::MasterInfo& info,
           .objectors = answer->objectors};
 }
 
+bool has_doubted_group(const std::vector<MasterStatus>& answers) {
+  std::set<GroupId> doubted;
+  std::set<GroupId> trusted;
+  for (const MasterStatus& answer : answers) {
+    for (const protocol::ReplicaStatus& replica : answer.groups) {
+      if (replica.is_intact && std::ranges::count(replica.voters, answer.id) > 0) {
+        (replica.is_outdated || replica.is_behind ? doubted : trusted).insert(replica.group);
+      }
+    }
+  }
+  return !std::ranges::includes(trusted, doubted);
+}
+
 void sum_copies(const std::vector<MasterStatus>& answers,
                 std::vector<protocol::OwnerStatus>& owners) {
   std::map<Incarnation, uint64_t> copies;
@@ -307,6 +320,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
   status.unheard = std::move(diagnosis.unheard);
   status.displaced = std::move(diagnosis.displaced);
   status.to_give_up = whom_to_give_up(survey);
+  status.has_doubted_group = has_doubted_group(answers);
   gather_strays(answers, status);
   std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {
     const std::string& name = owner.member.identity.name;

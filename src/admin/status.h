@@ -44,6 +44,7 @@ struct FleetStatus {
   std::set<std::string> unheard;     // Likewise.
   std::set<std::string> displaced;   // Likewise.
   std::set<std::string> to_give_up;  // Whom `poolkv recover` has to name, if it is called for.
+  bool has_doubted_group = false;    // In which every log that answers lacks what has been seen.
   uint64_t values = 0;               // These three leave the leaderless shards out.
   uint64_t under_replicated = 0;
   std::map<GroupId, uint64_t> latest_events;  // Each group's sequence number.

@@ -58,6 +58,20 @@ TEST(FleetStatus, SaysWhatItCouldNotSee) {
                           HasSubstr("m0 is unreachable"), HasSubstr("3 values")));
 }
 
+TEST(FleetStatus, NamesNoOwnerForHavingSeenWhatOnlySomeVotersLack) {
+  std::vector answers{answer_of("m0", {}), answer_of("m1", {})};
+  for (protocol::MasterStatus& answer : answers) {
+    answer.groups = {{.group = GroupId{1}, .is_intact = true, .voters = {answers[0].id, answers[1].id}}};
+  }
+  const auto objection = testing::Contains(HasSubstr("what master m1 lacks"));
+
+  answers[1].groups[0].is_behind = true;
+  answers[1].objectors = {"o9"};
+  EXPECT_THAT(combine(answers).problems(), testing::Not(objection));
+  answers[0].groups[0].is_behind = true;
+  EXPECT_THAT(combine(answers).problems(), objection);
+}
+
 TEST(FleetStatus, NamesTheNodesOfAnotherFleetAndCountsNothingOfTheirs) {
   protocol::MasterStatus ours = answer_of("m0", {{GroupId{1}, Term{3}, 10}, {GroupId{2}, Term{3}}});
   ours.fleet = protocol::FleetId{1};
