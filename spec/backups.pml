@@ -1,4 +1,5 @@
 /* A group of three commits one proposal after its backups were taken, falls idle, and loses power.
+ * It may have committed an earlier one since the backups too, which then every right disk has.
  * The backups may then have run by themselves: in later terms, with a proposal of their own, and
  * for longer than a chronicle lasts. Now each master runs on its backup or on its right disk, and
  * hears the owner that has seen the true proposal, one that has seen the false, both or neither.
@@ -13,7 +14,8 @@
  *   BREAK=4  it writes down that an idle group's last proposal is committed
  *   BREAK=5  a census takes no floor from a doubted log that lacks what other voters have applied
  *   BREAK=6  those voters are a majority
- *   BREAK=7  and no owner doubts them
+ *   BREAK=7  and no owner doubts one of them
+ *   BREAK=8  but the others may lag
  */
 #ifndef BREAK
 #define BREAK 0
@@ -29,15 +31,17 @@
 /* A log is the set of its proposals beyond the backup, and so is what a master hears from owners. */
 #define TRUE_ONE 1
 #define FALSE_ONE 2
+#define EARLIER_ONE 4
 
 /* Where logs end, in Raft's order. The backups' own may end before the true one, or after it. */
-#define TRUE_END 2
+#define EARLIER_END 1
+#define TRUE_END 3
 
 byte log[3], applied[3], heard[3], ends[3];
-byte right, holders, false_end, false_log;
+byte right, holders, earlier, false_end, false_log;
 bool has_forgotten; /* the false history's chronicle has gone beyond the true proposal */
 byte m;
-hidden byte i, j, ahead, counted, floor, electable, witnessed;
+hidden byte i, j, ahead, undoubted, counted, floor, electable, witnessed;
 
 #define SEEMS_TO_HAVE(n) (log[n] | (has_forgotten && !HAS(right, n) && !RULE(2) -> TRUE_ONE : 0))
 #define IS_BEHIND(n) ((heard[n] & ~SEEMS_TO_HAVE(n)) != 0)
@@ -46,9 +50,9 @@ hidden byte i, j, ahead, counted, floor, electable, witnessed;
 inline start(n) {
   if
   :: right = right | BIT(n);
-     log[n] = (HAS(holders, n) -> TRUE_ONE : 0);
+     log[n] = earlier | (HAS(holders, n) -> TRUE_ONE : 0);
      applied[n] = (RULE(4) -> log[n] : 0);
-     ends[n] = (HAS(holders, n) -> TRUE_END : 0)
+     ends[n] = (HAS(holders, n) -> TRUE_END : (earlier -> EARLIER_END : 0))
   :: log[n] = false_log; applied[n] = false_log; ends[n] = false_end
   fi;
   if
@@ -62,10 +66,13 @@ inline start(n) {
 inline take_census() {
   counted = 0; floor = 0; electable = 0; witnessed = 0;
   EACH(i) {
-    ahead = 0;
-    EACH(j) { ahead = ahead + ((applied[j] & ~log[i]) && (!IS_BEHIND(j) || !RULE(7))) }
+    ahead = 0; undoubted = 0;
+    EACH(j) {
+      ahead = ahead + ((applied[j] & ~log[i]) && (!IS_BEHIND(j) || RULE(8)));
+      undoubted = undoubted + ((applied[j] & ~log[i]) && !IS_BEHIND(j))
+    }
     if
-    :: IS_BEHIND(i) && ahead >= (RULE(6) -> 2 : 1) && RULE(5)
+    :: IS_BEHIND(i) && ahead >= (RULE(6) -> 2 : 1) && (undoubted || !RULE(7)) && RULE(5)
     :: else -> counted = counted | BIT(i); floor = (ends[i] > floor -> ends[i] : floor)
     fi;
     witnessed = witnessed | ((heard[i] & TRUE_ONE) << i)
@@ -76,6 +83,7 @@ inline take_census() {
 active proctype group() {
   atomic {
     if :: holders = 3 :: holders = EVERYONE fi;
+    if :: earlier = EARLIER_ONE :: true fi;
     if :: false_end = 0 :: false_end = TRUE_END - 1 :: false_end = TRUE_END + 1 fi;
     if :: false_end > 0 -> false_log = FALSE_ONE :: true fi;
     if :: false_log && false_end > TRUE_END -> has_forgotten = true :: true fi;
@@ -84,13 +92,13 @@ active proctype group() {
     d_step {
       take_census();
       assert((right & holders & ~counted) == 0 || (COUNT(right) < 2 && witnessed != EVERYONE));
-      assert((electable & right) || COUNT(right & holders) < 2 ||
+      assert((electable & right) || COUNT((earlier -> right : right & holders)) < 2 ||
              heard[0] != TRUE_ONE || heard[1] != TRUE_ONE || heard[2] != TRUE_ONE);
       if
-      :: HAS(electable, m) && log[m] != TRUE_ONE ->
+      :: HAS(electable, m) && !(log[m] & TRUE_ONE) ->
            assert(!HAS(witnessed, m));
            EACH(i) { /* Does it overwrite a right disk? */
-             assert(log[i] != TRUE_ONE || IS_BEHIND(i) || (applied[i] && RULE(3)))
+             assert(!(log[i] & TRUE_ONE) || IS_BEHIND(i) || (applied[i] && RULE(3)))
            }
       :: else
       fi

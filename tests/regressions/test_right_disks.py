@@ -8,6 +8,7 @@ import pytest
 from changing_fleet import KEYS, ChangingFleet
 
 from harness import PATIENCE, put_eventually, read, wait_until
+from known_bugs import known_bug, promise
 
 OTHER_KEYS = [f"other/{number}" for number in range(32)]
 SPARES = shutil.ignore_patterns("spare-*")
@@ -255,6 +256,28 @@ def test_two_right_disks_go_on_though_the_third_is_a_backup_with_later_terms(hos
     fleet.start("a", "b")
 
     assert_nothing_is_lost(fleet)
+
+
+@known_bug(115, by_a_race=True)  # It shows only if the backups' terms have gone beyond the others'.
+def test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks(hosts):
+    fleet = ChangingFleet(hosts, "abc", 1)
+    fleet.put("old")
+    await_idle_disks(fleet, "abc")
+    for name in "abc":
+        fleet.back_up(name)
+    fleet.kill("b")
+    put_eventually(fleet.writer, OTHER_KEYS[0], b"new", pin=True)
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        for _ in range(3):
+            start_on_the_backups(fleet, "abc")
+            for name in "abc":
+                wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    await_the_verdict(fleet)
+
+    fleet.kill("a-backup", "b-backup")
+    fleet.start("a", "b")
+    with promise():
+        wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
 
 
 def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(hosts):

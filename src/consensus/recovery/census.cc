@@ -31,11 +31,17 @@ bool is_disobeyed(const LogSummary& log, const Logs& logs) {
 // A log that lacks a committed entry holds no later one, whatever its term. An owner's word does
 // not show that, since the owner may have followed backups. But among a majority is a good disk.
 bool is_overruled(const LogSummary& log, const Logs& logs) {
-  return !log.voters.empty() && has_quorum(log.voters, [&](MasterId voter) {
+  const auto is_ahead = [&](MasterId voter) {
     const auto other = logs.find(voter);
     return contains(log.voters_ahead, voter) && other != logs.end() && other->second.is_intact &&
-           !other->second.is_outdated && !other->second.is_behind;
-  });
+           !other->second.is_outdated;
+  };
+  // The others may only lag. If all are doubted, they may be the backups, and this log the good
+  // one.
+  const auto has_everything = [&](MasterId voter) {
+    return is_ahead(voter) && !logs.at(voter).is_behind;
+  };
+  return std::ranges::any_of(log.voters, has_everything) && has_quorum(log.voters, is_ahead);
 }
 
 }  // namespace

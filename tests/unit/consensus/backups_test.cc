@@ -397,6 +397,33 @@ TEST_F(BackupsTest, MostGoodDisksGoOnThoughTheLastBackupHasALaterTerm) {
   }
 }
 
+TEST_F(BackupsTest, MostGoodDisksGoOnThoughOneOfThemLags) {
+  back_up({1, 2, 3});
+  commit_one_entry();
+  fleet_->run(1s);
+  fleet_->crash(2);
+  const Sighting seen = commit_one_entry();
+  fleet_->run(1s);
+  cut_power();
+  const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
+  restore();
+  let_the_backups_elect(10);
+
+  for (const auto& [master, disk] : good) {
+    fleet_->crash(master);
+    machine(master).disk = disk;
+    fleet_->start(master);
+  }
+  for (const int master : {1, 2, 3}) {
+    machine(master).node->witness(kShard, {seen});
+  }
+
+  expect_the_good_disks_to_win();
+  for (const int master : {1, 2, 3}) {
+    EXPECT_TRUE(machine(master).node->bears_out(kShard, seen));
+  }
+}
+
 // Each return of a follower adds an empty entry to the true log, as each election does to the
 // false.
 TEST_F(BackupsTest, ABackupCatchesUpThoughItDiffersFromTheLeaderOnlyInEmptyEntries) {
@@ -461,7 +488,7 @@ TEST_F(BackupsTest, AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOf
   EXPECT_FALSE(bears_it_out_after_many_reigns());
 }
 
-TEST(CensusTest, OnlyAMajorityThatNoOwnerDoubtsOverrulesALog) {
+TEST(CensusTest, OnlyAMajorityWithOneLogThatNoOwnerDoubtsOverrulesAnother) {
   const std::vector<MasterId> voters{founder_id("a"), founder_id("b"), founder_id("c")};
   const LogSummary good{
       .last = {Term{2}, LogIndex{9}}, .voters = voters, .can_campaign = true, .is_intact = true};
@@ -476,6 +503,8 @@ TEST(CensusTest, OnlyAMajorityThatNoOwnerDoubtsOverrulesALog) {
   logs[voters[2]].voters_ahead.push_back(voters[1]);
   EXPECT_EQ(floor(), good.last);
   logs[voters[1]].is_behind = true;
+  EXPECT_EQ(floor(), good.last);
+  logs[voters[0]].is_behind = true;
   EXPECT_EQ(floor(), backup.last);
 }
 

@@ -61,7 +61,8 @@ TEST(FleetStatus, SaysWhatItCouldNotSee) {
 TEST(FleetStatus, NamesNoOwnerForHavingSeenWhatOnlySomeVotersLack) {
   std::vector answers{answer_of("m0", {}), answer_of("m1", {})};
   for (protocol::MasterStatus& answer : answers) {
-    answer.groups = {{.group = GroupId{1}, .is_intact = true, .voters = {answers[0].id, answers[1].id}}};
+    answer.groups = {
+        {.group = GroupId{1}, .is_intact = true, .voters = {answers[0].id, answers[1].id}}};
   }
   const auto objection = testing::Contains(HasSubstr("what master m1 lacks"));
 
