@@ -8,7 +8,7 @@ from contextlib import ExitStack, closing, contextmanager
 from unittest import mock
 
 import pytest
-from vllm.config import EngramConfig
+from vllm.config import EngramConfig, MultiModalConfig
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManager
 from vllm.v1.engine.core import EngineCore
@@ -17,6 +17,7 @@ from vllm.v1.request import RequestStatus
 from engines import HASTY, PATIENT, documented_config, frozen
 from poolkv.integrations._cache import BlockCache
 from poolkv.integrations.vllm_connector import _pages, _worker
+from poolkv.integrations.vllm_connector._refusals import check_config
 from poolkv.integrations.vllm_weights.watcher import Watcher
 from random_model import prompt, write_model
 from vllm_engine import FULL, SPEC, Engine, windowed
@@ -167,6 +168,25 @@ def test_a_hit_ends_before_another_image(start):
             return engine.run(TOKENS, mm_features=[image])
 
     assert [with_image(0, "cat"), with_image(3, "dog"), with_image(3, "cat")] == [0, 128, 320]
+
+
+@pytest.mark.parametrize(("name", "most"), [("H2OVLChatModel", 1), ("DeepseekVLV2ForCausalLM", 2)])
+def test_a_model_with_two_tilings_of_an_image_is_refused_where_they_have_one_name(
+    start, name, most
+):
+    config = start(0).executor.vllm_config
+    config.model_config._architecture = name
+
+    def check(version, **limits):
+        config.model_config.multimodal_config = MultiModalConfig(limit_per_prompt=limits)
+        with mock.patch("vllm.__version_tuple__", version):
+            check_config(config)
+
+    for limits in ({}, {"image": most + 1}):
+        with pytest.raises(ValueError, match=f"--limit-mm-per-prompt.image {most}"):
+            check((0, 32, 0), **limits)
+    check((0, 32, 0), image=most)
+    check((0, 36, 0))
 
 
 def test_a_role_may_only_load_or_only_save(start):

@@ -4,6 +4,11 @@ from __future__ import annotations
 
 from typing import Any
 
+import vllm
+
+# By architecture: a prompt with more images than this has each of them tiled in another way.
+_MOST_IMAGES_TILED_ALIKE = {"DeepseekVLV2ForCausalLM": 2, "H2OVLChatModel": 1}
+
 
 def engines_behind_a_block(config: Any) -> int:
     """Data-parallel engines each have a whole model, unless it has experts, which they divide."""
@@ -57,6 +62,18 @@ def refuse_untrue_hashes(config: Any) -> None:
         "a diffusion model rewrites blocks that are full": config.model_config.is_diffusion,
     }
     _refuse("blocks", untrue)
+    if vllm.__version_tuple__ < (0, 36):
+        _refuse_two_tilings(config.model_config)
+
+
+def _refuse_two_tilings(model: Any) -> None:
+    """Both have one name, in vLLM's caches of images too, so no hash of ours could be true."""
+    if most := _MOST_IMAGES_TILED_ALIKE.get(model.architecture):
+        reason = (
+            "this model tiles an image by how many the prompt has, and this vLLM names all its "
+            f"tilings alike; use vLLM 0.36 or later, or --limit-mm-per-prompt.image {most}"
+        )
+        _refuse("blocks", {reason: model.multimodal_config.get_limit_per_prompt("image") > most})
 
 
 def _refuse(what: str, reasons: dict[str, object]) -> None:
