@@ -21,3 +21,7 @@ def test_a_simulated_master_catches_up_past_a_cut_link_while_another_is_replaced
 
 def test_no_simulated_owner_objects_to_a_sound_master():
     assert_passes(320007500)
+
+
+def test_the_simulator_spoils_no_majority_of_a_shard_that_the_map_has_moved():
+    assert_passes(400120646)

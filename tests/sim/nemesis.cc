@@ -81,7 +81,7 @@ void Nemesis::strike() {
                           cluster_.twin->name() == master->name();
     // One that is going has caught up as soon as the map leaves it out, but may still have votes.
     if (master->is_caught_up() && !operator_.is_going(*master) && !has_twin &&
-        !given_up_.contains(master->name())) {
+        !given_up_.contains(master->name()) && !has_voting_predecessor(*master)) {
       spoiled_.erase(master->name());
     }
   }
@@ -621,6 +621,19 @@ bool Nemesis::may_spoil(const MasterProcess& master) {
     spoiled_.insert(master.name());
   }
   return spoiled_.contains(master.name());
+}
+
+// In a group that the map has taken from it, and in which it therefore has nothing to catch up.
+bool Nemesis::has_voting_predecessor(const MasterProcess& master) const {
+  const std::vector<protocol::ReplicaStatus> own = master.status().groups;
+  const auto counts_on_one = [&](const protocol::ReplicaStatus& replica) {
+    return std::ranges::count(own, replica.group, &protocol::ReplicaStatus::group) == 0 &&
+           consensus::has_name_of(replica.voters, master.id()) &&
+           !consensus::contains(replica.voters, master.id());
+  };
+  return std::ranges::any_of(cluster_.masters, [&](const MasterProcess* other) {
+    return other->is_running() && std::ranges::any_of(other->status().groups, counts_on_one);
+  });
 }
 
 bool Nemesis::are_masters_whole() const {

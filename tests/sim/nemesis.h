@@ -63,6 +63,7 @@ class Nemesis {
   void put_disks_back(const Disks& disks);
   void see_disaster_through();
   bool may_spoil(const MasterProcess& master);
+  bool has_voting_predecessor(const MasterProcess& master) const;
   bool are_masters_whole() const;
   void start_if_in_service(MasterProcess& master);
   void spoil_disk(MasterProcess& master);

@@ -331,7 +331,9 @@ std::string Simulation::what_has_leaked() {
 
 void Simulation::await(const std::function<std::string()>& what_is_wrong) {
   if (!world_.run_until([&] { return what_is_wrong().empty(); }, kTimeToHeal)) {
-    log_the_masters();
+    if (world_.failure().empty()) {
+      log_the_masters();
+    }
     world_.require(false, "long after healing, " + what_is_wrong());
   }
 }
