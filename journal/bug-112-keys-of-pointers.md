@@ -6,6 +6,6 @@
 
 **The cause.** A key may be any buffer. Values were checked for pointers, and keys were not.
 
-**The fix.** Such a key raises `TypeError`.
+**The fix.** Such a key raises `TypeError`. A tester of that fix found the same with `ctypes.c_char_p`, so every kind of pointer is now refused, in values too.
 
-**The test.** `test_a_key_of_python_objects_is_refused`. The check costs nothing for `bytes` and `str`.
+**The tests.** `test_a_key_of_python_objects_is_refused` and `test_a_pointer_is_neither_a_key_nor_a_value`. The check costs nothing for `bytes` and `str`.

@@ -30,7 +30,7 @@ std::string to_key(nb::handle key) {
     return {text, static_cast<size_t>(size)};
   }
   const auto buffer = borrow_buffer(key, PyBUF_SIMPLE);
-  if (!buffer || (!PyBytes_Check(key.ptr()) && holds_python_objects(key))) {
+  if (!buffer || (!PyBytes_Check(key.ptr()) && holds_pointers(key))) {
     nb::raise_type_error("a key must be bytes or str, not %s", nb::inst_name(key).c_str());
   }
   return {static_cast<const char*>(buffer->buf), static_cast<size_t>(buffer->len)};

@@ -1,5 +1,7 @@
 #include "binding/borrowing.h"
 
+#include <cstring>
+
 #include "binding/dlpack.h"
 #include "binding/errors.h"
 
@@ -8,16 +10,18 @@ namespace {
 
 thread_local const Py_buffer* being_borrowed = nullptr;
 
-bool has_python_objects(nb::handle object, const char* format) {
+bool has_pointers(nb::handle object, const char* format) {
   if (format == nullptr) {  // NumPy has none for its strings of any length, which are pointers too.
     const nb::object dtype = nb::getattr(object, "dtype", nb::none());
     return nb::getattr(dtype, "hasobject", nb::none()).is(nb::bool_(true));
   }
   // In the notation of the `struct` module, where a field's name stands between colons.
   bool in_name = false;
-  for (const char code : std::string_view(format)) {
-    in_name = in_name != (code == ':');
-    if (code == 'O' && !in_name) {
+  for (const char* code = format; *code != '\0'; ++code) {
+    in_name = in_name != (*code == ':');
+    const bool is_complex =
+        *code == 'Z' && code[1] != '\0' && std::strchr("efdg", code[1]) != nullptr;
+    if (!in_name && !is_complex && std::strchr("OPzZ&X", *code) != nullptr) {
       return true;
     }
   }
@@ -37,8 +41,8 @@ Result<MutableByteSpan> borrow_by_protocol(nb::handle object, bool for_writing, 
     }
     return Error{ErrorCode::kInvalidArgument, "is not"};
   }
-  if (has_python_objects(object, buffer->format)) {
-    return Error{ErrorCode::kInvalidArgument, "holds pointers to Python objects"};
+  if (has_pointers(object, buffer->format)) {
+    return Error{ErrorCode::kInvalidArgument, "holds pointers, such as those to Python objects"};
   }
   loans.push_back(buffer);
   return MutableByteSpan(static_cast<std::byte*>(buffer->buf), buffer->len);
@@ -65,9 +69,9 @@ std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags) {
           }};
 }
 
-bool holds_python_objects(nb::handle object) {
+bool holds_pointers(nb::handle object) {
   const auto buffer = borrow_buffer(object, PyBUF_ND | PyBUF_FORMAT);
-  return has_python_objects(object, buffer ? buffer->format : nullptr);
+  return has_pointers(object, buffer ? buffer->format : nullptr);
 }
 
 MutableByteSpan borrow_bytes(nb::handle object, bool for_writing, const char* argument,

@@ -19,8 +19,8 @@ bool is_borrowed_by_a_call(const Py_buffer* buffer);
 // Empty if the object cannot lend its memory so.
 std::shared_ptr<Py_buffer> borrow_buffer(nb::handle object, int flags);
 
-// Their addresses say nothing of them, and are used again for others.
-bool holds_python_objects(nb::handle object);
+// An address says nothing of what is there, and is used again for something else.
+bool holds_pointers(nb::handle object);
 
 // Raises, naming `argument`, unless the object's values are exactly one run of bytes in the host's
 // memory.

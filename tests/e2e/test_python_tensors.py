@@ -129,6 +129,24 @@ def test_a_key_of_python_objects_is_refused(store, dtype):
 
 
 @pytest.mark.parametrize(
+    "pointer",
+    [
+        ctypes.c_char_p(b"a"),
+        ctypes.c_wchar_p("a"),
+        ctypes.c_void_p(1),
+        ctypes.pointer(ctypes.c_int()),
+    ],
+    ids=["bytes", "text", "void", "number"],
+)
+def test_a_pointer_is_neither_a_key_nor_a_value(store, key, pointer):
+    with pytest.raises(TypeError, match="a key must be bytes or str"):
+        store.get(pointer)
+    with pytest.raises(poolkv.InvalidArgument, match="holds pointers"):
+        store.put(key, pointer)
+    store.put(key, np.zeros(2, np.complex64))
+
+
+@pytest.mark.parametrize(
     "value", [Tensor(flags=READ_ONLY), Tensor(flags=IS_COPIED), np.frombuffer(bytes(8))]
 )
 def test_what_cannot_be_written_is_only_a_source(store, key, value):
