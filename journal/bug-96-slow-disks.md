@@ -13,6 +13,9 @@ A campaign is given at least twice the time that the disk has taken in each of i
 
 **The tests.** `SlowDisksTest`, and `test_every_key_takes_puts_while_all_the_masters_disks_are_slow`. With the fix, three and five real masters changed no leader at 550 and 800 ms. At 1.2 s they changed once, and no key waited for over 10 s.
 
+**What the fix broke.** With no steady heir, a leader that the map had left out stayed too, so `poolkv remove-master` did not end while the disks were slow. Such a leader now takes any heir.
+A tester of the fix found that, and `ALeaderThatIsNoLongerPlacedGoesThoughNoHeirIsSteady` shows it.
+
 **The cost.** A leader whose disk has stopped keeps its groups for 3 s, not one, if none of its peers is steady. It commits on their disks meanwhile. A master gets its groups back 3 s after its last slow sync at the earliest.
 While disks are slow, the groups stay where they are, even if one master has them all.
 

@@ -455,7 +455,8 @@ std::optional<MasterId> Leader::choose_borrower(Time now) const {
   return std::nullopt;
 }
 
-// Only a leader that cannot serve at all takes an heir that is not steady, for want of another.
+// Only a leader that cannot serve at all, or that is to lose its vote, takes an heir that is not
+// steady, for want of another.
 std::optional<MasterId> Leader::choose_successor(Time now) const {
   const bool wants_to_go = must_go(now) || is_worse_than_most(now);
   if (!wants_to_go && (now < context_.next_rebalance || context_.patience > kLeaderLease)) {
@@ -471,6 +472,8 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
   }
   const std::vector<MasterId>& voters = state_.membership().voters;
   const bool is_outgoing = outgoing_voter(voters) == context_.options.self;
+  const bool is_displaced =
+      is_outgoing || (!candidates.empty() && !contains(candidates, context_.options.self));
   if (wants_to_go || is_outgoing) {
     candidates.insert(candidates.end(), voters.begin(), voters.end());
   }
@@ -491,7 +494,8 @@ std::optional<MasterId> Leader::choose_successor(Time now) const {
   }
   // A disk that stalls for a moment may be as good as any of the others.
   const bool may_be_slow = context_.log.is_stalled() && !context_.log.is_dead();
-  return must_go(now) && !may_be_slow ? choose_last_resort(unsteady, now) : std::nullopt;
+  return is_displaced || (must_go(now) && !may_be_slow) ? choose_last_resort(unsteady, now)
+                                                        : std::nullopt;
 }
 
 // If all have failed as heirs, a leader that is of some use serves for a while first. It then draws

@@ -1,6 +1,8 @@
 // Who leads where every master's disk is slow, as when all have their volumes on one array.
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "unit/consensus/fleet.h"
 
 namespace poolkv::consensus {
@@ -53,6 +55,15 @@ TEST_P(SlowDisksTest, ALeaderWhoseDiskStopsForGoodHandsOverToASlowOne) {
   fleet_[leader].is_disk_stalled = true;
   EXPECT_TRUE(
       fleet_.run_until([&] { return fleet_.sure_leader(kShard).value_or(leader) != leader; }, 15s));
+}
+
+TEST_P(SlowDisksTest, ALeaderThatIsNoLongerPlacedGoesThoughNoHeirIsSteady) {
+  const int leader = fleet_.sure_leader(kShard).value();
+  std::vector<int> others(GetParam());
+  std::iota(others.begin(), others.end(), 0);
+  std::erase(others, leader);
+  fleet_.place(kShard, others);
+  EXPECT_TRUE(fleet_.run_until([&] { return fleet_.replicas(leader).size() == 1; }, 60s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Masters, SlowDisksTest, testing::Values(3, 5));
