@@ -23,3 +23,6 @@ master that no owner reaches obeys no reset. Nothing in an order waives either r
 [obeys](bug-01-owner-joins-a-stray-fleet.md#a-reset-on-one-masters-word). `test_resets_of_one_master.py` shows that, and is expected to fail. The same key could end every value with `poolkv remove`.
 So does a master whose fellows are all down or stand still for some seconds, which has such a test too. One that has missed a reset was [bug 82](bug-82-forged-reset-after-a-missed-one.md).
 A forged `recover` was [bug 93](bug-93-forged-recover.md).
+
+The simulator forges such an order only where it must be ignored. In seed 400203719 it went by an owner's word that it heard two masters which had just died, and the owner had taken that back when the order arrived.
+That is the case above, and it lost the values. The simulator now also looks whether those masters run.

@@ -25,3 +25,7 @@ def test_no_simulated_owner_objects_to_a_sound_master():
 
 def test_the_simulator_spoils_no_majority_of_a_shard_that_the_map_has_moved():
     assert_passes(400120646)
+
+
+def test_the_simulator_forges_no_reset_for_a_master_whose_fellows_have_just_died():
+    assert_passes(400203719)
