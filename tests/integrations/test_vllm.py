@@ -11,7 +11,13 @@ from unittest import mock
 import numpy as np
 import pytest
 from test_vllm_connector import held_up
-from vllm.config import CacheConfig, KVTransferConfig, OffloadConfig, ParallelConfig
+from vllm.config import (
+    CacheConfig,
+    KVTransferConfig,
+    MultiModalConfig,
+    OffloadConfig,
+    ParallelConfig,
+)
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.kv_offload import config as offloading
 from vllm.v1.kv_offload.base import (
@@ -62,7 +68,7 @@ def plain_server(engine_id):
         kv_transfer_config=KVTransferConfig(
             **documented_config("vllm-tier", ""), engine_id=engine_id
         ),
-        model_config=SimpleNamespace(is_moe=False, is_diffusion=False),
+        model_config=SimpleNamespace(is_moe=False, is_diffusion=False, multimodal_config=None),
         cache_config=CacheConfig(),
         compilation_config=SimpleNamespace(static_forward_context={}),
         engram_config=None,
@@ -264,6 +270,7 @@ def test_the_attention_backend_and_the_device_are_in_its_keys(cluster, engine, k
         ("cache_config.enable_prefix_caching", False, "may number images"),
         ("cache_config.prefix_caching_hash_algo", "xxhash", "must be sha256"),
         ("model_config.is_diffusion", True, "diffusion"),
+        ("model_config.multimodal_config", MultiModalConfig(video_pruning_rate=0.5), "pruning"),
         ("kv_transfer_config.kv_connector", "MultiConnector", "another connector or tier"),
         ("kv_transfer_config.kv_connector_extra_config", {"secondary_tiers": [{}, {}]}, "or tier"),
     ],

@@ -25,11 +25,20 @@ def clip(*identifiers):
     return [MultiModalFeatureSpec(None, "", each, place) for each in identifiers]
 
 
-def test_a_hit_ends_before_a_clip_with_another_video_or_sound(start):
-    assert start(0).run(TOKENS, mm_features=clip("cat", "purr")) == 0
-    assert start(3).run(TOKENS, mm_features=clip("cat", "hiss")) == 128
-    assert start(3).run(TOKENS, mm_features=clip("dog", "purr")) == 128
-    assert start(3).run(TOKENS, mm_features=clip("cat", "purr")) == ALL
+def test_a_video_with_its_sound_shares_no_page(start):
+    engine = start(0)
+    assert engine.run(TOKENS, mm_features=clip("cat", "purr"), is_misled=True) == 0
+    for other in (("cat", "hiss"), ("dog", "purr"), ("cat", "purr")):
+        assert start(3).run(TOKENS, mm_features=clip(*other)) == 0
+        assert engine.run(TOKENS, mm_features=clip(*other)) == 0
+
+
+def test_inputs_that_only_touch_are_shared(start):
+    inputs = [
+        MultiModalFeatureSpec(None, "", str(at), PlaceholderRange(at, 40)) for at in (90, 130)
+    ]
+    start(0).run(TOKENS, mm_features=inputs)
+    assert start(3).run(TOKENS, mm_features=inputs) == ALL
 
 
 def test_no_other_request_finds_the_pages_of_a_streaming_session(start):

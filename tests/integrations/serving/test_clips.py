@@ -1,4 +1,4 @@
-"""Bug 98: a video and its sound share one range of tokens, and the keys must name both."""
+"""Bugs 98 and 123: no key can name the pages of a video that shares its tokens with its sound."""
 
 import json
 import os
@@ -13,19 +13,19 @@ from vllm_servers import ENVIRONMENT, on_lmcache
 pytestmark = pytest.mark.timeout(1800)
 
 
-def assert_only_the_same_clip_hits(folder, transfer: str) -> None:
+def assert_no_clip_hits(folder, transfer: str) -> None:
     first, other_video, other_sound = (1, 1), (2, 1), (1, 2)
     clips = json.dumps([first, other_video, other_sound, first])
     command = [sys.executable, "-m", "vllm_clips", folder, transfer, clips]
     subprocess.run(command, env=os.environ | ENVIRONMENT, check=True)
-    assert json.loads((folder / "cached").read_text()) == [0, 0, 0, 512]
+    assert json.loads((folder / "cached").read_text()) == [0, 0, 0, 0]
 
 
-def test_clips_that_differ_in_video_or_sound_share_no_block(cluster, tmp_path):
+def test_videos_with_their_sounds_share_no_block(cluster, tmp_path):
     transfer = documented_config("vllm", cluster.owners[0].socket, **PATIENT)
-    assert_only_the_same_clip_hits(tmp_path, json.dumps(transfer))
+    assert_no_clip_hits(tmp_path, json.dumps(transfer))
 
 
-def test_such_clips_share_no_chunk_through_lmcache(cluster, tmp_path):
+def test_they_share_no_chunk_through_lmcache(cluster, tmp_path):
     with lmcache_server(documented_config("lmcache", cluster.owners[0].socket, **PATIENT)) as port:
-        assert_only_the_same_clip_hits(tmp_path, on_lmcache(port)[1])
+        assert_no_clip_hits(tmp_path, on_lmcache(port)[1])

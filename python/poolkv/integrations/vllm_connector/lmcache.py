@@ -155,7 +155,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         if not self._provenance.is_shared(request) or request.prompt_embeds is not None:
             return ""
         adapter = self._provenance.adapter_of(request)
-        # LMCache writes each input's name over its tokens, which may be few, or another's too.
+        # LMCache writes each input's name over its tokens, of which a chunk may have only one.
         inputs = describe(request.mm_features)
         return fingerprint([self._watcher.name, self._format, adapter, inputs, request.cache_salt])
 

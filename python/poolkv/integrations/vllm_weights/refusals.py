@@ -48,7 +48,7 @@ def refuse_in_callers_process(config: Any) -> None:
 
 def refuse_untrue_hashes(config: Any) -> None:
     """For all that puts vLLM's hash of a block in a key."""
-    cache = config.cache_config
+    cache, inputs = config.cache_config, config.model_config.multimodal_config
     untrue = {
         "prefix caching is off, and then vLLM may number images instead of hashing them": (
             not cache.enable_prefix_caching
@@ -60,6 +60,9 @@ def refuse_untrue_hashes(config: Any) -> None:
             config.lora_config and config.lora_config.enable_tower_connector_lora
         ),
         "a diffusion model rewrites blocks that are full": config.model_config.is_diffusion,
+        "with --video-pruning-rate, a hit on a video leaves wrong positions for all that follows": (
+            inputs and inputs.is_multimodal_pruning_enabled()
+        ),
     }
     _refuse("blocks", untrue)
     if vllm.__version_tuple__ < (0, 36):
