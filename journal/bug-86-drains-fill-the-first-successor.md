@@ -25,9 +25,11 @@ The test is `test_owners_that_are_stopped_at_once_come_back_though_their_shard_h
 
 **With one copy.** With R = 1 no copy is missing, so a machine that was added filled with a part of each stopping owner's pins, and freed none of them.
 Now draining owners [take turns](../docs/protocol.md#members-silence-and-repair) while room is scarce. Each leader sees from an owner's renewals how much is pinned there in all shards,
-so one that has finished with the first owner waits for the others. A first owner that cannot be drained holds the rest up for ten seconds. A pool so large that a hundredth of it
+so one that has finished with the first owner waits for the others. An owner keeps its turn until its unpinned values have moved too, for which a renewal has one more field. At first it did not, and a tester
+found that the next one's pins then took their room. A first owner that cannot be drained holds the rest up for ten seconds. A pool so large that a hundredth of it
 takes longer than that to move passes for such a one, and then all move together, as before.
-The tests are `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` and `test_a_drain_that_is_stuck_does_not_hold_up_the_next`.
+The tests are `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` and `test_a_drain_that_is_stuck_does_not_hold_up_the_next`,
+and for the unpinned values `DrainLine.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo`.
 
 **What is left.** If a second owner stands still meanwhile, in a fleet that is 70% pinned, its copies count as missing too. They take the room of those that only it could have given, and once it is back
 no owner can go. Nobody knows beforehand that it will be back. The mend would be to move copies back to owners that are stopping, which take none, and has not been tried. Nothing is lost, and one more

@@ -72,6 +72,7 @@ struct Room {
 struct Fill {
   Percent room = 0;  // Without evicting.
   Percent pinned = 0;
+  Percent saved = 0;  // Pinned or not.
 };
 
 }  // namespace poolkv::protocol

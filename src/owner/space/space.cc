@@ -203,7 +203,9 @@ protocol::Room Space::room(Time now) const {
 
 protocol::Fill Space::fill() const {
   const auto room = static_cast<uint64_t>(std::max<int64_t>(surplus(), 0));
-  return {percent_of(room, pool_bytes()), percent_of(pinned_footprint(), pool_bytes())};
+  const uint64_t saved = pinned_footprint() + blocks_.total(BlockState::kSaved).bytes;
+  return {percent_of(room, pool_bytes()), percent_of(pinned_footprint(), pool_bytes()),
+          percent_of(saved, pool_bytes())};
 }
 
 int64_t Space::surplus() const {

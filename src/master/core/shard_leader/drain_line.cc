@@ -38,8 +38,9 @@ void DrainLine::review(const Roster& roster, Time now) {
 std::vector<DrainLine::Drain> DrainLine::drains_in_order(const Roster& roster) const {
   std::vector<Drain> drains;
   for (const auto& [owner, state, machine] : roster.entries) {
-    if (state == OwnerState::kDraining && leases_.fill_of(owner).pinned > 0) {
-      drains.push_back({part_of_pool(owner, leases_.fill_of(owner).pinned), owner});
+    if (const protocol::Fill fill = leases_.fill_of(owner);
+        state == OwnerState::kDraining && fill.saved > 0) {
+      drains.push_back({part_of_pool(owner, fill.pinned), part_of_pool(owner, fill.saved), owner});
     }
   }
   std::ranges::sort(drains);

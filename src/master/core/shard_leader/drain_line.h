@@ -19,6 +19,7 @@ class DrainLine {
  private:
   struct Drain {
     uint64_t pinned_bytes = 0;
+    uint64_t saved_bytes = 0;  // It keeps its place until these have all moved.
     Incarnation owner{};
 
     friend auto operator<=>(const Drain&, const Drain&) = default;

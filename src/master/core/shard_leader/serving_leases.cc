@@ -24,7 +24,8 @@ void ServingLeases::extend(Incarnation owner, Time now) {
 
 void ServingLeases::note_fill(Incarnation owner, protocol::Fill fill) {
   if (Lease* lease = find_open(owner)) {
-    lease->fill = {std::min(fill.room, kAll), std::min(fill.pinned, kAll)};
+    lease->fill = {std::min(fill.room, kAll), std::min(fill.pinned, kAll),
+                   std::min(fill.saved, kAll)};
   }
 }
 
