@@ -18,3 +18,4 @@ offered to a write that came to nothing. When the count grows, the asker asks fo
 `test_an_owner_does_not_go_on_the_word_of_a_former_holder_that_is_cut_off_too` is expected to fail. Neither need hear anything of the move, since the new holder may have had the value
 as a cache. So to them it is an outage of the masters, and the only fix is to stay through every such outage. That would break the promise that a SIGTERM has a deadline
 (`test_sigterm_has_a_deadline_without_masters`) at each one, for a loss that takes two cuts and both of a value's holders.
+Nor would it take that risk away. An owner that goes at its timeout always leaves values with one copy, and the same crash a moment later loses them just the same.
