@@ -12,6 +12,9 @@ It gets no vote there. And a master that still awaits votes dials every former a
 **The tests.** `test_the_only_master_is_replaced_though_its_shards_move_long_after_the_root`, also with a restart of the old host, and `MembersTest.AShardsOnlyVoterPassesItOnThoughTheRootHasDismissedIt`.
 The tester's two cases hold too.
 
+**What that missed.** If three such disks restarted, and their own lists were out of date, they could not find each other. None led, so none said that it was stranded. A voter in a shard that has no leader now says so too.
+A tester of the fix found that, and `MembersTest.AVoterWhoseShardHasNoLeaderFollowsTheRootThoughThatHasDismissedIt` shows it.
+
 **The cost.** Masters have one more message. Such a replacement takes about two seconds longer, and leaves two more stamps. Owners do not take leases from a master that is not at its name's address, so
 a shard whose voters are all being replaced serves again only when a successor leads it.
 

@@ -13,7 +13,7 @@ namespace {
 
 // So that masters who lead a false history, and so ask nobody anything, hear of the true one.
 constexpr uint64_t kTicksBetweenDescents = 500ms / kTick;
-// A leader without the root has handed over by then, if it has any heir.
+// By then a leader without the root has handed over, if it has any heir, and a failover has ended.
 constexpr Duration kStrandedAfter = 1s;
 constexpr Duration kStrandedRememberedFor = 3s;
 
@@ -178,17 +178,21 @@ void Node::tell_the_retired() {
 }
 
 // The root lets a retired disk go as soon as it can do without it. But a shard whose voters are all
-// such disks has to be led by one, and that can give it to their successors only by the root's map.
+// such disks has to be led by one. They need the root's state to find each other and their
+// successors.
 void Node::check_if_stranded(Time now) {
-  const bool leads_a_shard = std::ranges::any_of(replicas_, [](const auto& item) {
-    return item.first != kRootGroup && item.second->leader();
+  const bool is_needed = std::ranges::any_of(replicas_, [&](const auto& item) {
+    const auto& [group, replica] = item;
+    return group != kRootGroup &&
+           contains(replica->state().membership().voters, context_.options.self) &&
+           (replica->leader() || !replica->has_leader(now));
   });
-  if (!leads_a_shard || find(kRootGroup)) {
-    leads_without_root_since_.reset();
-    is_stranded_ &= leads_a_shard;
-  } else if (!leads_without_root_since_) {
-    leads_without_root_since_ = now;
-  } else if (now >= *leads_without_root_since_ + kStrandedAfter) {
+  if (!is_needed || find(kRootGroup)) {
+    needed_without_root_since_.reset();
+    is_stranded_ &= is_needed;
+  } else if (!needed_without_root_since_) {
+    needed_without_root_since_ = now;
+  } else if (now >= *needed_without_root_since_ + kStrandedAfter) {
     is_stranded_ = true;
   }
   if (is_stranded_) {

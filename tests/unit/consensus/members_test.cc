@@ -182,6 +182,7 @@ TEST_F(MembersTest, AMasterThatTheRootHasDismissedGivesNoAdviceFromItsOldList) {
   }
   ASSERT_TRUE(fleet_->run_until([&] { return fleet_->replicas(3).size() == 1; }));
   fleet_->run(1s);
+  fleet_->crash(0);  // Or the root would take it in again.
   fleet_->crash(2);
   fleet_->crash(3);
   fleet_->start(3);
@@ -202,6 +203,22 @@ TEST_F(MembersTest, AShardsOnlyVoterPassesItOnThoughTheRootHasDismissedIt) {
   fleet_->place(kShard, {0});
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->replicas(3).empty(); }));
   EXPECT_TRUE(commits());
+}
+
+// Only the root's state tells it where the other voters are.
+TEST_F(MembersTest, AVoterWhoseShardHasNoLeaderFollowsTheRootThoughThatHasDismissedIt) {
+  fleet_->place(kShard, {3, 2});
+  ASSERT_TRUE(settles());
+  for (int master = 0; master < fleet_->size(); ++master) {
+    machine(master).node->place(kRootGroup,
+                                {{fleet_->id_of(0), fleet_->id_of(1), fleet_->id_of(2)}});
+  }
+  fleet_->place(kShard, {2, 3});
+  ASSERT_TRUE(fleet_->run_until(
+      [&] { return fleet_->sure_leader(kShard) == 2 && fleet_->replicas(3).size() == 1; }));
+
+  fleet_->crash(2);
+  EXPECT_TRUE(fleet_->run_until([&] { return fleet_->replicas(3).size() == 2; }));
 }
 
 TEST_F(MembersTest, NoVoterIsGivenUpWithoutHearingEveryMasterThatTheOperatorHeard) {
