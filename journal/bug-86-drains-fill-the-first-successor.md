@@ -37,3 +37,6 @@ machine takes the missing copies. `test_owners_that_are_stopped_at_once_come_bac
 
 **Not chosen.** Having each leader order its missing copies first. A shard that had none left would fill the pool while another still had some.
 Draining the oldest owner first: it may be too large for the added machine, while another would fit.
+
+A tester of those turns found that an owner with no pins, which is first in line, passed for stuck while there was no room at all, so that all moved at once when a machine came. No room now stops that clock too,
+and `DrainLine.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo` asks for it.

@@ -22,11 +22,17 @@ TEST(DrainLine, AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo) {
   };
   const Incarnation next = add("next", kDraining, {.pinned = 85, .saved = 97});
   const Incarnation first = add("first", kDraining, {.pinned = 0, .saved = 12});
-  add("added", kLive, {.pinned = 85, .saved = 85});
+  const Incarnation added = add("added", kLive, {.pinned = 85, .saved = 85});
 
   DrainLine line(fleet, leases);
   line.review(roster, Time{});
   EXPECT_FALSE(line.must_wait(first));
+  EXPECT_TRUE(line.must_wait(next));
+
+  // No room at all is no reason to take the first for stuck, though it has no pins.
+  leases.note_fill(added, {.pinned = 100, .saved = 100});
+  line.review(roster, Time{} + 1s);
+  line.review(roster, Time{} + 1min);
   EXPECT_TRUE(line.must_wait(next));
 
   leases.note_fill(first, {});

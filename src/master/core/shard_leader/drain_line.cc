@@ -19,7 +19,7 @@ void DrainLine::review(const Roster& roster, Time now) {
   }
   const uint64_t room = room_for_pins(roster);
   // If the first does not fit, no other does. If it fits and does not move, it holds nobody up.
-  if (std::exchange(first_, drains.front()) != drains.front() || first_.pinned_bytes > room) {
+  if (std::exchange(first_, drains.front()) != drains.front() || first_.pinned_bytes >= room) {
     stuck_at_ = now + kStuckAfter;
   }
   if (now >= stuck_at_) {
