@@ -243,10 +243,11 @@ Result<> insist(const Access& access, const protocol::ToMaster& order,
     if (Clock::now() >= deadline) {
       return Error{
           ErrorCode::kOutcomeUnknown,
-          fmt::format("the order was given, but {} groups still have no leader; if a master "
-                      "started meanwhile, run this again. Otherwise see `poolkv status`, and "
-                      "that the masters which run can reach each other",
-                      waiting.size())};
+          fmt::format(
+              "the order was given, but {} groups still have no leader; if a master "
+              "started or stopped meanwhile, run this again. Otherwise see `poolkv status`, and "
+              "that the masters which run can reach each other",
+              waiting.size())};
     }
     session.send_to_all(order);
     session.send_to_all(protocol::AskStatus{});

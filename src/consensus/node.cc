@@ -589,6 +589,11 @@ bool Node::awaits_votes() const {
          });
 }
 
+bool Node::must_hear(MasterId disk) const {
+  return std::ranges::any_of(replicas_,
+                             [&](const auto& item) { return item.second->must_hear(disk); });
+}
+
 bool Node::can_hand_over(Time now) const {
   return std::ranges::any_of(replicas_, [&](const auto& item) {
     const Leader* leader = item.second->leader();

@@ -72,6 +72,8 @@ class Node final : public Groups {
 
   // Whether the root has placed it in a group in which it has no vote yet.
   bool awaits_votes() const;
+  // Whether an order to recover holds only once that disk has answered.
+  bool must_hear(MasterId disk) const;
 
   NodeStatus status(Time now) const;
   std::optional<Exit> exit() const;

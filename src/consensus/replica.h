@@ -69,6 +69,7 @@ class Replica {
 
   // It holds until this replica has caught up.
   void waive(const Waiver& waiver) { waiver_ = waiver; }
+  bool must_hear(MasterId disk) const { return !caught_up_ && contains(waiver_.heard, disk); }
 
   void tell_descent(MasterId to);
   void heed_witnesses(Time now);

@@ -308,3 +308,28 @@ def test_nothing_waits_for_a_removed_master_however_soon_the_power_fails(hosts):
 
     fleet.await_health()
     fleet.assert_serves("saved")
+
+
+def test_recover_works_while_a_host_runs_that_has_missed_its_replacement(hosts):
+    """Bug 125."""
+    fleet = ChangingFleet(hosts)
+    fleet.put("saved")
+    first = dict(fleet.listed)
+    fleet.kill("c")
+    fleet.add("c2")
+    fleet.await_health()
+
+    fleet.cut_power()
+    fleet.start("b", "c2")
+    fleet.start("c", listed=first)
+
+    def has_recovered():
+        """The former host may hear that it is retired, and end, before it has answered."""
+        former = {"former": first["c"]} if fleet.nodes["c"].is_running() else {}
+        hosts.tool(fleet.listed | former, "recover", "--without", "a", "--timeout", "10s")
+        return fleet.status().get("leaderless_shards") == 0
+
+    wait_until(has_recovered, "the order has worked")
+
+    fleet.assert_serves("saved")
+    assert fleet.nodes["c"].exit_status() == 3

@@ -259,7 +259,7 @@ void Server::set_masters(const std::vector<protocol::MasterInfo>& masters) {
 
 // The command line's addresses are dialled too, so that masters which have all moved find each
 // other. This master's own name is dialled only if the root has it elsewhere, where a successor may
-// be. And a disk is looked for where it used to be, for as long as it has a vote.
+// be. And a disk is looked for where it used to be, for as long as it may be needed.
 void Server::dial_masters(Time now) {
   next_dial_ = now + kDialInterval;
   std::vector<std::string> addresses;
@@ -276,7 +276,7 @@ void Server::dial_masters(Time now) {
     }
   }
   for (const protocol::MasterInfo& former : master_.former_addresses()) {
-    if (std::ranges::count(addresses, former.address) == 0 && may_miss_voter(former.id, now)) {
+    if (std::ranges::count(addresses, former.address) == 0 && may_miss(former.id, now)) {
       directory.emplace(former.name, former.address);
       addresses.push_back(former.address);
     }
@@ -285,14 +285,15 @@ void Server::dial_masters(Time now) {
   links_.set_directory(std::move(directory));
 }
 
-bool Server::may_miss_voter(MasterId disk, Time now) const {
+bool Server::may_miss(MasterId disk, Time now) const {
   const auto counts_on_it = [&](const consensus::ReplicaReport& replica) {
     return consensus::contains(replica.log.voters, disk) ||
            consensus::contains(replica.log.next_voters, disk);
   };
   // A newcomer does not know who votes in the groups that have yet to call for it.
   return disk != self_ && disk_at_address_of(disk) != disk &&
-         (node_.awaits_votes() || std::ranges::any_of(node_.replicas(now), counts_on_it));
+         (node_.awaits_votes() || node_.must_hear(disk) ||
+          std::ranges::any_of(node_.replicas(now), counts_on_it));
 }
 
 }  // namespace poolkv::master

@@ -55,7 +55,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   };
 
   void dial_masters(Time now);
-  bool may_miss_voter(MasterId disk, Time now) const;
+  bool may_miss(MasterId disk, Time now) const;
   bool check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs);
   const protocol::MasterInfo* record_of(MasterId master) const;
   bool is_at_its_address(const RaftLink& link) const;

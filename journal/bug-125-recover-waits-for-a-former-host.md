@@ -1,0 +1,12 @@
+# Bug 125: `recover` never worked while a host ran that had missed its replacement
+
+**Found by** a tester of the fix of bug 93. It is older than that fix.
+
+**How it showed.** A master's host was replaced while it was down. After a power cut that took another master for good, that former host booted too. `poolkv recover` gave its order, the groups stayed without leaders,
+and the status asked for the same order again. Nothing was lost.
+
+**The cause.** A master gives a voter up only once it has heard every disk that the tool heard. The two disks of one name never linked, since the former did not know that its name was elsewhere, and had no vote.
+
+**The fix.** A master also dials a disk's [former address](bug-99-old-hosts-lose-each-other.md) while such an order waits for its answer. If that host hears first that it is retired, and ends, the order must be given again, as the tool says.
+
+**The test.** `test_recover_works_while_a_host_runs_that_has_missed_its_replacement`. The fix costs nothing.
