@@ -51,8 +51,9 @@ void check_groups(const FleetStatus& status, Problems& found) {
     found.push_back(fmt::format(
         "{} groups have stopped, because their disks lack changes or writes that have been seen; "
         "put the right disks back in the masters that lack them, and in no others, or restart any "
-        "owner that joined while a backup ran by itself. "
-        "Only if neither helps, restart the groups empty with {}",
+        "owner that joined while a backup ran by itself. If groups stay without a leader after "
+        "that, put the other disks back too, unless values were saved through the backups. "
+        "Only if nothing helps, restart the groups empty with {}",
         lost.size(), reset));
   } else if (!lost.empty() && status.unheard.empty()) {
     const bool has_root = lost.front() == kRootGroup;

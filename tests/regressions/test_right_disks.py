@@ -280,6 +280,26 @@ def test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks(h
         wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
 
 
+@known_bug(126, by_a_race=True)  # It shows only if the backups' terms have gone beyond the others'.
+def test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections(hosts):
+    fleet = back_up_every_master(hosts, "abc")
+    for name in "abc":
+        fleet.kill(name)
+        fleet.start(name)
+        fleet.await_health()
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        for _ in range(4):
+            start_on_the_backups(fleet, "abc")
+            for name in "abc":
+                wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+        fleet.kill("a-backup", "b-backup")
+        fleet.start("a", "b")
+
+    with promise():
+        fleet.await_health()
+    fleet.assert_serves("old")
+
+
 def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(hosts):
     def are_both_others_suspect():
         problems = fleet.problems()
