@@ -39,12 +39,13 @@ def frozen(owner: Node) -> Iterator[None]:
 
 
 @contextmanager
-def lmcache_server(adapter: dict, **options) -> Iterator[int]:
+def lmcache_server(adapter: dict, *more_flags: object, **options) -> Iterator[int]:
     """Gives its port."""
     port, http_port = free_port(), free_port()
     flags = ["--port", port, "--http-host", "127.0.0.1", "--http-port", http_port]
     flags += ["--l1-size-gb", 0.25, "--eviction-policy", "LRU", "--disable-observability"]
     flags += ["--supported-transfer-mode", "auto", "--shm-name", ""]  # For an engine on the CPU.
+    flags += more_flags
     with running(*LMCACHE, "server", *flags, "--l2-adapter", json.dumps(adapter), **options):
         wait_until(lambda: accepts_connections(http_port), "LMCache's server listens", 5 * PATIENCE)
         yield port

@@ -2,6 +2,7 @@
 
 import torch
 from vllm.distributed.device_communicators.cpu_communicator import CpuCommunicator
+from vllm.distributed.kv_transfer import get_kv_transfer_group
 
 
 def _gather(communicator, own):
@@ -52,3 +53,8 @@ class Edits:
             for path, each in self.get_model().named_parameters():
                 if path.endswith("w2_weight"):
                     each.data.neg_()
+
+    def shorten_timeout_of_lmcache_transfers(self) -> None:
+        """Its own setting would hold for the start too, which a busy machine draws out."""
+        transfers = get_kv_transfer_group().worker_adapter.transfer_ctx
+        transfers.engine_driven_context.mq_timeout = 1.0

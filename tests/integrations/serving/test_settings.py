@@ -1,6 +1,8 @@
-"""Servers whose layers were built from other settings than vLLM reports afterwards."""
+"""Servers whose settings or tensors change after their layers were built."""
 
 import pytest
+import torch
+import transformers
 
 from engines import PATIENT
 from harness import MIB
@@ -32,3 +34,21 @@ def test_a_length_that_was_fitted_after_longrope_chose_its_factors(cluster, tmp_
             victim.finish_saves_and_forget()
             answer.check_against(reference)
             assert answer.cached_tokens == cached_tokens
+
+
+def test_a_table_that_the_first_step_converts_does_not_change_the_name(cluster, tmp_path):
+    """gpt-oss builds its rotary table in float32, and this server has no warm-up of vLLM's."""
+    sizes = {"vocab_size": 1024, "hidden_size": 256, "intermediate_size": 256}
+    layers = {"num_hidden_layers": 2, "num_attention_heads": 4, "num_key_value_heads": 2}
+    config = transformers.GptOssConfig(
+        num_local_experts=2, num_experts_per_tok=2, **sizes, **layers
+    )
+    torch.manual_seed(0)
+    transformers.GptOssForCausalLM(config).save_pretrained(tmp_path)
+    flags = ["--dtype", "bfloat16", "--max-model-len", 1024]
+    tokens = prompt("first", 600)
+    with serving(tmp_path, flags + on_poolkv(cluster.owners[0], **PATIENT)) as (server,):
+        server.complete(tokens)
+        server.finish_saves_and_forget()
+        assert server.complete(tokens).cached_tokens == 512
+        assert server.log().count("poolkv names these weights") == 1

@@ -1,8 +1,9 @@
-"""LMCache's server copies vLLM's pages by itself, as it does on a GPU, and stalls before a copy."""
+"""LMCache's server stalls before a store."""
 
 import json
-import os
+import uuid
 from contextlib import ExitStack
+from pathlib import Path
 
 import psutil
 import pytest
@@ -19,17 +20,17 @@ FEW_PAGES = ["--block-size", 32, "--max-model-len", 1280, "--num-gpu-blocks-over
 
 
 def child_with_argument(argument: str) -> psutil.Process:
-    (child,) = (
-        each
-        for each in psutil.process_iter(["ppid", "cmdline"])
-        if each.info["ppid"] == os.getpid() and argument in (each.info["cmdline"] or [])
-    )
+    """Not by `process_iter`, which skips a process whose id it remembers as another's."""
+    (child,) = (each for each in psutil.Process().children() if argument in each.cmdline())
     return child
 
 
 @pytest.fixture
 def stalled(cluster, tmp_path):
-    """vLLM, LMCache's stopped server, and the answer whose chunks that has yet to copy."""
+    """vLLM, LMCache's stopped server, and the answer whose chunks that has yet to copy.
+
+    It copies them by itself, as it does on a GPU.
+    """
     with ExitStack() as stack:
         adapter = documented_config("lmcache", cluster.owners[0].socket, **PATIENT)
         port = stack.enter_context(lmcache_server(adapter))
@@ -76,3 +77,35 @@ def test_they_are_free_again_once_it_has_died(stalled):
     wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held")
     server.finish_saves_and_forget()
     server.complete(TOKENS).check_against(computed)
+
+
+def test_a_store_that_gets_no_room_in_its_shared_memory_in_time_is_only_missed(cluster, tmp_path):
+    memory = Path("/dev/shm", f"lmcache_l1_pool_{uuid.uuid4().hex}")
+    shared = ["--shm-name", memory.name, "--no-l1-use-lazy", "--l1-size-gb", 0.03]
+    with ExitStack() as stack:
+        stack.callback(memory.unlink, missing_ok=True)
+        adapter = documented_config("lmcache", cluster.owners[0].socket, **PATIENT)
+        port = stack.enter_context(lmcache_server(adapter, *shared))
+        lmcache = child_with_argument(str(port))
+        flag, text = on_lmcache(port)
+        transfer = json.loads(text)
+        transfer["kv_connector_extra_config"]["lmcache.mp.heartbeat_interval"] = 5
+        flags = [
+            *FEW_PAGES,
+            flag,
+            json.dumps(transfer),
+            "--worker-extension-cls",
+            "vllm_edits.Edits",
+        ]
+        (server,) = stack.enter_context(serving(write_model(tmp_path), flags))
+        server.call("/collective_rpc", {"method": "shorten_timeout_of_lmcache_transfers"})
+        lmcache.suspend()
+        stack.callback(lmcache.kill)
+
+        computed = server.complete(TOKENS)
+        wait_until(
+            lambda: "LMCache has missed a store" in server.log(), "it times out", REQUEST_PATIENCE
+        )
+        wait_until(lambda: server.metric("kv_cache_usage_perc") == 0, "no page is held")
+        server.finish_saves_and_forget()
+        server.complete(TOKENS).check_against(computed)

@@ -10,6 +10,7 @@ under it. So it only loads by itself, and stores what has passed the watcher's q
 
 from __future__ import annotations
 
+import logging
 import uuid
 from collections import Counter
 from dataclasses import dataclass
@@ -41,6 +42,8 @@ _REFUSED_OPTIONS = {
     "lazy_offload": "stores chunks without a check of the weights",
     "transfer_intermediate_tensors": "stores tensors without a check of the weights",
 }
+
+_log = logging.getLogger("vllm.poolkv")
 
 
 @dataclass
@@ -230,9 +233,14 @@ def _start_stores(_worker: Any, saves: dict[int, list[_Store]]) -> None:
     event = adapter.create_recorded_event()
     for number, (store,) in saves.items():
         session = f"{store.name.decode()}/{number}"
-        adapter.submit_store_request(
-            session, store.chunks, event, store.salt, store.request_configs
-        )
+        try:
+            adapter.submit_store_request(
+                session, store.chunks, event, store.salt, store.request_configs
+            )
+        except TimeoutError as error:
+            # Only a worker that copies for itself waits here, for room, and so no copy has begun.
+            _log.warning("LMCache has missed a store: %s", error)
+            adapter._completed_store_requests[session] = 1
 
 
 def _wait_for_transfers(worker: Any) -> bool:

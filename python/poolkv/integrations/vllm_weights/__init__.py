@@ -87,6 +87,11 @@ def register() -> None:
         if uses_poolkv:
             note_choices(wrapper.worker)
 
+    def warm_up(wrapper: Any, *args: Any, **kwargs: Any) -> Any:
+        if _uses_poolkv(wrapper.vllm_config):
+            _take_first_step(wrapper.worker)
+        return wrapper.worker.compile_or_warm_up_model(*args, **kwargs)
+
     EngineCore.__init__ = check_core
     Executor.__init__ = watch_executor
     Scheduler.__init__ = watch_scheduler
@@ -94,6 +99,13 @@ def register() -> None:
     EngineCoreProc.reset_prefix_cache = reset_between_transfers
     DPEngineCoreProc._has_global_unfinished_reqs = after_step_of_all_engines
     WorkerWrapperBase.load_model = load_model
+    WorkerWrapperBase.compile_or_warm_up_model = warm_up
+
+
+def _take_first_step(worker: Any) -> None:
+    """It may convert a buffer, so it comes before the name. vLLM skips it only on the CPU."""
+    if worker.device.type == "cpu" and not worker._should_warm_up_model():
+        worker.execute_dummy_batch()
 
 
 def _uses_poolkv(config: Any) -> bool:
