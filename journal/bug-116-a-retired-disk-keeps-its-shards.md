@@ -6,16 +6,19 @@
 
 **The cause.** The root is small, and moves first. It then dismissed the old disk, which still led the shards. A leader moves its group only by the root's current map, and this one had none, nor any heir.
 
-**The fix.** A master that has led a shard for a second without a replica of the root tells the others that it is *stranded*. The root's leader takes it in again as an observer, for as long as it leads any shard.
+**The fix.** A master that has had a vote in a shard for a second, and no replica of the root, tells the others that it is *stranded*. The root's leader takes it in again as an observer, for as long as it has such a vote.
 It gets no vote there. And a master that still awaits votes dials every former address, since a stranded one that restarts knows none.
 
 **The tests.** `test_the_only_master_is_replaced_though_its_shards_move_long_after_the_root`, also with a restart of the old host, and `MembersTest.AShardsOnlyVoterPassesItOnThoughTheRootHasDismissedIt`.
 The tester's two cases hold too.
 
-**What that missed.** If three such disks restarted, and their own lists were out of date, they could not find each other. None led, so none said that it was stranded. A voter in a shard that has no leader now says so too.
-A tester of the fix found that, and `MembersTest.AVoterWhoseShardHasNoLeaderFollowsTheRootThoughThatHasDismissedIt` shows it.
+**What we tried first.** At first only a shard's leader counted as stranded. A tester restarted three such disks, whose own lists were out of date. They could not find each other, so none led. Then we added the voters of a shard
+with no leader. But a successor that was itself replaced was the only heir of a shard that had one, and could not take it without the root. So every voter counts: `MembersTest.AShardsVoterFollowsTheRootThoughThatHasDismissedIt`.
 
-**The cost.** Masters have one more message. Such a replacement takes about two seconds longer, and leaves two more stamps. Owners do not take leases from a master that is not at its name's address, so
+The same tester replaced a successor while it was being filled. As a retired learner it opened and dismissed a replica at every beat, and saved a farewell each time. The root's snapshot then waited for minutes behind those.
+A replica that had nothing now leaves none: `MembersTest.ARetiredDiskThatIsStillCalledForDoesNotSaveAFarewellAtEachBeat`.
+
+**The cost.** Masters have one more message. A replacement of a running master whose shards take some seconds to move ends up to five seconds later, and leaves two more stamps. Owners do not take leases from a master that is not at its name's address, so
 a shard whose voters are all being replaced serves again only when a successor leads it.
 
 **Not chosen.** Keeping every predecessor in the root until it has no vote anywhere. The root's leader does not know the voters of every shard, and one restart would have brought the stall back.

@@ -62,7 +62,7 @@ struct Bequest {
   Term term{};
 };
 
-// To every master, from one that the root has dismissed, and that a shard still depends on.
+// To every master, from one that the root has dismissed, and that still votes in a shard.
 struct Stranded {};
 
 // ---- Rejoining; see rejoin.h.

@@ -13,7 +13,7 @@ namespace {
 
 // So that masters who lead a false history, and so ask nobody anything, hear of the true one.
 constexpr uint64_t kTicksBetweenDescents = 500ms / kTick;
-// By then a leader without the root has handed over, if it has any heir, and a failover has ended.
+// Shards that are about to dismiss it too have done so by then.
 constexpr Duration kStrandedAfter = 1s;
 constexpr Duration kStrandedRememberedFor = 3s;
 
@@ -181,18 +181,16 @@ void Node::tell_the_retired() {
 // such disks has to be led by one. They need the root's state to find each other and their
 // successors.
 void Node::check_if_stranded(Time now) {
-  const bool is_needed = std::ranges::any_of(replicas_, [&](const auto& item) {
-    const auto& [group, replica] = item;
-    return group != kRootGroup &&
-           contains(replica->state().membership().voters, context_.options.self) &&
-           (replica->leader() || !replica->has_leader(now));
+  const bool has_a_vote = std::ranges::any_of(replicas_, [&](const auto& item) {
+    return item.first != kRootGroup &&
+           contains(item.second->state().membership().voters, context_.options.self);
   });
-  if (!is_needed || find(kRootGroup)) {
-    needed_without_root_since_.reset();
-    is_stranded_ &= is_needed;
-  } else if (!needed_without_root_since_) {
-    needed_without_root_since_ = now;
-  } else if (now >= *needed_without_root_since_ + kStrandedAfter) {
+  if (!has_a_vote || find(kRootGroup)) {
+    votes_without_root_since_.reset();
+    is_stranded_ &= has_a_vote;
+  } else if (!votes_without_root_since_) {
+    votes_without_root_since_ = now;
+  } else if (now >= *votes_without_root_since_ + kStrandedAfter) {
     is_stranded_ = true;
   }
   if (is_stranded_) {
@@ -666,7 +664,12 @@ void Node::close(GroupId group) {
 }
 
 void Node::dismiss(GroupId group, const LogSummary& farewell) {
+  const bool was_blank = find(group)->state().last() == EntryId{};
   close(group);
+  // A retired learner is called for at every beat, and other saves would wait behind its farewells.
+  if (was_blank && farewell.last == EntryId{}) {
+    return;
+  }
   farewells_[group] = farewell;
   checkpoints_.save_farewell(group, farewell);
 }

@@ -145,7 +145,7 @@ class Node final : public Groups {
   uint32_t callers_ = 0;
   Time next_tick_;
   uint64_t ticks_ = 0;
-  std::optional<Time> needed_without_root_since_;
+  std::optional<Time> votes_without_root_since_;
   bool is_stranded_ = false;
   bool leaving_ = false;
   bool has_new_witnesses_ = false;

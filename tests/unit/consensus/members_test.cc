@@ -205,8 +205,8 @@ TEST_F(MembersTest, AShardsOnlyVoterPassesItOnThoughTheRootHasDismissedIt) {
   EXPECT_TRUE(commits());
 }
 
-// Only the root's state tells it where the other voters are.
-TEST_F(MembersTest, AVoterWhoseShardHasNoLeaderFollowsTheRootThoughThatHasDismissedIt) {
+// Without the root's state it could neither find the other voters nor be their heir.
+TEST_F(MembersTest, AShardsVoterFollowsTheRootThoughThatHasDismissedIt) {
   fleet_->place(kShard, {3, 2});
   ASSERT_TRUE(settles());
   for (int master = 0; master < fleet_->size(); ++master) {
@@ -217,8 +217,14 @@ TEST_F(MembersTest, AVoterWhoseShardHasNoLeaderFollowsTheRootThoughThatHasDismis
   ASSERT_TRUE(fleet_->run_until(
       [&] { return fleet_->sure_leader(kShard) == 2 && fleet_->replicas(3).size() == 1; }));
 
-  fleet_->crash(2);
   EXPECT_TRUE(fleet_->run_until([&] { return fleet_->replicas(3).size() == 2; }));
+}
+
+TEST_F(MembersTest, ARetiredDiskThatIsStillCalledForDoesNotSaveAFarewellAtEachBeat) {
+  machine(0).node->retire({fleet_->id_of(0)});
+  fleet_->place(kShard, {1, 2, 3, 0});
+  fleet_->run(10s);
+  EXPECT_LE(fleet_->status(0).counters.snapshots_saved, 5);
 }
 
 TEST_F(MembersTest, NoVoterIsGivenUpWithoutHearingEveryMasterThatTheOperatorHeard) {

@@ -877,12 +877,18 @@ TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
   for (int master = 0; master < 3; ++master) {
     machine(master).node->place(kRootGroup, {.voters = {fleet_->id_of(0), fleet_->id_of(2)}});
   }
-  fleet_->run(5s);
+  const auto lacks_root = [&] { return fleet_->replicas(1).front().group != kRootGroup; };
+  const auto another_leads = [&] { return fleet_->sure_leader(kShard).value_or(1) != 1; };
+  ASSERT_TRUE(fleet_->run_until(lacks_root, 5s));
+  ASSERT_TRUE(fleet_->run_until(another_leads, 5s));
+  EXPECT_TRUE(lacks_root());  // It is taken in again only later, since it still has a vote.
+
   fleet_->crash(1);
   machine(1).disk.lose_snapshot(kRootGroup);
   fleet_->start(1);
-  fleet_->run(10s);
-  EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
+  EXPECT_FALSE(
+      fleet_->run_until([&] { return lacks_root() && fleet_->sure_leader(kShard) == 1; }, 10s));
+  EXPECT_TRUE(fleet_->sure_leader(kShard));
 }
 
 // Nothing is written, since the history has no notion of a loss.
