@@ -8,6 +8,9 @@
  * it, unless an owner of the false history speaks. No census passes over it while most disks are
  * right or its witness is heard, and if both are so, a right disk can be elected.
  *
+ * Logs with the same proposals may differ in empty entries. Then no learner keeps the voters from
+ * electing, and each voter follows whoever is elected. No proposal is given up for that.
+ *
  *   BREAK=1  a log that lacks what an owner has seen does not lead
  *   BREAK=2  a reign that a chronicle has forgotten counts as one that it lacks
  *   BREAK=3  a replica takes no entries from a leader that lacks what it has applied
@@ -16,6 +19,10 @@
  *   BREAK=6  those voters are a majority
  *   BREAK=7  and no owner doubts one of them
  *   BREAK=8  but the others may lag
+ *   BREAK=9  a replica takes the snapshot of a leader that lacks only its empty entries
+ *   BREAK=10 but not if it lacks a proposal, even one that the replica has yet to apply
+ *   BREAK=11 a census takes no floor from a learner that has only empty entries beyond a voter
+ *   BREAK=12 that voter has the best log
  */
 #ifndef BREAK
 #define BREAK 0
@@ -36,9 +43,10 @@
 /* Where logs end, in Raft's order. The backups' own may end before the true one, or after it. */
 #define EARLIER_END 1
 #define TRUE_END 3
+#define LEARNERS_END 5
 
 byte log[3], applied[3], heard[3], ends[3];
-byte right, holders, earlier, false_end, false_log;
+byte right, holders, earlier, false_end, false_log, learner;
 bool has_forgotten; /* the false history's chronicle has gone beyond the true proposal */
 byte m;
 hidden byte i, j, ahead, undoubted, counted, floor, electable, witnessed;
@@ -80,7 +88,40 @@ inline take_census() {
   EACH(i) { electable = electable | (MAY_LEAD(i) << i) }
 }
 
+#define GIVES_WAY(n) (RULE(9) && ((RULE(10) -> log[n] : applied[n]) & ~log[m]) == 0)
+
+/* No owner speaks. Voter m has a best log, and any two logs differ in committed empty entries. */
+inline differ_in_empty_entries() {
+  EACH(m) {
+    if :: log[m] = 0 :: log[m] = TRUE_ONE :: log[m] = FALSE_ONE fi;
+    if :: applied[m] = log[m] :: applied[m] = 0 fi;
+    if :: ends[m] = 1 :: ends[m] = 2 fi
+  }
+  select(m : 0 .. 2);
+  if :: learner = 0 :: learner = TRUE_ONE fi;
+  d_step {
+    floor = 0; counted = !RULE(11); ahead = 0;
+    EACH(i) { floor = (ends[i] > floor -> ends[i] : floor) }
+    EACH(i) {
+      counted = counted || (ends[i] == floor && log[i] != learner);
+      ahead = ahead || log[i] == learner
+    }
+    floor = (counted && (RULE(12) || !ahead) -> LEARNERS_END : floor);
+    assert(floor < LEARNERS_END || log[0] != learner || log[1] != learner || log[2] != learner);
+    if
+    :: ends[m] >= floor ->
+         assert((learner & ~log[m]) == 0);
+         EACH(i) { assert(GIVES_WAY(i) == ((log[i] & ~log[m]) == 0)) }
+    :: else
+    fi
+  }
+}
+
 active proctype group() {
+  if
+  :: atomic { differ_in_empty_entries(); goto done }
+  :: true
+  fi;
   atomic {
     if :: holders = 3 :: holders = EVERYONE fi;
     if :: earlier = EARLIER_ONE :: true fi;
@@ -104,4 +145,6 @@ active proctype group() {
       fi
     }
   }
+done:
+  skip
 }

@@ -111,6 +111,7 @@ struct Descent {
   Stamp before_your_run;
   bool refutes = false;  // The sender's log did not begin with the past that the receiver told of,
   uint64_t refuted_branch = 0;  // on this branch.
+  Reign shared_reign;           // The reign of that past, if the sender has applied it too.
 };
 
 // ---- Resets; see inquest.h.

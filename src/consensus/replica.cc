@@ -31,6 +31,9 @@ void Replica::start_from(const Foundation& foundation, Time now) {
 }
 
 void Replica::on(MasterId /*from*/, const RaftMessage& message, Time now) {
+  if (message.type == RaftType::kAppend) {
+    check_for_conflict(message);
+  }
   const bool asks_for_vote = message.type == RaftType::kVote || message.type == RaftType::kPreVote;
   if (!raft_ || !heeds(message) || (asks_for_vote && !may_vote(message, now)) ||
       (message.type == RaftType::kTimeoutNow && !has_reached_floor()) ||
@@ -39,6 +42,16 @@ void Replica::on(MasterId /*from*/, const RaftMessage& message, Time now) {
   }
   may_be_probing_ |= message.type == RaftType::kHeartbeatReply || message.rejects;
   raft_->step(message);
+}
+
+// Reigns say nothing of empty entries, and Raft never mends one that is committed. It only has the
+// leader go on from there, again and again.
+void Replica::check_for_conflict(const RaftMessage& append) {
+  const EntryId applied = state_.applied();
+  if (append.log.index == applied.index && append.log.term != applied.term &&
+      kinship_with(append.from, append.term).shares_log) {
+    kin_.at(append.from).conflicts = true;
+  }
 }
 
 // Raft turns away what comes from an earlier term, and so tells the sender of this one.
@@ -65,10 +78,11 @@ Replica::Kinship Replica::kinship_with(MasterId master, Term term) const {
   return found != kin_.end() && found->second.term == term ? found->second : Kinship{};
 }
 
-// If each of two logs has entries that the other lacks, only the owners know which is to give way.
+// If each of two logs has proposals that the other lacks, only the owners know which is to give
+// way.
 bool Replica::may_follow(MasterId leader, Term term) const {
   const Kinship kinship = kinship_with(leader, term);
-  return kinship.is_accepted && (!kinship.refutes || is_behind());
+  return kinship.is_accepted && (!kinship.refutes || kinship.has_all || is_behind());
 }
 
 // Nothing tells a log that has only missed a change from one that has gone on without it. So either
@@ -78,10 +92,13 @@ void Replica::on(MasterId from, const Descent& descent, Time now) {
   const bool is_accepted = witness_.accepts(descent.lineage);
   const bool has_its_changes =
       own.has(descent.lineage.newest_committed(descent.past.applied.index));
-  const bool shares_log = kinship_with(from, descent.term).shares_log || has_its_changes ||
-                          !enforced(Safeguard::kReplaceFalseLog);
-  const bool refutes = has_its_changes && state_.is_refuted_by(descent);
-  kin_[from] = {descent.term, is_accepted, shares_log && !refutes, refutes};
+  const Kinship known = kinship_with(from, descent.term);
+  const bool shares_log =
+      known.shares_log || has_its_changes || !enforced(Safeguard::kReplaceFalseLog);
+  const bool refutes = has_its_changes && (known.conflicts || state_.is_refuted_by(descent));
+  const bool has_all = refutes && state_.is_within({{descent.shared_reign}}, descent.lineage);
+  kin_[from] = {descent.term, is_accepted,     shares_log && !refutes,
+                refutes,      known.conflicts, has_all};
   witness_.hear(from, descent.past);
   is_supplanted_ |= witness_.is_supplanted_by(descent.lineage);
 
@@ -539,7 +556,8 @@ void Replica::take_snapshot() {
   if (!receiver_) {
     return;  // The term has moved on.
   }
-  const EntryId last = receiver_->intake().header()->last;
+  const SnapshotHeader& header = *receiver_->intake().header();
+  const EntryId last = header.last;
   const RaftMessage receipt{.type = RaftType::kAppend,
                             .from = receiver_->from(),
                             .to = context_.options.self,
@@ -547,13 +565,15 @@ void Replica::take_snapshot() {
                             .log = last,
                             .commit = last.index};
   const bool is_refuted = kinship_with(receipt.from, receipt.term).refutes;
-  const bool is_of_this_history =
-      !is_refuted && state_.lineage().has(receiver_->intake().header()->lineage.newest());
+  const bool is_of_this_history = !is_refuted && state_.lineage().has(header.lineage.newest());
+  // The snapshot may be older than the leader's word that it has all.
+  const bool may_install =
+      !is_refuted || is_behind() || state_.is_within(header.chronicle, header.lineage);
   if (is_of_this_history && (last.index <= state_.applied().index || state_.has(last))) {
     if (heeds(receipt)) {
       raft_->step(receipt);
     }
-  } else if (state_.install(receiver_->intake(), is_refuted)) {
+  } else if (may_install && state_.install(receiver_->intake(), is_refuted)) {
     kin_ = {{receipt.from, {receipt.term, true, true}}};
     context_.may_have_false_retired |= group_ == kRootGroup && !is_of_this_history;
     ++context_.counters.snapshots_received;

@@ -98,11 +98,14 @@ class Replica {
     bool is_accepted = false;
     bool shares_log = false;  // Then the same ids stand for the same entries, throughout the term.
     bool refutes = false;     // Its log did not begin with what this replica has applied.
+    bool conflicts = false;   // One of its appends has shown that, which holds throughout the term.
+    bool has_all = false;     // If it refutes: this log has only empty entries beyond its state.
   };
 
   void start_raft_if_allowed(Time now);
   void stop_raft(Time now);
   void outbid_backups(Time now);
+  void check_for_conflict(const RaftMessage& append);
   bool heeds(const RaftMessage& message) const;
   Kinship kinship_with(MasterId master, Term term) const;
   bool may_follow(MasterId leader, Term term) const;

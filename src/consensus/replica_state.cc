@@ -33,7 +33,8 @@ LogSummary ReplicaState::summary(MasterId self) const {
           .next_voters = next.voters,
           .can_campaign = contains(membership_.voters, self),
           .is_intact = applied_ != EntryId{} && !predates_reset(),
-          .lineage = lineage()};
+          .lineage = lineage(),
+          .reign = newest_reign()};
 }
 
 Descent ReplicaState::descent(MasterId to, const Witness& witness) const {
@@ -41,8 +42,11 @@ Descent ReplicaState::descent(MasterId to, const Witness& witness) const {
                   .lineage = lineage(),
                   .past = past(),
                   .before_your_run = witness.known_before(to)};
-  if (const std::optional<Past> theirs = witness.past_of(to);
-      theirs && !began_with(*theirs) && enforced(Safeguard::kRefuteFalsePast)) {
+  const std::optional<Past> theirs = witness.past_of(to);
+  if (theirs && chronicle_.has(theirs->reign)) {
+    descent.shared_reign = theirs->reign;
+  }
+  if (theirs && !began_with(*theirs) && enforced(Safeguard::kRefuteFalsePast)) {
     descent.refutes = true;
     descent.refuted_branch = theirs->branch;
   }
@@ -194,6 +198,10 @@ bool ReplicaState::has(Reign reign) const {
     return reign.last < lineage_.horizon || chronicle_.has(reign);
   }
   return reign.last <= last().index && chronicle_ahead().has(reign);
+}
+
+bool ReplicaState::is_within(const Chronicle& chronicle, const Lineage& other) const {
+  return chronicle.has(newest_reign()) && other.has(lineage().newest());
 }
 
 bool ReplicaState::began_with(const Past& past) const {

@@ -26,11 +26,14 @@ class ReplicaState {
   EntryId last() const { return unapplied_.empty() ? applied_ : unapplied_.back().id; }
   const Membership& membership() const { return membership_; }
   const Lineage& applied_lineage() const { return lineage_; }
-  Lineage lineage() const;  // Of the whole log.
+  Lineage lineage() const;                                           // Of the whole log.
+  Reign newest_reign() const { return chronicle_ahead().newest(); }  // The same.
   const Chronicle& applied_chronicle() const { return chronicle_; }
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool has(Reign reign) const;
+  // Whether that history has every proposal and every change of members in the whole log.
+  bool is_within(const Chronicle& chronicle, const Lineage& other) const;
   bool began_with(const Past& past) const;
   bool is_changing_members() const;
   // It has heard a term from after a reset, and its log is from before.

@@ -280,7 +280,6 @@ def test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks(h
         wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
 
 
-@known_bug(126, by_a_race=True)  # It shows only if the backups' terms have gone beyond the others'.
 def test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections(hosts):
     fleet = back_up_every_master(hosts, "abc")
     for name in "abc":
@@ -295,8 +294,7 @@ def test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections(ho
         fleet.kill("a-backup", "b-backup")
         fleet.start("a", "b")
 
-    with promise():
-        fleet.await_health()
+    fleet.await_health()
     fleet.assert_serves("old")
 
 

@@ -44,6 +44,26 @@ bool is_overruled(const LogSummary& log, const Logs& logs) {
   return std::ranges::any_of(log.voters, has_everything) && has_quorum(log.voters, is_ahead);
 }
 
+// What only a learner has is not committed, and nobody could ever be elected with it. Nor with what
+// a learner on a backup has applied, so that counts only if it is more than empty entries.
+EntryId floor_of(const std::vector<LogSummary>& logs) {
+  EntryId best;
+  for (const LogSummary& log : logs) {
+    best = std::max(best, log.can_campaign ? log.last : EntryId{});
+  }
+  EntryId floor = best;
+  for (const LogSummary& log : logs) {
+    const auto lacks_some_of_it = [&](const LogSummary& voter) {
+      return voter.can_campaign && voter.last == best &&
+             (voter.reign != log.reign || voter.lineage != log.lineage);
+    };
+    if (best == EntryId{} || !log.is_intact || std::ranges::any_of(logs, lacks_some_of_it)) {
+      floor = std::max(floor, log.applied);
+    }
+  }
+  return floor;
+}
+
 }  // namespace
 
 Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
@@ -69,19 +89,20 @@ Census take_census(Logs logs, const std::function<bool(MasterId)>& is_gone) {
     return item.second.last != EntryId{} && !item.second.is_outdated;
   });
   LogSummary best;
+  std::vector<LogSummary> counted;
   for (const auto& [master, log] : logs) {
     census.term = std::max(census.term, log.term);
     if (log.is_outdated && has_current_log) {
       continue;
     }
     if (!is_overruled(log, logs) || !enforced(Safeguard::kOverruleBackups)) {
-      // What only a learner has is not committed, and nobody could ever be elected with it.
-      census.last = std::max(census.last, log.can_campaign ? log.last : log.applied);
+      counted.push_back(log);
     }
     if (std::tie(log.last, log.applied) > std::tie(best.last, best.applied)) {
       best = log;
     }
   }
+  census.last = floor_of(counted);
   // The voters are those of the best log. Had the group moved on since, one of them would know.
   census.voters = best.voters;
   census.lineage = best.lineage;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "base/chronicle.h"
 #include "base/lineage.h"
 #include "consensus/raft/entry.h"
 
@@ -20,7 +21,8 @@ struct LogSummary {
   bool can_campaign = false;          // It is one of `voters`.
   bool is_intact = false;             // False if it has no state, or one from before a reset.
   Lineage lineage;                    // Of the whole log.
-  bool is_outdated = false;           // That lacks a stamp which some witness knows.
+  Reign reign;                        // The newest in the whole log, if that is intact.
+  bool is_outdated = false;           // Its lineage lacks a stamp which some witness knows.
   bool is_behind = false;             // It lacks an entry that an owner has seen committed.
   // If so, the voters that have applied a proposal which it lacks.
   std::vector<MasterId> voters_ahead;

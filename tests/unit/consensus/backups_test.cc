@@ -450,6 +450,64 @@ TEST_F(BackupsTest, ABackupCatchesUpThoughItDiffersFromTheLeaderOnlyInEmptyEntri
   expect_the_good_disks_to_win();
 }
 
+// Either log may be the longer, and either may have the later term.
+TEST_F(BackupsTest, AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups) {
+  for (uint64_t seed = 0; seed < 24 && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    back_up({1, 2, 3}, seed);
+    for (uint64_t restarts = 1 + (seed % 3 * 7); restarts > 0; --restarts) {
+      fleet_->crash(3);
+      ASSERT_TRUE(settles());
+    }
+    for (uint64_t elections = seed / 3 % 2 * 4; elections > 0; --elections) {
+      cut_power();
+      ASSERT_TRUE(settles());
+    }
+    cut_power();
+    std::map<int, MemoryDisk> good{{1, machine(1).disk}};
+    if (seed / 6 % 2 == 0) {
+      good.emplace(2, machine(2).disk);
+    }
+    restore();
+    let_the_backups_elect(seed < 12 ? 2 : 8);
+
+    for (const auto& [master, disk] : good) {
+      fleet_->crash(master);
+      machine(master).disk = disk;
+      fleet_->start(master);
+    }
+
+    expect_the_good_disks_to_win();
+  }
+}
+
+TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntriesBeforeIt) {
+  back_up({1, 2, 3});
+  for (int restarts = 0; restarts < 15; ++restarts) {
+    fleet_->crash(3);
+    ASSERT_TRUE(settles());
+  }
+  const int leader = fleet_->sure_leader(kShard).value();
+  const size_t before = fleet_->committed(kShard);
+  ASSERT_TRUE(machine(leader).node->propose(kShard, encode(uint64_t{1} << 60)));
+  fleet_->crash(leader == 2 ? 1 : 2);  // So 3 must have it.
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->committed(kShard) > before; }));
+  const Stamp stamp = newest_stamp();
+  const Sighting seen{stamp, machine(leader).node->chronicle(kShard).newest(), stamp};
+  cut_power();
+  const MemoryDisk good = machine(3).disk;
+  restore();
+  let_the_backups_elect(3);
+
+  fleet_->crash(3);
+  machine(3).disk = good;
+  fleet_->start(3);
+  fleet_->run(5s);
+
+  EXPECT_NE(machine(3).node->chronicle(kShard).newest(), seen.reign);
+  EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
+}
+
 // Only 1 and 2 had the entry, and 2 has forgotten it.
 TEST_F(BackupsTest, AMistakenOwnerDoesNotLowerTheFloorBelowACommittedEntry) {
   back_up({1, 2, 3});
@@ -506,6 +564,35 @@ TEST(CensusTest, OnlyAMajorityWithOneLogThatNoOwnerDoubtsOverrulesAnother) {
   EXPECT_EQ(floor(), good.last);
   logs[voters[0]].is_behind = true;
   EXPECT_EQ(floor(), backup.last);
+}
+
+TEST(CensusTest, ALearnerSetsNoFloorIfTheBestVoterLacksOnlyItsEmptyEntries) {
+  const std::vector<MasterId> voters{founder_id("a"), founder_id("b")};
+  const Reign reign{Term{2}, {LogIndex{3}, 1}, LogIndex{3}};
+  const LogSummary voter{.last = {Term{2}, LogIndex{9}},
+                         .voters = voters,
+                         .can_campaign = true,
+                         .is_intact = true,
+                         .reign = reign};
+  const EntryId later{Term{4}, LogIndex{5}};
+  const LogSummary learner{
+      .last = later, .applied = later, .voters = voters, .is_intact = true, .reign = reign};
+  const auto floor = [&](const LogSummary& second, const LogSummary& third) {
+    const Logs logs{{voters[0], voter}, {voters[1], second}, {founder_id("c"), third}};
+    return take_census(logs, [](MasterId) { return false; }).last;
+  };
+  LogSummary with_a_proposal = learner;
+  with_a_proposal.reign.last = LogIndex{4};
+  LogSummary with_a_change = learner;
+  with_a_change.lineage.stamps.push_back({LogIndex{4}, 1});
+  LogSummary best_without_it = voter;
+  best_without_it.last = {Term{3}, LogIndex{3}};
+  best_without_it.reign = {};
+
+  EXPECT_EQ(floor(voter, learner), voter.last);
+  EXPECT_EQ(floor(voter, with_a_proposal), later);
+  EXPECT_EQ(floor(voter, with_a_change), later);
+  EXPECT_EQ(floor(best_without_it, learner), later);
 }
 
 TEST(RejoinTest, AnswersFromBeforeAChangeDoNotMakeAGroupLost) {
