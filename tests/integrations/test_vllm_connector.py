@@ -189,6 +189,17 @@ def test_a_model_with_two_tilings_of_an_image_is_refused_where_they_have_one_nam
     check((0, 36, 0))
 
 
+def test_a_model_that_shrinks_an_image_to_fit_beside_others_may_have_only_one(start):
+    config = start(0).executor.vllm_config
+    config.model_config.hf_config.vision_config = mock.Mock(args={"min_num_patches": 4})
+
+    config.model_config.multimodal_config = MultiModalConfig()
+    with pytest.raises(ValueError, match=r"--limit-mm-per-prompt\.image 1"):
+        check_config(config)
+    config.model_config.multimodal_config = MultiModalConfig(limit_per_prompt={"image": 1})
+    check_config(config)
+
+
 def test_a_role_may_only_load_or_only_save(start):
     start(0, transfer={"kv_role": "kv_consumer"}).run(TOKENS)
     assert start(0).run(TOKENS) == 0

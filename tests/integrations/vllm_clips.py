@@ -22,6 +22,7 @@ MARKS = {
 }
 TOKENS = [*sorted(pre_tokenizers.ByteLevel.alphabet()), "<|endoftext|>", *MARKS.values()]
 SAMPLES = 4 * 16000
+TEXT = "Words." * 100
 
 
 def write_processor(folder: Path) -> None:
@@ -78,7 +79,7 @@ def clip(video: int, sound: int) -> dict:
 
 
 def show(folder: Path, transfer: str, clips: list[list[int]]) -> list[int]:
-    """Gives the cached tokens of each, none of which are from vLLM's own cache."""
+    """Gives the cached tokens of each, and then twice of a text. None are from vLLM's own cache."""
     write_processor(folder)
     write_model(folder)
     sizes = {"max_model_len": 1024, "max_num_batched_tokens": 1024, "max_num_seqs": 2}
@@ -86,8 +87,8 @@ def show(folder: Path, transfer: str, clips: list[list[int]]) -> list[int]:
     inputs["mm_processor_cache_gb"] = 0  # It fails on a known sound with a new video.
     engine = start(str(folder), transfer, skip_tokenizer_init=False, **sizes, **inputs)
     cached = []
-    for video, sound in clips:
-        (reply,) = engine.generate(clip(video, sound), SAMPLING)
+    for prompt in [*(clip(*each) for each in clips), TEXT, TEXT]:
+        (reply,) = engine.generate(prompt, SAMPLING)
         cached.append(reply.num_cached_tokens)
         assert engine.reset_prefix_cache()  # It waits for the saves.
     return cached

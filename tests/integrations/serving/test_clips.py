@@ -18,7 +18,7 @@ def assert_no_clip_hits(folder, transfer: str) -> None:
     clips = json.dumps([first, other_video, other_sound, first])
     command = [sys.executable, "-m", "vllm_clips", folder, transfer, clips]
     subprocess.run(command, env=os.environ | ENVIRONMENT, check=True)
-    assert json.loads((folder / "cached").read_text()) == [0, 0, 0, 0]
+    assert json.loads((folder / "cached").read_text()) == [0, 0, 0, 0, 0, 512]
 
 
 def test_videos_with_their_sounds_share_no_block(cluster, tmp_path):

@@ -63,10 +63,22 @@ def refuse_untrue_hashes(config: Any) -> None:
         "with --video-pruning-rate, a hit on a video leaves wrong positions for all that follows": (
             inputs and inputs.is_multimodal_pruning_enabled()
         ),
+        "this model shrinks an image to fit beside the others, and vLLM names all its sizes alike; "
+        "use --limit-mm-per-prompt.image 1": (
+            inputs
+            and _shrinks_images(config.model_config)
+            and inputs.get_limit_per_prompt("image") > 1
+        ),
     }
     _refuse("blocks", untrue)
     if vllm.__version_tuple__ < (0, 36):
         _refuse_two_tilings(config.model_config)
+
+
+def _shrinks_images(model: Any) -> bool:
+    """As Nemotron VL does, with its dynamic resolution."""
+    vision = getattr(model.hf_config, "vision_config", None)
+    return "min_num_patches" in (getattr(vision, "args", None) or ())
 
 
 def _refuse_two_tilings(model: Any) -> None:
