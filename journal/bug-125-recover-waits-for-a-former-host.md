@@ -9,4 +9,6 @@ and the status asked for the same order again. Nothing was lost.
 
 **The fix.** A master also dials a disk's [former address](bug-99-old-hosts-lose-each-other.md) while such an order waits for its answer. If that host hears first that it is retired, and ends, the order must be given again, as the tool says.
 
+If two former hosts of a master that has been removed both run, the tool refuses, since no owner reaches one of them. It now says to switch them off.
+
 **The test.** `test_recover_works_while_a_host_runs_that_has_missed_its_replacement`. The fix costs nothing.

@@ -57,7 +57,7 @@ Error unreached(const MasterStatus& answer) {
   return {ErrorCode::kRetry,
           fmt::format("no owner reaches {0}, so it may only be cut off from a fleet that runs on; "
                       "mend the network, or start an owner whose --masters has the present address "
-                      "of {0}",
+                      "of {0}. If {0} has been removed, switch its former hosts off",
                       answer.name)};
 }
 
