@@ -16,7 +16,10 @@ A campaign is given at least twice the time that the disk has taken in each of i
 **What the fix broke.** With no steady heir, a leader that the map had left out stayed too, so `poolkv remove-master` did not end while the disks were slow. Such a leader now takes any heir.
 A tester of the fix found that, and `ALeaderThatIsNoLongerPlacedGoesThoughNoHeirIsSteady` shows it.
 
+A master with a fast disk among slow ones also gave their votes too little time, and a fifth of the keys or more took no put for 40 to 100 s. So the wait now doubles with each term that ends without a leader, up to 6.4 s.
+With three slow disks of four, every key then took a put within 15 s. The test is `TheOnlyMasterWithAFastDiskGivesTheOthersTimeToVote`.
+
 **The cost.** A leader whose disk has stopped keeps its groups for 3 s, not one, if none of its peers is steady. It commits on their disks meanwhile. A master gets its groups back 3 s after its last slow sync at the earliest.
-While disks are slow, the groups stay where they are, even if one master has them all.
+After six elections in a row have failed, the next may come 13 s later, even if their cause has passed. While disks are slow, the groups stay where they are, even if one master has them all.
 
 **What is left.** Disks that take over 3 s for each headway count as stopped.

@@ -430,7 +430,7 @@ void Replica::handle(RaftOutput output, Time now) {
     timer_.on_deposed(now);
   }
   if (output.term != state_.term()) {
-    timer_.defer(now);
+    timer_.on_new_term(now);
     receiver_.reset();
   }
   known_leader_ = output.leader;

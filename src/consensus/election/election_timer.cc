@@ -8,6 +8,7 @@ namespace {
 // The other followers may have got the last beat a little later.
 constexpr Duration kMargin = 10ms;
 constexpr Duration kRetry = 100ms;
+constexpr int kMostDoublings = 6;  // Enough for a vote on the slowest disk.
 
 }  // namespace
 
@@ -34,6 +35,12 @@ void ElectionTimer::promise(MasterId leader, Time now) {
   last_had_leader_ = now;
   first_campaign_ = now + kPromise + kMargin;
   attempts_ = 0;
+  terms_in_vain_ = 0;
+}
+
+void ElectionTimer::on_new_term(Time now) {
+  defer(now);
+  terms_in_vain_ = std::min(terms_in_vain_ + 1, kMostDoublings);
 }
 
 void ElectionTimer::on_deposed(Time now) {
@@ -50,10 +57,11 @@ bool ElectionTimer::is_leaderless(Time now) const {
 }
 
 // The wait grows, so that an election can finish however slow the network is. A vote waits for the
-// sync that is under way, and then for its own.
+// sync that is under way, and then for its own. That the others' disks are slower shows only by
+// terms that end without a leader.
 void ElectionTimer::defer(Time now) {
-  const Duration wait =
-      std::max<Duration>(kRetry * std::min(1 + attempts_, 8), 2 * context_.log.pace());
+  const int steps = std::max(std::min(1 + attempts_, 8), 1 << terms_in_vain_);
+  const Duration wait = std::max<Duration>(kRetry * steps, 2 * context_.log.pace());
   const Duration jitter(context_.random.below(static_cast<uint64_t>(wait.count())));
   first_campaign_ = std::max(first_campaign_, now + wait + jitter);
 }

@@ -12,6 +12,7 @@ class ElectionTimer {
   ElectionTimer(Context& context, GroupId group, Time now);
 
   void on_beat(MasterId leader, Time now);
+  void on_new_term(Time now);
   // This replica led until now, and holds no lease any more.
   void on_deposed(Time now);
   bool is_bound(Time now) const;
@@ -32,6 +33,7 @@ class ElectionTimer {
   Time bound_until_;
   Time last_had_leader_;
   Time first_campaign_;  // Of the voter whose turn is first.
+  int terms_in_vain_ = 0;
   int attempts_ = 0;
 };
 

@@ -66,6 +66,19 @@ TEST_P(SlowDisksTest, ALeaderThatIsNoLongerPlacedGoesThoughNoHeirIsSteady) {
   EXPECT_TRUE(fleet_.run_until([&] { return fleet_.replicas(leader).size() == 1; }, 60s));
 }
 
+// Its own disk says nothing of how long the others take to vote.
+TEST_P(SlowDisksTest, TheOnlyMasterWithAFastDiskGivesTheOthersTimeToVote) {
+  const int leader = fleet_.sure_leader(kShard).value();
+  const int fast = (leader + 1) % GetParam();
+  fleet_.set_writing(false);
+  for (int master = 0; master < fleet_.size(); ++master) {
+    fleet_[master].sync_time = master == fast ? 0ms : 2500ms;
+  }
+  fleet_[leader].is_paused = true;
+  fleet_.run(1s);
+  EXPECT_TRUE(fleet_.run_until([&] { return fleet_.sure_leader(kShard).has_value(); }, 30s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Masters, SlowDisksTest, testing::Values(3, 5));
 
 }  // namespace
