@@ -18,7 +18,9 @@ with no leader. But a successor that was itself replaced was the only heir of a 
 The same tester replaced a successor while it was being filled. As a retired learner it opened and dismissed a replica at every beat, and saved a farewell each time. The root's snapshot then waited for minutes behind those.
 A replica that had nothing now leaves none: `MembersTest.ARetiredDiskThatIsStillCalledForDoesNotSaveAFarewellAtEachBeat`.
 
-**The cost.** Masters have one more message. A replacement of a running master whose shards take some seconds to move ends up to five seconds later, and leaves two more stamps. Owners do not take leases from a master that is not at its name's address, so
+A master says when it is stranded no more. At first the root only forgot that after 3 s, and seed 400500497 of the simulator met so late a change of members.
+
+**The cost.** Masters have one more message. A replacement of a running master whose shards take some seconds to move ends up to two seconds later, and leaves two more stamps. Owners do not take leases from a master that is not at its name's address, so
 a shard whose voters are all being replaced serves again only when a successor leads it.
 
 **Not chosen.** Keeping every predecessor in the root until it has no vote anywhere. The root's leader does not know the voters of every shard, and one restart would have brought the stall back.

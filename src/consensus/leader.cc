@@ -360,7 +360,7 @@ void Leader::move_toward_placement(Time now) {
   }
   GroupPlacement wanted = placement->second;
   for (const auto& [master, until] : context_.stranded) {
-    if (group_ == kRootGroup && !contains(wanted.voters, master) &&
+    if (group_ == kRootGroup && now < until && !contains(wanted.voters, master) &&
         !contains(wanted.observers, master)) {
       wanted.observers.push_back(master);
     }

@@ -63,7 +63,9 @@ struct Bequest {
 };
 
 // To every master, from one that the root has dismissed, and that still votes in a shard.
-struct Stranded {};
+struct Stranded {
+  bool is_over = false;  // Said once, when it has lost its last vote.
+};
 
 // ---- Rejoining; see rejoin.h.
 

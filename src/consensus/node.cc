@@ -185,9 +185,11 @@ void Node::check_if_stranded(Time now) {
     return item.first != kRootGroup &&
            contains(item.second->state().membership().voters, context_.options.self);
   });
+  if (!has_a_vote && std::exchange(is_stranded_, false)) {
+    context_.peers.broadcast({kRootGroup, Stranded{.is_over = true}});
+  }
   if (!has_a_vote || find(kRootGroup)) {
     votes_without_root_since_.reset();
-    is_stranded_ &= has_a_vote;
   } else if (!votes_without_root_since_) {
     votes_without_root_since_ = now;
   } else if (now >= *votes_without_root_since_ + kStrandedAfter) {
@@ -196,7 +198,6 @@ void Node::check_if_stranded(Time now) {
   if (is_stranded_) {
     context_.peers.broadcast({kRootGroup, Stranded{}});
   }
-  std::erase_if(context_.stranded, [&](const auto& item) { return now >= item.second; });
 }
 
 void Node::tell_descents(MasterId to) {
@@ -242,8 +243,8 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
     }
     return;
   }
-  if (std::holds_alternative<Stranded>(message.body)) {
-    context_.stranded[from] = now + kStrandedRememberedFor;
+  if (const auto* stranded = std::get_if<Stranded>(&message.body)) {
+    context_.stranded[from] = stranded->is_over ? now : now + kStrandedRememberedFor;
     return;
   }
   if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) {
