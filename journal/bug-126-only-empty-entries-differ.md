@@ -18,6 +18,9 @@ If the backup only observed the group, its later term set a floor that no voter 
 **Tests.** `test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections`, `BackupsTest.AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups`,
 `BackupsTest.AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntriesBeforeIt`, `CensusTest.ALearnerSetsNoFloorIfTheBestVoterLacksOnlyItsEmptyEntries`, and rules 9 to 12 of [backups.pml](../spec/backups.pml).
 
+**What that missed.** A tester of the fix found that a right disk whose idle log was exactly as long as its leader's never caught up, since no append came to show the conflict.
+The leader now sees it for itself: `BackupsTest.AnIdleRightDiskCatchesUpWithBackupsOfAnyLength`.
+
 **The cost.** The wire changed: an answer to a census and a descent each carry one more reign.
 
 **Where it still waits, by reading.** A replica that has a proposal which the leader lacks keeps it, even if that was never committed, since [it cannot know](bug-83-last-entry-overwritten.md).

@@ -206,6 +206,9 @@ bool ReplicaState::is_within(const Chronicle& chronicle, const Lineage& other) c
 
 bool ReplicaState::began_with(const Past& past) const {
   const auto [term, index] = past.applied;
+  if (index == applied_.index && term != applied_.term) {
+    return false;  // Reigns say nothing of empty entries, and an idle group sends no other.
+  }
   if (index <= applied_.index) {
     return chronicle_.began_with(past.reign, term, index);
   }

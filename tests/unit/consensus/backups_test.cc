@@ -481,6 +481,29 @@ TEST_F(BackupsTest, AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups) {
   }
 }
 
+// In some of these the two logs are of one length, so that no entry would ever show the conflict.
+TEST_F(BackupsTest, AnIdleRightDiskCatchesUpWithBackupsOfAnyLength) {
+  for (int restarts = 1; restarts <= 12 && !HasFailure(); ++restarts) {
+    SCOPED_TRACE(std::to_string(restarts) + " restarts");
+    back_up({1, 2, 3});
+    for (int restart = 0; restart < restarts; ++restart) {
+      fleet_->crash(3);
+      ASSERT_TRUE(settles());
+    }
+    fleet_->run(1s);
+    cut_power();
+    const MemoryDisk good = machine(3).disk;
+    restore();
+    let_the_backups_elect(2);
+
+    fleet_->crash(3);
+    machine(3).disk = good;
+    fleet_->start(3);
+
+    expect_the_good_disks_to_win();
+  }
+}
+
 TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntriesBeforeIt) {
   back_up({1, 2, 3});
   for (int restarts = 0; restarts < 15; ++restarts) {
