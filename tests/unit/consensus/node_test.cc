@@ -886,9 +886,12 @@ TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
   fleet_->crash(1);
   machine(1).disk.lose_snapshot(kRootGroup);
   fleet_->start(1);
-  EXPECT_FALSE(
-      fleet_->run_until([&] { return lacks_root() && fleet_->sure_leader(kShard) == 1; }, 10s));
-  EXPECT_TRUE(fleet_->sure_leader(kShard));
+  fleet_->run(700ms);
+  // The root now has no quorum, and cannot take it in again.
+  fleet_->crash(fleet_->sure_leader(kShard) == 0 ? 2 : 0);
+  fleet_->run(10s);
+  EXPECT_TRUE(lacks_root());
+  EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
 }
 
 // Nothing is written, since the history has no notion of a loss.
