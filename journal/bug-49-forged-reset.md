@@ -25,4 +25,4 @@ So does a master whose fellows are all down or stand still for some seconds, whi
 A forged `recover` was [bug 93](bug-93-forged-recover.md).
 
 The simulator forges such an order only where it must be ignored. In seed 400203719 it went by an owner's word that it heard two masters which had just died, and the owner had taken that back when the order arrived.
-That is the case above, and it lost the values. The simulator now also looks whether those masters run.
+That is the case above, and it lost the values. In seed 400724585 no owner had reached a master that had just restarted, and one did before the order. The simulator now forges it only while every master runs.

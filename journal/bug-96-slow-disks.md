@@ -17,7 +17,7 @@ A campaign is given at least twice the time that the disk has taken in each of i
 A tester of the fix found that, and `ALeaderThatIsNoLongerPlacedGoesThoughNoHeirIsSteady` shows it.
 
 A master with a fast disk among slow ones also gave their votes too little time, and a fifth of the keys or more took no put for 40 to 100 s. So the wait now doubles with each term that ends without a leader, up to 6.4 s.
-With three slow disks of four, every key then took a put within 15 s. The test is `TheOnlyMasterWithAFastDiskGivesTheOthersTimeToVote`.
+With three slow disks of four, every key then took a put within 15 s. With syncs of 1.5 to 2.5 s on a busy machine, it took up to half a minute. The test is `TheOnlyMasterWithAFastDiskGivesTheOthersTimeToVote`.
 
 **The cost.** A leader whose disk has stopped keeps its groups for 3 s, not one, if none of its peers is steady. It commits on their disks meanwhile. A master gets its groups back 3 s after its last slow sync at the earliest.
 After six elections in a row have failed, the next may come 13 s later, even if their cause has passed. While disks are slow, the groups stay where they are, even if one master has them all.

@@ -134,10 +134,9 @@ void Operator::reset_against_the_owners(MasterProcess& master) {
     return std::ranges::all_of(replica.voters, is_heard) &&
            std::ranges::all_of(replica.next_voters, is_heard);
   };
-  // What owners said of a master that has just died may be taken back before the order arrives.
-  const bool will_hear_all = std::ranges::all_of(status.groups, has_all_heard) &&
-                             std::ranges::all_of(cluster_.masters, &MasterProcess::is_running);
-  if (!status.witnesses.owners.empty() && !will_hear_all) {
+  // While a master is down, the owners' word may change before the order arrives.
+  if (!std::ranges::all_of(cluster_.masters, &MasterProcess::is_running) ||
+      (!status.witnesses.owners.empty() && !std::ranges::all_of(status.groups, has_all_heard))) {
     return;
   }
   std::vector<std::string> others;
