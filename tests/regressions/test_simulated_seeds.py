@@ -34,3 +34,7 @@ def test_the_simulator_forges_no_reset_for_a_master_whose_fellows_have_just_died
 
 def test_the_root_lets_a_stranded_master_go_as_soon_as_it_has_no_vote():
     assert_passes(400500497)
+
+
+def test_a_copy_that_vanishes_while_its_put_is_undecided_is_repaired_once_it_is_wanted():
+    assert_passes(400811368)

@@ -93,7 +93,10 @@ const World& Simulation::run() {
     worker.stop_traffic();
   }
   await([this] { return ask_for_lost_copies(); });
-  await([this] { return what_is_unhealed(); });
+  await([this] {  // A put that is decided only now may name such a copy too.
+    const std::string missing = ask_for_lost_copies();
+    return missing.empty() ? what_is_unhealed() : missing;
+  });
   end_late_drains();
   if (world_.chance(0.25)) {
     drain_all_but_one();
