@@ -68,7 +68,9 @@ def plain_server(engine_id):
         kv_transfer_config=KVTransferConfig(
             **documented_config("vllm-tier", ""), engine_id=engine_id
         ),
-        model_config=SimpleNamespace(is_moe=False, is_diffusion=False, multimodal_config=None),
+        model_config=SimpleNamespace(
+            is_moe=False, is_diffusion=False, multimodal_config=None, hf_config=None
+        ),
         cache_config=CacheConfig(),
         compilation_config=SimpleNamespace(static_forward_context={}),
         engram_config=None,
