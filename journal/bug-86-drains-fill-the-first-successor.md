@@ -29,7 +29,7 @@ so one that has finished with the first owner waits for the others. An owner kee
 found that the next one's pins then took their room. A first owner that cannot be drained holds the rest up for ten seconds. A pool so large that a hundredth of it
 takes longer than that to move passes for such a one, and then all move together, as before.
 The tests are `test_with_one_copy_one_more_machine_frees_owners_that_are_stopped_at_once` and `test_a_drain_that_is_stuck_does_not_hold_up_the_next`,
-and for the unpinned values `DrainLine.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo`.
+and for the unpinned values `DrainLine.AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo` and `Space.CountsUnpinnedValuesTooAmongThoseThatADrainMustMove`.
 
 **What is left.** If a second owner stands still meanwhile, in a fleet that is 70% pinned, its copies count as missing too. They take the room of those that only it could have given, and once it is back
 no owner can go. Nobody knows beforehand that it will be back. The mend would be to move copies back to owners that are stopping, which take none, and has not been tried. Nothing is lost, and one more

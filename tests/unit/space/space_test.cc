@@ -22,6 +22,15 @@ TEST(Space, TakesAnySizeAcrossSegments) {
   EXPECT_GT(pool.share(BlockState::kSaved), 0.8);
 }
 
+TEST(Space, CountsUnpinnedValuesTooAmongThoseThatADrainMustMove) {
+  TestPool pool(100 * kMiB);
+  fill(pool, 10, kMiB, BlockState::kPinned);
+  fill(pool, 20, kMiB, BlockState::kSaved);
+  fill(pool, 40, kMiB, BlockState::kCached);
+  EXPECT_EQ(pool.space().fill().pinned, 10);
+  EXPECT_EQ(pool.space().fill().saved, 30);
+}
+
 TEST(Space, ATinyPoolGoesOnTakingValues) {
   TestPool pool(200 * kKiB);
   Random random(2);
