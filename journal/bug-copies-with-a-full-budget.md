@@ -7,8 +7,8 @@ are documented to go on in rounds.
 
 **Cause.** The short-lived views from which they copy counted against the same budget.
 
-**Fix.** After 12 ms of rounds that bring nothing, such a call may hold up to a second budget, as the copy of a kept slot may.
+**Fix.** After 12 ms of rounds that bring nothing, such a call may hold up to a second budget.
 
 **Test.** `GoOnThoughViewsFillTheBudget`.
 
-**Cost.** For the length of a copy, such a client can hold two thirds of the pool.
+**Cost.** For the length of a copy, such a client can hold two thirds of the pool, which is [bug 130](bug-130-a-second-budget.md).

@@ -16,6 +16,7 @@ from containers import DIST, built, shell
 from control_plane import ControlPlane
 from documents import code_blocks
 from harness import BIN, PATIENCE, ROOT, wait_until
+from known_bugs import known_bug, promise
 from nodes import Nodes, Pod
 
 MASTERS = [f"poolkv-master-{index}" for index in range(3)]
@@ -247,11 +248,29 @@ def test_owners_stay_ready_without_their_masters(fleet):
     fleet.pass_values()
 
 
-def test_an_upgrade_that_replaces_all_owners_at_once_loses_no_value(fleet):
-    old = fleet.owners()
-    for pod in old:  # As the node controller does when it has lost touch with their nodes.
+def mark_unready(fleet, pods):
+    """As the node controller does when it has lost touch with their nodes."""
+    for pod in pods:
         unready = {"status": {"conditions": [{"type": "Ready", "status": "False"}]}}
         fleet.api.call("PATCH", f"{PODS}/{pod.name}/status", unready)
+
+
+@known_bug(129, by_a_race=True)
+def test_a_restart_replaces_unready_owners_one_at_a_time(fleet):
+    old = fleet.owners()
+    mark_unready(fleet, old)
+    fleet.api.kubectl("rollout", "restart", "daemonset/poolkv-owner", NAMESPACE)
+    wait_until(lambda: set(fleet.owners()) - set(old), "one has a successor")
+    stopped = sum("moving values" in pod.log.read_text() for pod in old)
+    fleet.api.kubectl("rollout", "status", "daemonset/poolkv-owner", NAMESPACE)
+    fleet.pass_values()
+    with promise():
+        assert stopped == 1
+
+
+def test_an_upgrade_that_replaces_all_owners_at_once_loses_no_value(fleet):
+    old = fleet.owners()
+    mark_unready(fleet, old)
     upgrade = fleet.helm("upgrade", "--set=owners.extraArgs={--scrub-rate=32MiB}")
     assert "3 owners are not ready" in fleet.api.refusal("helm", *upgrade)
 

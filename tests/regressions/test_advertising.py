@@ -3,6 +3,7 @@
 import pytest
 
 from hosts import masters_at
+from known_bugs import known_bug, promise, throughout
 
 WORTH_A_RESTART, WRONG_CONFIGURATION = 1, 2
 
@@ -14,3 +15,13 @@ def test_a_name_server_that_is_out_of_reach_is_no_wrong_configuration(hosts, add
     owner = hosts.start_owner(0, masters_at("m0"), "--advertise", address)
     assert owner.exit_status() == status
     assert "--advertise" in owner.log()
+
+
+@known_bug(131)
+def test_an_owner_waits_for_its_name_server_instead_of_exiting(hosts):
+    owner = hosts.start_owner(0, masters_at("m0"), "--advertise", "kv1.example:7200")
+    try:
+        with promise():
+            throughout(owner.is_running)
+    finally:
+        owner.kill()

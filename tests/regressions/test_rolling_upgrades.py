@@ -1,5 +1,5 @@
 """Bugs 2, 3, 57, 64, 81 and 108: no owner stops too soon, by `/readyz`, by `poolkv wait` or by
-itself. Bugs 65 and 86: nor does it stay for nothing.
+itself. Bugs 65 and 86: nor does it stay for nothing. Bug 128 is what that costs.
 """
 
 import os
@@ -116,6 +116,19 @@ def test_an_owner_outstays_its_timeout_until_its_last_copies_have_moved(hosts):
     assert owners[0].exit_status() == 0
     owners[0].restart()
     assert not lost(hosts, owners[1], values)
+
+
+@known_bug(128)
+def test_an_owner_that_cannot_move_its_values_ends_at_its_drain_timeout(hosts):
+    owners = start_fleet(hosts, replicas=1)
+    pin_values(hosts, owners)
+    with dropping(*DATA_LINKS):
+        os.kill(owners[0].pid, signal.SIGTERM)
+        wait_until(lambda: has_decided(owners[0]), "it has decided")
+        has_stayed = times_stayed(owners[0])
+    assert owners[0].exit_status() == 0
+    with promise():
+        assert not has_stayed
 
 
 def test_an_owner_stays_with_its_last_copies_while_the_others_are_only_silent(hosts):

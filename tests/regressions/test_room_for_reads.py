@@ -1,14 +1,17 @@
 """Reads that need more room than their host's pool has go on in rounds, and leave none out."""
 
+import os
 import re
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
 
-from harness import KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until
+from harness import KIB, MIB, PATIENCE, metric, put_eventually, read, wait_until, worker
 from hosts import masters_at
+from known_bugs import known_bug, promise, throughout
 
 POOL_MIB = 64
 BLOCK = 256 * KIB
@@ -128,3 +131,52 @@ def test_views_of_small_values_hold_only_a_third_of_a_pool(
     views = store.restore(keys, timeout=PATIENCE)
 
     assert len(views) == third
+
+
+# It fills its budget with views, and stops itself in the midst of its copies, again and again.
+COPIES_BESIDE_VIEWS = """
+    import os, poolkv, signal, sys, threading, time
+
+    def copy():
+        buffers = [bytearray(1 << 20) for _ in range(30)]
+        while True:
+            store.get_many_into([f"copied {number}" for number in range(30)], buffers)
+
+    store = poolkv.connect(sys.argv[1], timeout=60)
+    views = [store.get(f"viewed {number}", timeout=60) for number in range(32)]
+    threading.Thread(target=copy).start()
+    while True:
+        time.sleep(0.05)
+        os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+
+@known_bug(130, by_a_race=True)
+def test_a_client_that_copies_beside_its_views_leaves_others_half_of_the_pool(start_cluster):
+    cluster = start_cluster(masters=1, owners=1, replicas=1, pool_mib=96)
+    store = cluster.connect(0)
+    viewed, copied, half = (
+        [f"{name} {number}" for number in range(count)]
+        for name, count in [("viewed", 32), ("copied", 30), ("other", 48)]
+    )
+
+    def errors_of_pinning(keys):
+        errors = store.put_many(keys, [bytes(MIB)] * len(keys), pin=True, timeout=PATIENCE)
+        return [str(error) for error in errors if error]
+
+    def delete(keys):
+        wait_until(lambda: not any(store.delete_many(keys, timeout=PATIENCE)), "they are deleted")
+
+    def has_room_while_the_copier_stands_still():
+        os.waitid(os.P_PID, copier.pid, os.WSTOPPED)
+        delete(copied)
+        if any("is full" in error for error in errors_of_pinning(half)):
+            return False
+        delete(half)
+        wait_until(lambda: not errors_of_pinning(copied), "there is something to copy")
+        copier.send_signal(signal.SIGCONT)
+        return True
+
+    wait_until(lambda: not errors_of_pinning(viewed + copied), "all are saved")
+    with worker(COPIES_BESIDE_VIEWS, cluster.owners[0].socket) as copier, promise():
+        throughout(has_room_while_the_copier_stands_still)
