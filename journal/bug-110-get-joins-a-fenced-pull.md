@@ -2,8 +2,6 @@
 
 **Found by** a tester of the core, on a data link of 3 MB/s.
 
-**Partly open.** It can still happen on a host that has not heard of the fence.
-
 **How it showed.** A large value was being pulled from an owner that was cut off from the masters, and that owner was removed. A get that began after `poolkv remove` had returned joined the pull, which read 14 MiB more from the removed owner.
 The bytes were the key's right value, as they must be, since their checksum is in the record.
 
@@ -11,10 +9,13 @@ The bytes were the key's right value, as they must be, since their checksum is i
 
 **The fix.** A fetch for which a get has waited takes nothing from a source that is no longer a member, and goes on to the next. A repair that no get has joined still takes the bytes, which may be the last.
 
-**The tests.** `AGetTakesNoBytesFromASourceThatWasFencedDuringThePull`. What is left has an expected failure, in test_fenced_pulls.py.
+That left a host that had not heard of the fence, which comes from the root's leader. Now it knows when it may have missed one. A fence holds a whole lease after the shard has it,
+so a lease that runs then was given under a roster with that fence, and each renewal tells its roster's version. An owner that has heard less from the root, or has no lease, makes a lookup
+for each get that would join a pull. The pull then counts only if that answer names its source, and no master names a fenced one.
 
-**The cost.** A pull from a fenced owner runs to its end, and is then made again from another.
+**The tests.** `AGetTakesNoBytesFromASourceThatWasFencedDuringThePull`, those of `MissedFence`, and `test_a_reader_that_is_cut_off_from_the_root_takes_no_bytes_from_a_fenced_owner`.
 
-**What is left.** An owner hears of a fence from the root's leader, at its next heartbeat. If the pull ends before that, or the owner is cut off from that leader, the get still has those bytes.
-To close that, a get that finds a pull under way would have to ask the shard whether its source is still a member, or the removal would have to wait for every owner. The first needs a new question, also for quorum reads,
-and the second would let any owner that is cut off hold a removal up. We tried neither.
+**The cost.** A pull from a fenced owner runs to its end, and is then made again from another. While an owner is behind the root, so may be one from a relay that a later answer
+happens not to name. A renewal has one more field, and the wire is version 10.
+
+**Not chosen.** Making the removal wait for every owner, which would let any that is cut off hold it up. And a lookup for every get that joins a pull, which a hot prefix would pay for with no fault at all.

@@ -125,6 +125,7 @@ struct Renewed {
   Percent admitted_saves = kAll;
   bool is_whole = false;  // Every value of the shard has all its copies.
   Reign reign;
+  LogIndex roster{};  // The root's version, of the roster under which the lease is given.
 };
 
 // The leader does not know this epoch, or counts it as over.

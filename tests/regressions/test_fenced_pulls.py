@@ -8,7 +8,6 @@ from relays import relaying
 
 from harness import MIB, put_eventually, read, wait_until
 from hosts import masters_at
-from known_bugs import known_bug, promise
 from network import between, dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -16,7 +15,6 @@ OWNERS = 6  # So that no group moves for the sake of one.
 VALUE = bytes(24 * MIB)
 
 
-@known_bug(110, by_a_race=True)
 def test_a_reader_that_is_cut_off_from_the_root_takes_no_bytes_from_a_fenced_owner(hosts):
     hosts.found(MASTERS, "--shards", 6)
     with ExitStack() as stack:
@@ -53,5 +51,6 @@ def test_a_reader_that_is_cut_off_from_the_root_takes_no_bytes_from_a_fenced_own
             assert read(store, "key") == VALUE
             owners[source].kill()
         if is_removed and is_under_way:
-            with promise():
-                assert relays[other].sent_to(reader.address) >= len(VALUE)
+            # The value may have been repaired meanwhile, so any member may have given it.
+            members = [relay for name, relay in relays.items() if name != source]
+            assert max(relay.sent_to(reader.address) for relay in members) >= len(VALUE)

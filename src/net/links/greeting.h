@@ -11,7 +11,7 @@
 namespace poolkv::net {
 
 // Raise it with every change to the messages of src/protocol or src/consensus.
-inline constexpr uint16_t kWireVersion = 9;
+inline constexpr uint16_t kWireVersion = 10;
 
 inline constexpr size_t kMaxGreetingBytes = 512;
 

@@ -83,7 +83,7 @@ class Owner {
   Departure departure_{context_, fleet_, copies_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
-  Lookups lookups_{context_, links_, copies_};
+  Lookups lookups_{context_, links_, fleet_, copies_};
   Auditor auditor_{context_, links_, copies_, lookups_};
   ShardWrites writes_{context_, links_};
   Disowns disowns_{context_, copies_, lookups_, writes_};

@@ -42,5 +42,85 @@ TEST(FencedSources, AGetTakesNoBytesFromASourceThatWasFencedDuringThePull) {
   EXPECT_NE(rig.pull_log().back().source.incarnation, held.source.incarnation);
 }
 
+// The reader's pull is under way, and from then on the test is its only master.
+class MissedFence : public testing::Test {
+ protected:
+  static constexpr Digest kKey{5, 5};
+
+  void SetUp() override {
+    rig.start_put(kKey);
+    rig.pass(100ms);
+    host = host_without(rig, kKey).value();
+    rig.hold_next_pull();
+    get(WorkerId{1});
+    rig.pass(100ms);
+    held = rig.pull_log().back();
+    ASSERT_EQ(held.reader, rig.owner(host).report(rig.now()).incarnation);
+    const owner::Copy& copy = *rig.owner(host).copies().peek(held.value.id);
+    holders = copy.holders;
+    epoch = copy.grant;
+    rig.set_latency(host, 1h);
+  }
+
+  void get(WorkerId worker) {
+    const protocol::Read read{.deadline = rig.now() + 60s, .budget_bytes = kMiB, .keys = {kKey}};
+    rig.owner(host).on_request(worker, read, rig.now());
+    rig.owner(host).poll(rig.now());
+  }
+
+  void tell(const protocol::FromMaster& message) {
+    EXPECT_TRUE(rig.owner(host).on_master_batch(LinkId{1}, encode(message), rig.now()));
+    rig.owner(host).poll(rig.now());
+  }
+
+  void get_under_a_roster_that_the_root_has_not_told() {
+    const GroupId shard = shard_of(kKey, 2);
+    const protocol::Renewed renewed{.sent = rig.now(), .roster = LogIndex{1000}};
+    tell(protocol::ShardReply{shard, epoch, renewed});
+    get(WorkerId{2});
+    const protocol::Found found{.record = {held.value, holders}, .granted = true};
+    tell(protocol::ShardReply{shard, epoch, found});
+  }
+
+  void hide_the_source() {
+    std::ranges::replace(holders, held.source.incarnation, protocol::kVacancy);
+  }
+
+  bool takes_the_bytes() {
+    rig.owner(host).on_pulled(held.id, transfer::PullResult::kComplete, rig.now());
+    return rig.owner(host).copies().peek(held.value.id)->whole;
+  }
+
+  Rig rig{kHosts};
+  size_t host = 0;
+  transfer::Pull held;
+  protocol::Holders holders{};
+  Epoch epoch{};
+};
+
+TEST_F(MissedFence, AGetTakesNoBytesFromASourceThatItsOwnAnswerDoesNotName) {
+  hide_the_source();
+  get_under_a_roster_that_the_root_has_not_told();
+  EXPECT_FALSE(takes_the_bytes());
+  EXPECT_TRUE(protocol::names(holders, rig.pull_log().back().source.incarnation));
+}
+
+TEST_F(MissedFence, NorDoesOneThatAQuorumAnswersOnceTheLeaseHasEnded) {
+  hide_the_source();
+  rig.pass(2 * protocol::kServingLease);
+  get(WorkerId{2});
+  rig.pass(500ms);
+  tell(protocol::QuorumAnswer{.master = MasterId{1},
+                              .term = Term{2},
+                              .voters = {MasterId{1}},
+                              .vote = protocol::Present{held.value, holders}});
+  EXPECT_FALSE(takes_the_bytes());
+}
+
+TEST_F(MissedFence, APullGoesOnIfItsSourceIsStillNamed) {
+  get_under_a_roster_that_the_root_has_not_told();
+  EXPECT_TRUE(takes_the_bytes());
+}
+
 }  // namespace
 }  // namespace poolkv

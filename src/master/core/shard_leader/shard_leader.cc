@@ -86,7 +86,7 @@ void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardReque
   clear_debts(now);
   const protocol::Renewed answer{renew.sent,
                                  proposals_.is_overloaded() ? Percent{0} : admitted_saves,
-                                 shortfall_.is_none(), reign_};
+                                 shortfall_.is_none(), reign_, state_.roster().version};
   if (!leases_.is_open(owner, request.epoch)) {
     link->send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
   } else if (!answer_renewal(owner, answer, now)) {

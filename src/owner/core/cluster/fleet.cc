@@ -57,6 +57,13 @@ const Member* Fleet::find(Incarnation owner) const {
   return found != members_.end() ? &found->second : nullptr;
 }
 
+// A fence holds a whole lease after the shard has it, so a lease that runs then was given under a
+// roster with that fence.
+bool Fleet::knows_every_fence(const Digest& key) const {
+  const GroupId shard = context_.shard_of(key);
+  return links_.has_lease(shard, context_.now) && links_.roster(shard) <= version_;
+}
+
 bool Fleet::is_live(Incarnation owner) const {
   const Member* member = find(owner);
   return member != nullptr && member->state == OwnerState::kLive;
@@ -96,6 +103,7 @@ void Fleet::warm_links() {
 
 void Fleet::take_member(const Member& member) {
   const Incarnation previous = std::exchange(latest_[member.identity.name], member.incarnation);
+  newest_ = std::max(newest_, member.incarnation);
   members_.erase(previous);
   suspects_.erase(previous);
   if (member.state != OwnerState::kRemoved) {

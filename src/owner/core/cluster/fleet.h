@@ -33,6 +33,9 @@ class Fleet {
 
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
+  bool is_fenced(Incarnation owner) const { return owner <= newest_ && find(owner) == nullptr; }
+  // Whether this owner knows of every fence that holds in the key's shard.
+  bool knows_every_fence(const Digest& key) const;
   bool is_live(Incarnation owner) const;
   // Whether it is live or draining.
   bool is_present(Incarnation owner) const;
@@ -58,6 +61,7 @@ class Fleet {
   Context& context_;
   MasterLinks& links_;
   LogIndex version_{};
+  Incarnation newest_{};
   Time stamp_;
   bool wants_news_ = false;
   bool leaving_ = false;

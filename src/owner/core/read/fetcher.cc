@@ -18,16 +18,27 @@ bool is_for_a_read(Urgency urgency) {
   return urgency <= Urgency::kLargeRead;
 }
 
+bool allows(const OnlyFrom& only_from, Incarnation source) {
+  return !only_from || std::ranges::count(*only_from, source) > 0;
+}
+
+void narrow(OnlyFrom& only_from, const OnlyFrom& further) {
+  if (only_from) {
+    std::erase_if(*only_from, [&](Incarnation source) { return !allows(further, source); });
+  } else {
+    only_from = further;
+  }
+}
+
 }  // namespace
 
-void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
-  Fetch* fetch = join(copy, urgency, std::move(done));
+void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done, const OnlyFrom& only_from) {
+  Fetch* fetch = join(copy, urgency, std::move(done), only_from);
   if (fetch == nullptr) {
     return;
   }
   fetch->attempts = plan(*copy);
   fetch->is_from_quorum = copy->is_from_quorum;
-  fetch->is_from_members = true;
   if (fetch->attempts.are_over()) {
     finish(copy->slot, FetchResult::kNoSource);
   } else {
@@ -36,7 +47,7 @@ void Fetcher::fetch(const Hold& copy, Urgency urgency, Done done) {
 }
 
 void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
-  if (Fetch* fetch = join(copy, Urgency::kSave, std::move(done))) {
+  if (Fetch* fetch = join(copy, Urgency::kSave, std::move(done), {})) {
     fetch->attempts.add(std::move(source), /*is_relay=*/false);
     find_room(copy->slot);
   }
@@ -47,7 +58,12 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   Fetch& fetch = fetches_.at(slot);
   fetch.copy->fetch_connecting += connecting;
   const Incarnation source = fetch.attempts.source().incarnation;
-  if (result == PullResult::kComplete && !is_fenced_off(fetch)) {
+  if (is_fenced_off(fetch)) {
+    fetch.attempts = plan(*fetch.copy);  // The others were given up before this get came.
+    pull_next(fetch);
+    return;
+  }
+  if (result == PullResult::kComplete) {
     fleet_.trust(source);
     fetch.copy->whole = true;
     copies_.refresh(*fetch.copy);
@@ -78,7 +94,8 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   pull_next(fetch);
 }
 
-Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done) {
+Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done,
+                              const OnlyFrom& only_from) {
   if (copy->whole) {
     done(FetchResult::kWhole);
     return nullptr;
@@ -86,6 +103,7 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done) {
   const auto [entry, is_new] = fetches_.try_emplace(copy->slot, Fetch{copy, urgency});
   entry->second.waiters.push_back(std::move(done));
   entry->second.has_readers |= is_for_a_read(urgency);
+  narrow(entry->second.only_from, only_from);
   fetches_for_reads_ += is_new && is_for_a_read(urgency) ? 1 : 0;
   return is_new ? &entry->second : nullptr;
 }
@@ -111,8 +129,8 @@ Attempts Fetcher::plan(const Copy& copy) const {
 // A get may have joined after the fence. A repair that is alone takes the bytes, which are right,
 // and may be the last.
 bool Fetcher::is_fenced_off(const Fetch& fetch) const {
-  return fetch.is_from_members && fetch.has_readers &&
-         fleet_.find(fetch.attempts.source().incarnation) == nullptr;
+  const Incarnation source = fetch.attempts.source().incarnation;
+  return fetch.has_readers && (fleet_.is_fenced(source) || !allows(fetch.only_from, source));
 }
 
 void Fetcher::find_room(SlotId slot) {

@@ -11,6 +11,9 @@ namespace poolkv::owner {
 
 enum class FetchResult : uint8_t { kWhole, kNoRoom, kNoSource };
 
+// The owners that a get may take bytes from, if this one may have missed a fence.
+using OnlyFrom = std::optional<std::vector<Incarnation>>;
+
 // Brings a copy's bytes here, once however many want them, from the first source that delivers.
 class Fetcher {
  public:
@@ -23,7 +26,8 @@ class Fetcher {
       : context_(context), fleet_(fleet), copies_(copies), allocations_(room) {}
 
   // From the copy's `sources`, or failing that its holders. May call `done` at once.
-  void fetch(const Hold& copy, transfer::Urgency urgency, Done done);
+  void fetch(const Hold& copy, transfer::Urgency urgency, Done done,
+             const OnlyFrom& only_from = {});
   // From this peer alone, which the fleet may not have heard of yet.
   void fetch_from(const Hold& copy, transfer::Peer source, Done done);
 
@@ -39,14 +43,14 @@ class Fetcher {
     transfer::Urgency urgency{};
     Attempts attempts;
     bool is_from_quorum = false;
-    bool is_from_members = false;  // So a source that the fleet lacks has been fenced since.
     bool has_readers = false;
+    OnlyFrom only_from;  // What all its readers allow.
     Alarms::Handle hedge;
     std::vector<Done> waiters;
   };
 
   // Null if a fetch was under way already, or none is needed.
-  Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done);
+  Fetch* join(const Hold& copy, transfer::Urgency urgency, Done done, const OnlyFrom& only_from);
   Attempts plan(const Copy& copy) const;
   bool is_fenced_off(const Fetch& fetch) const;
   void find_room(SlotId slot);

@@ -12,11 +12,17 @@ constexpr size_t kMostLoad = 65536;
 
 }  // namespace
 
-Lookups::Lookups(Context& context, MasterLinks& links, Copies& copies)
+Lookups::Lookups(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies)
     : context_(context),
       links_(links),
+      fleet_(fleet),
       copies_(copies),
       quorum_(context, links, std::bind_front(&Lookups::on_verdict, this)) {}
+
+Hold Lookups::granted(const Digest& key) const {
+  Hold copy = copies_.granted(key);
+  return copy && (copy->whole || fleet_.knows_every_fence(key)) ? copy : Hold{};
+}
 
 void Lookups::ask(const protocol::Lookup& lookup, Time deadline, Done done, Options options) {
   Pending& pending = shards_[context_.shard_of(lookup.key)].pending[lookup.key];
@@ -168,7 +174,7 @@ void Lookups::deliver(const Digest& key, const Answer& answer) {
   forget_lookup(key, pending);
   // The answer may be older than those who came after the lookup was sent. A grant that holds now
   // shows that it is still true. Without one, they need a lookup of their own.
-  const bool is_still_true = answer.found != nullptr ? answer.found->granted && copies_.granted(key)
+  const bool is_still_true = answer.found != nullptr ? answer.found->granted && granted(key)
                                                      : !enforced(Safeguard::kFreshNotFound);
   const std::vector<Waiter> served =
       take(key, [&](const Waiter& waiter) { return waiter.is_covered || is_still_true; });

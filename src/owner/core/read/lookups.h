@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/copies.h"
 #include "owner/core/read/quorum_reads.h"
 
@@ -26,7 +27,10 @@ class Lookups {
     std::optional<std::weak_ptr<void>> asker;  // Once that is gone, the deadline has passed.
   };
 
-  Lookups(Context& context, MasterLinks& links, Copies& copies);
+  Lookups(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies);
+
+  // The key's copy, if a reader may take it, or wait for its bytes, without a lookup of its own.
+  Hold granted(const Digest& key) const;
 
   // The answer was true at some moment between this call and `done`, which is never called at once,
   // and perhaps not at all after `deadline`.
@@ -92,6 +96,7 @@ class Lookups {
 
   Context& context_;
   MasterLinks& links_;
+  const Fleet& fleet_;
   Copies& copies_;
   QuorumReads quorum_;
   std::map<GroupId, Shard> shards_;

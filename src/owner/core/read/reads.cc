@@ -31,6 +31,13 @@ ReadStatus presence(const Answer& answer) {
   return answer.found->degraded ? ReadStatus::kDegraded : ReadStatus::kPresent;
 }
 
+// No master names an owner that it knows to be fenced.
+OnlyFrom named_in(const protocol::Found& found) {
+  std::vector<Incarnation> owners(found.sources.begin(), found.sources.end());
+  std::ranges::copy(protocol::named(found.record.holders), std::back_inserter(owners));
+  return owners;
+}
+
 }  // namespace
 
 void Reads::start(WorkerId worker, const protocol::Read& request) {
@@ -69,7 +76,7 @@ void Reads::begin(uint64_t id) {
   read.lifetime = std::make_shared<bool>();
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
-    if (!is_probe(request.mode) && (item.copy = copies_.granted(request.keys[index]))) {
+    if (!is_probe(request.mode) && (item.copy = lookups_.granted(request.keys[index]))) {
       item.stage = Stage::kFound;
       // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
       copies_.note_read(*item.copy, true);
@@ -213,6 +220,8 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     item.stage = Stage::kFound;
     item.status = ReadStatus::kNoSource;
     item.copy = answer.copy;
+    item.only_from =
+        fleet_.knows_every_fence(item.copy->value.key) ? OnlyFrom{} : named_in(*answer.found);
     if (!answer.found->granted) {
       item.takes_quorum = false;  // If these holders turn it away, only a leader knows of others.
       auditor_.audit(*item.copy);
@@ -324,9 +333,9 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   item.fetching_since = context_.now;
   item.status = ReadStatus::kNoSource;
   const bool is_small = uint64_t{size} * read.items.size() <= kSmallReadBytes;
-  fetcher_.fetch(Hold(item.copy),
-                 is_small ? transfer::Urgency::kSmallRead : transfer::Urgency::kLargeRead,
-                 [this, ticket](FetchResult result) { on_fetched(ticket, result); });
+  fetcher_.fetch(
+      Hold(item.copy), is_small ? transfer::Urgency::kSmallRead : transfer::Urgency::kLargeRead,
+      [this, ticket](FetchResult result) { on_fetched(ticket, result); }, item.only_from);
 }
 
 // A copy that no leader has granted is not in the index, and must wait for the answer.

@@ -43,6 +43,7 @@ class Reads {
     // What to answer if time ran out now.
     protocol::ReadStatus status = protocol::ReadStatus::kNoQuorum;
     Hold copy;
+    OnlyFrom only_from;
     bool asked = false;  // Then the leader has told the holders of this read.
     bool takes_quorum = true;
     bool is_announced = false;
