@@ -15,6 +15,7 @@ from unittest import mock
 import pytest
 import torch
 from sglang.srt.environ import envs
+from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
 from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.managers.io_struct import (
     BeginWeightUpdateReqInput,
@@ -70,7 +71,8 @@ def host_pool(layout, dtype=torch.bfloat16, heads=2):
 def runner_of(weights, hf_config):
     layer = torch.nn.Module()
     layer.weight = torch.nn.Parameter(torch.tensor(list(weights.encode())), False)
-    runner = mock.Mock(model=layer, model_config=SimpleNamespace(hf_config=hf_config))
+    config = SimpleNamespace(hf_config=hf_config, context_len=hf_config.max_position_embeddings)
+    runner = mock.Mock(model=layer, model_config=config)
     runner.weight_updater.load_rejection.return_value = None
     runner.weight_updater.end_weight_update.return_value = None
     return runner
@@ -79,8 +81,9 @@ def runner_of(weights, hf_config):
 class ModelAlone:
     """In place of the methods of SGLang's scheduler that poolkv's plugin hooks."""
 
-    def __init__(self, weights, path="here", draft=None, **config):
+    def __init__(self, weights, path="here", draft=None, rotation=None, **config):
         self.runner = runner_of(weights, LlamaConfig(name_or_path=path, **config))
+        self.runner.model.rotation = rotation
         drafts = [("draft", runner_of(draft, LlamaConfig()))] if draft else []
         self.weight_updater = SchedulerWeightUpdaterManager(
             tp_worker=SimpleNamespace(weight_update_runners=lambda: [("target", self.runner)]),
@@ -398,6 +401,24 @@ def test_weights_that_it_cannot_name_are_refused(cluster, rank, argument):
     config = rank(cluster.owners[0]).controller.storage_config
     with get_context().override_server_args(**argument), pytest.raises(ValueError, match="name"):
         PoolKVStorage(config)
+
+
+def test_a_model_that_rotates_by_the_longest_request_is_refused(cluster, rank):
+    short, long = [1.0] * 4, [2.0] * 4
+    rotation = Phi3LongRoPEScaledRotaryEmbedding(8, 8, 64, 16, 100, True, torch.float, short, long)
+
+    def first_key(*positions):
+        ones = torch.ones(len(positions), 8)
+        return rotation(torch.tensor(positions), ones, ones)[1][0]
+
+    assert first_key(3).equal(first_key(3, 15))
+    assert not first_key(3).equal(first_key(3, 17))
+    model = {"rotation": rotation, "max_position_embeddings": 16}
+    config = rank(cluster.owners[0], model=model).controller.storage_config
+    with pytest.raises(ValueError, match="--context-length 16"):
+        rank(cluster.owners[0], model=model | {"max_position_embeddings": 64})
+    with pytest.raises(ValueError, match="--context-length 16"):
+        PoolKVStorage(config)  # As when it is attached to a server that runs.
 
 
 def finds_what_another_saved(config, pool_name, pool=None, arguments=None, **differences):

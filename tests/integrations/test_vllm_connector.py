@@ -8,6 +8,8 @@ from contextlib import ExitStack, closing, contextmanager
 from unittest import mock
 
 import pytest
+from transformers import LlamaConfig
+from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding
 from vllm.config import EngramConfig, MultiModalConfig
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
 from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManager
@@ -18,9 +20,11 @@ from engines import HASTY, PATIENT, documented_config, frozen
 from poolkv.integrations._cache import BlockCache
 from poolkv.integrations.vllm_connector import _pages, _worker
 from poolkv.integrations.vllm_connector._refusals import check_config
+from poolkv.integrations.vllm_weights.facts import worker_facts
 from poolkv.integrations.vllm_weights.watcher import Watcher
 from random_model import prompt, write_model
 from vllm_engine import FULL, SPEC, Engine, windowed
+from vllm_worker import Worker
 
 CHUNK = 64
 TOKENS = prompt("any", 5 * CHUNK + 7)
@@ -198,6 +202,23 @@ def test_a_model_that_shrinks_an_image_to_fit_beside_others_may_have_only_one(st
         check_config(config)
     config.model_config.multimodal_config = MultiModalConfig(limit_per_prompt={"image": 1})
     check_config(config)
+
+
+@pytest.mark.parametrize("kind", ["dynamic", "longrope"])
+def test_a_model_that_rotates_by_the_longest_request_is_refused(start, kind):
+    rope = {"rope_type": kind, "rope_theta": 1e4, "factor": 4.0}
+    if kind == "longrope":
+        rope |= {"original_max_position_embeddings": 512}
+        rope |= {"short_factor": [1.0] * 64, "long_factor": [2.0] * 64}
+    worker = Worker(start(0).executor.vllm_config, rank=0, weights=0)
+    config = LlamaConfig(max_position_embeddings=512, rope_parameters=rope)
+    worker.model.rotation = LlamaRotaryEmbedding(config)
+
+    worker.vllm_config.model_config.max_model_len = 513
+    with pytest.raises(ValueError, match="--max-model-len 512"):
+        worker_facts(worker)
+    worker.vllm_config.model_config.max_model_len = 512
+    worker_facts(worker)
 
 
 def test_a_role_may_only_load_or_only_save(start):

@@ -21,6 +21,7 @@ from sglang.srt.runtime_context import get_parallel
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import count_writes, digest_model, watch_packing
 from poolkv.integrations._files import digest_files
+from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations.sglang_facts import arguments, refuse_unseen_weights, server_facts
 
 # Any other request to the scheduler may have changed the weights. Each comes to all ranks together.
@@ -68,6 +69,7 @@ class Watcher:
     def __init__(self) -> None:
         self.is_plugged_in = False
         self.is_wanted = False
+        self.scheduler: Any = None  # Once it has started.
         self.facts_of_start: list[str] = []
         self.name: str | None = None  # None during an update, and while they cannot be read.
         self._cached: set[str | None] = set()  # The weights behind what SGLang has cached.
@@ -86,6 +88,8 @@ class Watcher:
                 "poolkv with pip, and if SGLANG_PLUGINS is set, add poolkv to it"
             )
         refuse_unseen_weights()
+        if self.scheduler:
+            _refuse_models(self.scheduler)
         self.is_wanted = True
 
     def name_for_transfer(self) -> str | None:
@@ -173,6 +177,11 @@ def _uses_poolkv(controller: Any) -> bool:
     return hasattr(getattr(backend, "_backend", backend), "is_poolkv")
 
 
+def _refuse_models(scheduler: Any) -> None:
+    for _, runner in scheduler.weight_updater._select_runners():
+        refuse_rotation_by_batch(runner.model, runner.model_config.context_len, "--context-length")
+
+
 def _read_rank(updater: Any) -> tuple[object | None, int]:
     """The digest of its weights, and how many writes to them torch has counted."""
     if updater._session is not None or "weights" in updater.offload_tags:
@@ -201,6 +210,9 @@ def _start(start: Callable[..., None], scheduler: Any, *args: Any, **kwargs: Any
         watcher.facts_of_start = [*before, digest_files(*source)]
     else:
         start(scheduler, *args, **kwargs)
+    watcher.scheduler = scheduler
+    if watcher.is_wanted:
+        _refuse_models(scheduler)
     watcher.check(scheduler)
 
 

@@ -16,6 +16,7 @@ import vllm.envs
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._files import digest_files
+from poolkv.integrations._rotation import refuse_rotation_by_batch
 
 # These propose tokens without a model, and so keep no attention state of their own.
 STATELESS_DRAFTS = ("ngram", "ngram_gpu", "suffix")
@@ -113,6 +114,8 @@ def note_choices(worker: Any) -> None:
 def worker_facts(worker: Any) -> object:
     """In each worker, once: what its layers chose as they were built, and where they run."""
     config = worker.vllm_config
+    longest = config.model_config.max_model_len
+    refuse_rotation_by_batch(worker.get_model(), longest, "--max-model-len")
     backends = {
         name: layer.get_attn_backend().get_name()
         for name, layer in config.compilation_config.static_forward_context.items()
