@@ -66,7 +66,8 @@ class Hosts:
         self, program: str, label: str, at: str, masters: Masters, flags: list, socket: str = ""
     ) -> Node:
         http = f"127.0.0.1:{next(self._http_ports)}"
-        argv = [BIN / program, "--listen", at, "--http", http, "--masters", _listed(masters)]
+        argv = [BIN / program, "--listen", at, "--http", http]
+        argv += ["--masters", _listed(masters)] if masters else []
         entry = {"name": label, "address": at, "http": http, "socket": socket}
         node = Node({**entry, "pid": 0, "argv": list(map(str, argv + flags))}, self.dir)
         self._nodes.append(node)

@@ -7,10 +7,13 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
+#include <sstream>
 
 #include "base/check.h"
 #include "base/names.h"
 #include "net/io/socket.h"
+#include "service/config_file.h"
 
 namespace poolkv::service {
 namespace {
@@ -83,7 +86,7 @@ Result<Endpoints> open_endpoints(const DaemonOptions& options) {
 }  // namespace
 
 void add_daemon_flags(Flags& flags, DaemonOptions& options) {
-  flags.allow_config_file();
+  flags.allow_config_file(options.config);
   flags.add("--name", options.name, "this node's name, unique in the fleet").required();
   flags.add("--listen", options.listen, "HOST:PORT for the rest of the fleet");
   flags.add("--http", options.http, "HOST:PORT for /metrics, /healthz and /readyz");
@@ -112,6 +115,27 @@ std::vector<std::string> addresses_of(const std::vector<NamedAddress>& masters) 
   std::vector<std::string> addresses(masters.size());
   std::ranges::transform(masters, addresses.begin(), &NamedAddress::address);
   return addresses;
+}
+
+Result<std::vector<std::string>> masters_in_config(const std::string& path) {
+  std::error_code is_no_file;
+  Result<Config> config =
+      std::filesystem::is_regular_file(path, is_no_file) ? read_config_file(path) : Config();
+  if (!config) {
+    return config.error();
+  }
+  std::vector<std::string> listed;
+  for (const std::string& text : (*config)["--masters"]) {
+    std::istringstream list(text);
+    for (std::string master; std::getline(list, master, ',');) {
+      listed.push_back(master);
+    }
+  }
+  const auto masters = parse_masters(listed);
+  if (!masters) {
+    return masters.error();
+  }
+  return addresses_of(*masters);
 }
 
 sigset_t block_stop_signals() {

@@ -10,6 +10,7 @@
 namespace poolkv::service {
 
 struct DaemonOptions {
+  std::string config;  // The file that the others may have come from.
   std::string name;
   std::string listen;
   std::string http;
@@ -41,6 +42,8 @@ struct NamedAddress {
 // Each is "HOST:PORT" or "NAME=HOST:PORT".
 Result<std::vector<NamedAddress>> parse_masters(const std::vector<std::string>& masters);
 std::vector<std::string> addresses_of(const std::vector<NamedAddress>& masters);
+// The addresses that the file lists now. None if it is a pipe, which can be read only once.
+Result<std::vector<std::string>> masters_in_config(const std::string& path);
 
 struct Endpoints {
   net::Credentials credentials;

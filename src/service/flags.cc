@@ -146,9 +146,8 @@ Flags::Flag& Flags::add_number(Flag flag, uint64_t least, uint64_t most,
 std::optional<int> Flags::parse(std::vector<std::string> arguments) const {
   CLI::App app(summary_, program_);
   app.set_version_flag("--version", "poolkv " POOLKV_VERSION);
-  std::string config_path;
-  if (allows_config_file_) {
-    app.add_option("--config", config_path, "a TOML file with any of these flags as its keys");
+  if (config_path_ != nullptr) {
+    app.add_option("--config", *config_path_, "a TOML file with any of these flags as its keys");
   }
   for (const Flag& flag : flags_) {
     declare(app, flag);
@@ -161,7 +160,8 @@ std::optional<int> Flags::parse(std::vector<std::string> arguments) const {
   } catch (const CLI::ParseError& error) {
     return complain(usage_error(error.what() + ("; see `" + program_ + " --help`")));
   }
-  if (const Result<> done = assign_all(flags_, app, config_path); !done) {
+  if (const Result<> done = assign_all(flags_, app, config_path_ != nullptr ? *config_path_ : "");
+      !done) {
     return complain(done.error());
   }
   return std::nullopt;

@@ -67,7 +67,7 @@ class Flags {
   }
 
   // Adds --config: a TOML file whose keys are the flags' names. The command line wins over it.
-  void allow_config_file() { allows_config_file_ = true; }
+  void allow_config_file(std::string& path) { config_path_ = &path; }
 
   // `arguments` are without the program's name. If there is a result, then help or an error has
   // been printed, and the program should exit with that status.
@@ -81,7 +81,7 @@ class Flags {
   std::string program_;
   std::string summary_;
   std::vector<Flag> flags_;
-  bool allows_config_file_ = false;
+  std::string* config_path_ = nullptr;
 };
 
 }  // namespace poolkv::service

@@ -69,7 +69,11 @@ def plain_server(engine_id):
             **documented_config("vllm-tier", ""), engine_id=engine_id
         ),
         model_config=SimpleNamespace(
-            is_moe=False, is_diffusion=False, multimodal_config=None, hf_config=None, max_model_len=64
+            is_moe=False,
+            is_diffusion=False,
+            multimodal_config=None,
+            hf_config=None,
+            max_model_len=64,
         ),
         cache_config=CacheConfig(),
         compilation_config=SimpleNamespace(static_forward_context={}),

@@ -6,6 +6,7 @@ import pytest
 
 from harness import put_eventually, read, wait_until
 from hosts import master_address, masters_at
+from known_bugs import known_bug, promise
 
 FOUNDERS = masters_at("m0", "m1", "m2")
 
@@ -128,3 +129,40 @@ def test_owners_with_old_lists_hear_that_a_wrong_address_has_been_corrected(host
 
     hosts.await_health(masters)
     assert read(store, "key") == b"value"
+
+
+def miss_the_last_hosts_replacement(hosts):
+    """Gives the owners, their file of settings, and the master as it is now."""
+    first, moved = masters_at("m0"), {"m0": master_address(20)}
+    (founder,) = hosts.found(first, "--shards", 2)
+    config = hosts.dir / "owner.toml"
+    config.write_text(f'masters = ["{first["m0"]}"]')
+    owners = [hosts.start_owner(host, {}, "--config", config) for host in range(2)]
+    wait_until(lambda: all(owner.is_ready() for owner in owners), "the owners serve")
+    put_eventually(hosts.connect(owners[0]), "key", b"value", pin=True)
+    hosts.start_master("m0", moved, disk="successor")
+    with owners[0].paused(), owners[1].paused():
+        assert hosts.tool(first, "add-master", "m0", moved["m0"]).returncode == 0
+        assert founder.exit_status() == 3
+    wait_until(
+        lambda: all("no master of this fleet" in each.log() for each in owners), "they say so"
+    )
+    return owners, config, moved
+
+
+def test_owners_that_have_lost_the_masters_keep_their_values_once_their_file_is_right(hosts):
+    """Bug 136."""
+    owners, config, moved = miss_the_last_hosts_replacement(hosts)
+    config.write_text("masters = [")
+    wait_until(lambda: all("cannot look for" in each.log() for each in owners), "they complain")
+    config.write_text(f'masters = ["{moved["m0"]}"]')
+
+    hosts.await_health(moved)
+    assert read(hosts.connect(owners[1]), "key") == b"value"
+
+
+@known_bug(136)
+def test_owners_that_miss_the_replacement_of_the_last_host_they_know_find_the_masters(hosts):
+    *_, moved = miss_the_last_hosts_replacement(hosts)
+    with promise():
+        assert hosts.tool(moved, "wait", "--timeout", "15s").returncode == 0

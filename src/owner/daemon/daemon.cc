@@ -26,7 +26,8 @@ std::vector<transfer::Segment> segments_of(const pool::Pool& pool) {
 }  // namespace
 
 Daemon::Daemon(const Options& options, Parts parts)
-    : drain_timeout_(options.drain_timeout),
+    : config_path_(options.daemon.config),
+      drain_timeout_(options.drain_timeout),
       parts_(std::move(parts)),
       links_(loop_, {net::Role::kOwner, parts_.identity.name}, parts_.credentials, *this),
       outbox_(links_),
@@ -199,11 +200,44 @@ void Daemon::give_up_former_addresses() {
   }
 }
 
+// Every host that it knows may have been replaced while it was away. A restart would empty its
+// pool.
+void Daemon::look_for_lost_masters() {
+  bool is_orphaned = false;
+  tell([&](Time now) { is_orphaned = core_.allegiance().is_orphaned(now); });
+  if (!is_orphaned || !searches_.due(Clock::now())) {
+    return;
+  }
+  const auto listed = service::masters_in_config(config_path_);
+  if (!listed) {
+    spdlog::warn("cannot look for the masters: {}", listed.error().message);
+    return;
+  }
+  bool has_news = false;
+  for (const std::string& address : *listed) {
+    if (std::ranges::count(parts_.masters, address) == 0 &&
+        std::ranges::count(masters_, address, &protocol::MasterInfo::address) == 0) {
+      has_news |= former_addresses_.insert(address).second;
+    }
+  }
+  if (has_news) {
+    dial(std::vector(masters_));
+  } else if (Clock::now() >= next_word_on_fleet_) {
+    next_word_on_fleet_ = Clock::now() + kReminderInterval;
+    spdlog::warn(
+        "no master of this fleet answers. If they have all moved, {}. A restart would empty this "
+        "pool",
+        config_path_.empty() ? "add one at an address that this owner dials"
+                             : "correct `masters` in " + config_path_);
+  }
+}
+
 void Daemon::do_chores() {
   last_chores_ = Clock::now();
   if (!former_addresses_.empty()) {
     give_up_former_addresses();
   }
+  look_for_lost_masters();
   report_foreign_masters();
   report_lack_of_fleet();
   const WorkerFacts facts = parts_.gateway->facts();

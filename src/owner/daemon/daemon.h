@@ -53,6 +53,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   void on_stop_signal();
   void give_up_former_addresses();
+  void look_for_lost_masters();
   void do_chores();
   void explain_unreadiness();
   void stop_when_drained();
@@ -87,6 +88,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   static constexpr Duration kComplaintInterval = 5s;
 
+  const std::string config_path_;
   const Duration drain_timeout_;
   const Time started_ = Clock::now();
   Parts parts_;
@@ -103,7 +105,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   std::map<LinkId, std::string> unreported_masters_;  // Their names, until they prove foreign.
   std::atomic<uint32_t> master_links_ = 0;
   std::vector<protocol::MasterInfo> masters_;  // Those that it dials.
-  std::set<std::string> former_addresses_;
+  std::set<std::string> former_addresses_;  // And those that the file has gained since the start.
+  Ticker searches_{kComplaintInterval};
   Time next_word_on_fleet_;
   Ending ending_;
 

@@ -16,7 +16,7 @@ using testing::HasSubstr;
 class FlagsTest : public testing::Test {
  protected:
   FlagsTest() {
-    flags_.allow_config_file();
+    flags_.allow_config_file(given_path_);
     flags_.add("--data-dir", dir_, "a folder").required();
     flags_.add_size("--pool", pool_, "a size");
     flags_.add("--replicas", replicas_, "a number", 1, 4);
@@ -38,6 +38,7 @@ class FlagsTest : public testing::Test {
 
   std::string path_ = testing::TempDir() + "poolkv-" + std::to_string(entropy()) + ".toml";
   Flags flags_{"program", "Does things."};
+  std::string given_path_;
   std::string dir_;
   uint64_t pool_ = 0;
   uint8_t replicas_ = 2;

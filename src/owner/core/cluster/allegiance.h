@@ -45,6 +45,7 @@ class Allegiance {
   // Whether the root's leader answers at one of those addresses, and so can tell of the next
   // change.
   bool has_found_root() const;
+  bool is_orphaned(Time now) const;  // It has heard no master of its fleet for a while.
 
   // Whether it leads to a master of the fleet, at that master's address. Any other link only brings
   // news of the masters, so a master that is reached in two ways serves over one.
@@ -70,7 +71,6 @@ class Allegiance {
   };
 
   std::vector<MasterId> disks_heard(const Link& asker, Time now) const;
-  bool is_orphaned(Time now) const;
   bool is_kin(const protocol::Affiliation& other) const;  // Only resets lie between the two.
   void take_news();
   Addresses addresses_of_masters() const;
