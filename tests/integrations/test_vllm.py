@@ -10,6 +10,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+import torch
 from test_vllm_connector import held_up
 from vllm.config import (
     CacheConfig,
@@ -19,6 +20,7 @@ from vllm.config import (
     ParallelConfig,
 )
 from vllm.v1.engine.core import EngineCoreProc
+from vllm.v1.kv_cache_interface import MambaSpec
 from vllm.v1.kv_offload import config as offloading
 from vllm.v1.kv_offload.base import (
     LookupResult,
@@ -96,6 +98,7 @@ class Engine:
         tp_size=1,
         change=lambda config: config,
         change_server=lambda config: None,
+        groups=(),
     ):
         plain = offloading_config(config["kv_connector_extra_config"], model, tp_size)
         server = plain_server(plain.engine_id)
@@ -109,6 +112,7 @@ class Engine:
             schedule=lambda: None,
             update_from_output=lambda plan: None,
             running=[],
+            kv_cache_config=SimpleNamespace(kv_cache_groups=groups),
             has_requests=lambda: True,
             has_unfinished_requests=lambda: True,
             reset_prefix_cache=self._reset,
@@ -268,6 +272,17 @@ def test_the_attention_backend_and_the_device_are_in_its_keys(cluster, engine, k
     assert len(with_backend("FLASHINFER").load(keys)) == 0
     with mock.patch("torch.backends.cpu.get_cpu_capability", return_value="another"):
         assert len(with_backend("FLASH_ATTN").load(keys)) == 0
+
+
+def test_pages_of_one_size_are_kept_apart_if_their_states_lie_differently(cluster, engine, keys):
+    def with_draft_tokens(count):
+        shapes, dtypes = ((3 + count, 64), (8, 8)), (torch.bfloat16, torch.float32)
+        spec = MambaSpec(block_size=16, shapes=shapes, dtypes=dtypes, page_size_padded=CHUNK_BYTES)
+        return engine(cluster.owners[0], groups=[SimpleNamespace(kv_cache_specs={"layer": spec})])
+
+    with_draft_tokens(2).store(keys)
+    assert len(with_draft_tokens(2).load(keys)) == len(keys)
+    assert len(with_draft_tokens(3).load(keys)) == 0
 
 
 @pytest.mark.parametrize(

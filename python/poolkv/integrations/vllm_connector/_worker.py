@@ -15,7 +15,7 @@ from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report, Value
 from poolkv.integrations.vllm_connector._pages import as_pages, pages_of
 from poolkv.integrations.vllm_connector._refusals import require
-from poolkv.integrations.vllm_weights.facts import plain
+from poolkv.integrations.vllm_weights.facts import plain, specs_of
 
 # Each batch has a timeout of its own, so a long prefix is not cut short while a silent store is
 # soon given up. This also bounds what a thread stages.
@@ -64,7 +64,7 @@ class WorkerSide:
                 f"vLLM keeps layer {group.layer_names[0]} out of its own prefix cache",
             )
             distinct: dict[int, torch.Tensor] = {}
-            for name, spec in _specs_of(group).items():
+            for name, spec in specs_of(group).items():
                 tensor = caches[name]
                 # A layer may read another's cache.
                 distinct.setdefault(tensor.data_ptr(), as_pages(name, tensor, spec))
@@ -168,9 +168,3 @@ class WorkerSide:
         sizes = (len(value.pages) * self.format.page_bytes[value.group] for value in values)
         count = max(1, _BATCH_BYTES // max(sizes, default=1))
         return (values[first : first + count] for first in range(0, len(values), count))
-
-
-def _specs_of(group: Any) -> dict[str, Any]:
-    """By layer. vLLM 0.32 has one spec for a group, unless its layers differ."""
-    holder = getattr(group, "kv_cache_spec", group)
-    return getattr(holder, "kv_cache_specs", None) or dict.fromkeys(group.layer_names, holder)

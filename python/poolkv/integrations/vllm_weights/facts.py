@@ -84,6 +84,7 @@ _VARIABLES_NOT_IN_KEYS = re.compile(
 def server_facts(config: Any) -> dict[str, object]:
     facts = {name: plain(getattr(config, name)) for name in _CONFIGS}
     facts["vllm"] = vllm.__version__
+    facts["interleaving"] = config.parallel_config.cp_kv_cache_interleave_size
     facts["files"] = _file_facts(config)
     if config.model_config.multimodal_config:
         facts["images"] = plain(config.model_config.hf_image_processor_config)
@@ -100,6 +101,17 @@ def _file_facts(config: Any) -> list[str]:
         for source in (model.model, model.hf_config_path)
         if source
     ]
+
+
+def page_facts(kv_cache_config: Any) -> object:
+    """What lies where in each layer's pages, which their sizes do not tell."""
+    return plain([specs_of(group) for group in kv_cache_config.kv_cache_groups])
+
+
+def specs_of(group: Any) -> dict[str, Any]:
+    """By layer. vLLM 0.32 has one spec for a group, unless its layers differ."""
+    holder = getattr(group, "kv_cache_spec", group)
+    return getattr(holder, "kv_cache_specs", None) or dict.fromkeys(group.layer_names, holder)
 
 
 def note_choices(worker: Any) -> None:

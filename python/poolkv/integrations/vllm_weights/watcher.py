@@ -15,7 +15,7 @@ from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._digest import count_writes, digest_model
-from poolkv.integrations.vllm_weights.facts import server_facts, worker_facts
+from poolkv.integrations.vllm_weights.facts import page_facts, server_facts, worker_facts
 from poolkv.integrations.vllm_weights.quarantine import Quarantine
 from poolkv.integrations.vllm_weights.refusals import engines_behind_a_block, refuse_unseen_weights
 from poolkv.integrations.vllm_weights.resets import Resets
@@ -89,6 +89,7 @@ class Watcher:
         self._facts = [
             self._facts_before_loading,
             server_facts(self.config),
+            page_facts(scheduler.kv_cache_config),
             self.call_workers(worker_facts),
         ]
         _log.debug("poolkv's keys cover %s", self._facts)
