@@ -22,9 +22,16 @@ class ChangingFleet:
     `listed` is the operator's list of masters, which every later start and order is given.
     """
 
-    def __init__(self, hosts: Hosts, names: str = "abc", shards: int = 8, *flags: object) -> None:
+    def __init__(
+        self,
+        hosts: Hosts,
+        names: str = "abc",
+        shards: int = 8,
+        *flags: object,
+        listed: Mapping[str, str] | None = None,
+    ) -> None:
         self.hosts = hosts
-        self.listed = masters_at(*names)
+        self.listed = dict(listed or masters_at(*names))
         founders = hosts.found(self.listed, "--shards", shards, "--max-value", "1MiB", *flags)
         self.nodes: dict[str, Node] = dict(zip(names, founders, strict=True))
         self._new_hosts = itertools.count(10)

@@ -25,7 +25,7 @@ def _shell(*command: object) -> None:
 
 
 @contextmanager
-def _private_mounts() -> Iterator[None]:
+def private_mounts() -> Iterator[None]:
     folder = Path.cwd()
     with open("/proc/thread-self/ns/mnt") as former:
         if _libc.unshare(_CLONE_NEWNS) != 0:
@@ -79,5 +79,5 @@ class ThinStore:
 @contextmanager
 def thin_store() -> Iterator[ThinStore]:
     """Its volumes are seen only by this thread, and by the processes that it starts meanwhile."""
-    with tempfile.TemporaryDirectory(prefix="poolkv-") as folder, _private_mounts():
+    with tempfile.TemporaryDirectory(prefix="poolkv-") as folder, private_mounts():
         yield ThinStore(Path(folder))

@@ -103,6 +103,10 @@ std::string ailment_of(const MasterSummary& master, size_t owners) {
   if (master.behind > 0) {
     return fmt::format("lacks writes that owners have seen, in {} groups", master.behind);
   }
+  if (master.is_uncalled) {
+    return "runs on an empty disk that no group has called for yet; if it has taken over the host "
+           "name of a master that still runs, give `poolkv add-master` its IP address";
+  }
   if (master.state == MasterState::kCatchingUp) {
     return "is catching up";
   }
@@ -203,8 +207,9 @@ void check_data_ports(const FleetStatus& status, Problems& found) {
 std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
   if (masters.empty()) {
     return {
-        "no master has anything on its disk; put the disks back, or found a new fleet with "
-        "`poolkv-master --format`"};
+        "no master that answers has anything on its disk. If one has taken over the host name of a "
+        "master that still runs, give the tool the old host's IP address. Otherwise put the disks "
+        "back, or found a new fleet with `poolkv-master --format`"};
   }
   Problems found;
   check_groups(*this, found);

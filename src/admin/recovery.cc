@@ -161,8 +161,9 @@ Result<std::vector<MasterId>> given_up(const Survey& survey,
   const std::vector<MasterInfo>& masters = newest(answers).masters;
   if (masters.empty()) {
     return refused(
-        "no master has anything on its disk, so there is no fleet to recover; found a new one with "
-        "`poolkv-master --format`");
+        "no master that answers has anything on its disk. If one has taken over the host name of a "
+        "master that still runs, give the tool the old host's IP address. Otherwise there is no "
+        "fleet to recover; found a new one with `poolkv-master --format`");
   }
   std::vector<MasterId> ids;
   for (const std::string& name : names) {

@@ -64,8 +64,9 @@ void explain_wait(const Server& server, const consensus::NodeStatus& node,
   } else if (node.replicas == 0) {
     spdlog::warn(
         "the disk is empty, and no group has called for it. A new fleet needs --format first. A "
-        "new "
-        "master, or a successor at a new address, needs `poolkv add-master NAME HOST:PORT`");
+        "new master, or a successor at a new address, needs `poolkv add-master NAME HOST:PORT`. If "
+        "this host has taken over the host name of a master that still runs, give its IP address "
+        "as HOST");
   } else if (node.supplanted > 0) {
     spdlog::error(
         "this disk was restored from an old backup, and has gone its own way in {} groups. The "

@@ -1,0 +1,79 @@
+"""A master's new host takes over the host name of the old one, which still runs (bug 137)."""
+
+import subprocess
+
+import pytest
+from changing_fleet import ChangingFleet
+
+from harness import wait_until
+from hosts import master_address, masters_at
+from known_bugs import known_bug, promise
+from volumes import private_mounts
+
+NEW_ADDRESS = master_address(10)
+
+
+@pytest.fixture
+def point_names(hosts):
+    """Points the host name kv-a at the address given for a, and so on, for the test's processes."""
+    file = hosts.dir / "hosts"
+
+    def point(addresses):
+        lines = [f"{at.split(':')[0]:15} kv-{name}\n" for name, at in addresses.items()]
+        with file.open("r+") as table:  # Never empty, since daemons may be reading it.
+            table.write("".join(lines))
+
+    file.touch()
+    with private_mounts():
+        subprocess.run(["mount", "--bind", file, "/etc/hosts"], check=True)
+        yield point
+
+
+def fleet_whose_name_has_moved(hosts, point_names, names):
+    """Master a runs on, and kv-a is now the host of its successor a2."""
+    point_names(masters_at(*names))
+    fleet = ChangingFleet(hosts, names, listed={name: f"kv-{name}:7100" for name in names})
+    fleet.put("saved")
+    fleet.await_health()
+    point_names(masters_at(*names) | {"a": NEW_ADDRESS})
+    fleet.start("a2")
+    return fleet
+
+
+@known_bug(137)
+def test_a_host_that_takes_over_the_name_of_a_running_master_succeeds_it(hosts, point_names):
+    fleet = fleet_whose_name_has_moved(hosts, point_names, "a")
+    with promise():
+        wait_until(fleet.nodes["a2"].is_ready, "the successor has caught up")
+
+
+@pytest.mark.parametrize("names", ["a", "abc"])
+def test_such_a_host_succeeds_it_once_it_is_added_by_its_ip_address(hosts, point_names, names):
+    fleet = fleet_whose_name_has_moved(hosts, point_names, names)
+
+    # Its outcome may be unknown to the tool, since the master that took the order soon exits.
+    hosts.tool(fleet.listed | {"a": master_address(0)}, "add-master", "a", NEW_ADDRESS)
+
+    wait_until(fleet.nodes["a2"].is_ready, "the successor has caught up")
+    assert fleet.nodes["a"].exit_status() == 3
+    fleet.announce("a")
+    fleet.await_health()
+    fleet.assert_serves("saved")
+
+
+def test_the_status_says_what_such_a_host_needs(hosts, point_names):
+    fleet = fleet_whose_name_has_moved(hosts, point_names, "abc")
+
+    def says_so_unless_it_has_succeeded():
+        """As it does if a link to the old host happens to break."""
+        return "taken over the host name" in fleet.problems() or fleet.nodes["a2"].is_ready()
+
+    wait_until(says_so_unless_it_has_succeeded, "the status tells of it")
+
+
+def test_nobody_is_told_to_format_it_without_a_word_of_the_old_host(hosts, point_names):
+    fleet = fleet_whose_name_has_moved(hosts, point_names, "a")
+
+    wait_until(lambda: "taken over the host name" in fleet.problems(), "the status tells of it")
+    assert "taken over the host name" in fleet.tool("reset").stderr
+    wait_until(lambda: "taken over the host name" in fleet.nodes["a2"].log(), "the log tells of it")
