@@ -52,12 +52,14 @@ class PyView : public Memory {
   explicit PyView(View view) : PyView(std::make_shared<View>(std::move(view))) {}
 
   bool was_local() const { return was_local_; }
+  void keep(std::shared_ptr<void> companion) { companion_ = std::move(companion); }
 
  private:
   explicit PyView(const std::shared_ptr<View>& view)
       : Memory(view, view->bytes(), /*writable=*/false), was_local_(view->was_local()) {}
 
   bool was_local_;
+  std::shared_ptr<void> companion_;  // It ends with this object, under the GIL.
 };
 
 // Makes `with` call `finish` at the end of its block.

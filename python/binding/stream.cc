@@ -18,6 +18,9 @@ class PyStream {
     if (is_waiting_) {
       raise_invalid("another thread is waiting for this stream; give each its own");
     }
+    if (*has_lost_a_block_) {
+      close();
+    }
     if (const std::shared_ptr<Stream> stream = stream_) {
       Result<std::optional<View>> block;
       is_waiting_ = true;
@@ -30,7 +33,7 @@ class PyStream {
       }
       is_waiting_ = false;
       if (std::optional<View> view = value_or_raise(std::move(block))) {
-        return ToPython()(*std::move(view));
+        return hand_over(ToPython()(*std::move(view)));
       }
     }
     throw nb::stop_iteration();
@@ -48,10 +51,30 @@ class PyStream {
   void close() { stream_.reset(); }
 
  private:
+  // Python runs a signal's handler just after the return, and drops the view if that raises. So
+  // this runs the handlers first, and the view tells of a Ctrl-C that comes later still.
+  nb::object hand_over(nb::object view) {
+    const auto note_ctrl_c = [is_lost = has_lost_a_block_](void*) {
+      *is_lost |=
+          PyErr_Occurred() != nullptr && PyErr_ExceptionMatches(PyExc_KeyboardInterrupt) != 0;
+    };
+    nb::cast<PyView&>(view).keep({nullptr, note_ctrl_c});
+    is_waiting_ = true;
+    const bool has_raised = PyErr_CheckSignals() != 0;
+    is_waiting_ = false;
+    if (has_raised) {
+      nb::python_error error;
+      close();
+      throw error;
+    }
+    return view;
+  }
+
   std::shared_ptr<Stream> stream_;
   Timeout timeout_;
   Clock::time_point opened_ = Clock::now();
   bool is_waiting_ = false;
+  std::shared_ptr<bool> has_lost_a_block_ = std::make_shared<bool>();
 };
 
 }  // namespace

@@ -1,8 +1,10 @@
 """Restores that hand over each block as it arrives."""
 
+import _thread
 import asyncio
 import os
 import signal
+from operator import methodcaller
 
 import pytest
 
@@ -83,6 +85,23 @@ def test_ctrl_c_closes_a_stream(cluster, store, key):
                 next(stream)
     finally:
         signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    assert list(stream) == []
+
+
+@pytest.mark.parametrize("when", ["before its call", "as it returns"])
+def test_ctrl_c_closes_a_stream_that_did_not_have_to_wait(store, chain, when):
+    save(store, chain)
+    stream = store.restore_stream(chain)
+    next(stream)
+    calls = [_thread.interrupt_main, stream.__next__]
+    if when == "as it returns":
+        calls.reverse()
+    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            list(map(methodcaller("__call__"), calls))  # No line of Python runs between them.
+    finally:
+        signal.signal(signal.SIGINT, previous)
     assert list(stream) == []
 
 
