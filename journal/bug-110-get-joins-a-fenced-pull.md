@@ -18,4 +18,8 @@ for each get that would join a pull. The pull then counts only if that answer na
 **The cost.** A pull from a fenced owner runs to its end, and is then made again from another. While an owner is behind the root, so may be one from a relay that a later answer
 happens not to name. A renewal has one more field, and the wire is version 10.
 
+**Where the line is.** A tester of this fix let an earlier get's pull end while a later get was still waiting for its lookup, on a host that was cut off from the masters. The later get then took that copy.
+We count that as a hit in its own host's cache, and left it: the get never waited for the fenced owner, and one that began a moment later would take the same copy, as it would any that came from an owner fenced since.
+To forbid it, a fence would have to end every copy that was ever pulled from that owner, repairs included.
+
 **Not chosen.** Making the removal wait for every owner, which would let any that is cut off hold it up. And a lookup for every get that joins a pull, which a hot prefix would pay for with no fault at all.
