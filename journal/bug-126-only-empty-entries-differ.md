@@ -23,5 +23,13 @@ The leader now sees it for itself: `BackupsTest.AnIdleRightDiskCatchesUpWithBack
 
 **The cost.** The wire changed: an answer to a census and a descent each carry one more reign.
 
-**Where it still waits, by reading.** A replica that has a proposal which the leader lacks keeps it, even if that was never committed, since [it cannot know](bug-83-last-entry-overwritten.md).
-If most voters are such, the way on is to put the other disks back too, unless values were saved through them. The status and the guide say so.
+**Where it still waits.** Both cases have a test that is expected to fail. Neither lost a value or gave a wrong answer.
+
+- A replica that has a proposal which the leader lacks keeps it, even if that was never committed, since [it cannot know](bug-83-last-entry-overwritten.md). The wait ends once an owner has seen a later write in that group.
+  An owner repeats an undecided put, so a shard mended itself in every trial. The root may be idle for long: `test_a_right_disk_with_an_uncommitted_order_follows_the_backups`. A new owner ended that wait, and so did starting the master empty.
+  If most voters are such, the way on is to put the other disks back too, unless values were saved through them. The status and the guide say so.
+- With six masters or more, the backups may record in the root that an owner is silent. If an observer of the root then stays on its backup, what it has applied sets a floor that no right disk reaches:
+  `test_right_disks_go_on_beside_a_backup_of_the_roots_observer`. Its right disk ended that wait, and so did an empty one. Only to stop it is not enough: in one trial the root then went on, but values stayed short of copies.
+
+**What we did not do.** The replica could drop its proposal, and the census could pass over the observer. But swap which disks are the backups, and each is the last copy of a committed write, with no owner to say so.
+Either rule would turn a wait into a loss.

@@ -21,8 +21,11 @@ master that no owner reaches obeys no reset. Nothing in an order waives either r
 
 **What remains.** A master that is cut off together with an owner, and from all others, cannot tell a forgery from the true order after the loss of all other hosts, and
 [obeys](bug-01-owner-joins-a-stray-fleet.md#a-reset-on-one-masters-word). `test_resets_of_one_master.py` shows that, and is expected to fail. The same key could end every value with `poolkv remove`.
-So does a master whose fellows are all down or stand still for some seconds, which has such a test too. One that has missed a reset was [bug 82](bug-82-forged-reset-after-a-missed-one.md).
+So does a master whose fellows are all down or stand still for some seconds, and each has such a test too. One that has missed a reset was [bug 82](bug-82-forged-reset-after-a-missed-one.md).
 A forged `recover` was [bug 93](bug-93-forged-recover.md).
+
+**Why no wait mends it.** A master could ask that the others have been silent for some minutes. But hosts that are down look the same as hosts that are lost, for however long, and a forger can repeat the order until an outage lasts.
+Such a rule would spare short restarts, and keep every fleet that has truly lost its disks down for that long. We did not build it. Only a proof that the operator's key cannot give, such as a step on the master's own host, would tell the two apart.
 
 The simulator forges such an order only where it must be ignored. In seed 400203719 it went by an owner's word that it heard two masters which had just died, and the owner had taken that back when the order arrived.
 That is the case above, and it lost the values. In seed 400724585 no owner had reached a master that had just restarted, and one did before the order. The simulator now forges it only while every master runs.

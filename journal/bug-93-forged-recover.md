@@ -16,6 +16,7 @@ The sabotage switches are `ask-owners-to-recover` and `hear-linked-masters`.
 
 **The cost.** `recover` needs an owner that reaches each master that waits, as `reset` did. If all are down, or all masters have moved, the operator starts one.
 A master that hangs is given up only once its links have ended, which takes 5 s. No format changed.
+An empty master whose disk has stalled or is full does not hold the order up. We tried both, before and after it had met the others, and `recover` took under 3 s.
 
 **What failed.** At first a disk that the order called empty counted as left out. In the simulator, owners still heard a removed master that had no replica left, so no order was ever obeyed.
 The census now just includes it. And every master needed an owner, though they stop calling a disk that is being removed or succeeded, which may still have a vote. One that knows that it is on its way out

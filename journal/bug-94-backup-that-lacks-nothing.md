@@ -25,3 +25,8 @@ the whole fleet stops until the right disks are back, the shard is reset, or tho
 **Where an owner still saves.** If it hears too few voters of the written group, or that has only one, the others look just like good disks beside one old one, and it uses them.
 Its leader then lacks nothing, so the status does not name that disk, and it stays in: `test_what_is_saved_through_backups_is_kept_if_only_the_disks_that_lack_writes_go_back`.
 To swap it all the same is to restore a backup, and stops that shard until it is put back.
+
+We also tried it with six masters, and both owners cut off from all five voters of the written shard. They saved through the sixth, and the five right disks then went back, as the status said.
+In 15 runs every such put was kept: with more elections on the right disks, with the owners paused during the swap, and with the sixth master down during it, which the others waited for.
+Where that master was the root's observer, the root could [stay without a leader](bug-126-only-empty-entries-differ.md). By reading, the puts are lost if that disk is lost or swapped before the others have caught up,
+since those are then all backups from before them. That is [bug 60](bug-60-every-voter-restored.md)'s stop, or bug 18 where no witness is heard.

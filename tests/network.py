@@ -72,3 +72,22 @@ def throttled(rate: str) -> Iterator[None]:
         yield
     finally:
         _configure("tc", "qdisc", "del", "dev", "lo", "root")
+
+
+@contextmanager
+def throttled_toward(address: str, rate: str) -> Iterator[None]:
+    """What goes to this host shares the rate, and waits in a short queue, as at a switch."""
+    _require_private_network()
+    host = address.partition(":")[0]
+    script = f"""
+        qdisc add dev lo root handle 1: htb
+        class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 1500
+        qdisc add dev lo parent 1:1 bfifo limit 128k
+        filter add dev lo parent 1: protocol ip u32 match ip dst {host} flowid 1:1
+    """
+    _configure("ip", "link", "set", "lo", "mtu", "1500")
+    _configure("tc", "-batch", "-", script=script)
+    try:
+        yield
+    finally:
+        _configure("tc", "qdisc", "del", "dev", "lo", "root")

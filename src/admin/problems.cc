@@ -135,6 +135,10 @@ void check_masters(const FleetStatus& status, Problems& found) {
     }
   }
   name_some("masters of another fleet", status.foreign_masters, found);
+  name_some(
+      "masters that refuse each other, since they were formatted at different times, or with "
+      "different masters, addresses or settings",
+      status.masters_at_odds, found);
 }
 
 void check_members(const FleetStatus& status, Problems& found) {

@@ -106,6 +106,24 @@ std::set<std::string> drop_foreign(std::vector<MasterStatus>& answers) {
   return foreign;
 }
 
+// Masters name no fleet before their root's first election, so only their claims tell two foundings
+// apart. Foreign owners make claims too, but theirs include the master's own name.
+std::set<std::string> find_masters_at_odds(const std::vector<MasterStatus>& answers) {
+  const auto refuses = [](const MasterStatus& one, const MasterStatus& other) {
+    return std::ranges::count(one.claimants, other.name) > 0 &&
+           std::ranges::count(one.claimants, one.name) == 0;
+  };
+  std::set<std::string> pairs;
+  for (const MasterStatus& one : answers) {
+    for (const MasterStatus& other : answers) {
+      if (one.name < other.name && refuses(one, other) && refuses(other, one)) {
+        pairs.insert(fmt::format("{} and {}", one.name, other.name));
+      }
+    }
+  }
+  return pairs;
+}
+
 void gather_strays(const std::vector<MasterStatus>& answers, FleetStatus& status) {
   for (const MasterStatus& answer : answers) {
     for (const protocol::StrayOwner& owner : answer.strays) {
@@ -322,6 +340,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
   status.displaced = std::move(diagnosis.displaced);
   status.to_give_up = whom_to_give_up(survey);
   status.has_doubted_group = has_doubted_group(answers);
+  status.masters_at_odds = find_masters_at_odds(answers);
   gather_strays(answers, status);
   std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {
     const std::string& name = owner.member.identity.name;

@@ -36,6 +36,7 @@ struct FleetStatus {
   std::vector<MasterSummary> masters;
   std::vector<protocol::OwnerStatus> owners;
   std::set<std::string> foreign_masters;  // Of another fleet. They count for nothing else here.
+  std::set<std::string> masters_at_odds;  // Pairs that refuse each other's cluster ids.
   std::set<std::string> foreign_owners;
   std::set<std::string> joining_owners;  // Linked to a master, but of no fleet yet.
   bool root_has_leader = false;          // Without one, the owners' reports are empty.

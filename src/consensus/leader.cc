@@ -326,7 +326,7 @@ void Leader::on_chunk_taken(MasterId from, const ChunkTaken& taken, Time now) {
 
 void Leader::send_snapshot(MasterId master, Follower& follower, Time now) {
   if (follower.sender) {
-    if (follower.sender->is_done() || follower.sender->has_failed(now)) {
+    if (follower.sender->is_done() || follower.sender->has_failed(follower.promised, now)) {
       follower.sender.reset();
       follower.snapshot_sent = now;
     }

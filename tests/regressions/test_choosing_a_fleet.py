@@ -3,9 +3,10 @@
 import time
 
 import pytest
+from changing_fleet import ChangingFleet
 
 from harness import put_eventually, read, wait_until
-from hosts import masters_at
+from hosts import master_address, masters_at
 
 OURS = masters_at("m0", "m1", "m2")
 STRAY = {"m0": OURS["m0"]}
@@ -109,3 +110,37 @@ def test_a_founder_that_spells_an_address_otherwise_is_refused_and_named(hosts):
 
     wait_until(is_named, "the others refuse it")
     assert not odd.is_ready()
+
+
+def test_the_status_names_founders_that_refuse_each_other(hosts):
+    """Bug 134."""
+    for name in OURS:
+        hosts.format(name, OURS, "--shards", 5 if name == "m2" else 6)
+        hosts.start_master(name, OURS)
+
+    def are_named():
+        return "or settings: m0 and m2, m1 and m2'" in str(hosts.status(OURS).get("problems"))
+
+    wait_until(are_named, "the status names both pairs")
+
+
+def test_a_fleet_does_not_claim_an_empty_disk_at_an_address_that_it_has_left(hosts):
+    """Bug 132. The command lines of b and c still have that address."""
+    former = ChangingFleet(hosts, "abc", 2)
+    address = former.listed["a"]
+    former.replace_host("a")
+    founders = {name: master_address(30 + host) for host, name in enumerate(OURS)}
+    newcomer = hosts.start_master("m3", founders, at=address)
+
+    def has_been_dialled():
+        return "link from" in newcomer.log() or (newcomer.data_dir / "cluster-id").exists()
+
+    def is_added():
+        return hosts.tool(founders, "add-master", "m3", address).returncode == 0
+
+    wait_until(has_been_dialled, "the former fleet has been there first")
+    hosts.found(founders, *FEW_SHARDS)
+
+    wait_until(is_added, "the newcomer is added")
+    wait_until(newcomer.is_ready, "it has joined its own fleet")
+    former.await_health()

@@ -283,6 +283,23 @@ def test_a_forged_reset_does_not_empty_a_fleet_whose_other_masters_only_stand_st
     fleet.assert_all_is_kept()
 
 
+@known_bug(49)
+def test_nor_one_whose_other_masters_are_only_down(fleet):
+    def has_obeyed():
+        fleet.forge()
+        return fleet.has_loner_obeyed()
+
+    for master in fleet.rest:
+        master.kill()
+    fleet.await_stop()
+    with promise():
+        throughout(lambda: not has_obeyed())
+    for master in fleet.rest:
+        master.restart()
+
+    fleet.assert_all_is_kept()
+
+
 @pytest.mark.parametrize(
     "is_forged", [pytest.param(False, marks=known_bug(1)), pytest.param(True, marks=known_bug(49))]
 )

@@ -1,5 +1,6 @@
 """Every master is restored from a backup that is current in some groups, and then put right."""
 
+import resource
 import shutil
 import time
 from contextlib import ExitStack, suppress
@@ -8,9 +9,11 @@ import pytest
 from changing_fleet import KEYS, ChangingFleet
 
 from harness import PATIENCE, put_eventually, read, wait_until
+from hosts import master_address
 from known_bugs import known_bug, promise
 
 OTHER_KEYS = [f"other/{number}" for number in range(32)]
+TIME_TO_RECORD = 1  # Seconds, for a follower to write down what is committed.
 SPARES = shutil.ignore_patterns("spare-*")
 
 
@@ -296,6 +299,46 @@ def test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections(ho
 
     fleet.await_health()
     fleet.assert_serves("old")
+
+
+@known_bug(126, by_a_race=True)  # An observer that is run late may not have written it down.
+def test_right_disks_go_on_beside_a_backup_of_the_roots_observer(hosts):
+    """The backups record that an owner is silent, which no owner hears of."""
+    fleet = back_up_every_master(hosts, "abcdef", shards=1)
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        start_on_the_backups(fleet, "abcdef")
+        wait_until(lambda: "silent owners: o0, o1" in fleet.problems(), "the root has recorded it")
+        wait_until(fleet.nodes["f-backup"].is_ready, "the observer follows")
+        time.sleep(TIME_TO_RECORD)
+        fleet.cut_power()
+    fleet.start(*"abcde", "f-backup")
+
+    with promise():
+        wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
+
+
+@known_bug(126, by_a_race=True)  # The wait ends if an owner falls silent, as on a busy machine.
+def test_a_right_disk_with_an_uncommitted_order_follows_the_backups(hosts):
+    fleet = back_up_every_master(hosts, "abc", shards=1)
+    for name in "abc":  # Each restart adds empty entries that the backups lack.
+        fleet.nodes[name].restart(["env", "--ignore-signal=XFSZ", *fleet.nodes[name].argv])
+        fleet.await_health()
+    await_idle_disks(fleet, "abc")
+    leader = max(fleet.status()["masters"], key=lambda master: master["leads_root"])["name"]
+    for name in "abc".replace(leader, ""):
+        resource.prlimit(fleet.nodes[name].pid, resource.RLIMIT_FSIZE, (0, 0))
+    assert fleet.tool("add-master", "d", master_address(20)).returncode != 0
+    with fleet.owners[0].paused(), fleet.owners[1].paused():
+        for _ in range(8):
+            start_on_the_backups(fleet, "abc")
+            for name in "abc":
+                wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+
+    fleet.kill(f"{leader}-backup")
+    fleet.start(leader)
+
+    with promise():
+        wait_until(fleet.nodes[leader].is_ready, "the right disk follows", patience=10)
 
 
 def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(hosts):

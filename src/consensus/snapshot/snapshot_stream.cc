@@ -5,6 +5,9 @@ namespace {
 
 constexpr int kMaxStreams = 2;
 constexpr uint32_t kChunksInFlight = 3;
+// A stream may go without headway for the first in any case, and never for more than the second.
+constexpr Duration kLeastPatience = 1s;
+constexpr Duration kLongestSilence = 10s;
 
 }  // namespace
 
@@ -30,6 +33,16 @@ void SnapshotSender::on_taken(const ChunkTaken& taken, Time now) {
     last_headway_ = now;
     fill_window();
   }
+}
+
+// A link keeps its order. So until a later beat is answered, the chunks may still be on their way,
+// and to begin again would only put more in the same queue.
+bool SnapshotSender::has_failed(Time answered, Time now) const {
+  if (now - last_headway_ <= kLeastPatience) {
+    return false;
+  }
+  return answered > last_headway_ || !contains(context_.network.connected(), to_) ||
+         now - last_headway_ > kLongestSilence;
 }
 
 void SnapshotSender::fill_window() {

@@ -20,7 +20,8 @@ class SnapshotSender {
   void on_taken(const ChunkTaken& taken, Time now);
 
   bool is_done() const { return !snapshot_ && taken_ == next_.number; }
-  bool has_failed(Time now) const { return now - last_headway_ > 1s; }
+  // `answered` is when the latest beat that the follower has answered was sent.
+  bool has_failed(Time answered, Time now) const;
 
  private:
   void fill_window();

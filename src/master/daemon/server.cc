@@ -125,8 +125,19 @@ net::Links& Server::place(const net::Peer& peer) {
   return std::ranges::min_element(in_use, {}, &LinkThread::link_count)->home_for_one_more();
 }
 
+// An empty disk takes the first cluster id that it is told. One at an address that the root has
+// given up may be meant for another fleet, so there the other side has to speak first.
 void Server::on_link_up(LinkId link, const net::Peer& peer) {
-  raft_links_[link] = {peer};
+  const bool is_former_address =
+      peer.side == net::Side::kDialer &&
+      std::ranges::count(masters_, peer.address, &protocol::MasterInfo::address) == 0;
+  raft_links_[link] = {.peer = peer, .speaks_first = is_former_address};
+  if (!is_former_address) {
+    introduce_self(link);
+  }
+}
+
+void Server::introduce_self(LinkId link) {
   links_.send(link, encode(Introduction{cluster_id_, self_, process_}));
 }
 
@@ -136,6 +147,13 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
     return !is_heeded(raft) || node_.on_frame(raft.master, payload, Clock::now());
   }
   const auto introduction = decode<Introduction>(payload);
+  if (introduction && raft.speaks_first) {
+    if (!introduction->cluster.is_known()) {
+      links_.close(link);
+      return true;
+    }
+    introduce_self(link);
+  }
   if (!introduction || !have_same_name(introduction->disk, vacant_id(raft.peer.name)) ||
       !check_cluster_id(link, raft.peer.name, introduction->cluster)) {
     return false;

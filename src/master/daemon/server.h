@@ -49,11 +49,13 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   // Two masters dial each other, since either may be the one that knows the other's address.
   struct RaftLink {
     net::Peer peer;
+    bool speaks_first = false;  // This master introduces itself only in answer.
     // Both zero until it has introduced itself as one of this cluster.
     MasterId master{};
     uint64_t process = 0;
   };
 
+  void introduce_self(LinkId link);
   void dial_masters(Time now);
   bool may_miss(MasterId disk, Time now) const;
   bool check_cluster_id(LinkId link, const std::string& name, const ClusterId& theirs);

@@ -1,0 +1,17 @@
+# Bug 132: a fleet claimed another's empty disk, at an address that it had left
+
+**Found by** a review of the fixes of bugs [99](bug-99-old-hosts-lose-each-other.md) and [117](bug-117-owners-lose-the-masters.md).
+
+**How it showed.** A master's host was replaced, and a newcomer to a second fleet, with the same credentials, was started at the old address. The first fleet reached it before its own did.
+Its own fleet then refused it for good, as a master of another. It got no vote in either, and nothing was lost.
+
+**The cause.** An empty disk takes [the first cluster id](origins.md) that it is told. Masters told theirs wherever they dialled, also at former addresses and at those on their command lines.
+
+**The fix.** At an address that is no master's now, the dialler lets the other side speak first, and hangs up on a disk that has no cluster id.
+
+**The test.** `test_a_fleet_does_not_claim_an_empty_disk_at_an_address_that_it_has_left`.
+
+**The cost.** An empty disk that only the others' command lines name, and whose own names none of them, meets the fleet only after `add-master`. It had no part before that anyway. No format changed.
+
+**What does not go wrong, by reading.** A master learns former addresses from the root, so it has its cluster id by then, and the other fleet refuses it. An owner takes news only from its own fleet,
+and a former address counts for nothing when it chooses a fleet or leaves one. An empty disk whose own `--masters` lead to another fleet still takes that one's id: nothing else tells it where it belongs.
