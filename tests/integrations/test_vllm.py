@@ -76,6 +76,7 @@ def plain_server(engine_id):
             multimodal_config=None,
             hf_config=None,
             max_model_len=64,
+            is_mm_prefix_lm=False,
         ),
         cache_config=CacheConfig(),
         compilation_config=SimpleNamespace(static_forward_context={}),

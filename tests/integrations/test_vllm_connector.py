@@ -204,6 +204,24 @@ def test_a_model_that_shrinks_an_image_to_fit_beside_others_may_have_only_one(st
     check_config(config)
 
 
+def test_images_whose_tokens_see_each_other_are_refused_where_a_step_may_split_them(start):
+    config = start(0).executor.vllm_config
+    config.model_config.multimodal_config = MultiModalConfig()
+    config.model_config.model_arch_config.is_mm_prefix_lm = True
+
+    def check(device, version, is_kept_whole):
+        config.device_config.device_type = device
+        config.scheduler_config.disable_chunked_mm_input = is_kept_whole
+        with mock.patch("vllm.__version_tuple__", version):
+            check_config(config)
+
+    for version, is_kept_whole in (((0, 32, 0), True), ((0, 36, 0), False)):
+        with pytest.raises(ValueError, match="may split them"):
+            check("cuda", version, is_kept_whole)
+        check("cpu", version, is_kept_whole)
+    check("cuda", (0, 36, 0), True)
+
+
 @pytest.mark.parametrize("kind", ["dynamic", "longrope"])
 def test_a_model_that_rotates_by_the_longest_request_is_refused(start, kind):
     rope = {"rope_type": kind, "rope_theta": 1e4, "factor": 4.0}

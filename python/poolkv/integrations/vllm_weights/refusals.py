@@ -69,6 +69,10 @@ def refuse_untrue_hashes(config: Any) -> None:
             and _shrinks_images(config.model_config)
             and inputs.get_limit_per_prompt("image") > 1
         ),
+        "an image's tokens see each other, and this vLLM may split them between steps; use vLLM "
+        "0.36 or later with --disable-chunked-mm-input, or --language-model-only": (
+            inputs and _may_split_what_looks_ahead(config)
+        ),
     }
     _refuse("blocks", untrue)
     if vllm.__version_tuple__ < (0, 36):
@@ -79,6 +83,13 @@ def _shrinks_images(model: Any) -> bool:
     """As Nemotron VL does, with its dynamic resolution."""
     vision = getattr(model.hf_config, "vision_config", None)
     return "min_num_patches" in (getattr(vision, "args", None) or ())
+
+
+def _may_split_what_looks_ahead(config: Any) -> bool:
+    """As Gemma 3's images do, but not on the CPU, whose attention always looks back."""
+    if not config.model_config.is_mm_prefix_lm or config.device_config.device_type == "cpu":
+        return False
+    return vllm.__version_tuple__ < (0, 36) or not config.scheduler_config.disable_chunked_mm_input
 
 
 def _refuse_two_tilings(model: Any) -> None:
