@@ -87,6 +87,11 @@ std::string ailment_of(const MasterSummary& master, size_t owners) {
   if (master.state == MasterState::kUnreachable) {
     return "is unreachable";
   }
+  if (master.is_needed_though_retired) {
+    return "runs on a retired disk that the fleet cannot do without; keep it running and do not "
+           "wipe it. Bring its successor back, or start another on a new host and give `poolkv "
+           "add-master` its address";
+  }
   if (master.state == MasterState::kRetired) {
     return "runs on a retired disk; bring its successor back, or start it on an empty disk once no "
            "other master is being replaced";

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/recovery.h"
 #include "base/master_id.h"
@@ -32,13 +33,40 @@ std::map<GroupId, std::pair<protocol::ShardStatus, std::string>> shards_with_lea
   return shards;
 }
 
+// Whether some group would have no majority left without the retired disks of that name.
+bool needs_retired_disk(const std::string& name, const std::vector<MasterStatus>& answers) {
+  std::set<MasterId> retired;
+  std::map<GroupId, protocol::ReplicaStatus> newest;
+  for (const MasterStatus& answer : answers) {
+    retired.insert(answer.retired.begin(), answer.retired.end());
+    for (const protocol::ReplicaStatus& replica : answer.groups) {
+      if (auto& known = newest[replica.group];
+          replica.is_intact && replica.applied >= known.applied) {
+        known = replica;
+      }
+    }
+  }
+  return std::ranges::any_of(newest | std::views::values, [&](const auto& replica) {
+    bool has_vote = false;
+    size_t others = 0;
+    for (const MasterStatus& answer : answers) {
+      if (std::ranges::count(replica.voters, answer.id) > 0) {
+        has_vote |= answer.name == name;
+        others += retired.contains(answer.id) ? 0 : 1;
+      }
+    }
+    return has_vote && 2 * others <= replica.voters.size();
+  });
+}
+
 MasterSummary summarize(const protocol::MasterInfo& info,
                         const std::vector<MasterStatus>& answers) {
   const MasterStatus* answer = answer_of(answers, info);
   if (answer == nullptr) {
     const bool has_namesake = std::ranges::count(answers, info.name, &MasterStatus::name) > 0;
     return {.info = info,
-            .state = has_namesake ? MasterState::kRetired : MasterState::kUnreachable};
+            .state = has_namesake ? MasterState::kRetired : MasterState::kUnreachable,
+            .is_needed_though_retired = needs_retired_disk(info.name, answers)};
   }
   const auto is_outdated = [](const protocol::ReplicaStatus& replica) {
     return replica.is_outdated && replica.is_intact && !replica.has_leader;

@@ -23,6 +23,7 @@ struct MasterSummary {
   uint32_t votes = 0;  // Groups whose leaders count on it, whether or not it can be reached.
   bool leads_root = false;
   bool is_uncalled = false;  // An empty disk answers, and the fleet still has another of its name.
+  bool is_needed_though_retired = false;
   bool disk_stalled = false;
   uint32_t unsound_votes = 0;  // Groups whose leaders cannot count on it now.
   uint32_t reach = 0;          // Owners whose links to it work both ways.

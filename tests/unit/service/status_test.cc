@@ -183,6 +183,28 @@ TEST(FleetStatus, ADiskThatDoesNotHaveItsNameIsNeverLive) {
               testing::Contains(HasSubstr("m2 runs on a retired disk")));
 }
 
+TEST(FleetStatus, NeverAdvisesWipingARetiredDiskWithoutWhichAGroupHasNoMajority) {
+  const auto advice = [](size_t masters, size_t heard) {
+    std::vector<protocol::MasterStatus> answers = sound_fleet(masters);
+    protocol::ReplicaStatus replica{.is_intact = true};
+    std::ranges::transform(answers, std::back_inserter(replica.voters),
+                           &protocol::MasterStatus::id);
+    answers.resize(heard);
+    for (protocol::MasterStatus& answer : answers) {
+      answer.groups = {replica};
+      answer.retired = {founder_id("m0")};
+      answer.masters[0].id = new_disk_id("m0", 7);
+    }
+    return combine(answers).problems();
+  };
+  const auto keep = testing::Contains(HasSubstr("do not wipe it"));
+  const auto wipe = testing::Contains(HasSubstr("start it on an empty disk"));
+  for (const auto& problems : {advice(1, 1), advice(2, 2), advice(3, 2)}) {
+    EXPECT_THAT(problems, testing::AllOf(keep, testing::Not(wipe)));
+  }
+  EXPECT_THAT(advice(3, 3), wipe);
+}
+
 TEST(FleetStatus, IsNotHealthyWhileAnOwnerCannotServe) {
   const auto problems_if = [](auto change) {
     auto answers = sound_fleet(3);
