@@ -14,6 +14,7 @@ so a lease that runs then was given under a roster with that fence, and each ren
 for each get that would join a pull. The pull then counts only if that answer names its source, and no master names a fenced one.
 
 **The tests.** `AGetTakesNoBytesFromASourceThatWasFencedDuringThePull`, those of `MissedFence`, and `test_a_reader_that_is_cut_off_from_the_root_takes_no_bytes_from_a_fenced_owner`.
+The last depends on a race, and passed one time in four without the fix.
 
 **The cost.** A pull from a fenced owner runs to its end, and is then made again from another. While an owner is behind the root, so may be one from a relay that a later answer
 happens not to name. A renewal has one more field, and the wire is version 10.

@@ -9,6 +9,7 @@ The digest of the weights sees Transformers' frequencies, but those of the last 
 
 **The fix.** Both plugins look through the model's layers at the start, and refuse a server that allows a request long enough to make one of them change. They go by the layers and not by the engine's version,
 so a rotation that the engine has fixed is allowed, as vLLM's own LongRoPE is.
+A tester of the fix found that PhiMoE still chooses one of two scales by the batch then, so it is refused if they differ.
 
 **The tests.** `test_a_model_that_rotates_by_the_longest_request_is_refused`, for each engine. SGLang's shows on its real layer that a key depends on its neighbor. No real SGLang server was run.
 

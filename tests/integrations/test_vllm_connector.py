@@ -222,15 +222,18 @@ def test_images_whose_tokens_see_each_other_are_refused_where_a_step_may_split_t
     check("cuda", (0, 36, 0), True)
 
 
-@pytest.mark.parametrize("kind", ["dynamic", "longrope"])
+@pytest.mark.parametrize("kind", ["dynamic", "longrope", "two scales"])
 def test_a_model_that_rotates_by_the_longest_request_is_refused(start, kind):
-    rope = {"rope_type": kind, "rope_theta": 1e4, "factor": 4.0}
-    if kind == "longrope":
-        rope |= {"original_max_position_embeddings": 512}
+    rope = {"rope_type": "dynamic", "rope_theta": 1e4, "factor": 4.0}
+    if kind != "dynamic":
+        rope |= {"rope_type": "longrope", "original_max_position_embeddings": 512}
         rope |= {"short_factor": [1.0] * 64, "long_factor": [2.0] * 64}
     worker = Worker(start(0).executor.vllm_config, rank=0, weights=0)
     config = LlamaConfig(max_position_embeddings=512, rope_parameters=rope)
     worker.model.rotation = LlamaRotaryEmbedding(config)
+    if kind == "two scales":  # PhiMoE chooses between them even after vLLM has fixed its kind.
+        config.rope_parameters |= {"short_mscale": 1.0, "long_mscale": 1.2}
+        worker.model.rotation.rope_type = "default"
 
     worker.vllm_config.model_config.max_model_len = 513
     with pytest.raises(ValueError, match="--max-model-len 512"):

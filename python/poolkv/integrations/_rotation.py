@@ -24,9 +24,11 @@ def _turns(layer: Any) -> Iterator[int]:
         yield layer.original_max_position_embeddings
     # Transformers' rotations, in either engine. They may have a kind for each type of layer.
     if hasattr(layer, "max_seq_len_cached") and (kinds := getattr(layer, "rope_type", None)):
+        given = getattr(getattr(layer, "config", None), "rope_parameters", None) or {}
+        if given.get("long_mscale") != given.get("short_mscale"):  # PhiMoE's, whatever its kind.
+            yield given["original_max_position_embeddings"]
         for layer_type, kind in kinds.items() if isinstance(kinds, dict) else [(None, kinds)]:
             if "dynamic" in kind:
                 yield layer.original_max_seq_len
             elif kind == "longrope":
-                given = layer.config.rope_parameters
                 yield given.get(layer_type, given)["original_max_position_embeddings"]

@@ -222,8 +222,8 @@ void Daemon::look_for_lost_masters() {
   }
   if (has_news) {
     dial(std::vector(masters_));
-  } else if (Clock::now() >= next_word_on_fleet_) {
-    next_word_on_fleet_ = Clock::now() + kReminderInterval;
+  } else if (Clock::now() >= next_word_on_loss_) {
+    next_word_on_loss_ = Clock::now() + kReminderInterval;
     spdlog::warn(
         "no master of this fleet answers. If they have all moved, {}. A restart would empty this "
         "pool",

@@ -108,6 +108,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   std::set<std::string> former_addresses_;  // And those that the file has gained since the start.
   Ticker searches_{kComplaintInterval};
   Time next_word_on_fleet_;
+  Time next_word_on_loss_;
   Ending ending_;
 
   std::unique_ptr<transfer::TcpTransport> transport_;
