@@ -67,6 +67,11 @@ struct Stranded {
   bool is_over = false;  // Said once, when it has lost its last vote.
 };
 
+// For the root's leader, from a master that hears a stranded one, which may not know where that is.
+struct StrandedElsewhere {
+  MasterId disk{};
+};
+
 // ---- Rejoining; see rejoin.h.
 
 // To every master, from a replica that is rejoining or that has lost touch with its group.
@@ -147,7 +152,8 @@ struct ChunkTaken {
 struct Message {
   GroupId group{};
   std::variant<RaftMessage, Beat, Promise, Query, Admit, Answer, Dismiss, Retired, Chunk,
-               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing, Bequest, Stranded>
+               ChunkTaken, Inquiry, Testimony, Descent, Lagging, Backing, Bequest, Stranded,
+               StrandedElsewhere>
       body;
 };
 

@@ -200,6 +200,19 @@ void Node::check_if_stranded(Time now) {
   }
 }
 
+// Only the root's leader can take it in. That may have a new host, and no reason to dial this one.
+void Node::hear_stranded(MasterId from, const Stranded& stranded, Time now) {
+  context_.stranded[from] = stranded.is_over ? now : now + kStrandedRememberedFor;
+  if (!stranded.is_over && !leads_root()) {
+    context_.peers.broadcast({kRootGroup, StrandedElsewhere{from}});
+  }
+}
+
+bool Node::leads_root() const {
+  Replica* root = find(kRootGroup);
+  return root != nullptr && root->leader() != nullptr;
+}
+
 void Node::tell_descents(MasterId to) {
   for (const auto& [group, replica] : replicas_) {
     replica->tell_descent(to);
@@ -244,7 +257,13 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
     return;
   }
   if (const auto* stranded = std::get_if<Stranded>(&message.body)) {
-    context_.stranded[from] = stranded->is_over ? now : now + kStrandedRememberedFor;
+    hear_stranded(from, *stranded, now);
+    return;
+  }
+  if (const auto* elsewhere = std::get_if<StrandedElsewhere>(&message.body)) {
+    if (leads_root() && context_.retired.contains(elsewhere->disk)) {
+      sought_until_[elsewhere->disk] = now + kStrandedRememberedFor;
+    }
     return;
   }
   if (const auto* inquiry = std::get_if<Inquiry>(&message.body)) {
@@ -291,6 +310,7 @@ void Node::deliver(MasterId from, const Message& message, Time now) {
       },
       [](const Retired&) {},
       [](const Stranded&) {},
+      [](const StrandedElsewhere&) {},
       [](const Inquiry&) {},
       [](const Testimony&) {},
       [&]<class Body>(const Body& body) { replica->on(from, body, now); },
@@ -591,6 +611,11 @@ bool Node::awaits_votes() const {
 bool Node::must_hear(MasterId disk) const {
   return std::ranges::any_of(replicas_,
                              [&](const auto& item) { return item.second->must_hear(disk); });
+}
+
+bool Node::seeks(MasterId disk, Time now) const {
+  const auto until = sought_until_.find(disk);
+  return until != sought_until_.end() && now < until->second;
 }
 
 bool Node::can_hand_over(Time now) const {

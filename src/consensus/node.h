@@ -74,6 +74,8 @@ class Node final : public Groups {
   bool awaits_votes() const;
   // Whether an order to recover holds only once that disk has answered.
   bool must_hear(MasterId disk) const;
+  // Whether it has lately been told, as the root's leader, that this retired disk is stranded.
+  bool seeks(MasterId disk, Time now) const;
 
   NodeStatus status(Time now) const;
   std::optional<Exit> exit() const;
@@ -120,6 +122,8 @@ class Node final : public Groups {
   void check_own_run();
   void tell_the_retired();
   void check_if_stranded(Time now);
+  void hear_stranded(MasterId from, const Stranded& stranded, Time now);
+  bool leads_root() const;
   void tell_descents(MasterId to);
   bool hear_of_history(const Message& message);
   void add_what_stops_groups(NodeStatus& status, Time now) const;
@@ -147,6 +151,7 @@ class Node final : public Groups {
   uint64_t ticks_ = 0;
   std::optional<Time> votes_without_root_since_;
   bool is_stranded_ = false;
+  std::map<MasterId, Time> sought_until_;
   bool leaving_ = false;
   bool has_new_witnesses_ = false;
 };

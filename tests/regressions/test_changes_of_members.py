@@ -1,4 +1,4 @@
-"""A change of members leaves no group weaker than it seems, nor stuck (bugs 13, 14 and 116)."""
+"""A change of members leaves no group weaker than it seems, or stuck (bugs 13, 14, 116 and 140)."""
 
 import os
 import signal
@@ -190,4 +190,19 @@ def test_the_only_master_is_replaced_though_its_shards_move_long_after_the_root(
             fleet.nodes["a"].restart()
 
     assert fleet.nodes["a"].exit_status() == 3
+    fleet.assert_serves("saved")
+
+
+def test_a_shard_moves_on_though_its_only_voter_has_missed_the_new_host_of_the_roots_leader(hosts):
+    fleet = ChangingFleet(hosts, "abc", 12, "--shard-replicas", 1, "--accept-loss-by-a-minority")
+    fleet.put("saved")
+    fleet.await_health()
+    fleet.start_on_new_host("b2")  # First, so that a2's own list does not have the old host.
+    with fleet.nodes["b"].paused():
+        fleet.replace_host("a")
+        fleet.announce("b")
+        fleet.await_replicas("b2")
+        time.sleep(3)  # The root does without the old disk by then, and nobody who leads dials it.
+
+    assert fleet.nodes["b"].exit_status() == 3
     fleet.assert_serves("saved")

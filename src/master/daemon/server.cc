@@ -310,7 +310,7 @@ bool Server::may_miss(MasterId disk, Time now) const {
   };
   // A newcomer does not know who votes in the groups that have yet to call for it.
   return disk != self_ && disk_at_address_of(disk) != disk &&
-         (node_.awaits_votes() || node_.must_hear(disk) ||
+         (node_.awaits_votes() || node_.must_hear(disk) || node_.seeks(disk, now) ||
           std::ranges::any_of(node_.replicas(now), counts_on_it));
 }
 
