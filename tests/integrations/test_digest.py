@@ -57,6 +57,14 @@ def test_it_covers_buffers_and_weights_that_a_kernel_has_taken():
     assert name(2, 1) != name(1, 1) == name(1, 1) != name(1, 2)
 
 
+def test_the_positions_of_the_last_step_are_not_among_the_weights():
+    model, layer = model_of(1)
+    layer.register_buffer("mrope_positions", torch.zeros(3, 8), persistent=False)
+    before = digest_model(model)
+    layer.mrope_positions.fill_(5)
+    assert digest_model(model) == before
+
+
 def test_it_covers_a_layers_numbers_and_its_code():
     model, layer = model_of(1)
     names = [digest_model(model)]

@@ -421,6 +421,39 @@ def test_a_model_that_rotates_by_the_longest_request_is_refused(cluster, rank):
         PoolKVStorage(config)  # As when it is attached to a server that runs.
 
 
+def test_images_whose_tokens_see_each_other_are_refused(cluster, rank):
+    started = rank(cluster.owners[0])
+    runner, config = started.scheduler.runner, started.controller.storage_config
+    runner.model.prepare_attn_masks = mock.Mock()  # As in Gemma 3 and 4.
+    runner.model_config.is_multimodal = True
+    with pytest.raises(ValueError, match="--disable-multimodal"):
+        PoolKVStorage(config)
+    runner.model_config.is_multimodal = False
+    PoolKVStorage(config).close()
+
+
+def test_a_pool_that_hands_out_only_a_part_of_a_page_is_refused(cluster, rank):
+    _, pool = host_pool("page_first_direct")
+    pool.size_per_token += 12  # As for scales that lie elsewhere.
+    with pytest.raises(ValueError, match="only a part"):
+        rank(cluster.owners[0]).backend.register_mem_pool_host(pool)
+
+
+def test_a_page_may_come_as_pieces_that_each_have_several_parts(cluster, rank):
+    whole = MHATokenToKVPoolHost.get_page_buffer_meta
+
+    def in_parts(pool, indices):
+        addresses, sizes = whole(pool, indices)
+        return [[each, each + 64] for each in addresses], [[64, each - 64] for each in sizes]
+
+    settings = PATIENT | {"interface_v1": 1}
+    with mock.patch.object(MHATokenToKVPoolHost, "get_page_buffer_meta", in_parts):
+        saved = rank(cluster.owners[0], settings).back_up()
+        loaded = rank(cluster.owners[3], settings).prefetch()
+    assert len(loaded) == PAGES
+    assert all(map(torch.equal, saved, loaded))
+
+
 def finds_what_another_saved(config, pool_name, pool=None, arguments=None, **differences):
     weights = str(uuid.uuid4())
     page = [PoolTransfer(pool_name, torch.arange(PAGE), keys=["page"])]

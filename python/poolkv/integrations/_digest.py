@@ -25,7 +25,7 @@ _ROW_WORDS = 4096
 _HASHING_THREADS = 8
 _MAX_REMEMBERED = 4096
 # Buffers that a forward pass writes. One that is missing here costs hits, and gives no wrong block.
-_SCRATCH = ("_buffer", "_hidden_states", "counters", "counts")
+_SCRATCH = ("_buffer", "_hidden_states", "counters", "counts", "mrope_positions")
 # A layer's attribute: the digest of each parameter that it has given up, and None for its matrices.
 _PACKED = "poolkv_packed_weights"
 # Another: the parameters that it had beside those, which the kernel may go on reading.

@@ -64,6 +64,7 @@ class PoolKVStorage(HiCacheStorage):
         self.register_mem_host_pool_v2(mem_pool_host, PoolName.KV)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        _refuse_partial_pages(host_pool)
         super().register_mem_host_pool_v2(host_pool, host_pool_name)
         facts = _page_format(self._config, host_pool, host_pool_name)
         self._formats[host_pool_name] = fingerprint(facts)[:16]
@@ -174,6 +175,18 @@ class PoolKVStorage(HiCacheStorage):
         return move(names, blocks, Deadline(self._cache.timeout)) if names else [False] * len(keys)
 
 
+def _refuse_partial_pages(pool: Any) -> None:
+    """A pool may keep more of a page than it hands out, such as the scales of its keys."""
+    if not isinstance(pool, MHATokenToKVPoolHost):
+        return
+    (page,) = _pages(pool, torch.arange(pool.page_size), 1)
+    if sum(map(len, page)) < pool.size_per_token * pool.page_size:
+        raise ValueError(
+            f"poolkv cannot save this server's pages: {type(pool).__name__} hands out only a part "
+            "of each; use another type of KV cache"
+        )
+
+
 def _page_format(config: HiCacheStorageConfig, pool: Any, pool_name: str) -> dict[str, Any]:
     return {
         "tp": None if _is_shared(config, pool, pool_name) else [config.tp_rank, config.tp_size],
@@ -218,9 +231,14 @@ def _pages(pool: Any, host_indices: torch.Tensor, count: int) -> list[Block]:
     if count == 0:
         return []
     addresses, sizes = pool.get_page_buffer_meta(host_indices) or ([], [])
-    pieces = [_memory_at(address, size) for address, size in zip(addresses, sizes, strict=True)]
+    pieces = [_memory_at(*piece) for piece in zip(_flat(addresses), _flat(sizes), strict=True)]
     each = len(pieces) // count
     return [pieces[page * each : (page + 1) * each] for page in range(count)]
+
+
+def _flat(numbers: list[Any]) -> list[int]:
+    """A pool with scales lists each piece together with its scales."""
+    return [one for each in numbers for one in (each if isinstance(each, list) else [each])]
 
 
 _view_of_memory = ctypes.PYFUNCTYPE(

@@ -180,6 +180,12 @@ def _uses_poolkv(controller: Any) -> bool:
 def _refuse_models(scheduler: Any) -> None:
     for _, runner in scheduler.weight_updater._select_runners():
         refuse_rotation_by_batch(runner.model, runner.model_config.context_len, "--context-length")
+        looks_ahead = any(hasattr(layer, "prepare_attn_masks") for layer in runner.model.modules())
+        if looks_ahead and runner.model_config.is_multimodal:
+            raise ValueError(
+                "poolkv cannot name this server's pages: an image's tokens see each other, unless "
+                "a step or a hit ends among them; use --disable-multimodal"
+            )
 
 
 def _read_rank(updater: Any) -> tuple[object | None, int]:
