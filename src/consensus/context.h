@@ -61,6 +61,7 @@ struct Context {
   bool would_lead = true;
   uint32_t reach = 0;                   // See election/reach.h.
   bool placements_are_current = false;  // Those read from an old disk are not to be acted on.
+  bool hears_root = false;  // Otherwise they may name a master that has been removed since.
   // The root's state has been replaced by that of another history, which has yet to say who is.
   bool may_have_false_retired = false;
   Time awake_since;     // See kOwnStall.

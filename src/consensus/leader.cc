@@ -366,7 +366,8 @@ void Leader::move_toward_placement(Time now) {
     }
   }
   auto change = next_change(state_.membership(), wanted, context_.options.self, keeping_up);
-  if (change) {
+  const bool may_give_votes = context_.hears_root || group_ == kRootGroup;
+  if (change && (change->role != Role::kVoter || may_give_votes)) {
     change->stamp = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }

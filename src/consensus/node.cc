@@ -369,8 +369,8 @@ void Node::tick(Time now) {
   const Replica* root = find(kRootGroup);
   context_.would_lead = !leaving_ && root != nullptr && !context_.log.is_stalled();
   context_.placements_are_current = root && root->caught_up();
-  context_.reach =
-      weigh_reach(callers_, is_in_step(kRootGroup, now) || !enforced(Safeguard::kLeadInStep));
+  context_.hears_root = is_in_step(kRootGroup, now);
+  context_.reach = weigh_reach(callers_, context_.hears_root || !enforced(Safeguard::kLeadInStep));
 
   context_.peers.tick();
   tell_the_retired();

@@ -222,5 +222,25 @@ TEST_F(PartialCutTest, AFullDiskDoesNotMakeStarvedMastersChangeLeaders) {
   EXPECT_EQ(fleet_->total(&Counters::handovers), handovers);
 }
 
+// Its placement may be one that the root has left behind, with a master that has been removed.
+TEST_F(PartialCutTest, ALeaderThatDoesNotHearTheRootGivesNoMasterAVote) {
+  constexpr int kOutsider = 4;
+  fleet_.emplace(1, 5, 2, 3);
+  fleet_->place(kRootGroup, {0});
+  fleet_->place(kShard, {1, 2, 3});
+  fleet_->set_writing(false);
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
+  fleet_->set_writing(true);
+  cut_off(0, {1, 2, 3, kOutsider});
+  fleet_->run(2s);
+
+  fleet_->place(kShard, {1, 2, kOutsider});
+  fleet_->run(10s);
+  EXPECT_THAT(machine(1).node->voters(kShard),
+              testing::Not(testing::Contains(fleet_->id_of(kOutsider))));
+  EXPECT_TRUE(commits(1s));
+  expect_the_groups_to_return();
+}
+
 }  // namespace
 }  // namespace poolkv::consensus
