@@ -144,7 +144,9 @@ std::set<std::string> find_masters_at_odds(const std::vector<MasterStatus>& answ
   std::set<std::string> pairs;
   for (const MasterStatus& one : answers) {
     for (const MasterStatus& other : answers) {
-      if (one.name < other.name && refuses(one, other) && refuses(other, one)) {
+      const bool are_of_one_fleet = one.fleet != protocol::FleetId{} && one.fleet == other.fleet;
+      if (one.name < other.name && !are_of_one_fleet && refuses(one, other) &&
+          refuses(other, one)) {
         pairs.insert(fmt::format("{} and {}", one.name, other.name));
       }
     }

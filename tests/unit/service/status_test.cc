@@ -114,6 +114,16 @@ TEST(FleetStatus, ASoundFleetOfAnySizeIsHealthyAndSaysWhatItCanSpare) {
   }
 }
 
+TEST(FleetStatus, MastersOfOneFleetAreNotAtOddsBecauseTheirNamesakesInAnotherCallThem) {
+  auto answers = sound_fleet(3);
+  for (protocol::MasterStatus& answer : answers) {
+    answer.fleet = protocol::FleetId{1};
+  }
+  answers[0].claimants = {"m1"};
+  answers[1].claimants = {"m0"};
+  EXPECT_THAT(combine(answers).problems(), ElementsAre());
+}
+
 TEST(FleetStatus, TheWeakestGroupDecidesWhatCanBeSpared) {
   auto answers = sound_fleet(5);
   answers[0].shards[0].sound_voters.pop_back();
