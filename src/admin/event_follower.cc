@@ -46,12 +46,14 @@ class EventFollower {
         notice_founding();
         notice_silence();
         notice_new_credentials();
+        notice_wrong_link();
       }
     }
   }
 
  private:
   void connect() {
+    connected_ = Clock::now();
     statuses_.clear();
     session_.emplace(access_);
     session_->on_connected = [this](LinkId link) { session_->send(link, protocol::AskStatus{}); };
@@ -181,6 +183,24 @@ class EventFollower {
     }
   }
 
+  // A name is looked up only while it has no link, and may have led elsewhere then.
+  void notice_wrong_link() {
+    const auto is_displaced = [&](const protocol::MasterInfo& master) {
+      bool is_heard = false;
+      bool has_link = false;
+      for (const auto& [link, status] : statuses_) {
+        is_heard |= status.name == master.name;
+        has_link |= is_kin(status) && session_->address_of(link) == master.address;
+      }
+      return has_link && !is_heard;
+    };
+    if (Clock::now() - connected_ > kLongSilence &&
+        std::ranges::any_of(known_.masters, is_displaced)) {
+      access_.masters = addresses_of_masters();
+      connect();
+    }
+  }
+
   Access access_;
   const EventListener& listener_;
   MasterStatus known_;  // The latest of the fleet that is followed.
@@ -191,6 +211,7 @@ class EventFollower {
   std::optional<Session> session_;
   std::map<LinkId, MasterStatus> statuses_;
   Ticker asks_{kStatusInterval};
+  Time connected_;
   Time all_heard_ = Clock::now();
   bool has_begun_ = false;
   bool has_complained_ = false;

@@ -1,11 +1,14 @@
-"""A master's new host takes over the host name of the old one, which still runs (bug 137)."""
+"""A master's new host takes over the host name of the old one, which still runs (bug 137).
+
+Or a name leads to another master for a while (bug 146).
+"""
 
 import subprocess
 
 import pytest
 from changing_fleet import ChangingFleet
 
-from harness import wait_until
+from harness import BIN, running, wait_until
 from hosts import master_address, masters_at
 from known_bugs import known_bug, promise
 from volumes import private_mounts
@@ -77,3 +80,17 @@ def test_nobody_is_told_to_format_it_without_a_word_of_the_old_host(hosts, point
     wait_until(lambda: "taken over the host name" in fleet.problems(), "the status tells of it")
     assert "taken over the host name" in fleet.tool("reset").stderr
     wait_until(lambda: "taken over the host name" in fleet.nodes["a2"].log(), "the log tells of it")
+
+
+def test_events_tells_of_a_fence_though_a_name_once_led_it_to_another_master(hosts, point_names):
+    addresses = masters_at(*"abc")
+    point_names(addresses)
+    fleet = ChangingFleet(hosts, listed={name: f"kv-{name}:7100" for name in addresses})
+    point_names(addresses | {"b": addresses["a"]})
+    output = hosts.dir / "events"
+    command = [BIN / "poolkv", "events", "--masters", ",".join(fleet.listed.values())]
+    with output.open("w") as file, running(*command, stdout=file, stderr=file):
+        wait_until(lambda: "following every shard" in output.read_text(), "it has its links")
+        point_names(addresses)
+        fleet.owners[1].restart()
+        wait_until(lambda: "fence" in output.read_text(), "it tells of the fence")
