@@ -2,6 +2,8 @@
 
 **Found by** a review of the fixes of bugs [99](bug-99-old-hosts-lose-each-other.md) and [117](bug-117-owners-lose-the-masters.md).
 
+**Partly open.** A master that has no state yet still does it.
+
 **How it showed.** A master's host was replaced, and a newcomer to a second fleet, with the same credentials, was started at the old address. The first fleet reached it before its own did.
 Its own fleet then refused it for good, as a master of another. It got no vote in either, and nothing was lost.
 
@@ -12,6 +14,10 @@ Its own fleet then refused it for good, as a master of another. It got no vote i
 **The test.** `test_a_fleet_does_not_claim_an_empty_disk_at_an_address_that_it_has_left`.
 
 **The cost.** An empty disk that only the others' command lines name, and whose own names none of them, meets the fleet only after `add-master`. It had no part before that anyway. No format changed.
+
+**What is left.** A tester of the fix started a master on an empty disk, with the former address in its `--masters`. Until it has the root's state it takes that list for current, and passes on the cluster id that it has just been told.
+It could keep silent to empty disks until then, but a founding and a reset both need masters without a root to meet empty ones, so we left that untried.
+`test_nor_does_a_master_that_starts_on_an_empty_disk_with_that_address_in_its_list` is expected to fail.
 
 **What does not go wrong, by reading.** A master learns former addresses from the root, so it has its cluster id by then, and the other fleet refuses it. An owner takes news only from its own fleet,
 and a former address counts for nothing when it chooses a fleet or leaves one. An empty disk whose own `--masters` lead to another fleet still takes that one's id: nothing else tells it where it belongs.

@@ -10,6 +10,9 @@ import pytest
 from changing_fleet import ChangingFleet
 
 from harness import PATIENCE, wait_until
+from hosts import master_address
+from known_bugs import known_bug, promise
+from network import between, dropping
 
 SLOW_SYNC = b"""
 #include <sys/syscall.h>
@@ -206,3 +209,14 @@ def test_a_shard_moves_on_though_its_only_voter_has_missed_the_new_host_of_the_r
 
     assert fleet.nodes["b"].exit_status() == 3
     fleet.assert_serves("saved")
+
+
+@known_bug(147, by_a_race=True)  # An election may give the root to a master that reaches it.
+def test_a_successor_is_taken_in_though_it_is_cut_off_from_the_roots_leader(hosts):
+    fleet = ChangingFleet(hosts)
+    fleet.kill("c")
+    with dropping(*between(fleet.listed["a"], master_address(10))):
+        fleet.start_on_new_host("c2")
+        fleet.announce("c")
+        with promise():
+            wait_until(fleet.nodes["c2"].is_ready, "the successor has caught up", patience=15)
