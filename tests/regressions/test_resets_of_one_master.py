@@ -317,3 +317,44 @@ def test_a_master_that_is_cut_off_with_an_owner_cannot_empty_the_fleet(fleet, is
             throughout(lambda: not has_obeyed())
 
     fleet.assert_all_is_kept()
+
+
+def lose_all_disks_that_have_the_fleets_id(hosts):
+    """m0's is as if it had stalled ever since the founding. Gives the owners."""
+    fleet = Fleet(hosts)
+    for master in (fleet.loner, *fleet.rest):
+        master.kill()
+    hosts.format("m0", MASTERS, "--shards", 6, disk="m0-again")
+    shutil.copy(fleet.loner.data_dir / "cluster-id", hosts.dir / "m0-again")
+    for name in MASTERS:
+        hosts.start_master(name, MASTERS, disk=f"{name}-again")
+    return fleet.owners
+
+
+def reset_without_the_others(hosts):
+    return hosts.tool(MASTERS, "reset", "--without", "m1,m2")
+
+
+@known_bug(148)
+def test_a_fleet_is_reset_under_its_owners_though_no_disk_that_is_left_has_its_id(hosts):
+    owners = lose_all_disks_that_have_the_fleets_id(hosts)
+    wait_until(lambda: all("no master of this fleet" in each.log() for each in owners), "they know")
+    with promise():
+        wait_until(lambda: reset_without_the_others(hosts).returncode == 0, "it is reset", 10)
+
+
+def test_such_a_fleet_is_reset_once_its_owners_are_restarted_as_the_tool_says(hosts):
+    owners = lose_all_disks_that_have_the_fleets_id(hosts)
+    wait_until(lambda: all("no master of this fleet" in each.log() for each in owners), "they know")
+    wait_until(
+        lambda: "restart these owners" in reset_without_the_others(hosts).stderr, "it says so"
+    )
+    for owner in owners:
+        owner.restart()
+
+    def has_a_root_after_the_order():
+        reset_without_the_others(hosts)
+        return any(each["leads_root"] for each in hosts.status(MASTERS).get("masters", []))
+
+    wait_until(has_a_root_after_the_order, "it is reset")
+    hosts.await_health(MASTERS)
