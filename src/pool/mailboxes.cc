@@ -54,10 +54,10 @@ void Mailboxes::deliver(const protocol::WorkerReply& reply) {
   Mailbox& mailbox = at(std::visit([](const auto& any) { return mailbox_of(any.id); }, reply));
   const Bytes encoded = encode(reply);
   POOLKV_CHECK(encoded.size() <= mailbox.reply.size());
-  // Another thread wrote the last reply, and nothing but the worker has ordered that before this.
-  std::ignore = mailbox.state.load();
+  std::unique_lock lock(*delivering_);
   copy_bytes(encoded, mailbox.reply.data());
   mailbox.state = encoded.size();
+  lock.unlock();  // The worker that is woken may take this thread's core.
   wake(mailbox.state);
 }
 

@@ -5,6 +5,8 @@
 // The owner only writes here.
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <optional>
 
 #include "base/clock.h"
@@ -48,6 +50,8 @@ class Mailboxes {
 
   Mapping memory_;
   Duration spin_;
+  // Among the owner's threads. A worker may name one mailbox in several requests at once.
+  std::unique_ptr<std::mutex> delivering_ = std::make_unique<std::mutex>();
 };
 
 }  // namespace poolkv::pool

@@ -6,9 +6,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <barrier>
 #include <map>
+#include <thread>
 
 #include "base/random.h"
+#include "pool/mailboxes.h"
 #include "pool/read_lease.h"
 
 namespace poolkv::pool {
@@ -152,6 +155,31 @@ TEST(Pool, SaysWhenThereIsTooLittleMemory) {
   const auto pool = Pool::create(8192 * kGiB);
   ASSERT_FALSE(pool);
   EXPECT_THAT(pool.error().message, HasSubstr("give a smaller --pool"));
+}
+
+// A worker may name one mailbox in two requests, which two of the owner's threads then answer.
+TEST(Mailboxes, TwoRepliesAtOnceLeaveOneOfThemWhole) {
+  constexpr int kRounds = 2000;
+  auto memory = share_memory("mailboxes", Mailboxes::bytes(1), Writers::kAnyone);
+  Mailboxes mailboxes(std::move(memory->mapping));
+  const std::array texts{std::string(16 * kKiB, 'a'), std::string(16 * kKiB, 'b')};
+  int torn = 0;
+  std::barrier round(2, [&]() noexcept {
+    const auto reply = mailboxes.read(0);
+    torn += reply && std::ranges::count(texts, std::get<protocol::Located>(*reply).owners[0]) == 1
+                ? 0
+                : 1;
+  });
+  const auto answer = [&](const std::string& text) {
+    for (int turn = 0; turn < kRounds; ++turn) {
+      mailboxes.deliver(protocol::Located{.owners = {text}});
+      round.arrive_and_wait();
+    }
+  };
+  std::thread other(answer, texts[0]);
+  answer(texts[1]);
+  other.join();
+  EXPECT_EQ(torn, 0);
 }
 
 }  // namespace
