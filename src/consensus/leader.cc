@@ -366,8 +366,9 @@ void Leader::move_toward_placement(Time now) {
     }
   }
   auto change = next_change(state_.membership(), wanted, context_.options.self, keeping_up);
-  const bool may_give_votes = context_.hears_root || group_ == kRootGroup;
-  if (change && (change->role != Role::kVoter || may_give_votes)) {
+  const bool adds_a_voter = change && change->role == Role::kVoter &&
+                            !has_name_of(state_.membership().voters, change->master);
+  if (change && (!adds_a_voter || context_.hears_root || group_ == kRootGroup)) {
     change->stamp = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }

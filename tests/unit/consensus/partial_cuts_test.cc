@@ -242,5 +242,27 @@ TEST_F(PartialCutTest, ALeaderThatDoesNotHearTheRootGivesNoMasterAVote) {
   expect_the_groups_to_return();
 }
 
+TEST_F(PartialCutTest, SuchALeaderStillPassesAVoteOnToASuccessor) {
+  fleet_.emplace(1, 4, 2, 3);
+  fleet_->place(kRootGroup, {0});
+  fleet_->place(kShard, {1, 2, 3});
+  fleet_->set_writing(false);
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
+  const MasterId predecessor = fleet_->id_of(3);
+  cut_off(3, {1, 2});  // So that the root takes the successor in first.
+  fleet_->crash(3);
+  machine(3).disk = {};
+  fleet_->start(3);
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->id_of(3) != predecessor; }));
+  fleet_->run(5s);
+  cut_off(0, {1, 2});
+  fleet_->run(2s);
+
+  fleet_->heal();
+  cut_off(0, {1, 2});
+  EXPECT_TRUE(fleet_->run_until(
+      [&] { return contains(machine(1).node->voters(kShard), fleet_->id_of(3)); }));
+}
+
 }  // namespace
 }  // namespace poolkv::consensus
