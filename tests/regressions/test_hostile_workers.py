@@ -8,6 +8,10 @@ import random
 import re
 import socket
 import struct
+import subprocess
+import sys
+import textwrap
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -15,7 +19,19 @@ from pathlib import Path
 import pytest
 from raw_worker import MAILBOXES, MOST_KEYS, RawWorker
 
-from harness import MIB, PATIENCE, complaint, metric, put_eventually, read, wait_until
+import poolkv
+from harness import (
+    MIB,
+    PATIENCE,
+    ROOT,
+    complaint,
+    metric,
+    put_eventually,
+    read,
+    running,
+    wait_until,
+)
+from known_bugs import known_bug, promise
 
 
 @pytest.fixture
@@ -115,6 +131,51 @@ def test_a_worker_that_has_left_cannot_keep_the_owners_pages(start_cluster, conn
     worker.socket.close()
 
     wait_until(lambda: os.fstat(worker.mailboxes).st_blocks == 0, "its mailboxes are freed", 20)
+
+
+PUNCH_HOLES = """
+    import ctypes, os, sys, threading, time
+    from raw_worker import RawWorker
+
+    worker, libc, long = RawWorker(sys.argv[1]), ctypes.CDLL(None), ctypes.c_long
+    size, start = long(os.fstat(worker.mailboxes).st_size), long(0)
+    for _ in range(30_000):  # A punch visits every mapping of the file, under the file's lock.
+        libc.mmap(start, size, 1, 1, worker.mailboxes, start)
+    may_begin = threading.Event()
+
+    def punch():
+        may_begin.wait()
+        while True:
+            libc.fallocate(worker.mailboxes, 3, start, size)
+
+    for _ in range(500):
+        threading.Thread(target=punch).start()
+    may_begin.set()
+    time.sleep(0.5)
+    worker.socket.close()
+    print("left")
+"""
+
+
+@known_bug(150, by_a_race=True)
+def test_a_worker_that_punches_holes_in_its_mailboxes_does_not_block_its_owner(start_cluster):
+    cluster = start_cluster(masters=1, owners=2, pool_mib=16)
+    store = cluster.connect(0)
+    put_eventually(store, "key", b"value")
+
+    def is_answered():
+        try:
+            return store.where("key", timeout=1) is not None
+        except poolkv.Retry:
+            return False
+
+    command = [sys.executable, "-u", "-c", textwrap.dedent(PUNCH_HOLES), cluster.owners[0].socket]
+    with running(*command, cwd=ROOT / "tests", stdout=subprocess.PIPE) as hostile:
+        assert hostile.stdout.readline() == "left\n"
+        with promise():
+            for _ in range(20):
+                assert is_answered()
+                time.sleep(0.1)
 
 
 SO_PASSRIGHTS = 83
