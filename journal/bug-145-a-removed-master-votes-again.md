@@ -15,6 +15,6 @@ That master was stopped, as the tool had allowed, and one more failure then stop
 
 **What failed.** At first such a leader added no learner either. After a reset it then dismissed the masters that it had yet to take in, as two tests of resets showed.
 And at first it promoted no successor. A tester cut the root's leader off from two former hosts, which then led their shards without leases for as long as the cut lasted. A name that has a vote has not been removed,
-so its successor may have that vote: `SuchALeaderStillPassesAVoteOnToASuccessor`.
+so its successor may have that vote: `SuchALeaderStillPassesAVoteOnToASuccessor`. [Bug 151](bug-151-former-hosts-cut-off-from-the-root.md) is what remains of that.
 
 **Not chosen.** Keeping the map's version in each shard's log would need no clock, but changes the disk's format and every change of members. As it is, the cut, the whole removal, an election and the catching up would all have to fit into that second, which a starved master or a link that lags stretches.

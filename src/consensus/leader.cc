@@ -358,6 +358,10 @@ void Leader::move_toward_placement(Time now) {
       keeping_up.push_back(master);
     }
   }
+  if (!context_.hears_root && group_ != kRootGroup) {  // Then only successors may get votes.
+    const std::vector<MasterId>& voters = state_.membership().voters;
+    std::erase_if(keeping_up, [&](MasterId master) { return !has_name_of(voters, master); });
+  }
   GroupPlacement wanted = placement->second;
   for (const auto& [master, until] : context_.stranded) {
     if (group_ == kRootGroup && now < until && !contains(wanted.voters, master) &&
@@ -366,9 +370,7 @@ void Leader::move_toward_placement(Time now) {
     }
   }
   auto change = next_change(state_.membership(), wanted, context_.options.self, keeping_up);
-  const bool adds_a_voter = change && change->role == Role::kVoter &&
-                            !has_name_of(state_.membership().voters, change->master);
-  if (change && (!adds_a_voter || context_.hears_root || group_ == kRootGroup)) {
+  if (change) {
     change->stamp = context_.random.next() | 1;
     raft_.propose({.changes_members = true, .data = encode(*change)});
   }

@@ -1,10 +1,11 @@
 """A change of members leaves no group weaker than it seems, or stuck (bugs 13, 14, 116 and 140)."""
 
+import itertools
 import os
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from changing_fleet import ChangingFleet
@@ -220,3 +221,27 @@ def test_a_successor_is_taken_in_though_it_is_cut_off_from_the_roots_leader(host
         fleet.announce("c")
         with promise():
             wait_until(fleet.nodes["c2"].is_ready, "the successor has caught up", patience=15)
+
+
+@known_bug(151, by_a_race=True)
+def test_shards_serve_though_the_roots_leader_is_cut_off_from_two_former_hosts(hosts):
+    fleet = ChangingFleet(hosts, shards=48)
+    former = [fleet.listed["b"], fleet.listed["c"]]
+    for disk in ("x", "b2", "c2"):
+        fleet.start_on_new_host(disk)
+
+    def cuts(names):
+        pairs = itertools.product(map(fleet.listed.get, names), former)
+        return dropping(*itertools.chain.from_iterable(itertools.starmap(between, pairs)))
+
+    with ExitStack() as stack:
+        stack.callback(fleet.kill, "b", "c")  # They may have retired by then.
+        with cuts("xbc"):  # So that the root moves before the shards.
+            for name in "xbc":
+                fleet.announce(name)
+            time.sleep(0.6)
+            stack.enter_context(cuts("a"))
+        time.sleep(8)
+        keys = [str(number) for number in range(200)]
+        with promise():
+            assert not any(fleet.writer.put_many(keys, [b"value"] * len(keys), timeout=5))

@@ -243,13 +243,16 @@ TEST_F(PartialCutTest, ALeaderThatDoesNotHearTheRootGivesNoMasterAVote) {
 }
 
 TEST_F(PartialCutTest, SuchALeaderStillPassesAVoteOnToASuccessor) {
-  fleet_.emplace(1, 4, 2, 3);
+  fleet_.emplace(1, 6, 2, 3);
   fleet_->place(kRootGroup, {0});
   fleet_->place(kShard, {1, 2, 3});
   fleet_->set_writing(false);
   ASSERT_TRUE(fleet_->run_until([&] { return fleet_->is_settled(); }));
   const MasterId predecessor = fleet_->id_of(3);
-  cut_off(3, {1, 2});  // So that the root takes the successor in first.
+  for (const int newcomer : {3, 4, 5}) {
+    cut_off(newcomer, {1, 2});  // So that the root takes the successor in first.
+  }
+  fleet_->place(kShard, {1, 2, 4, 5, 3});  // It must not wait behind the other two.
   fleet_->crash(3);
   machine(3).disk = {};
   fleet_->start(3);
@@ -258,6 +261,10 @@ TEST_F(PartialCutTest, SuchALeaderStillPassesAVoteOnToASuccessor) {
   cut_off(0, {1, 2});
   fleet_->run(2s);
 
+  fleet_->heal();
+  cut_off(0, {1, 2});
+  cut_off(3, {1, 2});
+  fleet_->run(3s);
   fleet_->heal();
   cut_off(0, {1, 2});
   EXPECT_TRUE(fleet_->run_until(
