@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import PATIENCE, put_eventually, wait_until
+from harness import PATIENCE, complaint, put_eventually, wait_until
 from hosts import master_address, masters_at
 from known_bugs import known_bug, promise, throughout
 from network import between, dropping
@@ -152,3 +152,13 @@ def test_a_fleet_that_has_shrunk_still_answers_to_its_former_addresses(hosts):
         master.kill()
 
     assert names(hosts, MASTERS) == {"m0"}
+
+
+@pytest.mark.parametrize(
+    ("name", "address"),
+    [("two words", "host:7100"), ("m" * 65, "host:7100"), ("m3", "h" * 1000 + ":7100")],
+    ids=["a name with a space", "a long name", "a long address"],
+)
+def test_no_master_is_added_that_could_never_run(cluster, name, address):
+    assert "must be" in complaint("poolkv", "add-master", name, address, "--dir", cluster.dir)
+    assert len(cluster.status()["masters"]) == 3
