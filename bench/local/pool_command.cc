@@ -14,7 +14,7 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr Duration kPatience = 300s;
+constexpr Duration kPoolTimeout = 300s;
 constexpr Duration kIdleTime = 5s;
 constexpr double kShareFilled = 0.9;
 
@@ -83,7 +83,7 @@ class Crew {
   Result<> perform(Step step, uint32_t worker) {
     Result<> result;
     if (step == Step::kAttach) {
-      Result<Client> client = Client::connect(socket_, kPatience);
+      Result<Client> client = Client::connect(socket_, kPoolTimeout);
       if (!client) {
         return client.error();
       }
@@ -104,11 +104,11 @@ class Crew {
 
   Result<> put(uint64_t block) {
     fill_payload(buffer_, first_stamp_ + block);
-    return client_->put(std::to_string(block), buffer_, {}, kPatience);
+    return client_->put(std::to_string(block), buffer_, {}, kPoolTimeout);
   }
 
   Result<> touch(uint64_t block, bool verify) {
-    const auto view = client_->get(std::to_string(block), kPatience);
+    const auto view = client_->get(std::to_string(block), kPoolTimeout);
     if (!view || !*view) {
       return view ? Result<>() : view.error();  // It may have been evicted.
     }

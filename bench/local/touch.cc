@@ -6,7 +6,7 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr Duration kPatience = 30s;
+constexpr Duration kTouchTimeout = 30s;
 
 template <class Work>
 void time(Histogram& times, Work work) {
@@ -31,7 +31,7 @@ Result<Report> measure_first_touch(const std::string& socket, uint64_t blocks) {
   uint64_t wrong_answers = 0;
   for (uint64_t block = 0; block < blocks; ++block) {
     // A new client has new mappings, in which nothing has been touched.
-    Result<Client> client = Client::connect(socket, kPatience);
+    Result<Client> client = Client::connect(socket, kTouchTimeout);
     if (!client) {
       return client.error();
     }
@@ -41,13 +41,13 @@ Result<Report> measure_first_touch(const std::string& socket, uint64_t blocks) {
     for (Histogram* times : {&first_write, &second_write}) {
       slot.reset();
       time(*times, [&] {
-        if (slot.emplace(client->reserve(key, kMiB, kPatience))) {
+        if (slot.emplace(client->reserve(key, kMiB, kTouchTimeout))) {
           fill_payload((*slot)->buffer(), stamp);
         }
       });
     }
-    const Result<> put = *slot ? (*slot)->commit({.pin = true}, kPatience) : slot->error();
-    const auto view = put ? client->get(key, kPatience) : put.error();
+    const Result<> put = *slot ? (*slot)->commit({.pin = true}, kTouchTimeout) : slot->error();
+    const auto view = put ? client->get(key, kTouchTimeout) : put.error();
     if (!view) {
       return view.error();
     }
@@ -55,7 +55,7 @@ Result<Report> measure_first_touch(const std::string& socket, uint64_t blocks) {
     time(first_read, [&] { touch_pages(bytes); });
     time(second_read, [&] { touch_pages(bytes); });
     wrong_answers += bytes.size() == kMiB && is_payload(bytes, stamp) ? 0 : 1;
-    if (const Result<> deleted = client->delete_(key, kPatience); !deleted) {
+    if (const Result<> deleted = client->delete_(key, kTouchTimeout); !deleted) {
       return deleted.error();
     }
   }

@@ -11,7 +11,7 @@ constexpr uint64_t kBlockBytes = kMiB;
 constexpr size_t kFreshPrefixesInSample = 3;
 constexpr size_t kSamplesInStock = 8;  // More bytes than the caches hold.
 
-struct Timings {
+struct OverlapTimings {
   Histogram fetch;
   Histogram copy;
   Histogram both;
@@ -29,7 +29,8 @@ Result<> record(const Result<Duration>& wait, Histogram& histogram) {
 }
 
 // The copy alone is the same call on blocks that are local.
-Result<> take_sample(Testbed& testbed, Blocks blocks, MutableByteSpan room, Timings& timings) {
+Result<> take_sample(Testbed& testbed, Blocks blocks, MutableByteSpan room,
+                     OverlapTimings& timings) {
   const auto prefix = [&](size_t which) { return blocks.subspan(which * kBlocks, kBlocks); };
   Result<> taken = record(testbed.restore_unseen(prefix(0)), timings.fetch);
   taken = taken ? record(testbed.restore_into(prefix(1), room), timings.both) : taken;
@@ -45,7 +46,8 @@ Result<> take_sample(Testbed& testbed, Blocks blocks, MutableByteSpan room, Timi
   return record(streamed->last, timings.last_of_stream);
 }
 
-Result<> take_samples(Testbed& testbed, size_t samples, MutableByteSpan room, Timings& timings) {
+Result<> take_samples(Testbed& testbed, size_t samples, MutableByteSpan room,
+                      OverlapTimings& timings) {
   constexpr size_t kBlocksInSample = kFreshPrefixesInSample * kBlocks;
   while (timings.both.count() < samples) {
     const size_t count = std::min(samples - timings.both.count(), kSamplesInStock);
@@ -67,8 +69,8 @@ Result<> take_samples(Testbed& testbed, size_t samples, MutableByteSpan room, Ti
 
 Result<> measure_overlap(Testbed& testbed, uint32_t samples, Report& report) {
   Bytes room(kBlocks * kBlockBytes);
-  const auto untimed = std::make_unique<Timings>();
-  const auto timings = std::make_unique<Timings>();
+  const auto untimed = std::make_unique<OverlapTimings>();
+  const auto timings = std::make_unique<OverlapTimings>();
   Result<> taken = take_samples(testbed, kSamplesInStock, room, *untimed);
   taken = taken ? take_samples(testbed, std::max(samples / 10, 1U), room, *timings) : taken;
   if (!taken) {

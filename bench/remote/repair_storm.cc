@@ -5,7 +5,7 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr uint64_t kBlockBytes = 4 * kMiB;
+constexpr uint64_t kRepairedBytes = 4 * kMiB;
 constexpr size_t kBlocksInBatch = 16;  // One of each batch is watched.
 constexpr size_t kBatches = 20;
 constexpr Duration kPatience = 30s;
@@ -15,7 +15,7 @@ constexpr Duration kPatience = 30s;
 Result<> RepairStorm::begin() {
   const size_t host = testbed_.cluster().owners.size() - 1;
   while (watched_.size() < kBatches) {
-    const auto batch = testbed_.save(host, kBlocksInBatch, kBlockBytes, {});
+    const auto batch = testbed_.save(host, kBlocksInBatch, kRepairedBytes, {});
     if (!batch) {
       return batch.error();
     }
@@ -51,7 +51,7 @@ bool RepairStorm::goes_on() {
 uint64_t RepairStorm::end() {
   forget_repaired();
   testbed_.remove(std::exchange(blocks_, {}));
-  return (watched_at_start_ - std::exchange(watched_, {}).size()) * kBlocksInBatch * kBlockBytes;
+  return (watched_at_start_ - std::exchange(watched_, {}).size()) * kBlocksInBatch * kRepairedBytes;
 }
 
 size_t RepairStorm::forget_repaired() {

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kTick = 100ms;
 constexpr Duration kFillPeriod = 500ms;
-constexpr Duration kLongestConnect = 120s;
+constexpr Duration kLongestCrewStart = 120s;
 constexpr Duration kLongestOverrun = 60s;  // Far beyond every timeout: something hangs.
 
 struct FillSum {
@@ -32,7 +32,7 @@ class Director {
         recording_{stage_.outcomes} {}
 
   Result<Recording> run(const std::string& title) {
-    if (const Result<> ready = wait_for(Stage::Phase::kReady, kLongestConnect); !ready) {
+    if (const Result<> ready = wait_for(Stage::Phase::kReady, kLongestCrewStart); !ready) {
       return ready.error();
     }
     stage_.start() = recording_.start = Clock::now() + 2 * kTick;

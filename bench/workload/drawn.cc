@@ -58,7 +58,7 @@ struct Shape {
   bool has_partial_blocks;  // The next turn replaces a turn's last block.
 };
 
-struct Conversation {
+struct DrawnConversation {
   uint32_t host = 0;
   uint32_t block_size = 0;
   double chance_of_ending = 0;
@@ -71,7 +71,7 @@ class DrawnAuthor {
  public:
   explicit DrawnAuthor(const Recipe& recipe)
       : recipe_(recipe), random_(recipe.seed), shape_(random_), prompts_(shape_.prompts) {
-    for (Conversation& prompt : prompts_) {
+    for (DrawnConversation& prompt : prompts_) {
       prompt.block_size = draw_block_size(random_);
       grow(prompt, shape_.prompt_blocks, longest_chain() / 4);
     }
@@ -92,9 +92,9 @@ class DrawnAuthor {
     return recipe_.capacity / recipe_.layout.hosts / kChainsPerHost;
   }
 
-  Conversation open() {
+  DrawnConversation open() {
     const auto rank = static_cast<size_t>(log_uniform(1, 1.0 + prompts_.size(), random_)) - 1;
-    Conversation conversation = prompts_[rank];
+    DrawnConversation conversation = prompts_[rank];
     conversation.host = random_.below(recipe_.layout.hosts);
     conversation.chance_of_ending = log_normal(shape_.turns_spread, random_) / shape_.turns;
     conversation.pace = log_normal(shape_.pace_spread, random_);
@@ -102,8 +102,8 @@ class DrawnAuthor {
     return conversation;
   }
 
-  Conversation resume() {
-    Conversation conversation = std::move(paused_.extract(paused_.begin()).mapped());
+  DrawnConversation resume() {
+    DrawnConversation conversation = std::move(paused_.extract(paused_.begin()).mapped());
     if (happens(shape_.chance_of_moving, random_)) {
       conversation.host = random_.below(recipe_.layout.hosts);
     }
@@ -116,7 +116,7 @@ class DrawnAuthor {
     return conversation;
   }
 
-  void take_turn(Conversation conversation) {
+  void take_turn(DrawnConversation conversation) {
     trace_.requests.push_back(
         {.host = conversation.host,
          .worker = static_cast<uint32_t>(random_.below(recipe_.layout.workers)),
@@ -129,7 +129,7 @@ class DrawnAuthor {
       conversation.blocks.pop_back();
     }
     if (happens(shape_.chance_of_fork, random_)) {
-      Conversation branch = conversation;
+      DrawnConversation branch = conversation;
       cut(branch);
       // Often enough that the branches die out.
       branch.chance_of_ending = std::max(branch.chance_of_ending, 2 * shape_.chance_of_fork);
@@ -138,7 +138,7 @@ class DrawnAuthor {
     pause(std::move(conversation));
   }
 
-  void pause(Conversation conversation) {
+  void pause(DrawnConversation conversation) {
     if (happens(conversation.chance_of_ending, random_)) {
       return;
     }
@@ -150,13 +150,13 @@ class DrawnAuthor {
                     std::move(conversation));
   }
 
-  void cut(Conversation& conversation) {
+  void cut(DrawnConversation& conversation) {
     const double kept = 1 - std::pow(random_.fraction(), 2);
     conversation.blocks.resize(static_cast<size_t>(kept * conversation.blocks.size()));
   }
 
   // Adds at least one block. False if that takes the chain to `most_bytes`.
-  bool grow(Conversation& conversation, double median_blocks, uint64_t most_bytes) {
+  bool grow(DrawnConversation& conversation, double median_blocks, uint64_t most_bytes) {
     uint64_t bytes = bytes_of(conversation.blocks);
     double count = median_blocks * log_normal(shape_.length_spread, random_);
     do {
@@ -166,7 +166,7 @@ class DrawnAuthor {
     return bytes < most_bytes;
   }
 
-  uint32_t draw_size(const Conversation& conversation) {
+  uint32_t draw_size(const DrawnConversation& conversation) {
     switch (shape_.sizes) {
       case Sizes::kSmallest:
         return kSmallestBlock;
@@ -204,8 +204,8 @@ class DrawnAuthor {
   const Recipe& recipe_;
   Random random_;
   const Shape shape_;
-  std::vector<Conversation> prompts_;
-  std::multimap<double, Conversation> paused_;
+  std::vector<DrawnConversation> prompts_;
+  std::multimap<double, DrawnConversation> paused_;
   Trace trace_;
   KeyNumber prompt_keys_ = 0;
   double turnovers_ = 0;

@@ -22,7 +22,7 @@ constexpr double kConversations = 600;
 constexpr double kChanceOfNewConversation = 0.25;
 constexpr uint32_t kConversationSizes[] = {256 * kKiB, 288 * kKiB, 352 * kKiB};
 constexpr size_t kTurnBlocks = 8;
-constexpr size_t kMostConversationBlocks = 64;
+constexpr size_t kMostFloodBlocks = 64;
 
 class FloodAuthor {
  public:
@@ -56,7 +56,7 @@ class FloodAuthor {
       }
       std::vector<Block>& blocks = live[is_new ? 0 : random_.below(live.size())];
       const uint32_t size = is_new ? kConversationSizes[random_.below(3)] : blocks.front().size;
-      grow(blocks, std::min(kTurnBlocks, kMostConversationBlocks - blocks.size()), size);
+      grow(blocks, std::min(kTurnBlocks, kMostFloodBlocks - blocks.size()), size);
       add(now, recipe_.layout.hosts, Op::kRestore, blocks);
     }
   }

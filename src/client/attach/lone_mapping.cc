@@ -133,7 +133,7 @@ Addresses& addresses() {
 }
 
 // A child begins anew, since its inherited pointers must go on faulting, and the lock may be held.
-[[gnu::constructor]] void watch_forks() {
+[[gnu::constructor]] void watch_forks_for_mappings() {
   pthread_atfork(nullptr, nullptr, [] { of_this_process = nullptr; });
 }
 

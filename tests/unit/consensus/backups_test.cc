@@ -7,8 +7,6 @@
 namespace poolkv::consensus {
 namespace {
 
-constexpr GroupId kShard{1};
-
 // The root is on masters 0, 4 and 5, and the backups are always of 1, 2 or 3.
 class BackupsTest : public testing::Test {
  protected:

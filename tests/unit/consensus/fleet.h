@@ -12,6 +12,8 @@
 
 namespace poolkv::consensus {
 
+constexpr GroupId kShard{1};
+
 class Fleet {
  public:
   struct Machine {

@@ -9,8 +9,6 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr GroupId kShard{1};
-
 // The shard starts on masters 1, 2 and 3, and 1 leads it.
 class MembersTest : public testing::Test {
  protected:

@@ -6,8 +6,6 @@
 namespace poolkv::consensus {
 namespace {
 
-constexpr GroupId kShard{1};
-
 // Three masters unless a test says otherwise. The shard is led by master 1.
 class NodeTest : public testing::Test {
  protected:

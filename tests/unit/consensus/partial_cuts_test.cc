@@ -13,8 +13,6 @@ using testing::AllOf;
 using testing::Ge;
 using testing::Le;
 
-constexpr GroupId kShard{1};
-
 // Every master votes in both groups. Master 0 leads the root, and stands in for master 1,
 // which leads the shard.
 class PartialCutTest : public testing::Test {

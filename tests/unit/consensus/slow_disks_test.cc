@@ -8,8 +8,6 @@
 namespace poolkv::consensus {
 namespace {
 
-constexpr GroupId kShard{1};
-
 class SlowDisksTest : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {

@@ -8,12 +8,12 @@
 namespace poolkv {
 namespace {
 
-constexpr GroupId kShard{1};
+constexpr GroupId kOnlyShard{1};
 
 class ThreadsTest : public testing::Test {
  protected:
   Rig rig_;
-  master::Shard& shard_ = static_cast<master::Shard&>(rig_.machine(kShard));
+  master::Shard& shard_ = static_cast<master::Shard&>(rig_.machine(kOnlyShard));
 };
 
 TEST_F(ThreadsTest, AFenceOutlastsARenewalThatWasGrantedAfterItsThreadReadTheClock) {

@@ -4,7 +4,7 @@ namespace poolkv::master {
 
 namespace {
 
-constexpr int kPagesPerStep = 64;
+constexpr int kPagesCountedPerStep = 64;
 
 }  // namespace
 
@@ -17,7 +17,7 @@ void Shortfall::step() {
   }
   whole_under_.reset();
   const RecordTable& records = state_.records();
-  for (int page = 0; page < kPagesPerStep && next_page_ < records.page_count(); ++page) {
+  for (int page = 0; page < kPagesCountedPerStep && next_page_ < records.page_count(); ++page) {
     for (const protocol::Record& record : records.page(next_page_++)) {
       in_this_lap_ += roster.is_degraded(record.holders) ? 1 : 0;
     }

@@ -7,7 +7,7 @@ namespace poolkv::master {
 
 namespace {
 
-constexpr size_t kChunkBytes = 192 * kKiB;
+constexpr size_t kShardChunkBytes = 192 * kKiB;
 
 struct Summary {
   Roster roster;
@@ -33,7 +33,7 @@ using Piece = std::variant<Summary, SavedAccount, Tombstone, SavedPage>;
 
 ShardSnapshot::ShardSnapshot(ShardState& state) : chunks_(1), pages_(state.records_.freeze()) {
   const auto add = [&](const Piece& piece) {
-    if (chunks_.back().size() >= kChunkBytes) {
+    if (chunks_.back().size() >= kShardChunkBytes) {
       chunks_.emplace_back();
     }
     encode(piece, chunks_.back());
@@ -55,7 +55,7 @@ bool ShardSnapshot::next(Bytes& chunk) {
     return true;
   }
   chunk.clear();
-  while (next_page_ < pages_.size() && chunk.size() < kChunkBytes) {
+  while (next_page_ < pages_.size() && chunk.size() < kShardChunkBytes) {
     // Let go of each page once it is written: the table may have replaced it with a copy.
     const auto page = std::move(pages_[next_page_++]);
     const std::span<const protocol::Record> records = page->records();

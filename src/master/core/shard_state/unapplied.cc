@@ -6,7 +6,7 @@
 namespace poolkv::master {
 namespace {
 
-char tag_of(const Digest& key) {
+char short_tag_of(const Digest& key) {
   return static_cast<char>(key.low);
 }
 
@@ -16,7 +16,7 @@ void Unapplied::append(LogIndex index, ByteSpan entry) {
   const auto note = [&](const ShardCommand& command) {
     if (const Digest* key = key_of(command)) {
       changes_.push_back({index, *key});
-      tags_.push_back(tag_of(*key));
+      tags_.push_back(short_tag_of(*key));
     } else if (const auto* roster = std::get_if<Roster>(&command)) {
       roster_ = newest_roster(*roster);
     }
@@ -40,9 +40,9 @@ void Unapplied::drop_through(LogIndex index) {
 }
 
 bool Unapplied::names(const Digest& key) const {
-  size_t at = tags_.find(tag_of(key));
+  size_t at = tags_.find(short_tag_of(key));
   while (at != std::string::npos && changes_[at].key != key) {
-    at = tags_.find(tag_of(key), at + 1);
+    at = tags_.find(short_tag_of(key), at + 1);
   }
   return at != std::string::npos;
 }

@@ -10,19 +10,19 @@ constexpr size_t kNeighbours = 2;
 constexpr size_t kMostWatched = 8;
 constexpr Duration kProbeInterval = 1s;
 // Notes may be lost, so it takes several unanswered probes to report a peer.
-constexpr Duration kAnswerGoodFor = 3 * kProbeInterval;
+constexpr Duration kProbeGoodFor = 3 * kProbeInterval;
 
 }  // namespace
 
 void Prober::on_answer(Incarnation peer) {
   if (const auto watch = watches_.find(peer); watch != watches_.end()) {
-    watch->second = {context_.now + kAnswerGoodFor, context_.now + kProbeInterval};
+    watch->second = {context_.now + kProbeGoodFor, context_.now + kProbeInterval};
   }
 }
 
 void Prober::on_unreachable(Incarnation peer) {
   if (watches_.size() < kMostWatched) {
-    watches_.try_emplace(peer, Watch{context_.now + kAnswerGoodFor, context_.now, true});
+    watches_.try_emplace(peer, Watch{context_.now + kProbeGoodFor, context_.now, true});
   }
 }
 
