@@ -129,23 +129,9 @@ void Masters::wipe(size_t index) {
 void Masters::give(size_t index, ByteSpan order) {
   const LinkId link{random_.next()};
   master::Frontend& frontend = processes_[index]->core.frontend(0);
-  // No reset is obeyed without an owner. This one hears no other master, and so stops none.
-  const LinkId witness{random_.next()};
-  const protocol::CheckIn check_in{.heard = {processes_[index]->id}};
-  frontend.on_link_up(witness, protocol::Party::kOwner, "owner");
-  POOLKV_CHECK(frontend.on_batch(witness, encode<protocol::ToMaster>(check_in), now_));
   frontend.on_link_up(link, protocol::Party::kOperator, "operator");
   (void)frontend.on_batch(link, order, now_);
   frontend.on_link_down(link);
-  frontend.on_link_down(witness);
-}
-
-admin::Survey Masters::survey() const {
-  admin::Survey all;
-  for (const auto& process : processes_) {
-    all.answers.push_back(process->core.status(now_));
-  }
-  return all;
 }
 
 }  // namespace poolkv::fuzz

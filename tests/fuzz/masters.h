@@ -3,7 +3,7 @@
 #include <deque>
 #include <functional>
 
-#include "admin/status.h"
+#include "protocol/control.h"
 #include "unit/consensus/memory_disk.h"
 
 namespace poolkv::fuzz {
@@ -22,7 +22,6 @@ class Masters {
   void restart(size_t index);
   void wipe(size_t index);
   void give(size_t index, ByteSpan order);  // With an operator's certificate.
-  admin::Survey survey() const;
 
  private:
   class Process;

@@ -16,7 +16,7 @@ if(POOLKV_SABOTAGE)
                     lend-to-laggards fetch-bulletins store-with-lease ready-when-whole keep-last-copies await-fence
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
-                    retire-for-good reset-as-seen ask-owners ask-holders verify-bytes keep-pinned evict-to-replace
+                    retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
                     abstain-unapplied abstain-unsettled apply-first quorum-majority)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage

@@ -7,8 +7,8 @@ namespace poolkv::sim {
 
 namespace {
 
-// No history has it, but one that has been reset.
-constexpr Stamp kOutOfReach{LogIndex{protocol::first_number_of(protocol::Generation{1}) - 1}, 1};
+// No history has it.
+constexpr Stamp kOutOfReach{LogIndex{UINT32_MAX}, 1};
 
 }  // namespace
 
@@ -40,7 +40,7 @@ const World& Simulation::run_with_backups() {
   }
   const bool puts_back = !grows && world_.chance(0.5);
   if (is_root_idle && !puts_back) {
-    true_stamps.erase(kRootGroup);  // It will not be reset, so what it commits will stand.
+    true_stamps.erase(kRootGroup);  // It lacks nothing, so what it commits is true.
   }
   set_traffic(true);
   world_.run_for(world_.between(0ms, 100ms));
@@ -52,7 +52,8 @@ const World& Simulation::run_with_backups() {
     world_.log("the good disks are put back");
     put_in(good, {});
   } else if (!grows) {
-    await([this] { return operator_.reset() ? "" : "the tool refuses to reset"; });
+    await([this] { return operator_.sees_lost_groups() ? "" : "the status tells of no loss"; });
+    operator_.format();
   }
   world_.run_for(1s);
   set_traffic(false);

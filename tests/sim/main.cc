@@ -56,9 +56,9 @@ class Campaign {
     }
     std::printf("%" PRIu64 " seeds, %" PRIu64 " failed: %" PRIu64 " faults, %" PRIu64
                 " operations, %" PRIu64 " views, %" PRIu64 " puts, %" PRIu64 " evictions, %" PRIu64
-                " repairs, %" PRIu64 " disowns, %" PRIu64 " resets, %" PRIu64 " events\n",
+                " repairs, %" PRIu64 " disowns, %" PRIu64 " foundings, %" PRIu64 " events\n",
                 finished_, failures_.load(), total_.faults, total_.operations, total_.hits,
-                total_.puts, total_.evictions, total_.repairs, total_.disowns, total_.resets,
+                total_.puts, total_.evictions, total_.repairs, total_.disowns, total_.foundings,
                 total_.events);
     std::printf("%" PRIu64 " quorum reads: %" PRIu64 " while a master was replaced, %" PRIu64
                 " while one rejoined\n",

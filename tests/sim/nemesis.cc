@@ -63,8 +63,8 @@ void Nemesis::strike() {
       &Nemesis::boot_replaced_host,
       &Nemesis::order_about_owner,
       &Nemesis::recover_without_one,
-      &Nemesis::reset_too_late,
-      &Nemesis::reset_one_that_is_cut_off,
+      &Nemesis::kill_all_but_one,
+      &Nemesis::cut_one_from_the_masters,
       &Nemesis::lose_most_disks,
       &Nemesis::strand_masters,
       &Nemesis::strand_masters,
@@ -473,57 +473,28 @@ void Nemesis::recover_without_one() {
   undo_later("recover without " + late.name(), [this, &late] { start_if_in_service(late); });
 }
 
-// The operator gives all masters but one up. They come back while the tool is held up.
-void Nemesis::reset_too_late() {
-  const MasterProcess* survivor = &any_master();
-  std::vector<std::string> without;
+void Nemesis::kill_all_but_one() {
+  const MasterProcess& survivor = any_master();
   for (MasterProcess* master : cluster_.masters) {
-    if (master != survivor) {
+    if (master != &survivor) {
       master->kill();
-      if (!operator_.is_spare(*master)) {
-        without.push_back(master->name());
-      }
     }
   }
-  const auto restart = [this] {
+  world_.log("fault: all masters are down but " + survivor.name());
+  const Action restart = undos_[++world_.tally.faults] = [this] {
     std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { start_if_dead(*master); });
   };
-  world_.log("fault: all masters are down but " + survivor->name());
-  undos_[++world_.tally.faults] = restart;
-  go_on_after(2500ms, [=, this] {
-    const std::optional<protocol::Reset> order = operator_.plan_reset(without);
-    restart();
-    go_on_after(2s, [=, this] {
-      if (order && are_masters_whole()) {
-        world_.log("fault: the order to reset arrives");
-        operator_.tell_every_master(*order);
-      }
-    });
-  });
+  go_on_after(2500ms, restart);
 }
 
-// The order is a forger's, or that of a tool which asks no owner. The oracle is not told of it,
-// since nothing may come of it.
-void Nemesis::reset_one_that_is_cut_off() {
-  MasterProcess* loner = &any_master();
-  for (const MasterProcess* other : cluster_.master_hosts()) {
-    if (other != loner) {
-      cluster_.network.cut(*loner, *other);
-      cluster_.network.cut(*other, *loner);
-    }
-  }
+void Nemesis::cut_one_from_the_masters() {
+  const MasterProcess& loner = any_master();
+  strand(loner);
   if (world_.chance(0.3)) {
-    cut_off_from_owners(*loner);
+    cut_off_from_owners(loner);
   }
-  world_.log("fault: cut off " + loner->name() + " from the masters");
   const Action heal = undos_[++world_.tally.faults] = [this] { cluster_.network.heal(); };
-  go_on_after(3s, [=, this] {
-    // Without the inquest, this order would hide whether the late ones are caught.
-    if (!in_disaster_ && spoiled_.empty() && enforced(Safeguard::kResetAsSeen)) {
-      operator_.reset_against_the_owners(*loner);
-    }
-    go_on_after(4s, heal);
-  });
+  go_on_after(7s, heal);
 }
 
 void Nemesis::lose_most_disks() {
@@ -531,7 +502,7 @@ void Nemesis::lose_most_disks() {
     return;
   }
   in_disaster_ = true;
-  // One master stays to tell the settings. It may have missed the last writes.
+  // One master stays to tell of the loss. It may have missed the last writes.
   MasterProcess* survivor = &any_master();
   while (operator_.is_spare(*survivor)) {
     survivor = &any_master();
@@ -569,17 +540,9 @@ void Nemesis::lose_most_disks() {
   });
 }
 
-// The disks turn up after the tool has looked, and its order comes late, or reaches only some.
+// The disks turn up before the operator has acted, and nothing may be lost.
 void Nemesis::put_disks_back(const Disks& disks) {
-  const std::optional<protocol::Reset> order = operator_.plan_reset();
-  if (!order) {
-    see_disaster_through();
-    return;
-  }
-  if (world_.chance(0.5)) {
-    any_master().give(*order);
-  }
-  world_.after(world_.between(1ms, 100ms), [this, disks] {
+  if (operator_.sees_lost_groups()) {
     world_.log("fault: the disks are put back");
     for (const auto& [master, disk] : disks) {
       master->kill();
@@ -587,12 +550,8 @@ void Nemesis::put_disks_back(const Disks& disks) {
       master->disk().set_full(false);
       start_if_in_service(*master);
     }
-  });
-  world_.after(world_.between(100ms, 4s), [this, order] {
-    world_.log("fault: the order to reset arrives");
-    operator_.tell_every_master(*order);
-    world_.after(2s, [this] { see_disaster_through(); });
-  });
+  }
+  world_.after(world_.between(2s, 6s), [this] { see_disaster_through(); });
 }
 
 // Its writes are applied, and it does not hear of that.
@@ -608,7 +567,11 @@ void Nemesis::deafen_owner() {
 }
 
 void Nemesis::see_disaster_through() {
-  in_disaster_ = operator_.reset() || !are_masters_whole();
+  if (operator_.sees_lost_groups()) {
+    operator_.format();
+    backups_.clear();  // A real master would refuse those of another founding.
+  }
+  in_disaster_ = !are_masters_whole();
   if (in_disaster_) {
     world_.after(world_.between(100ms, 2s), [this] { see_disaster_through(); });
   }

@@ -16,7 +16,7 @@ class Nemesis {
   void start(Duration mean_gap);
   // Undoes all that is still wrong, and causes no more.
   void stop();
-  // That outlasts `stop`, until the operator has reset what was lost.
+  // That outlasts `stop`, until the operator has formatted the masters anew.
   bool is_in_disaster() const { return in_disaster_; }
 
   // One way or both. The masters still hear each other.
@@ -56,8 +56,8 @@ class Nemesis {
   void give_name_back(MasterProcess& old, MasterProcess& successor);
   void order_about_owner();
   void recover_without_one();
-  void reset_too_late();
-  void reset_one_that_is_cut_off();
+  void kill_all_but_one();
+  void cut_one_from_the_masters();
   void lose_most_disks();
   void deafen_owner();
   void put_disks_back(const Disks& disks);

@@ -1,6 +1,8 @@
 #include "sim/operator.h"
 
 #include "admin/recovery.h"
+#include "consensus/recovery/format.h"
+#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::sim {
 
@@ -92,64 +94,37 @@ bool Operator::is_gone_for_good(MasterId disk) const {
          answers_the_tool(&master_named(name_of(disk)));
 }
 
-bool Operator::reset() {
-  const std::optional<protocol::Reset> order = plan_reset();
-  if (order) {
-    tell_every_master(*order);
-  }
-  return order.has_value();
+bool Operator::sees_lost_groups() const {
+  const admin::Survey all = survey();
+  return !all.answers.empty() && !admin::diagnose(all).lost.empty();
 }
 
-std::optional<protocol::Reset> Operator::plan_reset(std::vector<std::string> without) {
-  const admin::Survey all = survey();
-  if (all.answers.empty()) {
-    return std::nullopt;
+void Operator::format() {
+  world_.log("the masters are formatted");
+  for (MasterProcess* host : cluster_.master_hosts()) {
+    host->kill();
+    host->disk() = {};
+    host->set_astray_until({});
   }
-  // The successor of a retired disk that is in service has been wiped, or swapped out.
-  for (const MasterProcess* master : cluster_.masters) {
-    if (master->is_retired() && !is_spare(*master)) {
-      without.push_back(master->name());
+  cluster_.oracle.on_founding();
+  std::vector<MasterInfo> founders;
+  for (MasterProcess* master : cluster_.masters) {
+    if (const std::string& name = master->name(); !is_spare(*master)) {
+      founders.push_back({founder_id(name), name, name});
+      master->disk().make_founder(name);
     }
   }
-  add_whom_the_tool_asks_after(all, without);
-  const auto order = admin::plan_reset(all, without, generation_by_the_clock());
-  if (!order) {
-    return std::nullopt;
+  for (const auto& group : master::bootstrap_groups(cluster_.settings, founders)) {
+    for (const MasterId voter : group.placement.voters) {
+      consensus::bootstrap_group(master_named(name_of(voter)).disk(), group.group, group.placement,
+                                 group.first_entry);
+    }
   }
-  world_.log("reset: " + std::to_string(order->groups.size()) + " groups, from " +
-             std::to_string(raw(order->groups.front().id)));
-  cluster_.oracle.on_reset(*order);
-  return *order;
-}
-
-void Operator::reset_against_the_owners(MasterProcess& master) {
-  if (!answers_the_tool(&master)) {
-    return;
+  for (MasterProcess* master : cluster_.masters) {
+    master->disk().sync();
+    master->disk().crash(world_.random);
+    master->start();
   }
-  const protocol::MasterStatus status = master.status();
-  const auto is_heard = [&](MasterId disk) {
-    return std::ranges::count(status.witnesses.heard, disk, &protocol::Witnesses::Heard::disk) > 0;
-  };
-  const auto has_all_heard = [&](const protocol::ReplicaStatus& replica) {
-    return std::ranges::all_of(replica.voters, is_heard) &&
-           std::ranges::all_of(replica.next_voters, is_heard);
-  };
-  // While a master is down, the owners' word may change before the order arrives.
-  if (!std::ranges::all_of(cluster_.masters, &MasterProcess::is_running) ||
-      (!status.witnesses.owners.empty() && !std::ranges::all_of(status.groups, has_all_heard))) {
-    return;
-  }
-  std::vector<std::string> others;
-  std::ranges::transform(status.masters, std::back_inserter(others), &MasterInfo::name);
-  std::erase(others, master.name());
-  if (const auto order = admin::plan_reset({{status}}, others, generation_by_the_clock())) {
-    world_.log("fault: " + master.name() + " is told to reset by itself");
-    master.give(*order);
-  }
-}
-
-protocol::Generation Operator::generation_by_the_clock() const {
-  return protocol::Generation{static_cast<uint64_t>(world_.now() / 1ms)};
 }
 
 void Operator::follow_advice() {

@@ -20,21 +20,19 @@ class Operator {
   void replace(const MasterProcess& master);
   // Once, to whichever master leads the root now, if one does.
   void order(protocol::Action action, const std::string& name, const std::string& address = "");
-  // These do nothing if the tool would refuse, and the first only what a master's log asks for.
+  // Only if that is what the status asks for.
   void recover_without(const MasterProcess& master);
-  bool reset();
-  // The two halves of that, for a tool that is held up between them.
-  std::optional<protocol::Reset> plan_reset(std::vector<std::string> without = {});
-  void tell_every_master(const protocol::ToMaster& order);
-  // Gives all the others up, but only if no owner reaches this master, or owners hear all the
-  // voters.
-  void reset_against_the_owners(MasterProcess& master);
+
+  // Whether the status says that some group has lost most of its disks.
+  bool sees_lost_groups() const;
+  // Stops every master, empties its disk, formats all but the spare, and starts them.
+  void format();
 
   // Does what the status and the logs ask for, from now on.
   void follow_advice();
 
  private:
-  protocol::Generation generation_by_the_clock() const;
+  void tell_every_master(const protocol::ToMaster& order);
   void wipe_retired_disk();
   void recover_if_asked(const std::function<bool(MasterId)>& is_gone);
   void add_whom_the_tool_asks_after(const admin::Survey& all,

@@ -25,15 +25,6 @@ void Oracle::fill(Tag tag, MutableByteSpan bytes) {
 
 void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
   Group& group = groups_[id];
-  // A reset takes effect only once its group has gone on to commit something.
-  if (const auto reset = group.resets.find(index); reset != group.resets.end()) {
-    reset->second.entry.assign(entry.begin(), entry.end());
-    return;
-  }
-  if (const auto reset = group.resets.lower_bound(index);
-      reset != group.resets.begin() && std::prev(reset)->first > group.foundation) {
-    start_empty(id, std::prev(reset)->first);
-  }
   const uint32_t checksum = crc32c(entry);
   if (!group.checksums.empty() && index <= group.checksums.rbegin()->first) {
     const auto first = group.checksums.find(index);
@@ -51,26 +42,23 @@ void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
   }
 }
 
-void Oracle::on_reset(const protocol::Reset& order) {
-  ++world_.tally.resets;
-  retired_.insert(order.retired.begin(), order.retired.end());
-  for (const protocol::Reset::Group& group : order.groups) {
-    Group& known = groups_[group.id];
-    known.resets.try_emplace(
-        LogIndex{first_number_of(order.generation)},
-        Reset{.goes_with_root = group.id != kRootGroup && order.groups.front().id == kRootGroup,
-              .entries_before = known.checksums.size()});
+void Oracle::on_founding() {
+  ++world_.tally.foundings;
+  for_each_record([this](const protocol::Record& record) {
+    keys_[record.value.key].versions.push_back(kAbsent);
+  });
+  if (fleet_.has_secret()) {
+    former_fleets_.insert({fleet(), protocol::FleetId{}});  // An owner may not have registered yet.
   }
+  fleet_.restore({});
+  groups_.clear();
+  deletes_.clear();
+  fences_.clear();
+  retired_.clear();
 }
 
 void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
   const auto take = [&](const master::RootCommand& command) {
-    if (const auto* found = std::get_if<master::FoundFleet>(&command)) {
-      fleet_.restore({});
-      if (found->newest != Incarnation{}) {
-        replaced_through_ = found->newest;
-      }
-    }
     const master::RootEffect effect = fleet_.apply(index, command);
     const master::FleetState::Facts& facts = fleet_.facts();
     retired_.insert(facts.retired.begin(), facts.retired.end());
@@ -83,30 +71,10 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
     }
     const auto* order = std::get_if<protocol::Order>(&command);
     if (effect.fenced && order != nullptr && order->action == protocol::Action::kRemoveOwner) {
-      removed_incarnations_.insert(effect.fenced->incarnation);
+      removed_.insert({fleet(), effect.fenced->incarnation});
     }
   };
   world_.require(decode_each<master::RootCommand>(entry, take), "an entry is garbage");
-}
-
-void Oracle::start_empty(GroupId id, LogIndex foundation) {
-  Group& group = groups_[id];
-  group.foundation = foundation;
-  const Reset& reset = group.resets.at(foundation);
-  world_.require(reset.goes_with_root || reset.entries_before == group.checksums.size(),
-                 "a group was reset that had gone on since the operator looked");
-  if (id == kRootGroup) {
-    apply_to_root(foundation, reset.entry);
-    return;
-  }
-  const master::RecordTable& records = group.state.records();
-  for (size_t page = 0; page < records.page_count(); ++page) {
-    for (const protocol::Record& record : records.page(page)) {
-      keys_[record.value.key].versions.push_back(kAbsent);
-    }
-  }
-  group.state = {};
-  group.state.apply(foundation, master::StartEmpty{});
 }
 
 void Oracle::for_each_record(const std::function<void(const protocol::Record&)>& visit) const {
@@ -181,8 +149,7 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
                    "a pinned value was evicted");
   } else if (effect.event == EventKind::kLoss) {
     const auto has_none = [&](Incarnation holder) {
-      return holder == disowner || facts_.is_gone(holder) || was_removed(holder) ||
-             was_replaced(holder);
+      return holder == disowner || facts_.is_gone(holder) || was_removed({fleet(), holder});
     };
     world_.require(std::ranges::all_of(named(effect.ended->holders), has_none),
                    "a value was given up while one of its holders ran");
@@ -196,19 +163,19 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
 void Oracle::on_disowned(const protocol::Disown& disown, const protocol::Record& record) {
   ++world_.tally.disowns;
   world_.log(name_of(disown.key) + " is disowned by " + std::to_string(raw(disown.id.writer)));
-  const auto damage = damages_.find({disown.id.writer, record.value.checksum});
+  const auto damage = damages_.find({{fleet(), disown.id.writer}, record.value.checksum});
   world_.require(damage != damages_.end(), "a holder came off a record, with no harm to its copy");
   if (damage != damages_.end()) {
     damages_.erase(damage);
   }
 }
 
-void Oracle::on_damaged(Incarnation owner, const protocol::Value& value) {
+void Oracle::on_damaged(Member owner, const protocol::Value& value) {
   damages_.emplace(owner, value.checksum);
   damaged_checksums_.insert(value.checksum);
 }
 
-bool Oracle::may_lack(Incarnation owner, const protocol::Value& value) const {
+bool Oracle::may_lack(Member owner, const protocol::Value& value) const {
   return damages_.contains({owner, value.checksum});
 }
 

@@ -18,6 +18,14 @@ class Oracle {
   using Tag = uint64_t;  // Names one put. Its bytes are made from it.
   using Version = size_t;
 
+  // Each fleet numbers its owners from one, and those of the last outlive its masters.
+  struct Member {
+    protocol::FleetId fleet{};
+    Incarnation incarnation{};
+
+    friend auto operator<=>(const Member&, const Member&) = default;
+  };
+
   struct Facts {
     std::function<bool(Incarnation)> is_gone;  // Its process has ended.
     std::function<std::string(Incarnation)> machine_of;
@@ -39,8 +47,8 @@ class Oracle {
   void for_each_record(const std::function<void(const protocol::Record&)>& visit) const;
 
   // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.
-  void on_damaged(Incarnation owner, const protocol::Value& value);
-  bool may_lack(Incarnation owner, const protocol::Value& value) const;
+  void on_damaged(Member owner, const protocol::Value& value);
+  bool may_lack(Member owner, const protocol::Value& value) const;
   // Whether these are the bytes of a copy that the nemesis has rotted.
   bool is_rotten(ByteSpan bytes) const;
 
@@ -49,14 +57,13 @@ class Oracle {
     keys_[key].good_copies[{checksum, machine}] = world_.now();
   }
 
-  // An operator has ordered this.
-  void on_reset(const protocol::Reset& order);
-  // Whether an order accounts for the end of this incarnation, or of a run that has none yet.
+  // An operator has formatted the masters, which ends every value.
+  void on_founding();
+  protocol::FleetId fleet() const { return fleet_.id(); }
+  // Whether an operator accounts for the end of this disk, owner or fleet.
   bool was_retired(MasterId disk) const { return retired_.contains(disk); }
-  bool was_removed(Incarnation owner) const { return removed_incarnations_.contains(owner); }
-  bool was_replaced(Incarnation owner) const {
-    return replaced_through_ && owner <= *replaced_through_;
-  }
+  bool was_removed(Member owner) const { return removed_.contains(owner); }
+  bool was_replaced(protocol::FleetId fleet) const { return former_fleets_.contains(fleet); }
 
   // The version of the root that fenced it, if any has.
   std::optional<LogIndex> fence_of(Incarnation owner) const {
@@ -98,20 +105,11 @@ class Oracle {
     std::map<std::pair<uint32_t, std::string>, Duration> good_copies;
   };
 
-  struct Reset {
-    bool goes_with_root = false;  // Then the shard itself need not have stopped.
-    size_t entries_before = 0;    // How many the group had committed when the operator looked.
-    Bytes entry;
-  };
-
   struct Group {
     std::map<LogIndex, uint32_t> checksums;
     master::ShardState state;
-    std::map<LogIndex, Reset> resets;  // The foundations that have been ordered.
-    LogIndex foundation{};             // The latest of them that has taken effect.
   };
 
-  void start_empty(GroupId id, LogIndex foundation);
   void apply_to_root(LogIndex index, ByteSpan entry);
   void apply(Group& group, LogIndex index, const master::ShardCommand& command);
   void on_put(const protocol::Put& put, const master::Roster& roster);
@@ -131,13 +129,13 @@ class Oracle {
   std::vector<Put> puts_{Put{}};  // By tag.
   std::set<WriteId> deletes_;
   // That no Disown has answered yet. By checksum, since a put may go on under another id.
-  std::multiset<std::pair<Incarnation, uint32_t>> damages_;
+  std::multiset<std::pair<Member, uint32_t>> damages_;
   std::set<uint32_t> damaged_checksums_;
   master::FleetState fleet_;
-  std::set<Incarnation> removed_incarnations_;
+  std::set<Member> removed_;
   std::map<Incarnation, LogIndex> fences_;
   std::set<MasterId> retired_;
-  std::optional<Incarnation> replaced_through_;  // By the last reset of the root to take effect.
+  std::set<protocol::FleetId> former_fleets_;
 };
 
 }  // namespace poolkv::sim

@@ -57,7 +57,7 @@ const owner::Copy* OwnerProcess::choose_victim() {
     return nullptr;
   }
   const owner::Copy* victim = some[world_.random.below(some.size())];
-  cluster_.oracle.on_damaged(incarnation_, victim->value);
+  cluster_.oracle.on_damaged(member_, victim->value);
   known_rot_.erase(victim->value.checksum);
   world_.log(name() + "'s copy of key " + to_hex(victim->value.key).substr(0, 8) + " is harmed");
   return victim;
@@ -130,7 +130,7 @@ void OwnerProcess::on_kill() {
     link.second->break_off();
   }
   core_.reset();
-  incarnation_ = Incarnation{};
+  member_ = {};
   workers_.clear();
   pulls_.clear();
   asks_.clear();
@@ -198,21 +198,21 @@ void OwnerProcess::start_checks(const std::vector<owner::Check>& checks) {
 }
 
 void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what) {
-  world_.require(what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(incarnation_, value),
+  world_.require(what != owner::BadCopy::kDamaged || cluster_.oracle.may_lack(member_, value),
                  name() + " took a good copy for a damaged one");
   if (what == owner::BadCopy::kDamaged) {
     known_rot_.insert(value.checksum);
   }
 }
 
-void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& /*settings*/) {
-  incarnation_ = incarnation;
-  incarnations_.insert(incarnation);
+void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
+  member_ = {fleet_id(settings), incarnation};
+  memberships_.insert(member_);
   world_.log(name() + " is incarnation " + std::to_string(raw(incarnation)));
 }
 
 void OwnerProcess::on_fenced() {
-  world_.require(cluster_.oracle.was_removed(incarnation_),
+  world_.require(cluster_.oracle.was_removed(member_),
                  name() + " was fenced, with no successor and no operator");
   restart_soon();
 }
@@ -225,7 +225,7 @@ void OwnerProcess::restart_soon() {
 }
 
 void OwnerProcess::on_fleet_replaced(const protocol::Affiliation& successor) {
-  world_.require(cluster_.oracle.was_replaced(incarnation_),
+  world_.require(cluster_.oracle.was_replaced(member_.fleet),
                  name() + " took its fleet for replaced");
   successor_ = successor;
   restart_soon();
@@ -236,8 +236,9 @@ void OwnerProcess::pull(const transfer::Pull& pull) {
   std::ranges::fill(pool_->bytes(pull.into), std::byte{0xdd});
   OwnerProcess& source = at(pull.source.address);
   const transfer::Route route = route_of(pull);
-  cluster_.network.send(*this, source, [&source, route, asked = Asked{this, run(), pull.id}] {
-    if (source.incarnation_ != Incarnation{}) {
+  const Asked asked{this, run(), pull.id};
+  cluster_.network.send(*this, source, [&source, route, asked, fleet = member_.fleet] {
+    if (source.member_.fleet == fleet) {
       const ServeId id{++source.cluster_.last_id};
       source.asks_[id] = asked;
       source.core_->on_asked(id, route, source.clock());
@@ -285,13 +286,14 @@ void OwnerProcess::post(const transfer::Peer& to, ByteSpan note) {
   if (!peer.is_running()) {
     after(1ms, [this, gone = to.incarnation] { core_->on_unreachable(gone, clock()); });
   }
-  cluster_.network.send(*this, peer,
-                        [&peer, from = incarnation_, wanted = to.incarnation,
-                         bytes = Bytes(note.begin(), note.end())] {
-                          if (peer.incarnation_ == wanted) {
-                            peer.core_->on_note(from, bytes, peer.clock());
-                          }
-                        });
+  cluster_.network.send(
+      *this, peer,
+      [&peer, from = member_.incarnation, wanted = Oracle::Member{member_.fleet, to.incarnation},
+       bytes = Bytes(note.begin(), note.end())] {
+        if (peer.member_ == wanted) {
+          peer.core_->on_note(from, bytes, peer.clock());
+        }
+      });
 }
 
 OwnerProcess& OwnerProcess::at(const std::string& address) const {

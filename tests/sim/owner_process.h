@@ -14,8 +14,13 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   OwnerProcess(Cluster& cluster, const std::string& name, std::string machine, uint64_t pool_bytes);
 
   const std::string& machine() const { return identity_.machine; }
-  Incarnation incarnation() const { return incarnation_; }  // Zero unless it runs, registered.
-  bool was(Incarnation incarnation) const { return incarnations_.contains(incarnation); }
+  // Zero unless it runs, registered with the present fleet.
+  Incarnation incarnation() const {
+    return member_.fleet == cluster_.oracle.fleet() ? member_.incarnation : Incarnation{};
+  }
+  bool was(Incarnation incarnation) const {
+    return memberships_.contains({cluster_.oracle.fleet(), incarnation});
+  }
   owner::Owner& core() { return *core_; }
   const std::shared_ptr<MemoryPool>& pool() const { return pool_; }
 
@@ -77,8 +82,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
 
   Cluster& cluster_;
   protocol::OwnerIdentity identity_;
-  Incarnation incarnation_{};
-  std::set<Incarnation> incarnations_;
+  Oracle::Member member_;
+  std::set<Oracle::Member> memberships_;  // Of all its runs.
   std::shared_ptr<MemoryPool> pool_;
   std::optional<owner::Owner> core_;
   protocol::Affiliation successor_;  // For the next run.

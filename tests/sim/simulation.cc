@@ -2,9 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "consensus/recovery/format.h"
-#include "master/core/membership/bootstrap.h"
-
 namespace poolkv::sim {
 
 namespace {
@@ -120,23 +117,10 @@ const World& Simulation::run() {
 
 void Simulation::found_masters(size_t count) {
   cluster_.founders = count;
-  std::vector<protocol::MasterInfo> founders;
   for (size_t index = 0; index < count; ++index) {
     cluster_.masters.push_back(&masters_.emplace_back(cluster_, "m" + std::to_string(index)));
-    const std::string& name = masters_.back().name();
-    founders.push_back({founder_id(name), name, name});
-    masters_.back().disk().make_founder(name);
   }
-  for (MasterProcess& master : masters_) {
-    for (const master::BootstrapGroup& group : master::bootstrap_groups(settings_, founders)) {
-      if (std::ranges::count(group.placement.voters, founder_id(master.name())) > 0) {
-        consensus::bootstrap_group(master.disk(), group.group, group.placement, group.first_entry);
-      }
-    }
-    master.disk().sync();
-    master.disk().crash(world_.random);
-    master.start();
-  }
+  operator_.format();
 }
 
 void Simulation::add_standbys() {
@@ -182,7 +166,7 @@ void Simulation::watch_saved_copies() {
     for (const Incarnation holder : protocol::named(record.holders)) {
       const OwnerProcess* owner = running_as(holder);
       if (owner != nullptr && !owner->has(record.value) &&
-          !oracle_.may_lack(holder, record.value)) {
+          !oracle_.may_lack({oracle_.fleet(), holder}, record.value)) {
         world_.require(false,
                        owner->name() + " lacks its saved copy of " + to_hex(record.value.key));
       }
@@ -302,7 +286,7 @@ std::string Simulation::what_is_unhealed() {
   });
   for (OwnerProcess& owner : owners_) {
     const protocol::OwnerReport report = owner.core().report(owner.clock());
-    if (!owner.core().is_ready(owner.clock())) {
+    if (owner.incarnation() == Incarnation{} || !owner.core().is_ready(owner.clock())) {
       return owner.name() + " is not ready";
     }
     if (!report.unreachable_peers.empty()) {

@@ -303,7 +303,7 @@ void Worker::commit(const protocol::Commit& request, const std::vector<Attempt>&
       if (outcome == WriteOutcome::kApplied) {
         cluster_.oracle.saw_put_acknowledged(tag, floor, began);
       } else if (outcome == WriteOutcome::kShardReset) {
-        world_.require(world_.tally.resets > 0, "a put was lost to a reset that nobody ordered");
+        world_.require(false, "a put was lost to a reset, which no master makes");
       } else if (outcome != WriteOutcome::kUnknown) {
         cluster_.oracle.saw_refusal(tag);
       }

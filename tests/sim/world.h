@@ -19,7 +19,7 @@ struct Tally {
   uint64_t evictions = 0;
   uint64_t repairs = 0;
   uint64_t disowns = 0;
-  uint64_t resets = 0;
+  uint64_t foundings = 0;
   uint64_t quorum_reads = 0;
   uint64_t quorum_reads_in_moves = 0;    // While a master was being replaced.
   uint64_t quorum_reads_in_rejoins = 0;  // While one that had restarted was catching up.
@@ -34,7 +34,7 @@ struct Tally {
     evictions += other.evictions;
     repairs += other.repairs;
     disowns += other.disowns;
-    resets += other.resets;
+    foundings += other.foundings;
     quorum_reads += other.quorum_reads;
     quorum_reads_in_moves += other.quorum_reads_in_moves;
     quorum_reads_in_rejoins += other.quorum_reads_in_rejoins;
