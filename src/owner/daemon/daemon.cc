@@ -109,6 +109,7 @@ void Daemon::collect(service::Metrics& metrics) {
   std::unique_lock lock(mutex_);
   const protocol::OwnerReport report = core_.report(Clock::now());
   const PullCounts pulls = pulls_;
+  const MasterTraffic traffic = core_.links().traffic();
   const size_t foreign_masters = core_.allegiance().foreign_links().size();
   lock.unlock();
   metrics.gauge("owner_master_links", "Masters that this owner is connected to.", master_links_);
@@ -116,6 +117,7 @@ void Daemon::collect(service::Metrics& metrics) {
                 foreign_masters);
   add_metrics(*parts_.pool, metrics);
   add_metrics(pulls, metrics);
+  add_metrics(traffic, metrics);
   add_metrics(report, metrics);
   add_metrics(transport_->counters(), metrics);
 }

@@ -21,6 +21,14 @@ void add_metrics(const PullCounts& pulls, service::Metrics& out) {
   }
 }
 
+void add_metrics(const MasterTraffic& traffic, service::Metrics& out) {
+  out.counter("owner_master_frames_total", "Frames sent to the masters.", traffic.frames);
+  for (size_t kind = 0; kind < MasterTraffic::kKinds; ++kind) {
+    out.counter("owner_shard_requests_total", "Requests sent to the shards' leaders.",
+                traffic.requests[kind], {{"kind", MasterTraffic::kNames[kind]}});
+  }
+}
+
 void add_metrics(const pool::Pool& pool, service::Metrics& out) {
   out.gauge("owner_pool_bytes", "The size of the pool.", pool.size());
   out.gauge("owner_huge_page_bytes", "How much of the pool is in huge pages.",

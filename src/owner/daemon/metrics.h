@@ -1,5 +1,6 @@
 #pragma once
 
+#include "owner/core/cluster/master_traffic.h"
 #include "pool/pool.h"
 #include "protocol/fleet.h"
 #include "service/metrics.h"
@@ -11,6 +12,7 @@ namespace poolkv::owner {
 using PullCounts = std::array<uint64_t, 5>;
 
 void add_metrics(const PullCounts& pulls, service::Metrics& out);
+void add_metrics(const MasterTraffic& traffic, service::Metrics& out);
 void add_metrics(const pool::Pool& pool, service::Metrics& out);
 void add_metrics(const protocol::OwnerReport& report, service::Metrics& out);
 void add_metrics(const transfer::TcpCounters& counters, service::Metrics& out);
