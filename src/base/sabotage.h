@@ -37,10 +37,13 @@ enum class Safeguard {
   kFenceOldRuns,     // Of two copies of one disk, only the later process is heeded.
   kLendToLaggards,   // A leader lends its group to a voter that can bring a member up to date.
   kRestFailedHeirs,  // An heir that has failed to take over is held down.
-  // Lost groups.
-  kCountEmptyDisks,  // A group stops unless a majority of its voters can vouch for their logs.
-  kAwaitOrder,       // Only the operator gives a voter up, and never an empty disk at its address.
-  kHearEveryMaster,  // The tool gives no order while a master is neither heard nor named as gone,
+  // The roll call.
+  kAwaitEveryVoter,   // Masters that restart elect nobody until every voter has answered,
+  kAwaitOwners,       // most of their owners have checked in,
+  kAwaitSeenEntries,  // and in every group some log has all that those have seen.
+  kCountEmptyDisks,   // A group stops unless a majority of its voters can vouch for their logs.
+  kAwaitOrder,        // Only the operator gives a voter up, and never an empty disk at its address.
+  kHearEveryMaster,   // The tool gives no order while a master is neither heard nor named as gone,
   kHearWhomToolHeard,  // and no voter is given up in a census that lacks a master which it heard.
   kHearEveryOwner,  // Nor is one given while an owner is neither, or hears a master that is named.
   kAskOwners,       // A master obeys a reset only if owners reach it, and do not hear the missing
@@ -59,6 +62,7 @@ enum class Safeguard {
   kDropFalseFloor,   // A floor that lacks a stamp from before its run is given up.
   kWitnessCommits,   // A log that lacks an entry which an owner has seen committed does not lead.
   kRefuteFalsePast,  // One that has applied what its leader lacks is replaced, and never continued.
+  kKeepApplied,      // No replica gives up an entry that it has applied.
   kSuspectDisks,     // An owner uses no group of a master that may be a backup in another.
   kSuspectAll,       // It uses no master at all once most of a group's voters seem to be.
   kRememberBackups,  // The first right disk clears none of those.
