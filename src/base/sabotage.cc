@@ -79,6 +79,8 @@ Safeguard named(std::string_view name) {
       {"store-with-lease", Safeguard::kStoreWithLease},
       {"ready-when-whole", Safeguard::kReadyWhenWhole},
       {"keep-last-copies", Safeguard::kKeepLastCopies},
+      {"leave-on-current-records", Safeguard::kLeaveOnCurrentRecords},
+      {"verify-before-leaving", Safeguard::kVerifyBeforeLeaving},
       {"await-fence", Safeguard::kAwaitFence},
       {"apply-first", Safeguard::kApplyFirst},
       {"quorum-majority", Safeguard::kQuorumMajority},

@@ -78,6 +78,9 @@ enum class Safeguard {
   kReadyWhenWhole,  // It is ready only once its predecessor's copies have been made again,
   kKeepLastCopies,  // and outstays its drain's timeout while it has a value's last copy.
   kAwaitFence,      // A fence is said to hold only once the fenced owner's leases are over.
+  // A stopping owner counts on another holder
+  kLeaveOnCurrentRecords,  // only while it would hear of that holder's dismissal,
+  kVerifyBeforeLeaving,    // and only once that one has read its copy.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,
