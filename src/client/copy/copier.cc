@@ -57,6 +57,12 @@ bool Copier::should_ask_again(bool made_progress, bool is_beyond_budget) {
   return client::should_ask_again(made_progress, is_beyond_budget, deadline_);
 }
 
+void Copier::note_delivered(size_t index) const {
+  if (was_local_[index] && *results_[index]) {
+    count_local_copy();
+  }
+}
+
 bool Copier::is_worth_overlapping(std::span<const size_t> indexes) const {
   size_t room = 0;
   for (const size_t index : indexes) {
@@ -78,6 +84,7 @@ void Copier::copy(std::span<Finding> findings, std::span<const size_t> indexes) 
     const size_t index = indexes[i];
     if (findings[i].view && !results_[index] && index < end_) {
       results_[index] = plan(findings[i].view->bytes(), buffers_[index], chunks);
+      was_local_[index] = findings[i].view->was_local();
       values.push_back({*std::move(findings[i].view), index, chunks.size()});
       end_ = want_ == Want::kPrefix && !*results_[index] ? index : end_;
     }

@@ -19,7 +19,8 @@ class Copier {
         buffers_(buffers),
         want_(want),
         deadline_(deadline),
-        results_(keys.size()) {}
+        results_(keys.size()),
+        was_local_(keys.size()) {}
 
   // Looks up at most protocol::kMaxBatchKeys of the keys, and copies what it finds. The findings
   // have no views left.
@@ -28,6 +29,8 @@ class Copier {
   bool should_ask_again(bool made_progress, bool is_beyond_budget);
   // The value's size, or why it is not in its buffers. Empty unless the key has had a view.
   const std::optional<Result<size_t>>& result(size_t index) const { return results_[index]; }
+  // The caller gets this value. One beyond the end of a prefix may have been copied for nothing.
+  void note_delivered(size_t index) const;
 
  private:
   bool is_worth_overlapping(std::span<const size_t> indexes) const;
@@ -41,6 +44,7 @@ class Copier {
   const Want want_;
   Deadline& deadline_;
   std::vector<std::optional<Result<size_t>>> results_;
+  std::vector<bool> was_local_;
   std::map<const std::byte*, size_t> written_;  // Starts and lengths, in the caller's memory.
   size_t end_ = SIZE_MAX;                       // A prefix cannot go beyond this key.
   int idle_rounds_ = 0;

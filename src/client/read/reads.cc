@@ -104,6 +104,7 @@ Result<std::vector<size_t>> Client::restore_into(Keys keys, std::span<const Scat
     for (const Finding& found : copier.read(batch_at(std::span(indexes), first))) {
       const auto& size = copier.result(sizes.size());
       if (size && *size) {
+        copier.note_delivered(sizes.size());
         sizes.push_back(**size);
         continue;
       }
@@ -144,6 +145,7 @@ std::vector<Result<std::optional<size_t>>> Client::get_many_into(Keys keys,
       for (const Finding& found : copier.read(batch_at(std::span(round), position))) {
         const size_t index = round[position++];
         if (const auto& size = copier.result(index)) {
+          copier.note_delivered(index);
           results[index] = *size ? Size(std::optional(**size)) : size->error();
           continue;
         }

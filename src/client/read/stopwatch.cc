@@ -6,6 +6,7 @@ namespace poolkv::client {
 namespace {
 
 thread_local protocol::ReadTimes times_of_this_thread;
+thread_local size_t local_copies_of_this_thread = 0;
 
 }  // namespace
 
@@ -37,6 +38,14 @@ void Stopwatch::report(Connection& connection) const {
 
 protocol::ReadTimes take_read_times() {
   return std::exchange(times_of_this_thread, {});
+}
+
+void count_local_copy() {
+  ++local_copies_of_this_thread;
+}
+
+size_t take_local_copies() {
+  return std::exchange(local_copies_of_this_thread, 0);
 }
 
 }  // namespace poolkv::client

@@ -41,4 +41,9 @@ class ReportAtEnd {
 // The sum of what this thread has reported since it last asked, for benchmarks.
 protocol::ReadTimes take_read_times();
 
+// The same for values that reached the caller's buffers without crossing the network. A view says
+// so itself.
+void count_local_copy();
+size_t take_local_copies();
+
 }  // namespace poolkv::client
