@@ -1,4 +1,7 @@
+add_library(poolkv_bench_bare_tcp STATIC bare_tcp.cc)
+target_link_libraries(poolkv_bench_bare_tcp PUBLIC poolkv_bench_common poolkv_pool poolkv_transfer)
+
 poolkv_bench_command(remote
-  SOURCES against_the_wire.cc bad_source.cc bare_tcp.cc overlap.cc remote_command.cc repair_storm.cc
+  SOURCES against_the_wire.cc bad_source.cc overlap.cc remote_command.cc repair_storm.cc
           small_behind_large.cc testbed.cc
-  LIBRARIES poolkv_pool poolkv_transfer)
+  LIBRARIES poolkv_bench_bare_tcp)

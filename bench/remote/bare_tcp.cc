@@ -20,14 +20,6 @@ namespace {
 // Much larger than the caches, so that every copy is cold.
 constexpr uint64_t kPoolBytes = kGiB;
 
-// The same memory as an owner's, huge pages included.
-pool::SharedMemory make_pool() {
-  Result<pool::Segments> segments = pool::create_segments(kPoolBytes, pool::HugePages::kIfOffered);
-  POOLKV_CHECK(segments.ok());
-  fill_payload(segments->memory[0].mapping.bytes(), entropy());
-  return std::move(segments->memory[0]);
-}
-
 // The same as an owner's. Under BBR the yardstick would be twice as easy to beat.
 void choose_congestion_control(const Fd& socket) {
   net::choose_congestion_control(socket.get(), transfer::TcpOptions().congestion_control);
@@ -50,9 +42,16 @@ std::vector<T> several(unsigned count, T make()) {
 
 }  // namespace
 
+pool::SharedMemory make_cold_pool() {
+  Result<pool::Segments> segments = pool::create_segments(kPoolBytes, pool::HugePages::kIfOffered);
+  POOLKV_CHECK(segments.ok());
+  fill_payload(segments->memory[0].mapping.bytes(), entropy());
+  return std::move(segments->memory[0]);
+}
+
 BareTcp::BareTcp()
-    : from_(make_pool()),
-      into_(make_pool()),
+    : from_(make_cold_pool()),
+      into_(make_cold_pool()),
       streams_(several(kMaxStreams, connect_over_tcp)),
       source_(Child::fork([this] { return be_source(); })) {}
 

@@ -11,12 +11,22 @@
 
 namespace poolkv::bench {
 
+// The same memory as an owner's, huge pages included, and much larger than the caches.
+pool::SharedMemory make_cold_pool();
+
 enum class Sending : uint32_t { kCopy, kSendfile };
 
 // One thread at a time. It forks, so make it before any thread or client.
 class BareTcp {
  public:
   static constexpr unsigned kMaxStreams = 32;
+
+  struct Connection {
+    Fd receiver;
+    Fd source;
+  };
+
+  static Connection connect_over_tcp();
 
   BareTcp();
   ~BareTcp();
@@ -34,12 +44,6 @@ class BareTcp {
     Sending sending{};
   };
 
-  struct Connection {
-    Fd receiver;
-    Fd source;
-  };
-
-  static Connection connect_over_tcp();
   static Connection connect_locally();
   Result<> be_source();
   void send_when_asked(int socket, ByteSpan pool);
