@@ -42,11 +42,13 @@ CpuUse read_machine() {
     double system = 0;
     double hard = 0;
     double soft = 0;
-    const int fields = std::sscanf(line.c_str(), "cpu%u %lf %lf %lf %*f %*f %lf %lf", &core, &user,
-                                   &nice, &system, &hard, &soft);
-    if (fields == 6 && CPU_ISSET(core, &cores)) {
+    double stolen = 0;
+    const int fields = std::sscanf(line.c_str(), "cpu%u %lf %lf %lf %*f %*f %lf %lf %lf", &core,
+                                   &user, &nice, &system, &hard, &soft, &stolen);
+    if (fields == 7 && CPU_ISSET(core, &cores)) {
       use.interrupt_seconds += (hard + soft) * tick;
       use.machine_seconds += (user + nice + system + hard + soft) * tick;
+      use.stolen_seconds += stolen * tick;
     }
   }
   return use;
@@ -74,6 +76,7 @@ CpuUse CpuMeter::read() {
   CpuUse use = read_machine();
   use.interrupt_seconds -= machine_at_start_.interrupt_seconds;
   use.machine_seconds -= machine_at_start_.machine_seconds;
+  use.stolen_seconds -= machine_at_start_.stolen_seconds;
   for (const auto& [process, readings] : processes_) {
     use.process_seconds += seconds_of(process);
   }

@@ -14,6 +14,7 @@ struct CpuUse {
   double process_seconds = 0;    // Of the watched processes, in user and kernel mode.
   double interrupt_seconds = 0;  // On the cores that we may run on. Loopback TCP is received here.
   double machine_seconds = 0;    // Everything on those cores, strangers included.
+  double stolen_seconds = 0;  // They had work, but the virtual machine's host ran something else.
 
   // On a shared machine, interrupts are ours in proportion to our part of the other work.
   double own_interrupt_seconds() const;

@@ -5,6 +5,8 @@
 
 #include <csignal>
 
+#include "base/system.h"
+
 namespace poolkv::bench {
 namespace {
 
@@ -19,6 +21,7 @@ Crew::Crew(const Store& store, Stage& stage, Layout layout, uint32_t threads)
       scripts_(write_scripts(stage.trace, layout, threads)),
       workers_(scripts_.size()) {
   for (size_t worker = 0; worker < workers_.size(); ++worker) {
+    scripts_[worker].needs.cold_buffers = stage.cold_buffers.begin();
     start(worker);
     // A peer's client can time out while hundreds of others load and touch their memory.
     if (worker >= kStartedAtOnce) {
@@ -40,6 +43,7 @@ void Crew::start(size_t worker) {
 Result<> Crew::work(size_t worker) const {
   const bool is_restart = stage_.start().load() != Time();
   const auto trace_time = [&] { return Clock::now() - stage_.start().load(); };
+  allow_many_descriptors();
   auto session = store_.connect(scripts_[worker].needs);
   while (!session && is_restart && trace_time() < stage_.trace.length()) {
     sleep_until(Clock::now() + 100ms);  // Its owner is down as well.

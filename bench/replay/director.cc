@@ -144,6 +144,7 @@ class Director {
       pids.push_back(pid);
     }
     meter_.emplace(pids);
+    stage_.cold_buffers[0] = 0;
   }
 
   Result<> sample_fill() const {
@@ -164,6 +165,7 @@ class Director {
   void finish_recording() {
     recording_.timed = trace_time() - trace_.warm_up();
     recording_.cpu = meter_->read();
+    recording_.cold_buffers = stage_.cold_buffers[0];
     for (const auto& [pid, kind] : kinds_) {
       recording_.cpu_seconds_by_kind[kind] += meter_->seconds_of(pid);
     }

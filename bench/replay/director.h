@@ -27,6 +27,7 @@ struct Recording {
   std::map<std::string, double> cpu_seconds_by_kind;
   Fill mean_fill;
   Time start;
+  uint64_t cold_buffers = 0;  // Calls that had to touch fresh memory of the worker's.
 };
 
 // The trace must fit the layout.

@@ -10,6 +10,7 @@
 #include "bench/common/scratch.h"
 #include "bench/replay/figures.h"
 #include "bench/replay/stores/stores.h"
+#include "bench/workload/burst.h"
 #include "bench/workload/ideal_lru.h"
 #include "bench/workload/trace_file.h"
 
@@ -35,6 +36,9 @@ Result<> check(const Experiment& experiment, const std::string& store_name, doub
       {load > 0, "--load must be above 0"},
       {experiment.seconds >= 0, "--duration cannot be negative"},
       {experiment.shrink >= 1 && experiment.shrink <= 1024, "--shrink must be from 1 to 1024"},
+      {experiment.burst >= 1 && experiment.burst <= 100, "--burst must be from 1 to 100"},
+      {experiment.burst == 1 || experiment.workload != "burst",
+       "--workload burst has its own burst; for another, give --workload chat with --burst"},
       {experiment.block_size <= INT32_MAX, "--block-size must be under 2 GiB"},
       {experiment.threads > 0, "--threads must be at least 1"},
       {store.replicas > 0 && store.replicas <= store.hosts,
@@ -91,6 +95,9 @@ Result<Trace> make_trace(const Experiment& experiment, StoreShape shape, double 
   if (experiment.requests > 0 && experiment.requests < trace->requests.size()) {
     trace->cut_at(trace->requests[experiment.requests - 1].due);
   }
+  if (experiment.burst > 1) {
+    add_burst(*trace, experiment.burst);
+  }
   for (const std::string& words : experiment.faults) {
     const Result<Fault> fault = parse_fault(words);
     if (!fault) {
@@ -127,6 +134,7 @@ void Experiment::declare(Flags& flags) {
   flags.add_size("--block-size", &block_size, "For a trace that gives no sizes");
   variation.declare(flags);
   flags.add("--shrink", &shrink, "Divides a built-in workload's block sizes, for many small pools");
+  flags.add("--burst", &burst, "Multiplies the rate for five seconds, in the middle of the run");
   flags.add("--duration", &seconds,
             "Seconds to run. 0: all of a trace; a built-in workload for 20, or until its first "
             "quarter has filled the pools");
@@ -137,7 +145,7 @@ void Experiment::declare(Flags& flags) {
   flags.add("--seed", &seed, "Of the traffic. Keys and bytes are new in every run");
   flags.add("--workers", &workers, "Processes on each host. 0: as the trace has them, or 4");
   flags.add("--busy-hosts", &busy_hosts, "Run every request on this many of the hosts. 0: on all");
-  flags.add("--threads", &threads, "Requests that one worker can have under way");
+  flags.add("--threads", &threads, "Of each worker for reads, and as many for saves and for puts");
   flags.add("--dir", &dir, "Use the cluster that `poolkv up` started there");
   seat.declare(flags);
   flags.add("--masters", &store_options.masters, "In the benchmark's own cluster");

@@ -19,6 +19,7 @@ struct Experiment {
   uint64_t block_size = kMiB;
   Variation variation;
   uint32_t shrink = 1;
+  double burst = 1;
   double seconds = 0;
   uint64_t requests = 0;
   uint64_t seed = 1;

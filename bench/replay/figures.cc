@@ -92,8 +92,9 @@ Sample restores_of(const Sample& sample) {
 }
 
 Sample saves_of(const Sample& sample) {
-  const Sample saves =
-      sample.of(Op::kRestore).where([](auto&, auto& outcome) { return outcome.puts > 0; });
+  const Sample saves = sample.of(Op::kRestore).where([](auto&, auto& outcome) {
+    return outcome.puts > outcome.dropped_puts;
+  });
   return saves.size() > 0 ? saves : sample.of(Op::kPut);
 }
 
@@ -106,11 +107,22 @@ double byte_hit_ratio(const Sample& restores) {
   return ratio(restores.sum(&Outcome::hit_bytes), restores.bytes_named());
 }
 
+// While they waited: the rate that one of them saw.
+double gb_per_second(const Sample& restores) {
+  const uint64_t nanoseconds = restores.sum([](auto& one) { return one.read / 1ns; });
+  return ratio(restores.sum(&Outcome::verified_bytes), nanoseconds);
+}
+
+double share_of_puts(const Sample& sample, uint32_t Outcome::*some) {
+  return ratio(sample.sum(some), sample.sum(&Outcome::puts));
+}
+
 void add_waits(const Sample& timed, Report& report) {
   report.set("lookup_us", lookups_of(timed));
   report.set("restore_us", restores_of(timed).waits(&Outcome::read));
   report.set("restore_and_verify_us", restores_of(timed).waits(&Outcome::verified));
   report.set("save_us", saves_of(timed).waits(&Outcome::write));
+  report.set("save_queued_us", saves_of(timed).waits(&Outcome::save_queued));
   report.set("get_us", timed.of(Op::kGet).waits(&Outcome::read));
   report.set("put_us", timed.of(Op::kPut).waits(&Outcome::write));
   report.set("delete_us", timed.of(Op::kDelete).waits(&Outcome::write));
@@ -143,6 +155,7 @@ void add_prefix_classes(const Sample& restores, Report& report) {
                                              : "to " + size_text(most));
       row.set("mean_bytes", ratio(some.sum(&Outcome::verified_bytes), some.size()));
       row.set("restore_us", some.waits(&Outcome::read));
+      row.set("gb_per_second", gb_per_second(some));
       add_phases(some, row);
       report.add_row("by_prefix_size", row);
     }
@@ -163,13 +176,13 @@ void add_answers(const Sample& all, bool losses_are_wrong, Report& report) {
 void add_hits_and_puts(const Sample& timed, double seconds, Report& report) {
   const uint64_t asked = timed.of(Op::kRestore).bytes_named() + timed.of(Op::kGet).bytes_named();
   const uint64_t hits = timed.sum(&Outcome::hits);
-  const uint64_t puts = timed.sum(&Outcome::puts);
   report.set("byte_hit_ratio", ratio(timed.sum(&Outcome::hit_bytes), asked));
   report.set("local_hit_share", ratio(timed.sum(&Outcome::local_hits), hits));
-  report.set("refused_put_share", ratio(timed.sum(&Outcome::refused_puts), puts));
-  report.set("unknown_put_share", ratio(timed.sum(&Outcome::unknown_puts), puts));
+  report.set("refused_put_share", share_of_puts(timed, &Outcome::refused_puts));
+  report.set("dropped_put_share", share_of_puts(timed, &Outcome::dropped_puts));
+  report.set("unknown_put_share", share_of_puts(timed, &Outcome::unknown_puts));
   report.set("hits_per_second", ratio(hits, seconds));
-  report.set("puts_per_second", ratio(puts, seconds));
+  report.set("puts_per_second", ratio(timed.sum(&Outcome::puts), seconds));
   report.set("saved_gb_per_second", ratio(timed.sum(&Outcome::written_bytes), seconds) / 1e9);
 }
 
@@ -187,7 +200,9 @@ void add_service(const Trace& trace, const Sample& timed, Report& report) {
   report.set("abandoned_requests", timed.in(Outcome::State::kAbandoned).size());
   report.set("served_share", served);
   report.set("backlog_grows", backlog_grows);
-  report.set("kept_up", served >= 0.99 && !backlog_grows);
+  // A full queue of saves is a backlog too, though it cannot grow.
+  const bool drops_saves = share_of_puts(timed, &Outcome::dropped_puts) > 0.01;
+  report.set("kept_up", served >= 0.99 && !backlog_grows && !drops_saves);
 }
 
 void add_cpu(const Sample& timed, const Recording& recording, Report& report) {
@@ -201,7 +216,10 @@ void add_cpu(const Sample& timed, const Recording& recording, Report& report) {
   }
   report.set("cores.interrupts", ratio(recording.cpu.own_interrupt_seconds(), seconds));
   report.set("cores.busy_on_machine", ratio(recording.cpu.machine_seconds, seconds));
+  report.set("cores.stolen", ratio(recording.cpu.stolen_seconds, seconds));
   report.set("cores.available", usable_cores());
+  report.set("stolen_seconds", recording.cpu.stolen_seconds);
+  report.set("cold_buffers", recording.cold_buffers);
 }
 
 void add_faults(const Sample& restores, const Recording& recording, Report& report) {
@@ -237,6 +255,30 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
       row.add_row("slowest", slow);
     }
     report.add_row("faults", row);
+  }
+}
+
+void add_burst_periods(const Trace& trace, const Sample& timed, uint64_t capacity, Report& report) {
+  if (!trace.burst) {
+    return;
+  }
+  const auto [begin, end] = *trace.burst;
+  const Duration settled = end + (end - begin) * 3 / 5;  // Three seconds, after a burst of five.
+  const std::pair<const char*, Period> periods[] = {{"before", {trace.warm_up(), begin}},
+                                                    {"during", {begin, end}},
+                                                    {"settling", {end, settled}},
+                                                    {"after", {settled}}};
+  for (const auto& [name, period] : periods) {
+    const Sample some = timed.due(period.begin, period.end);
+    const double seconds = in_seconds(std::min(period.end, trace.length()) - period.begin);
+    Report part;
+    part.set("from_s", in_seconds(period.begin));
+    part.set("restore_us", restores_of(some).waits(&Outcome::read));
+    part.set("save_us", saves_of(some).waits(&Outcome::write));
+    part.set("ideal_lru_byte_hit_ratio", ideal_lru_byte_hit_ratio(trace, capacity, period));
+    add_hits_and_puts(some, seconds, part);
+    part.set("verified_gb_per_second", ratio(some.sum(&Outcome::verified_bytes), seconds) / 1e9);
+    report.set(std::string("burst.") + name, part);
   }
 }
 
@@ -305,6 +347,7 @@ void add_figures(const Trace& trace, const Recording& recording, StoreShape shap
   add_phases(restores_of(timed), report);
   add_prefix_classes(restores_of(timed), report);
   add_faults(restores_of(timed), recording, report);
+  add_burst_periods(trace, timed, capacity, report);
   add_failures(trace, recording, report);
   add_timeline(trace, restores_of(all), report);
 }

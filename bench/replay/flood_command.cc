@@ -67,7 +67,7 @@ class FloodCommand final : public Command {
     flags.add("--owners", &options_.hosts, "In the benchmark's own cluster");
     flags.add_size("--pool", &options_.pool_bytes, "Of each of those owners. The rates follow it");
     flags.add("--workers", &workers_, "Processes on each host");
-    flags.add("--threads", &threads_, "Requests that one worker can have under way");
+    flags.add("--threads", &threads_, "Requests of one kind that a worker can have under way");
     flags.add("--seed", &seed_, "Of the traffic, and of the floods' block sizes");
     flags.add("--programs", &options_.programs, "A folder with other builds of the daemons");
     variation_.declare(flags);

@@ -27,6 +27,7 @@ struct Outcome {
   Duration ended;
   // Until the last write was acknowledged: from `verified` in a restore, else from when it was due.
   Duration write;
+  Duration save_queued;        // The part of a restore's `write` until a saving thread took it up.
   protocol::ReadTimes phases;  // Of the store's part in `read`.
 
   uint32_t hits;
@@ -36,6 +37,8 @@ struct Outcome {
 
   uint32_t puts;
   uint32_t refused_puts;
+  uint32_t
+      dropped_puts;  // Those of the refused for which the worker's own queue had no room or time.
   uint32_t unknown_puts;
   uint64_t written_bytes;
 

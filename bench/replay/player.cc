@@ -31,44 +31,40 @@ Player::Batch::Batch(std::span<const Block> blocks, const Ledger& ledger) {
   keys.assign(names.begin(), names.end());
 }
 
-Outcome::State Player::play(const Request& request, Time due, Outcome& outcome) {
-  bool answered = true;
-  if (request.op == Op::kPut) {
-    answered = put(request.blocks, {.pin = request.pin}, outcome);
-  } else if (request.op == Op::kDelete) {
-    answered = erase(request.blocks);
-  } else {
-    answered = read(request, due, outcome);
+bool Player::play(const Cue& cue) {
+  if (cue.request.op == Op::kPut) {
+    return put(cue.request.blocks, {.pin = cue.request.pin}, cue.outcome);
   }
-  if (request.op == Op::kRestore && outcome.hits < request.blocks.size()) {
-    const auto rest = std::span(request.blocks).subspan(outcome.hits);
-    answered &= put(rest, {.pin = request.pin, .if_absent = true}, outcome);
-  }
-  outcome.ended = Clock::now() - due;
-  outcome.write = outcome.ended - outcome.verified;
-  return answered ? Outcome::State::kServed : Outcome::State::kFailed;
+  return cue.request.op == Op::kDelete ? erase(cue.request.blocks) : read(cue);
 }
 
-bool Player::look_up(const Request& request, const Batch& batch, Time due, Outcome& outcome) {
+bool Player::save_rest(const Cue& cue) {
+  const auto rest = std::span(cue.request.blocks).subspan(cue.outcome.hits);
+  return put(rest, {.pin = cue.request.pin, .if_absent = true}, cue.outcome);
+}
+
+bool Player::look_up(const Cue& cue, const Batch& batch) {
   const std::optional<size_t> length = session_.look_up(batch.keys);
-  outcome.looked_up = Clock::now() - due;
-  for (const Block& block : std::span(request.blocks).first(length.value_or(0))) {
-    count(ledger_.judge_presence(block.key), outcome);
+  cue.outcome.looked_up = cue.waited();
+  for (const Block& block : std::span(cue.request.blocks).first(length.value_or(0))) {
+    count(ledger_.judge_presence(block.key), cue.outcome);
   }
   return length.has_value();
 }
 
-bool Player::read(const Request& request, Time due, Outcome& outcome) {
+bool Player::read(const Cue& cue) {
+  const auto& [request, due, outcome] = cue;
   const Batch batch(request.blocks, ledger_);
   std::vector<Ledger::Before> before;
   for (const Block& block : request.blocks) {
     before.push_back(ledger_.begin_read(block.key));
   }
   const bool prefix = request.op == Op::kRestore;
-  const bool has_looked_up = !request.looks_up_first || look_up(request, batch, due, outcome);
+  const bool has_looked_up = !request.looks_up_first || look_up(cue, batch);
   Reading reading = session_.read(batch.keys, batch.largest_sizes, prefix);
-  outcome.read = Clock::now() - due;
+  outcome.read = cue.waited();
   outcome.phases = reading.phases;
+  outcome.local_hits = reading.local_values;
 
   for (size_t index = 0; index < reading.values.size(); ++index) {
     const Block& block = request.blocks[index];
@@ -76,14 +72,13 @@ bool Player::read(const Request& request, Time due, Outcome& outcome) {
     if (value) {
       count(ledger_.judge_value(block.key, before[index], value->bytes), outcome);
       outcome.hits += 1;
-      outcome.local_hits += value->local ? 1 : 0;
       outcome.hit_bytes += block.size;
       outcome.verified_bytes += value->bytes.size();
     } else if (!reading.failed) {
       count(ledger_.judge_miss(block.key, before[index]), outcome);
     }
   }
-  outcome.verified = Clock::now() - due;
+  outcome.verified = cue.waited();
 
   const bool answered = has_looked_up && !reading.failed;
   if (request.hold > 0s) {

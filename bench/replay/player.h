@@ -6,13 +6,24 @@
 
 namespace poolkv::bench {
 
+// A request in a run.
+struct Cue {
+  const Request& request;
+  Time due;
+  Outcome& outcome;
+
+  Duration waited() const { return Clock::now() - due; }
+};
+
 // Carries out requests against a session, times them and judges every answer. Thread-safe.
 class Player {
  public:
   Player(Session& session, Ledger& ledger) : session_(session), ledger_(ledger) {}
 
-  // Fills in everything from `Outcome::read` on, and returns the state.
-  Outcome::State play(const Request& request, Time due, Outcome& outcome);
+  // These and the private calls are false if some key had no answer. Of a restore, `play` only
+  // reads.
+  bool play(const Cue& cue);
+  bool save_rest(const Cue& cue);
 
  private:
   // The blocks of a request, as a session takes them.
@@ -25,9 +36,8 @@ class Player {
     std::vector<size_t> largest_sizes;
   };
 
-  // Each is false if some key had no answer.
-  bool look_up(const Request& request, const Batch& batch, Time due, Outcome& outcome);
-  bool read(const Request& request, Time due, Outcome& outcome);
+  bool look_up(const Cue& cue, const Batch& batch);
+  bool read(const Cue& cue);
   bool put(std::span<const Block> blocks, PutOptions options, Outcome& outcome);
   bool erase(std::span<const Block> blocks);
 

@@ -5,8 +5,10 @@
 #include <poolkv/client.h>
 #include <sys/types.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "bench/workload/trace.h"
@@ -16,14 +18,19 @@ namespace poolkv::bench {
 
 inline constexpr Duration kRequestTimeout = 5s;
 
+// A call has that long again for each GiB that it may move.
+inline Duration timeout_for(std::span<const size_t> sizes) {
+  return kRequestTimeout * (1 + std::reduce(sizes.begin(), sizes.end()) / kGiB);
+}
+
 struct Found {
   ByteSpan bytes;
-  bool local = false;  // It crossed no network.
 };
 
 struct Reading {
   // For each key, in order. Those of a prefix end at the first miss.
   std::vector<std::optional<Found>> values;
+  size_t local_values = 0;     // How many of them crossed no network.
   bool failed = false;         // Some key had no answer, so a miss proves nothing.
   std::shared_ptr<void> hold;  // Keeps the bytes as they are.
   protocol::ReadTimes phases;  // Zero if the store does not say, or all were local hits.
@@ -52,9 +59,15 @@ class Session {
 // What a worker will ask of its session.
 struct Needs {
   uint32_t host = 0;
-  uint32_t threads = 1;
-  size_t largest_request = 0;  // In bytes.
-  uint32_t workers = 1;        // That share this machine.
+  uint32_t workers = 1;  // That share this machine.
+  // Threads, each with one call at a time.
+  uint32_t readers = 1;
+  uint32_t writers = 1;
+  // For a store that copies: the memory that it will need, and how much of that the machine can
+  // afford to touch beforehand.
+  size_t buffer_bytes = 0;
+  size_t touched_bytes = 0;
+  std::atomic<uint64_t>* cold_buffers = nullptr;  // Counts the calls that go beyond it.
 };
 
 struct StoreShape {

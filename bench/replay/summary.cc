@@ -74,6 +74,10 @@ std::string facts_text(const Report& report) {
   line("Blocks", fmt::format("{:.0f} hits and {:.0f} puts a second; {:.3f}% of puts refused",
                              number("hits_per_second"), number("puts_per_second"),
                              percent("refused_put_share")));
+  if (number("dropped_put_share") > 0) {
+    line("", fmt::format("{:.3f}% were dropped by workers whose saves had fallen behind",
+                         percent("dropped_put_share")));
+  }
   line("Pools", fmt::format("{:.1f}% full of values, {:.1f}% of saved ones", percent("pool_fill"),
                             percent("saved_fill")));
   line("Verified", fmt::format("{:.2f} GB/s on {:.2f} cores: {:.2f} GB per core-second",
@@ -82,6 +86,12 @@ std::string facts_text(const Report& report) {
   line("Cores", fmt::format("workers {:.2f}, owners {:.2f}, masters {:.2f}, interrupts {:.2f}",
                             number("cores.workers"), number("cores.owners"),
                             number("cores.masters"), number("cores.interrupts")));
+  line("Stolen",
+       fmt::format("{:.2f} core-seconds, by the machine's host", number("stolen_seconds")));
+  if (number("cold_buffers") > 0) {
+    line("Cold buffers", fmt::format("{} calls paid for page faults in their worker's memory",
+                                     number("cold_buffers")));
+  }
   return text;
 }
 
@@ -113,6 +123,32 @@ std::string faults_text(const Report& report) {
   return "\n" + table_text(table) + errors;
 }
 
+std::string burst_text(const Report& report) {
+  if (report.number("burst.during.from_s") == 0) {
+    return "";
+  }
+  std::vector<Cells> table{{"The burst", "from", "restore p50", "p99", "save p99", "byte hits",
+                            "an ideal LRU", "refused", "GB/s"}};
+  for (const std::string period : {"before", "during", "settling", "after"}) {
+    const auto number = [&](const char* path) {
+      return report.number(fmt::format("burst.{}.{}", period, path));
+    };
+    const auto percent = [&](const char* path) {
+      return fmt::format("{:.1f}%", 100 * number(path));
+    };
+    table.push_back({period, fmt::format("{:.1f} s", number("from_s")),
+                     wait_text(number("restore_us.p50")), wait_text(number("restore_us.p99")),
+                     wait_text(number("save_us.p99")), percent("byte_hit_ratio"),
+                     percent("ideal_lru_byte_hit_ratio"), percent("refused_put_share"),
+                     fmt::format("{:.2f}", number("verified_gb_per_second"))});
+  }
+  return "\n" + table_text(table);
+}
+
+std::string tables_text(const Report& report) {
+  return waits_text(report) + "\n" + facts_text(report) + faults_text(report) + burst_text(report);
+}
+
 Series series(const char* name, const std::vector<Report>& rows, const char* x, double x_scale,
               const char* y, double y_scale) {
   Series series{name};
@@ -133,16 +169,14 @@ std::string wait_text(double microseconds) {
 }
 
 std::string summary_text(const Report& report) {
-  return fmt::format("\n{}\n\n{}\n{}{}", heading(report), waits_text(report), facts_text(report),
-                     faults_text(report));
+  return fmt::format("\n{}\n\n{}", heading(report), tables_text(report));
 }
 
 std::string summary_html(const Report& report) {
   const std::vector<Report> classes = report.rows("by_prefix_size");
   const std::vector<Report> timeline = report.rows("timeline");
   constexpr double kPerMib = 1.0 / (1 << 20);
-  return html_page(heading(report),
-                   waits_text(report) + "\n" + facts_text(report) + faults_text(report),
+  return html_page(heading(report), tables_text(report),
                    {{"Restores by prefix size",
                      {"MiB restored", Scale::kLog},
                      {"wait, ms", Scale::kLog},

@@ -1,58 +1,101 @@
 #include "bench/replay/worker.h"
 
 #include <algorithm>
-#include <unordered_map>
 
 #include "bench/replay/player.h"
+#include "bench/replay/savers.h"
 
 namespace poolkv::bench {
 namespace {
 
-// How many of a worker's lines there are up to the last that named a key, the last that put or
-// deleted it, and the restore that first saved it.
-struct LastUses {
-  size_t named = 0;
-  size_t written = 0;
-  size_t saved = 0;
+// Lines that one set of threads shares. Each thread takes the next as soon as it is free and sleeps
+// until that is due, so no hand-off lies between a timer and its request.
+struct Lane {
+  std::vector<size_t> lines;
+  std::atomic<size_t> next = 0;
 };
 
-// The threads of one worker. Each takes the next line as soon as it is free and sleeps until that
-// is due, so no hand-off lies between a timer and its request.
+// The threads of one worker.
 class Performance {
  public:
   Performance(const Script& script, size_t first, Session& session, Stage& stage)
       : script_(script),
         stage_(stage),
         player_(session, stage.ledger),
-        next_(first),
         ended_(script.lines.size()),
-        ended_prefix_(first) {}
+        ended_prefix_(first),
+        savers_(script.threads.saving) {
+    for (size_t line = first; line < script.lines.size(); ++line) {
+      (is_read(cue_of(line).request.op) ? reads_ : writes_).lines.push_back(line);
+    }
+  }
 
-  void run_thread() {
-    for (size_t line = next_++; line < script_.lines.size(); line = next_++) {
-      wait_for(script_.lines[line].after);
-      play(script_.lines[line].request);
-      mark_ended(line);
+  void run() {
+    std::vector<std::jthread> threads;
+    while (threads.size() < script_.threads.reading + script_.threads.writing) {
+      Lane& lane = threads.size() < script_.threads.reading ? reads_ : writes_;
+      threads.emplace_back([this, &lane] { follow(lane); });
     }
   }
 
  private:
-  void play(size_t index) {
+  Cue cue_of(size_t line) const {
+    const size_t index = script_.lines[line].request;
     const Request& request = stage_.trace.requests[index];
-    Outcome& outcome = stage_.outcomes[index];
-    const Time due = stage_.start().load() + request.due;
-    outcome.queued = std::max(Clock::now() - due, Duration());
-    if (outcome.queued == 0s) {
-      sleep_until(due);
+    return {request, stage_.start().load() + request.due, stage_.outcomes[index]};
+  }
+
+  void follow(Lane& lane) {
+    for (size_t next = lane.next++; next < lane.lines.size(); next = lane.next++) {
+      wait_for(script_.lines[lane.lines[next]].after);
+      play(lane.lines[next]);
     }
-    outcome.started = Clock::now() - due;
+  }
+
+  void play(size_t line) {
+    const Cue cue = cue_of(line);
+    Outcome& outcome = cue.outcome;
+    outcome.queued = std::max(cue.waited(), Duration());
+    if (outcome.queued == 0s) {
+      sleep_until(cue.due);
+    }
+    outcome.started = cue.waited();
     if (outcome.started > kRequestTimeout) {
       outcome.looked_up = outcome.read = outcome.verified = outcome.write = outcome.ended =
           outcome.started;
-      outcome.state = Outcome::State::kAbandoned;
-    } else {
-      outcome.state = player_.play(request, due, outcome);
+      mark_ended(line, Outcome::State::kAbandoned);
+      return;
     }
+    const bool answered = player_.play(cue);
+    if (cue.request.op != Op::kRestore || outcome.hits == cue.request.blocks.size()) {
+      end(line, answered);
+    } else if (!savers_.offer([=, this] { save(line, answered); })) {
+      drop_save(line, answered);
+    }
+  }
+
+  void save(size_t line, bool was_read) {
+    const Cue cue = cue_of(line);
+    cue.outcome.save_queued = cue.waited() - cue.outcome.verified;
+    if (cue.outcome.save_queued > kRequestTimeout) {
+      drop_save(line, was_read);
+    } else {
+      end(line, player_.save_rest(cue) && was_read);
+    }
+  }
+
+  void drop_save(size_t line, bool was_read) {
+    const Cue cue = cue_of(line);
+    cue.outcome.puts = cue.outcome.refused_puts = cue.outcome.dropped_puts =
+        cue.request.blocks.size() - cue.outcome.hits;
+    end(line, was_read);
+  }
+
+  void end(size_t line, bool answered) {
+    const Cue cue = cue_of(line);
+    cue.outcome.ended = cue.waited();
+    cue.outcome.write = cue.outcome.ended - cue.outcome.verified;
+    mark_ended(line, answered ? Outcome::State::kServed : Outcome::State::kFailed);
   }
 
   void wait_for(size_t lines) {
@@ -60,7 +103,8 @@ class Performance {
     progressed_.wait(lock, [&] { return ended_prefix_ >= lines; });
   }
 
-  void mark_ended(size_t line) {
+  void mark_ended(size_t line, Outcome::State state) {
+    cue_of(line).outcome.state = state;
     const std::lock_guard lock(mutex_);
     ended_[line] = true;
     while (ended_prefix_ < ended_.size() && ended_[ended_prefix_]) {
@@ -72,62 +116,22 @@ class Performance {
   const Script& script_;
   Stage& stage_;
   Player player_;
-  std::atomic<size_t> next_;
+  Lane reads_;
+  Lane writes_;
   std::mutex mutex_;
   std::condition_variable progressed_;
   std::vector<bool> ended_;
   size_t ended_prefix_;
+  Savers savers_;  // The last, so that its saves end while all the others still exist.
 };
 
 }  // namespace
-
-std::vector<Script> write_scripts(const Trace& trace, Layout layout, uint32_t threads) {
-  std::vector<Script> scripts(size_t{layout.hosts} * layout.workers);
-  std::vector<std::unordered_map<KeyNumber, LastUses>> uses(scripts.size());
-  std::vector<bool> restored(trace.keys);
-  const std::vector<uint32_t> largest_sizes = trace.largest_sizes();
-  for (size_t index = 0; index < trace.requests.size(); ++index) {
-    const Request& request = trace.requests[index];
-    const size_t worker = size_t{request.host} * layout.workers + request.worker;
-    Script& script = scripts[worker];
-    const size_t earlier_lines = script.lines.size();
-    size_t after = 0;
-    size_t bytes = 0;
-    for (const Block& block : request.blocks) {
-      const bool writes = request.op == Op::kPut || request.op == Op::kDelete;
-      const bool saves = request.op == Op::kRestore && !restored[block.key];
-      restored[block.key] = restored[block.key] || request.op == Op::kRestore;
-      LastUses& last = uses[worker][block.key];
-      const size_t awaited = writes                   ? last.named
-                             : request.op == Op::kGet ? std::max(last.written, last.saved)
-                                                      : last.written;
-      // A request may name a key twice, and must not wait for itself.
-      after = std::max(after, std::min(awaited, earlier_lines));
-      last.named = earlier_lines + 1;
-      last.written = writes ? last.named : last.written;
-      last.saved = saves ? last.named : last.saved;
-      bytes += largest_sizes[block.key];
-    }
-    script.lines.push_back({index, after});
-    script.needs.largest_request = std::max(script.needs.largest_request, bytes);
-  }
-  for (size_t worker = 0; worker < scripts.size(); ++worker) {
-    scripts[worker].needs.host = worker / layout.workers;
-    scripts[worker].needs.threads = threads;
-    scripts[worker].needs.workers = scripts.size();
-  }
-  return scripts;
-}
 
 void play_script(const Script& script, Duration from, Session& session, Stage& stage) {
   const auto first = std::ranges::partition_point(script.lines, [&](const Script::Line& line) {
     return stage.trace.requests[line.request].due < from;
   });
-  Performance performance(script, first - script.lines.begin(), session, stage);
-  std::vector<std::jthread> threads;
-  for (uint32_t thread = 0; thread < script.needs.threads; ++thread) {
-    threads.emplace_back([&] { performance.run_thread(); });
-  }
+  Performance(script, first - script.lines.begin(), session, stage).run();
 }
 
 }  // namespace poolkv::bench

@@ -3,26 +3,9 @@
 
 #include "bench/replay/ledger.h"
 #include "bench/replay/outcome.h"
-#include "bench/replay/store.h"
+#include "bench/replay/script.h"
 
 namespace poolkv::bench {
-
-// A worker's part of the trace.
-struct Script {
-  struct Line {
-    size_t request = 0;  // Its index in the trace.
-    size_t after = 0;    // It waits for this many of the worker's first lines to end.
-  };
-
-  Needs needs;
-  std::vector<Line> lines;
-};
-
-// One for each worker of the layout, host by host. A worker overlaps its requests, as an engine
-// does, but keeps the order of two that name one key unless each is a get or a restore. A get also
-// waits for the restore that first saves its key. A restore does not, since no engine holds a
-// prompt back for a save.
-std::vector<Script> write_scripts(const Trace& trace, Layout layout, uint32_t threads);
 
 // What the workers share with the process that directs them.
 struct Stage {
@@ -39,6 +22,7 @@ struct Stage {
   SharedArray<Outcome> outcomes;
   SharedArray<std::atomic<Phase>> phases;
   SharedArray<std::atomic<Time>> shared_start{1};
+  SharedArray<std::atomic<uint64_t>> cold_buffers{1};
 };
 
 // Plays the lines that are due at `from` or later, each at its time whatever became of the others.

@@ -21,13 +21,14 @@ class Author {
   Random& random() { return random_; }
   uint32_t any_host() { return random_.below(recipe_.layout.hosts); }
 
-  Block new_block() {
-    const Block block{trace_.keys++, draw_block_size(random_) / kSizeUnit * kSizeUnit};
-    new_bytes_ += block.size;
-    return block;
+  Block new_block() { return new_block(draw_block_size(random_) / kSizeUnit * kSizeUnit); }
+  Block new_block(uint32_t size) {
+    new_bytes_ += size;
+    return {trace_.keys++, size};
   }
 
-  // The rate of requests follows from their mean length, so that a long one buys no pause.
+  // The rate of requests follows from their mean length in blocks of 1 MiB, so that a long one buys
+  // no pause.
   void restore(uint32_t host, std::vector<Block> blocks, double mean_blocks) {
     const double rate = kBlocksPerHostSecond * recipe_.load * recipe_.layout.hosts / mean_blocks;
     now_ += duration_cast<Duration>(1s * (exponential(random_) / rate));
@@ -76,6 +77,22 @@ struct Conversation {
 void grow(std::vector<Block>& blocks, uint64_t count, Author& author) {
   std::generate_n(std::back_inserter(blocks), count, [&] { return author.new_block(); });
 }
+
+void use_again(auto& by_last_use, ptrdiff_t distance) {
+  const auto reused = by_last_use.end() - 1 - distance;
+  std::rotate(reused, reused + 1, by_last_use.end());
+}
+
+// At 64 tokens a block, prompts have 200,000 tokens at the median and a million at most.
+constexpr uint64_t kMedianLongBlocks = 3000;
+constexpr size_t kMostLongBlocks = 16'000;
+constexpr double kLongSpread = 0.7;
+constexpr double kMeanLongBlocks = 3900;         // Follows from the others.
+constexpr uint64_t kLongBlockBytes = 3'002'368;  // Whole pages.
+constexpr uint64_t kLeastLongPromptsKept = 8;
+constexpr uint64_t kMostLongTurnBlocks = 32;
+constexpr double kChanceOfNewDocument = 0.15;
+constexpr double kMeanSessionsBetweenTurns = 2;
 
 }  // namespace
 
@@ -126,10 +143,33 @@ Trace generate_recency(const Recipe& recipe) {
     if (author.random().fraction() < kChanceOfNewBlock || distance >= std::ssize(by_last_use)) {
       by_last_use.push_back(author.new_block());
     } else {
-      const auto reused = by_last_use.end() - 1 - distance;
-      std::rotate(reused, reused + 1, by_last_use.end());
+      use_again(by_last_use, distance);
     }
     author.restore(author.any_host(), {by_last_use.back()}, 1);
+  }
+  return author.finish();
+}
+
+Trace generate_long_prompts(const Recipe& recipe) {
+  Author author(recipe);
+  Random& random = author.random();
+  const uint64_t fitting = recipe.capacity / kLeastLongPromptsKept / kMedianLongBlocks;
+  const auto size = static_cast<uint32_t>(
+      std::clamp<uint64_t>(fitting / kSizeUnit * kSizeUnit, kSizeUnit, kLongBlockBytes));
+  std::vector<std::vector<Block>> by_last_use;
+  while (!author.is_done()) {
+    const auto distance = static_cast<ptrdiff_t>(exponential(random) * kMeanSessionsBetweenTurns);
+    size_t more = 1 + random.below(kMostLongTurnBlocks);
+    if (happens(kChanceOfNewDocument, random) || distance >= std::ssize(by_last_use)) {
+      by_last_use.emplace_back();
+      more += static_cast<size_t>(kMedianLongBlocks * log_normal(kLongSpread, random));
+    } else {
+      use_again(by_last_use, distance);
+    }
+    std::vector<Block>& blocks = by_last_use.back();
+    std::generate_n(std::back_inserter(blocks), std::min(more, kMostLongBlocks - blocks.size()),
+                    [&] { return author.new_block(size); });
+    author.restore(author.any_host(), blocks, kMeanLongBlocks * size / kMiB);
   }
   return author.finish();
 }

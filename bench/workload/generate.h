@@ -1,4 +1,5 @@
-// The built-in workloads. Their blocks run from 256 KiB to 8 MiB, with a mean near 1 MiB.
+// The built-in workloads. Unless one says otherwise, blocks run from 256 KiB to 8 MiB, with a mean
+// near 1 MiB.
 #pragma once
 
 #include "base/bytes.h"
@@ -32,5 +33,9 @@ Trace generate_chat(const Recipe& recipe);
 // Single blocks whose reuse distances are exponential, with the capacity as their mean: nothing but
 // recency predicts reuse.
 Trace generate_recency(const Recipe& recipe);
+
+// Sessions on long documents, each turn on a random host: 3,000 blocks at the median, and 16,000 at
+// most. Blocks have 3 MB, or less if the capacity would not hold eight median prompts.
+Trace generate_long_prompts(const Recipe& recipe);
 
 }  // namespace poolkv::bench

@@ -71,12 +71,16 @@ uint64_t apply(const Request& request, Lru& lru) {
 }  // namespace
 
 double ideal_lru_byte_hit_ratio(const Trace& trace, uint64_t capacity) {
+  return ideal_lru_byte_hit_ratio(trace, capacity, {trace.warm_up()});
+}
+
+double ideal_lru_byte_hit_ratio(const Trace& trace, uint64_t capacity, Period period) {
   Lru lru(trace.keys, capacity);
   uint64_t asked = 0;
   uint64_t hit = 0;
   for (const Request& request : trace.requests) {
     const uint64_t found = apply(request, lru);
-    if (request.due >= trace.warm_up() && (request.op == Op::kRestore || request.op == Op::kGet)) {
+    if (request.due >= period.begin && request.due < period.end && is_read(request.op)) {
       hit += found;
       for (const Block& block : request.blocks) {
         asked += block.size;

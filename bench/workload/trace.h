@@ -26,6 +26,10 @@ enum class Op : uint8_t {
   kDelete,
 };
 
+constexpr bool is_read(Op op) {
+  return op == Op::kRestore || op == Op::kGet;
+}
+
 struct Request {
   Duration due{};
   uint32_t host = 0;
@@ -67,6 +71,11 @@ struct Layout {
   uint32_t workers = 4;  // On each host.
 };
 
+struct Period {
+  Duration begin{};
+  Duration end = Duration::max();
+};
+
 // Requests and faults are each in order of time.
 struct Trace {
   std::vector<Request> requests;
@@ -74,6 +83,7 @@ struct Trace {
   uint32_t keys = 0;
   // Set if other machines play other parts of it. They agree on names and bytes through this.
   std::optional<uint64_t> shared_run;
+  std::optional<Period> burst;
 
   // When the last request or fault is due.
   Duration length() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/workload/burst.h"
 #include "bench/workload/drawn.h"
 #include "bench/workload/flood.h"
 
@@ -48,6 +49,8 @@ Trace generate(const std::string& name, const Recipe& recipe) {
   return name == "chat"      ? generate_chat(recipe)
          : name == "recency" ? generate_recency(recipe)
          : name == "drawn"   ? generate_drawn(recipe)
+         : name == "burst"   ? generate_burst(recipe)
+         : name == "long"    ? generate_long_prompts(recipe)
                              : generate_flood(recipe);
 }
 

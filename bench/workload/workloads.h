@@ -8,7 +8,8 @@
 
 namespace poolkv::bench {
 
-inline const std::vector<std::string> kWorkloadNames{"chat", "recency", "drawn", "flood"};
+inline const std::vector<std::string> kWorkloadNames{"chat",  "recency", "drawn",
+                                                     "flood", "burst",   "long"};
 
 Trace generate(const std::string& name, const Recipe& recipe);
 

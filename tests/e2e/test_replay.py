@@ -2,6 +2,7 @@
 
 import json
 import random
+from pathlib import Path
 
 import pytest
 
@@ -55,6 +56,7 @@ def test_chat_on_a_cluster_that_is_already_up(cluster, tmp_path):
     assert report["restore_phases_us"]["lookup"]["p50"] > 0
     assert report["pool_fill"] > 0
     assert report["verified_gb_per_core_second"] > 0
+    assert 0 <= report["cores"]["stolen"] <= report["cores"]["available"]
     assert "<svg" in page.read_text()
 
 
@@ -108,6 +110,32 @@ def test_a_store_restores_what_another_host_saved(tmp_path, store):
     assert report["wrong_answers"] == 0
     assert report["byte_hit_ratio"] == 1
     assert report["cores"]["owners"] > 0
+
+
+@pytest.mark.parametrize("store", ["poolkv", "poolkv-copies"])
+def test_hits_are_local_on_the_hosts_that_hold_the_copies(tmp_path: Path, store: str) -> None:
+    chain = {"keys": list("abcd"), "size": 5000, "worker": 0}
+    lines = [chain | {"t_us": 0, "host": 0, "op": "put"}]
+    for host, op in enumerate(["restore", "get", "get", "get", "get"]):
+        lines.append(chain | {"t_us": 3 * 10**6, "host": host, "op": op})
+    trace = tmp_path / "trace.jsonl"
+    trace.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    report = replay(tmp_path, "--trace", trace, "--store", store, "--owners", 5, "--pool", "32MiB")
+    assert 2 / 5 <= report["local_hit_share"] < 1, "a slow put may leave a spare copy"
+
+
+def test_a_burst_is_reported_by_period(tmp_path: Path) -> None:
+    flags = ["--workload", "burst", "--duration", 3, "--load", 3, "--shrink", 64]
+    report = replay(tmp_path, *flags, "--store", "poolkv-copies", "--pool", "64MiB")
+    counts = {name: part["restore_us"]["count"] for name, part in report["burst"].items()}
+    assert list(counts) == ["before", "during", "settling", "after"]
+    assert sum(counts.values()) == report["restore_us"]["count"]
+    assert counts["during"] > counts["before"] > 0
+
+
+@pytest.mark.parametrize("flags", [["chat", "--burst", "0.5"], ["burst", "--burst", "2"]])
+def test_a_burst_that_makes_no_sense_is_refused(flags: list[str]) -> None:
+    assert "--burst" in complaint("poolkv-bench", "replay", "--workload", *flags)
 
 
 @pytest.mark.parametrize("peer", [MEMCACHED])

@@ -1,7 +1,6 @@
 #include "bench/replay/stores/buffers.h"
 
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <cstring>
 
@@ -11,39 +10,65 @@ namespace poolkv::bench {
 namespace {
 
 constexpr size_t kHugePage = 2 * kMiB;
-constexpr uint32_t kBuffersAhead = 2;
-constexpr size_t kShareOfMachine = 6;  // As a divisor.
+
+size_t whole_pages_above(size_t bytes) {
+  return (bytes / kHugePage + 1) * kHugePage;
+}
 
 }  // namespace
 
 Buffers::Buffers(const Needs& needs, Allocator allocator)
-    : buffer_bytes_((needs.largest_request / kHugePage + 1) * kHugePage),
-      allocator_(std::move(allocator)) {
-  const size_t machine_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  size_t may_touch = machine_bytes / kShareOfMachine / needs.workers;
-  while (free_.size() < std::min(needs.threads, kBuffersAhead)) {
-    const size_t touched = std::min(buffer_bytes_, may_touch);
-    std::memset(*free_.insert(free_.begin(), allocator_(buffer_bytes_)), 0, touched);
-    may_touch -= touched;
-  }
+    : allocator_(std::move(allocator)), cold_loans_(needs.cold_buffers) {
+  Arena& arena = add_arena(needs.buffer_bytes);
+  arena.touched = whole_pages_above(needs.touched_bytes);
+  std::memset(arena.memory.data(), 0, arena.touched);
 }
 
 Buffers::Loan Buffers::borrow(std::span<const size_t> sizes) {
   const std::lock_guard lock(mutex_);
-  if (free_.empty()) {
-    free_.push_back(allocator_(buffer_bytes_));
+  for (Arena& arena : arenas_) {
+    if (std::optional<Loan> loan = lend(arena, sizes)) {
+      return *std::move(loan);
+    }
   }
-  std::byte* next = free_.back();
-  free_.pop_back();
+  return *lend(add_arena(std::reduce(sizes.begin(), sizes.end())), sizes);
+}
+
+Buffers::Arena& Buffers::add_arena(size_t bytes) {
+  bytes = whole_pages_above(bytes);
+  return arenas_.emplace_back(Arena{.memory = {allocator_(bytes), bytes}});
+}
+
+// The lowest addresses go first, since they were used last.
+std::optional<Buffers::Loan> Buffers::lend(Arena& arena, std::span<const size_t> sizes) {
   Loan loan;
-  loan.hold = {next, [this](std::byte* buffer) {
-                 const std::lock_guard lock(mutex_);
-                 free_.push_back(buffer);
-               }};
-  for (const size_t size : sizes) {
-    loan.pieces.emplace_back(next, size);
-    next += size;
+  Ranges ranges;
+  size_t end = 0;
+  auto obstacle = arena.lent.begin();
+  for (size_t start = 0; const size_t size : sizes) {
+    for (; obstacle != arena.lent.end() && end + size > obstacle->first; ++obstacle) {
+      start = end = obstacle->second;
+    }
+    if (end + size > arena.memory.size()) {
+      return std::nullopt;
+    }
+    loan.pieces.push_back(arena.memory.subspan(end, size));
+    end += size;
+    if (end > start) {
+      ranges[start] = end;
+    }
   }
+  if (end > arena.touched) {
+    arena.touched = end;
+    ++*cold_loans_;
+  }
+  arena.lent.insert(ranges.begin(), ranges.end());
+  loan.hold = {&arena, [this, ranges = std::move(ranges)](Arena* lender) {
+                 const std::lock_guard lock(mutex_);
+                 for (const auto& range : ranges) {
+                   lender->lent.erase(range.first);
+                 }
+               }};
   return loan;
 }
 

@@ -7,6 +7,9 @@
 
 #include <array>
 
+#include "net/io/socket.h"
+#include "transfer/tcp/tcp_transport.h"
+
 namespace poolkv::bench {
 namespace {
 
@@ -14,6 +17,7 @@ template <class Call>
 Result<Fd> socket_for(uint16_t port, Call bind_or_connect) {
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   Fd fd(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  send_as_owners_do(fd.get());
   if (bind_or_connect(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     return errno_error(fmt::format("127.0.0.1:{}", port));
   }
@@ -21,6 +25,10 @@ Result<Fd> socket_for(uint16_t port, Call bind_or_connect) {
 }
 
 }  // namespace
+
+void send_as_owners_do(int socket) {
+  net::choose_congestion_control(socket, transfer::TcpOptions().congestion_control);
+}
 
 uint16_t free_port() {
   while (true) {

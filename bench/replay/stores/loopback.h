@@ -10,6 +10,9 @@ namespace poolkv::bench {
 // Below the ports that the kernel gives to outgoing connections, so that none of those takes it.
 uint16_t free_port();
 
+// The congestion control of poolkv's owners. The machine's may be BBR, which is slow on loopback.
+void send_as_owners_do(int socket);
+
 // A blocking socket.
 Result<Fd> connect_to(uint16_t port);
 

@@ -1,4 +1,5 @@
 #include <fmt/core.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "bench/replay/stores/loopback.h"
@@ -9,12 +10,15 @@ namespace poolkv::bench {
 namespace {
 
 constexpr uint64_t kLargestValue = 64 * kMiB;  // As poolkv's default.
+constexpr rlim_t kMostConnections = 65536;
 
 // The meta commands, which give exactly one reply for each key.
 Envelope meta_request(Verb verb, Key key, size_t value_size) {
   switch (verb) {
     case Verb::kExists:
-      return {fmt::format("mg {} u\r\n", key)};  // `u` leaves its place in the LRU as it is.
+      // Without `u` this counts as a use. Its LRU keeps only what has been used twice, so the first
+      // restore of a block would otherwise do nothing to keep it.
+      return {fmt::format("mg {}\r\n", key)};
     case Verb::kGet:
       return {fmt::format("mg {} v\r\n", key)};
     case Verb::kPut:
@@ -47,12 +51,15 @@ class Memcached final : public ShardedPeer {
   // journal/peers.md tells how these were chosen.
   std::vector<std::string> command(uint16_t port) const override {
     const uint64_t megabytes = server_bytes() / kMiB;
+    rlimit descriptors{};
+    getrlimit(RLIMIT_NOFILE, &descriptors);
     std::vector<std::string> argv{
         program("memcached"), "--listen=127.0.0.1", fmt::format("--port={}", port),
         fmt::format("--memory-limit={}", megabytes),
         // It refuses to start if one value could take over half of its memory.
         fmt::format("--max-item-size={}m", std::min(kLargestValue / kMiB + 1, megabytes / 2)),
-        "--conn-limit=4096", "--enable-largepages",
+        fmt::format("--conn-limit={}", std::min(kMostConnections, descriptors.rlim_max)),
+        "--enable-largepages",
         // A large value is a chain of chunks. Small ones waste less at its end, and each of the few
         // size classes keeps a page for itself. Version 1.6.18 takes this size in bytes.
         "--extended=slab_chunk_max=65536", "--slab-growth-factor=2"};

@@ -23,6 +23,8 @@ constexpr std::pair<const char*, const char*> kEnvironment[] = {
     {"MC_FORCE_TCP", "1"},
     {"MC_TCP_ENABLE_CONNECTION_POOL", "1"},
     {"MC_TCP_SLICE_SIZE", "1048576"},
+    // A long chain would overflow its queues, and fail.
+    {"MC_TCP_MAX_QUEUED_TRANSFERS_PER_PEER", "65535"},
     {"MC_STORE_CLIENT_METRIC", "0"},
     {"MC_LOG_LEVEL", "ERROR"},
     {"GLOG_minloglevel", "3"},
@@ -83,8 +85,9 @@ class MooncakeStore final : public Peer {
         in_wheel("mooncake_master"), "--rpc_address=127.0.0.1",
         fmt::format("--rpc_port={}", client_.master_port), "--metrics_host=127.0.0.1",
         fmt::format("--metrics_port={}", metrics_port_),
-        // A block that was read cannot be evicted for this long. The default is most of a run.
-        "--default_kv_lease_ttl=1000", "--eviction_high_watermark_ratio=0.95",
+        // A block that was read cannot be evicted for this long. The default is most of a run, and
+        // at a high load these pools turn over in a second. A read that takes longer fails.
+        "--default_kv_lease_ttl=250", "--eviction_high_watermark_ratio=0.95",
         "--eviction_ratio=0.02"};
     return start_server("masters", with_server_flags(argv), client_.master_port);
   }
@@ -93,8 +96,10 @@ class MooncakeStore final : public Peer {
     const uint16_t port = free_port();
     return start_server(
         "owners",
-        {in_wheel("mooncake_client"), "--host=127.0.0.1", fmt::format("--port={}", port),
-         "--protocol=tcp", "--metadata_server=P2PHANDSHAKE", "--start_offload_rpc_server=false",
+        // Its guide advises huge pages. These need not be reserved beforehand.
+        {"env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1", in_wheel("mooncake_client"),
+         "--host=127.0.0.1", fmt::format("--port={}", port), "--protocol=tcp",
+         "--metadata_server=P2PHANDSHAKE", "--start_offload_rpc_server=false",
          fmt::format("--master_server_address=127.0.0.1:{}", client_.master_port),
          fmt::format("--global_segment_size={}", options_.pool_bytes)},
         port);

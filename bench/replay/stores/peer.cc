@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "bench/replay/stores/loopback.h"
+#include "bench/replay/stores/sockets_of.h"
 
 namespace poolkv::bench {
 namespace {
@@ -45,7 +46,19 @@ Result<> Peer::start_server(const std::string& kind, const std::vector<std::stri
                             uint16_t port) {
   const std::string log_path = fmt::format("{}/{}.log", options_.scratch, port);
   servers_.push_back({kind, log_path, Child::exec(argv, log_path)});
-  return await([port] { return static_cast<bool>(connect_to(port)); });
+  if (Result<> listens = await([port] { return connect_to(port).ok(); }); !listens) {
+    return listens;
+  }
+  // No peer has a setting for this. The connections that it accepts follow their listener.
+  const Result<> tuned = for_each_tcp_socket(servers_.back().child.pid(), [](int socket) {
+    send_as_owners_do(socket);
+    return Result<>();
+  });
+  if (!tuned) {
+    fmt::print(stderr, "A server keeps the machine's congestion control: {}\n",
+               tuned.error().message);
+  }
+  return {};
 }
 
 Result<> Peer::await(const std::function<bool()>& is_ready) {

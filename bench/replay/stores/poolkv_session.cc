@@ -35,17 +35,18 @@ class PoolkvSession : public Session {
     return length ? std::optional(*length) : std::nullopt;
   }
 
-  Reading read(Keys keys, std::span<const size_t> /*sizes*/, bool prefix) override {
+  Reading read(Keys keys, std::span<const size_t> sizes, bool prefix) override {
     Reading reading;
     auto views = std::make_shared<std::vector<View>>();
     reading.hold = views;
     const auto add = [&](View& view) {
-      reading.values.emplace_back(Found{view.bytes(), view.was_local()});
+      reading.values.emplace_back(Found{view.bytes()});
+      reading.local_values += view.was_local() ? 1 : 0;
       views->push_back(std::move(view));
     };
     if (prefix) {
-      const Time deadline = Clock::now() + kRequestTimeout;
-      Result<std::vector<View>> restored = client_.restore(keys, kRequestTimeout);
+      const Time deadline = Clock::now() + timeout_for(sizes);
+      Result<std::vector<View>> restored = client_.restore(keys, timeout_for(sizes));
       reading.failed = !restored || Clock::now() >= deadline;
       if (restored) {
         std::ranges::for_each(*restored, add);
@@ -53,7 +54,7 @@ class PoolkvSession : public Session {
       reading.phases = client::take_read_times();
       return reading;
     }
-    for (Result<std::optional<View>>& got : client_.get_many(keys, kRequestTimeout)) {
+    for (Result<std::optional<View>>& got : client_.get_many(keys, timeout_for(sizes))) {
       reading.failed |= !got;
       if (got && *got) {
         add(**got);
@@ -68,7 +69,7 @@ class PoolkvSession : public Session {
   // A worker may reserve only so much at once, so a long chain goes in parts.
   std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
                              const Filler& fill) override {
-    const Time deadline = Clock::now() + kRequestTimeout;
+    const Time deadline = Clock::now() + timeout_for(sizes);
     std::vector<Written> results(keys.size(), Written::kRefused);
     for (size_t first = 0, end = 0; first < keys.size() && Clock::now() < deadline; first = end) {
       size_t bytes = sizes[end++];
@@ -120,15 +121,15 @@ class CopyingSession final : public PoolkvSession {
       reading.values.emplace_back(Found{loan.pieces[reading.values.size()].first(size)});
     };
     if (prefix) {
-      const Time deadline = Clock::now() + kRequestTimeout;
+      const Time deadline = Clock::now() + timeout_for(sizes);
       const Result<std::vector<size_t>> restored =
-          client_.restore_into(keys, targets, kRequestTimeout);
+          client_.restore_into(keys, targets, timeout_for(sizes));
       reading.failed = !restored || Clock::now() >= deadline;
       if (restored) {
         std::ranges::for_each(*restored, add);
       }
     } else {
-      for (const auto& size : client_.get_many_into(keys, targets, kRequestTimeout)) {
+      for (const auto& size : client_.get_many_into(keys, targets, timeout_for(sizes))) {
         reading.failed |= !size;
         if (size && *size) {
           add(**size);
@@ -138,6 +139,7 @@ class CopyingSession final : public PoolkvSession {
       }
     }
     reading.phases = client::take_read_times();
+    reading.local_values = client::take_local_copies();
     return reading;
   }
 
@@ -146,8 +148,8 @@ class CopyingSession final : public PoolkvSession {
     const Buffers::Loan loan = buffers_.borrow_filled(sizes, fill);
     const auto values = pieces_of<Gather>(loan);
     return all_written(options.if_absent && !options.pin
-                           ? client_.save_from(keys, values, kRequestTimeout)
-                           : client_.put_many_from(keys, values, options, kRequestTimeout));
+                           ? client_.save_from(keys, values, timeout_for(sizes))
+                           : client_.put_many_from(keys, values, options, timeout_for(sizes)));
   }
 
  private:

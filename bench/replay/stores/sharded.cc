@@ -13,9 +13,8 @@ class ShardedSession final : public Session {
  public:
   ShardedSession(Dialect dialect, std::vector<uint16_t> ports, const Needs& needs)
       : dialect_(dialect), ports_(std::move(ports)), buffers_(needs, allocate_private) {
-    for (uint32_t thread = 0; thread < needs.threads; ++thread) {
-      idle_.push_back(connect_all());
-    }
+    std::generate_n(std::back_inserter(for_reads_), needs.readers, [&] { return connect_all(); });
+    std::generate_n(std::back_inserter(for_writes_), needs.writers, [&] { return connect_all(); });
   }
 
   Reading read(Keys keys, std::span<const size_t> sizes, bool prefix) override {
@@ -23,7 +22,7 @@ class ShardedSession final : public Session {
     // Without this round, the blocks beyond a gap would be sent for nothing.
     if (prefix && keys.size() > 1) {
       std::vector<Call> probes = calls_for(Verb::kExists, keys);
-      reading.failed = !run(probes);
+      reading.failed = !run(probes, for_reads_, kRequestTimeout);
       const auto gap = std::ranges::find_if(
           probes, [](const Call& probe) { return probe.reply.kind != Reply::kYes; });
       keys = keys.first(gap - probes.begin());
@@ -33,7 +32,7 @@ class ShardedSession final : public Session {
     for (size_t index = 0; index < calls.size(); ++index) {
       calls[index].room = loan.pieces[index];
     }
-    reading.failed |= !run(calls);
+    reading.failed |= !run(calls, for_reads_, timeout_for(sizes));
     reading.hold = loan.hold;
     for (const Call& call : calls) {
       if (call.reply.kind == Reply::kValue) {
@@ -55,15 +54,18 @@ class ShardedSession final : public Session {
       calls.push_back(call_for(options.if_absent ? Verb::kPutIfAbsent : Verb::kPut, keys[index],
                                loan.pieces[index]));
     }
-    return run_writes(calls);
+    return run_writes(calls, timeout_for(sizes));
   }
 
   std::vector<Written> erase(Keys keys) override {
     std::vector<Call> calls = calls_for(Verb::kDelete, keys);
-    return run_writes(calls);
+    return run_writes(calls, kRequestTimeout);
   }
 
  private:
+  // A socket to each server, for each thread that is not in a call.
+  using Idle = std::vector<std::vector<Fd>>;
+
   std::vector<Fd> connect_all() const {
     std::vector<Fd> sockets;
     for (const uint16_t port : ports_) {
@@ -86,22 +88,22 @@ class ShardedSession final : public Session {
     return calls;
   }
 
-  bool run(std::span<Call> calls) {
+  bool run(std::span<Call> calls, Idle& idle, Duration timeout) {
     std::unique_lock lock(mutex_);
-    std::vector<Fd> sockets = std::move(idle_.back());
-    idle_.pop_back();
+    std::vector<Fd> sockets = std::move(idle.back());
+    idle.pop_back();
     lock.unlock();
-    const bool answered = run_pipelined(dialect_, sockets, calls, Clock::now() + kRequestTimeout);
+    const bool answered = run_pipelined(dialect_, sockets, calls, Clock::now() + timeout);
     if (!answered) {
       sockets = connect_all();
     }
     lock.lock();
-    idle_.push_back(std::move(sockets));
+    idle.push_back(std::move(sockets));
     return answered;
   }
 
-  std::vector<Written> run_writes(std::span<Call> calls) {
-    run(calls);
+  std::vector<Written> run_writes(std::span<Call> calls, Duration timeout) {
+    run(calls, for_writes_, timeout);
     std::vector<Written> results;
     for (const Call& call : calls) {
       results.push_back(call.reply.kind == Reply::kNone    ? Written::kUnknown
@@ -115,7 +117,8 @@ class ShardedSession final : public Session {
   std::vector<uint16_t> ports_;
   Buffers buffers_;
   std::mutex mutex_;
-  std::vector<std::vector<Fd>> idle_;  // A socket to each server, for each thread.
+  Idle for_reads_;
+  Idle for_writes_;
 };
 
 }  // namespace

@@ -15,6 +15,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kMostExclusiveConnections = 128;  // That one daemon takes.
+// A call locks all its keys while it waits for room, and evicting a key takes that lock on every
+// host that has it. So calls that need more than the tenth of a pool that is kept free wait for
+// each other until they time out. A long chain therefore goes in parts, a few of which fit there.
+constexpr uint64_t kBatchesInPool = 32;
 
 // journal/peers.md tells how these were chosen.
 constexpr const char* kDaemonFlags[] = {
@@ -22,9 +26,12 @@ constexpr const char* kDaemonFlags[] = {
     "--shared_memory_populate=true",
     "--arena_per_tenant=1",
     "--enable_fallocate=false",
-    // Every value goes through shared memory, and a batch crosses between hosts as one request.
+    // Every value goes through shared memory.
     "--oc_shm_transfer_threshold_kb=1",
-    "--enable_worker_worker_batch_get=true",
+    // As by default. With it, when one value of a batch finds no room, the next gets its bytes.
+    "--enable_worker_worker_batch_get=false",
+    // Copies that are cached where they were read would push out values, and cost it its hits.
+    "--enable_data_replication=false",
     // Nothing is written to disk: no metadata, and no line for each request.
     "--rocksdb_write_mode=none",
     "--minloglevel=2",
@@ -63,11 +70,10 @@ class Yuanrong final : public Peer {
     if (symbol == nullptr) {
       return Error{ErrorCode::kSystem, dlerror()};
     }
-    const bool exclusive =
-        needs.workers / options_.hosts * needs.threads <= kMostExclusiveConnections;
+    const uint32_t exclusive = kMostExclusiveConnections * options_.hosts / needs.workers;
     std::string error;
     std::unique_ptr<Session> session(reinterpret_cast<decltype(&connect_yuanrong)>(symbol)(
-        ports_[needs.host], exclusive, error));
+        ports_[needs.host], exclusive, options_.pool_bytes / kBatchesInPool, needs, error));
     if (!session) {
       return Error{ErrorCode::kSystem, "cannot connect to openYuanrong: " + error};
     }

@@ -6,9 +6,10 @@
 
 namespace poolkv::bench {
 
-// Connects to the host's worker, as openYuanrong calls its daemon. With `exclusive`, each thread
-// gets a connection of its own, which is faster. Null on failure, with the reason in `error`.
-extern "C" [[gnu::visibility("default")]] Session* connect_yuanrong(uint16_t port, bool exclusive,
-                                                                    std::string& error);
+// Connects to the host's worker, as openYuanrong calls its daemon. Up to `exclusive` threads
+// get a connection of their own, which is faster. No call moves more than `batch_bytes`, but for
+// one large value. Null on failure, with the reason in `error`.
+extern "C" [[gnu::visibility("default")]] Session* connect_yuanrong(
+    uint16_t port, uint32_t exclusive, size_t batch_bytes, const Needs& needs, std::string& error);
 
 }  // namespace poolkv::bench

@@ -1,11 +1,13 @@
 // The replay from end to end, on a store that can be told to misbehave.
 #include <gtest/gtest.h>
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <sstream>
 
 #include "bench/replay/figures.h"
+#include "bench/replay/savers.h"
 #include "bench/replay/victims.h"
 #include "bench/workload/trace_file.h"
 
@@ -19,10 +21,12 @@ enum class Flaw {
   kIgnoresDeletes,
   kWritesInPlace,
   kForgets,
-  kSlow
+  kSlow,
+  kWritesAwaitReads
 };
 
 constexpr Duration kSlowRead = 200ms;
+constexpr size_t kAwaitedReads = 21;
 
 // Keeps its values in the worker's own memory.
 class FlawedSession final : public Session {
@@ -32,6 +36,8 @@ class FlawedSession final : public Session {
   Reading read(Keys keys, std::span<const size_t> /*sizes*/, bool prefix) override {
     sleep_until(Clock::now() + (flaw_ == Flaw::kSlow ? kSlowRead : 0s));
     const std::lock_guard lock(mutex_);
+    ++reads_;
+    was_read_.notify_all();
     Reading reading{.hold = std::make_shared<Values>(values_)};
     for (const Key key : keys) {
       if (const auto found = values_.find(key); found != values_.end() && flaw_ != Flaw::kForgets) {
@@ -47,7 +53,9 @@ class FlawedSession final : public Session {
 
   std::vector<Written> write(Keys keys, std::span<const size_t> sizes, PutOptions options,
                              const Filler& fill) override {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
+    was_read_.wait(lock,
+                   [&] { return flaw_ != Flaw::kWritesAwaitReads || reads_ >= kAwaitedReads; });
     for (size_t index = 0; index < keys.size(); ++index) {
       std::shared_ptr<Bytes>& value = values_[std::string(keys[index])];
       if (value && (options.if_absent || flaw_ == Flaw::kIgnoresOverwrites)) {
@@ -79,6 +87,8 @@ class FlawedSession final : public Session {
   Flaw flaw_;
   std::mutex mutex_;
   Values values_;
+  size_t reads_ = 0;
+  std::condition_variable was_read_;
 };
 
 struct FlawedStore final : Store {
@@ -143,6 +153,25 @@ TEST(Replay, CountsAWaitFromWhenItsRequestWasDue) {
                           "\n";
   const Report report = replay(get + get + get, Flaw::kSlow, /*threads=*/1);
   EXPECT_GE(report.number("restore_us.max"), 3 * kSlowRead / 1us);
+}
+
+TEST(Replay, ReadsWhileWritesAreStuckAndCountsDroppedSavesAsRefused) {
+  constexpr size_t kRestores = kAwaitedReads - 1;
+  const auto line = [](const std::string& op, const std::string& key) {
+    return R"({"t_us": 0, "op": ")" + op + R"(", "keys": [")" + key + "\"]}\n";
+  };
+  std::string lines = line("put", "a");
+  for (size_t key = 0; key < kRestores; ++key) {
+    lines += line("restore", std::to_string(key));
+  }
+  const Report report = replay(lines + line("get", "b"), Flaw::kWritesAwaitReads, /*threads=*/1);
+
+  constexpr size_t kSaved = 1 + Savers::kWaitingPerThread;
+  EXPECT_EQ(report.number("served_share"), 1);
+  EXPECT_EQ(report.number("save_us.count"), kSaved);
+  EXPECT_DOUBLE_EQ(report.number("refused_put_share"), ratio(kRestores - kSaved, kRestores + 1));
+  EXPECT_EQ(report.number("dropped_put_share"), report.number("refused_put_share"));
+  EXPECT_EQ(report.number("kept_up"), 0);
 }
 
 TEST(Replay, LeavesOutWhatIsDueWhileAWorkerIsDead) {

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "bench/workload/burst.h"
 #include "bench/workload/drawn.h"
 #include "bench/workload/flood.h"
 #include "bench/workload/ideal_lru.h"
@@ -91,6 +92,41 @@ TEST(Generate, DrawnShapesReachLongChainsAndLeaveLruSomethingToMiss) {
     EXPECT_TRUE(hits > 0.1 && hits < 0.97) << describe_drawn(seed) << ": " << hits;
   }
   EXPECT_GT(longest, 200);
+}
+
+TEST(Generate, ABurstTriplesTheRateForFiveSecondsAndCostsLruNothing) {
+  const Recipe recipe{.layout = {8, 4}, .capacity = 4 * kGiB, .load = 10};
+  const Trace trace = generate_burst(recipe);
+  ASSERT_TRUE(std::ranges::is_sorted(trace.requests, {}, &Request::due));
+  EXPECT_NEAR(in_seconds(trace.length()), 30, 0.1);
+  EXPECT_NEAR(in_seconds(trace.burst->begin), 14, 0.1);
+  EXPECT_NEAR(in_seconds(trace.burst->end), 19, 0.1);
+  const auto in_five_seconds = [&](Duration from) {
+    return std::ranges::count_if(trace.requests, [&](const Request& request) {
+      return request.due >= from && request.due < from + 5s;
+    });
+  };
+  EXPECT_NEAR(ratio(in_five_seconds(14s), in_five_seconds(9s)), 3, 0.2);
+  EXPECT_NEAR(ratio(in_five_seconds(19s), in_five_seconds(9s)), 1, 0.1);
+  EXPECT_NEAR(ideal_lru_byte_hit_ratio(trace, recipe.capacity, {19s}),
+              ideal_lru_byte_hit_ratio(trace, recipe.capacity, {9s, 14s}), 0.02);
+}
+
+TEST(Generate, LongPromptsKeepTheirLengthsInAStoreOfAnySize) {
+  for (const uint64_t capacity : {kGiB, 100 * kGiB}) {
+    const Trace trace = generate_long_prompts(
+        {.capacity = capacity, .load = ratio(capacity, kGiB), .length = 300s});
+    std::vector<size_t> lengths;
+    for (const Request& request : trace.requests) {
+      lengths.push_back(request.blocks.size());
+    }
+    std::ranges::sort(lengths);
+    EXPECT_NEAR(lengths[lengths.size() / 2], 3000, 600);
+    EXPECT_TRUE(lengths.back() > 10'000 && lengths.back() <= 16'000) << lengths.back();
+    const double median_gb = 3000e-9 * trace.requests[0].blocks[0].size;
+    EXPECT_NEAR(median_gb, capacity == kGiB ? 0.12 : 9, 0.01);
+    EXPECT_NEAR(ideal_lru_byte_hit_ratio(trace, capacity), 0.8, 0.06);
+  }
 }
 
 TEST(Generate, FloodsCostLruItsHitsAndLeaveThePinsAlone) {
