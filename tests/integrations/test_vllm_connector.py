@@ -323,6 +323,20 @@ def test_what_one_rank_fails_to_load_is_recomputed(start, layers, kept):
         assert start(3, **shape).run(TOKENS) == 0
 
 
+@pytest.mark.parametrize("layers", LAYERS.values(), ids=LAYERS)
+def test_what_is_lost_between_its_lookup_and_its_load_is_saved_again(start, layers):
+    real = BlockCache.load
+
+    def lose_the_last(cache, names, blocks, deadline):
+        assert cache.delete(names[-1:], deadline) == [True]
+        return real(cache, names, blocks, deadline)
+
+    start(0, layers=layers).run(TOKENS)
+    with mock.patch.object(BlockCache, "load", lose_the_last):
+        assert start(3, layers=layers).run(TOKENS) < 5 * CHUNK
+    assert start(3, layers=layers).run(TOKENS) == 5 * CHUNK
+
+
 @pytest.mark.parametrize("fails", [False, True])
 def test_loads_leave_the_pages_that_their_requests_will_need(start, fails):
     """vLLM alone would admit four loads of 7 pages, and none of them could go on with the rest."""

@@ -30,7 +30,7 @@ class _Progress:
     request: Any
     lookup: Future[int] | None = None  # Of how many chunks hit.
     is_admitted: bool = False  # It got its pages after that lookup.
-    next_to_save: int = 0
+    next_to_save: int | None = None  # Until its first step after that lookup.
     # The end of the hit that vLLM was last told of. It may ask for the load a step later.
     promised_chunks: int = 0
     loaded_after: int | None = None  # How often it had been preempted at its last load.
@@ -188,7 +188,7 @@ class SchedulerSide:
         request = progress.request
         hashes = [self._hash(request, chunk) for chunk in range(self._hashed_chunks(request))]
         deadline = Deadline(self._cache.lookup_timeout)
-        progress.next_to_save = 0
+        progress.next_to_save = None
         return self._lookups.submit(
             self._chunking.longest_hit, self._cache, self._prefix(), hashes, deadline
         )
@@ -222,7 +222,12 @@ class SchedulerSide:
         # Speculated tokens have no hashes.
         computed = request.num_computed_tokens + scheduled_tokens
         end = min(computed // chunking.tokens, self._hashed_chunks(request))
-        chunks = range(max(hit, progress.next_to_save), end)
+        if progress.next_to_save is None:
+            # What failed to load is saved again. A lookup may go on finding it, though it is lost.
+            loaded = request.num_computed_tokens // chunking.tokens
+            has_failed = self._has_load(request.request_id) and loaded < progress.promised_chunks
+            progress.next_to_save = loaded if has_failed else hit
+        chunks = range(progress.next_to_save, end)
         if not chunks:
             return
         tables = self._tables.get_blocks(request.request_id).blocks
