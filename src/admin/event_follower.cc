@@ -117,7 +117,7 @@ class EventFollower {
         successor = &status;
       }
     }
-    if (successor != nullptr) {
+    if (successor != nullptr && access_.fleet == FleetId{}) {
       known_ = *successor;
       fences_.on_founding();
       merger_.on_founding(known_.settings.shards);

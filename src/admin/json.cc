@@ -72,6 +72,17 @@ Json owners_of(const FleetStatus& status) {
   return list;
 }
 
+Json roll_calls_of(const FleetStatus& status) {
+  Json list = Json::array();
+  for (const protocol::RollCall& call : status.roll_calls) {
+    list.push_back({{"master", call.master},
+                    {"awaited_masters", call.awaited.masters},
+                    {"awaited_owners", call.awaited.owners},
+                    {"objectors", call.awaited.objectors}});
+  }
+  return list;
+}
+
 std::string_view name_of(protocol::EventKind kind) {
   switch (kind) {
     case protocol::EventKind::kEviction:
@@ -93,19 +104,22 @@ std::string_view name_of(protocol::EventKind kind) {
 
 std::string to_json(const FleetStatus& status) {
   const std::vector<std::string> problems = status.problems();
-  const Json json = {{"time_ms", std::chrono::system_clock::now().time_since_epoch() / 1ms},
-                     {"healthy", problems.empty()},
-                     {"problems", problems},
-                     {"values", status.values},
-                     {"under_replicated", status.under_replicated},
-                     {"replicas", status.settings.replicas},
-                     {"shards", status.settings.shards},
-                     {"leaderless_shards", status.leaderless_shards},
-                     {"spare_masters", status.spare_masters},
-                     {"lost_groups", status.lost_groups},
-                     {"latest_events", describe(status.latest_events)},
-                     {"masters", masters_of(status)},
-                     {"owners", owners_of(status)}};
+  const Json json = {
+      {"time_ms", std::chrono::system_clock::now().time_since_epoch() / 1ms},
+      {"fleet", status.fleet != protocol::FleetId{} ? Json(name_of(status.fleet)) : Json()},
+      {"healthy", problems.empty()},
+      {"problems", problems},
+      {"values", status.values},
+      {"under_replicated", status.under_replicated},
+      {"replicas", status.settings.replicas},
+      {"shards", status.settings.shards},
+      {"leaderless_shards", status.leaderless_shards},
+      {"spare_masters", status.spare_masters},
+      {"lost_groups", status.lost_groups},
+      {"roll_call", roll_calls_of(status)},
+      {"latest_events", describe(status.latest_events)},
+      {"masters", masters_of(status)},
+      {"owners", owners_of(status)}};
   return text_of(json, 2);
 }
 

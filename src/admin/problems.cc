@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "admin/roll_call_text.h"
 #include "admin/status.h"
 
 namespace poolkv::admin {
@@ -16,13 +17,8 @@ using Problems = std::vector<std::string>;
 constexpr double kMostPinnedShare = 0.95;
 
 void name_some(std::string_view what, const auto& all, Problems& found) {
-  std::vector<std::string> names(all.begin(), all.end());
-  if (constexpr size_t kMostNamed = 12; names.size() > kMostNamed + 1) {
-    names[kMostNamed] = fmt::format("and {} more", names.size() - kMostNamed);
-    names.resize(kMostNamed + 1);
-  }
-  if (!names.empty()) {
-    found.push_back(fmt::format("{}: {}", what, fmt::join(names, ", ")));
+  if (!all.empty()) {
+    found.push_back(fmt::format("{}: {}", what, some_of({all.begin(), all.end()})));
   }
 }
 
@@ -30,38 +26,44 @@ bool is_present(const OwnerStatus& owner) {
   return owner.member.state == OwnerState::kLive || owner.member.state == OwnerState::kDraining;
 }
 
-void check_groups(const FleetStatus& status, Problems& found) {
-  const std::vector<GroupId>& lost = status.lost_groups;
-  if (!status.to_give_up.empty()) {
-    found.push_back(fmt::format(
-        "restarted masters wait for the disks of {0}; start every master on its own disk, or only "
-        "if those are gone for good run `poolkv recover --without {0}`",
-        fmt::join(status.to_give_up, ",")));
-  } else {
+// Masters that wait for the same share a sentence.
+void check_roll_calls(const FleetStatus& status, Problems& found) {
+  std::vector<protocol::RollCall> shared;
+  for (const protocol::RollCall& call : status.roll_calls) {
+    if (const auto same = std::ranges::find(shared, call.awaited, &protocol::RollCall::awaited);
+        same != shared.end()) {
+      same->master += ", " + call.master;
+    } else {
+      shared.push_back(call);
+    }
+  }
+  std::ranges::transform(shared, std::back_inserter(found), sentence_for);
+  if (std::ranges::none_of(shared, &protocol::RollCall::can_be_excused)) {
     name_some("masters that have not been heard, and may have what the stopped groups lack",
               status.unheard, found);
   }
+}
+
+void check_groups(const FleetStatus& status, Problems& found) {
+  const std::vector<GroupId>& lost = status.lost_groups;
   const bool has_old_disks = std::ranges::any_of(status.masters, [](const MasterSummary& master) {
     return master.outdated + master.behind > 0;
   });
-  const std::string reset =
-      fmt::format("`poolkv reset{}{}`", status.displaced.empty() ? "" : " --without ",
-                  fmt::join(status.displaced, ","));
   if (!lost.empty() && status.unheard.empty() && has_old_disks) {
     found.push_back(fmt::format(
         "{} groups have stopped, because their disks lack changes or writes that have been seen; "
         "put the right disks back in the masters that lack them, and in no others, or restart any "
         "owner that joined while a backup ran by itself. If groups stay without a leader after "
         "that, put the other disks back too, unless values were saved through the backups. "
-        "Only if nothing helps, restart the groups empty with {}",
-        lost.size(), reset));
+        "Only if nothing helps, format the fleet anew, as `poolkv reset` explains",
+        lost.size()));
   } else if (!lost.empty() && status.unheard.empty()) {
     const bool has_root = lost.front() == kRootGroup;
     found.push_back(fmt::format(
         "{} shards{} have stopped, because most of their masters have empty disks; put the right "
-        "disks back, also those of former hosts, or restart {} empty with {}",
-        lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : "",
-        has_root ? "the whole fleet" : "those shards", reset));
+        "disks back, also those of former hosts, or format the fleet anew, as `poolkv reset` "
+        "explains",
+        lost.size() - (has_root ? 1 : 0), has_root ? " and the root" : ""));
   }
   if (!status.root_has_leader) {
     found.emplace_back("the root group has no leader, so no owner can join");
@@ -221,6 +223,7 @@ std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
         "back, or found a new fleet with `poolkv-master --format`"};
   }
   Problems found;
+  check_roll_calls(*this, found);
   check_groups(*this, found);
   check_masters(*this, found);
   check_members(*this, found);

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "admin/witnesses.h"
 #include "base/sabotage.h"
 #include "consensus/recovery/census.h"
+#include "master/core/membership/attendance.h"
 
 namespace poolkv::admin {
 namespace {
@@ -121,6 +124,33 @@ std::set<std::string> strangers_in(const Survey& survey) {
     }
   }
   return strangers;
+}
+
+bool has_doubted_group(const std::vector<MasterStatus>& answers) {
+  std::set<GroupId> doubted;
+  std::set<GroupId> trusted;
+  for (const MasterStatus& answer : answers) {
+    for (const protocol::ReplicaStatus& replica : answer.groups) {
+      if (replica.is_intact && std::ranges::count(replica.voters, answer.id) > 0) {
+        (replica.is_outdated || replica.is_behind ? doubted : trusted).insert(replica.group);
+      }
+    }
+  }
+  return !std::ranges::includes(trusted, doubted);
+}
+
+std::set<std::string> owners_awaited_by(const MasterStatus& answer) {
+  std::set<std::string_view> checked_in(answer.witnesses.owners.begin(),
+                                        answer.witnesses.owners.end());
+  for (const protocol::StrayOwner& stray : answer.strays) {
+    if (stray.is_foreign) {
+      checked_in.erase(stray.name);
+    }
+  }
+  consensus::RollCall call;
+  call.take(master::attendance_of(
+      answer.owners | std::views::transform(&protocol::OwnerStatus::member), checked_in));
+  return {call.awaited_owners().begin(), call.awaited_owners().end()};
 }
 
 Error refused_for_want_of(const std::set<std::string>& names) {
@@ -284,7 +314,7 @@ protocol::Generation generation_by_the_clock() {
 
 Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
   const std::vector<MasterStatus>& answers = survey.answers;
-  Diagnosis diagnosis;
+  Diagnosis diagnosis{.has_doubted_group = has_doubted_group(answers)};
   for (size_t number = 0; number < newest(answers).shard_map.size(); ++number) {
     const auto group = static_cast<GroupId>(number);
     if (has_leader(answers, group)) {
@@ -315,6 +345,35 @@ Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
   std::erase_if(diagnosis.unheard, is_named);
   std::erase_if(diagnosis.displaced, is_named);
   return diagnosis;
+}
+
+std::vector<RollCall> roll_calls(const Survey& survey) {
+  const Diagnosis diagnosis = diagnose(survey);
+  std::set<std::string> masters;
+  std::ranges::set_difference(diagnosis.unheard, survey.strangers,
+                              std::inserter(masters, masters.end()));
+  std::vector<MasterId> gone;
+  std::ranges::transform(masters, std::back_inserter(gone), id_called);
+  const bool would_help = strangers_in(survey).empty() && !diagnosis.has_doubted_group &&
+                          diagnose(survey, gone).lost != diagnosis.stopped;
+  const auto has_stopped = [&](const ReplicaStatus& replica) {
+    return replica.is_intact && std::ranges::binary_search(diagnosis.stopped, replica.group);
+  };
+  std::vector<RollCall> calls;
+  for (const MasterStatus& answer : survey.answers) {
+    if (answer.caught_up || std::ranges::none_of(answer.groups, has_stopped)) {
+      continue;
+    }
+    protocol::Awaited awaited{masters, owners_awaited_by(answer)};
+    if (diagnosis.has_doubted_group) {
+      awaited.objectors = {answer.objectors.begin(), answer.objectors.end()};
+    }
+    if (awaited != protocol::Awaited{}) {
+      calls.push_back({answer.name, std::move(awaited), would_help});
+    }
+  }
+  std::ranges::sort(calls, {}, &RollCall::master);
+  return calls;
 }
 
 std::set<std::string> whom_to_give_up(const Survey& survey) {

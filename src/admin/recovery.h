@@ -17,10 +17,14 @@ struct Diagnosis {
   std::set<std::string> unheard;
   // Those whose own disks are missing, though another answers. An order must name them too.
   std::set<std::string> displaced;
+  bool has_doubted_group = false;  // In which every log that answers lacks what has been seen.
 };
 
 // `gone` has an id of each name that the operator has given up. Those count as having forgotten.
 Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone = {});
+using protocol::RollCall;
+// One for each master that waits for somebody, as far as its answer shows. Its own log knows more.
+std::vector<RollCall> roll_calls(const Survey& survey);
 // Whom `poolkv recover` has to name. Empty if it would not help, or is not to be advised.
 std::set<std::string> whom_to_give_up(const Survey& survey);
 

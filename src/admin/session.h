@@ -10,6 +10,7 @@ struct Access {
   std::vector<std::string> masters;
   net::Credentials credentials;
   std::string credentials_folder;
+  protocol::FleetId fleet{};  // Unless it is zero, the masters of any other are foreign.
 };
 
 // An operator's links to every master, run by the calling thread.

@@ -87,19 +87,6 @@ MasterSummary summarize(const protocol::MasterInfo& info,
           .objectors = answer->objectors};
 }
 
-bool has_doubted_group(const std::vector<MasterStatus>& answers) {
-  std::set<GroupId> doubted;
-  std::set<GroupId> trusted;
-  for (const MasterStatus& answer : answers) {
-    for (const protocol::ReplicaStatus& replica : answer.groups) {
-      if (replica.is_intact && std::ranges::count(replica.voters, answer.id) > 0) {
-        (replica.is_outdated || replica.is_behind ? doubted : trusted).insert(replica.group);
-      }
-    }
-  }
-  return !std::ranges::includes(trusted, doubted);
-}
-
 void sum_copies(const std::vector<MasterStatus>& answers,
                 std::vector<protocol::OwnerStatus>& owners) {
   std::map<Incarnation, uint64_t> copies;
@@ -252,6 +239,23 @@ void drop_clones(std::vector<MasterStatus>& answers, const FoundAt& found_at) {
   });
 }
 
+bool is_of_another_fleet(const MasterStatus& answer, const Access& access) {
+  return access.fleet != protocol::FleetId{} && answer.fleet != access.fleet;
+}
+
+// Only the id tells a fleet from a master that was formatted by mistake, and hears nobody.
+Result<> check_is_intended(std::vector<MasterStatus> answers, const Access& access) {
+  drop_foreign(answers);
+  if (std::ranges::all_of(answers,
+                          [&](const auto& any) { return is_of_another_fleet(any, access); })) {
+    return Error{ErrorCode::kRetry,
+                 fmt::format("no master of the fleet {} answers, and {} is not one of them; check "
+                             "--fleet and --masters",
+                             admin::name_of(access.fleet), answers.front().name)};
+  }
+  return {};
+}
+
 Result<Survey> ask_every_master(const Access& access, Duration patience) {
   Session session(access);
   std::vector<MasterStatus> answers;
@@ -265,6 +269,10 @@ Result<Survey> ask_every_master(const Access& access, Duration patience) {
         return old.id == answer->id && may_be_kin;
       });
       answers.push_back(*answer);
+      // Without its list of masters, it outweighs nobody.
+      if (is_of_another_fleet(*answer, access) && !answer->masters.empty()) {
+        answers.back() = {.name = answer->name, .id = answer->id, .fleet = answer->fleet};
+      }
       answered.insert(link);
       found_at.emplace(answer->id, session.address_of(link));
     }
@@ -285,6 +293,9 @@ Result<Survey> ask_every_master(const Access& access, Duration patience) {
     return Error{ErrorCode::kRetry,
                  "no master answers; check that they run, their addresses and the credentials" +
                      session.trouble()};
+  }
+  if (const Result<> intended = check_is_intended(answers, access); !intended) {
+    return intended.error();
   }
   std::set<std::string> strangers = find_strangers(access.masters, answers, found_at);
   drop_clones(answers, found_at);
@@ -324,6 +335,10 @@ std::string_view name_of(OwnerState state) {
     default:
       return "removed";
   }
+}
+
+std::string name_of(protocol::FleetId fleet) {
+  return fmt::format("{:016x}", raw(fleet));
 }
 
 std::string_view FleetStatus::state_of(const protocol::Member& owner) const {
@@ -367,9 +382,9 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
   Diagnosis diagnosis = diagnose(survey);
   status.lost_groups = std::move(diagnosis.lost);
   status.unheard = std::move(diagnosis.unheard);
-  status.displaced = std::move(diagnosis.displaced);
-  status.to_give_up = whom_to_give_up(survey);
-  status.has_doubted_group = has_doubted_group(answers);
+  status.has_doubted_group = diagnosis.has_doubted_group;
+  status.roll_calls = roll_calls(survey);
+  status.fleet = std::ranges::max_element(answers, {}, &MasterStatus::fleet)->fleet;
   status.masters_at_odds = find_masters_at_odds(answers);
   gather_strays(answers, status);
   std::ranges::sort(status.owners, {}, [](const protocol::OwnerStatus& owner) {

@@ -45,10 +45,10 @@ struct FleetStatus {
   uint32_t leaderless_shards = 0;
   std::vector<GroupId> lost_groups;  // See Diagnosis.
   std::set<std::string> unheard;     // Likewise.
-  std::set<std::string> displaced;   // Likewise.
-  std::set<std::string> to_give_up;  // Whom `poolkv recover` has to name, if it is called for.
-  bool has_doubted_group = false;    // In which every log that answers lacks what has been seen.
-  uint64_t values = 0;               // These three leave the leaderless shards out.
+  std::vector<protocol::RollCall> roll_calls;
+  protocol::FleetId fleet{};       // Zero until the root has first had a leader.
+  bool has_doubted_group = false;  // In which every log that answers lacks what has been seen.
+  uint64_t values = 0;             // These three leave the leaderless shards out.
   uint64_t under_replicated = 0;
   std::map<GroupId, uint64_t> latest_events;  // Each group's sequence number.
   // No incarnation that was fenced by this version of the root can still serve any key.
@@ -74,6 +74,7 @@ struct FleetStatus {
 
 std::string_view name_of(MasterState state);
 std::string_view name_of(protocol::OwnerState state);
+std::string name_of(protocol::FleetId fleet);
 
 // That of the disk which has the master's name, or else of one that could take it. Null if none
 // does.

@@ -43,7 +43,22 @@ inline int exit_status(const Result<>& result) {
   return result ? 0 : complain(result.error());
 }
 
-// For the commands that talk to the masters: adds the flags that say how, parses, and runs `body`.
+// The flags that say how to reach the masters.
+class FleetFlags {
+ public:
+  explicit FleetFlags(Flags& flags);
+
+  // Once they have been parsed.
+  Result<> run(const std::function<Result<>(const admin::Access&)>& body) const;
+
+ private:
+  std::string dir_;
+  std::vector<std::string> masters_;
+  std::string credentials_;
+  std::string fleet_;
+};
+
+// For the commands that talk to the masters: adds those flags, parses, and runs `body`.
 int with_fleet(Flags& flags, const Arguments& arguments,
                const std::function<Result<>(const admin::Access&)>& body);
 

@@ -22,13 +22,13 @@ constexpr Command kCommands[] = {
     {"where", "Tell which owners hold a key's value", where},
     {"status", "Show the fleet's health, fill and hit ratio", status},
     {"wait", "Wait until the fleet is healthy, and a node is live", wait},
-    {"events", "Follow evictions, losses, fences, repairs and resets, as JSON lines", events},
+    {"events", "Follow evictions, losses, fences and repairs, as JSON lines", events},
     {"drain", "Move an owner's values away, so that it can leave", drain},
     {"remove", "Fence an owner that is gone for good", remove_owner},
     {"add-master", "Take a new master into the fleet", add_master},
     {"remove-master", "Move a master's replicas away, and forget it", remove_master},
-    {"recover", "Let restarted masters go on without one that is gone for good", recover},
-    {"reset", "Restart, empty, the shards that have lost most of their disks", reset},
+    {"recover", "Let a restarted master go on without nodes that are gone for good", recover},
+    {"reset", "Print the steps that start a fleet again, empty", reset},
     {"credentials", "Make a new fleet's TLS credentials", credentials},
 };
 

@@ -1,58 +1,97 @@
 #include <fmt/format.h>
 
-#include "admin/recovery.h"
+#include "admin/order_files.h"
+#include "admin/roll_call_text.h"
+#include "admin/status.h"
 #include "cli/commands.h"
 
 namespace poolkv::cli {
 namespace {
 
-constexpr Duration kElectionPatience = 30s;
-constexpr const char* kWithout =
-    "masters whose disks are gone for good; make sure that those are off";
-constexpr const char* kWithoutOwners = "owners that are down, and so cannot be asked";
-constexpr const char* kTimeout = "how long to wait for the groups to elect leaders";
+constexpr const char* kStepsToFormat =
+    R"(A fleet that has lost most of a group's disks is formatted anew, and every value is lost. If the
+right disks can be put back, do that instead: `poolkv status` says which are missing.
+
+  1. Stop every master.
+  2. Empty each master's --data-dir.
+  3. On each master's host, run `poolkv-master --format`, with the same --masters and settings.
+  4. Start the masters. The owners join the new fleet by themselves.
+
+docs/kubernetes.md has the same steps for the Helm chart.
+)";
+
+struct RecoveryFlags {
+  explicit RecoveryFlags(Flags& flags) {
+    flags.add("--without", order.masters,
+              "masters whose disks are gone for good; make sure that those are off");
+    flags.add("--without-owners", order.owners, "owners that are gone for good");
+    flags.add("--timeout", patience, "how long to wait for the master's roll call; at least 5s");
+  }
+
+  protocol::RecoveryOrder order;
+  Duration patience = 30s;
+};
+
+Result<> recover_here(const std::string& data_dir, const RecoveryFlags& given) {
+  if (given.order.masters.empty() && given.order.owners.empty()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "say who is gone, with --without or --without-owners"};
+  }
+  const Result<std::string> master = admin::recover_through(data_dir, given.order, given.patience);
+  if (!master) {
+    return master.error();
+  }
+  fmt::print(
+      "{} waits for nobody now. Do the same on every other waiting master's host. Then replace or "
+      "remove the nodes that are gone.\n",
+      *master);
+  return {};
+}
+
+Result<> print_recovery_commands(const admin::Access& access) {
+  const Result<admin::FleetStatus> status = admin::fetch_status(access);
+  if (!status) {
+    return status.error();
+  }
+  bool has_printed = false;
+  for (const protocol::RollCall& call : status->roll_calls) {
+    if (call.can_be_excused) {
+      fmt::print("{}  # on the host of {}\n", admin::command_for(call.awaited), call.master);
+      has_printed = true;
+    }
+  }
+  return Error{ErrorCode::kRefused,
+               fmt::format("nothing was recovered, since a master takes this order only on its own "
+                           "host, through --data-dir; {}",
+                           has_printed ? "run those commands only if the nodes are gone for good"
+                                       : "no master seems to need one, so see `poolkv status`")};
+}
 
 }  // namespace
 
 int recover(Flags& flags, const Arguments& arguments) {
-  admin::Gone gone;
-  Duration patience = kElectionPatience;
-  flags.add("--without", gone.masters, kWithout).required();
-  flags.add("--without-owners", gone.owners, kWithoutOwners);
-  flags.add("--timeout", patience, kTimeout);
-  return with_fleet(flags, arguments, [&](const admin::Access& access) {
-    Result<> done = admin::recover(access, gone, patience);
-    if (done) {
-      fmt::print("Recovered. Unless that is done, replace {}, or run `poolkv remove-master`.\n",
-                 fmt::join(gone.masters, " and "));
-    }
-    return done;
-  });
+  std::string data_dir;
+  flags.add("--data-dir", data_dir,
+            "the waiting master's, on this host; without it, the commands are only printed");
+  RecoveryFlags given(flags);
+  FleetFlags fleet(flags);
+  if (const auto status = flags.parse(arguments)) {
+    return *status;
+  }
+  return exit_status(data_dir.empty() ? fleet.run(print_recovery_commands)
+                                      : recover_here(data_dir, given));
 }
 
+// It takes the flags of release 0.1, so that a script is told the steps too.
 int reset(Flags& flags, const Arguments& arguments) {
-  admin::Gone gone;
-  Duration patience = kElectionPatience;
-  flags.add("--without", gone.masters, kWithout);
-  flags.add("--without-owners", gone.owners, kWithoutOwners);
-  flags.add("--timeout", patience, kTimeout);
-  return with_fleet(flags, arguments, [&](const admin::Access& access) -> Result<> {
-    const Result<std::vector<GroupId>> groups = admin::reset(access, gone, patience);
-    if (!groups) {
-      return groups.error();
-    }
-    if (groups->front() == kRootGroup) {
-      fmt::print(
-          "The root was lost, so the whole fleet has started again empty. Every value is gone, "
-          "and the owners join it by themselves.\n");
-      return {};
-    }
-    std::vector<uint16_t> numbers;
-    std::ranges::transform(*groups, std::back_inserter(numbers), raw<GroupId>);
-    fmt::print("These shards have started again empty, and all their values are gone: {}.\n",
-               fmt::join(numbers, ", "));
-    return {};
-  });
+  RecoveryFlags unused(flags);
+  FleetFlags unused_too(flags);
+  if (const auto status = flags.parse(arguments)) {
+    return *status;
+  }
+  fmt::print("{}", kStepsToFormat);
+  return complain(
+      {ErrorCode::kRefused, "nothing was reset; take those steps on the masters' hosts"});
 }
 
 }  // namespace poolkv::cli

@@ -84,6 +84,7 @@ std::string totals(const admin::FleetStatus& status) {
                            hit_ratio(sum), share(sum.local_hits, hits))},
       {"puts", fmt::format("{} saved, {} refused", sum.saved_puts, sum.refused_puts)},
       {"masters", tolerance(status)},
+      {"fleet", status.fleet != protocol::FleetId{} ? admin::name_of(status.fleet) : "-"},
   });
 }
 

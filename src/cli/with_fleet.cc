@@ -1,3 +1,6 @@
+#include <charconv>
+
+#include "admin/status.h"
 #include "cli/commands.h"
 #include "cli/local/cluster.h"
 #include "service/daemon.h"
@@ -21,26 +24,47 @@ Result<admin::Access> access_by_address(const std::vector<std::string>& masters,
   return admin::Access{service::addresses_of(*parsed), *loaded, credentials};
 }
 
+Result<protocol::FleetId> parse_fleet(const std::string& text) {
+  uint64_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number, 16);
+  const protocol::FleetId fleet{number};
+  if (!text.empty() && (number == 0 || admin::name_of(fleet) != text)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "--fleet must be the 16 hexadecimal digits that `poolkv status` prints"};
+  }
+  return fleet;
+}
+
 }  // namespace
+
+FleetFlags::FleetFlags(Flags& flags) {
+  flags.add("--dir", dir_, "the folder of a cluster that `poolkv up` started");
+  flags.add("--masters", masters_, "or else one or more masters, as HOST:PORT")
+      .or_from("POOLKV_MASTERS");
+  flags.add("--credentials", credentials_, "with --masters: the operator's credentials")
+      .or_from("POOLKV_CREDENTIALS");
+  flags.add("--fleet", fleet_, "heed only the fleet with this id, which `poolkv status` prints")
+      .or_from("POOLKV_FLEET");
+}
+
+Result<> FleetFlags::run(const std::function<Result<>(const admin::Access&)>& body) const {
+  if (dir_.empty() && masters_.empty()) {
+    return Error{ErrorCode::kInvalidArgument, "say which fleet, with --dir or --masters"};
+  }
+  const Result<protocol::FleetId> fleet = parse_fleet(fleet_);
+  auto access = dir_.empty() ? access_by_address(masters_, credentials_) : access_by_dir(dir_);
+  if (!fleet || !access) {
+    return fleet ? access.error() : fleet.error();
+  }
+  access->fleet = *fleet;
+  return body(*access);
+}
 
 int with_fleet(Flags& flags, const Arguments& arguments,
                const std::function<Result<>(const admin::Access&)>& body) {
-  std::string dir;
-  std::vector<std::string> masters;
-  std::string credentials;
-  flags.add("--dir", dir, "the folder of a cluster that `poolkv up` started");
-  flags.add("--masters", masters, "or else one or more masters, as HOST:PORT")
-      .or_from("POOLKV_MASTERS");
-  flags.add("--credentials", credentials, "with --masters: the operator's credentials")
-      .or_from("POOLKV_CREDENTIALS");
-  if (const auto status = flags.parse(arguments)) {
-    return *status;
-  }
-  if (dir.empty() && masters.empty()) {
-    return complain({ErrorCode::kInvalidArgument, "say which fleet, with --dir or --masters"});
-  }
-  const auto access = dir.empty() ? access_by_address(masters, credentials) : access_by_dir(dir);
-  return exit_status(access ? body(*access) : access.error());
+  FleetFlags fleet(flags);
+  const auto status = flags.parse(arguments);
+  return status ? *status : exit_status(fleet.run(body));
 }
 
 }  // namespace poolkv::cli

@@ -15,7 +15,7 @@ add_custom_command(
 add_custom_target(poolkv_raft_binding DEPENDS ${binding})
 
 # Apart from the rest, so that the tool needs no Go.
-add_library(poolkv_census STATIC recovery/census.cc)
+add_library(poolkv_census STATIC recovery/census.cc recovery/roll_call.cc)
 target_link_libraries(poolkv_census PUBLIC poolkv_base)
 
 add_library(poolkv_consensus STATIC
@@ -23,7 +23,7 @@ add_library(poolkv_consensus STATIC
   election/election_timer.cc election/fitness.cc
   raft/raft.cc
   recovery/format.cc recovery/inquest.cc recovery/rejoin.cc recovery/run_table.cc
-  recovery/witness.cc
+  recovery/stoppage.cc recovery/witness.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
   storage/log.cc)
 add_dependencies(poolkv_consensus poolkv_raft_binding)

@@ -115,10 +115,10 @@ struct Descent {
   Term term{};
   Lineage lineage;  // Of the whole log.
   Past past;
-  Stamp before_your_run;
-  bool refutes = false;  // The sender's log did not begin with the past that the receiver told of,
+  Stamp before_your_run;  // Unused. Only release 0.1 fills it.
+  bool refutes = false;   // The sender's log did not begin with the past that the receiver told of,
   uint64_t refuted_branch = 0;  // on this branch.
-  Reign shared_reign;           // The reign of that past, if the sender has applied it too.
+  Reign shared_reign;           // Unused too.
 };
 
 // ---- Resets; see inquest.h.

@@ -38,14 +38,8 @@ LogSummary ReplicaState::summary(MasterId self) const {
 }
 
 Descent ReplicaState::descent(MasterId to, const Witness& witness) const {
-  Descent descent{.term = term_,
-                  .lineage = lineage(),
-                  .past = past(),
-                  .before_your_run = witness.known_before(to)};
+  Descent descent{.term = term_, .lineage = lineage(), .past = past()};
   const std::optional<Past> theirs = witness.past_of(to);
-  if (theirs && chronicle_.has(theirs->reign)) {
-    descent.shared_reign = theirs->reign;
-  }
   if (theirs && !began_with(*theirs) && enforced(Safeguard::kRefuteFalsePast)) {
     descent.refutes = true;
     descent.refuted_branch = theirs->branch;
@@ -138,10 +132,9 @@ std::unique_ptr<Snapshot> ReplicaState::snapshot() {
                      applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
-bool ReplicaState::install(SnapshotIntake& intake, bool is_refuted) {
+bool ReplicaState::install(SnapshotIntake& intake) {
   const Stamp newest = intake.header()->lineage.newest();
-  const uint64_t branch =
-      lineage().has(newest) ? branch_ + (is_refuted ? 1 : 0) : raw(newest.index) ^ newest.random;
+  const uint64_t branch = lineage().has(newest) ? branch_ : raw(newest.index) ^ newest.random;
   if (!load(intake)) {
     return false;
   }
@@ -200,8 +193,9 @@ bool ReplicaState::has(Reign reign) const {
   return reign.last <= last().index && chronicle_ahead().has(reign);
 }
 
-bool ReplicaState::is_within(const Chronicle& chronicle, const Lineage& other) const {
-  return chronicle.has(newest_reign()) && other.has(lineage().newest());
+bool ReplicaState::is_continued_by(const SnapshotHeader& snapshot) const {
+  return applied_.index < snapshot.lineage.horizon ||
+         (snapshot.chronicle.has(chronicle_.newest()) && snapshot.lineage.has(lineage_.newest()));
 }
 
 bool ReplicaState::began_with(const Past& past) const {

@@ -32,8 +32,8 @@ class ReplicaState {
   uint64_t unapplied_bytes() const { return unapplied_bytes_; }
   bool has(EntryId id) const;  // As its last applied entry, or a later one.
   bool has(Reign reign) const;
-  // Whether that history has every proposal and every change of members in the whole log.
-  bool is_within(const Chronicle& chronicle, const Lineage& other) const;
+  // Whether that state has every proposal and every change of members that this one has applied.
+  bool is_continued_by(const SnapshotHeader& snapshot) const;
   bool began_with(const Past& past) const;
   bool is_changing_members() const;
   // It has heard a term from after a reset, and its log is from before.
@@ -41,8 +41,10 @@ class ReplicaState {
   LogSummary summary(MasterId self) const;
   Past past() const { return {applied_, chronicle_.newest(), branch_}; }
   Descent descent(MasterId to, const Witness& witness) const;
+  // A reset has given up all that came before it.
   bool is_refuted_by(const Descent& descent) const {
-    return descent.refutes && descent.refuted_branch == branch_;
+    return descent.refutes && descent.refuted_branch == branch_ &&
+           applied_.index >= descent.lineage.horizon;
   }
   RaftStart raft_start(MasterId self) const;
 
@@ -58,7 +60,7 @@ class ReplicaState {
 
   std::unique_ptr<Snapshot> snapshot();
   // Takes the snapshot's place in the log, and drops every entry.
-  [[nodiscard]] bool install(SnapshotIntake& intake, bool is_refuted);
+  [[nodiscard]] bool install(SnapshotIntake& intake);
   [[nodiscard]] bool load(SnapshotIntake& intake);  // The same, from its own disk.
   // Like installing a snapshot of the state that `foundation` leads to. It must be empty so far.
   void start_from(const Foundation& foundation, Time now);

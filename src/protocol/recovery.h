@@ -4,6 +4,8 @@
 // order that is late, or repeated, does nothing.
 #pragma once
 
+#include <set>
+
 #include "protocol/fleet.h"
 
 namespace poolkv::protocol {
@@ -28,6 +30,27 @@ struct ReplicaStatus {
   std::vector<MasterId> next_voters;  // Once it has applied its whole log.
   bool is_outdated = false;  // It lacks a change of members that some owner or master has seen.
   bool is_behind = false;    // It lacks an entry that some owner has seen committed.
+};
+
+// Whom a master's roll call waits for: see consensus/recovery/roll_call.h. It is no message.
+struct Awaited {
+  std::set<std::string> masters;
+  std::set<std::string> owners;     // Not all need come.
+  std::set<std::string> objectors;  // Owners that have seen what no disk that answers has.
+
+  friend auto operator<=>(const Awaited&, const Awaited&) = default;
+};
+
+struct RollCall {
+  std::string master;
+  Awaited awaited;
+  bool can_be_excused = false;  // An order that names them would help, and may be advised.
+};
+
+// The operator's word that these are gone for good. It is given on a master's own host.
+struct RecoveryOrder {
+  std::vector<std::string> masters;
+  std::vector<std::string> owners;
 };
 
 // What one master said when the operator looked.

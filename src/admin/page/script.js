@@ -183,7 +183,8 @@ function show(status) {
   byId("shape").textContent =
     `${status.owners.length} owners · ${status.masters.length} masters, ` +
     `${status.spare_masters || "none"} to spare · ` +
-    `${status.shards} shards · ${status.replicas} copies of each value`;
+    `${status.shards} shards · ${status.replicas} copies of each value` +
+    (status.fleet ? ` · fleet ${status.fleet}` : "");
   showTiles(status, ratesBetween(recent[0] ?? status, status));
   showNodes(status);
 }

@@ -16,16 +16,15 @@ struct LogSummary {
   Term term{};
   EntryId last;
   EntryId applied;
-  std::vector<MasterId> voters;       // As far as it has applied.
-  std::vector<MasterId> next_voters;  // Once it has applied the rest.
-  bool can_campaign = false;          // It is one of `voters`.
-  bool is_intact = false;             // False if it has no state, or one from before a reset.
-  Lineage lineage;                    // Of the whole log.
-  Reign reign;                        // The newest in the whole log, if that is intact.
-  bool is_outdated = false;           // Its lineage lacks a stamp which some witness knows.
-  bool is_behind = false;             // It lacks an entry that an owner has seen committed.
-  // If so, the voters that have applied a proposal which it lacks.
-  std::vector<MasterId> voters_ahead;
+  std::vector<MasterId> voters;        // As far as it has applied.
+  std::vector<MasterId> next_voters;   // Once it has applied the rest.
+  bool can_campaign = false;           // It is one of `voters`.
+  bool is_intact = false;              // False if it has no state, or one from before a reset.
+  Lineage lineage;                     // Of the whole log.
+  Reign reign;                         // The newest in the whole log, if that is intact.
+  bool is_outdated = false;            // Its lineage lacks a stamp which some witness knows.
+  bool is_behind = false;              // It lacks an entry that an owner has seen committed.
+  std::vector<MasterId> voters_ahead;  // Unused. Only release 0.1 fills it.
 };
 
 using Logs = std::map<MasterId, LogSummary>;

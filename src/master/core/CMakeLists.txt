@@ -1,5 +1,6 @@
 add_library(poolkv_master_core STATIC
   event_feed.cc
+  membership/absences.cc
   membership/fleet_state.cc
   membership/bootstrap.cc
   membership/bulletin.cc

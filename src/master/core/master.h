@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poolkv/result.h>
+
 #include <map>
 
 #include "master/core/frontend/frontend.h"
@@ -35,7 +37,14 @@ class Master : public consensus::Application {
     return context_.fleet.facts().former_addresses;
   }
   uint64_t refused_reads() const;
-  // The last since the previous call, with the reason. Empty if there was none.
+
+  // The masters on the command line, which does not go back in time with the disk.
+  void set_listed(std::vector<protocol::MasterInfo> masters) { listed_ = std::move(masters); }
+  protocol::RollCall roll_call(Time now) const;
+  std::set<std::string> strangers(Time now) const;  // See Absences.
+  // From an operator on this master's host. It holds for this run, on top of earlier ones.
+  Result<> recover(const protocol::RecoveryOrder& order, Time now);
+  // "recover" or "reset", if one has come over the network since the previous call.
   std::string take_ignored_order() { return std::exchange(ignored_order_, {}); }
 
   consensus::StateMachine& open(GroupId group) override;
@@ -54,10 +63,6 @@ class Master : public consensus::Application {
   std::vector<protocol::Standing> standings(const std::vector<Sighting>& by_group) const;
   void greet(LinkId link);
   void subscribe(LinkId link, const protocol::Subscribe& request);
-  // Each returns why it has ignored the order, or nothing.
-  std::string recover(const protocol::Recover& order, Time now);
-  std::string reset(const protocol::Reset& order, Time now);
-  void note_ignored(std::string_view order, const std::string& reason);
   std::vector<std::string> claimants(Time now) const;
   void follow_shard_map();
 
@@ -72,6 +77,8 @@ class Master : public consensus::Application {
   absl::flat_hash_map<LinkId, std::string> link_names_;
   std::map<std::string, Time> claims_;  // When each ends.
   std::vector<Unanswered> unanswered_;
+  std::vector<protocol::MasterInfo> listed_;
+  std::vector<MasterId> excused_;
   std::string ignored_order_;
   Ticker reach_reports_{100ms};
   Time last_round_;

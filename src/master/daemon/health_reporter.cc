@@ -1,84 +1,15 @@
 #include "master/daemon/health_reporter.h"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "admin/status.h"
+#include "master/daemon/explanations.h"
 
 namespace poolkv::master {
 namespace {
 
 constexpr Duration kUpdateInterval = 250ms;
 constexpr Duration kComplaintInterval = 5s;
-
-std::string names_of(const Server& server, const std::vector<MasterId>& masters) {
-  std::set<std::string> names;
-  for (const MasterId master : masters) {
-    names.insert(server.name_of(master));
-  }
-  return fmt::format("{}", fmt::join(names, ","));
-}
-
-// This disk may have missed a change of members, so no order is advised over the head of a master
-// that could know better.
-void explain_stop(const Server& server, const consensus::NodeStatus& node,
-                  const protocol::Hearsay& hearsay) {
-  if (const auto strangers = server.unheard_strangers(hearsay); !strangers.empty()) {
-    spdlog::warn(
-        "groups have stopped, and this disk may be out of date: it knows nothing of {}, which "
-        "--masters or the owners name. Start every master. If they all run, `poolkv status` says "
-        "what to do",
-        fmt::join(strangers, ","));
-  } else if (node.outdated > 0) {
-    spdlog::error(
-        "{} groups have stopped, because this disk lacks writes or a change of members that owners "
-        "or other masters have seen. Start every master, also those that were added since. If they "
-        "all run, `poolkv status` says what to do",
-        node.outdated);
-  } else if (!node.to_give_up.empty()) {
-    spdlog::warn(
-        "no quorum is left that did not restart, so recovery waits for {}. Start every master on "
-        "its own disk, since an empty one cannot speak for it. Only if the disks that do not "
-        "answer "
-        "are gone for good, run `poolkv recover --without {}`",
-        names_of(server, node.awaited), names_of(server, node.to_give_up));
-  } else if (node.lost > 0 && node.unheard.empty()) {
-    spdlog::error(
-        "{} groups have stopped, because most of their masters have empty disks; put "
-        "the right disks back, or restart the groups empty with `poolkv reset`, as `poolkv status` "
-        "says",
-        node.lost);
-  } else {
-    spdlog::warn(
-        "groups have stopped, and cannot go on without {}. Start every master on its own disk. If "
-        "that cannot be done, see \"When masters are lost\" in the operator's guide",
-        names_of(server, node.awaited.empty() ? node.unheard : node.awaited));
-  }
-}
-
-void explain_wait(const Server& server, const consensus::NodeStatus& node,
-                  const protocol::Hearsay& hearsay) {
-  if (node.is_retired) {
-    spdlog::warn(
-        "this disk is retired, and keeps its votes only until its successor can take them");
-  } else if (node.replicas == 0) {
-    spdlog::warn(
-        "the disk is empty, and no group has called for it. A new fleet needs --format first. A "
-        "new master, or a successor at a new address, needs `poolkv add-master NAME HOST:PORT`. If "
-        "this host has taken over the host name of a master that still runs, give its IP address "
-        "as HOST");
-  } else if (node.supplanted > 0) {
-    spdlog::error(
-        "this disk was restored from an old backup, and has gone its own way in {} groups. The "
-        "owners follow the other masters. Once those groups have leaders, start this master on an "
-        "empty disk",
-        node.supplanted);
-  } else if (node.lost > 0 || node.outdated > 0 || !node.awaited.empty()) {
-    explain_stop(server, node, hearsay);
-  } else {
-    spdlog::info("catching up: {} of {} groups to go", node.rejoining, node.replicas);
-  }
-}
 
 void log_foreign_owners(const std::vector<protocol::StrayOwner>& before,
                         const std::vector<protocol::StrayOwner>& after) {
@@ -99,6 +30,18 @@ void count_owners(const protocol::MasterStatus& status, service::Metrics& metric
                   status.leads_root ? static_cast<double>(count) : 0,
                   {{"state", std::string(admin::name_of(state))}});
   }
+}
+
+void name_the_awaited(const protocol::Awaited& awaited, service::Metrics& metrics) {
+  const auto name_each = [&](const char* kind, const std::set<std::string>& names) {
+    for (const std::string& name : names) {
+      metrics.gauge("master_roll_call_awaits", "1 for each node that its roll call waits for", 1,
+                    {{"kind", kind}, {"name", name}});
+    }
+  };
+  name_each("master", awaited.masters);
+  name_each("owner", awaited.owners);
+  name_each("objector", awaited.objectors);
 }
 
 // Each leader tells of its own groups, so the fleet's figure is the least of the masters'.
@@ -131,10 +74,15 @@ void HealthReporter::update(Server& server, Time now) {
   consensus::NodeStatus node = server.node().status(now);
   log_changes(server, node, status.caught_up, now);
   log_foreign_owners(status_.strays, status.strays);
-  log_ignored_order(server.take_ignored_order(), node, now);
+  log_ignored_order(server.take_ignored_order(), now);
+  protocol::Awaited awaited;
+  if (!status.caught_up) {
+    awaited = server.master().roll_call(now).awaited;
+  }
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
   node_ = std::move(node);
+  awaited_ = std::move(awaited);
   refused_reads_ = server.master().refused_reads();
 }
 
@@ -169,20 +117,20 @@ void HealthReporter::log_changes(const Server& server, const consensus::NodeStat
     next_complaint_.reset();
   } else if (!next_complaint_ || now >= *next_complaint_) {
     if (next_complaint_) {
-      explain_wait(server, node, status_.hearsay);
+      const auto [level, text] = explain_wait(server.master(), node, now);
+      spdlog::log(level, text);
     }
     next_complaint_ = now + kComplaintInterval;
   }
 }
 
-// The tool repeats an order several times a second.
-void HealthReporter::log_ignored_order(std::string order, const consensus::NodeStatus& node,
-                                       Time now) {
-  if (order.empty() && node.counters.ignored_orders != node_.counters.ignored_orders) {
-    order = "an order, because it is out of date, or the other masters do not bear it out";
-  }
+// The tool of release 0.1 repeats an order several times a second.
+void HealthReporter::log_ignored_order(std::string order, Time now) {
   if (!order.empty() && (order != ignored_order_ || now >= ignored_at_ + kComplaintInterval)) {
-    spdlog::warn("ignored {}", order);
+    spdlog::warn(
+        "ignored an order to {}, because the network carries no such order; the tool of this "
+        "release says what to do",
+        order);
     ignored_order_ = std::move(order);
     ignored_at_ = now;
   }
@@ -229,6 +177,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
         status_.strays.size());
   count_owners(status_, metrics);
   count_spare_masters(status_, metrics);
+  name_the_awaited(awaited_, metrics);
   counter("refused_reads", "Reads that it was too busy for", refused_reads_);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);

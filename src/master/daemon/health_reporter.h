@@ -23,7 +23,7 @@ class HealthReporter {
   void collect(service::Metrics& metrics);
   void log_changes(const Server& server, const consensus::NodeStatus& node, bool caught_up,
                    Time now);
-  void log_ignored_order(std::string order, const consensus::NodeStatus& node, Time now);
+  void log_ignored_order(std::string order, Time now);
 
   std::atomic<Time> next_update_ = Clock::now();
   std::optional<Time> next_complaint_;
@@ -33,6 +33,7 @@ class HealthReporter {
   std::mutex mutex_;
   protocol::MasterStatus status_;
   consensus::NodeStatus node_;
+  protocol::Awaited awaited_;
   uint64_t refused_reads_ = 0;
 };
 

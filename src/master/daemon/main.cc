@@ -8,6 +8,7 @@
 #include "master/daemon/format.h"
 #include "master/daemon/health_reporter.h"
 #include "master/daemon/huge_pages.h"
+#include "master/daemon/order_reader.h"
 #include "net/io/socket.h"
 
 namespace poolkv::master {
@@ -62,6 +63,7 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
                         admin::StatusPage& page, const Options& options) {
   HealthReporter vitals;
   const service::Monitor monitor(endpoints, vitals.for_monitor(page.routes()));
+  OrderReader orders(options, loop, server);
   std::optional<Time> exit_by;
   const service::StopSignals signals(loop, [&] {
     spdlog::info("stopping: handing over the groups that this master leads");

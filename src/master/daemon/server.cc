@@ -65,6 +65,7 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
   for (size_t thread = 0; thread < threading_for(options).link_threads; ++thread) {
     link_threads_.emplace_back(options, endpoints.credentials, master_.frontend(thread));
   }
+  master_.set_listed(listed_);
   node_.start(master_, Clock::now());
   set_masters(listed_);
   reception_.emplace(name_, endpoints.credentials, std::move(endpoints.listening),
@@ -81,29 +82,6 @@ Time Server::poll() {
     dial_masters(now);
   }
   return std::min(next, next_for_node);
-}
-
-std::string Server::name_of(MasterId master) const {
-  const protocol::MasterInfo* record = record_of(master);
-  return record != nullptr ? record->name : label_of(master);
-}
-
-std::set<std::string> Server::unheard_strangers(const protocol::Hearsay& hearsay) const {
-  std::vector<MasterId> heard = connected();
-  heard.push_back(self_);
-  std::set<std::string> names;
-  for (const protocol::MasterInfo& master : listed_) {
-    if (record_of(master.id) == nullptr && !consensus::has_name_of(heard, master.id)) {
-      names.insert(master.name);
-    }
-  }
-  for (const protocol::MasterInfo& master : hearsay.masters) {
-    if (std::ranges::count(masters_, master.id, &protocol::MasterInfo::id) == 0 &&
-        !consensus::contains(heard, master.id)) {
-      names.insert(master.name);
-    }
-  }
-  return names;
 }
 
 const protocol::MasterInfo* Server::record_of(MasterId master) const {

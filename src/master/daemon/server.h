@@ -26,9 +26,9 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   consensus::Node& node() { return node_; }
   const Master& master() const { return master_; }
   std::string take_ignored_order() { return master_.take_ignored_order(); }
-  std::string name_of(MasterId master) const;
-  // The masters that the command line or the owners know of, but neither the disk nor any link.
-  std::set<std::string> unheard_strangers(const protocol::Hearsay& hearsay) const;
+  Result<> recover(const protocol::RecoveryOrder& order, Time now) {
+    return master_.recover(order, now);
+  }
 
  private:
   net::Links& place(const net::Peer& peer);  // On the reception's thread.

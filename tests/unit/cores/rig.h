@@ -95,6 +95,9 @@ class Rig : private master::Host, private consensus::Groups {
   void retire(const std::vector<MasterId>& /*disks*/) override {}
   std::vector<MasterId> retired() const override { return {}; }
   std::optional<MasterId> successor_of(MasterId /*master*/) const override { return std::nullopt; }
+  void take_attendance(const consensus::Attendance& /*attendance*/) override {}
+  void excuse(consensus::Waiver /*waiver*/) override {}
+  consensus::Stoppage stoppage(Time /*now*/) const override { return {}; }
   uint64_t known_runs() const override { return 0; }
   void recover_without(uint64_t /*seen_runs*/, const consensus::Waiver& /*waiver*/) override {}
   void reset(GroupId /*group*/, const consensus::Seen& /*seen*/,

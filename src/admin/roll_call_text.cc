@@ -1,0 +1,68 @@
+#include "admin/roll_call_text.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "base/master_id.h"
+#include "base/names.h"
+
+namespace poolkv::admin {
+namespace {
+
+constexpr size_t kMostNamed = 12;
+
+// The names come from other processes.
+std::string shell_word(const std::set<std::string>& names) {
+  const std::string list = fmt::to_string(fmt::join(names, ","));
+  const auto is_safe = [](const std::string& name) {
+    return is_plain_name(name) || name == label_of(id_called(name));
+  };
+  return std::ranges::all_of(names, is_safe)
+             ? list
+             : "'" + boost::replace_all_copy(list, "'", R"('\'')") + "'";
+}
+
+}  // namespace
+
+std::string some_of(std::vector<std::string> names) {
+  if (names.size() > kMostNamed + 1) {
+    names[kMostNamed] = fmt::format("and {} more", names.size() - kMostNamed);
+    names.resize(kMostNamed + 1);
+  }
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+std::string sentence_for(const protocol::RollCall& call) {
+  const auto& [masters, owners, objectors] = call.awaited;
+  std::vector<std::string> parts;
+  if (!masters.empty()) {
+    parts.push_back("the masters " + some_of({masters.begin(), masters.end()}));
+  }
+  if (!owners.empty()) {
+    parts.push_back("the owners " + some_of({owners.begin(), owners.end()}));
+  }
+  if (!objectors.empty()) {
+    parts.push_back(fmt::format("a disk with what the owners {} have seen",
+                                some_of({objectors.begin(), objectors.end()})));
+  }
+  std::string advice = "start every master on its own disk";
+  if (call.can_be_excused) {
+    advice = fmt::format(
+        "bring them back, or only if they are gone for good run {} on each waiting master's host",
+        owners.size() > kMostNamed ? "what `poolkv recover --masters` prints"
+                                   : "`" + command_for(call.awaited) + "`");
+  }
+  return fmt::format("the roll call of {} waits for {}; {}", call.master, fmt::join(parts, " and "),
+                     advice);
+}
+
+std::string command_for(const protocol::Awaited& awaited) {
+  const auto flag = [](std::string_view name, const std::set<std::string>& values) {
+    return values.empty() ? "" : fmt::format(" {} {}", name, shell_word(values));
+  };
+  return "poolkv recover --data-dir DIR" + flag("--without", awaited.masters) +
+         flag("--without-owners", awaited.owners);
+}
+
+}  // namespace poolkv::admin

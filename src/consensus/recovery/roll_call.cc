@@ -1,0 +1,42 @@
+#include "consensus/recovery/roll_call.h"
+
+#include "base/sabotage.h"
+
+namespace poolkv::consensus {
+
+bool has_seen_beyond(const std::vector<Sighting>& sightings, EntryId best) {
+  return std::ranges::any_of(sightings, [&](const Sighting& seen) {
+    return EntryId{seen.reign.term, seen.reign.last} > best;
+  });
+}
+
+// A backup may have been made while every owner was silent, so somebody must be present.
+void RollCall::take(const Attendance& attendance) {
+  present_ = attendance.present;
+  absent_ = attendance.missing;
+  if (present_ == 0) {
+    absent_.insert(absent_.end(), attendance.silent.begin(), attendance.silent.end());
+  }
+  drop_the_excused();
+}
+
+void RollCall::excuse(const std::vector<std::string>& owners) {
+  excused_.insert(owners.begin(), owners.end());
+  drop_the_excused();
+}
+
+void RollCall::drop_the_excused() {
+  std::erase_if(absent_, [&](const std::string& owner) { return excused_.contains(owner); });
+}
+
+std::span<const std::string> RollCall::awaited_owners() const {
+  const bool are_enough = present_ > absent_.size() || !enforced(Safeguard::kAwaitOwners);
+  return are_enough ? std::span<const std::string>() : absent_;
+}
+
+bool RollCall::allows_floor() const {
+  return awaited_owners().empty() &&
+         (!lacks_seen_entries_ || !enforced(Safeguard::kAwaitSeenEntries));
+}
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,52 @@
+// Masters that have all restarted cannot tell their disks from backups, so they never take silence
+// for consent. A replica takes a floor from a census only when all of these hold:
+//
+// - Disks. Every voter has answered, on its own disk or on another at its address, and most are
+//   intact. That is the census itself: see census.h.
+// - Owners. Of those that this master's root lists, more have checked in than live ones are
+// missing.
+// - Entries. No linked owner has seen an entry beyond the best log heard, in any group of this
+//   master that lacks a floor. One group that has gone back in time shows that the disk has.
+//
+// HDFS's safe mode is the model. See journal/roll-call.md.
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+
+#include "base/chronicle.h"
+#include "consensus/raft/entry.h"
+
+namespace poolkv::consensus {
+
+// Of the owners that the root lists. They count by name, so that a power cut heals by itself.
+struct Attendance {
+  size_t present = 0;
+  std::vector<std::string> missing;
+  std::vector<std::string> silent;  // Missing too, but they were so before the restart.
+};
+
+bool has_seen_beyond(const std::vector<Sighting>& sightings, EntryId best);
+
+// The clauses that all of a master's groups share.
+class RollCall {
+ public:
+  void take(const Attendance& attendance);
+  void excuse(const std::vector<std::string>& owners);
+  void set_lacks_seen_entries(bool lacks) { lacks_seen_entries_ = lacks; }
+
+  // Those whose check-ins would help. Empty once enough have come.
+  std::span<const std::string> awaited_owners() const;
+  bool allows_floor() const;
+
+ private:
+  void drop_the_excused();
+
+  size_t present_ = 0;
+  std::vector<std::string> absent_;
+  std::set<std::string> excused_;
+  bool lacks_seen_entries_ = false;
+};
+
+}  // namespace poolkv::consensus

@@ -1,0 +1,150 @@
+#include "master/core/membership/absences.h"
+
+#include <boost/algorithm/string/join.hpp>
+
+#include "base/sabotage.h"
+
+namespace poolkv::master {
+
+using consensus::contains;
+using consensus::has_name_of;
+using protocol::MasterInfo;
+
+// This disk may have missed a change of members, so no order is advised over a stranger's head.
+protocol::RollCall Absences::roll_call() const {
+  protocol::RollCall call{.master = own_.name};
+  if (stoppage_.outdated > 0) {
+    call.awaited.objectors = {own_.objectors.begin(), own_.objectors.end()};
+  }
+  if (!stoppage_.awaited.empty() || !stoppage_.awaited_owners.empty()) {
+    call.awaited.masters = silent_masters();
+    call.awaited.owners = {stoppage_.awaited_owners.begin(), stoppage_.awaited_owners.end()};
+    call.can_be_excused = stoppage_.outdated == 0 && stoppage_.lost < stoppage_.waiting &&
+                          (stoppage_.awaited.empty() || !stoppage_.to_give_up.empty()) &&
+                          strangers().empty();
+  }
+  return call;
+}
+
+std::set<std::string> Absences::strangers() const {
+  std::set<std::string> names;
+  for (const MasterInfo& master : listed_) {
+    if (std::ranges::count(own_.masters, master.name, &MasterInfo::name) == 0 &&
+        !has_name_of(stoppage_.linked, master.id)) {
+      names.insert(master.name);
+    }
+  }
+  for (const MasterInfo& master : own_.hearsay.masters) {
+    if (std::ranges::count(own_.masters, master.id, &MasterInfo::id) == 0 &&
+        !contains(stoppage_.linked, master.id)) {
+      names.insert(master.name);
+    }
+  }
+  return names;
+}
+
+Result<> Absences::check(const protocol::RecoveryOrder& order) const {
+  if (Result<> known = check_names(order); !known || stoppage_.waiting == 0) {
+    return known;
+  }
+  if (Result<> gone = check_masters_are_gone(order.masters); !gone) {
+    return gone;
+  }
+  std::set<std::string> left_out = silent_masters();
+  for (const std::string& named : order.masters) {
+    std::erase_if(left_out, [&](const std::string& name) {
+      return have_same_name(id_called(name), id_called(named));
+    });
+  }
+  if (!left_out.empty() && enforced(Safeguard::kHearEveryMaster)) {
+    const std::string names = boost::join(left_out, ",");
+    return Error{ErrorCode::kRefused,
+                 names +
+                     " does not answer, and may have what the others lack; bring it back, or "
+                     "only if it is gone for good add --without " +
+                     names};
+  }
+  if (!stoppage_.awaited.empty() && stoppage_.to_give_up.empty()) {
+    return Error{ErrorCode::kRefused,
+                 "without those masters, the groups lack most of their disks and cannot vouch for "
+                 "their last writes; bring a master back, or format the fleet anew, as `poolkv "
+                 "reset` explains"};
+  }
+  return {};
+}
+
+Result<> Absences::check_names(const protocol::RecoveryOrder& order) const {
+  const auto unknown = [&](const std::string& kind, const std::string& name) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "there is no " + kind + " named '" + name + "', as far as " + own_.name +
+                     " knows; its log and `poolkv status` say whom it waits for"};
+  };
+  const auto name_of_owner = [](const auto& owner) { return owner.member.identity.name; };
+  for (const std::string& name : order.masters) {
+    if (!knows_master(name)) {
+      return unknown("master", name);
+    }
+  }
+  for (const std::string& name : order.owners) {
+    if (std::ranges::find(own_.owners, name, name_of_owner) == own_.owners.end()) {
+      return unknown("owner", name);
+    }
+  }
+  return {};
+}
+
+// A link outlasts its master for a few seconds, and so does an owner's memory of it.
+Result<> Absences::check_masters_are_gone(const std::vector<std::string>& names) const {
+  const std::set<std::string> silent = silent_masters();
+  for (const MasterInfo& master : own_.masters) {
+    if (std::ranges::count(names, master.name) > 0 && contains(stoppage_.linked, master.id) &&
+        !silent.contains(master.name) && !has_name_of(excused_, master.id)) {
+      return Error{ErrorCode::kRetry,
+                   master.name + " answers, so it is not gone; leave it out of --without"};
+    }
+  }
+  for (const auto& [disk, owner] : own_.witnesses.heard) {
+    if (!contains(stoppage_.linked, disk) && enforced(Safeguard::kAskOwnersToRecover)) {
+      return Error{ErrorCode::kRetry,
+                   "the owner " + owner + " still hears " + name_of(disk) +
+                       ", so that disk is not gone; mend the network, or else switch it off"};
+    }
+  }
+  return {};
+}
+
+std::set<std::string> Absences::silent_masters() const {
+  std::set<std::string> names = strangers();
+  for (const std::vector<MasterId>* disks : {&stoppage_.awaited, &stoppage_.unheard}) {
+    for (const MasterId disk : *disks) {
+      names.insert(name_of(disk));
+    }
+  }
+  std::erase_if(names, [&](const auto& name) { return has_name_of(excused_, id_called(name)); });
+  return names;
+}
+
+// A log may have a voter that the root has forgotten.
+bool Absences::knows_master(const std::string& name) const {
+  const MasterId disk = id_called(name);
+  return name_of(disk) != label_of(disk) ||
+         std::ranges::any_of(own_.groups,
+                             [&](const protocol::ReplicaStatus& replica) {
+                               return has_name_of(replica.voters, disk) ||
+                                      has_name_of(replica.next_voters, disk);
+                             }) ||
+         has_name_of(stoppage_.awaited, disk) || has_name_of(excused_, disk);
+}
+
+std::string Absences::name_of(MasterId disk) const {
+  for (const std::vector<MasterInfo>* masters : {&own_.masters, &own_.hearsay.masters, &listed_}) {
+    for (const MasterInfo& master : *masters) {
+      if (have_same_name(master.id, disk)) {
+        return master.name;
+      }
+    }
+  }
+  return label_of(disk);
+}
+
+}  // namespace poolkv::master

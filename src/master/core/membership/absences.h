@@ -1,0 +1,38 @@
+#pragma once
+
+#include <poolkv/result.h>
+
+#include "consensus/groups.h"
+#include "protocol/admin.h"
+
+namespace poolkv::master {
+
+// Whom one master's roll call waits for, by name, and whether an order may excuse them. It refers
+// to all that it is made from.
+class Absences {
+ public:
+  // `listed` is the master's command line. `excused` has an id of each name in earlier orders.
+  Absences(const protocol::MasterStatus& own, const consensus::Stoppage& stoppage,
+           const std::vector<protocol::MasterInfo>& listed, const std::vector<MasterId>& excused)
+      : own_(own), stoppage_(stoppage), listed_(listed), excused_(excused) {}
+
+  protocol::RollCall roll_call() const;
+  // The masters that the command line or the owners know of, but neither the disk nor any link.
+  std::set<std::string> strangers() const;
+  // Says why not. The code is kRetry if waiting may help.
+  Result<> check(const protocol::RecoveryOrder& order) const;
+
+ private:
+  std::string name_of(MasterId disk) const;
+  std::set<std::string> silent_masters() const;
+  bool knows_master(const std::string& name) const;
+  Result<> check_names(const protocol::RecoveryOrder& order) const;
+  Result<> check_masters_are_gone(const std::vector<std::string>& names) const;
+
+  const protocol::MasterStatus& own_;
+  const consensus::Stoppage& stoppage_;
+  const std::vector<protocol::MasterInfo>& listed_;
+  const std::vector<MasterId>& excused_;
+};
+
+}  // namespace poolkv::master
