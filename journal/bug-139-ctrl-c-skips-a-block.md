@@ -13,4 +13,4 @@ which came between that check and the return. So a view that is dropped by a `Ke
 
 **The cost.** One small allocation for each block.
 
-**What no stream can do.** Once the caller has the block, an interrupt is the caller's to handle, as with any iterator. So is an exception of another kind that a handler raises in the instant of the return.
+**Since then.** Other exceptions that a handler raises in the instant of the return were at first left to the caller. That was [bug 164](bug-164-a-lost-block.md).

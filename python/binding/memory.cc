@@ -48,6 +48,7 @@ nb::object to_array(ByteSpan bytes, nb::handle owner) {
 }  // namespace
 
 const std::shared_ptr<void>& Memory::lease() const {
+  was_used_ = true;
   if (!lease_) {
     raise_invalid(writable_ ? "this slot was committed or aborted; reserve another"
                             : "this view was released; get the key again");
@@ -63,6 +64,7 @@ nb::object Memory::share() const {
 }
 
 void Memory::release() {
+  was_used_ = true;
   lease_.reset();
   end_unused_leases();
 }
@@ -115,6 +117,13 @@ nb::object Memory::to_dlpack(const nb::kwargs& options) const {
   const nb::object array =
       writable_ ? to_array<uint8_t>(bytes_, share()) : to_array<const uint8_t>(bytes_, share());
   return array.attr("__dlpack__")(**options);
+}
+
+PyView::~PyView() {
+  if (fate_) {
+    *fate_ = {.was_dropped_by_exception = PyErr_Occurred() != nullptr,
+              .was_dropped_unused = !was_used()};
+  }
 }
 
 void bind_memory(nb::module_& module) {

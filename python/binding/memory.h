@@ -16,7 +16,10 @@ namespace nb = nanobind;
 // only with the last of them, and none can be left on recycled bytes.
 class Memory {
  public:
-  size_t size() const { return bytes_.size(); }
+  size_t size() const {
+    was_used_ = true;
+    return bytes_.size();
+  }
 
   // Gives up this object's share.
   void release();
@@ -33,6 +36,8 @@ class Memory {
 
   // Raises if it was released, or if this is a forked child.
   const std::shared_ptr<void>& lease() const;
+  // Whether anything has asked for its bytes or its size, or has released it.
+  bool was_used() const { return was_used_; }
 
  private:
   nb::object share() const;
@@ -44,22 +49,31 @@ class Memory {
   std::shared_ptr<Window> window_;            // So does this, but it closes when `lease_` ends.
   ByteSpan bytes_;
   bool writable_;
+  mutable bool was_used_ = false;
   client::ForkGuard fork_guard_;
 };
 
 class PyView : public Memory {
  public:
+  // How a view has ended. It is written under the GIL.
+  struct Fate {
+    bool was_dropped_by_exception = false;
+    bool was_dropped_unused = false;
+  };
+
   explicit PyView(View view) : PyView(std::make_shared<View>(std::move(view))) {}
+  PyView(PyView&&) = default;
+  ~PyView();
 
   bool was_local() const { return was_local_; }
-  void keep(std::shared_ptr<void> companion) { companion_ = std::move(companion); }
+  std::shared_ptr<const Fate> watch() { return fate_ = std::make_shared<Fate>(); }
 
  private:
   explicit PyView(const std::shared_ptr<View>& view)
       : Memory(view, view->bytes(), /*writable=*/false), was_local_(view->was_local()) {}
 
   bool was_local_;
-  std::shared_ptr<void> companion_;  // It ends with this object, under the GIL.
+  std::shared_ptr<Fate> fate_;
 };
 
 // Makes `with` call `finish` at the end of its block.

@@ -7,36 +7,46 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+// A block is known only by its place. So a stream ends for good once a block may have been lost on
+// its way to the caller, who would take the next one for it. See journal/bug-164-a-lost-block.md.
 class PyStream {
  public:
   PyStream(Stream stream, Timeout timeout)
       : stream_(std::make_shared<Stream>(std::move(stream))), timeout_(timeout) {}
 
-  // It closes if anything is raised: a block may have been lost, and the next one would be
-  // taken for it.
   nb::object next() {
     if (is_waiting_) {
       raise_invalid("another thread is waiting for this stream; give each its own");
     }
-    if (*has_lost_a_block_) {
+    if (may_have_lost_a_block(/*went_through_a_task=*/false)) {
       close();
     }
-    if (const std::shared_ptr<Stream> stream = stream_) {
-      Result<std::optional<View>> block;
-      is_waiting_ = true;
-      try {
-        wait_without_gil([&] { block = stream->next(); });
-      } catch (...) {
-        is_waiting_ = false;
-        close();
-        throw;
-      }
+    nb::object block;
+    is_waiting_ = true;
+    try {
+      block = await_block();
+    } catch (...) {
       is_waiting_ = false;
-      if (std::optional<View> view = value_or_raise(std::move(block))) {
-        return hand_over(ToPython()(*std::move(view)));
-      }
+      close();
+      throw;
     }
-    throw nb::stop_iteration();
+    is_waiting_ = false;
+    if (block.is_none()) {
+      throw nb::stop_iteration();
+    }
+    return hand_over(std::move(block));
+  }
+
+  nb::object hand_over(nb::object view) {
+    last_block_ = nb::cast<PyView&>(view).watch();
+    return view;
+  }
+
+  // Python runs a signal's handler just after a call returns, and drops the result if that raises.
+  // A task's result is dropped later, and in silence, if whoever waited for it was interrupted.
+  bool may_have_lost_a_block(bool went_through_a_task) const {
+    return last_block_ && (last_block_->was_dropped_by_exception ||
+                           (went_through_a_task && last_block_->was_dropped_unused));
   }
 
   // Only for _asyncio.py, which has one of these under way at a time.
@@ -51,30 +61,23 @@ class PyStream {
   void close() { stream_.reset(); }
 
  private:
-  // Python runs a signal's handler just after the return, and drops the view if that raises. So
-  // this runs the handlers first, and the view tells of a Ctrl-C that comes later still.
-  nb::object hand_over(nb::object view) {
-    const auto note_ctrl_c = [is_lost = has_lost_a_block_](void*) {
-      *is_lost |=
-          PyErr_Occurred() != nullptr && PyErr_ExceptionMatches(PyExc_KeyboardInterrupt) != 0;
-    };
-    nb::cast<PyView&>(view).keep({nullptr, note_ctrl_c});
-    is_waiting_ = true;
-    const bool has_raised = PyErr_CheckSignals() != 0;
-    is_waiting_ = false;
-    if (has_raised) {
-      nb::python_error error;
-      close();
-      throw error;
+  // None at the end. The handlers that are due run here, where the stream sees them raise.
+  nb::object await_block() const {
+    Result<std::optional<View>> block;
+    if (const std::shared_ptr<Stream> stream = stream_) {
+      wait_without_gil([&] { block = stream->next(); });
     }
-    return view;
+    if (PyErr_CheckSignals() != 0) {
+      throw nb::python_error();
+    }
+    return ToPython()(value_or_raise(std::move(block)));
   }
 
   std::shared_ptr<Stream> stream_;
   Timeout timeout_;
   Clock::time_point opened_ = Clock::now();
   bool is_waiting_ = false;
-  std::shared_ptr<bool> has_lost_a_block_ = std::make_shared<bool>();
+  std::shared_ptr<const PyView::Fate> last_block_;
 };
 
 }  // namespace
@@ -96,6 +99,8 @@ void bind_stream(nb::module_& module) {
   stream.def("__iter__", [](nb::handle self) { return nb::borrow(self); });
   stream.def("__next__", &PyStream::next);
   stream.def("_start_next", &PyStream::start_next);
+  stream.def("_hand_over", &PyStream::hand_over);
+  stream.def("_may_have_lost_a_block", &PyStream::may_have_lost_a_block);
   stream.def("close", &PyStream::close, "Releases the blocks that it has fetched ahead.");
   bind_context_manager(stream, &PyStream::close);
 }

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import os
+import weakref
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
@@ -19,24 +20,30 @@ T = TypeVar("T")
 
 
 class _Watcher:
-    """Drains a queue until each ticket that it was given has come."""
+    """Drains a queue until each call that it was given is done.
+
+    A signal's handler may raise between any two steps, so each can be made again.
+    """
 
     def __init__(self, queue: Queue) -> None:
         self.loop = asyncio.get_running_loop()
         self._queue = queue
         # Its own, since another thread may close the queue, and the number be given out again.
+        # None if a thread is closing the queue, which then stops this.
         self._fd = queue._duplicate_fileno()
-        self._waiters: dict[int, list[asyncio.Future[None]]] = {}
-        if self._fd is not None:  # Otherwise a thread is closing the queue, and then stops this.
-            self.loop.add_reader(self._fd, self._drain, self._fd)
+        self._is_reading = False
+        self._calls: dict[int, tuple[Pending[Any], list[asyncio.Future[None]]]] = {}
 
     def watch(self, pending: Pending[Any]) -> list[asyncio.Future[None]]:
+        if self._fd is not None and not self._is_reading:
+            self.loop.add_reader(self._fd, self._drain, self._fd)
+            self._is_reading = True
         if pending.done():  # The queue was closed meanwhile, and may have found no watcher to stop.
             self.loop.call_soon(self.wake, [pending.ticket])
-        return self._waiters.setdefault(pending.ticket, [])
+        return self._calls.setdefault(pending.ticket, (pending, []))[1]
 
     def is_in_use(self) -> bool:
-        waiters = (waiter for each in self._waiters.values() for waiter in each)
+        waiters = (waiter for _, each in self._calls.values() for waiter in each)
         return self.loop.is_running() or not (
             self.loop.is_closed() or all(waiter.done() for waiter in waiters)
         )
@@ -44,27 +51,30 @@ class _Watcher:
     def stop(self) -> None:
         """On the loop's thread, unless the loop is not running. It may be repeated."""
         if self.loop.is_closed():
-            self._waiters.clear()
-        self.wake(list(self._waiters))
+            self._calls.clear()
+        self.wake(list(self._calls))
 
     def _drain(self, fd: int) -> None:
         try:
-            tickets = self._queue.drain()
+            self.wake(self._queue.drain())
         except InvalidArgument:  # Another thread is closing the queue, and then stops this.
             self.loop.remove_reader(fd)
-        else:
-            self.wake(tickets)
+        except BaseException:  # The queue gives no ticket twice.
+            self.wake([ticket for ticket, (call, _) in self._calls.items() if call.done()])
+            raise
 
     def wake(self, tickets: Iterable[int]) -> None:
-        for ticket in tickets:
-            for waiter in self._waiters.pop(ticket, []):
+        for ticket in filter(self._calls.__contains__, tickets):
+            for waiter in self._calls[ticket][1]:
                 if not waiter.done():
                     waiter.set_result(None)
-        if not self._waiters and _watchers.get(self._queue) is self:
+            del self._calls[ticket]
+        if not self._calls and _watchers.get(self._queue) is self:
+            if self._fd is not None and not self.loop.is_closed():
+                self._is_reading = False
+                self.loop.remove_reader(self._fd)
             del _watchers[self._queue]
             if self._fd is not None:
-                if not self.loop.is_closed():
-                    self.loop.remove_reader(self._fd)
                 os.close(self._fd)
 
 
@@ -109,13 +119,17 @@ async def wait(pending: Pending[T]) -> T:
 
 
 async def blocks_of(opening: Pending[Stream]) -> AsyncGenerator[View, None]:
-    """A cancellation ends it, since the block that was on its way is lost."""
+    """Any exception ends it, since the block that was on its way is lost."""
+    last_taker: weakref.WeakSet[Any] = weakref.WeakSet()  # A task keeps its result.
     with await opening as stream:
         while (view := await stream._start_next(opening.queue)) is not None:
+            if stream._may_have_lost_a_block(asyncio.current_task() not in last_taker):
+                return
+            last_taker = weakref.WeakSet([asyncio.current_task()])
             # A variable would keep the view, and its part of the budget, until the next had come.
             passing = [view]
             del view
-            yield passing.pop()
+            yield stream._hand_over(passing.pop())
 
 
 def send(pending: Pending[Any]) -> Any:

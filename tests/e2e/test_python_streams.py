@@ -4,6 +4,9 @@ import _thread
 import asyncio
 import os
 import signal
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from operator import methodcaller
 
 import pytest
@@ -89,20 +92,92 @@ def test_ctrl_c_closes_a_stream(cluster, store, key):
 
 
 @pytest.mark.parametrize("when", ["before its call", "as it returns"])
-def test_ctrl_c_closes_a_stream_that_did_not_have_to_wait(store, chain, when):
+@pytest.mark.parametrize("error", [KeyboardInterrupt, TimeoutError, SystemExit])
+def test_ctrl_c_closes_a_stream_that_did_not_have_to_wait(store, chain, when, error):
     save(store, chain)
     stream = store.restore_stream(chain)
     next(stream)
     calls = [_thread.interrupt_main, stream.__next__]
     if when == "as it returns":
         calls.reverse()
-    previous = signal.signal(signal.SIGINT, signal.default_int_handler)
+    with raised_by_a_handler(error):
+        list(map(methodcaller("__call__"), calls))  # No line of Python runs between them.
+    assert list(stream) == []
+
+
+@contextmanager
+def raised_by_a_handler(error: type[BaseException]) -> Iterator[None]:
+    """Within it, `_thread.interrupt_main` stands for a signal whose handler raises `error`."""
+
+    def handler(*_: object) -> None:
+        raise error
+
+    previous = signal.signal(signal.SIGINT, handler)
     try:
-        with pytest.raises(KeyboardInterrupt):
-            list(map(methodcaller("__call__"), calls))  # No line of Python runs between them.
+        with pytest.raises(error):
+            yield
     finally:
         signal.signal(signal.SIGINT, previous)
-    assert list(stream) == []
+
+
+def test_a_stream_goes_on_after_a_block_is_skipped_or_its_user_fails(store, chain):
+    blocks = save(store, chain)
+    stream = store.restore_stream(chain)
+    next(stream)
+    with pytest.raises(TypeError):
+        for view in stream:
+            abs(view)
+    assert [bytes(view) for view in stream] == blocks[2:]
+
+
+def test_an_exception_that_drops_an_awaited_block_ends_its_stream(store, chain):
+    save(store, chain)
+
+    async def restore():
+        with store.queue() as queue:
+            stream = queue.restore_stream(chain)
+            with raised_by_a_handler(TimeoutError):
+                print(await anext(stream), _thread.interrupt_main())
+            return [view async for view in stream]
+
+    assert asyncio.run(restore()) == []
+
+
+def test_a_block_that_is_left_in_its_task_ends_its_stream(store, chain):
+    blocks = save(store, chain)
+
+    async def restore():
+        with store.queue() as queue:
+            stream = queue.restore_stream(chain)
+            for block in blocks[:2]:
+                assert bytes(await asyncio.ensure_future(anext(stream))) == block
+                await asyncio.sleep(0)  # The loop lets go of the task.
+            waiter, task = asyncio.current_task(), asyncio.ensure_future(anext(stream))
+            task.add_done_callback(lambda _: waiter.cancel())
+            with suppress(asyncio.CancelledError):
+                await task
+                raise AssertionError("the cancellation came too late")
+            del task
+            return [view async for view in stream]
+
+    assert len(blocks) > 3
+    assert asyncio.run(restore()) == []
+
+
+def test_an_exception_that_drops_a_queues_tickets_leaves_no_task_waiting(store, key):
+    def raise_after_drain(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "wake":
+            raise TimeoutError  # This also ends the tracing.
+
+    async def get():
+        loop, errors = asyncio.get_running_loop(), []
+        loop.set_exception_handler(lambda _, context: errors.append(type(context["exception"])))
+        with store.queue() as queue:
+            sys.setprofile(raise_after_drain)
+            async with asyncio.timeout(PATIENCE):
+                return await queue.get(key), errors
+
+    assert asyncio.run(get()) == (None, [TimeoutError])
 
 
 def test_a_cancelled_stream_never_gives_a_block_in_the_place_of_another(store, chain):
