@@ -21,6 +21,9 @@ class Connection;
 //
 // Batches may be of any length, and give a result for each key, in order. The writes of one batch
 // are concurrent: of two to the same key, either may win.
+//
+// Nothing may write to a value's bytes until its put, save or commit has returned. They could be
+// saved as a mix of old and new, which no copy can notice.
 class POOLKV_API Client {
  public:
   static Result<Client> connect(const std::string& socket_path, Timeout timeout = kDefaultTimeout);

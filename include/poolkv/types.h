@@ -40,8 +40,9 @@ struct PutOptions {
 };
 
 struct LookupOptions {
-  // If not, a value that is being evicted or replaced may count as not there, as it may for a
-  // restore. An exact answer waits until that is over, which a failed owner can make last a second.
+  // If not, a value that is being evicted or replaced, or has no live holder, may count as not
+  // there, as it may for a restore. An exact answer waits for the eviction, which a failed owner
+  // can make last a second, and counts a value whose holders may yet come back.
   bool exact = true;
 };
 

@@ -54,7 +54,7 @@ enum class ReadStatus : uint8_t {
   kPresent,   // A probe found it, with all its copies.
   kDegraded,  // A probe found it, short of copies.
   // The rest mean "retry".
-  kUnsettled,  // Its last value is being revoked. This says nothing of the key.
+  kUnsettled,  // Its value is being revoked, or has no live holder. This says nothing of the key.
   kNoQuorum,
   kNoSource,
   kOverloaded,

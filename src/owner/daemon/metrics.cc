@@ -62,9 +62,10 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
   out.counter("owner_capped_pulls_total",
               "Asks that were declined, since quorum reads sent too many readers of one value.",
               report.capped_pulls);
-  out.counter("owner_unsettled_stops_total",
-              "Prefixes that ended at a block which was being evicted or replaced.",
-              report.unsettled_stops);
+  out.counter(
+      "owner_unsettled_stops_total",
+      "Prefixes that ended at a block which was being evicted or replaced, or had no live holder.",
+      report.unsettled_stops);
   const std::string puts = "Values that this host's workers have put, by what came of it.";
   out.counter("owner_puts_begun_total", "Values that this host's workers have tried to put.",
               report.puts);

@@ -74,6 +74,12 @@ bool Fleet::is_present(Incarnation owner) const {
   return member != nullptr && member->state != OwnerState::kSilent;
 }
 
+bool Fleet::are_all_away(const protocol::Holders& holders) const {
+  return std::ranges::all_of(protocol::named(holders), [&](Incarnation holder) {
+    return holder == protocol::kVacancy || (holder <= newest_ && !is_present(holder));
+  });
+}
+
 void Fleet::suspect(Incarnation owner, Duration span) {
   if (find(owner) != nullptr) {
     Time& until = suspects_[owner];

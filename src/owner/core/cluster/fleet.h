@@ -39,6 +39,8 @@ class Fleet {
   bool is_live(Incarnation owner) const;
   // Whether it is live or draining.
   bool is_present(Incarnation owner) const;
+  // Whether each is known to be silent or fenced.
+  bool are_all_away(const protocol::Holders& holders) const;
   size_t live_machines() const { return live_machines_; }
   // In order of incarnation.
   std::span<const Incarnation> live_owners() const { return live_owners_; }

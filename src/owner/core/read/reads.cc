@@ -76,7 +76,9 @@ void Reads::begin(uint64_t id) {
   read.lifetime = std::make_shared<bool>();
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
-    if (!is_probe(request.mode) && (item.copy = lookups_.granted(request.keys[index]))) {
+    Hold copy = is_probe(request.mode) ? Hold{} : lookups_.granted(request.keys[index]);
+    if (copy && (request.is_exact || !is_out_of_reach(copy->value.id, copy->holders))) {
+      item.copy = std::move(copy);
       item.stage = Stage::kFound;
       // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
       copies_.note_read(*item.copy, true);
@@ -187,6 +189,15 @@ void Reads::poll() {
   }
 }
 
+// Such a value has not ended, since its holders may come back. So only an exact read waits for it.
+bool Reads::is_out_of_reach(WriteId value, const protocol::Holders& holders) const {
+  if (!fleet_.are_all_away(holders)) {
+    return false;
+  }
+  const Copy* here = copies_.peek(value);
+  return here == nullptr || !here->whole;
+}
+
 void Reads::ask(Ticket ticket) {
   const Read& read = reads_.at(ticket.read);
   const protocol::Read& request = read.request;
@@ -206,7 +217,11 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
   Item& item = read->items[ticket.item];
   item.asked = true;
   item.stage = Stage::kDone;
-  if (answer.found == nullptr || is_probe(read->request.mode)) {
+  // The shard must agree that copies are missing, since this owner's roster may be old.
+  if (!read->request.is_exact && presence(answer) == ReadStatus::kDegraded &&
+      is_out_of_reach(answer.found->record.value.id, answer.found->record.holders)) {
+    item.status = ReadStatus::kUnsettled;
+  } else if (answer.found == nullptr || is_probe(read->request.mode)) {
     item.status = presence(answer);
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);

@@ -80,6 +80,7 @@ class Reads {
 
   bool has_room() const;
   void begin(uint64_t id);
+  bool is_out_of_reach(WriteId value, const protocol::Holders& holders) const;
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
   void verify(Ticket ticket, Item& item, const protocol::Record& record);
