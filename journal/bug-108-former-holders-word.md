@@ -14,8 +14,18 @@ offered to a write that came to nothing. When the count grows, the asker asks fo
 
 **Cost.** While the other holder's copies are moving too, an owner with more than 32,768 slots cannot finish a lap of questions. It outstays its timeout until those moves, or its own, end.
 
-**What is left.** The answerer must have heard of the move. If it is cut off from the masters too, and the new holder dies, the asker still goes.
-`test_an_owner_does_not_go_on_the_word_of_a_former_holder_that_is_cut_off_too` is expected to fail. Neither need hear anything of the move, since the new holder may have had the value
-as a cache. So to them it is an outage of the masters, and the only fix is to stay through every such outage. That would break the promise that a SIGTERM has a deadline
-(`test_sigterm_has_a_deadline_without_masters`) at each one, for a loss that takes two cuts and both of a value's holders.
-Nor would it take that risk away. An owner that goes at its timeout always leaves values with one copy, and the same crash a moment later loses them just the same.
+## If both are cut off
+
+**How it showed.** The answerer must have heard of the move. If it was cut off from the masters too, and the new holder died, the asker still went. Neither need hear anything of the move,
+since the new holder may have had the value as a cache. To them it is an outage of the masters.
+
+**The first decision** was to leave that. The only fix is to stay through every such outage, and a SIGTERM was promised a deadline. But that traded confirmed values for a wait, which is the wrong way round.
+
+**Fix.** Another holder's word counts only for a copy whose record is current: it has a grant of this epoch, and its shard's lease holds. A lease alone would not do, since it comes back before the audit
+of the records. The switch `leave-on-current-records` turns the rule off.
+
+**Tests.** `test_an_owner_does_not_go_on_the_word_of_a_former_holder_that_is_cut_off_too`, `test_nor_does_it_go_as_soon_as_it_has_its_leases_back` and `Departures.AHolderCountsOnlyOnACurrentRecord`.
+
+**Cost.** Without masters, an owner that holds values stays until they return, or until a second signal.
+
+**What no rule can give.** A record may be one lease old, and an answer 1.5 s. A holder that dies in that time is as one that dies just after the owner has gone, and an owner that goes at its timeout always leaves values one copy short.

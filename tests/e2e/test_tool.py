@@ -1,6 +1,7 @@
 """The poolkv tool's commands for a whole cluster."""
 
 import json
+import os
 import signal
 import subprocess
 
@@ -16,6 +17,7 @@ from harness import (
     complaint,
     output_of,
     payload,
+    put_eventually,
     read,
     run,
     wait_until,
@@ -121,14 +123,24 @@ def test_a_drained_owner_leaves_nothing_short(start_cluster):
     assert all(read(survivor, key) == value for key, value in values.items())
 
 
-def test_sigterm_has_a_deadline_without_masters(start_cluster):
+def test_sigterm_waits_for_masters_only_while_the_owner_holds_values(start_cluster):
     cluster = start_cluster(masters=1, owners=3)
     owner = cluster.owners[0]
     owner.restart([*owner.argv, "--drain-timeout", "300ms"])
     wait_until(owner.is_ready, "it serves")
-    cluster.connect(0).put("key", b"value", timeout=PATIENCE)
     with cluster.masters[0].paused():
         owner.terminate()
+    owner.restart([*owner.argv, "--drain-timeout", "2s"])  # Its leases end before that.
+    wait_until(owner.is_ready, "it serves again")
+    store = cluster.connect(0)
+    wait_until(
+        lambda: put_eventually(store, "key", b"value") or owner.name in store.where("key").owners,
+        "it holds a value",
+    )
+    with cluster.masters[0].paused():
+        os.kill(owner.pid, signal.SIGTERM)
+        wait_until(lambda: "staying beyond" in owner.log(), "it says why it stays")
+    assert owner.exit_status() == 0
 
 
 def test_a_removed_owner_is_told_and_stops(start_cluster):

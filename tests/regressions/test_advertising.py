@@ -1,9 +1,11 @@
 """A supervisor restarts an owner unless its exit status says that the configuration is wrong."""
 
+import subprocess
+
 import pytest
 
+from harness import PATIENCE, wait_until
 from hosts import masters_at
-from known_bugs import known_bug, promise, throughout
 
 WORTH_A_RESTART, WRONG_CONFIGURATION = 1, 2
 
@@ -17,11 +19,10 @@ def test_a_name_server_that_is_out_of_reach_is_no_wrong_configuration(hosts, add
     assert "--advertise" in owner.log()
 
 
-@known_bug(131)
-def test_an_owner_waits_for_its_name_server_instead_of_exiting(hosts):
-    owner = hosts.start_owner(0, masters_at("m0"), "--advertise", "kv1.example:7200")
-    try:
-        with promise():
-            throughout(owner.is_running)
-    finally:
-        owner.kill()
+def test_an_owner_whose_port_is_taken_is_worth_a_restart(hosts):
+    first = hosts.start_owner(0, masters_at("m0"))
+    wait_until(lambda: "started with a pool" in first.log(), "it listens")
+    second = subprocess.run(first.argv, capture_output=True, text=True, timeout=PATIENCE)
+    first.kill()
+    assert second.returncode == WORTH_A_RESTART
+    assert "in use" in second.stderr

@@ -1,5 +1,5 @@
-"""Bugs 2, 3, 57, 64, 81 and 108: no owner stops too soon, by `/readyz`, by `poolkv wait` or by
-itself. Bugs 65 and 86: nor does it stay for nothing. Bug 128 is what that costs.
+"""Bugs 2, 3, 57, 64, 81, 108 and 163: no owner stops too soon, by `/readyz`, by `poolkv wait`
+or by itself. Bugs 65 and 86: nor does it stay for nothing. Bug 128 is what that costs.
 """
 
 import os
@@ -23,6 +23,7 @@ from harness import (
     put_eventually,
     read,
     running,
+    spoil,
     wait_until,
 )
 from hosts import masters_at
@@ -118,17 +119,12 @@ def test_an_owner_outstays_its_timeout_until_its_last_copies_have_moved(hosts):
     assert not lost(hosts, owners[1], values)
 
 
-@known_bug(128)
-def test_an_owner_that_cannot_move_its_values_ends_at_its_drain_timeout(hosts):
-    owners = start_fleet(hosts, replicas=1)
-    pin_values(hosts, owners)
-    with dropping(*DATA_LINKS):
-        os.kill(owners[0].pid, signal.SIGTERM)
-        wait_until(lambda: has_decided(owners[0]), "it has decided")
-        has_stayed = times_stayed(owners[0])
-    assert owners[0].exit_status() == 0
-    with promise():
-        assert not has_stayed
+def test_an_owner_without_a_last_copy_does_not_wait_until_its_values_have_moved(hosts):
+    values, leaver, other, heir = start_two_holders_and_an_heir(hosts)
+    with dropping(*(f"ip daddr {heir.address.split(':')[0]} {link}" for link in DATA_LINKS)):
+        leaver.terminate()
+    assert "stopping at the --drain-timeout" in leaver.log()
+    assert not lost(hosts, other, values)
 
 
 def test_an_owner_stays_with_its_last_copies_while_the_others_are_only_silent(hosts):
@@ -216,7 +212,6 @@ def test_an_owner_does_not_go_on_the_word_of_a_holder_whose_copies_have_moved_si
     assert not lost(hosts, heir, values)
 
 
-@known_bug(108, by_a_race=True)
 def test_an_owner_does_not_go_on_the_word_of_a_former_holder_that_is_cut_off_too(hosts):
     values, leaver, former, heir = start_two_holders_and_an_heir(hosts)
     with dropping(*links_to_masters(leaver), *links_to_masters(former)):
@@ -226,9 +221,35 @@ def test_an_owner_does_not_go_on_the_word_of_a_former_holder_that_is_cut_off_too
         wait_until(lambda: has_decided(leaver), "it has decided")
     heir.restart()
     replace_as_they_end([leaver])
-    missing = lost(hosts, heir, values)
-    with promise():
-        assert not missing
+    assert not lost(hosts, heir, values)
+
+
+def test_nor_does_it_go_as_soon_as_it_has_its_leases_back(hosts):
+    """Those come before the audit of its records."""
+    values, leaver, former, heir = start_two_holders_and_an_heir(hosts)
+    with dropping(*links_to_masters(former)):
+        with dropping(*links_to_masters(leaver)):
+            hosts.tool(MASTERS, "drain", former.name, "--timeout", "2s")
+            heir.kill()
+            stop_and_see_it_stay(leaver)
+        stayed = times_stayed(leaver)
+        wait_until(lambda: times_stayed(leaver) > stayed or not leaver.is_running(), "it decides")
+    heir.restart()
+    replace_as_they_end([leaver])
+    assert not lost(hosts, heir, values)
+
+
+def test_an_owner_does_not_go_on_the_word_of_a_holder_that_has_not_read_its_copy(hosts):
+    """Bug 163."""
+    hosts.found(MASTERS, "--shards", 2)
+    leaver, other = (hosts.start_owner(host, MASTERS, "--scrub-rate", "0") for host in range(2))
+    for owner in (leaver, other):
+        hosts.await_health(MASTERS, owner.name)
+    values = pin_values(hosts, [leaver, other])
+    spoil(other, hosts.connect(other), "key 0")
+    leaver.terminate()
+    leaver.restart()
+    assert not lost(hosts, leaver, values)
 
 
 def test_an_owner_stays_with_the_only_copy_of_its_own_undecided_put(hosts):

@@ -80,7 +80,6 @@ class Owner {
   Fleet fleet_{context_, links_};
   Prober prober_{context_, fleet_};
   Copies copies_{context_, links_};
-  Departure departure_{context_, fleet_, copies_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, fleet_, copies_};
@@ -89,6 +88,7 @@ class Owner {
   Disowns disowns_{context_, copies_, lookups_, writes_};
   Scrubber scrubber_{context_, copies_, disowns_};
   Verifier verifier_{context_, fleet_, copies_, disowns_, scrubber_};
+  Departure departure_{context_, fleet_, copies_, verifier_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
   Sender sender_{context_, copies_, lookups_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, auditor_, verifier_};

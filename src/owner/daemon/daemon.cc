@@ -279,7 +279,8 @@ void Daemon::stop_when_drained() {
   if (complains) {
     spdlog::warn(
         "staying beyond the --drain-timeout, since {} values have no other holder that is known to "
-        "stay. To move them, the masters must be in reach, and a live owner must have room. To "
+        "stay with a good copy. To move them, the masters must be in reach, and a live owner must "
+        "have room. To "
         "give them up, as when the whole fleet is shut down, send a second signal: `systemctl kill "
         "poolkv-owner`, or `kubectl delete pod NAME --now`",
         last_copies);

@@ -37,6 +37,8 @@ if(POOLKV_SABOTAGE)
   set(safeguards suspect-disks suspect-all remember-backups heed-orphans ask-owners-to-recover)
   set(tests SuspectDisksTest.* SuspectDisksTest.NoMasterIsFollowed* SuspectDisksTest.TheFirstRight*
             ForgedOrdersTest.NoReset* ForgedOrdersTest.NoVoter*)
+  list(APPEND safeguards leave-on-current-records verify-before-leaving)
+  list(APPEND tests Departures.AHolderCountsOnlyOnACurrent* Departures.AHolderCountsOnlyOnce*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

@@ -76,6 +76,30 @@ TEST_F(Departures, AHolderWhoseCopyIsBadDoesNotCount) {
   EXPECT_FALSE(goes(0));
 }
 
+TEST_F(Departures, AHolderCountsOnlyOnceItHasReadItsCopy) {
+  rig_.owner(1).set_scrub_rate(0);
+  rig_.pass(1s);
+  rig_.set_full(true);
+  rig_.fail_checks(1, 1);
+  stop(0);
+  EXPECT_FALSE(goes(0));
+  EXPECT_EQ(saved_copy(1), nullptr);
+  rig_.set_full(false);
+  rig_.pass(2s);
+  EXPECT_NE(saved_copy(1), nullptr);
+  EXPECT_TRUE(goes(0));
+}
+
+TEST_F(Departures, AHolderCountsOnlyOnACurrentRecord) {
+  rig_.set_latency(0, kForEver);
+  rig_.pass(2 * protocol::kServingLease);
+  stop(0);
+  EXPECT_FALSE(goes(0));
+  rig_.set_latency(0, 0s);
+  rig_.pass(2s);
+  EXPECT_TRUE(goes(0));
+}
+
 TEST_F(Departures, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
   rig_.set_full(true);
   stop(0);
@@ -127,6 +151,8 @@ TEST_F(Departures, AWriterThatHasNotHeardOfItsPutsEndConfirmsItsCopy) {
 }
 
 TEST_F(Departures, AnOwnPutThatIsGivenUpBeforeItIsSentKeepsNoOwner) {
+  // Without a lease, the saved value would keep it.
+  rig_.call(0, protocol::Erase{.deadline = rig_.now() + 5s, .keys = {{}}});
   rig_.set_latency(0, kForEver);
   protocol::Commit commit = rig_.reserve({1, 1}).value();
   rig_.pass(2 * protocol::kServingLease);
@@ -175,6 +201,19 @@ class DeparturesAfterAMove : public Departures {
   const size_t partner_ = saved_copy(1) != nullptr ? 1 : 2;
   const size_t third_ = 3 - partner_;
 };
+
+TEST_F(DeparturesAfterAMove, ACachedCopyTakesAHoldersPlaceOnlyOnceItHasBeenRead) {
+  rig_.call(third_,
+            protocol::Read{.deadline = rig_.now() + 5s, .budget_bytes = kMiB, .keys = {{}}});
+  ASSERT_EQ(rig_.owner(third_).copies().size(), 1);
+  rig_.owner(third_).set_scrub_rate(0);
+  rig_.fail_checks(third_, 1);
+  const uint64_t pulls = rig_.pulls();
+  stop(partner_);
+  rig_.pass(2s);
+  EXPECT_NE(saved_copy(third_), nullptr);
+  EXPECT_EQ(rig_.pulls(), pulls + 1);
+}
 
 TEST_F(DeparturesAfterAMove, AFormerHolderDoesNotCount) {
   move_copy();

@@ -1,25 +1,28 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <map>
 
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/copies.h"
+#include "owner/core/write/verifier.h"
 
 namespace poolkv::owner {
 
 // When an owner that has been told to stop may go: only once, for each value that is saved here,
-// another holder has itself answered that it has that value and is still there. Neither the roster
-// nor the value's record can say that, since the masters may be away, and silence never says that a
-// value is not wanted any more.
+// another holder on its current record has itself answered that it is still there, and has read its
+// copy. Neither the roster nor the record can say that, and silence never says that a value is not
+// wanted any more.
 //
 // An owner that answers forgets the answers that it has had. So in a chain of owners that count on
 // each other, each has asked later than the one before, and the chain cannot be a circle.
 class Departure {
  public:
-  Departure(const Context& context, Fleet& fleet, Copies& copies)
-      : context_(context), fleet_(fleet), copies_(copies) {}
+  Departure(const Context& context, Fleet& fleet, Copies& copies, Verifier& verifier)
+      : context_(context), fleet_(fleet), copies_(copies), verifier_(verifier) {}
 
   // Asks the masters to move this owner's values away.
   void begin();
@@ -39,11 +42,14 @@ class Departure {
 
  private:
   enum class Stage : uint8_t { kServing, kStopping, kGone };
+  enum class Word : uint8_t { kHoldsIt, kHasReadIt };
 
   // Another holder of values that are saved here, and what it has answered.
   struct Partner {
     Time asked_at;
-    absl::flat_hash_set<WriteId> values;
+    absl::flat_hash_map<WriteId, Word> values;
+    std::deque<WriteId> to_verify;
+    absl::flat_hash_set<WriteId> being_verified;
     uint64_t withdrawals = 0;
     bool is_named = false;  // By some copy, in this lap over the slots.
   };
@@ -52,12 +58,15 @@ class Departure {
   Questions next_questions();
   void end_lap();
   void ask(Incarnation partner, std::span<const WriteId> values);
+  void verify_more(Incarnation holder, Partner& partner);
+  void on_verified(Incarnation holder, WriteId value, bool is_good);
   bool may_be_last(const Copy& copy) const;
   bool can_count_on(Incarnation holder, WriteId value) const;
 
   const Context& context_;
   Fleet& fleet_;
   Copies& copies_;
+  Verifier& verifier_;
   Stage stage_ = Stage::kServing;
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;

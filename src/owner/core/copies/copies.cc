@@ -84,6 +84,11 @@ bool Copies::has_current_grant(const Copy& copy) const {
   return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key));
 }
 
+bool Copies::has_current_record(const Copy& copy) const {
+  return has_current_grant(copy) &&
+         links_.has_lease(context_.shard_of(copy.value.key), context_.now);
+}
+
 bool Copies::allocate(Copy& copy) {
   // A cached copy that is dropped now would take the news of its hits with it.
   if (std::exchange(allocated_at_, context_.now) != context_.now) {
