@@ -11,7 +11,8 @@ LMCache's worker reports every transfer as over, and our connector then gave the
 over pages that another request has by then.
 
 **Fix.** `Transfers` hides each unanswered transfer from that code, until the server has answered or its process has ended.
-The heartbeat cannot tell an end from a stall, so each worker has a connection of its own, which only an end closes.
+The heartbeat cannot tell an end from a stall, so each worker has a connection of its own, and takes the server for ended
+once that [cannot be made again](engine-versions.md#a-live-server-taken-for-dead).
 
 **Tests.** `serving/test_stalled_lmcache.py`. Its first test gives wrong tokens without the fix. Loads take the same path, but no
 test stalls the server between a lookup and its load. Nothing ran on a GPU.

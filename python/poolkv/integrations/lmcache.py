@@ -5,11 +5,13 @@ from __future__ import annotations
 import itertools
 import logging
 import re
+import sys
 from collections.abc import Callable
 from typing import Any
 
 from poolkv.integrations._cache import BlockCache, Deadline
 from poolkv.integrations._jobs import Jobs
+from poolkv.integrations._versions import require_known_version
 
 # Marks the model's name in the keys of our connector for vLLM. No request could, as with a salt.
 MODEL_PREFIX = "poolkv:"
@@ -23,6 +25,8 @@ class PoolKVConnector:
     """LMCache tells us only a chunk's key. One that does not name the weights is refused."""
 
     def __init__(self, threads: int = 8, benchmark: bool = False, **settings: Any) -> None:
+        if "lmcache" in sys.modules:  # It imports no part of LMCache, and so also runs without.
+            require_known_version("lmcache")
         if not isinstance(benchmark, bool):
             raise ValueError(f"`benchmark` must be true or false, not {benchmark!r}")
         # `benchmark` lets LMCache's checker and benchmark run, which make their keys up; there is

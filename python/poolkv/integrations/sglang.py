@@ -6,6 +6,11 @@ import ctypes
 from collections.abc import Callable
 from typing import Any, NoReturn
 
+from poolkv.integrations._versions import require_known_version
+
+require_known_version("sglang")
+# ruff: noqa: E402
+
 import torch
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,

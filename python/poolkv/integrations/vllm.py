@@ -8,6 +8,11 @@ import time
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from poolkv.integrations._versions import VLLM_FOR_THE_TIER, require_known_version
+
+require_known_version("vllm", VLLM_FOR_THE_TIER)
+# ruff: noqa: E402
+
 from vllm.v1.kv_offload.async_lookup import AsyncLookupManager
 from vllm.v1.kv_offload.base import LookupResult, Medium, OffloadKey, ReqContext
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager, TransferJob

@@ -18,17 +18,22 @@ from zmq.utils.monitor import recv_monitor_message
 from poolkv.integrations.vllm_connector._refusals import require
 
 _POLL_SECONDS = 0.005
+_CONNECT_FAILED = zmq.EVENT_CLOSED
 
 
 class Transfers:
-    """Of one worker. A connection of its own tells a server that has ended from a stalled one."""
+    """Of one worker. A connection of its own tells a server that has ended from a stalled one.
+
+    A server has ended once no new connection can be made. That one was dropped proves nothing: a
+    proxy drops idle ones, and ZeroMQ any whose peer is slow to greet it, or speaks gRPC.
+    """
 
     def __init__(self, adapter: Any) -> None:
         url = adapter._server_url
         require(not url.startswith("grpc"), "give LMCache's server a tcp:// or ipc:// address")
         self._adapter = adapter
         self._socket = zmq.Context.instance().socket(zmq.DEALER)
-        self._news = self._socket.get_monitor_socket(zmq.EVENT_CONNECTED | zmq.EVENT_DISCONNECTED)
+        self._news = self._socket.get_monitor_socket(zmq.EVENT_CONNECTED | _CONNECT_FAILED)
         self._socket.connect(url)
         self._is_server_gone = False
         self._orphans: WeakSet[Any] = WeakSet()  # Sent to a server that has ended since.
@@ -38,7 +43,7 @@ class Transfers:
         was_gone = self._is_server_gone
         while self._news.poll(0):
             event = recv_monitor_message(self._news)["event"]
-            self._is_server_gone = event == zmq.EVENT_DISCONNECTED
+            self._is_server_gone = event == _CONNECT_FAILED
             was_gone |= self._is_server_gone
         if was_gone:
             self._orphans.update(self._futures())

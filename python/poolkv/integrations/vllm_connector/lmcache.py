@@ -16,6 +16,11 @@ from collections import Counter
 from dataclasses import dataclass
 from typing import Any
 
+from poolkv.integrations._versions import require_known_version
+
+require_known_version("lmcache")
+# ruff: noqa: E402
+
 import lmcache
 import torch
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
