@@ -5,7 +5,7 @@ Its keys here name no weights, which only a benchmark may do.
 
 import select
 
-from harness import MIB, PATIENCE, worker
+from harness import MIB, PATIENCE, wait_until, worker
 from poolkv.integrations.lmcache import PoolKVConnector
 
 
@@ -28,6 +28,32 @@ def test_one_odd_block_does_not_make_its_batch_miss(cluster, chain):
 
     unsaveable = [memoryview(bytes(65 * MIB)), memoryview(b"small")]
     assert flags_of(connector, connector.submit_batch_set(chain[4:6], unsaveable)) == [0, 1]
+    connector.close()
+
+
+def test_a_block_whose_holders_are_dead_misses_alone_and_is_saved_again(start_cluster):
+    cluster = start_cluster(owners=5)
+    keys, chunks = ["head", "tail"], [memoryview(b"first"), memoryview(b"later")]
+    with cluster.connect(0) as store:
+        store.save(["\0lmcache/head"], chunks[:1])
+        holders = store.where("\0lmcache/head").owners
+    for owner in cluster.owners:
+        if owner.name in holders:
+            owner.kill()
+    survivor = next(owner for owner in cluster.owners if owner.name not in holders)
+    connector = PoolKVConnector(
+        socket=survivor.socket, timeout=PATIENCE, lookup_timeout=PATIENCE, benchmark=True
+    )
+    wait_until(
+        lambda: flags_of(connector, connector.submit_batch_exists(keys)) == [0, 0], "it misses"
+    )
+    assert flags_of(connector, connector.submit_batch_set(keys[1:], chunks[1:])) == [1]
+
+    targets = [memoryview(bytearray(5)) for _ in keys]
+    assert flags_of(connector, connector.submit_batch_get(keys, targets)) == [0, 1]
+    assert flags_of(connector, connector.submit_batch_set(keys, chunks)) == [1, 1]
+    assert flags_of(connector, connector.submit_batch_get(keys, targets)) == [1, 1]
+    assert targets == chunks
     connector.close()
 
 

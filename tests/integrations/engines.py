@@ -6,8 +6,11 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from unittest import mock
 
+import poolkv
 from harness import PATIENCE, ROOT, Node, accepts_connections, free_port, running, wait_until
+from poolkv.integrations import _cache
 
 LMCACHE = [sys.executable, "-m", "lmcache.cli.main"]
 
@@ -35,6 +38,26 @@ HASTY = {"lookup_timeout": 0.2, "timeout": 0.2}
 def frozen(owner: Node) -> Iterator[None]:
     with owner.paused():
         time.sleep(1.1)  # Until its serving lease ends, workers rightly go on hitting its copies.
+        yield
+
+
+@contextmanager
+def unanswered_loads() -> Iterator[None]:
+    """As when the holders die after the lookup. The backend's rest then outlasts the test."""
+    load, silent = _cache.BlockCache.load, mock.Mock()
+    silent.restore_into.side_effect = poolkv.Retry("no holder answers")
+    silent.contains_many = silent.get_many_into = lambda keys, *_, **__: (
+        [poolkv.Retry("too late")] * len(keys)
+    )
+
+    def load_in_vain(cache, *arguments):
+        with mock.patch.object(cache, "_client", silent):
+            return load(cache, *arguments)
+
+    with (
+        mock.patch.object(_cache.BlockCache, "load", load_in_vain),
+        mock.patch.object(_cache, "_REST_SECONDS", 3600),
+    ):
         yield
 
 

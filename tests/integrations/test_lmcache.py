@@ -14,7 +14,7 @@ from lmcache.v1.distributed.l2_adapters.config import parse_args_to_l2_adapters_
 from lmcache.v1.memory_management import MemoryFormat, MemoryObjMetadata, TensorMemoryObj
 from lmcache.v1.platform import consume_fd
 
-from engines import HASTY, PATIENT, documented_config, frozen
+from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
 from harness import MIB, PATIENCE, wait_until
 
 DIGEST = "0123456789abcdef" * 2
@@ -121,6 +121,15 @@ def test_the_largest_chunks(start_cluster, adapter):
     loaded = torch.zeros_like(chunks)
     assert all(adapter(cluster.owners[2].socket, **PATIENT).load(keys, loaded))
     assert torch.equal(loaded, chunks)
+
+
+def test_what_failed_to_load_is_saved_again(cluster, adapter, key):
+    keys, chunks = chunk_keys(2, key), torch.randn(2, 1024)
+    assert adapter(cluster.owners[0].socket, **PATIENT).store(keys, chunks)
+    second = adapter(cluster.owners[3].socket, **PATIENT)
+    with unanswered_loads():
+        assert second.load(keys, chunks.clone()) == [False, False]
+    assert second.store(keys, chunks)
 
 
 def test_a_store_that_is_down_is_a_miss_until_it_is_back(start_cluster, adapter):

@@ -31,7 +31,7 @@ from vllm.v1.kv_offload.base import (
 )
 from vllm.v1.kv_offload.factory import OffloadingSpecFactory
 
-from engines import HASTY, PATIENT, documented_config
+from engines import HASTY, PATIENT, documented_config, unanswered_loads
 from harness import KIB, wait_until
 from poolkv.integrations.vllm import PoolKVTier
 from poolkv.integrations.vllm_weights import register, watcher
@@ -253,7 +253,7 @@ def test_a_reset_of_the_cpu_tier_waits_for_a_save_while_steps_go_on(cluster, eng
 def test_nothing_is_saved_after_a_write_that_comes_with_no_call(cluster, engine, keys):
     written = engine(cluster.owners[0])
     stored = written.store(keys[:4])
-    written.store(keys[4:], lambda: written.executor.workers[0].model.weight.data.add_(1))
+    written.store(keys[4:], lambda: written.executor.workers[0].model.weight.numpy().fill(1))
     assert np.array_equal(engine(cluster.owners[3]).load(keys), stored)
 
 
@@ -335,6 +335,17 @@ def test_all_that_decides_a_chunks_bytes_is_in_its_key(cluster, engine, keys):
         assert len(engine(owner, change=with_field(path, value)).load(keys)) == 0, path
     replica = engine(owner, change=with_field("parallel.data_parallel_index", 1))
     assert len(replica.load(keys)) == len(keys)
+
+
+def test_what_failed_to_load_is_saved_again(cluster, engine, keys):
+    engine(cluster.owners[0]).store(keys)
+    second = engine(cluster.owners[3])
+    with unanswered_loads():
+        assert len(second.load(keys)) == 0
+    finish = mock.patch.object(PoolKVTier, "_finish", autospec=True, side_effect=PoolKVTier._finish)
+    with finish as finished:
+        second.store(keys)
+    assert finished.call_args.args[2:] == (keys, [True] * len(keys))
 
 
 def test_a_store_that_goes_down_is_a_miss(start_cluster, engine, keys):

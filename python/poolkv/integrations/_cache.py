@@ -16,6 +16,13 @@ T = TypeVar("T")
 Name = str | bytes
 Block = Sequence[memoryview]  # Its pieces, in the engine's own memory.
 
+# Engines ask for one request at a time, and each would wait out its whole deadline. So a call that
+# gets no answer makes these kinds miss for a while. What failed to load must still be saved again.
+_RESTING_AFTER = {
+    "lookup": ("lookup", "load", "write"),
+    "load": ("lookup", "load"),
+    "write": ("lookup", "load", "write"),
+}
 _REST_SECONDS = 1.0
 _MAX_KEY_BYTES = 1024
 _FOREVER = 365 * 24 * 3600.0  # As for the client. An integer may be too large for any float.
@@ -63,7 +70,7 @@ class BlockCache:
         self._socket = socket
         self._prefix = f"{namespace}\0".encode()
         self._client: poolkv.Client | None = None
-        self._resting_until = 0.0
+        self._resting_until = dict.fromkeys(_RESTING_AFTER, 0.0)
         self._warned_at = -_REST_SECONDS
         renew_after_fork(self)
         try:
@@ -76,7 +83,9 @@ class BlockCache:
     def match(self, names: Sequence[Name], deadline: Deadline) -> int:
         """The length of the saved prefix, up to a block that is being evicted."""
         keys = self._keys(names)
-        return self._ask(lambda store: store.match(keys, deadline.left(), exact=False), deadline, 0)
+        return self._ask(
+            "lookup", lambda store: store.match(keys, deadline.left(), exact=False), deadline, 0
+        )
 
     def contains(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
         def look_up(store: poolkv.Client) -> list[bool]:
@@ -85,7 +94,7 @@ class BlockCache:
                 raise poolkv.Retry(found[0])
             return [each is True for each in found]
 
-        return self._ask(look_up, deadline, [False] * len(names))
+        return self._ask("lookup", look_up, deadline, [False] * len(names))
 
     def load(
         self, names: Sequence[Name], blocks: Sequence[Block], deadline: Deadline
@@ -94,23 +103,26 @@ class BlockCache:
 
         def read(store: poolkv.Client) -> list[bool]:
             keys = self._keys(names)
-            sizes: list[object] = []
+            sizes: dict[int, object] = {}
             failure = None
             try:
-                sizes += store.restore_into(keys, blocks, deadline.left())
+                sizes.update(enumerate(store.restore_into(keys, blocks, deadline.left())))
             except poolkv.Error as error:
                 failure = error  # It may be only one value, which does not fit.
                 self._warn(error)
             # Engines can use blocks beyond a gap: those of another layer group, say.
-            rest = slice(len(sizes), None)
-            if keys[rest]:
-                sizes += store.get_many_into(keys[rest], blocks[rest], deadline.left())
-            if failure and all(isinstance(size, poolkv.Retry) for size in sizes):
-                raise failure
+            if rest := keys[len(sizes) :]:
+                # A get would wait for holders that have failed, and this lookup does not.
+                found = store.contains_many(rest, deadline.left(), exact=False)
+                if failure and all(isinstance(each, poolkv.Retry) for each in found):
+                    raise failure
+                live = [index for index, each in enumerate(found, len(sizes)) if each is True]
+                targets = [keys[index] for index in live], [blocks[index] for index in live]
+                sizes.update(zip(live, store.get_many_into(*targets, deadline.left()), strict=True))
             wanted = [sum(piece.nbytes for piece in block) for block in blocks]
-            return [size == full for size, full in zip(sizes, wanted, strict=True)]
+            return [sizes.get(index) == full for index, full in enumerate(wanted)]
 
-        return self._ask(read, deadline, [False] * len(names))
+        return self._ask("load", read, deadline, [False] * len(names))
 
     def save(
         self, names: Sequence[Name], blocks: Sequence[Block], deadline: Deadline
@@ -118,16 +130,16 @@ class BlockCache:
         def write(store: poolkv.Client) -> list[bool]:
             return self._succeeded(store.save(self._keys(names), blocks, deadline.left()))
 
-        return self._ask(write, deadline, [False] * len(names))
+        return self._ask("write", write, deadline, [False] * len(names))
 
     def delete(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
         def write(store: poolkv.Client) -> list[bool]:
             return self._succeeded(store.delete_many(self._keys(names), deadline.left()))
 
-        return self._ask(write, deadline, [False] * len(names))
+        return self._ask("write", write, deadline, [False] * len(names))
 
     def close(self) -> None:
-        self._resting_until = float("inf")
+        self._resting_until = dict.fromkeys(_RESTING_AFTER, float("inf"))
         self._client = None
 
     def renew(self) -> None:
@@ -137,8 +149,8 @@ class BlockCache:
         keys = [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
         return [key if len(key) <= _MAX_KEY_BYTES else hashlib.sha256(key).digest() for key in keys]
 
-    def _ask(self, call: Callable[[poolkv.Client], T], deadline: Deadline, miss: T) -> T:
-        if deadline.left() == 0 or time.monotonic() < self._resting_until:
+    def _ask(self, kind: str, call: Callable[[poolkv.Client], T], deadline: Deadline, miss: T) -> T:
+        if deadline.left() == 0 or time.monotonic() < self._resting_until[kind]:
             return miss
         try:
             client = self._client
@@ -149,8 +161,9 @@ class BlockCache:
             self._warn(error)
         except poolkv.Error as error:
             self._warn(error)
-            # Engines look up one request at a time, and each would wait out its whole deadline.
-            self._resting_until = max(self._resting_until, time.monotonic() + _REST_SECONDS)
+            end = time.monotonic() + _REST_SECONDS
+            for each in _RESTING_AFTER[kind]:
+                self._resting_until[each] = max(self._resting_until[each], end)
         return miss
 
     def _succeeded(self, results: list[poolkv.Error | None]) -> list[bool]:
