@@ -13,12 +13,12 @@ stepping until they have. An engine in its caller's process checks after its las
 
 On a GPU a save's deadline used to run during the forward pass. It now starts after the check, which waits for the device. That has not run on a GPU.
 
-**What cannot be fixed.** A write that is undone between two checks. The two checks read the same bytes as if there had been none, however close together
-they are, since the write can fall within one step. So something else would have to record or refuse every write, and [nothing does](#what-else-could-see-a-write).
+**Writes that are undone** between two checks leave the same bytes, so they are [counted](#counting-every-write-that-torch-makes). What torch cannot count is
+[beyond any fix](#what-no-fix-can-reach), and is listed under what is assumed.
 
 **The tests.** `test_nothing_is_saved_after_a_write_that_comes_with_no_call` is in tests/integrations/serving/test_unproven_blocks.py for real servers,
 in test_vllm_unproven.py for each rank, and in test_vllm.py for the tier. serving/test_experts.py ends with a write to another engine's experts. They fail
-at 3b8f549. `test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check` is marked as a known bug.
+at 3b8f549. `test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check` fails at 4dea12d.
 
 **The cost.** A save holds its pages until a check, which on a busy engine comes every 20 times its own length, or sooner if pages run short. These are
 medians of 20 prompts of 1,100 tokens, with the tests' tiny model on a crowded machine, so only the second row is beyond the noise. A check reads all the
@@ -68,4 +68,34 @@ The counters are kept, in both engines: a check that finds new writes, and no ca
 not end it. `test_nothing_is_saved_after_an_undone_write_that_torch_has_counted` fails without it. The cost is that a model which writes to a parameter in its
 forward pass, even the same bytes, would share nothing, and an engine that divides experts would stop. None of the tests' models does so; no GPU has run it.
 
-What remains would take a second computation of every block, from a copy of the weights that nobody else can reach. That doubles the engine's work, which a cache is there to save.
+## Counting every write that torch makes
+
+The counters had five gaps, all closed in `_writes.py`, and each has its cases in `test_writes.py`.
+
+| Gap | Now |
+|---|---|
+| `.data` gives a tensor with a counter of its own | For watched memory it gives `detach()`, which shares the counter |
+| `p.data = other` counts nothing | It counts, unless `other` is the same memory in the same shape |
+| A tensor of inference mode has no counter, and assigning one to `.data` stops a parameter's | Each is exchanged for an ordinary tensor on the same memory |
+| `layer.weight = other`, and back | torch's registration hooks count it on the layer |
+| Buffers were not counted | All that the digest covers is |
+
+Where to put `.data` took four tries:
+
+| Option | Result |
+|---|---|
+| A property on `Parameter`, for marked parameters | By reading: it misses TorchAO's parameters, which are of no subclass of `Parameter`, and buffers, and `state_dict()[name].data`. |
+| A property on `Tensor`, for marked *storages* | It counts those. But `torch.compile(fullgraph=True)` failed for a parameter with its own `__torch_function__`, as all of vLLM's have, since dynamo passes on `Tensor.data.__get__`. |
+| A descriptor that gives torch's own when it is read from the class | It compiles. But in inference mode `detach()` of a wrapper of tensors raised. |
+| **The same, which leaves inference mode to detach** | Chosen. It passes on torch 2.13 and 2.14. |
+
+Memory that is not watched keeps its `.data`, since a trainer in the same process may use that to hide a write from autograd.
+Nothing of this has run on a GPU.
+
+## What no fix can reach
+
+Take two runs. In one, nobody writes. In the other, something writes to the weights after a check, a step computes blocks, and the old bytes
+are back before the next check. If the write goes through a bare pointer, an alias with a counter of its own or another process, no code of ours or of
+torch's that knows the parameter runs. So every byte and every count that any check reads is the same in both runs, however often it checks, since both writes can
+fall within one step. Whatever saves the blocks of the first run saves those of the second. The blocks themselves differ, but to know which are right would take a
+second computation of every block, from a copy of the weights that nobody else can reach. That doubles the engine's work, which a cache is there to save.

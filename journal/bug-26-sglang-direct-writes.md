@@ -12,8 +12,8 @@ scheduler's loop the ranks agree whether any of them waits, and then check toget
 Pages that were computed since the last check count as nobody's if the next finds a change, so they stay out even if the
 old weights come back. For the same reason there is also a check before a request that may write.
 
-A write that is undone between two checks is still missed unless torch has counted it: both see the same bytes, and
-[nothing else records it](bug-26-direct-writes-in-vllm.md#what-else-could-see-a-write). Its test is marked as a known bug.
+A write that is undone between two checks is [counted](bug-26-direct-writes-in-vllm.md#counting-every-write-that-torch-makes), as in vLLM,
+and the same [remainder](bug-26-direct-writes-in-vllm.md#what-no-fix-can-reach) is assumed not to happen.
 
 **Tests.** In `test_sglang.py`: `test_nothing_is_saved_after_a_write_that_comes_with_no_request`,
 `test_pages_of_such_a_write_stay_out_after_a_request_has_undone_it`, `test_backups_wait_for_a_check_and_one_serves_them_all`

@@ -33,7 +33,7 @@ def main(number, folder, socket):
         rank.scheduler, is_first = scheduler, number == "0"
         before = pages_backed_up(rank, is_first)
         if not is_first:
-            scheduler.runner.model.weight.data.add_(1)
+            scheduler.runner.model.weight.numpy()[...] += 1  # Nothing counts this.
         print("backed up:", before, pages_backed_up(rank, is_first), flush=True)
         rank.controller.detach_storage_backend()
 

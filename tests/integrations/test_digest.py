@@ -6,7 +6,11 @@ import pytest
 import torch
 
 from poolkv.integrations import _digest
-from poolkv.integrations._digest import digest, digest_model, watch_packing
+from poolkv.integrations._digest import Weights, digest, watch_packing
+
+
+def digest_model(model):
+    return Weights(model).digest()
 
 
 @pytest.mark.parametrize("size", [1, 3, 16384, 16385, 100_001])

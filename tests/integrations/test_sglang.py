@@ -37,11 +37,10 @@ from sglang.srt.plugins import load_plugins
 from sglang.srt.runtime_context import get_context, get_parallel
 from transformers import LlamaConfig
 
-from engines import HASTY, PATIENT, documented_config, frozen
+from engines import HASTY, PATIENT, documented_config, frozen, unanswered_loads
 from harness import PATIENCE, ROOT, running, wait_until
-from known_bugs import known_bug, promise
 from poolkv.integrations import sglang_weights
-from poolkv.integrations._digest import digest_model
+from poolkv.integrations._digest import Weights
 from poolkv.integrations.sglang import PoolKVStorage
 
 PAGE = 16
@@ -300,7 +299,7 @@ def test_backups_wait_for_a_check_and_one_serves_them_all(cluster, rank):
     server.scheduler.run_batch()
     backups = [server.start_backup(PROMPT[: pages * PAGE]) for pages in (1, 2, 3)]
     assert server.prefetch() == []
-    with mock.patch.object(sglang_weights, "digest_model", wraps=digest_model) as digests:
+    with mock.patch.object(sglang_weights, "Weights", wraps=Weights) as digests:
         assert len(server.finish_backup(backups[0])) == 1
         server.scheduler.run_batch()
         assert [len(server.finish_backup(each)) for each in backups[1:]] == [2, 3]
@@ -310,7 +309,7 @@ def test_backups_wait_for_a_check_and_one_serves_them_all(cluster, rank):
 def test_nothing_is_saved_after_a_write_that_comes_with_no_request(cluster, rank, caplog):
     written = rank(cluster.owners[0])
     written.scheduler.run_batch()
-    written.scheduler.runner.model.weight.data.add_(1)
+    written.scheduler.runner.model.weight.numpy()[...] += 1  # Nothing counts this.
     written.scheduler.run_batch()
     assert written.back_up() == []
     assert "the weights changed unannounced" in caplog.text
@@ -319,7 +318,7 @@ def test_nothing_is_saved_after_a_write_that_comes_with_no_request(cluster, rank
 
 def test_pages_of_such_a_write_stay_out_after_a_request_has_undone_it(cluster, rank):
     written = rank(cluster.owners[0])
-    written.scheduler.runner.model.weight.data.add_(1)
+    written.scheduler.runner.model.weight.numpy()[...] += 1  # Nothing counts this.
     written.scheduler.run_batch()
     written.scheduler._process_input_request(add_to_weights(-1))
     assert written.back_up() == []
@@ -339,15 +338,12 @@ def test_nothing_is_saved_after_an_undone_write_that_torch_has_counted(cluster, 
     assert len(written.back_up()) == PAGES
 
 
-@known_bug(26)
 def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(cluster, rank):
     written = rank(cluster.owners[0])
     written.scheduler.runner.model.weight.data.add_(1)
     written.scheduler.run_batch()
     written.scheduler.runner.model.weight.data.sub_(1)
-    saved = written.back_up()
-    with promise():
-        assert not saved
+    assert written.back_up() == []
 
 
 def test_a_write_to_one_rank_stops_the_backups_of_another(cluster, tmp_path):
@@ -557,6 +553,14 @@ def test_a_sliding_window_limits_the_prefix(cluster, rank, chain):
     assert (found.kv_hit_pages, found.restorable_prefix_pages) == (5, [5])
     assert reader.backend.batch_get_v2([window]) == {PoolName.SWA: [True, True]}
     assert torch.equal(target.kv_buffer[:, indices], source.kv_buffer[:, indices])
+
+
+def test_what_failed_to_load_is_saved_again(cluster, rank):
+    assert len(rank(cluster.owners[0]).back_up()) == PAGES
+    second = rank(cluster.owners[3])
+    with unanswered_loads():
+        assert second.prefetch() == []
+    assert len(second.back_up()) == PAGES
 
 
 def test_a_store_that_is_down_is_a_miss(start_cluster, rank):

@@ -8,7 +8,6 @@ from test_vllm_updates import ALL, adapter, updated
 from vllm.v1.request import RequestStatus
 from vllm_neighbor import beside_neighbor, lost, prefilled_by_other_weights
 
-from known_bugs import known_bug, promise
 from poolkv.integrations.vllm_weights import watcher
 from random_model import prompt, write_adapter
 
@@ -103,7 +102,7 @@ def test_a_request_that_scores_its_prompt_waits_for_its_adapter_to_be_named(star
 def test_nothing_is_saved_after_a_write_that_comes_with_no_call(start, overlap_steps, rank):
     engine = start(0, ranks=2, overlap_steps=overlap_steps)
     engine.run(TOKENS[:100])
-    engine.executor.workers[rank].model.weight.data.add_(1)
+    engine.executor.workers[rank].model.weight.numpy()[...] += 1  # Nothing counts this.
     engine.run(TOKENS, is_misled=True)
     assert start(3, ranks=2).run(TOKENS) == CHUNK
 
@@ -175,7 +174,7 @@ def test_blocks_of_a_written_adapter_are_not_extended_after_a_reload(start, tmp_
 def test_blocks_of_a_write_that_a_call_then_undoes_are_not_extended(start, reset_fails):
     engine = start(0)
     engine.run(TOKENS[:9])
-    engine.executor.workers[0].model.weight.data.add_(1)
+    engine.executor.workers[0].model.weight.numpy()[...] += 1  # Nothing counts this.
     engine.run(TOKENS[:40])  # Too short to save, so it brings no check about.
     if reset_fails:
         running = engine.add(TOKENS[:9], 5)
@@ -216,14 +215,11 @@ def test_a_call_that_writes_the_same_weights_again_costs_no_block(start):
     assert engine.run(TOKENS) == ALL
 
 
-@known_bug(26)
 def test_nothing_is_saved_after_a_write_that_is_undone_before_the_next_check(start):
     engine = start(0)
     with written_during_each_step(engine, engine.executor.workers[0].model.weight.data):
         engine.run(TOKENS)
-    victim = start(3)
-    with promise():
-        victim.run(TOKENS)
+    assert start(3).run(TOKENS) == 0
 
 
 def test_no_block_is_saved_before_its_step_has_ended(start):

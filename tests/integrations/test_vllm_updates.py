@@ -54,7 +54,7 @@ def test_a_write_that_comes_with_no_call_is_noticed(start, monkeypatch, announce
         monkeypatch.setattr(watcher, "_AUDIT_SHARE", float("inf"))
     engine = start(0)
     engine.run(TOKENS)
-    engine.executor.workers[0].model.weight.data.add_(1)
+    engine.executor.workers[0].model.weight.numpy()[...] += 1  # Nothing counts this.
     if announce == "reset":
         assert engine.scheduler.reset_prefix_cache()
     assert engine.run(TOKENS) == 0

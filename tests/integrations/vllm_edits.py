@@ -28,11 +28,16 @@ CpuCommunicator.all_gatherv = _all_gatherv
 CpuCommunicator.reduce_scatterv = _reduce_scatterv
 
 
+def _uncounted(tensor):
+    """Its memory as a kernel has it, so that only the checksum can notice a write."""
+    return torch.from_dlpack(tensor.detach())
+
+
 class Edits:
     def negate_one_column(self, name: str) -> None:
         model = self.get_model()
         tensors = (*model.named_parameters(), *model.named_buffers())
-        next(each for path, each in tensors if path.endswith(name)).data[..., 0].neg_()
+        _uncounted(next(each for path, each in tensors if path.endswith(name)))[..., 0].neg_()
 
     def negate_before_next_step(self, name: str) -> None:
         """As a thread of a trainer's might, with no call that the scheduler could see."""
@@ -52,7 +57,7 @@ class Edits:
         if self.parallel_config.data_parallel_rank == 1:
             for path, each in self.get_model().named_parameters():
                 if path.endswith("w2_weight"):
-                    each.data.neg_()
+                    _uncounted(each).neg_()
 
     def shorten_timeout_of_lmcache_transfers(self) -> None:
         """Its own setting would hold for the start too, which a busy machine draws out."""

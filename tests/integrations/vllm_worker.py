@@ -59,6 +59,6 @@ class Executor:
         self.collective_rpc(Worker.add_lora, [lora])
 
     def add_to_weights(self, amount: int):
-        """On the last rank alone, and in the way that torch does not count as a change."""
+        """On the last rank alone."""
         last = self.workers[-1]
         self.collective_rpc(lambda each: each is last and each.model.weight.data.add_(amount))

@@ -19,7 +19,7 @@ from sglang.srt.plugins.hook_registry import HookRegistry, HookType
 from sglang.srt.runtime_context import get_parallel
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._digest import count_writes, digest_model, watch_packing
+from poolkv.integrations._digest import Weights, watch_packing
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations.sglang_facts import arguments, refuse_unseen_weights, server_facts
@@ -74,7 +74,7 @@ class Watcher:
         self.name: str | None = None  # None during an update, and while they cannot be read.
         self._cached: set[str | None] = set()  # The weights behind what SGLang has cached.
         self._has_unchecked_pages = False
-        self._writes = 0  # At the last check.
+        self._writes: object = None  # At the last check.
         self._is_busy = False  # Whether the loop's last round ran a batch.
         self._check_began = 0.0
         self._busy_check_at = 0.0
@@ -188,17 +188,18 @@ def _refuse_models(scheduler: Any) -> None:
             )
 
 
-def _read_rank(updater: Any) -> tuple[object | None, int]:
-    """The digest of its weights, and how many writes to them torch has counted."""
+def _read_rank(updater: Any) -> tuple[object | None, object]:
+    """The digest of its weights, and the count of writes to them."""
     if updater._session is not None or "weights" in updater.offload_tags:
         return None, 0
     try:
         runners = [runner for _, runner in updater._select_runners()]
+        weights = [Weights(runner.model) for runner in runners]
         digests = [
-            [runner.model_config.hf_config.to_diff_dict(), digest_model(runner.model)]
-            for runner in runners
+            [runner.model_config.hf_config.to_diff_dict(), each.digest()]
+            for runner, each in zip(runners, weights, strict=True)
         ]
-        return digests, sum(count_writes(runner.model) for runner in runners)
+        return digests, [each.count_writes() for each in weights]
     except Exception:
         _log.exception("going on without poolkv, which cannot read the weights")
         return None, 0

@@ -14,7 +14,7 @@ from vllm.distributed import get_dp_group
 from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._digest import count_writes, digest_model
+from poolkv.integrations._digest import Weights
 from poolkv.integrations.vllm_weights.facts import page_facts, server_facts, worker_facts
 from poolkv.integrations.vllm_weights.quarantine import Quarantine
 from poolkv.integrations.vllm_weights.refusals import engines_behind_a_block, refuse_unseen_weights
@@ -76,7 +76,7 @@ class Watcher:
         self._engines = engines_behind_a_block(self.config)
         self._agreed: tuple[str | None, str | None] | None = None  # Its own name, and theirs.
         self._under_way: deque[Any] = deque()  # The plans of steps.
-        self._writes: tuple[int, ...] = ()  # By rank, at the last check.
+        self._writes: tuple[object, ...] = ()  # By rank, at the last check.
         self._is_suspect = False
         self._has_run = self._has_run_since_check = False
         self._audit_at = self._audit_for_saves_at = 0.0
@@ -234,11 +234,12 @@ class Watcher:
         return self._agreed[1]
 
 
-def _read_weights(worker: Any) -> tuple[object | None, int]:
-    """In each worker: their digest, and how many writes torch has counted."""
+def _read_weights(worker: Any) -> tuple[object | None, object]:
+    """In each worker: their digest, and the count of writes to them."""
     try:
         models = [m for m in (worker.get_model(), worker.get_draft_model()) if m is not None]
-        return [*map(digest_model, models)], sum(map(count_writes, models))
+        weights = [*map(Weights, models)]
+        return [each.digest() for each in weights], [each.count_writes() for each in weights]
     except Exception:
         _log.exception("going on without poolkv, which cannot read the weights")
         return None, 0
