@@ -100,7 +100,7 @@ std::optional<ByteSpan> receive_message_without_files(const Fd& socket, MutableB
 
 bool send_files(const Fd& socket, std::span<const Fd* const> files) {
   while (!files.empty()) {
-    const size_t count = std::min(files.size(), kFilesInAMessage);
+    const size_t count = (files.size() - 1) % kFilesInAMessage + 1;
     Envelope envelope;
     envelope.header.msg_controllen = CMSG_SPACE(count * sizeof(int));
     cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);

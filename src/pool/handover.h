@@ -1,6 +1,10 @@
 // How a worker gets the shared memory. The owner's socket keeps messages whole. Its first one is a
 // Greeting, and if that is a welcome, the next ones carry files: the index, the worker's
-// lease table, its mailboxes, and the segments in order. From then on only the worker sends.
+// lease table, its mailboxes, the segments in order, and the annex. From then on only the worker
+// sends: the mark of the format that it has chosen, unless that is 10, and then its requests.
+//
+// The annex is in one message with the last segment. So a client knows without waiting whether
+// there is one, and a client that expects none just closes it.
 #pragma once
 
 #include <sys/un.h>
@@ -15,7 +19,7 @@
 
 namespace poolkv::pool {
 
-// Covers everything in shared memory, and protocol/worker.h. Raise it with any change to those.
+// Covers the Greeting and everything in shared memory. It is frozen: new fields go in annex.h.
 inline constexpr uint32_t kLayoutVersion = 9;
 
 inline constexpr size_t kMaxMessageBytes = 32 * kKiB;
@@ -58,6 +62,7 @@ std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer
 // The same, but a message with files is a failure, and stays in the socket. Dropping a file can
 // block.
 std::optional<ByteSpan> receive_message_without_files(const Fd& socket, MutableByteSpan buffer);
+// The last message is a full one, if there are several.
 bool send_files(const Fd& socket, std::span<const Fd* const> files);
 // Appends those of one message, which may not be all that were sent.
 bool receive_files(const Fd& socket, std::vector<Fd>& files);

@@ -46,13 +46,13 @@ Mailboxes::Mailbox& Mailboxes::at(uint32_t mailbox) const {
   return memory_.at<Mailbox>(0)[mailbox];
 }
 
-void Mailboxes::deliver(const protocol::WorkerReply& reply) {
+void Mailboxes::deliver(const protocol::WorkerReply& reply, Format format) {
   if (const auto* arrived = std::get_if<protocol::Arrived>(&reply)) {
     announce(*arrived);
     return;
   }
   Mailbox& mailbox = at(std::visit([](const auto& any) { return mailbox_of(any.id); }, reply));
-  const Bytes encoded = encode(reply);
+  const Bytes encoded = encode(reply, format);
   POOLKV_CHECK(encoded.size() <= mailbox.reply.size());
   std::unique_lock lock(*delivering_);
   copy_bytes(encoded, mailbox.reply.data());
@@ -118,10 +118,11 @@ std::vector<uint16_t> Mailboxes::take_arrivals(uint32_t mailbox) {
   return positions;
 }
 
-std::optional<protocol::WorkerReply> Mailboxes::read(uint32_t mailbox) const {
+std::optional<protocol::WorkerReply> Mailboxes::read(uint32_t mailbox, Format format) const {
   const ByteSpan reply = at(mailbox).reply;
   const uint32_t size = at(mailbox).state;
-  return size <= reply.size() ? decode<protocol::WorkerReply>(reply.first(size)) : std::nullopt;
+  return size <= reply.size() ? decode<protocol::WorkerReply>(reply.first(size), format)
+                              : std::nullopt;
 }
 
 }  // namespace poolkv::pool

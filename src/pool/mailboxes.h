@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "base/format.h"
 #include "pool/memory.h"
 #include "protocol/worker.h"
 
@@ -29,7 +30,7 @@ class Mailboxes {
   explicit Mailboxes(Mapping memory, Duration spin = {})
       : memory_(std::move(memory)), spin_(spin) {}
 
-  void deliver(const protocol::WorkerReply& reply);
+  void deliver(const protocol::WorkerReply& reply, Format format);
   void free_memory() const { memory_.free_from(0); }  // Once the worker will read no more.
 
   // The worker empties a mailbox before it sends a request that names it.
@@ -40,7 +41,7 @@ class Mailboxes {
   // True once that is so. A signal ends the wait early, and so do new arrivals.
   bool wait(uint32_t mailbox, Duration longest) const;
   std::vector<uint16_t> take_arrivals(uint32_t mailbox);
-  std::optional<protocol::WorkerReply> read(uint32_t mailbox) const;
+  std::optional<protocol::WorkerReply> read(uint32_t mailbox, Format format) const;
 
  private:
   struct Mailbox;

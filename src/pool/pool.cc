@@ -31,14 +31,21 @@ Result<std::unique_ptr<Pool>> Pool::create(uint64_t bytes, HugePages huge) {
   if (!index) {
     return index.error();
   }
-  return std::unique_ptr<Pool>(new Pool(bytes, *std::move(segments), *std::move(index)));
+  Result<SharedMemory> annex = share_memory("poolkv-annex", kAnnexBytes, Writers::kCreatorOnly);
+  if (!annex) {
+    return annex.error();
+  }
+  std::construct_at(annex->mapping.at<Annex>(0));
+  return std::unique_ptr<Pool>(
+      new Pool(bytes, *std::move(segments), *std::move(index), *std::move(annex)));
 }
 
-Pool::Pool(uint64_t size, Segments segments, SharedMemory index)
+Pool::Pool(uint64_t size, Segments segments, SharedMemory index, SharedMemory annex)
     : size_(size),
       segments_(std::move(segments)),
       index_file_(std::move(index.file)),
-      index_(std::move(index.mapping), slot_limit(size)) {}
+      index_(std::move(index.mapping), slot_limit(size)),
+      annex_(std::move(annex)) {}
 
 MutableByteSpan Pool::bytes(Extent extent) const {
   if (extent.size == 0) {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "pool/annex.h"
 #include "pool/index.h"
 #include "pool/lease_table.h"
 #include "pool/segments.h"
@@ -25,6 +26,8 @@ class Pool final : public SharedIndexWriter {
   const std::vector<SharedMemory>& segments() const { return segments_.memory; }
   uint64_t huge_page_bytes() const { return segments_.huge_page_bytes; }
   const Fd& index_file() const { return index_file_; }
+  const Fd& annex_file() const { return annex_.file; }
+  Annex& annex() const { return *annex_.mapping.at<Annex>(0); }
   uint32_t slots_used() const { return slots_used_; }  // Every slot ever shown or lent is below it.
   void add_worker(WorkerId worker, std::shared_ptr<LeaseTable> leases);
   bool remove_worker(WorkerId worker);  // Ends its leases. False if it was removed already.
@@ -43,13 +46,14 @@ class Pool final : public SharedIndexWriter {
     std::shared_ptr<LeaseTable> leases;
   };
 
-  Pool(uint64_t size, Segments segments, SharedMemory index);
+  Pool(uint64_t size, Segments segments, SharedMemory index, SharedMemory annex);
   void note_used(SlotId slot);
 
   const uint64_t size_;
   const Segments segments_;
   const Fd index_file_;
   Index index_;
+  const SharedMemory annex_;
   std::atomic<uint32_t> slots_used_ = 0;
 
   mutable std::mutex workers_mutex_;

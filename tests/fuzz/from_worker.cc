@@ -32,7 +32,7 @@ void run(Input& input) {
     } else if (choice >= 240) {
       fleet.leases(host).insert(input.make<SlotId>());
     } else if (const auto request =
-                   owner::parse_request(input.message<protocol::WorkerRequest>())) {
+                   owner::parse_request(input.message<protocol::WorkerRequest>(), kNewestFormat)) {
       fleet.owner(host).on_request(kHostile, *request, fleet.now());
     }
     fleet.go_on();

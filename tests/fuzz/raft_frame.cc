@@ -10,7 +10,7 @@ void run(Input& input) {
     const Bytes message = input.message<consensus::Message>();
     frame.insert(frame.end(), message.begin(), message.end());
   }
-  Decoder decoder(frame);
+  Decoder decoder(frame, kNewestFormat);
   consensus::FrameHeader header;
   consensus::Message message;
   for (bool ok = decoder.read(header); ok && decoder.read(message);) {

@@ -49,10 +49,12 @@ Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
       limits_{handover.settings.max_value_bytes, handover.pool_bytes,
               protocol::worker_budget(handover.pool_bytes)},
       settings_(handover.settings),
+      annex_(std::move(handover.annex)),
       index_(std::move(handover.index)),
       leases_(std::move(handover.leases)),
       parts_(segments_.size() + 1) {
-  channel_.emplace(std::move(handover.socket), std::move(handover.mailboxes), std::move(chores));
+  channel_.emplace(std::move(handover.socket), handover.format, std::move(handover.mailboxes),
+                   std::move(chores));
   for (size_t i = 0; i < segments_.size(); ++i) {
     segments_[i].mapping = std::move(handover.segments[i]);
   }
@@ -97,6 +99,7 @@ void Attachment::end_part() {
   channel_.reset();
   leases_.reset();
   index_.reset();
+  annex_.reset();
 }
 
 uint64_t Attachment::budget_left(uint64_t overdraft) const {

@@ -45,6 +45,7 @@ class alignas(64) Attachment {
   // These need an AttachmentGuard.
 
   Channel& channel() { return *channel_; }
+  const pool::Annex& annex() const { return *annex_; }
   pool::ReadHistograms& read_histograms() { return leases_->read_histograms(); }
   void prefetch() const;  // What a hit needs whatever its key.
   // A local hit: no lock, no system call and no allocation.
@@ -121,6 +122,7 @@ class alignas(64) Attachment {
   std::vector<Segment> segments_;
   const Limits limits_;
   const protocol::Settings settings_;
+  std::shared_ptr<const pool::Annex> annex_;
   std::optional<pool::Index> index_;
   std::optional<pool::LeaseTable> leases_;
 

@@ -52,13 +52,17 @@ std::optional<WorkerReply> Call::wait_for_any(Deadline& deadline) {
     // If it slept, the answer was there a wake-up earlier.
     channel_->answers_soon_ = Clock::now() - *polled_at_ < PollBudget::kLongestPoll * 4 / 3;
   }
-  std::optional<WorkerReply> reply = mailboxes.read(mailbox_);
+  std::optional<WorkerReply> reply = mailboxes.read(mailbox_, channel_->format_);
   std::exchange(channel_, nullptr)->give_back(mailbox_);
   return reply;
 }
 
-Channel::Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const EventFd> chores)
-    : socket_(std::move(socket)), mailboxes_(std::move(mailboxes)), chores_(std::move(chores)) {}
+Channel::Channel(Fd socket, Format format, pool::Mailboxes mailboxes,
+                 std::shared_ptr<const EventFd> chores)
+    : socket_(std::move(socket)),
+      format_(format),
+      mailboxes_(std::move(mailboxes)),
+      chores_(std::move(chores)) {}
 
 std::optional<RequestId> Channel::take_mailbox(Deadline& deadline) {
   std::optional<RequestId> id;
@@ -101,7 +105,7 @@ void Channel::leave_unread(RequestId id) {
 }
 
 std::optional<Call> Channel::send(RequestId id, const WorkerRequest& request, Deadline& deadline) {
-  const Bytes message = encode(request);
+  const Bytes message = encode(request, format_);
   bool sent = try_send(message);
   if (!sent) {
     deadline.wait([&](Duration longest) {
@@ -145,7 +149,7 @@ bool Channel::send_when_there_is_room(ByteSpan message, Duration longest) {
 }
 
 void Channel::abandon(SlotId slot) {
-  if (!try_send(encode(WorkerRequest(protocol::Abandon{{slot}})))) {
+  if (!try_send(encode(WorkerRequest(protocol::Abandon{{slot}}), format_))) {
     const std::lock_guard lock(mutex_);
     abandoned_.push_back(slot);
     chores_->signal();
@@ -162,7 +166,7 @@ void Channel::abandon(std::span<const SlotId> slots) {
 }
 
 void Channel::report_damage(SlotId slot) {
-  try_send(encode(WorkerRequest(protocol::Damaged{slot})));
+  try_send(encode(WorkerRequest(protocol::Damaged{slot}), format_));
 }
 
 std::vector<WorkerReply> Channel::take_late_replies() {
@@ -175,7 +179,7 @@ std::vector<WorkerReply> Channel::take_late_replies() {
 
   std::vector<WorkerReply> replies;
   for (const uint32_t mailbox : to_read) {
-    if (std::optional<WorkerReply> reply = mailboxes_.read(mailbox)) {
+    if (std::optional<WorkerReply> reply = mailboxes_.read(mailbox, format_)) {
       replies.push_back(*std::move(reply));
     }
     give_back(mailbox);
@@ -189,7 +193,7 @@ void Channel::send_in_batches(std::vector<Id>& ids) {
     const size_t count = std::min(ids.size(), protocol::kMaxBatchKeys);
     const auto first = ids.end() - static_cast<ptrdiff_t>(count);
     const WorkerRequest request = Message{{first, ids.end()}};
-    if (!pool::send_message(socket_, encode(request))) {
+    if (!pool::send_message(socket_, encode(request, format_))) {
       return;
     }
     ids.erase(first, ids.end());

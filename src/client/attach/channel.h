@@ -54,7 +54,8 @@ class Call {
 class Channel {
  public:
   // Signals `chores` whenever it has been left something that no caller will wait for.
-  Channel(Fd socket, pool::Mailboxes mailboxes, std::shared_ptr<const EventFd> chores);
+  Channel(Fd socket, Format format, pool::Mailboxes mailboxes,
+          std::shared_ptr<const EventFd> chores);
 
   // Fills in the request's id and deadline. If empty, the owner never saw it.
   template <class Request>
@@ -89,6 +90,8 @@ class Channel {
   void send_abandoned();  // Slots and requests.
   bool has_chores() const;
 
+  // A request that this format lacks must not be started: the owner is of an earlier release.
+  Format format() const { return format_; }
   int socket() const { return socket_.get(); }
   void close();  // Ends every wait.
   bool is_closed() const { return closed_; }
@@ -107,6 +110,7 @@ class Channel {
   bool send_when_there_is_room(ByteSpan message, Duration longest);
 
   const Fd socket_;
+  const Format format_;
   pool::Mailboxes mailboxes_;
   const std::shared_ptr<const EventFd> chores_;
   std::atomic<bool> answers_soon_ = false;

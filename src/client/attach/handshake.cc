@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "client/threads.h"
 #include "pool/fork_fence.h"
 #include "pool/handover.h"
@@ -65,10 +65,9 @@ Result<pool::Greeting> receive_greeting(const Fd& socket, Deadline& deadline) {
   if (!message) {
     return errno_error("the owner hung up before it let this worker in");
   }
-  uint32_t version = 0;
-  const bool same_version = Decoder(*message).read(version) && version == pool::kLayoutVersion;
+  const uint32_t version = decode_first<uint32_t>(*message).value_or(0);
   const std::optional<pool::Greeting> greeting = decode<pool::Greeting>(*message);
-  if (!same_version || !greeting) {
+  if (version != pool::kLayoutVersion || !greeting) {
     return Error{ErrorCode::kSystem, "the owner's shared memory has layout version " +
                                          std::to_string(version) + ", and this client's has " +
                                          std::to_string(pool::kLayoutVersion) +
@@ -91,8 +90,15 @@ Result<> check_same_clock(const pool::Greeting& greeting, Time dialled_at) {
   return {};
 }
 
+size_t place_of_annex(uint64_t pool_bytes) {
+  return kFilesBeforeSegments + pool::segment_count(pool_bytes);
+}
+
 // By the file's place in the handover.
 Result<Mapping> map_file(const Fd& file, size_t place, uint64_t pool_bytes) {
+  if (place == place_of_annex(pool_bytes)) {
+    return Mapping::of(file, pool::kAnnexBytes, Access::kReadOnly);
+  }
   const uint32_t slots = pool::slot_limit(pool_bytes);
   switch (place) {
     case 0:
@@ -110,9 +116,9 @@ Result<Mapping> map_file(const Fd& file, size_t place, uint64_t pool_bytes) {
 // Each message's files are closed again before the next is awaited.
 Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_bytes,
                                               Deadline& deadline) {
-  const size_t count = kFilesBeforeSegments + pool::segment_count(pool_bytes);
+  const size_t annex = place_of_annex(pool_bytes);
   std::vector<Mapping> mappings;
-  while (mappings.size() < count) {
+  while (mappings.size() < annex) {
     if (Result<> ready = await_message(socket, deadline); !ready) {
       return ready.error();
     }
@@ -121,7 +127,7 @@ Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_by
     if (!pool::receive_files(socket, files)) {
       return errno_error("cannot receive the pool from the owner");
     }
-    for (size_t i = 0; i < files.size() && mappings.size() < count; ++i) {
+    for (size_t i = 0; i < files.size() && mappings.size() <= annex; ++i) {
       Result<Mapping> mapping = map_file(files[i], mappings.size(), pool_bytes);
       if (!mapping) {
         return mapping.error();
@@ -132,8 +138,35 @@ Result<std::vector<Mapping>> receive_mappings(const Fd& socket, uint64_t pool_by
   return mappings;
 }
 
+// Takes it out of `mappings`.
+std::shared_ptr<const pool::Annex> take_annex(std::vector<Mapping>& mappings, uint64_t pool_bytes) {
+  if (mappings.size() == place_of_annex(pool_bytes)) {
+    return {std::shared_ptr<void>(), &pool::kNoAnnex};
+  }
+  const auto mapping = std::make_shared<Mapping>(std::move(mappings.back()));
+  mappings.pop_back();
+  return {mapping, mapping->at<pool::Annex>(0)};
+}
+
+Result<> agree_on_format(Handover& handover) {
+  const FormatRange theirs = handover.annex->formats;
+  const std::optional<Format> format = common_format({}, theirs);
+  if (!format) {
+    return Error{ErrorCode::kSystem,
+                 "the owner speaks formats " + to_string(theirs.oldest) + " to " +
+                     to_string(theirs.newest) + ", and this client " + to_string(kOldestFormat) +
+                     " to " + to_string(kNewestFormat) + "; upgrade the older of the two"};
+  }
+  handover.format = *format;
+  if (*format != Format::k10 && !pool::send_message(handover.socket, encode(mark_of(*format)))) {
+    return Error{ErrorCode::kRetry, "the owner hung up before it let this worker in"};
+  }
+  return {};
+}
+
 Handover assemble(Fd socket, const pool::Greeting& greeting, std::vector<Mapping> mappings) {
   const uint32_t slots = pool::slot_limit(greeting.pool_bytes);
+  auto annex = take_annex(mappings, greeting.pool_bytes);
   Handover handover{std::move(socket),
                     greeting.pool_bytes,
                     greeting.settings,
@@ -141,7 +174,8 @@ Handover assemble(Fd socket, const pool::Greeting& greeting, std::vector<Mapping
                     pool::LeaseTable(std::move(mappings[1]), slots),
                     pool::Mailboxes(std::move(mappings[2]), greeting.spin),
                     {std::move_iterator(mappings.begin() + kFilesBeforeSegments),
-                     std::move_iterator(mappings.end())}};
+                     std::move_iterator(mappings.end())},
+                    std::move(annex)};
   const uint32_t likely_slots =
       std::min(greeting.pool_bytes / kSmallBlockBytes, kMostSlotsPopulated);
   handover.index.populate(greeting.settings.shards, likely_slots);
@@ -163,6 +197,9 @@ Result<Handover> receive_handover(Fd& socket, Time dialled_at, Deadline& deadlin
     return mappings.error();
   }
   Handover handover = assemble(std::move(socket), *greeting, *std::move(mappings));
+  if (const Result<> agreed = agree_on_format(handover); !agreed) {
+    return agreed.error();
+  }
   if (!handover.leases.arrive()) {
     return Error{ErrorCode::kRetry, "the owner hung up before it let this worker in"};
   }

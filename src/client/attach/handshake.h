@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/deadline.h"
+#include "pool/annex.h"
 #include "pool/index.h"
 #include "pool/lease_table.h"
 #include "pool/mailboxes.h"
@@ -20,6 +21,8 @@ struct Handover {
   pool::LeaseTable leases;
   pool::Mailboxes mailboxes;
   std::vector<pool::Mapping> segments;  // Read-only.
+  std::shared_ptr<const pool::Annex> annex;
+  Format format{};  // Of the requests and replies.
 };
 
 // Fails at once if nothing listens, and waits for an owner that is still starting.

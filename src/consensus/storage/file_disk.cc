@@ -63,8 +63,7 @@ Result<Fd> lock_folder(const Path& folder) {
 }
 
 Result<MasterId> check_label(const Path& folder, ByteSpan bytes, const std::string& master_name) {
-  uint32_t version = 0;  // It comes first in every format.
-  std::ignore = Decoder(bytes).read(version);
+  const uint32_t version = decode_first<uint32_t>(bytes).value_or(0);  // First in every format.
   const std::optional<Label> label = decode<Label>(bytes);
   if (version != kFormatVersion || !label) {
     return invalid(folder.string() + " has format " + std::to_string(version) +

@@ -30,7 +30,7 @@ Bytes encode_greeting(const Greeting& greeting) {
 
 Result<Greeting> decode_greeting(ByteSpan payload) {
   const Error foreign{ErrorCode::kInvalidArgument, "it does not speak poolkv's control protocol"};
-  Decoder decoder(payload);
+  Decoder decoder(payload, kOldestFormat);
   Preamble preamble;
   if (!decoder.read(preamble) || preamble.magic != kMagic) {
     return foreign;

@@ -191,7 +191,10 @@ void SocketGateway::read_request(Worker& worker) {
     return;
   }
   bytes_in_turn_ += message->size();
-  const std::optional<protocol::WorkerRequest> request = parse_request(*message);
+  if (take_format(*message, worker)) {
+    return;
+  }
+  const std::optional<protocol::WorkerRequest> request = parse_request(*message, worker.format);
   const std::optional<uint32_t> mailbox = request ? mailbox_for(*request) : std::nullopt;
   if (!request || (mailbox && ++worker.requests_in_flight > pool::kMailboxes)) {
     spdlog::warn("hung up on the worker with pid {}, which broke the protocol", worker.peer.pid);
@@ -297,7 +300,7 @@ void SocketGateway::reply(WorkerId id, const protocol::WorkerReply& reply) {
   const std::shared_ptr<Worker> worker = found->second;
   lock.unlock();  // The worker that is woken may take this thread's core.
   worker->requests_in_flight -= std::holds_alternative<protocol::Arrived>(reply) ? 0 : 1;
-  worker->mailboxes.deliver(reply);
+  worker->mailboxes.deliver(reply, worker->format);
 }
 
 WorkerFacts SocketGateway::facts() const {

@@ -1,6 +1,6 @@
 #include "owner/ipc/worker.h"
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "pool/handover.h"
 
 namespace poolkv::owner {
@@ -56,6 +56,7 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
   for (const SharedMemory& segment : pool.segments()) {
     files.push_back(&segment.file);
   }
+  files.push_back(&pool.annex_file());
   const Greeting greeting{.pool_bytes = pool.size(),
                           .settings = settings,
                           .clock_offset = clock_offset(),
@@ -80,8 +81,20 @@ std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request) {
   return std::visit(mailbox, request);
 }
 
-std::optional<protocol::WorkerRequest> parse_request(ByteSpan message) {
-  auto request = decode<protocol::WorkerRequest>(message);
+bool take_format(ByteSpan message, Worker& worker) {
+  if (std::exchange(worker.has_spoken, true)) {
+    return false;
+  }
+  const auto [format, rest] = split_mark(message);
+  if (!rest.empty() || !is_spoken(format)) {
+    return false;
+  }
+  worker.format = format;
+  return true;
+}
+
+std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format) {
+  auto request = decode<protocol::WorkerRequest>(message, format);
   if (request && batch_size(*request) > protocol::kMaxBatchKeys) {
     request.reset();
   }

@@ -21,6 +21,8 @@ struct Worker {
   pool::Mailboxes mailboxes;
   Fd socket;
   std::atomic<uint32_t> requests_in_flight = 0;
+  std::atomic<Format> format = Format::k10;
+  bool has_spoken = false;
   LeaseWatch watch;
   uint32_t mailboxes_charged = WorkerMemory::kFirstMailboxes;
   bool is_gone = false;  // The core has been told.
@@ -36,7 +38,10 @@ Result<std::shared_ptr<Worker>> welcome(WorkerId id, LocalPeer peer, const Fd& s
 // The mailbox that the answer goes to, if the request has one.
 std::optional<uint32_t> mailbox_for(const protocol::WorkerRequest& request);
 
+// True if this is the worker's first message, and names a format, which is then the worker's.
+bool take_format(ByteSpan message, Worker& worker);
+
 // Empty if the message is not one that the client would ever send.
-std::optional<protocol::WorkerRequest> parse_request(ByteSpan message);
+std::optional<protocol::WorkerRequest> parse_request(ByteSpan message, Format format);
 
 }  // namespace poolkv::owner

@@ -13,7 +13,7 @@ using Tag = uint64_t;
 std::optional<size_t> frame_size(ByteSpan bytes) {
   Tag tag = 0;
   uint32_t body_size = 0;
-  Decoder decoder(bytes);
+  Decoder decoder(bytes, kOldestFormat);
   return decoder.read(tag) && decoder.read(body_size) ? std::optional(kFrameHeaderBytes + body_size)
                                                       : std::nullopt;
 }

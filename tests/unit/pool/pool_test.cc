@@ -165,14 +165,14 @@ TEST(Mailboxes, TwoRepliesAtOnceLeaveOneOfThemWhole) {
   const std::array texts{std::string(16 * kKiB, 'a'), std::string(16 * kKiB, 'b')};
   int torn = 0;
   std::barrier round(2, [&]() noexcept {
-    const auto reply = mailboxes.read(0);
+    const auto reply = mailboxes.read(0, kNewestFormat);
     torn += reply && std::ranges::count(texts, std::get<protocol::Located>(*reply).owners[0]) == 1
                 ? 0
                 : 1;
   });
   const auto answer = [&](const std::string& text) {
     for (int turn = 0; turn < kRounds; ++turn) {
-      mailboxes.deliver(protocol::Located{.owners = {text}});
+      mailboxes.deliver(protocol::Located{.owners = {text}}, kNewestFormat);
       round.arrive_and_wait();
     }
   };

@@ -1,0 +1,25 @@
+// The layout of the index, the lease tables and the mailboxes is frozen, since engines keep their
+// clients for long. What an owner has come to share with its workers since then is in this memfd,
+// which only the owner can write.
+#pragma once
+
+#include <atomic>
+
+#include "base/bytes.h"
+#include "base/format.h"
+
+namespace poolkv::pool {
+
+// It grows only at its end. An owner that does not know of a field leaves it zero, so zero must be
+// safe.
+struct Annex {
+  FormatRange formats;  // Of protocol/worker.h.
+};
+
+inline constexpr uint64_t kAnnexBytes = 4 * kKiB;
+static_assert(sizeof(Annex) <= kAnnexBytes);
+
+// Stands in for that of an owner of release 0.1, which has none.
+inline constexpr Annex kNoAnnex{.formats = {Format::k10, Format::k10}};
+
+}  // namespace poolkv::pool
