@@ -14,7 +14,10 @@ Session::Session(const Access& access)
 }
 
 void Session::send(LinkId link, const protocol::ToMaster& message) {
-  links_.send(link, encode(message));
+  // A master of an earlier release is not sent what it would not understand.
+  if (Bytes frame; is_up(link) && try_encode(message, up_.at(link).format, frame)) {
+    links_.send(link, frame);
+  }
 }
 
 void Session::send_to_all(const protocol::ToMaster& message) {
@@ -45,12 +48,13 @@ void Session::on_link_up(LinkId link, const net::Peer& peer) {
 }
 
 bool Session::on_frame(LinkId link, ByteSpan payload) {
-  return receive_as(protocol::Party::kOperator, payload, [&](const protocol::FromMaster& message) {
+  const auto take = [&](const protocol::FromMaster& message) {
     if (const auto* status = std::get_if<protocol::MasterStatus>(&message)) {
       discover(link, *status);
     }
     on_message(link, message);
-  });
+  };
+  return receive_as(protocol::Party::kOperator, payload, up_.at(link).format, take);
 }
 
 void Session::on_link_down(LinkId link) {

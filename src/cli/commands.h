@@ -39,6 +39,9 @@ int remove_master(Flags& flags, const Arguments& arguments);
 int recover(Flags& flags, const Arguments& arguments);
 int reset(Flags& flags, const Arguments& arguments);
 
+// upgrade_commands.cc
+int upgrade(Flags& flags, const Arguments& arguments);
+
 inline int exit_status(const Result<>& result) {
   return result ? 0 : complain(result.error());
 }

@@ -1,4 +1,5 @@
-// Between masters. A frame is a FrameHeader and then any number of Messages.
+// Between masters. A frame is the mark of its format, a FrameHeader and then any number of
+// Messages.
 #pragma once
 
 #include <variant>

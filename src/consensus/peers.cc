@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "base/sabotage.h"
 
 namespace poolkv::consensus {
@@ -22,9 +22,16 @@ void Peers::run_as(RunId run) {
   }
 }
 
+void Peers::raise_format(Format format) {
+  if (format > format_) {
+    flush();
+    format_ = format;
+  }
+}
+
 void Peers::send(MasterId to, const Message& message) {
   Bytes& frame = frame_for(to);
-  encode(message, frame);
+  encode(message, format_, frame);
   if (frame.size() >= kFullFrame) {
     network_.send(to, frame);
     frame.clear();
@@ -108,13 +115,14 @@ Bytes& Peers::frame_for(MasterId master) {
   Peer& peer = peers_[master];
   if (peer.frame.empty()) {
     const bool lacks_table = peer.echoed_version < runs_.version();
+    append_mark(format_, peer.frame);
     encode(FrameHeader{.from = run_,
                        .to = runs_.latest(master),
                        .sequence = ++sequence_,
                        .runs_version = runs_.version(),
                        .echoed_version = peer.their_version,
                        .runs = lacks_table ? runs_.all() : std::vector<Run>()},
-           peer.frame);
+           format_, peer.frame);
   }
   return peer.frame;
 }

@@ -22,6 +22,7 @@ class Peers {
   void take_part() { has_taken_part_ = true; }
   bool has_taken_part() const { return has_taken_part_; }
 
+  void raise_format(Format format);
   void send(MasterId to, const Message& message);
   void broadcast(const Message& message);  // To all that are connected.
   void flush();
@@ -53,6 +54,7 @@ class Peers {
   Network& network_;
   std::map<MasterId, Peer> peers_;
   uint64_t sequence_ = 0;
+  Format format_ = kOldestFormat;
 };
 
 }  // namespace poolkv::consensus

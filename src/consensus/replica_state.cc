@@ -129,7 +129,7 @@ std::unique_ptr<Snapshot> ReplicaState::snapshot() {
                       .lineage = lineage_,
                       .branch = branch_,
                       .chronicle = chronicle_},
-                     applied_ == kFoundation ? nullptr : machine_.snapshot());
+                     log_.format(), applied_ == kFoundation ? nullptr : machine_.snapshot());
 }
 
 bool ReplicaState::install(SnapshotIntake& intake) {

@@ -3,6 +3,7 @@
 
 #include "protocol/fleet.h"
 #include "protocol/recovery.h"
+#include "protocol/upgrade.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -27,9 +28,14 @@ enum class Action : uint8_t {
   kDrainOwner,
   kRemoveOwner,
   kAddMaster,
-  kRemoveMaster,  // Moves its shards away. It stays reachable meanwhile.
-  kForgetMaster,  // Once it has no shards left, or is gone for good.
+  kRemoveMaster,   // Moves its shards away. It stays reachable meanwhile.
+  kForgetMaster,   // Once it has no shards left, or is gone for good.
+  kFinishUpgrade,  // Raises the fleet's format to the newest, if every node speaks that.
 };
+
+constexpr auto later_values(Action /*any*/) {
+  return std::to_array<LaterValue<Action>>({{Action::kFinishUpgrade, Format::k11}});
+}
 
 // To the root's leader. Answered with an OrderResult once it is committed.
 struct Order {
@@ -55,6 +61,7 @@ struct ShardStatus {
   uint64_t events = 0;                 // The sequence number of its latest Event.
   // No incarnation that was fenced by this version of the root can still serve its keys.
   LogIndex fences_hold_through{};
+  HintSince<Format::k11, Format> format;  // The fleet's, as far as it has reached this shard's log.
 };
 
 struct OwnerStatus {
@@ -124,6 +131,7 @@ struct MasterStatus {
   // The owners that have seen what it lacks, in groups that it leads or that have stopped.
   std::vector<std::string> objectors;
   uint64_t root_events = 0;  // The sequence number of the root's latest Event, at `version`.
+  HintSince<Format::k11, FormatStatus> formats;
 };
 
 // No owner reaches it, though all should. They stop calling a disk that is on its way out, which

@@ -11,12 +11,16 @@ class Batches {
  public:
   bool empty() const { return bytes_.empty(); }
 
+  // A link can be older than a message only in the moment after an upgrade is finished. No message
+  // may go missing from a link that stays up, so its peer is then made to hang up.
   template <class Message>
-  void add(const Message& message) {
+  void add(const Message& message, Format format) {
     if (bytes_.size() - (cuts_.empty() ? 0 : cuts_.back()) >= kBatchBytes) {
       cuts_.push_back(bytes_.size());
     }
-    encode(message, bytes_);
+    if (!try_encode(message, format, bytes_)) {
+      bytes_.push_back(kNoMessagesTag);
+    }
   }
 
   // Calls `transmit(batch)` until none is left.
@@ -36,6 +40,7 @@ class Batches {
  private:
   // A batch is cut after the message that passes this, to keep it far below a frame's limit.
   static constexpr size_t kBatchBytes = 128 * kKiB;
+  static constexpr std::byte kNoMessagesTag{0xff};
 
   Bytes bytes_;
   std::vector<size_t> cuts_;

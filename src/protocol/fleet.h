@@ -10,6 +10,7 @@
 #include "base/chronicle.h"
 #include "base/clock.h"
 #include "base/digest.h"
+#include "base/format.h"
 #include "base/ids.h"
 #include "protocol/reuse.h"
 
@@ -121,8 +122,9 @@ struct OwnerReport {
   uint32_t oldest_lease_seconds = 0;
   bool leaving = false;   // It takes no new copies, by its own wish or because it has been told.
   bool is_spent = false;  // It is leaving, and no record names it, nor any write that is undecided.
-  std::vector<GroupId> unleased_shards;        // Its workers can neither get nor put their keys.
-  std::vector<Incarnation> unreachable_peers;  // Of the few that it probes.
+  std::vector<GroupId> unleased_shards;         // Its workers can neither get nor put their keys.
+  std::vector<Incarnation> unreachable_peers;   // Of the few that it probes.
+  HintSince<Format::k11, Format> fleet_format;  // As far as it has heard.
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large
@@ -146,8 +148,9 @@ struct FleetUpdate {
   Settings settings;
   std::vector<Member> changed;  // Since the heartbeat's version.
   RetentionPlan retention;
-  Time stamp;   // On the leader's clock; only echoed.
-  Reign reign;  // Only for a member.
+  Time stamp;                         // On the leader's clock; only echoed.
+  Reign reign;                        // Only for a member.
+  Since<Format::k11, Format> format;  // The fleet's.
 };
 
 // From a master that has lost touch with the root's leader to an owner, which passes it on to that

@@ -92,9 +92,9 @@ inline Incarnation sender_of(const PeerNote& note) {
 
 // Like `decode_each`, for a batch from a master. False at a message that is not for this party.
 template <class Handle>
-[[nodiscard]] bool receive_as(Party self, ByteSpan batch, Handle&& handle) {
+[[nodiscard]] bool receive_as(Party self, ByteSpan batch, Format format, Handle&& handle) {
   bool is_ours = true;
-  const bool is_sound = decode_each<FromMaster>(batch, [&](const FromMaster& message) {
+  const bool is_sound = decode_each<FromMaster>(batch, format, [&](const FromMaster& message) {
     is_ours = is_ours && recipient_of(message) == self;
     if (is_ours) {
       handle(message);

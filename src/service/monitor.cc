@@ -1,6 +1,6 @@
 #include "service/monitor.h"
 
-#include "net/links/greeting.h"
+#include "base/format.h"
 
 namespace poolkv::service {
 namespace {
@@ -11,7 +11,7 @@ constexpr Duration kLongestTurn = 10s;
 HttpResponse metrics_page(const Vitals& vitals, const net::Credentials& credentials) {
   Metrics metrics;
   metrics.gauge("build_info", "Always 1; the labels give the versions.", 1,
-                {{"version", POOLKV_VERSION}, {"wire", std::to_string(net::kWireVersion)}});
+                {{"version", POOLKV_VERSION}, {"wire", to_string(kNewestFormat)}});
   metrics.gauge("ready", "1 if /readyz says so.", vitals.is_ready() ? 1 : 0);
   if (credentials) {
     metrics.gauge("credentials_expiry_timestamp_seconds", "When this node's certificate ends.",

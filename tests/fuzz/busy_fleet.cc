@@ -13,7 +13,7 @@ constexpr Duration kTimeToRepair = protocol::kSilentAfter + protocol::kRepairAft
 }  // namespace
 
 BusyFleet::BusyFleet(Input& input) : Rig(kHosts), input_(input) {
-  frontend().on_link_up(kOperatorLink, protocol::Party::kOperator, "operator");
+  frontend().on_link_up(kOperatorLink, protocol::Party::kOperator, "operator", kNewestFormat);
   for (uint64_t block = 1; block < 8; ++block) {
     put(block % kHosts, {block, 0}, kBlockBytes);
   }

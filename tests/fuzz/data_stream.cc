@@ -12,13 +12,14 @@ void run(Input& input) {
 
   transfer::FrameMac signer;
   transfer::FrameMac verifier;
-  transfer::ReplyBytes reply{};
+  transfer::ReplyReader replies;
   Bytes wire;
-  transfer::append_reply(input.make<transfer::Reply>(), wire);
+  transfer::FrameWriter().append(input.make<transfer::Reply>(), Format::k10, wire);
   signer.sign(wire);
-  std::ranges::copy(wire, reply.begin());
-  input.damage(reply);
-  transfer::parse_reply(reply, verifier);
+  input.damage(wire);
+  std::ranges::copy(wire, replies.room().begin());
+  replies.received(wire.size());
+  replies.take(verifier);
 
   transfer::RequestReader reader;
   while (!input.done() && !reader.saw_garbage()) {

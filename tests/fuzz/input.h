@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "newest_format.h"
 
 namespace poolkv::fuzz {
 
@@ -61,6 +62,8 @@ class Input {
   void fill(T& value) {
     if constexpr (std::is_same_v<T, bool>) {
       value = byte() % 2 == 1;
+    } else if constexpr (codec::LaterField<T>) {
+      fill(*value);
     } else if constexpr (codec::Number<T>) {
       fill_number(value);
     } else if constexpr (codec::List<T> || codec::Array<T>) {

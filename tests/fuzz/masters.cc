@@ -6,6 +6,7 @@
 #include "consensus/timing.h"
 #include "master/core/master.h"
 #include "master/core/membership/bootstrap.h"
+#include "newest_format.h"
 
 namespace poolkv::fuzz {
 
@@ -129,7 +130,7 @@ void Masters::wipe(size_t index) {
 void Masters::give(size_t index, ByteSpan order) {
   const LinkId link{random_.next()};
   master::Frontend& frontend = processes_[index]->core.frontend(0);
-  frontend.on_link_up(link, protocol::Party::kOperator, "operator");
+  frontend.on_link_up(link, protocol::Party::kOperator, "operator", kNewestFormat);
   (void)frontend.on_batch(link, order, now_);
   frontend.on_link_down(link);
 }

@@ -5,9 +5,10 @@ namespace poolkv::fuzz {
 
 void run(Input& input) {
   BusyFleet fleet(input);
-  fleet.frontend().on_link_up(LinkId{BusyFleet::kHosts + 1}, protocol::Party::kOperator,
-                              "operator");
-  fleet.frontend().on_link_up(LinkId{BusyFleet::kHosts + 2}, protocol::Party::kOwner, "newcomer");
+  fleet.frontend().on_link_up(LinkId{BusyFleet::kHosts + 1}, protocol::Party::kOperator, "operator",
+                              kNewestFormat);
+  fleet.frontend().on_link_up(LinkId{BusyFleet::kHosts + 2}, protocol::Party::kOwner, "newcomer",
+                              kNewestFormat);
   while (!input.done()) {
     // On a link of its own, or in the midst of a real owner's messages.
     const auto link = static_cast<LinkId>(1 + input.byte() % (BusyFleet::kHosts + 2));

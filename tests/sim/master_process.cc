@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/sabotage.h"
+#include "newest_format.h"
 
 namespace poolkv::sim {
 
@@ -153,7 +154,7 @@ std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive
 
 void MasterProcess::on_link_up(LinkId link, protocol::Party party, const std::string& name) {
   add_step(link_threads_[thread_of(link)], [=, this](Time /*now*/) {
-    master_->frontend(thread_of(link)).on_link_up(link, party, name);
+    master_->frontend(thread_of(link)).on_link_up(link, party, name, kNewestFormat);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "newest_format.h"
 
 namespace poolkv::sim {
 

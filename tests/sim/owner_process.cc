@@ -155,7 +155,7 @@ void OwnerProcess::dial(MasterProcess& master) {
       world_.require(core_->on_master_batch(id, batch, clock()), "an owner could not read a batch");
     };
     links_[id] = {&master, master.accept(id, {this, on_down}, receive)};
-    core_->on_link_up(id, {master.name(), master.name()}, clock());
+    core_->on_link_up(id, {master.name(), master.name()}, kNewestFormat, clock());
   });
 }
 

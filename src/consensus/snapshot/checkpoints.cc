@@ -13,7 +13,7 @@ void Checkpoints::save_farewell(GroupId group, const LogSummary& farewell) {
                               .membership = {.voters = farewell.voters},
                               .is_farewell = true,
                               .lineage = farewell.lineage};
-  disk_.save(group, with_header(header, nullptr));
+  disk_.save(group, with_header(header, context_.log.format(), nullptr));
   saving_.push_back({.group = group});
 }
 

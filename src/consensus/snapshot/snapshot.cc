@@ -1,6 +1,6 @@
 #include "consensus/snapshot/snapshot.h"
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -25,16 +25,16 @@ class SnapshotWithHeader final : public Snapshot {
 
 }  // namespace
 
-std::unique_ptr<Snapshot> with_header(const SnapshotHeader& header,
+std::unique_ptr<Snapshot> with_header(const SnapshotHeader& header, Format format,
                                       std::unique_ptr<Snapshot> state) {
-  return std::make_unique<SnapshotWithHeader>(encode(header), std::move(state));
+  return std::make_unique<SnapshotWithHeader>(encode_marked(header, format), std::move(state));
 }
 
 bool SnapshotIntake::add(ByteSpan chunk) {
   if (header_) {
     return restoration_ && restoration_->add(chunk);
   }
-  header_ = decode<SnapshotHeader>(chunk);
+  header_ = decode_marked<SnapshotHeader>(chunk);
   if (header_ && header_->last != kFoundation && !header_->is_farewell) {
     restoration_ = machine_.restore();
   }

@@ -18,8 +18,8 @@ struct SnapshotHeader {
   Chronicle chronicle;
 };
 
-// `state` is null if there is none.
-std::unique_ptr<Snapshot> with_header(const SnapshotHeader& header,
+// `state` is null if there is none. No chunk of it may have a later format than the header.
+std::unique_ptr<Snapshot> with_header(const SnapshotHeader& header, Format format,
                                       std::unique_ptr<Snapshot> state);
 
 // Takes a snapshot in, and changes nothing until `finish`.

@@ -11,16 +11,7 @@
 namespace poolkv::consensus {
 namespace {
 
-// Raise it with every change to what is on disk: records, log entries or snapshots.
-constexpr uint32_t kFormatVersion = 7;
-constexpr const char* kLabelFile = "label";
 constexpr const char* kLockFile = "lock";
-
-struct Label {
-  uint32_t version = 0;
-  std::string master_name;
-  MasterId id{};
-};
 
 Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
@@ -60,25 +51,6 @@ Result<Fd> lock_folder(const Path& folder) {
     std::this_thread::sleep_for(20ms);
   }
   return lock;
-}
-
-Result<MasterId> check_label(const Path& folder, ByteSpan bytes, const std::string& master_name) {
-  const uint32_t version = decode_first<uint32_t>(bytes).value_or(0);  // First in every format.
-  const std::optional<Label> label = decode<Label>(bytes);
-  if (version != kFormatVersion || !label) {
-    return invalid(folder.string() + " has format " + std::to_string(version) +
-                   ", and this program reads only format " + std::to_string(kFormatVersion) +
-                   "; run the version that wrote it");
-  }
-  if (label->master_name != master_name) {
-    return invalid(folder.string() + " belongs to the master '" + label->master_name +
-                   "'; give this one a data folder of its own");
-  }
-  return label->id;
-}
-
-Result<> write_label(const Path& folder, const std::string& master_name, MasterId id) {
-  return replace_file(folder / kLabelFile, encode(Label{kFormatVersion, master_name, id}));
 }
 
 std::vector<std::string> data_files(const Path& folder) {
@@ -154,8 +126,8 @@ Result<> settle_files(const Path& folder, std::vector<std::string> names) {
   return sync_folder(folder);
 }
 
-Result<MasterId> identify(const Path& folder, const std::string& master_name,
-                          const DiskEvents& events, const std::vector<std::string>& id_files) {
+Result<Label> identify(const Path& folder, const std::string& master_name, const DiskEvents& events,
+                       const std::vector<std::string>& id_files) {
   std::vector<std::string> small_files{kLabelFile, kManifestFile};
   small_files.insert(small_files.end(), id_files.begin(), id_files.end());
   if (const Result<> settled = settle_files(folder, small_files); !settled) {
@@ -163,10 +135,10 @@ Result<MasterId> identify(const Path& folder, const std::string& master_name,
   }
   std::optional<std::string> damage;
   RecordReader reader(folder / kLabelFile);
-  if (const std::optional<ByteSpan> label = reader.next(0)) {
-    Result<MasterId> id = check_label(folder, *label, master_name);
-    if (!id || !(damage = find_damage(folder, id_files))) {
-      return id;
+  if (const std::optional<ByteSpan> bytes = reader.next(0)) {
+    Result<Label> label = check_label(folder, *bytes, master_name);
+    if (!label || !(damage = find_damage(folder, id_files))) {
+      return label;
     }
   } else if (!data_files(folder).empty()) {
     damage = (folder / kLabelFile).string();
@@ -179,12 +151,12 @@ Result<MasterId> identify(const Path& folder, const std::string& master_name,
       return moved.error();
     }
   }
-  const MasterId id = new_disk_id(master_name, entropy());
+  const Label label = Label::of(kOldestFormat, master_name, new_disk_id(master_name, entropy()));
   Result<> written = replace_file(folder / kManifestFile, encode(Manifest{}));
-  if (!written || !(written = write_label(folder, master_name, id))) {
+  if (!written || !(written = write_label(folder, label))) {
     return written.error();
   }
-  return id;
+  return label;
 }
 
 }  // namespace
@@ -196,28 +168,27 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(const Path& folder, const std::
   if (!lock) {
     return lock.error();
   }
-  const Result<MasterId> id = identify(folder, master_name, events, id_files);
-  if (!id) {
-    return id.error();
+  const Result<Label> label = identify(folder, master_name, events, id_files);
+  if (!label) {
+    return label.error();
   }
   Result<Fd> manifest = open_for_writing(folder / kManifestFile);
   if (!manifest) {
     return manifest.error();
   }
   return std::unique_ptr<FileDisk>(
-      new FileDisk(std::move(*lock), folder, *id, std::move(*manifest), events));
+      new FileDisk(std::move(*lock), folder, *label, std::move(*manifest), events));
 }
 
-FileDisk::FileDisk(Fd lock, Path folder, MasterId id, Fd manifest, const DiskEvents& events)
+FileDisk::FileDisk(Fd lock, Path folder, Label label, Fd manifest, const DiskEvents& events)
     : lock_(std::move(lock)),
       folder_(std::move(folder)),
-      id_(id),
-      snapshots_(folder_, events),
-      log_(folder_, events, std::move(manifest), [this] { return snapshots_.count(); }) {}
+      label_(folder_, std::move(label)),
+      snapshots_(folder_, label_, events),
+      log_(folder_, label_, events, std::move(manifest), [this] { return snapshots_.count(); }) {}
 
 Result<> FileDisk::make_founder(const std::string& master_name) {
-  id_ = founder_id(master_name);
-  return write_label(folder_, master_name, id_);
+  return label_.set_id(founder_id(master_name));
 }
 
 }  // namespace poolkv::consensus

@@ -9,7 +9,7 @@ namespace poolkv::consensus {
 class FileDisk final : public Disk {
  public:
   // Makes the folder if need be, and gives an empty one a new id. Fails if another process has it,
-  // or if it belongs to another master or another version of the format.
+  // or if it belongs to another master, or has a format that this program does not read.
   //
   // A disk that has lost anything that it had synced, or one of the caller's `id_files`, may have
   // forgotten a promise. Its data is moved to set-aside/, and it is an empty one.
@@ -17,7 +17,7 @@ class FileDisk final : public Disk {
                                                 const DiskEvents& events,
                                                 const std::vector<std::string>& id_files = {});
 
-  MasterId id() const { return id_; }
+  MasterId id() const { return label_.id(); }
   // Only while it has no group.
   Result<> make_founder(const std::string& master_name);
 
@@ -37,11 +37,11 @@ class FileDisk final : public Disk {
   std::optional<SaveResult> take_save_result() override { return snapshots_.take_result(); }
 
  private:
-  FileDisk(Fd lock, Path folder, MasterId id, Fd manifest, const DiskEvents& events);
+  FileDisk(Fd lock, Path folder, Label label, Fd manifest, const DiskEvents& events);
 
   const Fd lock_;
   const Path folder_;
-  MasterId id_;
+  LabelFile label_;
   SnapshotFiles snapshots_;
   FileLog log_;
 };

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "base/check.h"
+#include "base/format_mark.h"
 
 namespace poolkv::consensus {
 
@@ -44,9 +45,10 @@ SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
   return {whole_until, std::move(used_bytes)};
 }
 
-FileLog::FileLog(Path folder, DiskEvents events, Fd manifest,
+FileLog::FileLog(Path folder, LabelFile& label, DiskEvents events, Fd manifest,
                  std::function<uint64_t()> count_snapshots)
     : folder_(std::move(folder)),
+      label_(label),
       events_(std::move(events)),
       manifest_(std::move(manifest)),
       count_snapshots_(std::move(count_snapshots)),
@@ -123,13 +125,15 @@ void FileLog::run(const std::stop_token& stop) {
 
 bool FileLog::write_durably(const std::vector<Bytes>& appends, const std::stop_token& stop) {
   Position end = written_;
+  Format format = kOldestFormat;
   records_.clear();
   for (const Bytes& bytes : appends) {
     append_record(end, bytes, records_);
     end += bytes.size();
+    format = std::max(format, format_of(bytes));
   }
   // After a failed sync the pages are gone, so they are written again too.
-  for (Result<> written; !(written = write(records_));) {
+  for (Result<> written; !(written = label_.cover(format)) || !(written = write(records_));) {
     events_.on_trouble(written.error());
     if (stop.stop_requested()) {
       return false;

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "consensus/storage/disk_events.h"
+#include "consensus/storage/label.h"
 #include "consensus/storage/manifest.h"
 #include "consensus/storage/segment_stock.h"
 
@@ -21,7 +22,8 @@ SegmentsRead read_segments(const Path& folder, const Manifest& manifest,
 // keeps the manifest, for which `count_snapshots` says how many of those are durable.
 class FileLog {
  public:
-  FileLog(Path folder, DiskEvents events, Fd manifest, std::function<uint64_t()> count_snapshots);
+  FileLog(Path folder, LabelFile& label, DiskEvents events, Fd manifest,
+          std::function<uint64_t()> count_snapshots);
 
   // It also gives back the room that earlier runs have left unused in their segments.
   Position read(const std::function<void(Position, ByteSpan)>& add);
@@ -37,6 +39,7 @@ class FileLog {
   Result<> update_manifest(Position start, bool durably);
 
   const Path folder_;
+  LabelFile& label_;
   const DiskEvents events_;
   const Fd manifest_;
   const std::function<uint64_t()> count_snapshots_;

@@ -1,20 +1,31 @@
 #include "consensus/storage/log.h"
 
 #include "base/check.h"
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "consensus/timing.h"
 
 namespace poolkv::consensus {
 
 void Log::replay(const std::function<void(Position, LogItem&)>& add) {
   flushed_ = disk_.read_log([&](Position start, ByteSpan records) {
-    POOLKV_CHECK(decode_each<LogItem>(records, [&](LogItem& item) { add(start, item); }));
+    raise_format(format_of(records));
+    POOLKV_CHECK(decode_each_marked<LogItem>(records, [&](LogItem& item) { add(start, item); }));
   });
   durable_ = flushed_;
 }
 
+void Log::raise_format(Format format) {
+  if (format > format_) {
+    flush();
+    format_ = format;
+  }
+}
+
 void Log::write(const LogItem& item) {
-  encode(item, unflushed_);
+  if (unflushed_.empty()) {
+    append_mark(format_, unflushed_);
+  }
+  encode(item, format_, unflushed_);
 }
 
 void Log::flush() {

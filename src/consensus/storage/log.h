@@ -23,13 +23,16 @@ struct LogRecord {
 
 using LogItem = std::variant<LogRecord, RunRecord>;
 
-// The one log of all groups. What they write during one poll is one append.
+// The one log of all groups. What they write during one poll is one append, which begins with the
+// mark of its format.
 class Log {
  public:
   explicit Log(Disk& disk) : disk_(disk) {}
 
   void replay(const std::function<void(Position, LogItem&)>& add);
 
+  Format format() const { return format_; }
+  void raise_format(Format format);
   void write(const LogItem& item);
   void flush();
   void observe(Time now);
@@ -48,6 +51,7 @@ class Log {
 
  private:
   Disk& disk_;
+  Format format_ = kOldestFormat;
   Bytes unflushed_;
   Position flushed_ = 0;
   Position durable_ = 0;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "base/format_mark.h"
 
 namespace poolkv::consensus {
 namespace {
@@ -43,8 +44,8 @@ bool read_snapshot_file(const Path& folder, GroupId group,
   }
 }
 
-SnapshotFiles::SnapshotFiles(Path folder, DiskEvents events)
-    : folder_(std::move(folder)), events_(std::move(events)) {
+SnapshotFiles::SnapshotFiles(Path folder, LabelFile& label, DiskEvents events)
+    : folder_(std::move(folder)), label_(label), events_(std::move(events)) {
   std::ranges::copy(list_snapshots(folder_), std::inserter(saved_, saved_.end()));
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -105,6 +106,10 @@ Result<uint64_t> SnapshotFiles::write(Job job, const Path& draft) const {
   for (uint64_t chunks = 0; !is_end; ++chunks) {
     is_end = !job.snapshot->next(chunk);
     POOLKV_CHECK(is_end || !chunk.empty());
+    if (const Result<> covered = chunks == 0 ? label_.cover(format_of(chunk)) : Result<>();
+        !covered) {
+      return covered.error();
+    }
     append_record(place_of(job.group, chunks), is_end ? ByteSpan() : chunk, records);
     if (is_end || records.size() >= 512 * kKiB) {
       // One large sync at the end would hold up the log's.

@@ -7,6 +7,7 @@
 
 #include "consensus/storage/disk.h"
 #include "consensus/storage/disk_events.h"
+#include "consensus/storage/label.h"
 #include "consensus/storage/record_file.h"
 
 namespace poolkv::consensus {
@@ -20,7 +21,7 @@ bool read_snapshot_file(const Path& folder, GroupId group,
 // A file for each group, written one at a time on a thread of its own.
 class SnapshotFiles {
  public:
-  SnapshotFiles(Path folder, DiskEvents events);
+  SnapshotFiles(Path folder, LabelFile& label, DiskEvents events);
 
   uint64_t count();  // Of the files that are durable. Any thread may ask.
   void save(GroupId group, std::unique_ptr<Snapshot> snapshot);
@@ -36,6 +37,7 @@ class SnapshotFiles {
   Result<uint64_t> write(Job job, const Path& draft) const;
 
   const Path folder_;
+  LabelFile& label_;
   const DiskEvents events_;
 
   std::mutex mutex_;

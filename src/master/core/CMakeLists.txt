@@ -4,6 +4,7 @@ add_library(poolkv_master_core STATIC
   membership/fleet_state.cc
   membership/bootstrap.cc
   membership/bulletin.cc
+  membership/node_formats.cc
   shard_leader/drain_line.cc
   shard_leader/grants.cc
   frontend/frontend.cc

@@ -5,6 +5,7 @@
 #include "master/core/apply_queue.h"
 #include "master/core/event_feed.h"
 #include "master/core/membership/fleet_state.h"
+#include "master/core/membership/node_formats.h"
 #include "master/core/membership/owner_links.h"
 #include "master/core/outbox.h"
 
@@ -32,6 +33,7 @@ struct Context {
   FleetState fleet;  // The root's state, as far as it has reached this master.
   Outbox outbox;
   OwnerLinks owners{outbox};
+  NodeFormats formats;
 
   // For any thread.
   const size_t largest_inline_entry;
@@ -42,6 +44,9 @@ struct Context {
   void announce(GroupId group, Term term) {
     events.confirm_reset(group);
     owners.announce({group, term, groups.lineage(group)});
+  }
+  protocol::FormatStatus format_status() const {
+    return formats.status(groups.format(), fleet.facts(), owners);
   }
   void publish(const protocol::Event& event) { events.publish(event); }
 };

@@ -32,6 +32,11 @@ class Master : public consensus::Application {
   // A master of another fleet has dialled this one's address, and was turned away.
   void on_claim(const std::string& master, Time now);
 
+  // Whenever a link to another master comes or goes. This one is among them.
+  void set_master_formats(NodeFormats::ByName masters) {
+    context_.formats.set_masters(std::move(masters));
+  }
+
   protocol::MasterStatus status(Time now) const;
   const std::vector<protocol::MasterInfo>& former_addresses() const {
     return context_.fleet.facts().former_addresses;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "base/ticker.h"
 #include "consensus/groups.h"
 
@@ -13,13 +13,20 @@ namespace poolkv::master {
 template <class Command>
 class Proposals {
  public:
-  Proposals(consensus::Groups& groups, GroupId group) : groups_(groups), group_(group) {}
+  Proposals(consensus::Groups& groups, GroupId group, Format format)
+      : groups_(groups), group_(group), format_(format) {}
+
+  // Of the commands that are added from now on.
+  Format format() const { return format_; }
+  void raise_format(Format format) { format_ = std::max(format_, format); }
 
   void add(const Command& command) {
-    if (entries_.empty() || entries_.back().bytes.size() >= kEntryBytes) {
-      entries_.emplace_back();
+    if (entries_.empty() || entries_.back().bytes.size() >= kEntryBytes ||
+        entries_.back().format != format_) {
+      entries_.push_back({format_});
+      append_mark(format_, entries_.back().bytes);
     }
-    encode(command, entries_.back().bytes);
+    encode(command, format_, entries_.back().bytes);
   }
 
   // Returns how many entries it has proposed.
@@ -47,6 +54,7 @@ class Proposals {
 
  private:
   struct Entry {
+    Format format{};
     Bytes bytes;
     std::optional<Time> held_since;
   };
@@ -69,6 +77,7 @@ class Proposals {
 
   consensus::Groups& groups_;
   GroupId group_;
+  Format format_;
   std::deque<Entry> entries_;
   size_t unapplied_bytes_ = 0;
   size_t window_bytes_ = kLargestWindow / 2;

@@ -111,7 +111,8 @@ protocol::ShardStatus Shard::status(Time now) {
           .voters = context_.groups.voters(id_),
           .sound_voters = context_.groups.sound_voters(id_, now),
           .events = state_.events(),
-          .fences_hold_through = leader_->fences_hold_through()};
+          .fences_hold_through = leader_->fences_hold_through(),
+          .format = *state_.roster().format};
 }
 
 void Shard::poll(Round& round, Time now) {
@@ -180,7 +181,7 @@ void Shard::apply_entry(const Committed& committed) {
   commands_.clear();
   const auto keep = [&](ShardCommand& command) { commands_.push_back(std::move(command)); };
   // A replica that skipped what its peers applied would give wrong answers.
-  POOLKV_CHECK(decode_each<ShardCommand>(entry, keep));
+  POOLKV_CHECK(decode_each_marked<ShardCommand>(entry, keep));
   if (const std::lock_guard lock(mutex_); leader_) {
     leader_->on_entry(index, entry);
   }

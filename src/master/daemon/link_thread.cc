@@ -56,7 +56,7 @@ void LinkThread::fit_scheduling(bool is_crowded) {
 void LinkThread::on_link_up(LinkId link, const net::Peer& peer) {
   const bool is_owner = peer.role == net::Role::kOwner;
   frontend_.on_link_up(link, is_owner ? protocol::Party::kOwner : protocol::Party::kOperator,
-                       peer.name);
+                       peer.name, peer.format);
 }
 
 bool LinkThread::on_frame(LinkId link, ByteSpan payload) {

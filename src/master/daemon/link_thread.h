@@ -19,7 +19,8 @@ class LinkThread final : net::LinkEvents {
 
   void wake() {
     loop_.post([] {});
-  }  // Any thread.
+  }                                                                      // Any thread.
+  void require_format(Format oldest) { links_.require_format(oldest); }  // Any thread.
   void send(LinkId link, ByteSpan batch) { links_.send(link, batch); }
 
  private:

@@ -4,9 +4,10 @@
 
 namespace poolkv::master {
 
-Reception::Reception(const std::string& name, const net::Credentials& credentials, Fd socket,
-                     Homes homes)
-    : homes_(std::move(homes)), links_(loop_, {net::Role::kMaster, name}, credentials, *this) {
+Reception::Reception(const std::string& name, Format oldest, const net::Credentials& credentials,
+                     Fd socket, Homes homes)
+    : homes_(std::move(homes)),
+      links_(loop_, {net::Role::kMaster, name, {.oldest = oldest}}, credentials, *this) {
   links_.accept_from(std::move(socket));
   thread_ = std::jthread([this] {
     pthread_setname_np(pthread_self(), "reception");

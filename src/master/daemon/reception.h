@@ -12,8 +12,11 @@ class Reception final : net::LinkEvents {
  public:
   using Homes = std::function<net::Links&(const net::Peer&)>;  // Called on this thread.
 
-  Reception(const std::string& name, const net::Credentials& credentials, Fd socket, Homes homes);
+  Reception(const std::string& name, Format oldest, const net::Credentials& credentials, Fd socket,
+            Homes homes);
   ~Reception() override { loop_.stop(); }
+
+  void require_format(Format oldest) { links_.require_format(oldest); }  // Any thread.
 
  private:
   net::Links* home_for(const net::Peer& peer) override { return &homes_(peer); }

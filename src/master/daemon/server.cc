@@ -4,9 +4,10 @@
 
 #include <ranges>
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "base/master_id.h"
 #include "base/system.h"
+#include "master/daemon/introduction.h"
 
 namespace poolkv::master {
 namespace {
@@ -38,13 +39,6 @@ consensus::Options node_options(const Options& options, MasterId self) {
           .cpu_time = process_cpu_time};
 }
 
-// The first frame in each direction between two masters.
-struct Introduction {
-  ClusterId cluster;
-  MasterId disk{};
-  uint64_t process = 0;
-};
-
 }  // namespace
 
 Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& listed,
@@ -68,11 +62,35 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
   master_.set_listed(listed_);
   node_.start(master_, Clock::now());
   set_masters(listed_);
-  reception_.emplace(name_, endpoints.credentials, std::move(endpoints.listening),
+  tell_master_formats();
+  reception_.emplace(name_, node_.format(), endpoints.credentials, std::move(endpoints.listening),
                      std::bind_front(&Server::place, this));
 }
 
+void Server::refuse_older_programs() {
+  if (std::exchange(required_format_, node_.format()) == node_.format()) {
+    return;
+  }
+  spdlog::info("the fleet's format is {}; older programs are refused", raw(required_format_));
+  links_.require_format(required_format_);
+  reception_->require_format(required_format_);
+  for (LinkThread& thread : link_threads_) {
+    thread.require_format(required_format_);
+  }
+}
+
+void Server::tell_master_formats() {
+  NodeFormats::ByName masters{{name_, kNewestFormat}};
+  for (const auto& [link, raft] : raft_links_) {
+    if (raft.process != 0) {
+      masters.emplace(raft.peer.name, raft.peer.format);
+    }
+  }
+  master_.set_master_formats(std::move(masters));
+}
+
 Time Server::poll() {
+  refuse_older_programs();
   node_.poll(Clock::now());
   master_.flush();
   const Time next = master_.poll(Clock::now());
@@ -116,7 +134,8 @@ void Server::on_link_up(LinkId link, const net::Peer& peer) {
 }
 
 void Server::introduce_self(LinkId link) {
-  links_.send(link, encode(Introduction{cluster_id_, self_, process_}));
+  const Format format = raft_links_.at(link).peer.format;
+  links_.send(link, encode(Introduction{cluster_id_, self_, process_}, format));
 }
 
 bool Server::on_frame(LinkId link, ByteSpan payload) {
@@ -124,7 +143,7 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
   if (raft.process != 0) {
     return !is_heeded(raft) || node_.on_frame(raft.master, payload, Clock::now());
   }
-  const auto introduction = decode<Introduction>(payload);
+  const auto introduction = decode<Introduction>(payload, raft.peer.format);
   if (introduction && raft.speaks_first) {
     if (!introduction->cluster.is_known()) {
       links_.close(link);
@@ -138,6 +157,7 @@ bool Server::on_frame(LinkId link, ByteSpan payload) {
   }
   raft.master = introduction->disk;
   raft.process = introduction->process;
+  tell_master_formats();
   if (!is_heeded(raft)) {
     spdlog::warn("{} at {} runs on a copy of that master's disk, and is ignored; stop it",
                  raft.peer.name, raft.peer.address);
@@ -217,6 +237,7 @@ bool Server::check_cluster_id(LinkId link, const std::string& name, const Cluste
 
 void Server::on_link_down(LinkId link) {
   raft_links_.erase(link);
+  tell_master_formats();
 }
 
 void Server::send(size_t link_thread, LinkId link, ByteSpan batch) {
@@ -225,7 +246,9 @@ void Server::send(size_t link_thread, LinkId link, ByteSpan batch) {
 
 void Server::send(MasterId to, ByteSpan frame) {
   for (const LinkId link : links_to(to)) {
-    if (links_.backlog(link) < kMaxRaftBacklog) {
+    // An older program, whose link is about to end, would misread the frame.
+    const bool is_understood = format_of(frame) <= raft_links_.at(link).peer.format;
+    if (is_understood && links_.backlog(link) < kMaxRaftBacklog) {
       links_.send(link, frame);
     }
   }

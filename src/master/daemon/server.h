@@ -55,6 +55,8 @@ class Server final : net::LinkEvents, consensus::Network, Host {
     uint64_t process = 0;
   };
 
+  void refuse_older_programs();
+  void tell_master_formats();
   void introduce_self(LinkId link);
   void dial_masters(Time now);
   bool may_miss(MasterId disk, Time now) const;
@@ -76,6 +78,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   std::set<std::string> foreigners_;           // Reported already.
   std::vector<protocol::MasterInfo> masters_;  // As the root has them, or else as they are listed.
   Time next_dial_;
+  Format required_format_ = kOldestFormat;
   net::Links links_;
   std::map<LinkId, RaftLink> raft_links_;
   consensus::Node node_;

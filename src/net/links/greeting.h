@@ -1,4 +1,7 @@
-// The first frame in each direction of a link.
+// The first frame in each direction of a link. The link uses the newest format that both offer.
+//
+// Release 0.1 greets at once, and takes only a greeting like its own, which offers format 10 alone.
+// Later programs send that one only in answer to it, so two of them never settle for format 10.
 #pragma once
 
 #include <poolkv/result.h>
@@ -6,12 +9,10 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/format.h"
 #include "net/tls/credentials.h"
 
 namespace poolkv::net {
-
-// Raise it with every change to the messages of src/protocol or src/consensus.
-inline constexpr uint16_t kWireVersion = 10;
 
 inline constexpr size_t kMaxGreetingBytes = 512;
 
@@ -19,9 +20,16 @@ inline constexpr size_t kMaxGreetingBytes = 512;
 struct Greeting {
   Role role{};
   std::string name;
+  FormatRange formats;
+
+  bool offers_only_format_10() const { return formats.newest == Format::k10; }
 };
 
+// From format 11 on, this encoding never changes, so that any two programs can say how they differ.
 Bytes encode_greeting(const Greeting& greeting);
 Result<Greeting> decode_greeting(ByteSpan payload);
+
+// The link's format. An error says which side is too old.
+Result<Format> agree_on_format(FormatRange ours, FormatRange theirs);
 
 }  // namespace poolkv::net

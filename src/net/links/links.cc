@@ -32,14 +32,16 @@ void LinkEvents::on_trouble(const Peer& peer, const std::string& reason) {
 
 Links::Links(EventLoop& loop, Greeting self, Credentials credentials, LinkEvents& events)
     : loop_(loop),
-      greeting_(encode_greeting(self)),
+      self_(std::move(self)),
+      oldest_(self_.formats.oldest),
       credentials_(std::move(credentials)),
       events_(events),
       dialer_(loop,
               [this](const std::string& address, Result<Fd> socket) {
                 const Peer peer{Side::kDialer, address};
+                const bool greets_first = to_hear_first_.erase(address) == 0;
                 if (socket) {
-                  add(std::move(*socket), peer);
+                  add(std::move(*socket), peer, greets_first);
                 } else {
                   report(peer, socket.error());
                 }
@@ -64,6 +66,8 @@ void Links::accept_from(Fd socket) {
 
 void Links::dial(const std::vector<std::string>& addresses) {
   dialer_.set_addresses(addresses);
+  std::erase_if(to_hear_first_,
+                [&](const std::string& address) { return !dialer_.wants(address); });
   for (const auto& [id, entry] : entries_) {
     if (entry.peer.side == Side::kDialer && !dialer_.wants(entry.peer.address)) {
       close(id);
@@ -125,18 +129,24 @@ void Links::admit(Fd socket, const Address& from) {
     report(peer, trouble("there are too many links"));
     return;
   }
-  strangers_.insert(add(std::move(socket), peer));
+  strangers_.insert(add(std::move(socket), peer, false));
 }
 
-LinkId Links::add(Fd socket, Peer peer) {
+LinkId Links::add(Fd socket, Peer peer, bool greets_first) {
   // One count for the whole process, since a link keeps its id when it moves.
   static std::atomic<uint64_t> links_made = 0;
   const LinkId id{++links_made};
   const auto link =
       std::make_shared<Link>(Stream(std::move(socket), peer.side, credentials_), peer.side);
-  insert(id, {link, std::move(peer)});
-  link->send(greeting_);
+  insert(id, {link, std::move(peer), greets_first});
+  if (greets_first) {
+    link->send(encode_greeting(greeting()));
+  }
   return id;
+}
+
+Greeting Links::greeting() const {
+  return {self_.role, self_.name, {oldest_, self_.formats.newest}};
 }
 
 void Links::insert(LinkId id, Entry entry) {
@@ -202,6 +212,8 @@ Result<> Links::deliver(LinkId id, Entry& entry) {
       if (auto greeted = greet(id, entry, payload); !greeted) {
         return greeted;
       }
+    } else if (const Format format = entry.peer.format; format < oldest_) {
+      return agree_on_format(greeting().formats, {format, format}).error();
     } else if (!payload.empty() && !events_.on_frame(id, payload)) {
       return trouble("it sent a message that makes no sense, or that it has no right to send");
     }
@@ -210,16 +222,32 @@ Result<> Links::deliver(LinkId id, Entry& entry) {
 }
 
 Result<> Links::greet(LinkId id, Entry& entry, ByteSpan payload) {
-  Result<Greeting> greeting = decode_greeting(payload);
-  if (!greeting) {
-    return greeting.error();
+  const Result<Greeting> theirs = decode_greeting(payload);
+  if (!theirs) {
+    return theirs.error();
   }
-  const Role needed = entry.peer.side == Side::kDialer ? Role::kMaster : greeting->role;
-  if (greeting->role != needed || !entry.link->peer_may_act_as(needed)) {
+  Greeting ours = greeting();
+  const Result<Format> format = agree_on_format(ours.formats, theirs->formats);
+  const bool is_old_release =
+      format && theirs->offers_only_format_10() && !ours.offers_only_format_10();
+  // One that is refused is answered too, so that it can tell why.
+  if (!entry.was_greeted) {
+    ours.formats = is_old_release ? theirs->formats : ours.formats;
+    entry.link->send(encode_greeting(ours));
+  } else if (is_old_release) {
+    to_hear_first_.insert(entry.peer.address);
+    return trouble("it takes no later greeting than its own");
+  }
+  const Role needed = entry.peer.side == Side::kDialer ? Role::kMaster : theirs->role;
+  if (theirs->role != needed || !entry.link->peer_may_act_as(needed)) {
     return trouble("it does not have the fleet's " + std::string(name_of(needed)) + " credentials");
   }
-  entry.peer.role = greeting->role;
-  entry.peer.name = std::move(greeting->name);
+  entry.peer.role = theirs->role;
+  entry.peer.name = theirs->name;
+  if (!format) {
+    return format.error();
+  }
+  entry.peer.format = *format;
   if (auto checked = check_address(entry.peer); !checked) {
     return checked;
   }
@@ -265,7 +293,9 @@ void Links::remove(LinkId id, const Error& reason) {
 
 void Links::report(const Peer& peer, const Error& reason) {
   if (peer.side == Side::kDialer) {
-    if (dialer_.ended(peer.address, reason.message)) {
+    if (to_hear_first_.contains(peer.address)) {
+      dialer_.try_again_at_once(peer.address);
+    } else if (dialer_.ended(peer.address, reason.message)) {
       events_.on_trouble(peer, reason.message);
     }
   } else if (const Time now = Clock::now(); now >= next_report_) {

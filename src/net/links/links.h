@@ -20,6 +20,7 @@ struct Peer {
   std::string address;  // As it was given to `dial`, or where the connection came from.
   Role role{};          // Proved by its certificate, if there are credentials.
   std::string name;     // Its own word.
+  Format format{};      // Of the link's frames, once it is up.
 };
 
 class Links;
@@ -62,12 +63,14 @@ class Links {
   // Any thread may call these. They never block, and do nothing if the link is down.
   void send(LinkId link, ByteSpan payload);  // Writes to the socket at once, if it has room.
   size_t backlog(LinkId link);               // Bytes that the socket has had no room for.
-  void close(LinkId link);                   // A dialled link comes back, under a new id.
+  void require_format(Format oldest) { oldest_ = oldest; }  // Of links that are up, too.
+  void close(LinkId link);  // A dialled link comes back, under a new id.
 
  private:
   struct Entry {
     std::shared_ptr<Link> link;
     Peer peer;
+    bool was_greeted = false;  // By this side.
     bool up = false;
     Links* moving_to = nullptr;
     uint64_t ticks = 0;
@@ -76,7 +79,7 @@ class Links {
   };
 
   void admit(Fd socket, const Address& from);
-  LinkId add(Fd socket, Peer peer);
+  LinkId add(Fd socket, Peer peer, bool greets_first);
   void insert(LinkId id, Entry entry);
   Entry extract(LinkId id);
   void move_away(LinkId id);
@@ -84,6 +87,7 @@ class Links {
   void on_events(LinkId id, uint32_t epoll_events);
   Result<> deliver(LinkId id, Entry& entry);
   Result<> greet(LinkId id, Entry& entry, ByteSpan payload);
+  Greeting greeting() const;
   Result<> check_address(const Peer& peer) const;
   void tick();
   void remove(LinkId id, const Error& reason);
@@ -91,7 +95,8 @@ class Links {
   std::shared_ptr<Link> find(LinkId id);
 
   EventLoop& loop_;
-  const Bytes greeting_;
+  const Greeting self_;
+  std::atomic<Format> oldest_;
   const Credentials credentials_;
   LinkEvents& events_;
 
@@ -102,6 +107,8 @@ class Links {
 
   std::optional<Listener> listener_;
   Directory directory_;
+  // Those at which release 0.1 has just answered. On the next attempt alone, it is to greet first.
+  std::set<std::string> to_hear_first_;
   Dialer dialer_;
   Timer ticker_;
   std::vector<LinkId> unfinished_;

@@ -45,6 +45,8 @@ class Host {
 
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;
+  // Before the core first uses anything of that format. Older programs are of no use any more.
+  virtual void on_format_raised(Format /*format*/) {}
   // A successor has registered, or an operator has removed this owner. The process should end.
   virtual void on_fenced() = 0;
   // Another fleet has taken the place of this one. The core serves nothing any more, and the

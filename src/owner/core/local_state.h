@@ -18,6 +18,8 @@ struct LocalState {
   Incarnation self{};  // Zero until registered.
   protocol::Settings settings;
   protocol::Fill fill;  // As its renewals tell it.
+  // The fleet's, as far as this owner has heard. Every other node speaks it.
+  Format format = kOldestFormat;
 
   GroupId shard_of(const Digest& key) const { return poolkv::shard_of(key, settings.shards); }
 };

@@ -22,7 +22,7 @@ class Owner {
   Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, Allegiance allegiance,
         Environment environment, uint64_t seed);
 
-  void on_link_up(LinkId link, DialledMaster master, Time now);
+  void on_link_up(LinkId link, DialledMaster master, Format format, Time now);
   void on_link_down(LinkId link, Time now);
   // False if the batch is garbage: close the link.
   [[nodiscard]] bool on_master_batch(LinkId link, ByteSpan batch, Time now);

@@ -357,6 +357,11 @@ void Daemon::on_registered(Incarnation incarnation, const protocol::Settings& se
   });
 }
 
+void Daemon::on_format_raised(Format format) {
+  links_.require_format(format);
+  transport_->set_format(format);
+}
+
 void Daemon::on_fenced() {
   ending_.is_fenced = true;
   loop_.stop();
@@ -372,10 +377,10 @@ void Daemon::on_fleet_replaced(const protocol::Affiliation& successor) {
 // Events, each on the thread of the part that it comes from.
 
 void Daemon::on_link_up(LinkId link, const net::Peer& peer) {
-  spdlog::info("linked to {} at {}", peer.name, peer.address);
+  spdlog::info("linked to {} at {}, in format {}", peer.name, peer.address, raw(peer.format));
   ++master_links_;
   unreported_masters_[link] = peer.name + " at " + peer.address;
-  tell([&](Time now) { core_.on_link_up(link, {peer.name, peer.address}, now); });
+  tell([&](Time now) { core_.on_link_up(link, {peer.name, peer.address}, peer.format, now); });
 }
 
 bool Daemon::on_frame(LinkId link, ByteSpan payload) {

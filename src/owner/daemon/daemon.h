@@ -69,6 +69,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void start_checks(const std::vector<Check>& checks) override;
   void on_bad_copy(const protocol::Value& value, BadCopy what) override;
   void on_registered(Incarnation incarnation, const protocol::Settings& settings) override;
+  void on_format_raised(Format format) override;
   void on_fenced() override;
   void on_fleet_replaced(const protocol::Affiliation& successor) override;
 

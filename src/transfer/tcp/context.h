@@ -33,7 +33,8 @@ class Context {
 
   TransportEvents& events;
   const TcpOptions options;
-  Identity self;  // Set before there is any link.
+  Identity self;                               // Set before there is any link.
+  std::atomic<Format> format = kOldestFormat;  // The fleet's.
 
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> connections_opened = 0;

@@ -10,6 +10,7 @@
 
 namespace poolkv::transfer {
 
+// Frozen, like the rest of the introduction. The format is agreed on after it: see wire.h.
 inline constexpr uint16_t kWireVersion = 3;
 
 // Of one size, so that nothing beyond it is read before encryption is dropped.

@@ -23,8 +23,8 @@ MutableByteSpan wastebasket() {
 
 PullLink::PullLink(Context& context, Listener& listener, Peer peer, Urgency lane)
     : Link(context, lane), listener_(listener), peer_(std::move(peer)) {
-  append_request(Hello{.lane = lane, .lease = context.options.lease}, outbox_);
-  append_request(Ping{}, outbox_);
+  append(Hello{.lane = lane, .lease = context.options.lease});
+  append(Ping{});
 }
 
 void PullLink::ask(const Piece& piece) {
@@ -41,9 +41,9 @@ void PullLink::abandon(PullId pull, PullResult why) {
   abandoned_.emplace_back(pull, why);
 }
 
-void PullLink::send(const Request& request) {
+void PullLink::send(Request request) {
   const std::lock_guard lock(inbox_mutex_);
-  append_request(request, new_requests_);
+  new_requests_.push_back(std::move(request));
 }
 
 void PullLink::retire() {
@@ -120,7 +120,9 @@ void PullLink::take_asks() {
   }
   new_pieces_.clear();
   send_asks();
-  outbox_.insert(outbox_.end(), new_requests_.begin(), new_requests_.end());
+  for (const Request& request : new_requests_) {
+    append(request);
+  }
   new_requests_.clear();
   lock.unlock();
   set_busy(!receipts_.empty());
@@ -138,7 +140,7 @@ void PullLink::send_asks() {
     if (const auto found = receipts_.find(last_sent_ask_); found != receipts_.end()) {
       const Piece& piece = found->second.piece;
       const auto size = static_cast<uint32_t>(piece.into.size());
-      append_request(Ask{last_sent_ask_, piece.route, piece.offset, size}, outbox_);
+      append(Ask{last_sent_ask_, piece.route, piece.offset, size});
       ++open_asks_;
     }
   }
@@ -175,9 +177,8 @@ Link::Next PullLink::read_replies() {
       body = body.first(std::min({body.size(), size_t{chunk_left_}, kBytesPerRead}));
     }
     // The end of a chunk and the next reply take one system call.
-    const MutableByteSpan next_reply = body.size() == chunk_left_
-                                           ? std::span(reply_bytes_).subspan(reply_bytes_read_)
-                                           : MutableByteSpan();
+    const MutableByteSpan next_reply =
+        body.size() == chunk_left_ ? reader_.room() : MutableByteSpan();
     const auto count = channel_->read(body, next_reply);
     if (!count) {
       return Next::kClose;
@@ -190,13 +191,12 @@ Link::Next PullLink::read_replies() {
     moved += std::max<size_t>(*count, kKiB);
 
     body = body.first(std::min(*count, body.size()));
-    reply_bytes_read_ += *count - body.size();
+    reader_.received(*count - body.size());
     if (!body.empty()) {
       take_chunk_bytes(body);
     }
-    if (reply_bytes_read_ == reply_bytes_.size()) {
-      reply_bytes_read_ = 0;
-      const auto reply = parse_reply(reply_bytes_, channel_->incoming_mac());
+    if (reader_.room().empty()) {
+      const auto reply = reader_.take(channel_->incoming_mac());
       if (!reply || !start_reply(*reply)) {
         return reject();
       }
@@ -254,7 +254,7 @@ void PullLink::end_piece(AskId ask, PullResult result) {
   if (ask <= last_sent_ask_) {
     --open_asks_;
     if (result != PullResult::kDeclined) {
-      append_request(Done{ask}, outbox_);
+      append(Done{ask});
     }
   }
   listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum);

@@ -38,7 +38,7 @@ class PullLink : public Link {
   // From any thread. These only queue: follow them with `flush`.
   void ask(const Piece& piece);
   void abandon(PullId pull, PullResult why);
-  void send(const Request& request);
+  void send(Request request);
   void flush();
 
   void retire();
@@ -65,6 +65,7 @@ class PullLink : public Link {
   Next exchange() override;
   void wind_up() override;
 
+  void append(const Request& request) { writer_.append(request, context_.format, outbox_); }
   void take_asks();
   bool can_ask() const;
   void send_asks();
@@ -89,7 +90,7 @@ class PullLink : public Link {
   std::mutex inbox_mutex_;
   std::vector<Piece> new_pieces_;
   std::vector<std::pair<PullId, PullResult>> abandoned_;
-  Bytes new_requests_;
+  std::vector<Request> new_requests_;
 
   // The rest belongs to the turn.
   bool has_dialled_ = false;
@@ -99,8 +100,8 @@ class PullLink : public Link {
   AskId last_sent_ask_{};
   size_t open_asks_ = 0;
   absl::flat_hash_map<AskId, Receipt> receipts_;
-  ReplyBytes reply_bytes_{};
-  size_t reply_bytes_read_ = 0;
+  FrameWriter writer_;
+  ReplyReader reader_;
   AskId chunk_ask_{};
 };
 

@@ -4,7 +4,7 @@ namespace poolkv::transfer {
 namespace {
 
 constexpr Duration kHelloTimeout = 5s;
-constexpr size_t kMaxWaitingReplyBytes = 2 * kMaxOpenAsks * sizeof(ReplyBytes);
+constexpr size_t kMaxWaitingReplyBytes = 2 * kMaxOpenAsks * (kFrameHeaderBytes + sizeof(Reply));
 constexpr int kReadsPerTurn = 16;
 
 }  // namespace

@@ -48,6 +48,9 @@ class ServeLink : public Link {
   bool handle(const Done& done);
   bool handle(const Ping& ping);
   bool handle(const Note& note);
+  void append_reply(const Reply& reply, Bytes& out) {
+    writer_.append(reply, reader_.format(), out);
+  }
   void take_answers();
   Next write_chunks();
   bool is_sending() const { return chunk_ask_ != AskId{} || !send_queue_.empty(); }
@@ -63,6 +66,7 @@ class ServeLink : public Link {
 
   // The rest belongs to the turn.
   RequestReader reader_;
+  FrameWriter writer_;
   bool has_hello_ = false;
   bool owes_lull_ = false;
   bool may_be_believed_ = true;  // Whether a receiver could still take bytes from the pool as good.

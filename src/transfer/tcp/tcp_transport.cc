@@ -37,6 +37,7 @@ class Tcp : public TcpTransport {
   void warm(const Peer& source, Urgency urgency) override { puller_.order(Warm{source, urgency}); }
 
   void set_identity(Identity self) override { context_.self = self; }
+  void set_format(Format format) override { context_.format = format; }
   void accept_from(Fd listener) override { server_->accept_from(std::move(listener)); }
 
   void flush() override {

@@ -60,6 +60,9 @@ class TcpTransport : public Transport {
   // Call it once, before any pull or note, and before `accept_from`.
   virtual void set_identity(Identity self) = 0;
 
+  // The fleet's format, each time that it rises. Every link takes it up with its next request.
+  virtual void set_format(Format format) = 0;
+
   // Lets peers in, through a non-blocking socket that is already listening. Call it once.
   virtual void accept_from(Fd listener) = 0;
 

@@ -2,7 +2,7 @@
 
 #include <sodium/crypto_shorthash_siphash24.h>
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 
 namespace poolkv::transfer {
 namespace {
@@ -19,10 +19,13 @@ std::optional<size_t> frame_size(ByteSpan bytes) {
 }
 
 template <class Body>
-void append_frame(const Body& body, Bytes& out) {
+void append_frame(const Body& body, Format format, bool is_marked, Bytes& out) {
   const size_t start = out.size();
   out.resize(start + kFrameHeaderBytes);
-  encode(body, out);
+  if (is_marked) {
+    append_mark(format, out);
+  }
+  encode(body, format, out);
   const auto body_size = static_cast<uint32_t>(out.size() - start - kFrameHeaderBytes);
   std::memcpy(&out[start + sizeof(Tag)], &body_size, sizeof body_size);
 }
@@ -56,10 +59,6 @@ Tag FrameMac::next_tag(MutableByteSpan frame) {
   return tag;
 }
 
-void append_request(const Request& request, Bytes& out) {
-  append_frame(request, out);
-}
-
 MutableByteSpan RequestReader::room() {
   std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
@@ -77,20 +76,41 @@ std::optional<Request> RequestReader::next(FrameMac& mac) {
     return std::nullopt;
   }
   const MutableByteSpan frame = unread.first(*size);
-  auto request =
-      mac.verify(frame) ? decode<Request>(frame.subspan(kFrameHeaderBytes)) : std::nullopt;
+  const Marked marked = split_mark(frame.subspan(kFrameHeaderBytes));
+  const Format format = std::max(format_, marked.format);
+  auto request = mac.verify(frame) ? decode<Request>(marked.body, format) : std::nullopt;
+  format_ = request ? format : format_;
   saw_garbage_ = !request;
   begin_ += *size;
   return request;
 }
 
-void append_reply(const Reply& reply, Bytes& out) {
-  append_frame(reply, out);
+MutableByteSpan ReplyReader::room() {
+  const size_t size = kFrameHeaderBytes + codec::measure(Reply{}, format_).value_or(0);
+  return std::span(buffer_).first(size).subspan(end_);
 }
 
-std::optional<Reply> parse_reply(ReplyBytes bytes, FrameMac& mac) {
-  return mac.verify(bytes) ? decode<Reply>(std::span(bytes).subspan(kFrameHeaderBytes))
-                           : std::nullopt;
+std::optional<Reply> ReplyReader::take(FrameMac& mac) {
+  const MutableByteSpan frame = std::span(buffer_).first(std::exchange(end_, 0));
+  const auto reply =
+      mac.verify(frame) ? decode<Reply>(frame.subspan(kFrameHeaderBytes), format_) : std::nullopt;
+  const Format format = reply ? marked_format(raw(reply->ask)).value_or(format_) : format_;
+  if (!is_spoken(format)) {
+    return std::nullopt;
+  }
+  format_ = format;
+  return reply;
+}
+
+void FrameWriter::append(const Request& request, Format format, Bytes& out) {
+  append_frame(request, format, std::exchange(format_, format) != format, out);
+}
+
+void FrameWriter::append(const Reply& reply, Format format, Bytes& out) {
+  if (const Format before = std::exchange(format_, format); before != format) {
+    append_frame(Reply{AskId{mark_of(format)}, ReplyKind::kPong}, before, false, out);
+  }
+  append_frame(reply, format, false, out);
 }
 
 }  // namespace poolkv::transfer

@@ -1,9 +1,14 @@
 // What a link carries. The owner that dialled sends requests, and the source sends replies.
+//
+// A link begins in format 10, and follows the fleet's without being opened anew. The dialer puts
+// the mark of a later format before one request, and the source confirms it by a pong that has the
+// mark for its ask. Each holds for all that follows in its direction.
 #pragma once
 
 #include <optional>
 #include <variant>
 
+#include "base/format.h"
 #include "transfer/transport.h"
 
 namespace poolkv::transfer {
@@ -76,9 +81,6 @@ class FrameMac {
   uint64_t frames_ = 0;
 };
 
-// Like `append_reply`, it leaves the frame to be signed: a link may have no keys yet.
-void append_request(const Request& request, Bytes& out);
-
 // Cuts a stream of bytes into requests, in bounded memory.
 class RequestReader {
  public:
@@ -89,26 +91,49 @@ class RequestReader {
   // Empty when more bytes are needed, or after garbage.
   std::optional<Request> next(FrameMac& mac);
   bool saw_garbage() const { return saw_garbage_; }
+  Format format() const { return format_; }
 
  private:
   std::array<std::byte, kMaxNoteBytes + 64> buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
   bool saw_garbage_ = false;
+  Format format_ = Format::k10;
 };
 
 enum class ReplyKind : uint32_t { kChunk, kDeclined, kPong };
 
-// Of one size, so that the receiver never reads a value's bytes into anything but the pool.
+// Of one size in each format, so that the receiver never reads a value's bytes into anything but
+// the pool.
 struct Reply {
   AskId ask{};
   ReplyKind kind{};
   uint32_t size = 0;  // A chunk is followed by this many bytes: the next of its ask's.
 };
 
-using ReplyBytes = std::array<std::byte, kFrameHeaderBytes + sizeof(Reply)>;
+// Reads one link's replies.
+class ReplyReader {
+ public:
+  // Where the rest of the next reply goes. Once that is empty, call `take`.
+  MutableByteSpan room();
+  void received(size_t count) { end_ += count; }
+  std::optional<Reply> take(FrameMac& mac);  // Empty for garbage.
 
-void append_reply(const Reply& reply, Bytes& out);
-std::optional<Reply> parse_reply(ReplyBytes bytes, FrameMac& mac);
+ private:
+  std::array<std::byte, kFrameHeaderBytes + sizeof(Reply)> buffer_{};
+  size_t end_ = 0;
+  Format format_ = Format::k10;
+};
+
+// Writes what goes one way on one link. It leaves the frames to be signed, since a link may have no
+// keys yet.
+class FrameWriter {
+ public:
+  void append(const Request& request, Format format, Bytes& out);
+  void append(const Reply& reply, Format format, Bytes& out);
+
+ private:
+  Format format_ = Format::k10;
+};
 
 }  // namespace poolkv::transfer

@@ -10,7 +10,7 @@ using Batches = std::vector<std::vector<uint32_t>>;
 
 class OutboxTest : public testing::Test {
  protected:
-  OutboxTest() { outbox_.open(kLink); }
+  OutboxTest() { outbox_.open(kLink, kNewestFormat); }
 
   Batches flush_at(Duration time) {
     Batches batches;

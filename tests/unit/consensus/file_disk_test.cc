@@ -93,9 +93,10 @@ class FileDiskTest : public testing::Test {
 
   // In the place of the disk, so that the test chooses what stands for the manifest.
   std::unique_ptr<FileLog> log_with_manifest(int file) {
+    static LabelFile label({}, Label::of(kNewestFormat, "m0", {}));
     disk_.reset();
     const DiskEvents events{[] {}, [this](const Error&) { ++troubles_; }};
-    return std::make_unique<FileLog>(folder_, events, Fd(file), [] { return 0; });
+    return std::make_unique<FileLog>(folder_, label, events, Fd(file), [] { return 0; });
   }
 
   Texts reopen() {

@@ -179,7 +179,7 @@ TEST(Allegiance, AnOwnerIsNotOrphanedByAResetThatWasInterrupted) {
 TEST(Allegiance, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {
   for (const FleetId fleet : {kTheirs, FleetId{}}) {
     Rig rig;
-    rig.owner(0).on_link_up(LinkId{2}, {"m0", "m0"}, rig.now());
+    rig.owner(0).on_link_up(LinkId{2}, {"m0", "m0"}, kNewestFormat, rig.now());
     tell(rig, LinkId{2}, Affiliation{fleet});
     tell(rig, LinkId{2}, protocol::Leading{GroupId{1}, Term{99}});
     tell(rig, LinkId{2}, protocol::FleetUpdate{.version = LogIndex{99}, .changed = {{{"0"}}}});
@@ -204,7 +204,7 @@ TEST(Allegiance, AMasterServesNoOwnerOfAnotherFleet) {
   Bytes batch = encode(protocol::ToMaster{protocol::CheckIn{kTheirs}});
   encode(protocol::ToMaster{protocol::Heartbeat{
              .report = {.incarnation = Incarnation{1}, .puts = 77}}},
-         batch);
+         kNewestFormat, batch);
   ASSERT_TRUE(rig.frontend().on_batch(LinkId{1}, batch, rig.now()));
   rig.master().poll(rig.now());
   const protocol::MasterStatus status = rig.master().status(rig.now());

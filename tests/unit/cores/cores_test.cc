@@ -347,7 +347,7 @@ TEST(Overload, ALeaderWhoseLeaseIsShortHasFewerEntriesUnderWay) {
   const auto entries_under_way = [](bool has_lease) {
     Rig rig;
     rig.set_sure(has_lease);
-    master::Proposals<Digest> proposals(rig.groups(), GroupId{1});
+    master::Proposals<Digest> proposals(rig.groups(), GroupId{1}, kNewestFormat);
     for (int count = 0; count < 20'000; ++count) {
       proposals.add({});
     }

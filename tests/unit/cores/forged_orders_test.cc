@@ -13,7 +13,9 @@ constexpr LinkId kThirdOwner{101};
 
 class ForgedOrdersTest : public testing::Test {
  protected:
-  ForgedOrdersTest() { rig_.frontend().on_link_up(kTool, protocol::Party::kOperator, "tool"); }
+  ForgedOrdersTest() {
+    rig_.frontend().on_link_up(kTool, protocol::Party::kOperator, "tool", kNewestFormat);
+  }
 
   void send(LinkId link, const protocol::ToMaster& message) {
     ASSERT_TRUE(rig_.frontend().on_batch(link, encode(message), rig_.now()));
@@ -21,7 +23,7 @@ class ForgedOrdersTest : public testing::Test {
   }
 
   void check_in(const protocol::CheckIn& message) {
-    rig_.frontend().on_link_up(kThirdOwner, protocol::Party::kOwner, "third");
+    rig_.frontend().on_link_up(kThirdOwner, protocol::Party::kOwner, "third", kNewestFormat);
     send(kThirdOwner, message);
   }
 

@@ -11,7 +11,7 @@ class GateTest : public testing::Test {
  protected:
   LinkId connect(Party party, const std::string& name) {
     last_link_ = successor(last_link_);
-    rig_.frontend().on_link_up(last_link_, party, name);
+    rig_.frontend().on_link_up(last_link_, party, name, kNewestFormat);
     return last_link_;
   }
 
@@ -125,7 +125,8 @@ TEST(Reset, DoesNotLetAnOperatorChooseTheSecret) {
                     .settings = {.shards = 1, .secret = {7, 7}},
                     .masters = {{.id = MasterId{1}}},
                     .newest = Incarnation{1}};
-  const auto root = decode<master::RootCommand>(master::foundations(order).at(0).second.entry);
+  const auto root =
+      decode_marked<master::RootCommand>(master::foundations(order).at(0).second.entry);
   EXPECT_EQ(std::get<master::FoundFleet>(*root).settings.secret, DigestSecret{});
 }
 

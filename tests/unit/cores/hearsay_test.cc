@@ -15,7 +15,7 @@ class HearsayTest : public testing::Test {
  protected:
   void tell(const CheckIn& check_in) {
     link_ = successor(link_);
-    rig_.frontend().on_link_up(link_, protocol::Party::kOwner, "liar");
+    rig_.frontend().on_link_up(link_, protocol::Party::kOwner, "liar", kNewestFormat);
     ASSERT_TRUE(rig_.frontend().on_batch(link_, encode<protocol::ToMaster>(check_in), rig_.now()));
     rig_.pass(50ms);
   }

@@ -46,7 +46,7 @@ class QuorumReadsTest : public testing::Test {
   }
 
   void link_up(LinkId link) {
-    links_.on_link_up(link, {"m", "address"});
+    links_.on_link_up(link, {"m", "address"}, kNewestFormat);
     links_.on_affiliation(
         link, {kFleet, link == LinkId{1}, kFleet, LogIndex{1}, {{.address = "address"}}});
   }

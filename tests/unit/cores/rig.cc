@@ -221,8 +221,9 @@ Rig::~Rig() = default;
 
 void Rig::start(size_t host) {
   nodes_.at(host) = std::make_unique<Node>(*this, host);
-  frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host));
-  owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, now_);
+  frontend().on_link_up(LinkId{host + 1}, protocol::Party::kOwner, std::to_string(host),
+                        kNewestFormat);
+  owner(host).on_link_up(LinkId{1}, {"m0", "m0"}, kNewestFormat, now_);
 }
 
 void Rig::restart(size_t host) {

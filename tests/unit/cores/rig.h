@@ -5,6 +5,7 @@
 #include <set>
 
 #include "master/core/master.h"
+#include "newest_format.h"
 #include "owner/core/owner.h"
 
 namespace poolkv {
@@ -78,6 +79,7 @@ class Rig : private master::Host, private consensus::Groups {
   Time sure_until(GroupId /*group*/) const override { return is_sure_ ? Time::max() : Time{}; }
   std::vector<MasterId> voters(GroupId /*group*/) const override { return {}; }
   std::vector<MasterId> sound_voters(GroupId /*group*/, Time /*now*/) const override { return {}; }
+  Format format() const override { return kNewestFormat; }
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
   void set_reach(uint32_t callers) override { reach_ = callers; }

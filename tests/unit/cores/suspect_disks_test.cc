@@ -16,7 +16,8 @@ class SuspectDisksTest : public testing::Test {
  protected:
   SuspectDisksTest() {
     for (uint64_t master = 1; master <= 4; ++master) {
-      links_.on_link_up(LinkId{master}, {std::to_string(master), std::to_string(master)});
+      links_.on_link_up(LinkId{master}, {std::to_string(master), std::to_string(master)},
+                        kNewestFormat);
     }
   }
 
@@ -102,7 +103,8 @@ TEST_F(SuspectDisksTest, TheFirstRightDiskClearsNoneOfTheOtherBackups) {
   }
   for (const uint64_t master : {1, 2}) {
     links_.on_link_down(LinkId{master});
-    links_.on_link_up(LinkId{master}, {std::to_string(master), std::to_string(master)});
+    links_.on_link_up(LinkId{master}, {std::to_string(master), std::to_string(master)},
+                      kNewestFormat);
   }
   lacks(2);
   has_all(1);

@@ -21,7 +21,7 @@ TEST_F(ThreadsTest, AFenceOutlastsARenewalThatWasGrantedAfterItsThreadReadTheClo
   rig_.set_clock_lag(1s);
   const LinkId tool{100};
   const protocol::ToMaster order = protocol::Order{protocol::Action::kRemoveOwner, "1"};
-  rig_.frontend().on_link_up(tool, protocol::Party::kOperator, "operator");
+  rig_.frontend().on_link_up(tool, protocol::Party::kOperator, "operator", kNewestFormat);
   ASSERT_TRUE(rig_.frontend().on_batch(tool, encode(order), rig_.now()));
   rig_.pass(protocol::kServingLease - protocol::kRenewalInterval);
   EXPECT_NE(shard_.state().unsettled_fence(), LogIndex{});
@@ -34,9 +34,10 @@ TEST_F(ThreadsTest, AReplicaAbstainsUntilAnApplyThreadHasCarriedOutWhatIsCommitt
   shard_.seated({.voters = {MasterId{1}}});
   const Incarnation writer = shard_.state().roster().entries.front().incarnation;
   Bytes entry;
+  append_mark(kNewestFormat, entry);
   for (uint64_t key = 1; key <= 100; ++key) {
     const protocol::Put put{.value = {{key, key}, {writer, 1000 + key}}, .holders = {writer}};
-    encode(master::ShardCommand(put), entry);
+    encode(master::ShardCommand(put), kNewestFormat, entry);
   }
   shard_.appended(LogIndex{1000}, entry);
   shard_.apply(LogIndex{1000}, entry, rig_.now());

@@ -14,8 +14,8 @@ constexpr Stamp kStamp{LogIndex{5}, 1};
 class OwnersWitnessTest : public testing::Test {
  protected:
   OwnersWitnessTest() {
-    links_.on_link_up(kTrue, {"a", "a"});
-    links_.on_link_up(kFalse, {"b", "b"});
+    links_.on_link_up(kTrue, {"a", "a"}, kNewestFormat);
+    links_.on_link_up(kFalse, {"b", "b"}, kNewestFormat);
   }
 
   static constexpr LinkId kTrue{1};
@@ -117,7 +117,7 @@ class FalseBulletinTest : public testing::Test {
                                   .newest = Incarnation{100},
                                   .shard_map = master::ShardMap(3)};
     const protocol::ToMaster sealed =
-        seal(nobody, decode<master::FleetState::Facts>(facts).value().bulletin_key, {});
+        seal(nobody, decode_marked<master::FleetState::Facts>(facts).value().bulletin_key, {});
     for (const GroupId group : {kRootGroup, kShard, GroupId{2}}) {
       rig_.machine(group).follow();
     }

@@ -14,7 +14,7 @@ class EventFeedTest : public testing::Test {
   }
 
   bool has_told_anything() {
-    const auto queue = std::make_shared<LinkQueue>(LinkId{1}, urgent_);
+    const auto queue = std::make_shared<LinkQueue>(LinkId{1}, kNewestFormat, urgent_);
     feed_.subscribe(LinkId{1}, queue, {.seen = {{kShard, 0}}});
     protocol::Batches batches;
     queue->take(batches);

@@ -2,6 +2,7 @@
 
 #include "master/core/frontend/link_queue.h"
 #include "master/core/frontend/load_shedder.h"
+#include "newest_format.h"
 
 namespace poolkv::master {
 namespace {
@@ -128,7 +129,7 @@ class LinkQueueTest : public testing::Test {
   }
 
   UrgentLinks home_;
-  LinkQueue queue_{LinkId{1}, home_};
+  LinkQueue queue_{LinkId{1}, kNewestFormat, home_};
 };
 
 TEST_F(LinkQueueTest, ALazyMessageRidesAheadOfAnUrgentOneWhichWakesTheThreadOnce) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "newest_format.h"
 
 namespace poolkv::master {
 namespace {

@@ -52,12 +52,16 @@ TEST(Frames, EveryFlippedBitIsNoticedAtOnce) {
   }
 }
 
-TEST(Greeting, OfAnotherVersionNamesBoth) {
-  Bytes payload = encode_greeting({Role::kOwner, "o1"});
-  EXPECT_EQ(decode_greeting(payload)->name, "o1");
-  payload[4] = std::byte{99};
-  EXPECT_THAT(decode_greeting(payload).error().message,
-              HasSubstr("version 99 and this program speaks " + std::to_string(kWireVersion)));
+TEST(Greeting, OfALaterReleaseIsUnderstood) {
+  const auto offer = [](FormatRange formats) {
+    const Greeting greeting = *decode_greeting(encode_greeting({Role::kOwner, "o1", formats}));
+    EXPECT_EQ(greeting.name, "o1");
+    return agree_on_format({}, greeting.formats);
+  };
+  EXPECT_EQ(*offer({kNewestFormat, Format{99}}), kNewestFormat);
+  EXPECT_THAT(offer({Format{98}, Format{99}}).error().message,
+              HasSubstr("this program is too old: it speaks format " + to_string(kNewestFormat) +
+                        " at most, and the fleet needs 98"));
 }
 
 }  // namespace

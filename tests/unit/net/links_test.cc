@@ -26,8 +26,8 @@ class Fleet {
 };
 
 struct End : LinkEvents {
-  End(EventLoop& loop, Role role, Credentials credentials)
-      : links(loop, {role, "some-name"}, std::move(credentials), *this) {}
+  End(EventLoop& loop, Role role, Credentials credentials, FormatRange formats = {})
+      : links(loop, {role, "some-name", formats}, std::move(credentials), *this) {}
 
   std::string listen(const std::string& address = "127.0.0.1:0") {
     Fd socket = *listen_on(*parse_address(address));
@@ -124,6 +124,27 @@ TEST_F(LinksTest, FramesFromManyThreadsArriveWholeAndInOrder) {
   for (const Bytes& frame : master_.frames) {
     ASSERT_EQ(frame.size(), size_of(next.at(raw(frame.front()))++));
   }
+}
+
+TEST_F(LinksTest, AnOlderProgramIsServedUntilALaterFormatIsRequired) {
+  End old(loop_, Role::kOwner, fleet_.of(Role::kOwner), {Format::k10, Format::k10});
+  const std::string address = master_.listen();
+  old.links.dial({address});
+  ASSERT_TRUE(eventually([&] { return old.ups == 1 && master_.ups == 1; }));
+  EXPECT_EQ(master_.peer.format, Format::k10);
+  owner_.links.dial({address});
+  ASSERT_TRUE(eventually([&] { return owner_.ups == 1 && master_.ups == 2; }));
+  EXPECT_EQ(master_.peer.format, kNewestFormat);
+  EXPECT_EQ(owner_.peer.format, kNewestFormat);
+
+  master_.links.require_format(kNewestFormat);
+
+  ASSERT_TRUE(
+      eventually([&] { return old.trouble.find("this program is too old") != std::string::npos; }));
+  EXPECT_THAT(master_.trouble, testing::HasSubstr("its program is too old"));
+  EXPECT_EQ(master_.ups, 2);
+  EXPECT_EQ(master_.downs, 1);
+  EXPECT_EQ(owner_.downs, 0);
 }
 
 TEST_F(LinksTest, GarbageClosesTheLinkAndTheDialerComesBack) {

@@ -129,8 +129,9 @@ TEST_F(IntruderTest, CannotWriteIntoALinkWithoutItsKey) {
     stream.drop_encryption();
 
     bytes.clear();
-    append_request(Hello{}, bytes);
-    append_request(Note{Bytes(1)}, bytes);
+    FrameWriter writer;
+    writer.append(Hello{}, kNewestFormat, bytes);
+    writer.append(Note{Bytes(1)}, kNewestFormat, bytes);
     FrameMac(key).sign(bytes);
     ASSERT_TRUE(stream.write(bytes));
     ASSERT_TRUE(live_.eventually([&](const State& state) {

@@ -31,7 +31,7 @@ class RawPeer {
 
   Bytes frame(const Request& request) {
     Bytes bytes;
-    append_request(request, bytes);
+    writer_.append(request, kNewestFormat, bytes);
     outgoing_mac_.sign(bytes);
     return bytes;
   }
@@ -45,7 +45,7 @@ class RawPeer {
 
   bool reply(const Reply& reply) {
     Bytes bytes;
-    append_reply(reply, bytes);
+    writer_.append(reply, reader_.format(), bytes);
     outgoing_mac_.sign(bytes);
     return write(bytes);
   }
@@ -83,6 +83,7 @@ class RawPeer {
   FrameMac outgoing_mac_;
   FrameMac incoming_mac_;
   RequestReader reader_;
+  FrameWriter writer_;
 };
 
 }  // namespace poolkv::transfer

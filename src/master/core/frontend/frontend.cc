@@ -23,8 +23,8 @@ void prefetch_for(const auto& requests, Shared& shared) {
 
 }  // namespace
 
-void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name) {
-  const auto queue = std::make_shared<LinkQueue>(link, shared_.urgent_links[thread_]);
+void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name, Format format) {
+  const auto queue = std::make_shared<LinkQueue>(link, format, shared_.urgent_links[thread_]);
   links_.emplace(link, Link{LinkGate(party, name), queue});
   shared_.inbox.add({link, Inbox::LinkUp{std::move(name), queue}});
 }
@@ -39,7 +39,7 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
   }
   shedder_.begin_frame(now, batch.size());
   auto verdict = LinkGate::Verdict::kAdmit;
-  const bool is_sound = decode_each<protocol::ToMaster>(batch, [&](protocol::ToMaster& message) {
+  const auto check_and_take = [&](protocol::ToMaster& message) {
     if (verdict != LinkGate::Verdict::kClose) {
       verdict = link.gate.check(message, shared_.fleet);
     }
@@ -50,7 +50,9 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
     if (verdict == LinkGate::Verdict::kAdmit) {
       take(id, link, message, now);
     }
-  });
+  };
+  const bool is_sound =
+      decode_each<protocol::ToMaster>(batch, link.queue->format(), check_and_take);
   serve_admitted(link, now);
   answer_quorum_lookups(link);
   return is_sound && verdict != LinkGate::Verdict::kClose;

@@ -16,7 +16,7 @@ class Frontend {
   Frontend(Shared& shared, size_t thread) : shared_(shared), thread_(thread) {}
 
   // `name` is the peer's own word.
-  void on_link_up(LinkId link, protocol::Party party, std::string name);
+  void on_link_up(LinkId link, protocol::Party party, std::string name, Format format);
   // `now` is read after the bytes arrived. False if they are garbage, or not this peer's to send:
   // close the link.
   [[nodiscard]] bool on_batch(LinkId id, ByteSpan batch, Time now);

@@ -18,7 +18,7 @@ void UrgentLinks::take(std::vector<LinkId>& links) {
 void LinkQueue::send(const protocol::FromMaster& message) {
   const std::lock_guard lock(mutex_);
   if (is_open_) {
-    batches_.add(message);
+    batches_.add(message, format_);
     make_urgent();
   }
 }
@@ -26,7 +26,7 @@ void LinkQueue::send(const protocol::FromMaster& message) {
 void LinkQueue::send_soon(const protocol::FromMaster& message) {
   const std::lock_guard lock(mutex_);
   if (is_open_) {
-    batches_.add(message);
+    batches_.add(message, format_);
     if (!is_crowded_) {
       make_urgent();
     }
@@ -36,7 +36,7 @@ void LinkQueue::send_soon(const protocol::FromMaster& message) {
 void LinkQueue::send_lazily(const protocol::FromMaster& message) {
   const std::lock_guard lock(mutex_);
   if (is_open_) {
-    batches_.add(message);
+    batches_.add(message, format_);
   }
 }
 

@@ -25,7 +25,10 @@ class UrgentLinks {
 // A shard adds under its lock, so its messages arrive in the order in which it decided them.
 class alignas(64) LinkQueue {
  public:
-  LinkQueue(LinkId link, UrgentLinks& home) : link_(link), home_(home) {}
+  LinkQueue(LinkId link, Format format, UrgentLinks& home)
+      : format_(format), link_(link), home_(home) {}
+
+  Format format() const { return format_; }
 
   void send(const protocol::FromMaster& message);
   // For what no read is waiting for. Like `send`, but lazy while the link's thread is crowded.
@@ -54,6 +57,7 @@ class alignas(64) LinkQueue {
   bool is_attended_ = false;
   bool has_waited_ = false;
   bool is_crowded_ = false;
+  const Format format_;
   protocol::Batches batches_;
   const LinkId link_;
   UrgentLinks& home_;

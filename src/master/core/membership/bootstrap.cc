@@ -1,6 +1,6 @@
 #include "master/core/membership/bootstrap.h"
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "master/core/membership/fleet_state.h"
 #include "master/core/shard_state/shard_state.h"
 
@@ -18,7 +18,7 @@ std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
   for (const consensus::GroupPlacement& placement : found.shard_map) {
     groups.push_back({static_cast<GroupId>(groups.size()), placement});
   }
-  groups[raw(kRootGroup)].first_entry = encode(RootCommand{found});
+  groups[raw(kRootGroup)].first_entry = encode_marked(RootCommand{found}, kNewestFormat);
   return groups;
 }
 
@@ -32,8 +32,8 @@ std::vector<std::pair<GroupId, consensus::Foundation>> foundations(const protoco
   }
   std::vector<std::pair<GroupId, consensus::Foundation>> all;
   for (const auto& [group, voters] : reset.groups) {
-    Bytes entry =
-        group == kRootGroup ? encode<RootCommand>(found) : encode<ShardCommand>(StartEmpty{});
+    Bytes entry = group == kRootGroup ? encode<RootCommand>(found, Format::k10)
+                                      : encode<ShardCommand>(StartEmpty{}, Format::k10);
     all.push_back({group, {id, voters, std::move(entry)}});
   }
   return all;

@@ -1,6 +1,6 @@
 #include "master/core/membership/bulletin.h"
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 
 namespace poolkv::master {
 namespace {
@@ -12,7 +12,7 @@ Digest tag_of(const Bytes& bytes, const DigestSecret& key) {
 }  // namespace
 
 protocol::SealedBulletin seal(const Bulletin& bulletin, const DigestSecret& key, LinkId asker) {
-  protocol::SealedBulletin sealed{asker, encode(bulletin)};
+  protocol::SealedBulletin sealed{asker, encode_marked(bulletin, *bulletin.format)};
   sealed.tag = tag_of(sealed.bytes, key);
   return sealed;
 }
@@ -21,7 +21,7 @@ std::optional<Bulletin> unseal(const protocol::SealedBulletin& sealed, const Dig
   if (key == DigestSecret{} || sealed.tag != tag_of(sealed.bytes, key)) {
     return std::nullopt;
   }
-  return decode<Bulletin>(sealed.bytes);
+  return decode_marked<Bulletin>(sealed.bytes);
 }
 
 }  // namespace poolkv::master

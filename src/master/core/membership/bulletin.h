@@ -18,6 +18,7 @@ struct Bulletin {
   Incarnation newest{};
   std::vector<protocol::Member> members;
   ShardMap shard_map;
+  Since<Format::k11, Format> format;
 };
 
 // Only the masters of one fleet know `key`, so the owner can neither forge nor change it.

@@ -18,9 +18,10 @@ constexpr size_t kRememberedOrders = 1024;
 // Far more than can change while one disk is being succeeded.
 constexpr size_t kRememberedAddresses = 256;
 
-Roster roster_of(LogIndex version, Incarnation newest, const std::vector<Member>& members) {
-  Roster roster{version, newest};
-  for (const Member& member : members) {
+// Of the facts, or of a bulletin.
+Roster roster_of(const auto& root) {
+  Roster roster{.version = root.version, .newest = root.newest, .format = root.format};
+  for (const Member& member : root.members) {
     if (member.state != OwnerState::kRemoved) {
       roster.entries.push_back(
           {member.incarnation, member.state, crc32c(as_bytes(member.identity.machine))});
@@ -31,6 +32,11 @@ Roster roster_of(LogIndex version, Incarnation newest, const std::vector<Member>
 }
 
 }  // namespace
+
+void FleetState::raise_format(Format of_entry) {
+  const std::lock_guard lock(mutex_);
+  facts_.format = std::max(*facts_.format, of_entry);
+}
 
 RootEffect FleetState::apply(LogIndex index, const RootCommand& command) {
   const std::lock_guard lock(mutex_);
@@ -56,7 +62,7 @@ void FleetState::restore(Facts facts) {
 
 void FleetState::take(Bulletin bulletin) {
   if (bulletin.version > roster().version) {
-    Roster newer = roster_of(bulletin.version, bulletin.newest, bulletin.members);
+    Roster newer = roster_of(bulletin);
     const std::lock_guard lock(mutex_);
     ahead_ = {std::move(bulletin), std::move(newer)};
   }
@@ -146,6 +152,10 @@ void FleetState::carry_out(const SetHealth& health, RootEffect& /*effect*/) {
 }
 
 void FleetState::carry_out(const protocol::Order& order, RootEffect& effect) {
+  if (order.action == Action::kFinishUpgrade) {
+    effect.result = {order.nonce};  // The format of its entry has done all there is to do.
+    return;
+  }
   std::vector<protocol::OrderResult>& latest = facts_.latest_orders;
   if (const auto earlier = std::ranges::find(latest, order.nonce, &protocol::OrderResult::nonce);
       earlier != latest.end() && order.nonce != 0) {
@@ -272,7 +282,7 @@ void FleetState::index_members() {
   roster_ = {};
   if (has_secret()) {
     id_ = fleet_id(facts_.settings);
-    roster_ = roster_of(facts_.version, facts_.newest, facts_.members);
+    roster_ = roster_of(facts_);
   }
   positions_.clear();
   for (size_t position = 0; position < facts_.members.size(); ++position) {

@@ -84,8 +84,10 @@ class FleetState {
     DigestSecret bulletin_key{};  // No owner or operator is ever told it.
     // Where disks were, or were looked for, before their names got other addresses. Oldest first.
     std::vector<protocol::MasterInfo> former_addresses;
+    Since<Format::k11, Format> format;  // The fleet's: the newest of any entry in the root's log.
   };
 
+  void raise_format(Format of_entry);  // Before that entry's commands are applied.
   RootEffect apply(LogIndex index, const RootCommand& command);
   void restore(Facts facts);
 

@@ -68,7 +68,10 @@ bool has_sound_groups(const Reset& reset) {
 }  // namespace
 
 std::string fault_of(const protocol::Order& order) {
-  if (order.action > protocol::Action::kForgetMaster) {
+  if (order.action == protocol::Action::kFinishUpgrade) {
+    return order.name.empty() && order.address.empty() ? "" : "this order names nobody";
+  }
+  if (order.action > protocol::Action::kFinishUpgrade) {
     return "there is no such order";
   }
   if (!is_plain_name(order.name)) {

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/sabotage.h"
 #include "master/core/membership/order_checks.h"
+#include "protocol/upgrade.h"
 
 namespace poolkv::master {
 
@@ -17,7 +18,8 @@ constexpr size_t kUpdatesPerRenewal = 128;
 
 class RootSnapshot : public consensus::Snapshot {
  public:
-  explicit RootSnapshot(const FleetState::Facts& facts) : bytes_(encode(facts)), rest_(bytes_) {}
+  explicit RootSnapshot(const FleetState::Facts& facts)
+      : bytes_(encode_marked(facts, *facts.format)), rest_(bytes_) {}
 
   bool next(Bytes& chunk) override {
     const ByteSpan piece = rest_.first(std::min(rest_.size(), kChunkBytes));
@@ -41,7 +43,7 @@ class RootRestoration : public consensus::Restoration {
   }
 
   bool finish() override {
-    std::optional<FleetState::Facts> facts = decode<FleetState::Facts>(bytes_);
+    std::optional<FleetState::Facts> facts = decode_marked<FleetState::Facts>(bytes_);
     if (facts) {
       target_.restore(std::move(*facts));
       changed_ = true;
@@ -103,8 +105,8 @@ void Root::on_heartbeat(LinkId link, const protocol::Heartbeat& heartbeat, Time 
       return;
     }
   }
-  protocol::FleetUpdate update{facts.version, facts.settings, {}, leader_->retention.plan(now),
-                               stamp,         reign};
+  protocol::FleetUpdate update{
+      facts.version, facts.settings, {}, leader_->retention.plan(now), stamp, reign, facts.format};
   if (heartbeat.known_version < facts.version) {
     std::ranges::copy_if(
         facts.members, std::back_inserter(update.changed),
@@ -127,7 +129,8 @@ void Root::on_bulletin_request(LinkId link, const protocol::AskBulletin& request
                             .chronicle = context_.groups.chronicle(kRootGroup),
                             .newest = facts.newest,
                             .members = facts.members,
-                            .shard_map = facts.shard_map};
+                            .shard_map = facts.shard_map,
+                            .format = facts.format};
     context_.outbox.send(link, seal(bulletin, facts.bulletin_key, request.asker));
   }
 }
@@ -146,10 +149,18 @@ void Root::on_bulletin(const protocol::SealedBulletin& sealed) {
 }
 
 void Root::on_order(LinkId link, const protocol::Order& order) {
-  if (std::string fault = fault_of(order); !fault.empty()) {
+  const bool finishes_upgrade = order.action == protocol::Action::kFinishUpgrade;
+  std::string fault = fault_of(order);
+  if (fault.empty() && finishes_upgrade && leader_ && leader_->proposals.format() < kNewestFormat) {
+    fault = obstacles_to(kNewestFormat, context_.format_status());
+  }
+  if (!fault.empty()) {
     context_.outbox.send(link, protocol::OrderResult{order.nonce, std::move(fault)});
   } else if (leader_) {  // Otherwise the tool sends it again, to the next leader.
     leader_->orders[order.nonce] = link;
+    if (finishes_upgrade) {
+      leader_->proposals.raise_format(kNewestFormat);
+    }
     leader_->proposals.add(order);
   }
 }
@@ -183,7 +194,17 @@ void Root::poll(Time now) {
     leader_->proposals.add(
         SetShardMap{facts.map_is_due, balance(facts.shard_map, facts.settings, facts.masters)});
   }
+  complete_upgrade();
   leader_->proposals.flush(now);
+}
+
+// An entry that was to finish an upgrade can be lost in an election. The disks that it has reached
+// are closed to the old program all the same, so the only way is forward.
+void Root::complete_upgrade() {
+  if (const Format format = context_.groups.format(); format > leader_->proposals.format()) {
+    leader_->proposals.raise_format(format);
+    leader_->proposals.add(Seal{});
+  }
 }
 
 void Root::review_health(Time now) {
@@ -226,7 +247,8 @@ uint64_t Root::evictable_bytes() const {
 }
 
 void Root::apply(LogIndex index, ByteSpan entry, Time now) {
-  const bool understood = decode_each<RootCommand>(entry, [&](const RootCommand& command) {
+  context_.fleet.raise_format(format_of(entry));
+  const bool understood = decode_each_marked<RootCommand>(entry, [&](const RootCommand& command) {
     const Incarnation newest = context_.fleet.facts().newest;
     const RootEffect effect = context_.fleet.apply(index, command);
     masters_changed_ = masters_changed_ || effect.masters_changed;
@@ -266,7 +288,8 @@ void Root::seated(const consensus::Seat& seat) {
 }
 
 void Root::lead(Term term, Time now) {
-  leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup}, now});
+  const Format format = *context_.fleet.facts().format;
+  leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup, format}, now});
   leader_->reign = context_.groups.chronicle(kRootGroup).newest();
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.

@@ -62,6 +62,7 @@ class Root : public consensus::StateMachine {
   bool believes(const Bulletin& bulletin) const;
   void review_health(Time now);
   void review_masters();
+  void complete_upgrade();
   uint64_t evictable_bytes() const;
 
   Context& context_;

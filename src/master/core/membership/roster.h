@@ -20,6 +20,8 @@ struct Roster {
   LogIndex version{};          // In the root's log.
   Incarnation newest{};        // Later ones are not known here yet, and so are not fenced.
   std::vector<Entry> entries;  // Those that are not fenced, in order.
+  // The fleet's. The entry that brings a later one is the shard's first in that format.
+  Since<Format::k11, Format> format;
 
   // Of two rosters of one version, the one that leaves out fewer newcomers is the later.
   using Rank = std::pair<LogIndex, Incarnation>;

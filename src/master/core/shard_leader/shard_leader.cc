@@ -19,7 +19,7 @@ ShardLeader::ShardLeader(GroupId shard, Term term, const ShardState& state, Cont
       state_(state),
       context_(context),
       sure_until_(context.groups.sure_until(shard)),
-      proposals_(context.groups, shard),
+      proposals_(context.groups, shard, *state.roster().format),
       leases_(shard),
       revocations_(state, now),
       repairer_(state, context, leases_, proposals_) {}
@@ -236,6 +236,8 @@ void ShardLeader::follow_roster() {
   }
   if (roster.rank() > had) {
     proposed_roster_ = roster.rank();
+    proposals_.raise_format(*roster.format);
+    roster.format = proposals_.format();  // It never falls, even if the root is a backup's.
     proposals_.add(roster);
   }
 }

@@ -1,7 +1,8 @@
 #include "master/core/shard_state/shard_snapshot.h"
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "base/overloaded.h"
+#include "master/core/shard_state/snapshot_pieces.h"
 
 namespace poolkv::master {
 
@@ -9,34 +10,22 @@ namespace {
 
 constexpr size_t kShardChunkBytes = 192 * kKiB;
 
-struct Summary {
-  Roster roster;
-  LogIndex unsettled_fence{};
-  uint64_t events = 0;
-  uint64_t pages = 0;
-};
-
-struct SavedAccount {
-  Incarnation writer{};
-  DedupTable::Account account;
-};
-
-struct SavedPage {
-  std::vector<protocol::Record> records;
-  RecordTable::Ghosts ghosts{};
-};
-
-// A chunk is a batch of these.
-using Piece = std::variant<Summary, SavedAccount, Tombstone, SavedPage>;
+void append_piece(const Piece& piece, Format format, Bytes& chunk) {
+  if (chunk.empty()) {
+    append_mark(format, chunk);
+  }
+  encode(piece, format, chunk);
+}
 
 }  // namespace
 
-ShardSnapshot::ShardSnapshot(ShardState& state) : chunks_(1), pages_(state.records_.freeze()) {
+ShardSnapshot::ShardSnapshot(ShardState& state)
+    : format_(*state.roster_.format), chunks_(1), pages_(state.records_.freeze()) {
   const auto add = [&](const Piece& piece) {
     if (chunks_.back().size() >= kShardChunkBytes) {
       chunks_.emplace_back();
     }
-    encode(piece, chunks_.back());
+    append_piece(piece, format_, chunks_.back());
   };
   add(Summary{state.roster_, state.unsettled_fence_, state.events_, pages_.size()});
   const auto& accounts = state.dedup_.accounts();
@@ -59,7 +48,7 @@ bool ShardSnapshot::next(Bytes& chunk) {
     // Let go of each page once it is written: the table may have replaced it with a copy.
     const auto page = std::move(pages_[next_page_++]);
     const std::span<const protocol::Record> records = page->records();
-    encode(Piece{SavedPage{{records.begin(), records.end()}, page->ghosts()}}, chunk);
+    append_piece(SavedPage{{records.begin(), records.end()}, page->ghosts()}, format_, chunk);
   }
   return !chunk.empty();
 }
@@ -85,7 +74,7 @@ bool ShardRestoration::add(ByteSpan chunk) {
         state_.records_.append_page(page.records, page.ghosts);
       },
   };
-  return decode_each<Piece>(chunk, [&](Piece& piece) { std::visit(take, piece); });
+  return decode_each_marked<Piece>(chunk, [&](Piece& piece) { std::visit(take, piece); });
 }
 
 bool ShardRestoration::finish() {

@@ -14,6 +14,7 @@ class ShardSnapshot : public consensus::Snapshot {
   bool next(Bytes& chunk) override;
 
  private:
+  Format format_;
   // All but the records, encoded at once: it is as large as the traffic in flight, not the shard.
   std::deque<Bytes> chunks_;
   std::vector<std::shared_ptr<const RecordPage>> pages_;

@@ -1,6 +1,6 @@
 #include "master/core/shard_state/unapplied.h"
 
-#include "base/codec.h"
+#include "base/format_mark.h"
 #include "master/core/prefetch.h"
 
 namespace poolkv::master {
@@ -22,7 +22,7 @@ void Unapplied::append(LogIndex index, ByteSpan entry) {
     }
   };
   // An entry that cannot be read stops the replica only if it commits.
-  std::ignore = decode_each<ShardCommand>(entry, note);
+  std::ignore = decode_each_marked<ShardCommand>(entry, note);
 }
 
 void Unapplied::drop_from(LogIndex index) {

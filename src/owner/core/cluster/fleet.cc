@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "base/format_mark.h"
+
 namespace poolkv::owner {
 
 using protocol::Member;
@@ -17,6 +19,10 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   }
   if (version_ == LogIndex{}) {
     context_.settings = update.settings;
+  }
+  if (*update.format > context_.format) {
+    context_.format = *update.format;
+    context_.host.on_format_raised(context_.format);
   }
   version_ = update.version;
   stamp_ = update.stamp;
@@ -96,7 +102,7 @@ bool Fleet::is_doubtful(Incarnation owner) const {
 
 void Fleet::post(Incarnation to, const protocol::PeerNote& note) {
   if (const Member* member = find(to)) {
-    context_.transport.post({to, member->identity.address}, encode(note));
+    context_.transport.post({to, member->identity.address}, encode_marked(note, context_.format));
   }
 }
 

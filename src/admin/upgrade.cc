@@ -1,0 +1,93 @@
+#include "admin/upgrade.h"
+
+#include <thread>
+
+#include "admin/order.h"
+
+namespace poolkv::admin {
+namespace {
+
+constexpr Duration kUpgradePollInterval = 100ms;
+
+bool tells_of_formats(const protocol::MasterStatus& answer) {
+  return !answer.formats->masters.empty();
+}
+
+// The root's leader decides, so its view counts if it has one.
+const protocol::MasterStatus& best_informed(const std::vector<protocol::MasterStatus>& answers) {
+  return *std::ranges::max_element(answers, {}, [](const protocol::MasterStatus& answer) {
+    return std::tuple(tells_of_formats(answer), answer.leads_root, answer.version);
+  });
+}
+
+void find_laggards(const std::vector<protocol::MasterStatus>& answers, UpgradeStatus& status) {
+  const Format fleet = status.formats.fleet;
+  const protocol::MasterStatus& best = best_informed(answers);
+  std::set<GroupId> current;
+  for (const protocol::MasterStatus& answer : answers) {
+    for (const protocol::ShardStatus& shard : answer.shards) {
+      if (*shard.format >= fleet) {
+        current.insert(shard.shard);
+      }
+    }
+  }
+  status.lagging_shards =
+      best.settings.shards - std::min<size_t>(current.size(), best.settings.shards);
+  for (const protocol::OwnerStatus& owner : best.owners) {
+    const protocol::OwnerState state = owner.member.state;
+    const bool is_present =
+        state == protocol::OwnerState::kLive || state == protocol::OwnerState::kDraining;
+    if (is_present && *owner.report.fleet_format < fleet) {
+      status.lagging_owners.push_back(owner.member.identity.name);
+    }
+  }
+}
+
+}  // namespace
+
+Result<UpgradeStatus> fetch_upgrade_status(const Access& access) {
+  const Result<Survey> survey = fetch_survey(access);
+  if (!survey) {
+    return survey.error();
+  }
+  const protocol::MasterStatus& best = best_informed(survey->answers);
+  UpgradeStatus status{*best.formats, tells_of_formats(best)};
+  for (const protocol::MasterStatus& answer : survey->answers) {
+    status.formats.fleet = std::max(status.formats.fleet, answer.formats->fleet);
+    if (!status.knows_every_node) {
+      status.formats.masters.push_back({answer.name, true, Format::k10});
+    }
+  }
+  std::ranges::sort(status.formats.masters, {}, &protocol::NodeFormat::name);
+  if (status.is_finished()) {
+    find_laggards(survey->answers, status);
+  }
+  return status;
+}
+
+// The root's leader checks the nodes too, unless it is itself too old to understand the order.
+Result<> finish_upgrade(const Access& access, Duration patience) {
+  const Time deadline = Clock::now() + patience;
+  Result<UpgradeStatus> status = fetch_upgrade_status(access);
+  if (!status) {
+    return status.error();
+  }
+  if (std::string obstacles = status->obstacles(); !obstacles.empty()) {
+    return Error{ErrorCode::kRefused, std::move(obstacles)};
+  }
+  if (Result<> given = give_order(access, {protocol::Action::kFinishUpgrade}, patience); !given) {
+    return given;
+  }
+  while (!(status = fetch_upgrade_status(access)) || !status->is_finished() ||
+         !status->is_taken_up()) {
+    if (Clock::now() > deadline) {
+      return Error{ErrorCode::kOutcomeUnknown,
+                   "the upgrade is finished, and cannot be taken back, but some shards or owners "
+                   "have yet to hear of it; see `poolkv upgrade status`"};
+    }
+    std::this_thread::sleep_for(kUpgradePollInterval);
+  }
+  return {};
+}
+
+}  // namespace poolkv::admin

@@ -1,0 +1,30 @@
+// How far a rolling upgrade has come.
+#pragma once
+
+#include "admin/status.h"
+
+namespace poolkv::admin {
+
+struct UpgradeStatus {
+  // A master of release 0.1 cannot say what other nodes speak. While there is no later one, this
+  // has only the masters that have answered.
+  protocol::FormatStatus formats;
+  bool knows_every_node = false;
+  // Those that have yet to take up the fleet's format, or to say so.
+  uint32_t lagging_shards = 0;
+  std::vector<std::string> lagging_owners;
+
+  bool is_finished() const { return formats.fleet >= kNewestFormat; }
+  bool is_taken_up() const { return lagging_shards == 0 && lagging_owners.empty(); }
+  std::string obstacles() const {
+    return is_finished() ? "" : obstacles_to(kNewestFormat, formats);
+  }
+};
+
+Result<UpgradeStatus> fetch_upgrade_status(const Access& access);
+
+// Raises the fleet's format to this program's newest, and waits until every shard and every linked
+// owner has taken it up. It may be repeated.
+Result<> finish_upgrade(const Access& access, Duration patience);
+
+}  // namespace poolkv::admin

@@ -1,0 +1,28 @@
+// What a shard's snapshot is made of.
+#pragma once
+
+#include "master/core/shard_state/shard_state.h"
+
+namespace poolkv::master {
+
+struct Summary {
+  Roster roster;
+  LogIndex unsettled_fence{};
+  uint64_t events = 0;
+  uint64_t pages = 0;
+};
+
+struct SavedAccount {
+  Incarnation writer{};
+  DedupTable::Account account;
+};
+
+struct SavedPage {
+  std::vector<protocol::Record> records;
+  RecordTable::Ghosts ghosts{};
+};
+
+// A chunk is the mark of its format, and a batch of these.
+using Piece = std::variant<Summary, SavedAccount, Tombstone, SavedPage>;
+
+}  // namespace poolkv::master
