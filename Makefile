@@ -41,7 +41,7 @@ PIP_INSTALL := -m pip install --quiet --disable-pip-version-check
 
 .PHONY: build demo test test-units test-e2e test-regressions test-faults test-integrations lint format clean
 .PHONY: bench-vllm fuzz fuzzers package compare peers small-peers
-.PHONY: programs python everything engines packages tools-test tools-lint
+.PHONY: programs python released everything engines packages tools-test tools-lint
 .PHONY: wheel image chart test-deploy tools-wheel tools-deploy
 
 build:
@@ -56,10 +56,10 @@ test: build
 test-units: everything
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(TEST_JOBS) $(CTEST_FLAGS)
 
-test-e2e: programs python tools-test $(VENV)/bin/prometheus
+test-e2e: everything python released tools-test $(VENV)/bin/prometheus
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/e2e
 
-test-regressions: everything python tools-test
+test-regressions: everything python released tools-test
 	$(call PYTEST,$(VENV)) -n $(TEST_JOBS) tests/regressions
 
 test-faults: everything python
@@ -129,6 +129,14 @@ everything: tools-test $(BUILD)/build.ninja
 	ninja -C $(BUILD) -j $(JOBS) $(TARGETS)
 
 python: $(VENV)/has-poolkv
+
+# The last release, for the tests of upgrades.
+released: build/released/built
+
+build/released/built: scripts/build-released cmake/released.cmake tests/formats/record_released.cc \
+                      $(wildcard tests/formats/*.h) | $(VENV)/requirements-build
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $< $(VENV) $(@D)
+	@touch $@
 
 engines: $(ENGINES)/has-poolkv $(VLLM_CPU)/has-poolkv
 

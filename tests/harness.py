@@ -298,13 +298,15 @@ class Cluster:
         replicas: int = 2,
         pool_mib: int = 128,
         flags: tuple[object, ...] = (),
+        programs: Path = BIN,
     ):
         # Not pytest's own folder, whose path is too long for a socket.
         self.dir = Path(tempfile.mkdtemp(prefix="poolkv-"))
         self.pool_bytes = pool_mib * MIB
         self._clients: list[poolkv.Client] = []
         shape = ["--masters", masters, "--owners", owners, "--replicas", replicas, *flags]
-        output_of("poolkv", "up", "--dir", self.dir, "--detach", "--pool", f"{pool_mib}MiB", *shape)
+        tool = str(programs / "poolkv")
+        output_of(tool, "up", "--dir", self.dir, "--detach", "--pool", f"{pool_mib}MiB", *shape)
         nodes = json.loads((self.dir / "cluster.json").read_text())
         self.masters = [Node(entry, self.dir) for entry in nodes["masters"]]
         self.owners = [Node(entry, self.dir) for entry in nodes["owners"]]
