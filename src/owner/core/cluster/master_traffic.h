@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <vector>
 
 #include "base/overloaded.h"
 #include "protocol/shard.h"
@@ -14,7 +16,7 @@ struct MasterTraffic {
   static constexpr std::array<const char*, kKinds> kNames{"probe", "read",     "audit",
                                                           "put",   "eviction", "other"};
 
-  void count(const decltype(protocol::ShardRequest::body)& request) {
+  void count(LinkId link, const decltype(protocol::ShardRequest::body)& request) {
     const Overloaded kind_of{
         [](const protocol::Lookup& lookup) {
           return !lookup.wants_grant ? kProbe : lookup.is_use ? kRead : kAudit;
@@ -23,10 +25,21 @@ struct MasterTraffic {
         [](const protocol::Evict&) { return kEviction; },
         [](const auto&) { return kOther; },
     };
-    ++requests[std::visit(kind_of, request)];
+    const Kind kind = std::visit(kind_of, request);
+    ++requests[kind];
+    if ((kind == kProbe || kind == kRead || kind == kPut) && !std::ranges::count(calling, link)) {
+      calling.push_back(link);
+    }
+  }
+
+  void count_frame(LinkId link) {
+    ++frames;
+    call_frames += std::erase(calling, link);
   }
 
   uint64_t frames = 0;
+  uint64_t call_frames = 0;     // Those that carry some of a worker's call, and not only upkeep.
+  std::vector<LinkId> calling;  // Links whose next frames will.
   std::array<uint64_t, kKinds> requests{};  // To the shards' leaders.
 };
 
