@@ -11,7 +11,7 @@ import pytest
 from faults.scenarios import SCENARIOS
 from network import cannot_run
 
-CORES_FOR_EACH = 3
+CORES_FOR_EACH = 2
 # Storms need many rounds to be worth their time, so one stands for them all.
 SHORT = [name for name in SCENARIOS if "storm" not in name] + ["storm"]
 

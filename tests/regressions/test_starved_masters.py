@@ -23,6 +23,7 @@ def total(masters: list[Node], name: str) -> int:
     return int(sum(map(float, re.findall(rf"^poolkv_master_{name} (\S+)", pages, re.MULTILINE))))
 
 
+@pytest.mark.hogs_cores
 @known_bug(43, by_a_race=True)
 def test_no_leader_changes_because_of_load(hosts):
     """That the groups do not go round and round is no longer excused."""
