@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/poolkv)
 set(version_file ${PROJECT_BINARY_DIR}/poolkv-config-version.cmake)
-write_basic_package_version_file(${version_file} COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(${version_file} COMPATIBILITY SameMajorVersion)
 
 set_target_properties(poolkv_client PROPERTIES EXPORT_NAME client)
 install(TARGETS poolkv_client EXPORT poolkv COMPONENT client INCLUDES DESTINATION include)
