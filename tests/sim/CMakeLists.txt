@@ -3,8 +3,9 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim backups.cc main.cc master_process.cc nemesis.cc network.cc operator.cc
-                          oracle.cc overload.cc owner_process.cc simulation.cc worker.cc world.cc)
+add_executable(poolkv-sim backups.cc departures.cc main.cc master_process.cc nemesis.cc network.cc
+                          operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
+                          simulation.cc worker.cc world.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
                                          poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
@@ -17,12 +18,14 @@ if(POOLKV_SABOTAGE)
                     await-all-copies apply-once keep-undecided check-incarnation check-route
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
                     retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
-                    abstain-unapplied abstain-unsettled apply-first quorum-majority)
+                    abstain-unapplied abstain-unsettled apply-first quorum-majority
+                    await-every-voter await-owners leave-on-current-records verify-before-leaving)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
-  foreach(safeguard witness-commits owners-witness masters-witness suspect-disks outbid-backups)
+  foreach(safeguard witness-commits owners-witness masters-witness suspect-disks outbid-backups
+                    await-seen-entries keep-applied)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --backups --seeds 500)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

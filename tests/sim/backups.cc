@@ -1,16 +1,10 @@
-// Backups that can elect a leader among themselves. The owners have seen what came after them, so
-// no answer may be wrong, however long they go unheard. What the backups commit by themselves is
-// kept from the oracle, which would therefore catch any worker that saw it.
+// Backups that could elect a leader among themselves. While half of the owners that they list
+// remember what came after, they never may. Otherwise they fork, and the two histories never merge.
+#include <ranges>
+
 #include "sim/simulation.h"
 
 namespace poolkv::sim {
-
-namespace {
-
-// No history has it.
-constexpr Stamp kOutOfReach{LogIndex{UINT32_MAX}, 1};
-
-}  // namespace
 
 const World& Simulation::run_with_backups() {
   watch_saved_copies();
@@ -31,30 +25,17 @@ const World& Simulation::run_with_backups() {
   if (!is_root_idle) {
     restart(owners_.front());  // So that every group has committed something.
   }
+  const size_t listed_owners = owners_.size();
+  const bool forks = !is_root_idle && world_.chance(0.4);
+  if (forks) {
+    restart(add_owner(listed_owners));  // So that the true history keeps some workers.
+  }
   work_for(world_.between(1s, 2s));
 
-  std::map<GroupId, Stamp> true_stamps;
-  for (size_t id = 0; id <= settings_.shards; ++id) {
-    const auto group = static_cast<GroupId>(id);
-    true_stamps[group] = grows ? masters_.back().lineage(group).newest() : kOutOfReach;
-  }
-  const bool puts_back = !grows && world_.chance(0.5);
-  if (is_root_idle && !puts_back) {
-    true_stamps.erase(kRootGroup);  // It lacks nothing, so what it commits is true.
-  }
   set_traffic(true);
   world_.run_for(world_.between(0ms, 100ms));
   const Disks good = copy_disks(!grows || world_.chance(0.5));
-  run_apart(backups, true_stamps);
-  network_.heal();
-  world_.run_for(world_.between(1s, 3s));
-  if (puts_back) {
-    world_.log("the good disks are put back");
-    put_in(good, {});
-  } else if (!grows) {
-    await([this] { return operator_.sees_lost_groups() ? "" : "the status tells of no loss"; });
-    operator_.format();
-  }
+  forks ? fork(backups, good, listed_owners) : restore_under_witnesses(backups, good);
   world_.run_for(1s);
   set_traffic(false);
   await([this] { return what_is_unhealed(); });
@@ -66,17 +47,8 @@ const World& Simulation::run_with_backups() {
 // Copies of an idle fleet's disks elect in ever higher terms, and then the disks themselves go
 // back.
 void Simulation::take_back_elections() {
-  const auto reigns = [this] {
-    std::vector<Reign> newest;
-    for (const MasterProcess& master : masters_) {
-      for (size_t id = 0; id <= settings_.shards; ++id) {
-        newest.push_back(master.reign(static_cast<GroupId>(id)));
-      }
-    }
-    return newest;
-  };
   world_.run_for(3s);
-  const std::vector<Reign> before = reigns();
+  const Reigns before = reigns();
   const Disks own = copy_disks(/*stops_them=*/false);
   for (int restarts = 0; restarts < 3; ++restarts) {
     copy_disks(/*stops_them=*/true);
@@ -84,15 +56,20 @@ void Simulation::take_back_elections() {
   }
   if (reigns() == before) {
     world_.log("fault: the masters go back to earlier terms");
-    put_in(own, {});
+    put_in(own);
     await([this] { return what_is_unhealed(); });
   }
 }
 
-void Simulation::set_traffic(bool is_on) {
-  for (Worker& worker : workers_) {
-    is_on ? worker.start_traffic(world_.between(5ms, 60ms)) : worker.stop_traffic();
+Simulation::Reigns Simulation::reigns() const {
+  Reigns newest;
+  for (size_t master = 0; master < masters_.size(); ++master) {
+    for (size_t id = 0; id <= settings_.shards; ++id) {
+      const auto group = static_cast<GroupId>(id);
+      newest[{master, group}] = masters_[master].chronicle(group).newest();
+    }
   }
+  return newest;
 }
 
 void Simulation::work_for(Duration span) {
@@ -117,12 +94,12 @@ Simulation::Disks Simulation::copy_disks(bool stops_them) {
   return disks;
 }
 
-void Simulation::put_in(const Disks& disks, const std::map<GroupId, Stamp>& true_stamps) {
+void Simulation::put_in(std::span<const Disks::value_type> disks, bool are_astray) {
   for (const auto& [master, disk] : disks) {
     master->kill();
     master->disk() = disk;
     master->disk().crash(world_.random);
-    master->set_astray_until(true_stamps);
+    master->set_astray(are_astray);
     master->start();
   }
 }
@@ -150,13 +127,46 @@ void Simulation::grow_to(size_t count) {
   });
 }
 
+// Up to half of the owners forget all in a restart, and any number of new ones come.
+void Simulation::restore_under_witnesses(const Disks& backups, Disks good) {
+  std::vector<OwnerProcess*> owners = cluster_.owners;
+  for (OwnerProcess* owner : std::span(owners).first(world_.random.below(owners.size() / 2 + 1))) {
+    owner->kill();
+    owner->start();
+  }
+  while (world_.chance(0.4)) {
+    owners.insert(owners.begin(), &add_owner(owners_.size()));
+  }
+  set_traffic(true);
+  run_apart(backups, owners);
+  if (backups.size() < masters_.size()) {
+    return;  // They have only fallen behind, and catch up by themselves.
+  }
+  require_no_leader_for(world_.between(1s, 3s), "every disk is a backup");
+  if (world_.chance(0.4)) {
+    await([this] { return operator_.sees_lost_groups() ? "" : "the status tells of no loss"; });
+    operator_.format();
+    return;
+  }
+  if (good.size() > 1 && world_.chance(0.7)) {
+    const auto odd = good.begin() + static_cast<ptrdiff_t>(world_.random.below(good.size()));
+    world_.log("the good disk of " + odd->first->name() + " is lost");
+    if (world_.chance(0.7)) {
+      good.erase(odd);
+    } else {
+      odd->second = {};
+    }
+  }
+  world_.log("the good disks are put back");
+  put_in(good);
+}
+
 // The backups hear only each other, and then the owners one by one. The other masters come before
 // those or after, and may have to do without the owners' word too.
-void Simulation::run_apart(const Disks& backups, const std::map<GroupId, Stamp>& true_stamps) {
+void Simulation::run_apart(const Disks& backups, const std::vector<OwnerProcess*>& owners) {
   const auto hide = [&](const Process& other, size_t first_masters) {
     for (size_t index = 0; index < first_masters; ++index) {
-      network_.cut(masters_[index], other);
-      network_.cut(other, masters_[index]);
+      network_.cut_both_ways(masters_[index], other);
     }
   };
   const bool are_owners_away = world_.chance(0.4);
@@ -166,23 +176,71 @@ void Simulation::run_apart(const Disks& backups, const std::map<GroupId, Stamp>&
     for (size_t index = backups.size(); index < masters_.size() && !hears_masters; ++index) {
       hide(masters_[index], backups.size());
     }
-    for (size_t index = heard_owners; index < owners_.size(); ++index) {
-      hide(owners_[index], are_owners_away ? masters_.size() : backups.size());
+    for (const OwnerProcess* owner : std::span(owners).subspan(heard_owners)) {
+      hide(*owner, are_owners_away ? masters_.size() : backups.size());
     }
   };
   world_.log("fault: the backups are restored");
   hide_from_all_but(0);
-  put_in(backups, true_stamps);
-  for (uint64_t restarts = world_.random.below(4); restarts > 0; --restarts) {
-    world_.run_for(world_.between(0s, 2s));
-    copy_disks(/*stops_them=*/true);
-  }
-  for (size_t heard = 0; heard <= owners_.size(); ++heard) {
-    world_.run_for(world_.between(0s, 1s));
-    hears_masters |= world_.chance(0.4);
+  put_in(backups);
+  for (size_t heard = 0; heard <= owners.size(); ++heard) {
+    hears_masters |= world_.chance(0.25);
     hide_from_all_but(heard);
+    if (world_.chance(0.2)) {
+      copy_disks(/*stops_them=*/true);
+    }
+    const Duration span = world_.between(0s, 1500ms);
+    backups.size() < masters_.size() ? world_.run_for(span)
+                                     : require_no_leader_for(span, "every disk is a backup");
   }
-  world_.run_for(world_.between(0s, 1s));
+  network_.heal();
+}
+
+// Most of the owners that the backups list restart, and hear only those. To them all it is a power
+// cut, so they must elect. Then the two sides meet, until the operator starts the false one afresh.
+void Simulation::fork(const Disks& backups, Disks good, size_t listed_owners) {
+  world_.log("fault: the backups are restored, and most of their owners restart");
+  const size_t misled = listed_owners - world_.random.below((listed_owners + 1) / 2);
+  const auto owners = std::span(cluster_.owners).first(misled);
+  const auto restart_owners = [&](bool are_astray) {
+    for (OwnerProcess* owner : owners) {
+      owner->kill();
+      owner->set_astray(are_astray);
+      owner->start();
+    }
+  };
+  std::vector<Process*> side(owners.begin(), owners.end());
+  std::ranges::copy(backups | std::views::keys, std::back_inserter(side));
+  nemesis_.isolate(side);
+  put_in(backups, /*are_astray=*/true);
+  restart_owners(/*are_astray=*/true);
+  await([&] {
+    return std::ranges::all_of(owners, &OwnerProcess::has_registered) ? "" : "the backups wait";
+  });
+  world_.run_for(world_.between(1s, 4s));
+
+  // Of a fleet that has grown, the false side is wiped. Otherwise it gets its good disks back.
+  const bool has_grown = backups.size() < masters_.size();
+  good.resize(backups.size());
+  if (has_grown) {
+    std::ranges::fill(good | std::views::values, consensus::MemoryDisk());
+  }
+  const size_t early = has_grown ? 0 : world_.random.below(good.size());
+  world_.log("the two histories meet");
+  put_in(std::span(good).first(early));
+  const Reigns applied = reigns();
+  world_.run_for(world_.between(0s, 2s));
+  network_.heal();
+  world_.run_for(world_.between(1s, 4s));
+  for (const auto& [replica, reign] : applied) {
+    const MasterProcess& master = masters_[replica.first];
+    world_.require(master.chronicle(replica.second).has(reign),
+                   master.name() + " has given up an entry that it had applied");
+  }
+
+  world_.log("the false side starts afresh");
+  world_.chance(0.2) ? operator_.format() : put_in(std::span(good).subspan(early));
+  restart_owners(/*are_astray=*/false);
 }
 
 }  // namespace poolkv::sim

@@ -48,13 +48,16 @@ constexpr Duration kBriefStall = 2ms;
 class MasterProcess::Witness : public consensus::StateMachine {
  public:
   Witness(MasterProcess& process, GroupId group, StateMachine& real)
-      : process_(process), group_(group), real_(real) {}
+      : process_(process),
+        group_(group),
+        real_(real),
+        committed_before_(process.cluster_.oracle.last_proposal(group)) {}
 
   void appended(LogIndex index, ByteSpan entry) override { real().appended(index, entry); }
   void truncated(LogIndex index) override { real().truncated(index); }
   void seated(const consensus::Seat& seat) override { real().seated(seat); }
   void apply(LogIndex index, ByteSpan entry, Time now) override {
-    if (!process_.lineage(group_).has(process_.astray_until_[group_])) {
+    if (process_.is_astray()) {
       real().apply(index, entry, now);
       return;
     }
@@ -72,6 +75,9 @@ class MasterProcess::Witness : public consensus::StateMachine {
   void lead(Term term, Time now) override {
     process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
                         " in term " + std::to_string(raw(term)));
+    process_.world_.require(
+        process_.is_astray() || process_.chronicle(group_).newest().last >= committed_before_,
+        process_.name() + " was elected with a log that lacks a committed entry");
     real().lead(term, now);
   }
   void follow() override { real().follow(); }
@@ -87,6 +93,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
   MasterProcess& process_;
   GroupId group_;
   StateMachine& real_;
+  LogIndex committed_before_;  // This replica was opened.
 };
 
 MasterProcess::MasterProcess(Cluster& cluster, const std::string& name)
@@ -103,12 +110,21 @@ void MasterProcess::stall_a_thread(Duration span) {
 }
 
 // On a link of its own, which is gone before the answer comes.
-void MasterProcess::give(const protocol::ToMaster& order) {
+void MasterProcess::give(const protocol::Order& order) {
   after(0ms, [this, order] {
     const LinkId link{++cluster_.last_id};
     on_link_up(link, protocol::Party::kOperator, "operator");
-    on_batch(link, encode(order));
+    on_batch(link, encode<protocol::ToMaster>(order));
     on_link_down(link);
+  });
+}
+
+void MasterProcess::recover(const protocol::RecoveryOrder& order) {
+  after(0ms, [=, this] {
+    add_step(*consensus_thread_, [=, this](Time now) {
+      const Result<> taken = master_->recover(order, now);
+      world_.log(name() + " is told to recover: " + (taken ? "taken" : taken.error().message));
+    });
   });
 }
 
@@ -145,6 +161,9 @@ std::shared_ptr<Link> MasterProcess::accept(LinkId id, Link::End client, Receive
     clients_.erase(id);
     on_link_down(id);
   };
+  if (client.process->is_astray() != is_astray()) {
+    links_across_fork_.insert(id);
+  }
   on_link_up(id, protocol::Party::kOwner, client.process->name());
   auto link =
       std::make_shared<Link>(world_, cluster_.network, std::move(client), Link::End{this, on_down});
@@ -179,6 +198,9 @@ void MasterProcess::read_socket(LinkId link) {
 }
 
 void MasterProcess::read_batch(LinkId link, ByteSpan batch, Time now) {
+  if (closed_links_.contains(link)) {
+    return;
+  }
   master::Frontend& frontend = master_->frontend(thread_of(link));
   const auto [messages, lookups] = contents_of(batch);
   if (batches_to_swamp_ > 0 && lookups > 0) {
@@ -186,7 +208,13 @@ void MasterProcess::read_batch(LinkId link, ByteSpan batch, Time now) {
     make_lap_long(frontend, link, now);
   }
   const uint64_t refused = frontend.refused_reads();
-  world_.require(frontend.on_batch(link, batch, now), "a master could not read a batch");
+  if (!frontend.on_batch(link, batch, now)) {
+    world_.require(links_across_fork_.contains(link), "a master could not read a batch");
+    closed_links_.insert(link);
+    if (const auto client = clients_.find(link); client != clients_.end()) {
+      client->second.link->break_off();
+    }
+  }
   if (lookup_cost_ > 0s) {
     const uint64_t served = lookups - (frontend.refused_reads() - refused);
     const Duration cost = lookup_cost_ * served + lookup_cost_ * messages / kMessagesPerLookup;

@@ -31,12 +31,11 @@ class MasterProcess : public Process,
   consensus::NodeStatus node_status() const { return node_->status(clock()); }  // As it logs.
   protocol::MasterStatus status() const { return master_->status(clock()); }
 
-  Lineage lineage(GroupId group) const { return node_->lineage(group); }
-  Reign reign(GroupId group) const { return node_->chronicle(group).newest(); }
-  // What a replica applies is of a false history, until it has its group's stamp.
-  void set_astray_until(std::map<GroupId, Stamp> stamps) { astray_until_ = std::move(stamps); }
+  bool leads_a_group() const { return is_running() && node_->status(clock()).leads > 0; }
+  Chronicle chronicle(GroupId group) const { return node_->chronicle(group); }
 
-  void give(const protocol::ToMaster& order);
+  void give(const protocol::Order& order);
+  void recover(const protocol::RecoveryOrder& order);  // As given on its own host.
   // As at SIGTERM: it hands its groups over, and ends.
   void stop();
 
@@ -83,7 +82,6 @@ class MasterProcess : public Process,
   MasterId id_{};
   consensus::MemoryDisk disk_;
   bool is_disk_stalled_ = false;
-  std::map<GroupId, Stamp> astray_until_;
   bool is_syncing_ = false;
   bool is_stopping_ = false;
   int batches_to_swamp_ = 0;
@@ -97,6 +95,9 @@ class MasterProcess : public Process,
   std::vector<Thread*> threads_;  // All of them, the consensus thread first.
   std::map<GroupId, std::unique_ptr<consensus::StateMachine>> witnesses_;
   std::map<LinkId, Client> clients_;
+  // Two histories give one number to different owners, so the core may close a link between them.
+  std::set<LinkId> links_across_fork_;
+  std::set<LinkId> closed_links_;
 };
 
 }  // namespace poolkv::sim

@@ -4,16 +4,6 @@
 
 namespace poolkv::sim {
 
-namespace {
-
-void start_if_dead(Process& process) {
-  if (!process.is_running()) {
-    process.start();
-  }
-}
-
-}  // namespace
-
 void Nemesis::start(Duration mean_gap) {
   mean_gap_ = mean_gap;
   strike();
@@ -131,10 +121,23 @@ void Nemesis::pause() {
   undo_later("pause " + process.name(), [&process] { process.resume(); });
 }
 
-void Nemesis::partition() {
+std::vector<Process*> Nemesis::all_but(const std::vector<Process*>& some) const {
   const std::vector<MasterProcess*> hosts = cluster_.master_hosts();
-  std::vector<Process*> all(hosts.begin(), hosts.end());
-  all.insert(all.end(), cluster_.owners.begin(), cluster_.owners.end());
+  std::vector<Process*> rest(hosts.begin(), hosts.end());
+  rest.insert(rest.end(), cluster_.owners.begin(), cluster_.owners.end());
+  std::erase_if(rest, [&](Process* process) { return std::ranges::count(some, process) > 0; });
+  return rest;
+}
+
+void Nemesis::isolate(const std::vector<Process*>& side) {
+  for (const Process* out : all_but(side)) {
+    for (const Process* in : side) {
+      cluster_.network.cut_both_ways(*in, *out);
+    }
+  }
+}
+
+void Nemesis::partition() {
   std::vector<Process*> inside{&any_process()};
   while (world_.chance(0.5)) {
     inside.push_back(&any_process());
@@ -145,8 +148,8 @@ void Nemesis::partition() {
   std::string names;
   for (const Process* in : inside) {
     names += " " + in->name();
-    for (const Process* out : all) {
-      if (std::ranges::count(inside, out) > 0 || !world_.chance(share_cut)) {
+    for (const Process* out : all_but(inside)) {
+      if (!world_.chance(share_cut)) {
         continue;
       }
       if (!one_way || outwards) {
@@ -235,8 +238,7 @@ void Nemesis::strand_masters() {
 void Nemesis::strand(const MasterProcess& master) {
   world_.log("fault: strand " + master.name());
   for (const MasterProcess* other : cluster_.master_hosts()) {
-    cluster_.network.cut(master, *other);
-    cluster_.network.cut(*other, master);
+    cluster_.network.cut_both_ways(master, *other);
   }
 }
 
@@ -275,7 +277,7 @@ void Nemesis::rush() {
 void Nemesis::restart_owner() {
   OwnerProcess& owner = any_owner();
   owner.kill();
-  undo_later("kill " + owner.name(), [&owner] { start_if_dead(owner); });
+  undo_later("kill " + owner.name(), [&owner] { owner.start_if_dead(); });
 }
 
 void Nemesis::drain_owner() {
@@ -317,6 +319,12 @@ void Nemesis::restart_all_masters() {
       spoil_disk(*master);
     }
     undo_later("power loss on " + master->name(), [this, master] { start_if_in_service(*master); });
+  }
+  if (world_.chance(0.3)) {  // Then no witness makes up for a careless census.
+    for (OwnerProcess* owner : cluster_.owners) {
+      owner->kill();
+      owner->start();
+    }
   }
 }
 
@@ -398,7 +406,7 @@ void Nemesis::give_name_back(MasterProcess& old, MasterProcess& successor) {
   world_.log("fault: the replaced host of " + old.name() + " boots");
   const auto end = [this, &old] {
     old.kill();
-    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { start_if_dead(*master); });
+    std::ranges::for_each(cluster_.masters, &Process::start_if_dead);
     is_twin_busy_ = false;
   };
   const uint64_t fault = ++world_.tally.faults;
@@ -431,8 +439,7 @@ void Nemesis::split(std::vector<Process*> left, std::vector<Process*> right) {
   }
   for (const Process* one : left) {
     for (const Process* other : right) {
-      cluster_.network.cut(*one, *other);
-      cluster_.network.cut(*other, *one);
+      cluster_.network.cut_both_ways(*one, *other);
     }
   }
   undo_later("split in two", [this] { cluster_.network.heal(); });
@@ -467,7 +474,7 @@ void Nemesis::recover_without_one() {
   }
   world_.after(world_.between(0ms, 500ms), [this, &late] {
     if (given_up_.contains(late.name())) {
-      operator_.recover_without(late);
+      operator_.recover_without({.masters = {late.name()}});
     }
   });
   undo_later("recover without " + late.name(), [this, &late] { start_if_in_service(late); });
@@ -482,7 +489,7 @@ void Nemesis::kill_all_but_one() {
   }
   world_.log("fault: all masters are down but " + survivor.name());
   const Action restart = undos_[++world_.tally.faults] = [this] {
-    std::ranges::for_each(cluster_.masters, [](MasterProcess* master) { start_if_dead(*master); });
+    std::ranges::for_each(cluster_.masters, &Process::start_if_dead);
   };
   go_on_after(2500ms, restart);
 }
@@ -607,7 +614,7 @@ bool Nemesis::are_masters_whole() const {
 
 void Nemesis::start_if_in_service(MasterProcess& master) {
   if (&master != cluster_.twin) {
-    start_if_dead(master);
+    master.start_if_dead();
   }
 }
 

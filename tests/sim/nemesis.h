@@ -21,6 +21,8 @@ class Nemesis {
 
   // One way or both. The masters still hear each other.
   void cut_off_from_owners(const MasterProcess& master);
+  // From all other processes, both ways.
+  void isolate(const std::vector<Process*>& side);
 
  private:
   using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
@@ -30,6 +32,7 @@ class Nemesis {
   // Unless the faults have stopped by then.
   void go_on_after(Duration longest, Action step);
 
+  std::vector<Process*> all_but(const std::vector<Process*>& some) const;
   Process& any_process();
   MasterProcess& any_master();
   OwnerProcess& any_owner();

@@ -17,6 +17,10 @@ class Network {
   // How often a message is lost or a link breaks, and how often a message is very late.
   void set_roughness(double loss, double lateness);
   void cut(const Process& from, const Process& to) { cuts_.emplace(&from, &to); }
+  void cut_both_ways(const Process& one, const Process& other) {
+    cut(one, other);
+    cut(other, one);
+  }
   void heal() { cuts_.clear(); }
   bool is_cut(const Process& from, const Process& to) const { return cuts_.contains({&from, &to}); }
 

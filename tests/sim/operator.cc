@@ -1,6 +1,5 @@
 #include "sim/operator.h"
 
-#include "admin/recovery.h"
 #include "consensus/recovery/format.h"
 #include "master/core/membership/bootstrap.h"
 
@@ -36,62 +35,20 @@ void Operator::order(protocol::Action action, const std::string& name, const std
   }
 }
 
-void Operator::recover_without(const MasterProcess& master) {
-  const auto is_named = [&](MasterId disk) { return have_same_name(disk, master.id()); };
-  recover_if_asked(is_named);
+std::vector<admin::RollCall> Operator::roll_calls() const {
+  const admin::Survey all = survey();
+  return all.answers.empty() ? std::vector<admin::RollCall>() : admin::roll_calls(all);
 }
 
-// Only as a master's log asks, and only if all the disks that it names are gone.
-void Operator::recover_if_asked(const std::function<bool(MasterId)>& is_gone) {
-  for (const MasterProcess* master : cluster_.masters) {
-    const std::vector<MasterId> disks =
-        answers_the_tool(master) ? master->node_status().to_give_up : std::vector<MasterId>();
-    if (disks.empty() || !std::ranges::all_of(disks, is_gone)) {
-      continue;
-    }
-    std::vector<std::string> names;
-    std::ranges::transform(disks, std::back_inserter(names),
-                           [this](MasterId disk) { return name_of(disk); });
-    admin::Survey all = survey();
-    // The tool asks after a predecessor that still runs, and is given its address.
-    MasterProcess* twin = cluster_.twin;
-    const bool hears_twin =
-        twin != nullptr && answers_the_tool(twin) &&
-        std::ranges::count(all.answers, twin->id(), &protocol::MasterStatus::id) == 0;
-    if (hears_twin) {
-      all.answers.push_back(twin->status());
-    }
-    add_whom_the_tool_asks_after(all, names);
-    if (const auto order = admin::plan_recovery(all, names)) {
-      world_.log("recover without " + names.front());
-      tell_every_master(*order);
-      if (hears_twin) {
-        twin->give(*order);
-      }
-      return;
+void Operator::recover_without(const protocol::Awaited& gone) {
+  for (const admin::RollCall& call : roll_calls()) {
+    const auto& [masters, owners, objectors] = call.awaited;
+    if (call.can_be_excused && std::ranges::includes(gone.masters, masters) &&
+        std::ranges::includes(gone.owners, owners)) {
+      master_named(call.master)
+          .recover({{masters.begin(), masters.end()}, {owners.begin(), owners.end()}});
     }
   }
-}
-
-// It knows of a disk that does not answer. That is gone if its master answers on another.
-void Operator::add_whom_the_tool_asks_after(const admin::Survey& all,
-                                            std::vector<std::string>& names) const {
-  admin::Diagnosis diagnosis = admin::diagnose(all);
-  diagnosis.unheard.merge(diagnosis.displaced);
-  for (const std::string& name : diagnosis.unheard) {
-    if (answers_the_tool(&master_named(name_of(id_called(name))))) {
-      names.push_back(name);
-    }
-  }
-}
-
-// The order gives up every silent disk of the name, so the host that is in service has to answer.
-bool Operator::is_gone_for_good(MasterId disk) const {
-  const auto runs_it = [&](const MasterProcess* host) {
-    return host->is_running() && host->id() == disk;
-  };
-  return std::ranges::none_of(cluster_.master_hosts(), runs_it) &&
-         answers_the_tool(&master_named(name_of(disk)));
 }
 
 bool Operator::sees_lost_groups() const {
@@ -104,7 +61,7 @@ void Operator::format() {
   for (MasterProcess* host : cluster_.master_hosts()) {
     host->kill();
     host->disk() = {};
-    host->set_astray_until({});
+    host->set_astray(false);
   }
   cluster_.oracle.on_founding();
   std::vector<MasterInfo> founders;
@@ -127,13 +84,7 @@ void Operator::format() {
   }
 }
 
-void Operator::follow_advice() {
-  wipe_retired_disk();
-  recover_if_asked([this](MasterId disk) { return is_gone_for_good(disk); });
-  world_.after(world_.between(500ms, 2s), [this] { follow_advice(); });
-}
-
-void Operator::wipe_retired_disk() {
+void Operator::keep_wiping_retired_disks() {
   const auto is_in_place = [&](const MasterProcess* master) {
     if (is_spare(*master) || master->is_caught_up() || master->is_retired()) {
       return true;
@@ -151,6 +102,7 @@ void Operator::wipe_retired_disk() {
     (*retired)->disk() = {};
     (*retired)->start();
   }
+  world_.after(world_.between(500ms, 2s), [this] { keep_wiping_retired_disks(); });
 }
 
 admin::Survey Operator::survey() const {
@@ -158,8 +110,15 @@ admin::Survey Operator::survey() const {
   for (const MasterProcess* master : cluster_.masters) {
     if (answers_the_tool(master)) {
       all.answers.push_back(master->status());
-    } else if (!is_spare(*master)) {
-      all.strangers.insert(master->name());  // Whether or not the others know of it.
+    }
+  }
+  for (const MasterProcess* master : cluster_.masters) {
+    const auto knows_it = [&](const protocol::MasterStatus& answer) {
+      return std::ranges::count(answer.masters, master->name(), &MasterInfo::name) > 0;
+    };
+    if (!answers_the_tool(master) && !is_spare(*master) &&
+        std::ranges::none_of(all.answers, knows_it)) {
+      all.strangers.insert(master->name());
     }
   }
   return all;
@@ -170,14 +129,6 @@ std::string Operator::name_of(MasterId disk) const {
     return have_same_name(vacant_id(master->name()), disk);
   };
   return (*std::ranges::find_if(cluster_.masters, has_name))->name();
-}
-
-void Operator::tell_every_master(const protocol::ToMaster& order) {
-  for (MasterProcess* master : cluster_.masters) {
-    if (answers_the_tool(master)) {
-      master->give(order);
-    }
-  }
 }
 
 MasterProcess& Operator::master_named(const std::string& name) const {

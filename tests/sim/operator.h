@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/status.h"
+#include "admin/recovery.h"
 #include "sim/master_process.h"
 
 namespace poolkv::sim {
@@ -20,24 +20,20 @@ class Operator {
   void replace(const MasterProcess& master);
   // Once, to whichever master leads the root now, if one does.
   void order(protocol::Action action, const std::string& name, const std::string& address = "");
-  // Only if that is what the status asks for.
-  void recover_without(const MasterProcess& master);
+  // Whom the status says that each master waits for.
+  std::vector<admin::RollCall> roll_calls() const;
+  // On the host of each master for which the status asks that, if all whom it names are gone.
+  void recover_without(const protocol::Awaited& gone);
 
   // Whether the status says that some group has lost most of its disks.
   bool sees_lost_groups() const;
   // Stops every master, empties its disk, formats all but the spare, and starts them.
   void format();
 
-  // Does what the status and the logs ask for, from now on.
-  void follow_advice();
+  // From now on, as the logs ask. The fleet must get over everything else by itself.
+  void keep_wiping_retired_disks();
 
  private:
-  void tell_every_master(const protocol::ToMaster& order);
-  void wipe_retired_disk();
-  void recover_if_asked(const std::function<bool(MasterId)>& is_gone);
-  void add_whom_the_tool_asks_after(const admin::Survey& all,
-                                    std::vector<std::string>& names) const;
-  bool is_gone_for_good(MasterId disk) const;
   admin::Survey survey() const;
   std::string name_of(MasterId disk) const;
   MasterProcess& master_named(const std::string& name) const;

@@ -34,6 +34,7 @@ void Oracle::on_applied(GroupId id, LogIndex index, ByteSpan entry) {
     return;
   }
   group.checksums[index] = checksum;
+  group.last_proposal = entry.empty() ? group.last_proposal : index;
   world_.note(checksum);
   if (id != kRootGroup) {
     const auto take = [&](const master::ShardCommand& command) { apply(group, index, command); };
@@ -66,6 +67,9 @@ void Oracle::apply_to_root(LogIndex index, ByteSpan entry) {
     for (const protocol::MasterInfo& master : facts.masters) {
       world_.require(std::ranges::count(facts.retired, master.id) == 0,
                      "a retired disk has the name " + master.name + " again");
+    }
+    for (const protocol::Member& member : facts.members) {
+      identities_[member.incarnation] = member.identity;
     }
     if (effect.fenced) {
       fences_[effect.fenced->incarnation] = index;
@@ -150,7 +154,7 @@ void Oracle::on_ended(const master::Effect& effect, Incarnation disowner) {
                    "a pinned value was evicted");
   } else if (effect.event == EventKind::kLoss) {
     const auto has_none = [&](Incarnation holder) {
-      return holder == disowner || facts_.is_gone(holder) || was_removed({fleet(), holder});
+      return holder == disowner || is_gone_(holder) || was_removed({fleet(), holder});
     };
     world_.require(std::ranges::all_of(named(effect.ended->holders), has_none),
                    "a value was given up while one of its holders ran");
@@ -194,7 +198,7 @@ void Oracle::check_holders(const protocol::Holders& holders, const master::Roste
   world_.require(named(holders).size() == replicas_, "a record does not name R holders");
   std::set<std::string> machines;
   for (const Incarnation holder : named(holders)) {
-    world_.require(roster.is_fenced(holder) || machines.insert(facts_.machine_of(holder)).second,
+    world_.require(roster.is_fenced(holder) || machines.insert(identity_of(holder).machine).second,
                    "two copies are on one machine");
   }
 }

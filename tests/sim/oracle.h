@@ -26,13 +26,10 @@ class Oracle {
     friend auto operator<=>(const Member&, const Member&) = default;
   };
 
-  struct Facts {
-    std::function<bool(Incarnation)> is_gone;  // Its process has ended.
-    std::function<std::string(Incarnation)> machine_of;
-  };
+  using IsGone = std::function<bool(Incarnation)>;  // Whether its process has ended.
 
-  Oracle(World& world, size_t replicas, Facts facts)
-      : world_(world), replicas_(replicas), facts_(std::move(facts)) {}
+  Oracle(World& world, size_t replicas, IsGone is_gone)
+      : world_(world), replicas_(replicas), is_gone_(std::move(is_gone)) {}
 
   static void fill(Tag tag, MutableByteSpan bytes);
   // What rot does to a value's bytes. Done twice, it is undone.
@@ -44,6 +41,7 @@ class Oracle {
   bool was_applied(GroupId group, LogIndex index) {
     return groups_[group].checksums.contains(index);
   }
+  LogIndex last_proposal(GroupId group) { return groups_[group].last_proposal; }
   void for_each_record(const std::function<void(const protocol::Record&)>& visit) const;
 
   // The nemesis has rotted the owner's copy, or taken it away. That excuses one Disown.
@@ -65,6 +63,9 @@ class Oracle {
   bool was_removed(Member owner) const { return removed_.contains(owner); }
   bool was_replaced(protocol::FleetId fleet) const { return former_fleets_.contains(fleet); }
 
+  const protocol::OwnerIdentity& identity_of(Incarnation owner) const {
+    return identities_.at(owner);
+  }
   // The version of the root that fenced it, if any has.
   std::optional<LogIndex> fence_of(Incarnation owner) const {
     return fences_.contains(owner) ? std::optional(fences_.at(owner)) : std::nullopt;
@@ -107,6 +108,7 @@ class Oracle {
 
   struct Group {
     std::map<LogIndex, uint32_t> checksums;
+    LogIndex last_proposal{};
     master::ShardState state;
   };
 
@@ -123,7 +125,7 @@ class Oracle {
 
   World& world_;
   size_t replicas_;
-  Facts facts_;
+  IsGone is_gone_;
   std::map<GroupId, Group> groups_;
   std::map<Digest, Key> keys_;
   std::vector<Put> puts_{Put{}};  // By tag.
@@ -132,6 +134,7 @@ class Oracle {
   std::multiset<std::pair<Member, uint32_t>> damages_;
   std::set<uint32_t> damaged_checksums_;
   master::FleetState fleet_;
+  std::map<Incarnation, protocol::OwnerIdentity> identities_;
   std::set<Member> removed_;
   std::map<Incarnation, LogIndex> fences_;
   std::set<MasterId> retired_;

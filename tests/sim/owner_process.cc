@@ -207,12 +207,11 @@ void OwnerProcess::on_bad_copy(const protocol::Value& value, owner::BadCopy what
 
 void OwnerProcess::on_registered(Incarnation incarnation, const protocol::Settings& settings) {
   member_ = {fleet_id(settings), incarnation};
-  memberships_.insert(member_);
   world_.log(name() + " is incarnation " + std::to_string(raw(incarnation)));
 }
 
 void OwnerProcess::on_fenced() {
-  world_.require(cluster_.oracle.was_removed(member_),
+  world_.require(is_astray() || cluster_.oracle.was_removed(member_),
                  name() + " was fenced, with no successor and no operator");
   restart_soon();
 }

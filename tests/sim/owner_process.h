@@ -14,12 +14,11 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   OwnerProcess(Cluster& cluster, const std::string& name, std::string machine, uint64_t pool_bytes);
 
   const std::string& machine() const { return identity_.machine; }
-  // Zero unless it runs, registered with the present fleet.
+  bool has_registered() const { return member_.incarnation != Incarnation{}; }
+  // Zero unless it runs, registered in the history that the oracle knows.
   Incarnation incarnation() const {
-    return member_.fleet == cluster_.oracle.fleet() ? member_.incarnation : Incarnation{};
-  }
-  bool was(Incarnation incarnation) const {
-    return memberships_.contains({cluster_.oracle.fleet(), incarnation});
+    return member_.fleet == cluster_.oracle.fleet() && !is_astray() ? member_.incarnation
+                                                                    : Incarnation{};
   }
   owner::Owner& core() { return *core_; }
   const std::shared_ptr<MemoryPool>& pool() const { return pool_; }
@@ -83,7 +82,6 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   Cluster& cluster_;
   protocol::OwnerIdentity identity_;
   Oracle::Member member_;
-  std::set<Oracle::Member> memberships_;  // Of all its runs.
   std::shared_ptr<MemoryPool> pool_;
   std::optional<owner::Owner> core_;
   protocol::Affiliation successor_;  // For the next run.

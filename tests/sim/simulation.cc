@@ -51,14 +51,7 @@ Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups)
     : world_(seed),
       settings_(draw_settings(world_, is_for_backups)),
       oracle_(world_, settings_.replicas,
-              {.is_gone = [this](Incarnation owner) { return running_as(owner) == nullptr; },
-               .machine_of =
-                   [this](Incarnation owner) {
-                     const auto was = [&](const OwnerProcess& process) {
-                       return process.was(owner);
-                     };
-                     return std::ranges::find_if(owners_, was)->machine();
-                   }}) {
+              [this](Incarnation owner) { return running_as(owner) == nullptr; }) {
   world_.verbose = verbose;
   if (is_for_backups) {
     found_masters(world_.chance(0.7) ? 1 : 3);
@@ -75,10 +68,8 @@ const World& Simulation::run() {
   watch_readiness();
   watch_fences();
   count_quorum_reads();
-  operator_.follow_advice();
-  for (Worker& worker : workers_) {
-    worker.start_traffic(world_.between(5ms, 60ms));
-  }
+  operator_.keep_wiping_retired_disks();
+  set_traffic(true);
   world_.run_for(world_.between(0s, 2s));
   nemesis_.start(world_.between(200ms, 1500ms));
   world_.run_for(world_.between(3s, 10s));
@@ -86,9 +77,7 @@ const World& Simulation::run() {
   network_.set_roughness(0, 0);
   world_.log("healing");
   world_.run_for(1s);
-  for (Worker& worker : workers_) {
-    worker.stop_traffic();
-  }
+  set_traffic(false);
   await([this] { return ask_for_lost_copies(); });
   await([this] {  // A put that is decided only now may name such a copy too.
     const std::string missing = ask_for_lost_copies();
@@ -97,6 +86,12 @@ const World& Simulation::run() {
   end_late_drains();
   if (world_.chance(0.25)) {
     drain_all_but_one();
+  }
+  if (world_.chance(0.2)) {
+    stop_an_owner_among_mishaps();
+  }
+  if (world_.chance(0.2)) {
+    cut_the_power();
   }
   if (world_.chance(0.15)) {
     repair_with_two_masters_apart();
@@ -141,16 +136,27 @@ void Simulation::add_owners(size_t count) {
   // The other workers are soon all waiting for writes when a leader fails.
   const bool has_readers = world_.chance(0.5);
   for (size_t index = 0; index < count; ++index) {
-    OwnerProcess& owner = owners_.emplace_back(cluster_, "o" + std::to_string(index),
-                                               std::to_string(index % machines),
-                                               (192 + 64 * world_.random.below(3)) * kKiB);
-    cluster_.owners.push_back(&owner);
-    owner.start();
-    workers_.emplace_back(cluster_, owner, keys_);
-    workers_.emplace_back(cluster_, owner, keys_);
+    OwnerProcess& owner = add_owner(index % machines);
     if (has_readers) {
       workers_.emplace_back(cluster_, owner, keys_).only_read();
     }
+  }
+}
+
+OwnerProcess& Simulation::add_owner(size_t machine) {
+  OwnerProcess& owner =
+      owners_.emplace_back(cluster_, "o" + std::to_string(owners_.size()), std::to_string(machine),
+                           (192 + 64 * world_.random.below(3)) * kKiB);
+  cluster_.owners.push_back(&owner);
+  owner.start();
+  workers_.emplace_back(cluster_, owner, keys_);
+  workers_.emplace_back(cluster_, owner, keys_);
+  return owner;
+}
+
+void Simulation::set_traffic(bool is_on) {
+  for (Worker& worker : workers_) {
+    is_on ? worker.start_traffic(world_.between(5ms, 60ms)) : worker.stop_traffic();
   }
 }
 
@@ -183,7 +189,7 @@ void Simulation::watch_readiness() {
     }
     oracle_.for_each_record([&](const protocol::Record& record) {
       for (const Incarnation holder : protocol::named(record.holders)) {
-        if (holder < owner.incarnation() && owner.was(holder)) {
+        if (holder < owner.incarnation() && oracle_.identity_of(holder).name == owner.name()) {
           world_.require(false, owner.name() + " is ready, and its predecessor is still a holder");
         }
       }
@@ -407,6 +413,12 @@ std::vector<MasterProcess*> Simulation::members() const {
   return members;
 }
 
+void Simulation::await_the_end_of_moves() {
+  await(
+      [&] { return std::ranges::all_of(members(), is_in_place) ? "" : "a group is still moving"; });
+  world_.run_for(1s);  // For former voters to go as learners too.
+}
+
 // Every group keeps its majority, so an owner must be able to join, and its values be repaired.
 void Simulation::repair_with_two_masters_apart() {
   const std::vector<MasterProcess*> members = this->members();
@@ -427,8 +439,7 @@ void Simulation::repair_with_two_masters_apart() {
 // Two masters may be most of a shard's voters, and can then hear of the root only through owners.
 void Simulation::repair_with_a_minority_apart() {
   std::vector<MasterProcess*> rest = members();
-  await([&] { return std::ranges::all_of(rest, is_in_place) ? "" : "a group is still moving"; });
-  world_.run_for(1s);  // For former voters to go as learners too.
+  await_the_end_of_moves();
   std::vector<const MasterProcess*> minority;
   for (int drawn = 0; drawn < 2; ++drawn) {
     std::swap(rest[world_.random.below(rest.size())], rest.back());
@@ -438,8 +449,7 @@ void Simulation::repair_with_a_minority_apart() {
   for (const MasterProcess* one : minority) {
     for (const MasterProcess* other : rest) {
       world_.log("cutting " + one->name() + " from " + other->name() + ", both ways");
-      network_.cut(*one, *other);
-      network_.cut(*other, *one);
+      network_.cut_both_ways(*one, *other);
     }
   }
   restart(owners_[world_.random.below(owners_.size())]);
@@ -469,36 +479,6 @@ void Simulation::overwrite_with_an_owner_apart() {
   await([this] { return what_is_unhealed(); });
 }
 
-// The last owner may evict what it has no room for, but no value may leave with the others.
-void Simulation::drain_all_but_one() {
-  world_.log("draining all owners but one");
-  const auto leaving = std::span(cluster_.owners).first(owners_.size() - 1);
-  for (OwnerProcess* owner : leaving) {
-    owner->after(0ms, [owner] { owner->core().leave(); });
-  }
-  world_.run_for(1ms);
-  const bool is_overdue = world_.chance(0.5);  // As with a --drain-timeout of zero.
-  await([&]() -> std::string {
-    for (OwnerProcess* owner : leaving) {
-      if (owner->is_running() && owner->core().try_to_go(is_overdue, owner->clock())) {
-        owner->kill();
-      }
-    }
-    return std::ranges::any_of(leaving, &OwnerProcess::is_running) ? "a drain has not ended" : "";
-  });
-  world_.run_for(100ms);  // For the evictions that they had asked for.
-  oracle_.for_each_record([&](const protocol::Record& record) {
-    world_.require(protocol::names(record.holders, owners_.back().incarnation()),
-                   "a drain took the last copy of " + to_hex(record.value.key));
-  });
-  for (OwnerProcess* owner : leaving) {
-    if (!owner->is_running()) {
-      owner->start();
-    }
-  }
-  await([this] { return what_is_unhealed(); });
-}
-
 // They are more than the reader's pool holds. The second time, it is full of the chain's far end.
 void Simulation::stream_every_value() {
   Worker& worker = workers_[world_.random.below(workers_.size())];
@@ -512,6 +492,9 @@ void Simulation::stream_every_value() {
 }
 
 void Simulation::use_and_empty_the_store() {
+  if (!world_.failure().empty()) {
+    return;  // Some worker may have no owner.
+  }
   world_.log("healed");
   // Long enough for every owner to hear of every other.
   world_.run_for(3 * protocol::kRenewalInterval);

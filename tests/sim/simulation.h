@@ -19,10 +19,13 @@ class Simulation {
 
  private:
   using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
+  using Reigns = std::map<std::pair<size_t, GroupId>, Reign>;  // The newest, by master and group.
 
   void found_masters(size_t count);
   void add_standbys();
   void add_owners(size_t count);
+  OwnerProcess& add_owner(size_t machine);
+  void set_traffic(bool is_on);
   OwnerProcess* running_as(Incarnation incarnation);
 
   void watch_saved_copies();
@@ -40,26 +43,41 @@ class Simulation {
   void end_late_drains();
   void restart(OwnerProcess& owner);
   std::vector<MasterProcess*> members() const;
+  void await_the_end_of_moves();
   void repair_with_two_masters_apart();
   void repair_with_a_minority_apart();
   void overwrite_with_an_owner_apart();
   void cut_link(const Process& one, const Process& other);
-  void drain_all_but_one();
   void stream_every_value();
   void use_and_empty_the_store();
 
+  // departures.cc
+  void drain_all_but_one();
+  void stop_an_owner_among_mishaps();
+  bool lets_go(OwnerProcess& leaver);
+
+  // power_cuts.cc
+  void cut_the_power();
+  protocol::Awaited restart_with_losses();
+  void require_no_leader_for(Duration span, const std::string& though);
+  std::string what_has_no_leader() const;
+
+  // overload.cc
   void add_readers(double overload);
   void keep_reading(Worker& reader, Duration until);
   std::map<GroupId, Term> terms_now() const;
   void watch_leases_and_leaders(const std::map<GroupId, Term>& terms);
 
+  // backups.cc
   void take_back_elections();
-  void set_traffic(bool is_on);
+  Reigns reigns() const;
   void work_for(Duration span);
   Disks copy_disks(bool stops_them);
-  void put_in(const Disks& disks, const std::map<GroupId, Stamp>& true_stamps);
+  void put_in(std::span<const Disks::value_type> disks, bool are_astray = false);
   void grow_to(size_t count);
-  void run_apart(const Disks& backups, const std::map<GroupId, Stamp>& true_stamps);
+  void restore_under_witnesses(const Disks& backups, Disks good);
+  void run_apart(const Disks& backups, const std::vector<OwnerProcess*>& owners);
+  void fork(const Disks& backups, Disks good, size_t listed_owners);
 
   World world_;
   Network network_{world_};

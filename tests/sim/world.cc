@@ -57,7 +57,7 @@ void World::require(bool promise, const std::string& otherwise) {
 }
 
 void World::log(const std::string& line) const {
-  if (verbose) {
+  if (verbose && failure_.empty()) {
     std::printf("%10.6f %s\n", in_seconds(now_), line.c_str());
   }
 }
@@ -77,6 +77,12 @@ void Process::start() {
   running_ = true;
   on_start();
   deliver(run_, [] {});
+}
+
+void Process::start_if_dead() {
+  if (!running_) {
+    start();
+  }
 }
 
 void Process::kill() {

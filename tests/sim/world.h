@@ -96,7 +96,12 @@ class Process {
   bool is_paused() const { return paused_; }
   uint64_t run() const { return run_; }
 
+  // It is to be of a false history, which is kept from the oracle and from workers.
+  void set_astray(bool is_astray) { is_astray_ = is_astray; }
+  bool is_astray() const { return is_astray_; }
+
   void start();
+  void start_if_dead();
   void kill();
   void pause() { paused_ = running_; }
   void resume();
@@ -122,6 +127,7 @@ class Process {
   uint64_t run_ = 0;
   bool running_ = false;
   bool paused_ = false;
+  bool is_astray_ = false;
   std::vector<Action> backlog_;
   bool is_poll_due_ = false;
   Time armed_for_ = Time::max();

@@ -1,4 +1,5 @@
-// Backups from before a change of members, which can elect the former members.
+// Backups that could elect each other. The roll call keeps them waiting, unless their root lists no
+// owner that remembers. Then they fork, and the two histories never merge.
 #include <gtest/gtest.h>
 
 #include "consensus/recovery/rejoin.h"
@@ -39,13 +40,14 @@ class BackupsTest : public testing::Test {
   }
 
   // The group then falls idle. Returns what an owner has seen.
-  Sighting commit_one_entry() {
-    const size_t before = fleet_->committed(kShard);
-    Node& leader = *machine(fleet_->sure_leader(kShard).value()).node;
-    EXPECT_TRUE(leader.propose(kShard, encode(uint64_t{1} << 60)));
+  Sighting commit_one_entry(GroupId group = kShard) {
+    const size_t before = fleet_->committed(group);
+    Node& leader = *machine(fleet_->sure_leader(group).value()).node;
+    EXPECT_TRUE(leader.propose(group, encode(uint64_t{1} << 60)));
     fleet_->run(500ms);
-    EXPECT_EQ(fleet_->committed(kShard), before + 1);
-    return {newest_stamp(), leader.chronicle(kShard).newest(), newest_stamp()};
+    EXPECT_EQ(fleet_->committed(group), before + 1);
+    const Stamp stamp = leader.lineage(group).newest();
+    return {stamp, leader.chronicle(group).newest(), stamp};
   }
 
   // They hear only each other.
@@ -78,6 +80,30 @@ class BackupsTest : public testing::Test {
       }
       ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
       fleet_->run(100ms);
+    }
+  }
+
+  // Just after they have started. Half of their owners have restarted, and the rest are unheard.
+  void expect_the_backups_to_wait() {
+    for (const auto& [master, backup] : backups_) {
+      machine(master).is_astray = false;
+      machine(master).node->take_attendance({.present = 1, .missing = {"o1"}});
+    }
+    EXPECT_FALSE(fleet_->run_until([&] { return a_backup_leads(); }, 3s));
+  }
+
+  void let_the_owners_return(const std::vector<Sighting>& seen = {}) {
+    for (const auto& [master, backup] : backups_) {
+      machine(master).node->witness(kShard, seen);
+      machine(master).node->take_attendance({.present = 2});
+    }
+  }
+
+  void put_in(const std::map<int, MemoryDisk>& disks) {
+    for (const auto& [master, disk] : disks) {
+      fleet_->crash(master);
+      machine(master).disk = disk;
+      fleet_->start(master);
     }
   }
 
@@ -189,19 +215,20 @@ TEST_F(BackupsTest, WhatItHasCommittedByItselfNeverPassesForTheLeadersEntries) {
   restore();
   let_the_backups_elect(40);  // So its log is the longer.
   fleet_->heal();
-  ASSERT_TRUE(fleet_->run_until([&] { return machine(1).node->lineage(kShard).has(stamp); }));
+  ASSERT_FALSE(fleet_->run_until([&] { return machine(1).node->lineage(kShard).has(stamp); }, 5s));
 
   const size_t committed = fleet_->committed(kShard);
   fleet_->isolate(fleet_->sure_leader(kShard).value());
   fleet_->set_writing(true);
-  fleet_->run(200ms);
+  fleet_->run(3s);
   fleet_->set_writing(false);
 
   ASSERT_EQ(fleet_->committed(kShard), committed);
+  put_in({{1, {}}});
   expect_the_good_disks_to_win();
 }
 
-TEST_F(BackupsTest, AFloorFromTheFormerMembersHelpsElectNobody) {
+TEST_F(BackupsTest, ABackupTakesNoFloorFromTheFormerMembersAndSoHelpsElectNobody) {
   back_up({1, 2, 3});
   for (const std::vector<int>& voters : {std::vector{4, 5, 3}, {5, 4, 3}, {4, 5, 3}}) {
     move_to(voters);
@@ -210,8 +237,7 @@ TEST_F(BackupsTest, AFloorFromTheFormerMembersHelpsElectNobody) {
   ASSERT_TRUE(commits());
   fleet_->crash(4);
   restore();
-  ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
-  fleet_->run(200ms);
+  expect_the_backups_to_wait();
 
   fleet_->heal();
   for (const int master : {1, 2, 4}) {
@@ -251,7 +277,7 @@ TEST_F(BackupsTest, AGroupIsLostIfOnlyAFormerMemberKnowsOfTheChange) {
   EXPECT_FALSE(a_backup_leads());
 }
 
-TEST_F(BackupsTest, AFalseRootRetiresNoGoodDiskEvenAfterItHasBeenReplaced) {
+TEST_F(BackupsTest, AFalseRootRetiresNoGoodDisk) {
   fleet_.emplace(1, 3, 1, 1);
   fleet_->set_writing(false);
   ASSERT_TRUE(settles());
@@ -259,16 +285,22 @@ TEST_F(BackupsTest, AFalseRootRetiresNoGoodDiskEvenAfterItHasBeenReplaced) {
   backups_.emplace(0, machine(0).disk);
   fleet_->place(kRootGroup, {1, 2, 0});
   ASSERT_TRUE(settles());
+  cut_power();
   restore();
   ASSERT_TRUE(fleet_->run_until([&] { return a_backup_leads(); }));
 
-  machine(0).node->retire({machine(1).id});
+  ASSERT_TRUE(
+      fleet_->run_until([&] { return machine(0).node->propose(kRootGroup, encode(uint64_t{1})); }));
+  ASSERT_TRUE(fleet_->run_until([&] { return fleet_->committed(kRootGroup) > 0; }));
+  fleet_->entries(kRootGroup).clear();
+  machine(0).node->retire({machine(1).id});  // As that entry says.
+  fleet_->heal();
+  fleet_->run(5s);
+  put_in({{0, {}}});
   ASSERT_TRUE(settles()) << fleet_->describe();
-  machine(0).node->retire({});  // What the true root's state says.
-  fleet_->run(1s);
 
-  EXPECT_TRUE(machine(0).node->retired().empty());
-  EXPECT_TRUE(machine(1).node->retired().empty());
+  EXPECT_FALSE(contains(machine(0).node->retired(), machine(1).id));
+  EXPECT_FALSE(fleet_->status(1).is_retired);
 }
 
 // POOLKV_SEEDS=FIRST:COUNT runs other seeds than the usual ones.
@@ -291,12 +323,23 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
       cut_power();
     }
     restore();
-    let_the_backups_elect(random.below(4) * random.below(10));
+    const bool forks = random.below(2) == 0;
+    forks ? let_the_backups_elect(random.below(4) * random.below(10))
+          : expect_the_backups_to_wait();
     fleet_->run(Duration(random.below(3'000'000'000)));
     for (const auto& [master, backup] : backups_) {
       if (random.below(2) == 0) {
         machine(master).node->witness(kShard, {{stamp}});
       }
+    }
+    if (forks) {
+      fleet_->heal();
+      fleet_->run(3s);
+      for (const auto& [master, backup] : backups_) {
+        put_in({{master, {}}});
+      }
+    } else {
+      let_the_owners_return({{stamp}});
     }
     expect_the_good_disks_to_win();
   }
@@ -304,7 +347,7 @@ TEST_F(BackupsTest, TheGoodDisksWinWheneverTheyReturn) {
 
 // The true history has the later terms, and the false one the longer log. No stamp tells them
 // apart.
-TEST_F(BackupsTest, OneGoodDiskThatIsPutBackReplacesWhatTheOtherBackupsHaveCommitted) {
+TEST_F(BackupsTest, NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay) {
   back_up({1, 2, 3});
   for (int elections = 0; elections < 5; ++elections) {
     cut_power();
@@ -314,25 +357,45 @@ TEST_F(BackupsTest, OneGoodDiskThatIsPutBackReplacesWhatTheOtherBackupsHaveCommi
   const Sighting seen{newest_stamp(), machine(1).node->chronicle(kShard).newest(), newest_stamp()};
   cut_power();
   const MemoryDisk good = machine(1).disk;
+  const std::map<int, MemoryDisk> others{{2, machine(2).disk}, {3, machine(3).disk}};
   const std::vector<Applied> rightful = std::exchange(fleet_->entries(kShard), {});
   restore();
   ASSERT_TRUE(commits(raw(seen.reign.last)));
   fleet_->run(200ms);
 
-  fleet_->crash(1);
-  machine(1).disk = good;
+  const Sighting forked{newest_stamp(), machine(2).node->chronicle(kShard).newest(),
+                        newest_stamp()};
   fleet_->entries(kShard) = rightful;
-  fleet_->start(1);
-  for (const int master : {1, 2, 3}) {
-    machine(master).node->witness(kShard, {seen});
-  }
+  put_in({{1, good}});
+  let_the_owners_return({seen});
   fleet_->heal();
   fleet_->run(10s);
 
   for (const int master : {1, 2, 3}) {
-    ASSERT_TRUE(machine(master).node->bears_out(kShard, seen)) << fleet_->describe();
+    ASSERT_EQ(machine(master).node->bears_out(kShard, seen), master == 1);
+    ASSERT_EQ(machine(master).node->bears_out(kShard, forked), master != 1);
   }
+  ASSERT_EQ(fleet_->sure_leader(kShard), std::nullopt);
+  put_in(others);
   expect_the_good_disks_to_win();
+}
+
+TEST_F(BackupsTest, OneGoodDiskThatIsPutBackBringsTheBackupsUpToDate) {
+  back_up({1, 2, 3});
+  const Sighting seen = commit_one_entry();
+  cut_power();
+  const MemoryDisk good = machine(1).disk;
+  restore();
+  expect_the_backups_to_wait();
+  let_the_owners_return({seen});
+  ASSERT_FALSE(fleet_->run_until([&] { return a_backup_leads(); }, 3s));
+
+  put_in({{1, good}});
+
+  expect_the_good_disks_to_win();
+  for (const int master : {1, 2, 3}) {
+    EXPECT_TRUE(machine(master).node->bears_out(kShard, seen));
+  }
 }
 
 TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
@@ -346,9 +409,7 @@ TEST_F(BackupsTest, AGoodDiskIsNotOverwrittenByBackupsThatNoOwnerHasStopped) {
   restore();
   let_the_backups_elect(10);
 
-  fleet_->crash(3);
-  machine(3).disk = good;
-  fleet_->start(3);
+  put_in({{3, good}});
   fleet_->run(5s);
 
   EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
@@ -363,31 +424,23 @@ TEST_F(BackupsTest, NorIsItIfItsLastEntryIsAllThatTheBackupsLack) {
   restore();
   let_the_backups_elect(10);
 
-  fleet_->crash(3);
-  machine(3).disk = good;
-  fleet_->start(3);
+  put_in({{3, good}});
   fleet_->run(5s);
 
   EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
 }
 
-TEST_F(BackupsTest, MostGoodDisksGoOnThoughTheLastBackupHasALaterTerm) {
+TEST_F(BackupsTest, MostGoodDisksGoOnBesideABackup) {
   back_up({1, 2, 3});
   const Sighting seen = commit_one_entry();
   cut_power();
   const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
   restore();
-  let_the_backups_elect(10);
+  expect_the_backups_to_wait();
 
-  for (const auto& [master, disk] : good) {
-    fleet_->crash(master);
-    machine(master).disk = disk;
-    fleet_->start(master);
-  }
-  fleet_->run(5s);  // The backup has the best log, until an owner is heard.
-  for (const int master : {1, 2, 3}) {
-    machine(master).node->witness(kShard, {seen});
-  }
+  put_in(good);
+  fleet_->run(5s);
+  let_the_owners_return({seen});
 
   expect_the_good_disks_to_win();
   for (const int master : {1, 2, 3}) {
@@ -395,26 +448,18 @@ TEST_F(BackupsTest, MostGoodDisksGoOnThoughTheLastBackupHasALaterTerm) {
   }
 }
 
-TEST_F(BackupsTest, MostGoodDisksGoOnThoughOneOfThemLags) {
+TEST_F(BackupsTest, MostGoodDisksGoOnThoughOneHasMissedAllThatTheBackupLacks) {
   back_up({1, 2, 3});
-  commit_one_entry();
-  fleet_->run(1s);
   fleet_->crash(2);
   const Sighting seen = commit_one_entry();
   fleet_->run(1s);
   cut_power();
   const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
   restore();
-  let_the_backups_elect(10);
+  expect_the_backups_to_wait();
 
-  for (const auto& [master, disk] : good) {
-    fleet_->crash(master);
-    machine(master).disk = disk;
-    fleet_->start(master);
-  }
-  for (const int master : {1, 2, 3}) {
-    machine(master).node->witness(kShard, {seen});
-  }
+  put_in(good);
+  let_the_owners_return({seen});
 
   expect_the_good_disks_to_win();
   for (const int master : {1, 2, 3}) {
@@ -422,9 +467,8 @@ TEST_F(BackupsTest, MostGoodDisksGoOnThoughOneOfThemLags) {
   }
 }
 
-// Each return of a follower adds an empty entry to the true log, as each election does to the
-// false.
-TEST_F(BackupsTest, ABackupCatchesUpThoughItDiffersFromTheLeaderOnlyInEmptyEntries) {
+// Each return of a follower adds an empty entry.
+TEST_F(BackupsTest, ABackupCatchesUpPastManyEmptyEntries) {
   back_up({1, 2, 3});
   for (int restarts = 0; restarts < 15; ++restarts) {
     fleet_->crash(3);
@@ -434,23 +478,17 @@ TEST_F(BackupsTest, ABackupCatchesUpThoughItDiffersFromTheLeaderOnlyInEmptyEntri
   cut_power();
   const std::map<int, MemoryDisk> good{{1, machine(1).disk}, {2, machine(2).disk}};
   restore();
-  let_the_backups_elect(5);
+  expect_the_backups_to_wait();
 
-  for (const auto& [master, disk] : good) {
-    fleet_->crash(master);
-    machine(master).disk = disk;
-    fleet_->start(master);
-  }
-  for (const int master : {1, 2, 3}) {
-    machine(master).node->witness(kShard, {seen});
-  }
+  put_in(good);
+  let_the_owners_return({seen});
 
   expect_the_good_disks_to_win();
 }
 
-// Either log may be the longer, and either may have the later term.
+// The owners have seen nothing of it since the backups, but something of another group.
 TEST_F(BackupsTest, AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups) {
-  for (uint64_t seed = 0; seed < 24 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     back_up({1, 2, 3}, seed);
     for (uint64_t restarts = 1 + (seed % 3 * 7); restarts > 0; --restarts) {
@@ -461,26 +499,25 @@ TEST_F(BackupsTest, AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups) {
       cut_power();
       ASSERT_TRUE(settles());
     }
+    const Sighting seen = commit_one_entry(kRootGroup);
     cut_power();
     std::map<int, MemoryDisk> good{{1, machine(1).disk}};
     if (seed / 6 % 2 == 0) {
       good.emplace(2, machine(2).disk);
     }
     restore();
-    let_the_backups_elect(seed < 12 ? 2 : 8);
-
-    for (const auto& [master, disk] : good) {
-      fleet_->crash(master);
-      machine(master).disk = disk;
-      fleet_->start(master);
+    for (const int master : {1, 2, 3}) {
+      machine(master).node->witness(kRootGroup, {seen});
     }
+    EXPECT_FALSE(fleet_->run_until([&] { return a_backup_leads(); }, 3s));
+
+    put_in(good);
 
     expect_the_good_disks_to_win();
   }
 }
 
-// In some of these the two logs are of one length, so that no entry would ever show the conflict.
-TEST_F(BackupsTest, AnIdleRightDiskCatchesUpWithBackupsOfAnyLength) {
+TEST_F(BackupsTest, BackupsCatchUpWithAnIdleRightDiskOfAnyLength) {
   for (int restarts = 1; restarts <= 12 && !HasFailure(); ++restarts) {
     SCOPED_TRACE(std::to_string(restarts) + " restarts");
     back_up({1, 2, 3});
@@ -492,11 +529,11 @@ TEST_F(BackupsTest, AnIdleRightDiskCatchesUpWithBackupsOfAnyLength) {
     cut_power();
     const MemoryDisk good = machine(3).disk;
     restore();
-    let_the_backups_elect(2);
+    expect_the_backups_to_wait();
 
-    fleet_->crash(3);
-    machine(3).disk = good;
-    fleet_->start(3);
+    put_in({{3, good}});
+    fleet_->run(1s);
+    let_the_owners_return();
 
     expect_the_good_disks_to_win();
   }
@@ -520,9 +557,7 @@ TEST_F(BackupsTest, AProposalThatIsYetToBeAppliedIsNotGivenUpWithTheEmptyEntries
   restore();
   let_the_backups_elect(3);
 
-  fleet_->crash(3);
-  machine(3).disk = good;
-  fleet_->start(3);
+  put_in({{3, good}});
   fleet_->run(5s);
 
   EXPECT_NE(machine(3).node->chronicle(kShard).newest(), seen.reign);
@@ -567,24 +602,16 @@ TEST_F(BackupsTest, AnOwnerTellsBackupsFromGoodDisksThoughEitherHasHadHundredsOf
   EXPECT_FALSE(bears_it_out_after_many_reigns());
 }
 
-TEST(CensusTest, OnlyAMajorityWithOneLogThatNoOwnerDoubtsOverrulesAnother) {
+TEST(CensusTest, NoOwnersWordLowersTheFloor) {
   const std::vector<MasterId> voters{founder_id("a"), founder_id("b"), founder_id("c")};
-  const LogSummary good{
+  const LogSummary log{
       .last = {Term{2}, LogIndex{9}}, .voters = voters, .can_campaign = true, .is_intact = true};
-  LogSummary backup = good;
-  backup.last = {Term{3}, LogIndex{5}};
-  backup.is_behind = true;
-  backup.voters_ahead = {voters[0]};
-  Logs logs{{voters[0], good}, {voters[1], good}, {voters[2], backup}};
-  const auto floor = [&] { return take_census(logs, [](MasterId) { return false; }).last; };
+  LogSummary doubted = log;
+  doubted.last = {Term{3}, LogIndex{5}};
+  doubted.is_behind = true;
+  const Logs logs{{voters[0], log}, {voters[1], log}, {voters[2], doubted}};
 
-  EXPECT_EQ(floor(), backup.last);
-  logs[voters[2]].voters_ahead.push_back(voters[1]);
-  EXPECT_EQ(floor(), good.last);
-  logs[voters[1]].is_behind = true;
-  EXPECT_EQ(floor(), good.last);
-  logs[voters[0]].is_behind = true;
-  EXPECT_EQ(floor(), backup.last);
+  EXPECT_EQ(take_census(logs, [](MasterId) { return false; }).last, doubted.last);
 }
 
 TEST(CensusTest, ALearnerSetsNoFloorIfTheBestVoterLacksOnlyItsEmptyEntries) {

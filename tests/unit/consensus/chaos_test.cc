@@ -91,7 +91,6 @@ class Chaos {
   bool settles() {
     const auto is_in_order = [&] {
       wipe_retired_disks();
-      fleet_.recover_if_asked();
       return fleet_.is_in_place();
     };
     return fleet_.run_until(is_in_order) &&
