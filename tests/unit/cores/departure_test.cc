@@ -100,6 +100,13 @@ TEST_F(Departures, AHolderCountsOnlyOnACurrentRecord) {
   EXPECT_TRUE(goes(0));
 }
 
+TEST_F(Departures, ALeaseFromBeforeTheStopMakesNoRecordCurrent) {
+  rig_.set_latency(0, kForEver);
+  stop(0);
+  ASSERT_TRUE(rig_.owner(0).links().unleased_shards(rig_.now()).empty());
+  EXPECT_FALSE(goes(0));
+}
+
 TEST_F(Departures, AHolderWhoseCopyGoesBadAfterItsAnswerCountsNoLonger) {
   rig_.set_full(true);
   stop(0);

@@ -68,6 +68,7 @@ class Departure {
   Copies& copies_;
   Verifier& verifier_;
   Stage stage_ = Stage::kServing;
+  Time began_;
   Time last_answered_;
   std::map<Incarnation, Partner> partners_;
   size_t next_slot_ = 0;

@@ -84,9 +84,9 @@ bool Copies::has_current_grant(const Copy& copy) const {
   return copy.grant != Epoch{} && copy.grant == links_.epoch(context_.shard_of(copy.value.key));
 }
 
-bool Copies::has_current_record(const Copy& copy) const {
-  return has_current_grant(copy) &&
-         links_.has_lease(context_.shard_of(copy.value.key), context_.now);
+bool Copies::has_current_record(const Copy& copy, Time since) const {
+  const Time until = std::max(context_.now, since + protocol::kServingLease);
+  return has_current_grant(copy) && links_.has_lease(context_.shard_of(copy.value.key), until);
 }
 
 bool Copies::allocate(Copy& copy) {

@@ -33,9 +33,9 @@ class Copies : private BlockUsage {
   Hold granted(const Digest& key);
 
   bool has_current_grant(const Copy& copy) const;
-  // Whether the shard's leader tells this owner of changes to its record, and has lately been
-  // heard.
-  bool has_current_record(const Copy& copy) const;
+  // Whether the shard's leader tells this owner of changes to its record, under a lease that was
+  // asked for after `since`.
+  bool has_current_record(const Copy& copy, Time since) const;
   [[nodiscard]] bool allocate(Copy& copy);
   // A filled reservation becomes a value. So does the copy of a put that its shard has turned down.
   void seal(Copy& copy, const protocol::Value& value);
