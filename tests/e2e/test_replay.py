@@ -124,6 +124,24 @@ def test_hits_are_local_on_the_hosts_that_hold_the_copies(tmp_path: Path, store:
     assert 2 / 5 <= report["local_hit_share"] < 1, "a slow put may leave a spare copy"
 
 
+# Not memcached, which notes a use in the background, some time later.
+@pytest.mark.parametrize("store", SHARDED[1:])
+def test_a_full_peer_keeps_what_was_read_a_moment_ago(tmp_path: Path, store: str) -> None:
+    def line(t_us: int, op: str, name: str, blocks: int) -> str:
+        keys = [f"{name}{index}" for index in range(blocks)]
+        return json.dumps({"t_us": t_us, "host": 0, "worker": 0, "op": op, "keys": keys}) + "\n"
+
+    # The server holds 128 blocks, and gets 160. The puts of one block keep the lines in order.
+    lines = [line(0, "put", "kept", 16), line(0, "put", "old", 64)]
+    lines += [line(0, "put", "kept", 1), line(0, "restore", "kept", 16)]
+    lines += [line(0, "put", "kept", 1), line(0, "put", "new", 80), line(0, "put", "kept", 1)]
+    trace = tmp_path / "a trace, of pools that turn over.jsonl"
+    trace.write_text("".join(lines) + line(1000, "get", "kept", 16))
+    flags = ["--owners", 1, "--replicas", 1, "--pool", "128MiB", "--threads", 1]
+    report = replay(tmp_path, "--trace", trace, "--store", store, *flags)
+    assert report["byte_hit_ratio"] == report["ideal_lru_byte_hit_ratio"] == 1
+
+
 def test_a_burst_is_reported_by_period(tmp_path: Path) -> None:
     flags = ["--workload", "burst", "--duration", 3, "--load", 3, "--shrink", 64]
     report = replay(tmp_path, *flags, "--store", "poolkv-copies", "--pool", "64MiB")

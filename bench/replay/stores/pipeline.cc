@@ -113,8 +113,8 @@ bool run_pipelined(Dialect dialect, std::span<const Fd> servers, std::span<Call>
   for (const Fd& server : servers) {
     exchanges.emplace_back(dialect, server.get());
   }
-  for (Call& call : calls) {
-    exchanges[call.server].add(call);
+  for (auto call = calls.rbegin(); call != calls.rend(); ++call) {
+    exchanges[call->server].add(*call);
   }
   std::vector<pollfd> sockets(servers.size(), {.revents = POLLOUT});
   while (true) {

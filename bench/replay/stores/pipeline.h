@@ -43,8 +43,9 @@ struct Call {
   Reply reply;           // Set once all of it has come.
 };
 
-// Sends every call and reads every reply, with all servers in parallel. After false, the sockets
-// are out of step and must be closed.
+// Sends every call and reads every reply, with all servers in parallel. The last goes first, so
+// that an LRU evicts a chain from its end and leaves a prefix. After false, the sockets are out of
+// step and must be closed.
 bool run_pipelined(Dialect dialect, std::span<const Fd> servers, std::span<Call> calls,
                    Time deadline);
 

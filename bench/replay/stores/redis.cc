@@ -8,6 +8,8 @@
 namespace poolkv::bench {
 namespace {
 
+// Its LRU has a clock of whole seconds, in which these pools turn over. Expiries have milliseconds.
+// So each use sets the key's to a day from now, and the server evicts the soonest.
 Envelope resp_request(Verb verb, Key key, size_t value_size) {
   const auto head = [&](int words, std::string_view name) {
     return fmt::format("*{}\r\n${}\r\n{}\r\n${}\r\n{}\r\n", words, name.size(), name, key.size(),
@@ -15,13 +17,15 @@ Envelope resp_request(Verb verb, Key key, size_t value_size) {
   };
   switch (verb) {
     case Verb::kExists:
-      return {head(2, "EXISTS")};
+      return {head(3, "EXPIRE"), "$5\r\n86400\r\n"};
     case Verb::kGet:
-      return {head(2, "GET")};
+      return {head(4, "GETEX"), "$2\r\nEX\r\n$5\r\n86400\r\n"};
     case Verb::kPut:
-      return {fmt::format("{}${}\r\n", head(3, "SET"), value_size), "\r\n"};
+      return {fmt::format("{}${}\r\n", head(5, "SET"), value_size),
+              "\r\n$2\r\nEX\r\n$5\r\n86400\r\n"};
     case Verb::kPutIfAbsent:
-      return {fmt::format("{}${}\r\n", head(4, "SET"), value_size), "\r\n$2\r\nNX\r\n"};
+      return {fmt::format("{}${}\r\n", head(6, "SET"), value_size),
+              "\r\n$2\r\nEX\r\n$5\r\n86400\r\n$2\r\nNX\r\n"};
     case Verb::kDelete:
       break;
   }
@@ -75,8 +79,8 @@ class Redis : public ShardedPeer {
     std::vector<std::string> argv = server();
     argv.insert(argv.end(),
                 {"--bind 127.0.0.1", fmt::format("--port {}", port), "--appendonly no",
-                 fmt::format("--maxmemory {}", server_bytes()), "--maxmemory-policy allkeys-lru",
-                 "--maxmemory-samples 10",
+                 fmt::format("--maxmemory {}", server_bytes()), "--maxmemory-policy volatile-ttl",
+                 "--maxmemory-samples 64",
                  // Never reached, but with a limit it counts those buffers as they change.
                  "--maxmemory-clients 1000gb", "--dir", options_.scratch, "--save", ""});
     return argv;
