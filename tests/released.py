@@ -1,14 +1,19 @@
 """The programs and the Python package of release 0.1, which `make released` builds."""
 
 from pathlib import Path
+from typing import Protocol
 
-from harness import ROOT, Node
-
-RELEASED = ROOT / "build/released"
+RELEASED = Path(__file__).resolve().parent.parent / "build/released"
 RELEASED_BIN = RELEASED / "bin"
 RELEASED_PYTHON = RELEASED / "python"
 
 
-def use_programs(node: Node, folder: Path) -> None:
-    """From its next restart on, the node runs the program in this folder."""
-    node.argv[0] = str(folder / Path(node.argv[0]).name)
+class Daemon(Protocol):
+    argv: list[str]
+
+
+def use_programs(daemon: Daemon, folder: Path) -> None:
+    """From its next start on, the daemon runs the program in this folder."""
+    for place, word in enumerate(daemon.argv):
+        if (name := Path(word).name) in ("poolkv-master", "poolkv-owner"):
+            daemon.argv[place] = str(folder / name)

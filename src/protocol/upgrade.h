@@ -42,8 +42,8 @@ inline std::string obstacles_to(Format format, const FormatStatus& status) {
     text += "\n  upgrade these: " + old;
   }
   if (!unheard.empty()) {
-    text +=
-        "\n  start these, or remove them with `poolkv remove-owner` or `remove-master`: " + unheard;
+    text += "\n  start these, or remove them with `poolkv remove` or `poolkv remove-master`: " +
+            unheard;
   }
   return text;
 }

@@ -175,6 +175,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
   gauge("leads_root", "1 while it leads the root, sure of its place", status_.leads_root ? 1 : 0);
   gauge("stray_owners", "Linked owners that are of another fleet, or of none yet",
         status_.strays.size());
+  gauge("fleet_format", "The fleet's format, as far as it has heard", raw(status_.formats->fleet));
   count_owners(status_, metrics);
   count_spare_masters(status_, metrics);
   name_the_awaited(awaited_, metrics);

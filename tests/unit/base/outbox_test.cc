@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/control.h"
+
 namespace poolkv::protocol {
 namespace {
 
@@ -30,6 +32,20 @@ TEST_F(OutboxTest, ALazyMessageRidesAheadOfTheNextUrgentOne) {
   outbox_.send(kLink, 2);
   EXPECT_EQ(flush_at(1ms), (Batches{{1, 2}}));
   EXPECT_EQ(flush_at(1s), Batches{});
+}
+
+TEST(Outbox, APeerIsMadeToHangUpWhereItWouldMissAMessageOfALaterFormat) {
+  Outbox<ToMaster> outbox;
+  outbox.open(kLink, Format::k10);
+  outbox.send(kLink, AskStatus{});
+  outbox.send(kLink, Order{Action::kFinishUpgrade});
+  outbox.send(kLink, AskStatus{});
+
+  int taken = 0;
+  outbox.flush({}, [&](LinkId /*link*/, ByteSpan batch) {
+    EXPECT_FALSE(decode_each<ToMaster>(batch, Format::k10, [&](const ToMaster&) { ++taken; }));
+  });
+  EXPECT_EQ(taken, 1);
 }
 
 TEST_F(OutboxTest, ALazyMessageGoesByItselfOnAQuietLink) {

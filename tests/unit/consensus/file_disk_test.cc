@@ -12,6 +12,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/format_mark.h"
+
 namespace poolkv::consensus {
 namespace {
 
@@ -362,6 +364,43 @@ TEST_F(FileDiskTest, AFolderBelongsToOneProcessAndOneMaster) {
   EXPECT_THAT(open("m0").error().message, HasSubstr("another process"));
   disk_.reset();
   EXPECT_THAT(open("m1").error().message, HasSubstr("belongs to the master 'm0'"));
+}
+
+class LabelTest : public FileDiskTest {
+ protected:
+  uint32_t version() const {
+    return decode<Label>(RecordReader(folder_ / kLabelFile).next(0).value()).value().version;
+  }
+
+  const std::string in_format_11_{as_text(encode_marked(1, Format::k11))};
+};
+
+TEST_F(LabelTest, IsRaisedByTheFirstAppendOfALaterFormat) {
+  append("of format 10");
+  ASSERT_TRUE(syncs());
+  EXPECT_EQ(version(), 7);
+  append(in_format_11_);
+  ASSERT_TRUE(syncs());
+  EXPECT_EQ(version(), 11);
+  EXPECT_THAT(reopen(), ElementsAre("of format 10", in_format_11_));
+}
+
+TEST_F(LabelTest, IsRaisedByTheFirstSnapshotOfALaterFormat) {
+  ASSERT_TRUE(save({"of format 10"}));
+  EXPECT_EQ(version(), 7);
+  ASSERT_TRUE(save({in_format_11_}));
+  EXPECT_EQ(version(), 11);
+}
+
+TEST_F(LabelTest, NothingOfALaterFormatIsWrittenWhileItCannotBeRaised) {
+  fs::create_directory(folder_ / "label-new");
+  append(in_format_11_);
+  ASSERT_TRUE(eventually([&] { return troubles_ > 0; }));
+  EXPECT_FALSE(save({in_format_11_}));
+
+  EXPECT_THAT(reopen(), ElementsAre());
+  EXPECT_TRUE(disk_->groups_with_snapshots().empty());
+  EXPECT_EQ(version(), 7);
 }
 
 TEST_F(FileDiskTest, AnotherFormatIsRefusedWithBothVersionsAndLeftAsItIs) {

@@ -39,6 +39,20 @@ class PullTest : public testing::TestWithParam<Security> {
   TestOwner receiver_{options()};
 };
 
+TEST_P(PullTest, ABusyLinkTakesUpTheFleetsFormat) {
+  const protocol::Value late = source_.store(4097);
+  source_.delay(late);
+  const Pull before = receiver_.pull(source_.peer(), late);
+  ASSERT_TRUE(source_.eventually([](const State& state) { return state.held.size() == 1; }));
+
+  receiver_.set_format(kNewestFormat);  // The source has yet to hear of it.
+
+  expect_arrival(receiver_.pull(source_.peer(), source_.store(4097)));
+  source_.answer_late_asks(late);
+  expect_arrival(before);
+  EXPECT_EQ(receiver_.counters().connections_opened, 1);
+}
+
 TEST_P(PullTest, BringsEverySizeOnEveryLane) {
   for (const uint32_t size : {0U, 1U, 4097U, 262144U, 524289U, 1048576U, 3000001U}) {
     const protocol::Value value = source_.store(size);

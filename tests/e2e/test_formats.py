@@ -1,0 +1,41 @@
+"""The recorded bytes of every message and file. CONTRIBUTING.md says how to change them."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, ROOT, output_of
+from released import RELEASED_BIN
+
+FORMATS = re.findall(r"^  k(\d+) = ", (ROOT / "src/base/format.h").read_text(), re.MULTILINE)
+# A template's parameter, and what never leaves its process.
+NOT_IN_A_FORMAT = {"T", "RaftOutput"}
+
+
+def recorded(number: str) -> list[str]:
+    return (ROOT / f"tests/formats/format-{number}.txt").read_text().splitlines()
+
+
+def printed(program: Path, *arguments: str) -> list[str]:
+    return output_of(str(program), *arguments).decode().splitlines()
+
+
+@pytest.mark.parametrize("number", FORMATS)
+def test_each_format_is_as_recorded(number: str) -> None:
+    assert printed(BIN.parent / "test-bin/record-format", number) == recorded(number)
+
+
+def test_the_record_of_format_10_has_the_bytes_of_release_0_1() -> None:
+    """Types and fields may have been renamed since."""
+    released = printed(RELEASED_BIN / "record-format")
+    for ours, theirs in zip(recorded("10"), released, strict=True):
+        assert ours.rpartition("=")[2] == theirs.rpartition("=")[2], f"{ours}\n{theirs}"
+
+
+def test_every_type_that_a_program_decodes_is_recorded() -> None:
+    sources = "".join(path.read_text() for path in (ROOT / "src").rglob("*.[ch]*"))
+    decoded = set(re.findall(r"\bdecode\w*<(?:\w+::)*([A-Z]\w*)>", sources))
+    assert {"ToMaster", "Manifest", "Piece"} <= decoded
+    names = set(re.findall(r"\w+", " ".join(recorded(FORMATS[-1]))))
+    assert decoded - names == NOT_IN_A_FORMAT
