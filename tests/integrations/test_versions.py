@@ -48,7 +48,7 @@ def test_which_versions_are_known(install, engine, known, unknown):
 )
 def test_a_backend_refuses_before_it_imports_a_part(install, backend, engine, version):
     install(engine, version)
-    with pytest.raises(ValueError, match=f"poolkv cannot work with {engine} {version}"):
+    with pytest.raises(RuntimeError, match=f"poolkv cannot work with {engine} {version}"):
         importlib.import_module(f"poolkv.integrations.{backend}")
 
 
@@ -57,7 +57,7 @@ def test_lmcache_is_refused_both_in_vllm_and_in_its_own_server(monkeypatch):
     monkeypatch.setitem(sys.modules, "lmcache", SimpleNamespace(__version__="0.6.0"))
     monkeypatch.delitem(sys.modules, in_vllm, raising=False)
     for start in (PoolKVConnector, lambda: importlib.import_module(in_vllm)):
-        with pytest.raises(ValueError, match=r"poolkv cannot work with lmcache 0\.6\.0"):
+        with pytest.raises(RuntimeError, match=r"poolkv cannot work with lmcache 0\.6\.0"):
             start()
 
 

@@ -33,7 +33,7 @@ def has_known_version(engine: str, known: str = "") -> bool:
 def require_known_version(engine: str, known: str = "") -> None:
     """Before any part of the engine is imported, which could fail and not say why."""
     if not has_known_version(engine, known):
-        raise ValueError(
+        raise RuntimeError(  # vLLM would bury a ValueError in a dump of its configuration.
             f"poolkv cannot work with {engine} {_version_of(engine)}: this backend relies on "
             "private parts, and a version that it does not know could give wrong tokens. Install a "
             f"release of '{engine}{known or KNOWN_VERSIONS[engine]}'"
