@@ -1,5 +1,6 @@
 #include "binding/calls.h"
 #include "binding/client.h"
+#include "binding/keyed_sums.h"
 #include "binding/queue.h"
 #include "binding/slot.h"
 #include "binding/stream.h"
@@ -16,4 +17,5 @@ NB_MODULE(_core, module) {
   bind_stream(module);
   bind_queue(module);
   bind_client(module);
+  bind_keyed_sums(module);
 }

@@ -5,7 +5,7 @@ import random
 import pytest
 import torch
 
-from poolkv.integrations import _digest
+from poolkv.integrations import _checksum, _digest
 from poolkv.integrations._digest import Weights, digest, watch_packing
 
 
@@ -13,10 +13,32 @@ def digest_model(model):
     return Weights(model).digest()
 
 
+@pytest.fixture(params=["on the host", "as on a device"])
+def either_checksum(request, monkeypatch):
+    if request.param == "as on a device":
+        monkeypatch.setattr(_checksum, "_sums_on_host", _checksum._sums_on_device)
+
+
+def test_a_name_is_the_same_in_every_release():
+    matrix = torch.arange(9_000_000, dtype=torch.int32).view(3000, 3000)
+    tensors = [("matrix", matrix.t()), ("odd", matrix.view(torch.uint8)[0, 1:8])]
+    assert digest(tensors) == "ca130a02145309c35ee7562e58e0662b2bd89057dd850bd981f96c2ae578f314"
+
+
+def test_the_checksum_covers_every_byte_and_its_place(either_checksum):
+    tensor = torch.zeros(8192 + 5, dtype=torch.uint8)
+    sums = set()
+    for index in range(len(tensor)):
+        tensor[index] = 128
+        sums.add(_checksum.checksum("", [tensor]))
+        tensor[index] = 0
+    assert len(sums | {_checksum.checksum("", [tensor])}) == len(tensor) + 1
+
+
 @pytest.mark.parametrize("size", [1, 3, 16384, 16385, 100_001])
 @pytest.mark.parametrize("offset", [0, 1])
-def test_any_one_bit_changes_it(monkeypatch, size, offset):
-    monkeypatch.setattr(_digest, "_PIECE_BYTES", 32768)
+def test_any_one_bit_changes_it(monkeypatch, either_checksum, size, offset):
+    monkeypatch.setattr(_checksum, "_PIECE_BYTES", 32768)
     tensor = torch.zeros(offset + size, dtype=torch.uint8)[offset:]
     names = [digest([("w", tensor)])]
     for index in {0, size - 1, *random.Random(0).choices(range(size), k=8)}:
@@ -30,7 +52,7 @@ def test_any_one_bit_changes_it(monkeypatch, size, offset):
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float8_e4m3fn, torch.int32], ids=str)
-def test_the_order_of_values_counts(dtype):
+def test_the_order_of_values_counts(either_checksum, dtype):
     matrix = torch.arange(128 * 128).reshape(128, 128).remainder(251).float()
     forms = [matrix, matrix.t(), matrix.flip(0), matrix.flip(1), matrix.flatten(), matrix[:, :1]]
     assert len({digest([("w", each.to(dtype))]) for each in forms}) == len(forms)
