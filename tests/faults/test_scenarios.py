@@ -14,6 +14,10 @@ from network import cannot_run
 CORES_FOR_EACH = 2
 # Storms need many rounds to be worth their time, so one stands for them all.
 SHORT = [name for name in SCENARIOS if "storm" not in name] + ["storm"]
+# Its 5,000 readers would starve any other scenario's masters.
+ALONE = ["hot-prefix"]
+# These take longest, so they must not start last.
+TOURS = ["processes", "network", "disks"]
 
 
 @pytest.fixture(scope="module")
@@ -30,10 +34,15 @@ def runs(request, build, tmp_path_factory):
     chosen = [item for item in request.session.items if item.module is request.module]
     names = [item.callspec.params["name"] for item in chosen]
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_FOR_EACH)) as pool:
-        yield {name: pool.submit(run, name, tmp_path_factory.mktemp(name)) for name in names}
+        started = {}
+        for name in names:
+            started[name] = pool.submit(run, name, tmp_path_factory.mktemp(name))
+            if name in ALONE:
+                started[name].result()
+        yield started
 
 
-@pytest.mark.parametrize("name", SHORT)
+@pytest.mark.parametrize("name", sorted(SHORT, key=lambda it: (it not in ALONE, it not in TOURS)))
 def test_the_promises_hold(runs, name):
     run = runs[name].result()
     print(run.stdout, run.stderr)
