@@ -22,8 +22,8 @@ and `restore_into` passed the changed bytes on.
 
 **Tests.** `tests/regressions/test_stray_writes.py`.
 
-**What stays.** A view is not verified, for the reason [measured below](#why-a-view-is-not-verified), and `test_a_view_gives_no_damaged_value` is
-expected to fail. A worker that means harm can make its mapping writable again.
+**Views** were at first left unverified, for the reason [measured below](#what-it-costs-to-verify-a-view). They are now verified [unless the owner trusts its memory](trusting-memory.md), and
+`test_a_view_gives_no_damaged_value` passes. A worker that means harm can still make its mapping writable again.
 
 **Cost.** The layout of shared memory is version 9. A tiny value takes 4 KiB also in pools of 128 MiB or less. A process can
 have 16,382 slots open by default. A host that relied on reserved huge pages must give them back as ordinary memory.
@@ -79,7 +79,7 @@ them in a list ran over its budget.
 
 **Cost.** In C++ a kept slot can no longer be committed a second time. Buffers that are kept after their commits are bounded only by their number.
 
-## Why a view is not verified
+## What it costs to verify a view
 
 A local hit may take 20 µs. These are the *fastest* of 200 tries (15 for the last row) on one core of a Xeon, so the machine's load does not count against them:
 

@@ -53,9 +53,29 @@ class LocalCommand final : public Command {
   }
 
   Result<Report> run() override {
+    Report report;
+    report.set("workers", workers_);
+    report.set("cores", usable_cores());
+    report.set("socket_round_trip_us", measure_socket_round_trips());
+    Report verified;
+    Result<> done = measure_with_trust("yes", report);
+    done = done ? measure_with_trust("no", verified) : done;
+    if (!done) {
+      return done.error();
+    }
+    report.set("round_trip_p50_over_worst_p99",
+               ratio(report.number("socket_round_trip_us.p50"), report.number("worst_p99_us")));
+    report.set("without_trust", verified);
+    report.set("wrong_answers", wrong_answers_);
+    return report;
+  }
+
+ private:
+  Result<> measure_with_trust(const std::string& trust, Report& report) {
     local::LaunchOptions options{.owners = 2, .pools = {pool_bytes_}};
+    options.owner_flags = {"--trust-memory", trust};
     if (no_huge_pages_) {
-      options.owner_flags = {"--no-huge-pages"};
+      options.owner_flags.emplace_back("--no-huge-pages");
     }
     const auto cluster = ScratchCluster::launch(options);
     if (!cluster) {
@@ -63,30 +83,23 @@ class LocalCommand final : public Command {
     }
     socket_ = (*cluster)->nodes().owners[0].socket;
 
-    report_.set("workers", workers_);
-    report_.set("cores", usable_cores());
-    report_.set("socket_round_trip_us", measure_socket_round_trips());
     const Result<Report> touch = measure_first_touch(socket_, 100);
     if (!touch) {
       return touch.error();
     }
-    report_.set("first_touch_us_per_mib", *touch);
-    Result<> done = fill_pools();
-    done = done ? measure_every_case() : done;
-    if (!done) {
-      return done.error();
-    }
-    return std::move(report_);
+    report.set("trust_memory", trust);
+    report.set("first_touch_us_per_mib", *touch);
+    const Result<> filled = fill_pools();
+    return filled ? measure_every_case(report) : filled;
   }
 
- private:
   // So that every put from now on evicts.
   Result<> fill_pools() const {
     Result<Client> client = Client::connect(socket_);
     return client ? put_ballast(*client, pool_bytes_ / kMiB, kMiB) : client.error();
   }
 
-  Result<> measure_every_case() {
+  Result<> measure_every_case(Report& report) {
     std::vector<HitRun> runs;
     const auto length = std::chrono::duration_cast<Duration>(seconds_ * 1.0s);
     for (const uint64_t size : kBlockSizes) {
@@ -96,21 +109,17 @@ class LocalCommand final : public Command {
     }
     Progress progress("local hits");
     double worst_p99 = 0;
-    uint64_t wrong_answers = 0;
     for (size_t i = 0; i < runs.size(); ++i) {
       progress.show(ratio(i, runs.size()), size_text(runs[i].block_bytes));
       const Result<HitFigures> figures = measure_hits(runs[i]);
       if (!figures) {
         return figures.error();
       }
-      report_.add_row("hits", row_of(runs[i], *figures));
+      report.add_row("hits", row_of(runs[i], *figures));
       worst_p99 = std::max(worst_p99, figures->hits.percentile_us(0.99));
-      wrong_answers += figures->wrong_answers;
+      wrong_answers_ += figures->wrong_answers;
     }
-    report_.set("worst_p99_us", worst_p99);
-    report_.set("round_trip_p50_over_worst_p99",
-                ratio(report_.number("socket_round_trip_us.p50"), worst_p99));
-    report_.set("wrong_answers", wrong_answers);
+    report.set("worst_p99_us", worst_p99);
     return {};
   }
 
@@ -135,7 +144,7 @@ class LocalCommand final : public Command {
   // it on to see a host that has no huge pages. See journal/pool-memory.md.
   bool no_huge_pages_ = false;
   std::string socket_;
-  Report report_;
+  uint64_t wrong_answers_ = 0;
 };
 
 const Registration<LocalCommand> kLocal("local", "Time local hits while puts and evictions run");

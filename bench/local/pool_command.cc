@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/pages.h"
 #include "base/system.h"
 #include "bench/common/command.h"
 #include "bench/common/cpu.h"

@@ -1,5 +1,6 @@
 #include "bench/local/touch.h"
 
+#include "base/pages.h"
 #include "base/system.h"
 #include "bench/common/payload.h"
 
@@ -16,12 +17,6 @@ void time(Histogram& times, Work work) {
 }
 
 }  // namespace
-
-void touch_pages(ByteSpan bytes) {
-  for (size_t offset = 0; offset < bytes.size(); offset += 4 * kKiB) {
-    [[maybe_unused]] const volatile std::byte touched = bytes[offset];
-  }
-}
 
 Result<Report> measure_first_touch(const std::string& socket, uint64_t blocks) {
   Histogram first_write;

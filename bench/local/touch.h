@@ -10,7 +10,4 @@ namespace poolkv::bench {
 // page of a MiB, and to reserve and write a MiB, each the first time and once more.
 Result<Report> measure_first_touch(const std::string& socket, uint64_t blocks);
 
-// Makes the kernel map all of it.
-void touch_pages(ByteSpan bytes);
-
 }  // namespace poolkv::bench

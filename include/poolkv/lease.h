@@ -20,7 +20,7 @@ using AttachmentHandle = std::unique_ptr<Attachment, KeepAttachment>;
 }  // namespace client
 
 // A read lease. Its bytes do not change until it is destroyed, whatever happens to the key, the
-// owner or the Client. Nothing compares them with their checksum, as the calls that copy do.
+// owner or the Client. They have matched their checksum, unless the owner trusts its memory.
 class POOLKV_API View {
  public:
   View(View&& other) noexcept = default;

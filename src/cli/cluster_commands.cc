@@ -65,6 +65,7 @@ int up(Flags& flags, const Arguments& arguments) {
   std::vector<std::string> pools;
   std::string master_flags;
   std::string owner_flags;
+  std::string trust_memory;
   // Saves each new link a handshake of 1.2 ms. Off, since any local user could then join the
   // cluster or give it orders. Turn it on to look at the traffic, on a machine that is yours alone.
   // See journal/securing-links.md.
@@ -85,6 +86,8 @@ int up(Flags& flags, const Arguments& arguments) {
             "allow too few --shard-replicas to outlive any minority of the masters");
   flags.add_size("--max-value", settings.max_value_bytes, "the largest value");
   flags.add("--no-tls", no_tls, "make no credentials");
+  flags.add_choice("--trust-memory", trust_memory, {"auto", "yes", "no"},
+                   "whether views go unverified (auto)");
   flags.add("--master-flags", master_flags, "more flags for each master, with spaces between");
   flags.add("--owner-flags", owner_flags, "more flags for each owner, with spaces between");
   flags.add("--timeout", options.patience, "how long the start may take");
@@ -97,6 +100,9 @@ int up(Flags& flags, const Arguments& arguments) {
   options.tls = !no_tls;
   options.master_flags = words_of(master_flags);
   options.owner_flags = words_of(owner_flags);
+  if (!trust_memory.empty()) {
+    options.owner_flags.push_back("--trust-memory=" + trust_memory);
+  }
   options.lifetime = detach ? local::Lifetime::kDetached : local::Lifetime::kWithCaller;
   const Result<local::Cluster> cluster = local::launch(options);
   if (!cluster) {

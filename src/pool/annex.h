@@ -13,7 +13,8 @@ namespace poolkv::pool {
 // It grows only at its end. An owner that does not know of a field leaves it zero, so zero must be
 // safe.
 struct Annex {
-  FormatRange formats;  // Of protocol/worker.h.
+  FormatRange formats;                      // Of protocol/worker.h.
+  std::atomic<bool> trusts_memory = false;  // If not, workers verify each view.
 };
 
 inline constexpr uint64_t kAnnexBytes = 4 * kKiB;

@@ -99,6 +99,23 @@ Flags::Flag& Flags::add(std::string name, std::string& value, std::string help) 
   return flags_.emplace_back(Flag{std::move(name), std::move(help), "TEXT", value, set});
 }
 
+Flags::Flag& Flags::add_choice(std::string name, std::string& value,
+                               std::vector<std::string> choices, std::string help) {
+  std::string type;
+  for (const std::string& choice : choices) {
+    type += (type.empty() ? "" : "|") + choice;
+  }
+  const Setter set = [&value, type,
+                      choices = std::move(choices)](const std::string& text) -> Result<> {
+    if (std::ranges::count(choices, text) == 0) {
+      return usage_error("'" + text + "' is none of " + type);
+    }
+    value = text;
+    return {};
+  };
+  return flags_.emplace_back(Flag{std::move(name), std::move(help), type, value, set});
+}
+
 Flags::Flag& Flags::add(std::string name, bool& value, std::string help) {
   return flags_.emplace_back(
       Flag{std::move(name), std::move(help), "", "", parsed_by(parse_switch, value)});

@@ -48,6 +48,9 @@ class Flags {
   Flag& add(std::string name, bool& value, std::string help);
   Flag& add(std::string name, Duration& value, std::string help);  // "500ms", "30s"
 
+  Flag& add_choice(std::string name, std::string& value, std::vector<std::string> choices,
+                   std::string help);
+
   // Given with commas between, or several times.
   Flag& add(std::string name, std::vector<std::string>& values, std::string help);
 

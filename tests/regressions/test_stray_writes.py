@@ -1,11 +1,10 @@
-"""A careless worker harms only its own open slots, and no call copies a damaged value (bug 27)."""
+"""A careless worker harms only its own open slots, and no call gives a damaged value (bug 27)."""
 
 import os
 import signal
 import subprocess
 import sys
 import time
-from contextlib import suppress
 from mmap import MADV_REMOVE, PAGESIZE, mmap
 from pathlib import Path
 
@@ -28,7 +27,6 @@ from harness import (
     wait_until,
     worker,
 )
-from known_bugs import known_bug, promise
 
 CARELESS = """
 import ctypes, mmap, sys, numpy, poolkv
@@ -188,7 +186,9 @@ def got(store, keys, buffers):
 
 @pytest.fixture
 def unscrubbed(start_cluster):
-    return start_cluster(masters=1, owners=2, flags=("--owner-flags", "--scrub-rate 0"))
+    return start_cluster(
+        masters=1, owners=2, flags=("--owner-flags", "--scrub-rate 0 --trust-memory no")
+    )
 
 
 @pytest.mark.parametrize("size", [8, 5 * MIB + 1])
@@ -231,15 +231,13 @@ def test_a_hole_punched_in_the_pool_harms_neither_its_owner_nor_a_copy(unscrubbe
     assert buffer == value
 
 
-@known_bug(27)
 def test_a_view_gives_no_damaged_value(unscrubbed):
     owner, store = unscrubbed.owners[0], unscrubbed.connect(0)
-    block = payload("key", 2 * MIB)  # Too large to be read in the time of a local hit.
+    block = payload("key", 2 * MIB)
     put_eventually(store, "key", block)
     spoil(owner, store, "key")
 
-    with promise(), suppress(poolkv.Retry):
-        assert read(store, "key") == block
+    assert read(store, "key") == block
 
 
 @pytest.mark.parametrize("size", [100, 2 * MIB])

@@ -66,6 +66,7 @@ class alignas(64) Attachment {
   // The insides of View and Slot.
 
   static void release(View& view);
+  static bool is_trusted(const View& view) { return view.attachment_->annex().trusts_memory; }
   // Whether the view's bytes should have this checksum. If not, its owner is told.
   static bool verify(const View& view, uint32_t checksum);
   // For a slot that goes to the caller, who is never given pages of the pool to write to: a device

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "client/errors.h"
 
 namespace poolkv::client {
@@ -33,14 +32,6 @@ Scatter first_bytes(const Scatter& buffers, size_t size) {
     }
   }
   return pieces;
-}
-
-uint32_t checksum_of(std::span<const Chunk> chunks) {
-  uint32_t checksum = 0;
-  for (const Chunk& chunk : chunks) {
-    checksum = crc32c_share(checksum, chunk.from.size()) ^ chunk.checksum;
-  }
-  return checksum;
 }
 
 }  // namespace
@@ -119,10 +110,7 @@ Result<size_t> Copier::plan(ByteSpan value, const Scatter& buffers, std::vector<
   }
   ByteSpan rest = value;
   for (const MutableByteSpan piece : pieces) {
-    for (size_t offset = 0; offset < piece.size(); offset += kMostChunkBytes) {
-      const size_t length = std::min(piece.size() - offset, kMostChunkBytes);
-      chunks.push_back({rest.subspan(offset, length), piece.data() + offset});
-    }
+    add_chunks(rest.first(piece.size()), piece.data(), chunks);
     rest = rest.subspan(piece.size());
   }
   return value.size();

@@ -23,13 +23,30 @@ size_t helpers_for(std::span<const Chunk> chunks) {
 }
 
 void copy_chunk(Chunk& chunk) {
-  copy_uncached(chunk.from, chunk.to);
+  if (chunk.to != nullptr) {
+    copy_uncached(chunk.from, chunk.to);
+  }
   // After the copy, so that it sees any damage that the copy saw. The target is in no cache.
   chunk.checksum = crc32c(chunk.from);
   chunk.is_copied = true;
 }
 
 }  // namespace
+
+void add_chunks(ByteSpan from, std::byte* to, std::vector<Chunk>& chunks) {
+  for (size_t offset = 0; offset < from.size(); offset += kMostChunkBytes) {
+    const size_t length = std::min(from.size() - offset, kMostChunkBytes);
+    chunks.push_back({from.subspan(offset, length), to != nullptr ? to + offset : nullptr});
+  }
+}
+
+uint32_t checksum_of(std::span<const Chunk> chunks) {
+  uint32_t checksum = 0;
+  for (const Chunk& chunk : chunks) {
+    checksum = crc32c_share(checksum, chunk.from.size()) ^ chunk.checksum;
+  }
+  return checksum;
+}
 
 Chunk* CopyThreads::Job::take_chunk() {
   const size_t index = next++;

@@ -11,7 +11,7 @@ namespace poolkv::client {
 
 struct Chunk {
   ByteSpan from;
-  std::byte* to = nullptr;
+  std::byte* to = nullptr;  // Null if only the checksum is wanted.
   bool is_copied = false;
   uint32_t checksum = 0;  // Of `from`, once it is copied.
 };
@@ -19,6 +19,10 @@ struct Chunk {
 // Short enough that threads end together, and that revoking a loan waits for less than one step.
 inline constexpr size_t kMostChunkBytes = 256 * kKiB;
 static_assert(kMostChunkBytes <= kCopyStepBytes);
+
+void add_chunks(ByteSpan from, std::byte* to, std::vector<Chunk>& chunks);
+// Of all their bytes in a row, once they are copied.
+uint32_t checksum_of(std::span<const Chunk> chunks);
 
 // Threads that help with large copies, since one core copies no faster than blocks arrive. They
 // are started when first needed. A caller never waits for one to wake, only for a chunk that it

@@ -21,6 +21,7 @@ struct Finding {
   std::optional<Error> error;     // There is no answer for this key.
   bool merely_late = false;       // The error is only that the time was too short.
   bool is_beyond_budget = false;  // It did not fit, though the request had the whole budget.
+  bool is_verified = false;       // The view's bytes have matched their checksum during this call.
 
   bool is_present() const { return !error && is_found(status); }
   bool is_open() const { return status == protocol::ReadStatus::kSkipped && !error; }
@@ -61,7 +62,8 @@ class Inquiry {
   std::optional<Call> call_;
 };
 
-// Takes the views that are at hand after each round, so that the next has their room.
+// Takes the views that are at hand after each round, so that the next has their room. They
+// are not verified yet.
 struct ViewTaker {
   std::function<void(std::span<Finding>)> take;
   Inquiry::Options options;  // With arrivals, also while the owner works on the rest.

@@ -1,7 +1,7 @@
 #include <poolkv/client.h>
 
 #include "client/errors.h"
-#include "client/read/lookup.h"
+#include "client/read/verifying.h"
 
 namespace poolkv {
 namespace client {
@@ -29,6 +29,7 @@ class PrefixReader final : private Tended {
   void take_answer();
   // Null if it lies beyond this round.
   Finding* await_next();
+  void verify(Finding& finding);
   bool is_worth_another_round(const Finding& finding);
 
   const std::shared_ptr<Connection> connection_;
@@ -50,6 +51,9 @@ Result<std::optional<View>> PrefixReader::next() {
   deadline_.stopwatch().note_copy(handed_over_);
   while (given_ < keys_.size()) {
     Finding* finding = await_next();
+    if (finding != nullptr && needs_verifying(*finding)) {
+      verify(*finding);
+    }
     if (finding != nullptr && finding->view) {
       ++given_;
       handed_over_ = Clock::now();
@@ -110,6 +114,16 @@ Finding* PrefixReader::await_next() {
     }
   }
   return index < findings_.size() ? &findings_[index] : nullptr;
+}
+
+void PrefixReader::verify(Finding& finding) {
+  const Time began = Clock::now();
+  Deadline unhurried(Timeout::max());  // A block that is at hand is given however late it is.
+  const bool is_good = verify_views({&finding, 1}, connection_->copy_threads(), unhurried);
+  deadline_.stopwatch().note_copy(began);
+  if (!is_good && !deadline_.pause()) {
+    finding.error = damaged_copy_error();
+  }
 }
 
 bool PrefixReader::is_worth_another_round(const Finding& finding) {

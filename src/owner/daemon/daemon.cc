@@ -29,6 +29,7 @@ Daemon::Daemon(const Options& options, Parts parts)
     : config_path_(options.daemon.config),
       drain_timeout_(options.drain_timeout),
       parts_(std::move(parts)),
+      memory_trust_(*parts_.pool, options.trust_memory, options.edac_dir),
       links_(loop_, {net::Role::kOwner, parts_.identity.name}, parts_.credentials, *this),
       outbox_(links_),
       core_timer_(loop_, [] {}),  // It only wakes the loop, which acts after each round.
@@ -239,6 +240,7 @@ void Daemon::do_chores() {
   if (!former_addresses_.empty()) {
     give_up_former_addresses();
   }
+  scrubber_.post([this] { memory_trust_.look_for_failures(); });
   look_for_lost_masters();
   report_foreign_masters();
   report_lack_of_fleet();
@@ -336,12 +338,13 @@ void Daemon::start_checks(const std::vector<Check>& checks) {
 }
 
 void Daemon::on_bad_copy(const protocol::Value& value, BadCopy what) {
-  scrubber_.post([value, what] {  // A log that blocks must not hold the core's lock.
+  scrubber_.post([this, value, what] {  // A log that blocks must not hold the core's lock.
     if (what == BadCopy::kDamaged) {
       spdlog::error(
           "dropped a damaged copy of {} ({} bytes): it no longer matches its checksum, so this "
           "host's memory is failing, or a process has gone round the client to write to the pool",
           to_hex(value.key), value.size);
+      memory_trust_.withdraw("a copy has changed");
     } else {
       spdlog::warn("telling the masters that there is no good copy of {} here", to_hex(value.key));
     }

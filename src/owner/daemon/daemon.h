@@ -4,6 +4,7 @@
 
 #include "net/links/links.h"
 #include "owner/core/owner.h"
+#include "owner/daemon/memory_trust.h"
 #include "owner/daemon/metrics.h"
 #include "owner/daemon/options.h"
 #include "owner/daemon/outbox.h"
@@ -93,6 +94,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   const Duration drain_timeout_;
   const Time started_ = Clock::now();
   Parts parts_;
+  MemoryTrust memory_trust_;
 
   net::EventLoop loop_;
   net::Links links_;

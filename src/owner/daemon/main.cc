@@ -65,6 +65,7 @@ int run(const Options& options, char** argv) {
   // Read now, since an upgrade may replace the file.
   std::error_code shows_in_the_call;
   const auto program = std::filesystem::read_symlink("/proc/self/exe", shows_in_the_call);
+  exit_at_poisoned_pages();
   const Result<Daemon::Ending> ending = serve(options);
   if (!ending) {
     return service::complain(ending.error());

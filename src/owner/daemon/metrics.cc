@@ -33,6 +33,8 @@ void add_metrics(const pool::Pool& pool, service::Metrics& out) {
   out.gauge("owner_pool_bytes", "The size of the pool.", pool.size());
   out.gauge("owner_huge_page_bytes", "How much of the pool is in huge pages.",
             pool.huge_page_bytes());
+  out.gauge("owner_trusts_memory", "1 while workers take views without verifying them.",
+            pool.annex().trusts_memory ? 1 : 0);
 
   pool::ReadHistograms reads{};
   pool.add_read_histograms(reads);

@@ -37,6 +37,10 @@ void add_flags(service::Flags& flags, Options& options) {
             "how long after SIGTERM to move values away; last copies get longer");
   flags.add_size("--scrub-rate", options.scrub_rate,
                  "how much of the pool to verify each second; 0 for none");
+  flags.add_choice(
+      "--trust-memory", options.trust_memory, {"auto", "yes", "no"},
+      "whether views go unverified; auto: if EDAC says that all memory corrects errors");
+  flags.add("--edac-dir", options.edac_dir, "where the kernel shows its memory controllers");
 }
 
 Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::Address& listening) {

@@ -3,6 +3,7 @@
 #include "net/io/address.h"
 #include "owner/core/repair/scrubber.h"
 #include "owner/ipc/gateway.h"
+#include "pool/edac.h"
 #include "service/daemon.h"
 
 namespace poolkv::owner {
@@ -27,6 +28,8 @@ struct Options {
   unsigned transfer_threads = 0;
   Duration drain_timeout = 60s;
   uint64_t scrub_rate = kDefaultScrubRate;
+  std::string trust_memory = "auto";
+  std::string edac_dir = pool::kEdacFolder;
 };
 
 void add_flags(service::Flags& flags, Options& options);

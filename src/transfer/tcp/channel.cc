@@ -8,6 +8,7 @@
 #include <sys/sendfile.h>
 
 #include "base/codec.h"
+#include "base/pages.h"
 #include "net/io/socket.h"
 
 namespace poolkv::transfer {
@@ -166,6 +167,9 @@ std::optional<size_t> Channel::read(MutableByteSpan first, MutableByteSpan then)
   std::array parts{iovec{first.data(), first.size()}, iovec{then.data(), then.size()}};
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const ssize_t moved = recvmsg(socket(), &message, 0);
+  if (moved < 0 && errno == EFAULT) {
+    touch_pages(first);
+  }
   if (moved == 0) {
     was_hung_up_ = true;
     return std::nullopt;
@@ -185,7 +189,9 @@ std::optional<size_t> Channel::write(const PoolRange& range) {
   if (!encrypts_) {
     auto offset = static_cast<off_t>(range.file_offset);
     const ssize_t moved = sendfile(socket(), range.memfd, &offset, range.bytes.size());
-    if (moved >= 0 || errno != EINVAL) {  // Not every kernel can send from a memfd.
+    if (moved < 0 && errno == EIO) {
+      touch_pages(range.bytes);  // A poisoned page would fail every call, and raise no signal.
+    } else if (moved >= 0 || errno != EINVAL) {  // Not every kernel can send from a memfd.
       return outcome(moved);
     }
   }

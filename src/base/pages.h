@@ -1,0 +1,20 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace poolkv {
+
+// Reads a byte of each page. That maps it, or raises SIGBUS if it is poisoned.
+inline void touch_pages(ByteSpan bytes) {
+  constexpr size_t kSmallestPage = 4 * kKiB;
+  while (!bytes.empty()) {
+    [[maybe_unused]] const std::byte touched =
+        *static_cast<const volatile std::byte*>(bytes.data());
+    const size_t rest = kSmallestPage - reinterpret_cast<uintptr_t>(bytes.data()) % kSmallestPage;
+    bytes = bytes.subspan(std::min(bytes.size(), rest));
+  }
+}
+
+}  // namespace poolkv
