@@ -86,7 +86,7 @@ test-clusters: test-programs
 	$(call PYTEST,$(VENV)) -n $(CLUSTER_JOBS) --dist worksteal -m 'not hogs_cores' $(CLUSTER_TESTS)
 	$(call PYTEST,$(VENV)) -m hogs_cores $(CLUSTER_TESTS)
 
-test-faults: everything python
+test-faults: everything python released
 	$(call PYTEST,$(VENV)) tests/faults
 
 test-integrations: test-engines test-serving

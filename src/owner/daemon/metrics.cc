@@ -47,6 +47,8 @@ void add_metrics(const pool::Pool& pool, service::Metrics& out) {
 }
 
 void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
+  out.gauge("owner_fleet_format", "The fleet's format, as far as this owner has heard.",
+            raw(*report.fleet_format));
   out.gauge("owner_saved_bytes", "Copies that count towards R.", report.saved_bytes);
   out.gauge("owner_pinned_bytes", "The room that pinned values take up, with their padding.",
             report.pinned_bytes);
