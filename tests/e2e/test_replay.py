@@ -131,10 +131,11 @@ def test_a_full_peer_keeps_what_was_read_a_moment_ago(tmp_path: Path, store: str
         keys = [f"{name}{index}" for index in range(blocks)]
         return json.dumps({"t_us": t_us, "host": 0, "worker": 0, "op": op, "keys": keys}) + "\n"
 
-    # The server holds 128 blocks, and gets 160. The puts of one block keep the lines in order.
-    lines = [line(0, "put", "kept", 16), line(0, "put", "old", 64)]
+    # The server gets 144 blocks. It holds 128, or 86 with Redis's padding and copies of replies.
+    # The puts of one block keep the lines in order.
+    lines = [line(0, "put", "kept", 16), line(0, "put", "old", 72)]
     lines += [line(0, "put", "kept", 1), line(0, "restore", "kept", 16)]
-    lines += [line(0, "put", "kept", 1), line(0, "put", "new", 80), line(0, "put", "kept", 1)]
+    lines += [line(0, "put", "kept", 1), line(0, "put", "new", 56), line(0, "put", "kept", 1)]
     trace = tmp_path / "a trace, of pools that turn over.jsonl"
     trace.write_text("".join(lines) + line(1000, "get", "kept", 16))
     flags = ["--owners", 1, "--replicas", 1, "--pool", "128MiB", "--threads", 1]
