@@ -23,6 +23,8 @@ void add_metrics(const PullCounts& pulls, service::Metrics& out) {
 
 void add_metrics(const MasterTraffic& traffic, service::Metrics& out) {
   out.counter("owner_master_frames_total", "Frames sent to the masters.", traffic.frames);
+  out.counter("owner_master_call_frames_total", "Those that carried a part of a worker's call.",
+              traffic.call_frames);
   for (size_t kind = 0; kind < MasterTraffic::kKinds; ++kind) {
     out.counter("owner_shard_requests_total", "Requests sent to the shards' leaders.",
                 traffic.requests[kind], {{"kind", MasterTraffic::kNames[kind]}});
