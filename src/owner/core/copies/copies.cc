@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/sabotage.h"
+#include "protocol/timing.h"
 
 namespace poolkv::owner {
 
