@@ -16,6 +16,7 @@ constexpr Duration kLongestPhase = 900s;
 constexpr Duration kWarming = 2s;  // Before each load is measured.
 constexpr int kMemorySamples = 10;
 constexpr uint32_t kFewestOwnersInPod = 8;
+constexpr double kLongestMeanChain = 4000;
 constexpr double kCachedShareOfPool = 0.08;
 
 class ControlCommand final : public Command {
@@ -23,7 +24,9 @@ class ControlCommand final : public Command {
   void declare(Flags& flags) override {
     flags.add("--owners", &owners_, "Synthetic owners");
     flags.add("--load", &loads_,
-              "Times 2,000 lookups and 500 puts a second on each; several are run in turn");
+              "Times 2,000 gets and 500 puts a second on each; several are run in turn");
+    flags.add("--chain-keys", &mean_chains_,
+              "Mean lengths of chains, each for an equal part of the keys; a fifth is missing");
     flags.add("--share", &share_,
               "The part of each request's keys to send; 0.2 is what one master of five gets");
     flags.add("--keys", &keys_, "Live keys");
@@ -87,6 +90,15 @@ class ControlCommand final : public Command {
     if (!(share_ > 0 && share_ <= 1)) {
       return Error{ErrorCode::kInvalidArgument, "--share must be above 0, and at most 1"};
     }
+    const auto is_usable = [](double mean) {
+      return mean >= RequestMix::kShortestMeanChain && mean <= kLongestMeanChain;
+    };
+    if (mean_chains_.empty() || !std::ranges::all_of(mean_chains_, is_usable)) {
+      return Error{ErrorCode::kInvalidArgument, "--chain-keys must each be from 5 to 4000"};
+    }
+    if (keys_ < 10 * uint64_t{owners_}) {
+      return Error{ErrorCode::kInvalidArgument, "--keys must be at least 10 for each owner"};
+    }
     if (!addresses_.empty() && (fault_ != "none" || lost_masters_ > 0)) {
       return Error{ErrorCode::kInvalidArgument,
                    "--fault needs masters of its own; with --connect, give --fault-duration and "
@@ -112,7 +124,7 @@ class ControlCommand final : public Command {
           .owners = part(owners_),
           .keys = part(keys_),
           .loads = loads_,
-          .share = share_,
+          .mix = RequestMix(mean_chains_, share_),
           .restarting = part(restarting_),
           .lost = part(lost_),
           .burst = part(burst_)});
@@ -222,7 +234,9 @@ class ControlCommand final : public Command {
       }
     }
     enter(Phase::kWarming);
-    report.set("cores.owners", driver.read().process_seconds / calm_seconds_);
+    const auto cpu = driver.read();
+    report.set("cores.owners", cpu.process_seconds / calm_seconds_);
+    report.set("cores.stolen", cpu.stolen_seconds / calm_seconds_);
     if (masters_) {
       report_masters(before, report);
     }
@@ -320,6 +334,7 @@ class ControlCommand final : public Command {
 
   uint32_t owners_ = 60;
   std::vector<double> loads_{1};
+  std::vector<double> mean_chains_{24, 155};  // Those of traces of chat, and of coding agents.
   double share_ = 1;
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;

@@ -25,16 +25,26 @@ Duration longest_without_a_save(const Tally& tally, Time began) {
 
 }  // namespace
 
+void Step::add_sent(const owner::MasterTraffic& before, const owner::MasterTraffic& after) {
+  sent.frames += after.frames - before.frames;
+  sent.call_frames += after.call_frames - before.call_frames;
+  for (size_t kind = 0; kind < sent.requests.size(); ++kind) {
+    sent.requests[kind] += after.requests[kind] - before.requests[kind];
+  }
+}
+
 void Step::merge(const Step& other) {
   for (size_t kind = 0; kind < kKinds; ++kind) {
     waits[kind].merge(other.waits[kind]);
   }
+  match_and_restore.merge(other.match_and_restore);
+  add_sent({}, other.sent);
   renewals.merge(other.renewals);
   lateness.merge(other.lateness);
   for (const auto count :
        {&Step::keys_looked_up, &Step::quorum_reads, &Step::stops_at_ending, &Step::refused_lookups,
         &Step::refused_writes, &Step::leases_lost, &Step::epochs_lost, &Step::elections,
-        &Step::frames_sent, &Step::frames_received}) {
+        &Step::requests, &Step::keys_found, &Step::frames_received}) {
     this->*count += other.*count;
   }
 }
@@ -50,8 +60,8 @@ void Tally::merge(const Tally& other) {
   }
   for (const auto count :
        {&Tally::wrong_answers, &Tally::checked_answers, &Tally::fault_refusals, &Tally::asked_again,
-        &Tally::repairs, &Tally::burst_undecided, &Tally::burst_committed, &Tally::burst_aborted,
-        &Tally::saved_keys, &Tally::doubtful_keys}) {
+        &Tally::audits, &Tally::repairs, &Tally::burst_undecided, &Tally::burst_committed,
+        &Tally::burst_aborted, &Tally::saved_keys, &Tally::doubtful_keys}) {
     this->*count += other.*count;
   }
   for (const auto& [shard, times] : other.saves) {
@@ -62,6 +72,7 @@ void Tally::merge(const Tally& other) {
 
 void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds, Report& report) {
   const Waits& waits = step.waits;
+  report.set("per_second.requests", ratio(step.requests, seconds));
   report.set("per_second.lookups", ratio(step.keys_looked_up, seconds));
   report.set("per_second.chains", ratio(waits[kLookup].count(), seconds));
   report.set("per_second.quorum_reads", ratio(step.quorum_reads, seconds));
@@ -70,12 +81,20 @@ void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds,
   report.set("per_second.evictions", ratio(waits[kEviction].count(), seconds));
   report.set("per_second.refused_lookups", ratio(step.refused_lookups, seconds));
   report.set("per_second.refused_writes", ratio(step.refused_writes, seconds));
-  report.set("per_second.frames_to_masters", ratio(step.frames_sent, seconds));
+  report.set("per_second.frames_to_masters", ratio(step.sent.frames, seconds));
   report.set("per_second.frames_from_masters", ratio(step.frames_received, seconds));
+  report.set("per_request.call_frames", ratio(step.sent.call_frames, step.requests));
+  report.set("per_request.frames", ratio(step.sent.frames, step.requests));
+  for (size_t kind = 0; kind < step.sent.requests.size(); ++kind) {
+    report.set(std::string("per_request.") + owner::MasterTraffic::kNames[kind],
+               ratio(step.sent.requests[kind], step.requests));
+  }
+  report.set("found_share", ratio(step.keys_found, step.keys_looked_up));
   report.set("leases_lost", step.leases_lost);
   report.set("epochs_lost", step.epochs_lost);
   report.set("elections_heard", step.elections);
   report_waits("calm", waits, report);
+  report.set("calm.match_and_restore_us", step.match_and_restore);
   report.set("calm.renewal_us", step.renewals);
   report.set("calm.own_lateness_us", step.lateness);
   report.set("bare.round_trip_us", yardsticks.round_trip);
@@ -96,6 +115,7 @@ void report_fault(const Tally& tally, Time began, Report& report) {
   report.set("longest_without_a_save_seconds", in_seconds(longest_without_a_save(tally, began)));
   report.set("refused_after_fault", tally.fault_refusals);
   report.set("asked_again", tally.asked_again);
+  report.set("audits", tally.audits);
   report.set("repairs", tally.repairs);
   if (tally.burst_committed + tally.burst_aborted > 0) {
     report.set("burst.undecided_at_once", tally.burst_undecided);

@@ -34,6 +34,11 @@ KeyLedger::Entry KeyLedger::entry(uint64_t key) const {
   return entry;
 }
 
+bool KeyLedger::is_held_by(uint64_t key, Incarnation owner) const {
+  const Entry& entry = entries_[key - first_];
+  return (entry.holders[0] == owner || entry.holders[1] == owner) && entry.state == State::kSaved;
+}
+
 void KeyLedger::prefetch(uint64_t key) const {
   if (key >= first_ && key < end()) {
     __builtin_prefetch(&entries_[key - first_]);
@@ -65,13 +70,27 @@ void KeyLedger::set(uint64_t key, State state) {
   set(key, entry);
 }
 
-uint64_t KeyLedger::draw(Random& random) const {
-  const double kind = random.fraction();
-  if (entries_.empty() || kind < 0.03) {
-    return kNeverPut + random.below(kNeverPut);
+void KeyLedger::draw_saved(std::span<uint64_t> keys, Random& random) const {
+  for (uint64_t& key : keys) {
+    prefetch(key = draw(random));
   }
+  for (uint64_t& key : keys) {
+    while (count(State::kSaved) > 0 && entries_[key - first_].state != State::kSaved) {
+      key = draw(random);
+    }
+  }
+}
+
+uint64_t KeyLedger::draw_absent(Random& random) const {
+  const uint64_t old = first_ + random.below(entries_.size() / 8 + 1);
+  return old < next_victim_ && entry(old).state == State::kAbsent
+             ? old
+             : kNeverPut + random.below(kNeverPut);
+}
+
+uint64_t KeyLedger::draw(Random& random) const {
   const uint64_t key = first_ + random.below(entries_.size());
-  return kind < 0.77 ? key - key % 10 : key;
+  return random.fraction() < 0.75 ? std::max(first_, key - key % 10) : key;
 }
 
 std::optional<uint64_t> KeyLedger::take_oldest() {

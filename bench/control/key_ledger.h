@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "base/random.h"
 #include "protocol/value.h"
@@ -35,14 +36,17 @@ class KeyLedger {
   uint64_t end() const { return first_ + entries_.size(); }
   uint64_t count(State state) const { return counts_[static_cast<size_t>(state)]; }
   Entry entry(uint64_t key) const;
+  bool is_held_by(uint64_t key, Incarnation owner) const;
   void prefetch(uint64_t key) const;
 
   uint64_t add();  // As kChanging.
   void set(uint64_t key, const Entry& entry);
   void set(uint64_t key, State state);
 
-  // A tenth of the keys gets three quarters of the reads, and some reads are of absent keys.
-  uint64_t draw(Random& random) const;
+  // A tenth of the keys gets three quarters of the reads.
+  void draw_saved(std::span<uint64_t> keys, Random& random) const;
+  // Mostly one that was never put, and sometimes one whose value has ended.
+  uint64_t draw_absent(Random& random) const;
   // The saved key that is next in line for eviction.
   std::optional<uint64_t> take_oldest();
 
@@ -50,6 +54,8 @@ class KeyLedger {
   bool is_gone(Incarnation owner) const { return gone_.contains(owner); }
 
  private:
+  uint64_t draw(Random& random) const;
+
   uint64_t salt_;
   std::deque<Entry> entries_;
   uint64_t first_ = 0;

@@ -16,7 +16,7 @@ class Pod {
     size_t owners = 0;
     uint64_t keys = 0;
     std::vector<double> loads;  // Times the user's rate for each host.
-    double share = 1;           // Of each request's keys, those that these masters have.
+    RequestMix mix;
     // When the fault phase begins:
     size_t restarting = 0;
     size_t lost = 0;
@@ -32,6 +32,12 @@ class Pod {
   const Tally& tally() const { return commons_.tally; }
 
  private:
+  struct Save {
+    Incarnation owner{};
+    size_t blocks_left = 0;
+    Time next_commit;
+  };
+
   void start_owner(size_t index);
   SyntheticOwner* draw_owner();
   size_t unanswered() const;
@@ -42,7 +48,8 @@ class Pod {
   bool sweep();
   void make_due_requests(Time now);
   void make_request(Time due);
-  uint64_t draw_share_of(uint64_t keys);
+  void begin_next_round(std::unique_ptr<Request> request, Time now);
+  void commit_due_blocks(Time now);
   void make_some_of_burst(Time now);
   void put(SyntheticOwner& writer, uint64_t key, Time due, bool is_burst = false);
   void evict_surplus(Time now);
@@ -57,7 +64,7 @@ class Pod {
   std::vector<std::unique_ptr<SyntheticOwner>> owners_;
   absl::flat_hash_map<Incarnation, SyntheticOwner*> registered_;
 
-  std::vector<uint64_t> chain_;
+  std::deque<Save> saves_;  // In the order of their next commits.
   Cue cue_;
   std::atomic<int> finished_ = 0;
   Time next_request_;

@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "bench/control/audit_lap.h"
 #include "bench/control/key_ledger.h"
+#include "bench/control/requests.h"
 #include "bench/control/tally.h"
 #include "net/links/links.h"
 #include "owner/core/read/quorum_reads.h"
@@ -25,10 +27,11 @@ struct Commons {
   Step* step = &unmeasured;                           // One of the tally's while calm.
   std::vector<SyntheticOwner*> busy;                  // They have something to send.
   std::set<std::pair<Time, SyntheticOwner*>> alarms;  // When each wants to be woken.
+  std::vector<std::unique_ptr<Request>> answered;     // Their next rounds can begin.
 };
 
 // An owner with no pool and no workers. Its links, leases, quorum reads and writes are the real
-// owner's code.
+// owner's code. tests/e2e/test_control_load.py holds the rest to what real owners send.
 class SyntheticOwner : private net::LinkEvents {
  public:
   struct Options {
@@ -45,7 +48,11 @@ class SyntheticOwner : private net::LinkEvents {
   bool is_ready() const;
   size_t unanswered() const { return lookups_.size() + writing_.size() + evictions_.size(); }
 
-  void look_up(std::span<const uint64_t> keys, Time due);
+  // The keys of the request's round. It comes back through `Commons::answered`.
+  void look_up(std::span<const uint64_t> keys, std::unique_ptr<Request> request, Time due);
+  // For the final check, which is no use of the key and is never refused.
+  void inspect(uint64_t key);
+  bool would_write(uint64_t key);
   // `key` is new, or saved and to be overwritten.
   void put(uint64_t key, Incarnation other_holder, Time due, bool is_burst);
   void erase(uint64_t key, Time due);
@@ -57,14 +64,24 @@ class SyntheticOwner : private net::LinkEvents {
 
  private:
   struct Chain {
+    std::unique_ptr<Request> request;
+    Time due;
     size_t unanswered = 0;
     bool is_affected = false;
+    bool is_refused = false;
+  };
+
+  struct Cached {
+    uint64_t key = 0;
+    WriteId value;
   };
 
   struct Asked {
     uint64_t key = 0;
     Time due;
     KeyLedger::Entry then;
+    bool wants_grant = false;
+    bool is_use = false;
     bool is_sent = false;
     Time sent;
     std::shared_ptr<Chain> chain;  // Of a lookup, until it has its first answer.
@@ -75,7 +92,6 @@ class SyntheticOwner : private net::LinkEvents {
   void on_link_down(LinkId link) override;
   void on_trouble(const net::Peer& /*peer*/, const std::string& /*reason*/) override {}
 
-  void transmit(LinkId link, ByteSpan batch);
   void on_affiliation(LinkId link, const protocol::Affiliation& affiliation);
   void on_update(const protocol::FleetUpdate& update);
   void on_reply(const protocol::ShardReply& reply);
@@ -83,13 +99,15 @@ class SyntheticOwner : private net::LinkEvents {
   void on_verdict(const Digest& digest, const protocol::Vote& verdict);
   void on_unsettled(const Digest& digest);
   void check(const Digest& digest, const Asked& asked, const protocol::Value* value);
-  void end_wait(const Digest& digest, Asked& asked);
+  void end_wait(const Digest& digest, Asked& asked, bool is_refused = false);
   void set_alarm(Time due);
   void on_busy(const Digest& digest);
   void on_evicted(WriteId value, KeyLedger::State state);
   void on_cut_off(GroupId shard);
   void on_serving(GroupId shard);
 
+  void ask(uint64_t key, bool wants_grant, const std::shared_ptr<Chain>& chain);
+  void audit_some();
   void send_lookup(const Digest& digest, Asked& asked);
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
@@ -121,7 +139,10 @@ class SyntheticOwner : private net::LinkEvents {
   absl::flat_hash_map<Digest, Asked> lookups_;
   absl::flat_hash_map<WriteId, Asked> evictions_;
   absl::flat_hash_set<uint64_t> writing_;
-  std::deque<protocol::Forget> cache_;
+  std::deque<Cached> cache_;
+  AuditLap audit_lap_{ledger_, state_};
+  absl::flat_hash_map<GroupId, Epoch> served_epochs_;
+  owner::MasterTraffic counted_;
 };
 
 }  // namespace poolkv::bench::control

@@ -87,12 +87,14 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
   }
   check(digest, asked, found != nullptr ? &found->record.value : nullptr);
   end_wait(digest, asked);
-  if (found == nullptr || !found->granted) {
+  commons_.step->keys_found += found != nullptr && asked.is_use ? 1 : 0;
+  if (found == nullptr || !found->granted || !asked.is_use) {
     return;
   }
-  cache_.push_back({digest, found->record.value.id});
+  cache_.push_back({asked.key, found->record.value.id});
   if (cache_.size() > cached_copies_) {
-    masters_.send_lazily(state_.shard_of(cache_.front().key), cache_.front());
+    const Digest oldest = ledger_.digest(cache_.front().key);
+    masters_.send_lazily(state_.shard_of(oldest), protocol::Forget{oldest, cache_.front().value});
     cache_.pop_front();
   }
 }
@@ -132,24 +134,33 @@ void SyntheticOwner::check(const Digest& digest, const Asked& asked, const proto
   commons_.tally.wrong_answers += is_right ? 0 : 1;
 }
 
-void SyntheticOwner::end_wait(const Digest& digest, Asked& asked) {
+void SyntheticOwner::end_wait(const Digest& digest, Asked& asked, bool is_refused) {
   const std::shared_ptr<Chain> chain = std::move(asked.chain);
   if (!chain) {
     return;
   }
   quorum_.unwatch(digest);
-  ++commons_.step->keys_looked_up;
+  commons_.step->keys_looked_up += is_refused ? 0 : 1;
+  chain->is_refused |= is_refused;
   chain->is_affected |= is_affected(digest);
-  if (--chain->unanswered == 0) {
-    record(kLookup, chain->is_affected, asked.due);
+  if (--chain->unanswered > 0) {
+    return;
   }
+  if (!chain->is_refused) {
+    record(kLookup, chain->is_affected, chain->due);
+    if (chain->request->round == Request::Round::kRestore) {
+      commons_.step->match_and_restore.record(Clock::now() - chain->request->due);
+    }
+  }
+  commons_.answered.push_back(std::move(chain->request));
 }
 
 void SyntheticOwner::on_busy(const Digest& digest) {
-  quorum_.unwatch(digest);
   count_refusal(&Step::refused_lookups);
   if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
-    look_up(std::array{entry.mapped().key}, entry.mapped().due);
+    inspect(entry.mapped().key);
+  } else if (entry) {
+    end_wait(digest, entry.mapped(), /*is_refused=*/true);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "bench/common/histogram.h"
+#include "owner/core/cluster/master_traffic.h"
 
 namespace poolkv::bench::control {
 
@@ -32,13 +33,17 @@ enum Kind : uint8_t { kLookup, kPut, kEviction, kChange, kKinds };
 inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "eviction",
                                                             "overwrite_or_delete"};
 
-// Waits, each counted from when its request was due. A lookup's is that of a whole chain of keys,
-// up to its last answer.
+// Waits, each counted from when its request was due. A lookup's is that of one round for a whole
+// chain of keys, up to its last answer.
 using Waits = std::array<Histogram, kKinds>;
 
 // While calm, at one load.
 struct Step {
   Waits waits;
+  Histogram match_and_restore;
+  uint64_t requests = 0;
+  owner::MasterTraffic sent;
+  uint64_t keys_found = 0;
   uint64_t keys_looked_up = 0;
   uint64_t quorum_reads = 0;  // Those of them that a quorum answered first.
   uint64_t stops_at_ending =
@@ -50,9 +55,9 @@ struct Step {
   uint64_t leases_lost = 0;  // If only for a moment.
   uint64_t epochs_lost = 0;  // Those of them that the leader had given up as well.
   uint64_t elections = 0;    // Once for each owner that heard of one.
-  uint64_t frames_sent = 0;
   uint64_t frames_received = 0;
 
+  void add_sent(const owner::MasterTraffic& before, const owner::MasterTraffic& after);
   void merge(const Step& other);
 };
 
@@ -66,6 +71,7 @@ struct Tally {
   uint64_t checked_answers = 0;  // Those for which only one answer was right.
   uint64_t fault_refusals = 0;
   uint64_t asked_again = 0;  // Lookups and evictions that had to be repeated in a new epoch.
+  uint64_t audits = 0;
   uint64_t repairs = 0;
 
   uint64_t burst_undecided = 0;  // The most of the burst that were so at once.

@@ -1,0 +1,133 @@
+"""`poolkv-bench control` must ask as much of the masters as real owners do. Only counts compare."""
+
+import json
+import math
+import random
+import re
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+import poolkv
+from harness import KIB, PATIENCE, Cluster, metric, output_of, wait_until
+
+OWNERS, MASTERS = 12, 5
+PREFIX, TAIL = 20, 5
+REQUESTS = 400
+BLOCK = bytes(64 * KIB)
+
+
+def sent_by(cluster: Cluster) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    for owner in cluster.owners:
+        page = owner.fetch("/metrics")
+        counts["call_frames"] += int(metric(owner, "master_call_frames_total"))
+        for kind, count in re.findall(r'_shard_requests_total{kind="(\w+)"} (\d+)', page):
+            counts[kind] += int(count)
+    return counts
+
+
+class Prompts:
+    """Does what an engine does for each: `match`, `restore`, and `save` of the rest."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self._stores = cluster.connect_to_all()
+        self._random = random.Random(1)
+        self._saved = 0
+        self.local_hits = 0
+
+    def _save(self, store: poolkv.Client, count: int) -> None:
+        store.save(self._next_keys(count), [BLOCK] * count, timeout=PATIENCE)
+        self._saved += count
+
+    def _next_keys(self, count: int) -> list[str]:
+        return [str(key) for key in range(self._saved, self._saved + count)]
+
+    def fill(self) -> None:
+        for store in self._stores * 40:
+            self._save(store, 8)
+
+    def serve(self, requests: int) -> None:
+        prefixes, tails = self._lengths(PREFIX, requests), self._lengths(TAIL - 1, requests)
+        for prefix, tail in zip(prefixes, tails, strict=True):
+            self._serve_one(prefix, 1 + tail)
+
+    def _lengths(self, mean: int, count: int) -> list[int]:
+        """The quantiles of an exponential distribution, so that their mean is no matter of luck."""
+        quantiles = [round(-mean * math.log((rank + 0.5) / count)) for rank in range(count)]
+        return self._random.sample(quantiles, count)
+
+    def _serve_one(self, prefix: int, tail: int) -> None:
+        store = self._random.choice(self._stores)
+        recent = range(self._saved - 1500, self._saved)
+        keys = [str(key) for key in self._random.sample(recent, prefix)]
+        store.match(keys + self._next_keys(tail), timeout=PATIENCE)
+        for view in store.restore(keys, timeout=PATIENCE):
+            self.local_hits += view.was_local
+            view.release()
+        self._save(store, tail)
+
+
+@pytest.fixture
+def prompts() -> Iterator[Prompts]:
+    with closing(Cluster(masters=MASTERS, owners=OWNERS, pool_mib=32)) as cluster:
+        full = Prompts(cluster)
+        full.fill()
+        yield full
+
+
+def control(folder: Path, *flags: object) -> dict:
+    fleet = ["--owners", OWNERS, "--masters", MASTERS, "--threads", 1]
+    path = folder / "report.json"
+    output_of("poolkv-bench", "control", "--json", path, *fleet, *flags)
+    return json.loads(path.read_text())
+
+
+def test_a_request_costs_what_a_real_owners_does(prompts: Prompts, tmp_path: Path) -> None:
+    before = sent_by(prompts.cluster)
+    prompts.serve(REQUESTS)
+    sent = sent_by(prompts.cluster) - before
+    # A host of this small fleet has a sixth of all blocks. One of 600 must ask for those too.
+    sent.update(probe=prompts.local_hits, read=prompts.local_hits)
+
+    load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 4]
+    synthetic = control(tmp_path, *load)["step_1"]["per_request"]
+    kinds = ["probe", "read", "put", "eviction", "call_frames"]
+    real = {kind: sent[kind] / REQUESTS for kind in kinds}
+    assert {kind: synthetic[kind] for kind in kinds} == pytest.approx(real, rel=0.25)
+
+
+def test_a_failover_has_as_many_copies_looked_up_again(prompts: Prompts, tmp_path: Path) -> None:
+    """A busy machine adds elections, and each adds audits. So this sets only a lower bound."""
+    cluster = prompts.cluster
+    status = cluster.status()
+    busiest = max(status["masters"], key=lambda master: master["leads"])
+    others = [master for master in cluster.masters if master.name != busiest["name"]]
+
+    def counts() -> Counter[str]:
+        pages = "".join(master.fetch("/metrics") for master in others)
+        elections = sum(map(int, re.findall(r"_terms_led_total (\d+)", pages)))
+        return Counter(elections=elections, audits=sent_by(cluster)["audit"])
+
+    def audits_have_ended() -> bool:
+        seen = counts() - before
+        time.sleep(1)
+        began = seen["elections"] >= busiest["leads"] and seen["audits"] > 0
+        return began and seen == counts() - before
+
+    before = counts()
+    next(master for master in cluster.masters if master not in others).kill()
+    wait_until(audits_have_ended, "the owners have looked their copies up again")
+    real = counts() - before
+    groups = sum(master["leads"] for master in status["masters"])
+    moved_values = status["values"] * real["elections"] / groups
+
+    keys = 10_000
+    load = ["--keys", keys, "--load", 0.001, "--duration", 1]
+    synthetic = control(tmp_path, *load, "--fault", "kill", "--fault-duration", 4)
+    assert synthetic["audits"] / (keys / MASTERS) >= 0.7 * real["audits"] / moved_values
