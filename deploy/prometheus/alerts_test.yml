@@ -210,3 +210,21 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations:
               summary: The fleet's certificates end within 30 days.
+  - interval: 15s
+    input_series:
+      - series: 'poolkv_master_roll_call_awaits{instance="a",kind="master",name="m2"}'
+        values: 1 stale _x6 1x20
+      - series: 'poolkv_master_roll_call_awaits{instance="a",kind="owner",name="o0"}'
+        values: 1 stale _x6 1x20
+      - series: 'poolkv_master_roll_call_awaits{instance="b",kind="owner",name="o0"}'
+        values: 1 stale _x6 1x20
+    alert_rule_test:
+      - {eval_time: 1m, alertname: PoolkvRollCallWaits}
+      - eval_time: 4m
+        alertname: PoolkvRollCallWaits
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: >-
+                Restarted masters elect nobody while they wait for 2 nodes, among them
+                m2 (master) o0 (owner).

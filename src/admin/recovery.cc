@@ -1,11 +1,7 @@
 #include "admin/recovery.h"
 
-#include <fmt/format.h>
-
 #include <ranges>
 
-#include "admin/witnesses.h"
-#include "base/sabotage.h"
 #include "consensus/recovery/census.h"
 #include "master/core/membership/attendance.h"
 
@@ -16,20 +12,6 @@ using consensus::has_name_of;
 using protocol::MasterInfo;
 using protocol::MasterStatus;
 using protocol::ReplicaStatus;
-
-constexpr Duration kRepeatInterval = 250ms;
-// Owners reach a master that has just started, and miss one that has just stopped, well within
-// this.
-constexpr Duration kPatienceWithOwners = 10s;
-// A leader that has lost its followers steps down well within this.
-constexpr Duration kPatienceWithLeaders = 6s;
-
-// A lost root may have numbered more owners than its surviving replicas know of.
-constexpr uint32_t kIncarnationsSkipped = 65'536;
-
-Error refused(std::string why) {
-  return {ErrorCode::kRefused, std::move(why)};
-}
 
 const MasterStatus& newest(const std::vector<MasterStatus>& answers) {
   return *std::ranges::max_element(answers, {}, &MasterStatus::version);
@@ -80,20 +62,6 @@ bool is_lost(const std::vector<MasterStatus>& answers, const std::vector<MasterI
                                : census.is_lost;
 }
 
-// For a moment after most of its disks are lost, a group's survivors still name a leader.
-bool has_doomed_leader(const std::vector<MasterStatus>& answers,
-                       const std::vector<std::string>& without) {
-  std::vector<MasterId> gone;
-  std::ranges::transform(without, std::back_inserter(gone), id_called);
-  for (size_t number = 0; number < newest(answers).shard_map.size(); ++number) {
-    const auto group = static_cast<GroupId>(number);
-    if (has_leader(answers, group) && is_lost(answers, gone, group)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // A disk that is no recorded master's may be that of a removed one, or of one that was added later.
 void note_silent(const std::vector<MasterStatus>& answers, MasterId disk, Diagnosis& diagnosis) {
   const std::vector<MasterInfo>& masters = newest(answers).masters;
@@ -101,8 +69,8 @@ void note_silent(const std::vector<MasterStatus>& answers, MasterId disk, Diagno
       masters, [&](const MasterInfo& info) { return have_same_name(info.id, disk); });
   if (master == masters.end()) {
     diagnosis.unheard.insert(label_of(disk));
-  } else {
-    (answer_of(answers, *master) ? diagnosis.displaced : diagnosis.unheard).insert(master->name);
+  } else if (answer_of(answers, *master) == nullptr) {
+    diagnosis.unheard.insert(master->name);
   }
 }
 
@@ -153,163 +121,6 @@ std::set<std::string> owners_awaited_by(const MasterStatus& answer) {
   return {call.awaited_owners().begin(), call.awaited_owners().end()};
 }
 
-Error refused_for_want_of(const std::set<std::string>& names) {
-  return refused(fmt::format(
-      "{0} does not answer with its own disk, and may have what the others lack, even if they know "
-      "nothing of it; bring it back, or only if it is gone for good add --without {0}",
-      fmt::join(names, ",")));
-}
-
-std::vector<protocol::SeenMaster> as_seen(const std::vector<MasterStatus>& answers) {
-  std::vector<protocol::SeenMaster> seen;
-  seen.reserve(answers.size());
-  for (const MasterStatus& answer : answers) {
-    seen.push_back({answer.id, answer.known_runs, answer.groups});
-  }
-  return seen;
-}
-
-// Another disk of that name may answer, and the newest root may have forgotten the name. Each
-// master's advice goes by its own logs and its own list.
-bool has_silent_disk(const std::vector<MasterStatus>& answers, MasterId name) {
-  const auto is_it = [&](MasterId disk) {
-    return have_same_name(disk, name) && std::ranges::count(answers, disk, &MasterStatus::id) == 0;
-  };
-  const auto votes_in = [&](const ReplicaStatus& replica) {
-    return std::ranges::any_of(replica.voters, is_it) ||
-           std::ranges::any_of(replica.next_voters, is_it);
-  };
-  return std::ranges::any_of(answers, [&](const MasterStatus& answer) {
-    return std::ranges::any_of(answer.groups, votes_in) ||
-           std::ranges::any_of(answer.masters, is_it, &MasterInfo::id);
-  });
-}
-
-Result<std::vector<MasterId>> given_up(const Survey& survey,
-                                       const std::vector<std::string>& names) {
-  const std::vector<MasterStatus>& answers = survey.answers;
-  const std::vector<MasterInfo>& masters = newest(answers).masters;
-  if (masters.empty()) {
-    return refused(
-        "no master that answers has anything on its disk. If one has taken over the host name of a "
-        "master that still runs, give the tool the old host's IP address. Otherwise there is no "
-        "fleet to recover; found a new one with `poolkv-master --format`");
-  }
-  std::vector<MasterId> ids;
-  for (const std::string& name : names) {
-    const MasterId id = ids.emplace_back(id_called(name));
-    if (name == label_of(id) || strangers_in(survey).contains(name) ||
-        has_silent_disk(answers, id)) {
-      continue;
-    }
-    if (std::ranges::count(masters, name, &MasterInfo::name) == 0) {
-      return Error{ErrorCode::kInvalidArgument,
-                   "there is no master named '" + name + "'; `poolkv status` lists them"};
-    }
-  }
-  return ids;
-}
-
-// An empty disk may wait at a new address, which the masters can be told only once they recover.
-bool answers_with_all_disks(const Survey& survey, const std::string& name) {
-  const std::vector<MasterInfo>& masters = newest(survey.answers).masters;
-  const auto master = std::ranges::find(masters, name, &MasterInfo::name);
-  const auto* answer = master != masters.end() ? answer_of(survey.answers, *master) : nullptr;
-  return answer != nullptr && !answer->groups.empty() && !strangers_in(survey).contains(name) &&
-         !has_silent_disk(survey.answers, id_called(name));
-}
-
-// The surviving voters come first, since the group cannot go on without one of them, and a reset
-// must not count without theirs. Then those that the shard map names, and others for the rest.
-std::vector<MasterId> choose_voters(const std::vector<MasterStatus>& answers, GroupId group) {
-  const MasterStatus& known = newest(answers);
-  const std::vector<MasterId>& placed = known.shard_map.at(raw(group));
-  const auto rank = [&](const MasterInfo& master) {
-    const MasterStatus* answer = answer_of(answers, master);
-    const ReplicaStatus* replica = answer != nullptr ? replica_in(*answer, group) : nullptr;
-    const bool survives = replica != nullptr && consensus::contains(replica->voters, answer->id);
-    return std::pair(!survives, std::ranges::find(placed, master.id));
-  };
-  std::vector<MasterInfo> masters = known.masters;
-  std::ranges::stable_sort(masters, {}, rank);
-  std::vector<MasterId> voters;
-  for (const MasterInfo& master : masters) {
-    if (const MasterStatus* answer = answer_of(answers, master);
-        answer != nullptr && voters.size() < placed.size()) {
-      voters.push_back(answer->id);
-    }
-  }
-  return voters;
-}
-
-// Gives the order to every master again and again, until none of `groups` lacks a leader.
-Result<> insist(const Access& access, const protocol::ToMaster& order,
-                const std::vector<GroupId>& groups, Term from_term, Duration patience) {
-  Session session(access);
-  std::set<GroupId> waiting(groups.begin(), groups.end());
-  std::optional<GroupId> recovered;
-  session.on_message = [&](LinkId, const protocol::FromMaster& message) {
-    if (const auto* status = std::get_if<MasterStatus>(&message)) {
-      for (const ReplicaStatus& replica : status->groups) {
-        if (replica.has_leader && replica.term >= from_term) {
-          waiting.erase(replica.group);
-        } else if (replica.has_leader && waiting.contains(replica.group) &&
-                   (replica.group == kRootGroup || groups.front() != kRootGroup)) {
-          recovered = replica.group;
-        }
-      }
-    }
-  };
-  session.on_connected = [&](LinkId link) {
-    session.send(link, order);
-    session.send(link, protocol::AskStatus{});
-  };
-  const Time deadline = Clock::now() + patience;
-  while (!session.run_until([&] { return waiting.empty(); }, Clock::now() + kRepeatInterval)) {
-    if (recovered) {
-      return refused(fmt::format(
-          "group {} has recovered meanwhile, and was not reset; see `poolkv status` for the rest",
-          raw(*recovered)));
-    }
-    if (Clock::now() >= deadline) {
-      return Error{
-          ErrorCode::kOutcomeUnknown,
-          fmt::format(
-              "the order was given, but {} groups still have no leader; if a master "
-              "started or stopped meanwhile, run this again. Otherwise see `poolkv status`, and "
-              "that the masters which run can reach each other",
-              waiting.size())};
-    }
-    session.send_to_all(order);
-    session.send_to_all(protocol::AskStatus{});
-  }
-  return {};
-}
-
-// Looks at the fleet again for a while, if `plan` asks for that.
-template <class Plan>
-std::invoke_result_t<Plan, Survey> look_and_plan(const Access& access, Duration patience,
-                                                 const Plan& plan) {
-  const Time deadline = Clock::now() + std::min(patience, kPatienceWithOwners);
-  while (true) {
-    const Result<Survey> survey = fetch_survey(access);
-    if (!survey) {
-      return survey.error();
-    }
-    auto order = plan(*survey);
-    if (order || order.error().code != ErrorCode::kRetry || Clock::now() >= deadline) {
-      return order;
-    }
-  }
-}
-
-// The seconds since 2020, which keeps the terms and indexes within what JSON's readers take.
-protocol::Generation generation_by_the_clock() {
-  using std::chrono::sys_days;
-  const auto since = std::chrono::system_clock::now() - sys_days(std::chrono::January / 1 / 2020);
-  return protocol::Generation{static_cast<uint64_t>(std::max<int64_t>(since / 1s, 0))};
-}
-
 }  // namespace
 
 Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
@@ -333,17 +144,9 @@ Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
     return diagnosis;
   }
   for (const MasterInfo& master : newest(answers).masters) {
-    const MasterStatus* answer = answer_of(answers, master);
-    if (answer == nullptr || (answer->id != master.id && answer->groups.empty())) {
-      note_silent(answers, master.id, diagnosis);
-    }
+    note_silent(answers, master.id, diagnosis);
   }
-  if (enforced(Safeguard::kHearEveryMaster)) {
-    diagnosis.unheard.merge(strangers_in(survey));
-  }
-  const auto is_named = [&](const std::string& name) { return has_name_of(gone, id_called(name)); };
-  std::erase_if(diagnosis.unheard, is_named);
-  std::erase_if(diagnosis.displaced, is_named);
+  diagnosis.unheard.merge(strangers_in(survey));
   return diagnosis;
 }
 
@@ -374,154 +177,6 @@ std::vector<RollCall> roll_calls(const Survey& survey) {
   }
   std::ranges::sort(calls, {}, &RollCall::master);
   return calls;
-}
-
-std::set<std::string> whom_to_give_up(const Survey& survey) {
-  const auto is_rejoining = [](const MasterStatus& answer) {
-    return !answer.caught_up && !answer.groups.empty();
-  };
-  Diagnosis diagnosis = diagnose(survey);
-  std::set<std::string> names = std::move(diagnosis.unheard);
-  names.merge(diagnosis.displaced);
-  const bool is_advised = !names.empty() && strangers_in(survey).empty() &&
-                          std::ranges::any_of(survey.answers, is_rejoining) &&
-                          plan_recovery(survey, {names.begin(), names.end()});
-  return is_advised ? names : std::set<std::string>();
-}
-
-Result<protocol::Recover> plan_recovery(const Survey& survey,
-                                        const std::vector<std::string>& without) {
-  const Result<std::vector<MasterId>> gone = given_up(survey, without);
-  if (!gone) {
-    return gone.error();
-  }
-  // A reset takes such a name, since one that was interrupted has replaced the disk that it meant.
-  for (const std::string& name : without) {
-    if (answers_with_all_disks(survey, name)) {
-      return refused(name + " answers, so it is not gone; leave it out of --without");
-    }
-  }
-  const Diagnosis diagnosis = diagnose(survey, *gone);
-  if (diagnosis.stopped.empty()) {
-    return refused(
-        "every group has a leader, so there is nothing to recover; `poolkv remove-master` retires "
-        "a master that is gone");
-  }
-  if (!diagnosis.unheard.empty()) {
-    return refused_for_want_of(diagnosis.unheard);
-  }
-  if (diagnosis.stopped == diagnosis.lost) {
-    return refused(fmt::format(
-        "without those masters, {} groups lack most of their disks and cannot vouch for their last "
-        "writes; bring a master back, or restart the groups empty with `poolkv reset`",
-        diagnosis.lost.size()));
-  }
-  if (!diagnosis.displaced.empty()) {
-    return refused_for_want_of(diagnosis.displaced);
-  }
-  return protocol::Recover{*gone, as_seen(survey.answers)};
-}
-
-Result<protocol::Reset> plan_reset(const Survey& survey, const std::vector<std::string>& without,
-                                   protocol::Generation earliest) {
-  const Result<std::vector<MasterId>> gone = given_up(survey, without);
-  if (!gone) {
-    return gone.error();
-  }
-  const Diagnosis diagnosis = diagnose(survey, *gone);
-  if (!diagnosis.unheard.empty()) {
-    return refused_for_want_of(diagnosis.unheard);
-  }
-  const std::vector<MasterStatus>& answers = survey.answers;
-  const MasterStatus& known = newest(answers);
-  const std::vector<GroupId>& lost = diagnosis.lost;
-  if (lost.empty()) {
-    return refused("no group has lost most of its disks, so nothing was reset");
-  }
-  if (!diagnosis.displaced.empty()) {
-    return refused_for_want_of(diagnosis.displaced);
-  }
-
-  protocol::Reset reset{earliest,      {},           as_seen(answers), known.settings,
-                        known.masters, known.retired};
-  reset.origin = known.origin;
-  for (MasterInfo& master : reset.masters) {
-    if (const MasterStatus* answer = answer_of(answers, master);
-        answer && answer->id != master.id) {
-      reset.retired.push_back(std::exchange(master.id, answer->id));
-    }
-  }
-  for (const MasterStatus& answer : answers) {
-    reset.newest = std::max(reset.newest, answer.newest);
-    for (const ReplicaStatus& replica : answer.groups) {
-      reset.generation =
-          std::max({reset.generation, successor(protocol::generation_of(replica.term)),
-                    successor(protocol::generation_of(replica.last.index))});
-    }
-  }
-  reset.newest = Incarnation{raw(reset.newest) + kIncarnationsSkipped};
-  // Every record names owners by numbers that only the root can vouch for.
-  for (size_t number = 0; number < known.shard_map.size(); ++number) {
-    const auto group = static_cast<GroupId>(number);
-    if (lost.front() == kRootGroup || std::ranges::binary_search(lost, group)) {
-      reset.groups.push_back({group, choose_voters(answers, group)});
-    }
-  }
-  return reset;
-}
-
-Result<> recover(const Access& access, const Gone& gone, Duration patience) {
-  Diagnosis diagnosis;
-  const auto order = look_and_plan(access, patience, [&](const Survey& survey) {
-    Result<protocol::Recover> planned = plan_recovery(survey, gone.masters);
-    if (!planned) {
-      return planned;
-    }
-    diagnosis = diagnose(survey, planned->without);
-    Result<> checked = check_with_owners(survey, gone.owners);
-    if (checked) {
-      checked = check_waiting_masters_are_reached(survey);
-    }
-    return checked ? planned : checked.error();
-  });
-  if (!order) {
-    return order.error();
-  }
-  std::vector<GroupId> groups;
-  std::ranges::set_difference(diagnosis.stopped, diagnosis.lost, std::back_inserter(groups));
-  return insist(access, *order, groups, Term{}, patience);
-}
-
-Result<std::vector<GroupId>> reset(const Access& access, const Gone& gone, Duration patience) {
-  const Time settled = Clock::now() + kPatienceWithLeaders;
-  const auto order =
-      look_and_plan(access, patience, [&](const Survey& survey) -> Result<protocol::Reset> {
-        if (Clock::now() < settled && has_doomed_leader(survey.answers, gone.masters)) {
-          return Error{
-              ErrorCode::kRetry,
-              "some groups have only just lost their disks, so nothing was reset; run this again"};
-        }
-        Result<protocol::Reset> planned =
-            plan_reset(survey, gone.masters, generation_by_the_clock());
-        if (!planned) {
-          return planned;
-        }
-        Result<> checked = check_with_owners(survey, gone.owners);
-        if (checked) {
-          checked = check_voters_are_reached(survey, *planned);
-        }
-        return checked ? planned : checked.error();
-      });
-  if (!order) {
-    return order.error();
-  }
-  std::vector<GroupId> groups;
-  std::ranges::transform(order->groups, std::back_inserter(groups), &protocol::Reset::Group::id);
-  const Term first_term{first_number_of(order->generation)};
-  if (const Result<> done = insist(access, *order, groups, first_term, patience); !done) {
-    return done.error();
-  }
-  return groups;
 }
 
 }  // namespace poolkv::admin

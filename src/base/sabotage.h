@@ -42,32 +42,22 @@ enum class Safeguard {
   kAwaitOwners,       // most of their owners have checked in,
   kAwaitSeenEntries,  // and in every group some log has all that those have seen.
   kCountEmptyDisks,   // A group stops unless a majority of its voters can vouch for their logs.
-  kAwaitOrder,        // Only the operator gives a voter up, and never an empty disk at its address.
-  kHearEveryMaster,   // The tool gives no order while a master is neither heard nor named as gone,
-  kHearWhomToolHeard,  // and no voter is given up in a census that lacks a master which it heard.
-  kHearEveryOwner,  // Nor is one given while an owner is neither, or hears a master that is named.
-  kAskOwners,       // A master obeys a reset only if owners reach it, and do not hear the missing
-                    // voters,
-  kHearAllThatRun,  // nor any other disk that has not testified,
-  kHeedOrphans,     // and each hears some master of its own fleet.
-  kAskOwnersToRecover,  // It gives a voter up only if owners reach it, and hear no master left out,
-  kHearLinkedMasters,   // and only in a census that includes every master that it is linked to.
-  kResetAsSeen,         // A master obeys a reset only while its log is as the operator saw it,
-  kConfirmReset,        // and a reset counts only once all of the new voters have obeyed it.
-  kAbortAfterReset,     // A write is not sent again to a shard that was restarted empty.
+  // Orders to recover.
+  kHearEveryMaster,     // None is taken while a master is neither linked nor named as gone,
+  kAskOwnersToRecover,  // nor while an owner hears a disk that is not linked.
+  kHearLinkedMasters,   // A voter is given up only in a census that includes every linked master.
+  kAbortAfterReset,     // A write is not sent again to a shard that release 0.1 has reset.
   // Backups that can elect a leader.
   kOwnersWitness,    // An owner takes nothing from a history that lacks a stamp which it has seen,
   kMastersWitness,   // and nor does a master.
   kReplaceFalseLog,  // A log that lacks its new leader's stamp is replaced, and never continued.
-  kDropFalseFloor,   // A floor that lacks a stamp from before its run is given up.
   kWitnessCommits,   // A log that lacks an entry which an owner has seen committed does not lead.
-  kRefuteFalsePast,  // One that has applied what its leader lacks is replaced, and never continued.
+  kRefuteFalsePast,  // One that has applied what its leader lacks is never continued.
   kKeepApplied,      // No replica gives up an entry that it has applied.
   kSuspectDisks,     // An owner uses no group of a master that may be a backup in another.
   kSuspectAll,       // It uses no master at all once most of a group's voters seem to be.
   kRememberBackups,  // The first right disk clears none of those.
   kRecordCommits,    // A disk says that an idle group's last proposal is committed.
-  kOverruleBackups,  // A log that lacks what most voters have applied sets no floor.
   kDoubtForgotten,   // A reign that a chronicle no longer lists is one that it lacks.
   kOutbidBackups,    // A leader goes beyond any term that owners have heard from backups.
   kDoubtFalseRoot,   // A root that lacks what has been seen retires no disk, and fences no owner.

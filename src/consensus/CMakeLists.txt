@@ -22,7 +22,7 @@ add_library(poolkv_consensus STATIC
   leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
   election/election_timer.cc election/fitness.cc
   raft/raft.cc
-  recovery/format.cc recovery/inquest.cc recovery/rejoin.cc recovery/run_table.cc
+  recovery/format.cc recovery/rejoin.cc recovery/run_table.cc
   recovery/stoppage.cc recovery/witness.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
   storage/log.cc)

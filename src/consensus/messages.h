@@ -122,9 +122,9 @@ struct Descent {
   Reign shared_reign;           // Unused too.
 };
 
-// ---- Resets; see inquest.h.
+// ---- A master of release 0.1 asks before it obeys a reset. No later one answers, so it never
+// does.
 
-// To every master, from one that has been ordered to reset the group.
 struct Inquiry {
   uint64_t inquest = 0;
 };

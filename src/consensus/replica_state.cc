@@ -157,15 +157,6 @@ bool ReplicaState::load(SnapshotIntake& intake) {
   return true;
 }
 
-void ReplicaState::start_from(const Foundation& foundation, Time now) {
-  POOLKV_CHECK(last() == EntryId{});
-  term_ = foundation.id.term;
-  applied_ = foundation.id;
-  membership_ = {.voters = foundation.voters};
-  lineage_ = Lineage::after_reset(applied_.index);
-  machine_.apply(applied_.index, foundation.entry, now);
-}
-
 ReplicaState::Checkpoint ReplicaState::checkpoint() {
   const Position start = log_.end();
   if (!unapplied_.empty()) {

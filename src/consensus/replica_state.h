@@ -62,8 +62,6 @@ class ReplicaState {
   // Takes the snapshot's place in the log, and drops every entry.
   [[nodiscard]] bool install(SnapshotIntake& intake);
   [[nodiscard]] bool load(SnapshotIntake& intake);  // The same, from its own disk.
-  // Like installing a snapshot of the state that `foundation` leads to. It must be empty so far.
-  void start_from(const Foundation& foundation, Time now);
   // Writes the unapplied entries again, so that a group with no quorum does not pin the log.
   Checkpoint checkpoint();
   void on_saved(const Checkpoint& checkpoint);

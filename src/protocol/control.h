@@ -26,9 +26,8 @@ struct CheckIn {
   // owner's fleet if a reset has made that out of this master's.
   std::vector<MasterId> heard;
   bool suspects_disk = false;  // The owner takes nothing from this master, which may be a backup.
-  // It has chosen a fleet, and hears neither a master of that nor one that is founding the next.
-  bool is_orphaned = false;
-  Time sent;  // By the owner's clock.
+  bool is_orphaned = false;    // Unused. Only release 0.1 sets it.
+  Time sent;                   // By the owner's clock.
 };
 
 // How one voter's log compares with what an owner has seen of the group.
@@ -53,7 +52,7 @@ struct Affiliation {
   MasterId disk{};                  // The sender's. It is never blank.
   // In answer to sightings, even while the rest is blank: one for each group that it votes in.
   std::vector<Standing> standings;
-  bool is_being_reset = false;  // It has obeyed a reset, which is not confirmed yet.
+  bool is_being_reset = false;  // Unused. Only release 0.1 sets it.
   Time asked;                   // When the check-in that it answers was sent, if there was one.
 };
 

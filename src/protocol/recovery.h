@@ -1,7 +1,4 @@
-// An operator's orders for groups that cannot elect a leader. No log can carry them, so each goes
-// to every master. They have no answer: the tool repeats them until the status shows their effect.
-// Each names what the operator saw, and a master for which that has changed since ignores it. So an
-// order that is late, or repeated, does nothing.
+// Why groups cannot elect a leader, and what an operator can tell their masters.
 #pragma once
 
 #include <set>
@@ -53,21 +50,7 @@ struct RecoveryOrder {
   std::vector<std::string> owners;
 };
 
-// What one master said when the operator looked.
-struct SeenMaster {
-  MasterId id{};
-  uint64_t known_runs = 0;
-  std::vector<ReplicaStatus> groups;
-};
-
-// The disks of these names that were not seen are gone for good. So the replicas that are
-// recovering now need not hear from them, but only from the masters that were seen.
-struct Recover {
-  std::vector<MasterId> without;
-  std::vector<SeenMaster> seen;
-};
-
-// A group begins a new generation when it is reset. The generation is the high part of its terms,
+// A group began a new generation when release 0.1 reset it. That is the high part of its terms,
 // log indexes and event numbers, which therefore never go back.
 enum class Generation : uint64_t {};
 inline constexpr int kGenerationShift = 20;
@@ -81,8 +64,19 @@ constexpr Generation generation_of(auto number) {
   return Generation{raw(number) >> kGenerationShift};
 }
 
-// These groups start again, empty. If the root is among them, so are all the shards, and the last
-// five fields found a new fleet.
+// ---- The orders of release 0.1, which no log carried. Masters read them only to ignore them.
+
+struct SeenMaster {
+  MasterId id{};
+  uint64_t known_runs = 0;
+  std::vector<ReplicaStatus> groups;
+};
+
+struct Recover {
+  std::vector<MasterId> without;
+  std::vector<SeenMaster> seen;
+};
+
 struct Reset {
   struct Group {
     GroupId id{};

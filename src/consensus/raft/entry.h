@@ -22,12 +22,14 @@ struct EntryId {
 // gets a snapshot first, and learns the members from it.
 inline constexpr EntryId kFoundation{Term{1}, LogIndex{1}};
 
-// A reset raises a group's term by more than this. Elections that commit nothing never do, since a
-// candidate first needs a quorum's consent, and then tries only a few times a second.
+// Release 0.1 could reset a group, which raised its term by more than this. Elections that commit
+// nothing never do, since a candidate first needs a quorum's consent, and then tries only a few
+// times a second.
 inline constexpr uint64_t kLeastResetLeap = 1 << 19;
 
-// A reset founds a group again, at a term and an index that are the same multiple of this.
-constexpr bool is_reset_foundation(EntryId id) {
+// A reset founded the group again, at a term and an index that are the same multiple of that. It
+// was void unless all voters obeyed, so a log that still ends there counts as no log.
+constexpr bool is_unfinished_reset(EntryId id) {
   return id != EntryId{} && raw(id.term) == raw(id.index) && raw(id.term) % kLeastResetLeap == 0;
 }
 

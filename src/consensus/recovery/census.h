@@ -34,8 +34,6 @@ struct Census {
   Term term{};
   EntryId last;
   Lineage lineage;
-  // The masters that have obeyed a reset which is not known to have been obeyed by all.
-  std::vector<MasterId> unconfirmed;
   std::vector<MasterId> voters;  // Those of the best log. Empty if no master knows of any.
   // The voters that have not answered, and are not gone. Each could change the verdict.
   std::vector<MasterId> awaited;

@@ -53,16 +53,6 @@ Term Witness::highest_term_near(Term own) const {
   return highest;
 }
 
-void Witness::meet(MasterId master) {
-  pasts_.erase(master);
-  known_before_[master] = std::max(own_, heard_);
-}
-
-Stamp Witness::known_before(MasterId master) const {
-  const auto found = known_before_.find(master);
-  return found != known_before_.end() ? found->second : Stamp{};
-}
-
 bool Witness::satisfies_owners(const Lineage& lineage) const {
   return std::ranges::all_of(owners_,
                              [&](const Sighting& seen) { return lineage.has(seen.stamp); });

@@ -38,10 +38,7 @@ class Witness {
   std::optional<Past> past_of(MasterId master) const;
 
   // It has just heard of a new run of that master.
-  void meet(MasterId master);
-  // The newest stamp that it knew then. Runs are passed on ahead of entries, so that one is older
-  // than any true floor of the run.
-  Stamp known_before(MasterId master) const;
+  void meet(MasterId master) { pasts_.erase(master); }
 
  private:
   bool satisfies_owners(const Lineage& lineage) const;
@@ -51,7 +48,6 @@ class Witness {
   Stamp heard_;
   Lineage heard_in_;
   std::vector<Sighting> owners_;
-  std::map<MasterId, Stamp> known_before_;
   std::map<MasterId, Past> pasts_;
 };
 

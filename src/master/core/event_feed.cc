@@ -10,36 +10,6 @@ constexpr size_t kKeptEvents = 65'536;
 
 void EventFeed::publish(const protocol::Event& event) {
   const std::lock_guard lock(mutex_);
-  release_reset(event.group);
-  if (event.kind == protocol::EventKind::kReset) {
-    held_resets_[event.group] = event;
-  } else {
-    tell(event);
-  }
-}
-
-void EventFeed::confirm_reset(GroupId group) {
-  const std::lock_guard lock(mutex_);
-  release_reset(group);
-}
-
-void EventFeed::forget_reset(GroupId group) {
-  const std::lock_guard lock(mutex_);
-  held_resets_.erase(group);
-}
-
-bool EventFeed::holds_reset(GroupId group) {
-  const std::lock_guard lock(mutex_);
-  return held_resets_.contains(group);
-}
-
-void EventFeed::release_reset(GroupId group) {
-  if (const auto held = held_resets_.extract(group)) {
-    tell(held.mapped());
-  }
-}
-
-void EventFeed::tell(const protocol::Event& event) {
   for (const auto& [link, queue] : subscribers_) {
     queue->send_lazily(event);
   }

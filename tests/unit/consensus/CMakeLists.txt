@@ -4,16 +4,12 @@ target_link_libraries(poolkv_memory_disk PUBLIC poolkv_base)
 
 poolkv_test(consensus_test
   SOURCES backups_test.cc chaos_test.cc file_disk_test.cc fleet.cc history.cc members_test.cc
-          node_test.cc partial_cuts_test.cc placement_test.cc slow_disks_test.cc
+          node_test.cc partial_cuts_test.cc placement_test.cc roll_call_test.cc slow_disks_test.cc
   LIBRARIES poolkv_consensus poolkv_file_disk poolkv_memory_disk)
 
-# In the simulator, a disk that is put back always displaces a voter of the reset.
 if(POOLKV_SABOTAGE)
-  add_test(NAME consensus_without_confirm-reset COMMAND consensus_test --gtest_filter=ResetTest.*)
-  set_tests_properties(consensus_without_confirm-reset PROPERTIES LABELS sabotage WILL_FAIL ON
-                       ENVIRONMENT POOLKV_WITHOUT=confirm-reset)
   add_test(NAME consensus_without_new-disk-new-id
-           COMMAND consensus_test --gtest_filter=MembersTest.AnEmptyDiskAtAVotersAddress*)
+           COMMAND consensus_test --gtest_filter=NodeTest.ARetiredDiskEndsAndLeaves*)
   set_tests_properties(consensus_without_new-disk-new-id PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=new-disk-new-id)
   # In the simulator, bulletins make up for it.
@@ -27,8 +23,7 @@ if(POOLKV_SABOTAGE)
   set_tests_properties(consensus_without_abstain-below-floor PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=abstain-below-floor)
   # The simulator seldom strikes at the very moment that these need.
-  foreach(safeguard successor-first one-vote-for-a-name leave-as-learner seal-changes share-commits
-                    await-order hear-whom-tool-heard)
+  foreach(safeguard successor-first one-vote-for-a-name leave-as-learner seal-changes share-commits)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=MembersTest.*:PlacementTest.*)
     set_tests_properties(consensus_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
@@ -39,11 +34,13 @@ if(POOLKV_SABOTAGE)
   set_tests_properties(consensus_without_outbid-backups PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=outbid-backups)
   # One test for each, since raft may abort on a false log, which would not count as a failure.
-  set(safeguards masters-witness replace-false-log drop-false-floor doubt-false-root
-                 refute-false-past record-commits overrule-backups doubt-forgotten hear-all-that-run
-                 hear-linked-masters rest-failed-heirs)
-  set(tests ALoneVoter WhatItHasCommitted AFloorFrom AFalseRoot OneGoodDisk NorIsItIfItsLastEntry
-            MostGoodDisks ALongHistoryVouches NoGroupIsLostWhile NoOrderGivesUp AnHeirWhoseVotes)
+  set(safeguards masters-witness replace-false-log doubt-false-root
+                 refute-false-past record-commits doubt-forgotten
+                 hear-linked-masters rest-failed-heirs
+                 await-every-voter await-owners await-seen-entries)
+  set(tests ALoneVoter WhatItHasCommitted AFalseRoot OneGoodDisk NorIsItIfItsLastEntry
+            ALongHistoryVouches NoOrderGivesUp AnHeirWhoseVotes
+            WaitsForEveryVoterAnd WaitsForMostOwners NoGroupElectsWhileOne)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=*.${test}*)

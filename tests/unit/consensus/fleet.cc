@@ -183,7 +183,7 @@ void Fleet::recover_without(const std::vector<MasterId>& gone) {
   }
   for (const Machine& machine : machines_) {
     if (machine.node) {
-      machine.node->recover_without(machine.node->known_runs(), waiver);
+      machine.node->excuse(waiver);
     }
   }
 }
@@ -200,6 +200,25 @@ void Fleet::recover_if_asked() {
     const std::vector<MasterId> disks = status(master).to_give_up;
     if (!disks.empty() && std::ranges::all_of(disks, is_gone)) {
       return recover_without(disks);
+    }
+  }
+}
+
+std::vector<Sighting> Fleet::sightings() const {
+  std::vector<Sighting> by_group;
+  for (size_t number = 0; number < placements_.size(); ++number) {
+    const auto group = static_cast<GroupId>(number);
+    const Node& leader = *machines_[sure_leader(group).value()].node;
+    const Stamp stamp = leader.lineage(group).newest();
+    by_group.push_back({stamp, leader.chronicle(group).newest(), stamp});
+  }
+  return by_group;
+}
+
+void Fleet::check_in(const std::vector<Sighting>& by_group) {
+  for (const Machine& machine : machines_) {
+    for (size_t group = 0; machine.node && group < by_group.size(); ++group) {
+      machine.node->witness(static_cast<GroupId>(group), {by_group[group]});
     }
   }
 }

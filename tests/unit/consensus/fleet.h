@@ -55,10 +55,15 @@ class Fleet {
   void set_weather(double loss, Duration longest_delay);
   void heal();  // Everything, and starts those that are down.
 
-  // As the tool does, which hears every master that runs.
+  // On every master, each of which must then hear all that run.
   void recover_without(const std::vector<MasterId>& gone);
   // If a master's log asks for that order, every master runs, and none has a disk that it names.
   void recover_if_asked();
+
+  // What an owner has seen of each group, once it has renewed its leases. Every group needs a
+  // leader.
+  std::vector<Sighting> sightings() const;
+  void check_in(const std::vector<Sighting>& by_group);  // With every master that runs.
 
   void set_writing(bool writing) { is_writing_ = writing; }
   void run(Duration span);

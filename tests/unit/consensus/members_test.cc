@@ -153,19 +153,22 @@ TEST_F(MembersTest, ASuccessorAloneDoesNotCastAVoteThatItShares) {
   EXPECT_TRUE(settles()) << fleet_->describe();
 }
 
-TEST_F(MembersTest, AnEmptyDiskAtAVotersAddressDoesNotGiveThatVoterUp) {
+TEST_F(MembersTest, AnUnmountedDiskBesideABackupLosesNothingThatAnOwnerHasSeen) {
   fleet_->crash(3);
   const MemoryDisk backup = machine(3).disk;
   ASSERT_TRUE(settles());
   fleet_->crash(2);
   ASSERT_TRUE(commits());
+  fleet_->run(1s);
+  const std::vector<Sighting> seen = fleet_->sightings();
   cut_power();
   machine(3).disk = backup;
   const MemoryDisk unmounted = std::exchange(machine(1).disk, {});
   fleet_->heal();
+  fleet_->check_in(seen);
   fleet_->run(10s);
   ASSERT_EQ(fleet_->history().violation, "");
-  EXPECT_THAT(fleet_->status(2).to_give_up, ElementsAre(fleet_->id_of(1)));
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
 
   fleet_->crash(1);
   machine(1).disk = unmounted;
@@ -225,7 +228,7 @@ TEST_F(MembersTest, ARetiredDiskThatIsStillCalledForDoesNotSaveAFarewellAtEachBe
   EXPECT_LE(fleet_->status(0).counters.snapshots_saved, 5);
 }
 
-TEST_F(MembersTest, NoVoterIsGivenUpWithoutHearingEveryMasterThatTheOperatorHeard) {
+TEST_F(MembersTest, NoVoterIsGivenUpWithoutHearingEveryMasterThatWasHeardThen) {
   fleet_->crash(2);
   const MemoryDisk backup = machine(2).disk;
   ASSERT_TRUE(settles());

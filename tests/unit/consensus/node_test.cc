@@ -602,14 +602,11 @@ TEST_F(NodeTest, AfterAPowerLossRecoveryWaitsForEveryVoter) {
   fleet_->start(1);
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_THAT(fleet_->status(1).awaited,
-              testing::UnorderedElementsAre(fleet_->id_of(0), fleet_->id_of(2)));
+  EXPECT_THAT(fleet_->status(1).awaited, testing::ElementsAre(fleet_->id_of(2)));
   fleet_->recover_without({fleet_->id_of(0)});
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
   fleet_->start(2);
-  fleet_->run(1s);
-  fleet_->recover_if_asked();
   EXPECT_TRUE(settles());
 }
 
@@ -633,8 +630,7 @@ TEST_F(NodeTest, NoOrderGivesUpAVoterThatIsLinkedButSlowToAnswer) {
   fleet_->run(1s);
 
   for (const int master : {0, 1}) {
-    Node& node = *machine(master).node;
-    node.recover_without(node.known_runs(), {.gone = {fleet_->id_of(2)}});
+    machine(master).node->excuse({.gone = {fleet_->id_of(2)}});
   }
 
   EXPECT_FALSE(commits(1, 3s));
@@ -657,14 +653,13 @@ TEST_F(NodeTest, AVoterThatIsGivenUpCountsAsOneThatHasForgotten) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NodeTest, AnOrderToRecoverThatIsFromAnEarlierIncidentIsIgnored) {
-  const std::array seen{machine(0).node->known_runs(), machine(1).node->known_runs()};
+TEST_F(NodeTest, AnOrderToRecoverEndsWithTheRunThatTookIt) {
+  recover_without_master_2();
   for (int master = 0; master < 3; ++master) {
     fleet_->crash(master);
   }
   for (const int master : {0, 1}) {
     fleet_->start(master);
-    machine(master).node->recover_without(seen[master], {.gone = {fleet_->id_of(2)}});
   }
   EXPECT_FALSE(commits(1, 10s));
 
@@ -735,22 +730,25 @@ TEST_F(NodeTest, ABackupAndARetiredDiskWaitForASuccessorThatIsSlowToAnswer) {
 }
 
 // As when master 1 has moved and is down, and its former host runs at the address in the backup.
-TEST_F(NodeTest, ABackupAloneDoesNotGiveUpAVoterForADiskAtItsAddress) {
+TEST_F(NodeTest, ABackupBesideAnEmptyDiskElectsNobodyWhileAnOwnerKnowsBetter) {
   fleet_->crash(0);
   const MemoryDisk backup = machine(0).disk;
   fleet_->heal();
   ASSERT_TRUE(settles());
   fleet_->isolate(2);
   ASSERT_TRUE(commits());
+  fleet_->run(2s);
+  const std::vector<Sighting> seen = fleet_->sightings();
   fleet_->crash(0);
   fleet_->crash(1);
   machine(0).disk = backup;
   const MemoryDisk good = std::exchange(machine(1).disk, {});
   fleet_->heal();
   fleet_->cut(1, 2);
+  fleet_->check_in(seen);
   fleet_->run(10s);
   EXPECT_EQ(fleet_->history().violation, "");
-  EXPECT_THAT(fleet_->status(0).awaited, testing::ElementsAre(fleet_->id_of(1)));
+  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
 
   fleet_->crash(1);
   machine(1).disk = good;
@@ -791,8 +789,7 @@ TEST_F(NodeTest, OnceASuccessorHasCaughtUpAnotherDiskMayGoWithThePower) {
     machine(replaced).disk = {};
     fleet_->set_writing(false);
     fleet_->heal();
-    ASSERT_TRUE(fleet_->run_until(
-        [&] { return fleet_->recover_if_asked(), machine(replaced).node->caught_up(); }));
+    ASSERT_TRUE(fleet_->run_until([&] { return machine(replaced).node->caught_up(); }));
     for (int master = 0; master < 3; ++master) {
       fleet_->crash(master);
     }
@@ -817,8 +814,7 @@ TEST_F(NodeTest, AReplacedDiskCountsForNothingHoweverManyEntriesItHadAlone) {
   fleet_->heal();
   fleet_->run(10s);
   EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-  EXPECT_THAT(fleet_->status(0).awaited,
-              testing::UnorderedElementsAre(fleet_->id_of(1), fleet_->id_of(2)));
+  EXPECT_THAT(fleet_->status(0).awaited, testing::ElementsAre(fleet_->id_of(1)));
 }
 
 TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack) {
@@ -836,8 +832,6 @@ TEST_F(NodeTest, AGroupStopsWhenMostOfItsDisksAreEmptyAndGoesOnWhenOneIsPutBack)
   fleet_->crash(1);
   machine(1).disk = good_disk;
   fleet_->start(1);
-  fleet_->run(1s);
-  fleet_->recover_if_asked();
   EXPECT_TRUE(settles());
 }
 
@@ -892,10 +886,12 @@ TEST_F(NodeTest, ARemovedMasterThatHasLostTheRootDoesNotLead) {
   EXPECT_THAT(fleet_->sure_leader(kShard), testing::Optional(testing::Ne(1)));
 }
 
-// Nothing is written, since the history has no notion of a loss.
-class ResetTest : public NodeTest {
+// What a reset by release 0.1 has left. Nothing is written, since the history has no notion of a
+// loss.
+class PastResetTest : public NodeTest {
  protected:
   static constexpr EntryId kFresh{Term{1 << 20}, LogIndex{1 << 20}};
+  static constexpr EntryId kFirstAfter{successor(kFresh.term), successor(kFresh.index)};
 
   void SetUp() override {
     fleet_.emplace(1, 3, 3, 3);
@@ -905,95 +901,24 @@ class ResetTest : public NodeTest {
 
   LogSummary log_of(int master) { return fleet_->replicas(master).at(raw(kShard)).log; }
 
-  Seen look_at(int master) {
-    return {machine(master).node->known_runs(), kShard, log_of(master).last};
-  }
-
-  // As if its inquest had found the group lost, a while ago.
-  void reset(int master, const Seen& seen, const std::vector<MasterId>& voters) {
-    machine(master).node->reset_if_unchanged(kShard, seen, {kFresh, voters});
-    fleet_->run(2ms);
+  void restart_after_a_reset(int master, EntryId last, const Membership& members) {
+    fleet_->crash(master);
+    const Lineage lineage = Lineage::after_reset(kFresh.index);
+    machine(master).disk.save(
+        kShard,
+        with_header({.term = last.term, .last = last, .membership = members, .lineage = lineage},
+                    {}));
+    machine(master).disk.sync();
+    machine(master).disk.crash(fleet_->random());
+    fleet_->start(master);
   }
 
   std::vector<MasterId> all() { return fleet_->placements()[raw(kShard)].voters; }
 };
 
-TEST_F(ResetTest, NoMasterObeysWhileTheOthersShowThatTheGroupIsNotLost) {
-  for (int master = 0; master < 3; ++master) {
-    machine(master).node->reset(kShard, look_at(master), {kFresh, all()});
-  }
-  fleet_->run(10s);
-  ASSERT_TRUE(settles());
-  for (int master = 0; master < 3; ++master) {
-    EXPECT_LT(log_of(master).last.index, kFresh.index);
-  }
-}
-
-TEST(InquestTest, NoGroupIsLostWhileOwnersHearADiskThatHasNotTestified) {
-  const MasterId self = founder_id("a");
-  const Testimony own{.summary = {.last = {Term{2}, LogIndex{4}},
-                                  .voters = {self, founder_id("b"), founder_id("c")},
-                                  .is_intact = true}};
-  const auto is_lost = [&](const std::vector<MasterId>& running) {
-    return Inquest(self, 1, {Term{100}, LogIndex{100}}, running).is_lost(kShard, own, {});
-  };
-
-  EXPECT_EQ(is_lost({self}), true);
-  EXPECT_EQ(is_lost({self, founder_id("newcomer")}), false);
-}
-
-TEST_F(ResetTest, ItTakesEffectOnceEveryVoterHasObeyed) {
-  for (int master = 0; master < 3; ++master) {
-    reset(master, look_at(master), all());
-  }
-  ASSERT_TRUE(settles());
-  for (int master = 0; master < 3; ++master) {
-    EXPECT_GT(log_of(master).applied.index, kFresh.index);
-  }
-}
-
-TEST_F(ResetTest, ItDoesNotCountWhileAVoterCouldStillComeBackWithItsOldLog) {
-  machine(0).disk.set_full(true);
-  for (int master = 0; master < 3; ++master) {
-    reset(master, look_at(master), all());
-  }
-  fleet_->run(5s);
-  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-}
-
-TEST_F(ResetTest, AMasterWhoseLogHasGrownSinceTheOperatorLookedIgnoresIt) {
-  const Seen seen = look_at(0);
-  fleet_->set_writing(true);
-  ASSERT_TRUE(commits());
-  reset(0, seen, all());
-  EXPECT_LT(log_of(0).last, kFresh);
-}
-
-TEST_F(ResetTest, AMasterThatHasHeardOfAnotherDiskSinceTheOperatorLookedIgnoresIt) {
-  fleet_->crash(1);
-  fleet_->crash(2);
-  fleet_->run(2s);
-  const Seen seen = look_at(0);
-  fleet_->start(1);
-  fleet_->run(1s);
-  ASSERT_EQ(log_of(0).last, seen.last);
-  reset(0, seen, {fleet_->id_of(0)});
-  EXPECT_LT(log_of(0).last, kFresh);
-}
-
-TEST_F(ResetTest, OldDisksDoNotGoOnWhileTheNewVotersMayHave) {
-  fleet_->crash(1);
-  fleet_->crash(2);
-  reset(0, look_at(0), {fleet_->id_of(0), founder_id("far"), founder_id("away")});
-  fleet_->heal();
-  fleet_->run(10s);
-  EXPECT_EQ(fleet_->sure_leader(kShard), std::nullopt);
-}
-
-TEST_F(ResetTest, OneThatOnlySomeHaveObeyedIsUndoneIfTheGroupGoesOn) {
+TEST_F(PastResetTest, OneThatOnlySomeHaveObeyedIsUndoneIfTheGroupGoesOn) {
   for (const bool others_restart : {false, true}) {
-    reset(0, look_at(0), all());
-    ASSERT_EQ(log_of(0).last, kFresh);
+    restart_after_a_reset(0, kFresh, {all()});
     if (others_restart) {
       fleet_->crash(1);
       fleet_->crash(2);
@@ -1006,17 +931,33 @@ TEST_F(ResetTest, OneThatOnlySomeHaveObeyedIsUndoneIfTheGroupGoesOn) {
   }
 }
 
-// The operator has given masters 1 and 2 up, though they were only out of reach.
-class ResetWithoutTest : public ResetTest {
+TEST_F(PastResetTest, AReplicaThatHasMissedOneGivesUpWhatItAppliedBefore) {
+  fleet_->set_writing(true);
+  ASSERT_TRUE(commits());
+  fleet_->set_writing(false);
+  fleet_->run(1s);
+  fleet_->crash(2);
+  fleet_->entries(kShard).clear();
+  for (const int master : {0, 1}) {
+    restart_after_a_reset(master, kFirstAfter, {all()});
+  }
+  fleet_->start(2);
+  ASSERT_TRUE(settles());
+  EXPECT_GT(log_of(2).applied.index, kFresh.index);
+}
+
+// The operator had given masters 1 and 2 up, though they were only out of reach.
+class ResetWithoutTest : public PastResetTest {
  protected:
   void SetUp() override {
-    ResetTest::SetUp();
+    PastResetTest::SetUp();
     // Had they restarted, their floors alone would keep them from campaigning.
     machine(1).is_paused = machine(2).is_paused = true;
     fleet_->run(1s);
-    reset(0, look_at(0), {fleet_->id_of(0)});
+    restart_after_a_reset(0, kFirstAfter,
+                          {{fleet_->id_of(0)}, {fleet_->id_of(1), fleet_->id_of(2)}});
     ASSERT_TRUE(fleet_->run_until([&] { return fleet_->sure_leader(kShard) == 0; }));
-    fleet_->run(1s);  // It makes them learners, and so does not dismiss them.
+    fleet_->run(1s);
     fleet_->heal();
     ASSERT_TRUE(fleet_->run_until(
         [&] { return log_of(1).term >= kFresh.term && log_of(2).term >= kFresh.term; }));

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "admin/recovery.h"
 #include "base/master_id.h"
 
 namespace poolkv::admin {
@@ -154,34 +153,6 @@ TEST(FleetStatus, AVoterThatHasSinceBeenRemovedCountsAsALostDisk) {
                         .last = {Term{2}},
                         .voters = {all[1], all[2], founder_id("m9")}}};
   EXPECT_THAT(combine(answers).lost_groups, ElementsAre(GroupId{1}));
-}
-
-TEST(FleetStatus, ASurvivingVoterIsAmongThoseOfAResetWhereverTheMapPutsTheGroup) {
-  auto answers = sound_fleet(4);
-  const std::vector<MasterId> all = answers[0].root_voters;
-  answers[0].shard_map = {all, {all[0], all[1], all[2]}};
-  answers[0].groups = {{.group = kRootGroup, .has_leader = true}};
-  answers[3].groups = {{.group = GroupId{1},
-                        .is_intact = true,
-                        .last = {Term{2}},
-                        .voters = {all[1], all[2], all[3]}}};
-  const auto order = plan_reset({answers}, {}, protocol::Generation{1});
-  ASSERT_TRUE(order);
-  EXPECT_THAT(order->groups.at(0).voters, testing::Contains(all[3]));
-}
-
-TEST(FleetStatus, AResetNumbersOwnersAfterAllEarlierOnesThoughTheRootListsNone) {
-  auto answers = sound_fleet(3);
-  const std::vector<MasterId> all = answers[0].root_voters;
-  answers[0].shard_map = {all, all};
-  answers[0].groups = {{.group = kRootGroup, .is_intact = true, .last = {Term{2}}, .voters = all}};
-  for (protocol::MasterStatus& answer : answers) {
-    answer.owners.clear();
-  }
-  answers[2].newest = Incarnation{200'000};
-  const auto order = plan_reset({answers}, {}, protocol::Generation{1});
-  ASSERT_TRUE(order);
-  EXPECT_GT(order->newest, answers[2].newest);
 }
 
 TEST(FleetStatus, ADiskThatDoesNotHaveItsNameIsNeverLive) {

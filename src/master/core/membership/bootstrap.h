@@ -1,9 +1,8 @@
-// What a group starts from, when a disk is formatted or an operator resets it. Every master gets
-// the same answers.
+// What a group starts from, when a disk is formatted. Every master gets the same answers.
 #pragma once
 
 #include "consensus/groups.h"
-#include "protocol/recovery.h"
+#include "protocol/fleet.h"
 
 namespace poolkv::master {
 
@@ -15,8 +14,5 @@ struct BootstrapGroup {
 
 std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
                                              const std::vector<protocol::MasterInfo>& masters);
-
-// The order must be sound: see order_checks.h.
-std::vector<std::pair<GroupId, consensus::Foundation>> foundations(const protocol::Reset& reset);
 
 }  // namespace poolkv::master

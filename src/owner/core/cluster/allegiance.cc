@@ -15,7 +15,6 @@ void Allegiance::on_affiliation(LinkId link, const Affiliation& affiliation, Tim
   if (affiliation.asked > now - protocol::kLateAnswer) {
     links_.at(link).answered_in_time = now;
   }
-  links_.at(link).is_being_reset = affiliation.is_being_reset;
   if (affiliation.fleet == FleetId{}) {
     return;
   }
@@ -67,7 +66,6 @@ protocol::CheckIn Allegiance::check_in(LinkId id, Time now) const {
     check_in.masters = own_.masters;
   }
   check_in.heard = disks_heard(link, now);
-  check_in.is_orphaned = is_orphaned(now);
   check_in.sent = now;
   return check_in;
 }
@@ -88,12 +86,10 @@ std::vector<MasterId> Allegiance::disks_heard(const Link& asker, Time now) const
   return disks;
 }
 
-// A master that has obeyed a reset is of no fleet until that is confirmed, which may take another.
 bool Allegiance::is_orphaned(Time now) const {
   return has_chosen() && std::ranges::none_of(links_, [&](const auto& entry) {
            const Link& link = entry.second;
-           return (link.said.fleet == own_.fleet || link.is_being_reset) &&
-                  now - link.heard < kMasterGoneAfter;
+           return link.said.fleet == own_.fleet && now - link.heard < kMasterGoneAfter;
          });
 }
 

@@ -65,13 +65,13 @@ class Allegiance {
     MasterId disk{};
     Time heard;
     Time answered_in_time;
-    bool is_being_reset = false;
     // It stays so while the link lasts, since no message may be missed in the middle of a link.
     bool is_at_masters_address = false;
   };
 
   std::vector<MasterId> disks_heard(const Link& asker, Time now) const;
-  bool is_kin(const protocol::Affiliation& other) const;  // Only resets lie between the two.
+  bool is_kin(
+      const protocol::Affiliation& other) const;  // Only resets, by release 0.1, lie between.
   void take_news();
   Addresses addresses_of_masters() const;
   bool has_most_of(const Addresses& addresses, protocol::FleetId fleet) const;

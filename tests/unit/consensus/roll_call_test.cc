@@ -1,0 +1,132 @@
+#include "consensus/recovery/roll_call.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/consensus/fleet.h"
+
+namespace poolkv::consensus {
+namespace {
+
+std::vector<std::string> awaited_of(const Attendance& attendance,
+                                    const std::vector<std::string>& excused = {}) {
+  RollCall call;
+  call.excuse(excused);
+  call.take(attendance);
+  return {call.awaited_owners().begin(), call.awaited_owners().end()};
+}
+
+TEST(RollCallOfOwners, MoreMustBePresentThanLiveOnesAreMissing) {
+  EXPECT_THAT(awaited_of({}), testing::IsEmpty());
+  EXPECT_THAT(awaited_of({1, {"a"}, {"b"}}), testing::ElementsAre("a"));
+  EXPECT_THAT(awaited_of({2, {"a"}, {"b", "c"}}), testing::IsEmpty());
+}
+
+TEST(RollCallOfOwners, SilentOnesAreAwaitedOnlyWhileNobodyIsPresent) {
+  EXPECT_THAT(awaited_of({0, {}, {"a", "b"}}), testing::ElementsAre("a", "b"));
+  EXPECT_THAT(awaited_of({1, {}, {"b"}}), testing::IsEmpty());
+}
+
+TEST(RollCallOfOwners, AnExcusedOneCountsNeitherWay) {
+  EXPECT_THAT(awaited_of({0, {"a", "b", "c"}}, {"a", "b"}), testing::ElementsAre("c"));
+  EXPECT_THAT(awaited_of({0, {"a"}, {"b"}}, {"a", "b"}), testing::IsEmpty());
+}
+
+// Three masters, with the root and one shard.
+class RollCallTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    fleet_.set_writing(false);
+    ASSERT_TRUE(settles());
+  }
+  void TearDown() override { EXPECT_EQ(fleet_.history().violation, ""); }
+
+  bool settles() {
+    return fleet_.run_until([&] { return fleet_.is_settled(); });
+  }
+
+  bool elects() {
+    return fleet_.run_until(
+        [&] { return fleet_.sure_leader(kRootGroup) || fleet_.sure_leader(kShard); }, 5s);
+  }
+
+  std::vector<MemoryDisk> cut_power() {
+    std::vector<MemoryDisk> disks;
+    for (int master = 0; master < fleet_.size(); ++master) {
+      fleet_.crash(master);
+      disks.push_back(fleet_[master].disk);
+    }
+    return disks;
+  }
+
+  void start_on(const std::vector<MemoryDisk>& disks, const Attendance& attendance = {}) {
+    for (int master = 0; master < std::ssize(disks); ++master) {
+      fleet_[master].disk = disks[master];
+      fleet_.start(master);
+      fleet_[master].node->take_attendance(attendance);
+    }
+  }
+
+  void on_every_node(const std::function<void(Node&)>& call) {
+    for (int master = 0; master < fleet_.size(); ++master) {
+      call(*fleet_[master].node);
+    }
+  }
+
+  Fleet fleet_{1, 3, 2, 3};
+};
+
+TEST_F(RollCallTest, WaitsForEveryVoterAndTakesAnEmptyDiskAtItsAddress) {
+  std::vector<MemoryDisk> disks = cut_power();
+  disks.pop_back();
+  start_on(disks);
+  EXPECT_FALSE(elects());
+
+  fleet_[2].disk = {};
+  fleet_.start(2);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(RollCallTest, WaitsForMostOwners) {
+  start_on(cut_power(), {1, {"a", "b"}});
+  EXPECT_FALSE(elects());
+  EXPECT_THAT(fleet_.status(0).awaited_owners, testing::ElementsAre("a", "b"));
+
+  on_every_node([](Node& node) { node.take_attendance({2, {"b"}}); });
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(RollCallTest, GoesOnWithoutTheOwnersThatAreExcused) {
+  start_on(cut_power(), {0, {"a"}});
+  on_every_node([](Node& node) { node.excuse({.owners = {"a"}}); });
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(RollCallTest, AFloorFromALeaderNeedsNoOwner) {
+  fleet_.crash(0);
+  start_on({fleet_[0].disk}, {0, {"a"}});
+  EXPECT_TRUE(settles());
+}
+
+// The root has been idle since the backups, and lacks nothing.
+TEST_F(RollCallTest, NoGroupElectsWhileOneLacksWhatAnOwnerHasSeenEvenIfThatIsExcused) {
+  const std::vector<MemoryDisk> backups = cut_power();
+  start_on(backups);
+  ASSERT_TRUE(settles());
+  ASSERT_TRUE(fleet_[*fleet_.sure_leader(kShard)].node->propose(kShard, encode(uint64_t{1} << 60)));
+  fleet_.run(1s);
+  const std::vector<Sighting> seen = fleet_.sightings();
+  const std::vector<MemoryDisk> right = cut_power();
+
+  start_on(backups, {1});
+  fleet_.check_in(seen);
+  on_every_node([](Node& node) { node.excuse({.owners = {"a"}}); });
+  ASSERT_FALSE(elects());
+
+  fleet_.crash(0);
+  start_on({right[0]}, {1});
+  fleet_.check_in(seen);
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace poolkv::consensus
