@@ -59,13 +59,13 @@ groups:
           summary: "Some shards have stopped, because most of their masters have empty disks."
 
       - alert: PoolkvRollCallWaits
-        expr: count(count by (kind, name) (poolkv_master_roll_call_awaits))
+        expr: count(count by (kind, name) (poolkv_master_roll_call_awaits == 1))
         for: 30s
         labels: {severity: page}
         annotations:
           summary: >-
             Restarted masters elect nobody while they wait for {{ $value }} nodes, among them
-            {{- range query "topk(12, count by (kind, name) (poolkv_master_roll_call_awaits))" | sortByLabel "name" }}
+            {{- range query "topk(12, count by (kind, name) (poolkv_master_roll_call_awaits == 1))" | sortByLabel "name" }}
             {{ .Labels.name }} ({{ .Labels.kind }}){{ end }}.
 
       - alert: PoolkvNodeDown

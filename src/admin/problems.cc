@@ -26,6 +26,28 @@ bool is_present(const OwnerStatus& owner) {
   return owner.member.state == OwnerState::kLive || owner.member.state == OwnerState::kDraining;
 }
 
+// The owners that object to one side have followed the other.
+void check_fork(const FleetStatus& status, Problems& found) {
+  const auto side = [&](size_t number) {
+    std::set<std::string> owners;
+    for (const MasterSummary& master : status.masters) {
+      if (status.fork[1 - number].contains(master.info.name)) {
+        owners.insert(master.objectors.begin(), master.objectors.end());
+      }
+    }
+    return fmt::format("that of {}{}{}", fmt::join(status.fork[number], ", "),
+                       owners.empty() ? "" : " with the owners ",
+                       some_of({owners.begin(), owners.end()}));
+  };
+  if (!status.fork[0].empty()) {
+    found.push_back(
+        fmt::format("the fleet has two histories, which never merge: {}, and {}; start the masters "
+                    "of the false "
+                    "one on empty disks and restart its owners, or format the fleet anew",
+                    side(0), side(1)));
+  }
+}
+
 // Masters that wait for the same share a sentence.
 void check_roll_calls(const FleetStatus& status, Problems& found) {
   std::vector<protocol::RollCall> shared;
@@ -223,6 +245,7 @@ std::vector<std::string> FleetStatus::problems(Duration proof_within) const {
         "back, or found a new fleet with `poolkv-master --format`"};
   }
   Problems found;
+  check_fork(*this, found);
   check_roll_calls(*this, found);
   check_groups(*this, found);
   check_masters(*this, found);

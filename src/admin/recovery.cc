@@ -1,9 +1,6 @@
 #include "admin/recovery.h"
 
-#include <ranges>
-
 #include "consensus/recovery/census.h"
-#include "master/core/membership/attendance.h"
 
 namespace poolkv::admin {
 namespace {
@@ -107,20 +104,6 @@ bool has_doubted_group(const std::vector<MasterStatus>& answers) {
   return !std::ranges::includes(trusted, doubted);
 }
 
-std::set<std::string> owners_awaited_by(const MasterStatus& answer) {
-  std::set<std::string_view> checked_in(answer.witnesses.owners.begin(),
-                                        answer.witnesses.owners.end());
-  for (const protocol::StrayOwner& stray : answer.strays) {
-    if (stray.is_foreign) {
-      checked_in.erase(stray.name);
-    }
-  }
-  consensus::RollCall call;
-  call.take(master::attendance_of(
-      answer.owners | std::views::transform(&protocol::OwnerStatus::member), checked_in));
-  return {call.awaited_owners().begin(), call.awaited_owners().end()};
-}
-
 }  // namespace
 
 Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
@@ -151,32 +134,28 @@ Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone) {
 }
 
 std::vector<RollCall> roll_calls(const Survey& survey) {
-  const Diagnosis diagnosis = diagnose(survey);
-  std::set<std::string> masters;
-  std::ranges::set_difference(diagnosis.unheard, survey.strangers,
-                              std::inserter(masters, masters.end()));
-  std::vector<MasterId> gone;
-  std::ranges::transform(masters, std::back_inserter(gone), id_called);
-  const bool would_help = strangers_in(survey).empty() && !diagnosis.has_doubted_group &&
-                          diagnose(survey, gone).lost != diagnosis.stopped;
-  const auto has_stopped = [&](const ReplicaStatus& replica) {
-    return replica.is_intact && std::ranges::binary_search(diagnosis.stopped, replica.group);
-  };
+  const bool may_advise = !diagnose(survey).stopped.empty() && strangers_in(survey).empty();
   std::vector<RollCall> calls;
   for (const MasterStatus& answer : survey.answers) {
-    if (answer.caught_up || std::ranges::none_of(answer.groups, has_stopped)) {
-      continue;
-    }
-    protocol::Awaited awaited{masters, owners_awaited_by(answer)};
-    if (diagnosis.has_doubted_group) {
-      awaited.objectors = {answer.objectors.begin(), answer.objectors.end()};
-    }
-    if (awaited != protocol::Awaited{}) {
-      calls.push_back({answer.name, std::move(awaited), would_help});
+    if (answer.roll_call->awaited != protocol::Awaited{}) {
+      calls.emplace_back(*answer.roll_call).can_be_excused &= may_advise;
     }
   }
   std::ranges::sort(calls, {}, &RollCall::master);
   return calls;
+}
+
+Fork find_fork(const std::vector<MasterStatus>& answers) {
+  Fork sides;
+  for (const MasterStatus& answer : answers) {
+    for (const std::string& rival : *answer.rivals) {
+      const size_t own = sides[1].contains(answer.name) || sides[0].contains(rival) ? 1 : 0;
+      sides[own].insert(answer.name);
+      sides[1 - own].insert(rival);
+    }
+  }
+  std::ranges::sort(sides);
+  return sides;
 }
 
 }  // namespace poolkv::admin

@@ -20,7 +20,8 @@ struct Diagnosis {
 
 // `gone` has an id of each name that the operator gives up. Those count as having forgotten.
 Diagnosis diagnose(const Survey& survey, const std::vector<MasterId>& gone = {});
-// One for each master that waits for somebody, as far as its answer shows. Its own log knows more.
+// One for each master that waits for somebody.
 std::vector<RollCall> roll_calls(const Survey& survey);
+Fork find_fork(const std::vector<protocol::MasterStatus>& answers);
 
 }  // namespace poolkv::admin

@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMostNamed = 12;
 
 // The names come from other processes.
-std::string shell_word(const std::set<std::string>& names) {
+std::string shell_word(const std::vector<std::string>& names) {
   const std::string list = fmt::to_string(fmt::join(names, ","));
   const auto is_safe = [](const std::string& name) {
     return is_plain_name(name) || name == label_of(id_called(name));
@@ -37,14 +37,13 @@ std::string sentence_for(const protocol::RollCall& call) {
   const auto& [masters, owners, objectors] = call.awaited;
   std::vector<std::string> parts;
   if (!masters.empty()) {
-    parts.push_back("the masters " + some_of({masters.begin(), masters.end()}));
+    parts.push_back("the masters " + some_of(masters));
   }
   if (!owners.empty()) {
-    parts.push_back("the owners " + some_of({owners.begin(), owners.end()}));
+    parts.push_back("the owners " + some_of(owners));
   }
   if (!objectors.empty()) {
-    parts.push_back(fmt::format("a disk with what the owners {} have seen",
-                                some_of({objectors.begin(), objectors.end()})));
+    parts.push_back(fmt::format("a disk with what the owners {} have seen", some_of(objectors)));
   }
   std::string advice = "start every master on its own disk";
   if (call.can_be_excused) {
@@ -58,7 +57,7 @@ std::string sentence_for(const protocol::RollCall& call) {
 }
 
 std::string command_for(const protocol::Awaited& awaited) {
-  const auto flag = [](std::string_view name, const std::set<std::string>& values) {
+  const auto flag = [](std::string_view name, const std::vector<std::string>& values) {
     return values.empty() ? "" : fmt::format(" {} {}", name, shell_word(values));
   };
   return "poolkv recover --data-dir DIR" + flag("--without", awaited.masters) +

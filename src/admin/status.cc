@@ -384,6 +384,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
   status.unheard = std::move(diagnosis.unheard);
   status.has_doubted_group = diagnosis.has_doubted_group;
   status.roll_calls = roll_calls(survey);
+  status.fork = find_fork(answers);
   status.fleet = std::ranges::max_element(answers, {}, &MasterStatus::fleet)->fleet;
   status.masters_at_odds = find_masters_at_odds(answers);
   gather_strays(answers, status);

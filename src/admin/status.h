@@ -15,6 +15,9 @@ struct Survey {
   std::set<std::string> strangers;
 };
 
+using Fork =
+    std::array<std::set<std::string>, 2>;  // The masters of each history, if there are two.
+
 struct MasterSummary {
   protocol::MasterInfo info;
   MasterState state = MasterState::kUnreachable;
@@ -46,6 +49,7 @@ struct FleetStatus {
   std::vector<GroupId> lost_groups;  // See Diagnosis.
   std::set<std::string> unheard;     // Likewise.
   std::vector<protocol::RollCall> roll_calls;
+  Fork fork;
   protocol::FleetId fleet{};       // Zero until the root has first had a leader.
   bool has_doubted_group = false;  // In which every log that answers lacks what has been seen.
   uint64_t values = 0;             // These three leave the leaderless shards out.

@@ -16,6 +16,8 @@ right disks can be put back, do that instead: `poolkv status` says which are mis
   2. Empty each master's --data-dir.
   3. On each master's host, run `poolkv-master --format`, with the same --masters and settings.
   4. Start the masters. The owners join the new fleet by themselves.
+  5. Only if most masters now have other addresses, or are left out: give the owners the new
+     --masters, and restart them.
 
 docs/kubernetes.md has the same steps for the Helm chart.
 )";

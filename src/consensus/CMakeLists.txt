@@ -15,14 +15,14 @@ add_custom_command(
 add_custom_target(poolkv_raft_binding DEPENDS ${binding})
 
 # Apart from the rest, so that the tool needs no Go.
-add_library(poolkv_census STATIC recovery/census.cc recovery/roll_call.cc)
+add_library(poolkv_census STATIC recovery/census.cc)
 target_link_libraries(poolkv_census PUBLIC poolkv_base)
 
 add_library(poolkv_consensus STATIC
   leader.cc node.cc peers.cc placement.cc replica.cc replica_state.cc
   election/election_timer.cc election/fitness.cc
   raft/raft.cc
-  recovery/format.cc recovery/rejoin.cc recovery/run_table.cc
+  recovery/format.cc recovery/rejoin.cc recovery/roll_call.cc recovery/run_table.cc
   recovery/stoppage.cc recovery/witness.cc
   snapshot/checkpoints.cc snapshot/snapshot.cc snapshot/snapshot_stream.cc
   storage/log.cc)

@@ -95,9 +95,7 @@ struct Witnesses {
 
   std::vector<std::string> owners;
   std::vector<Heard> heard;
-  // Those that are not of this master's fleet, and hear no master of their own. It obeys no reset
-  // while there is one.
-  std::vector<std::string> orphaned;
+  std::vector<std::string> orphaned;  // Unused. Only release 0.1 fills it.
 };
 
 struct MasterStatus {
@@ -118,13 +116,13 @@ struct MasterStatus {
   uint32_t reach = 0;  // Owners whose links to it work both ways.
   std::vector<StrayOwner> strays;
   std::vector<MasterId> retired;  // The disks that it knows to have been succeeded.
-  uint64_t known_runs = 0;        // Changes whenever it hears that a master has started.
+  uint64_t known_runs = 0;        // Unused. Only release 0.1 sets it.
   std::vector<ReplicaStatus> groups;
   std::vector<std::vector<MasterId>> shard_map;  // Where each group's voters should be.
   FleetId origin{};                              // See Affiliation.
   Hearsay hearsay;                               // Blank unless it is later than `version`.
-  uint32_t former_masters = 0;                   // How many have been removed since the last reset.
-  Incarnation newest{};                          // The last that was given out, or skipped.
+  uint32_t former_masters = 0;                   // How many have been removed.
+  Incarnation newest{};                          // Unused too.
   Witnesses witnesses;
   // The masters of another fleet that has lately taken this one's address for one of its own.
   std::vector<std::string> claimants;
@@ -132,15 +130,10 @@ struct MasterStatus {
   std::vector<std::string> objectors;
   uint64_t root_events = 0;  // The sequence number of the root's latest Event, at `version`.
   HintSince<Format::k11, FormatStatus> formats;
+  HintSince<Format::k11, RollCall> roll_call;
+  // The linked masters that have another history of some group.
+  HintSince<Format::k11, std::vector<std::string>> rivals;
 };
-
-// No owner reaches it, though all should. They stop calling a disk that is on its way out, which
-// may still have a vote.
-inline bool is_deserted(const MasterStatus& status) {
-  const auto own = std::ranges::find(status.masters, status.id, &MasterInfo::id);
-  return status.witnesses.owners.empty() && own != status.masters.end() && !own->leaving &&
-         std::ranges::count(status.retired, status.id) == 0;
-}
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };
 

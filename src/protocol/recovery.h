@@ -1,8 +1,6 @@
 // Why groups cannot elect a leader, and what an operator can tell their masters.
 #pragma once
 
-#include <set>
-
 #include "protocol/fleet.h"
 
 namespace poolkv::protocol {
@@ -29,11 +27,11 @@ struct ReplicaStatus {
   bool is_behind = false;    // It lacks an entry that some owner has seen committed.
 };
 
-// Whom a master's roll call waits for: see consensus/recovery/roll_call.h. It is no message.
+// Whom a master's roll call waits for, by name and in order: see consensus/recovery/roll_call.h.
 struct Awaited {
-  std::set<std::string> masters;
-  std::set<std::string> owners;     // Not all need come.
-  std::set<std::string> objectors;  // Owners that have seen what no disk that answers has.
+  std::vector<std::string> masters;
+  std::vector<std::string> owners;     // Not all need come.
+  std::vector<std::string> objectors;  // Owners that have seen what no disk that answers has.
 
   friend auto operator<=>(const Awaited&, const Awaited&) = default;
 };
@@ -42,6 +40,8 @@ struct RollCall {
   std::string master;
   Awaited awaited;
   bool can_be_excused = false;  // An order that names them would help, and may be advised.
+
+  friend bool operator==(const RollCall&, const RollCall&) = default;
 };
 
 // The operator's word that these are gone for good. It is given on a master's own host.

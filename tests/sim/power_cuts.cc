@@ -42,7 +42,7 @@ protocol::Awaited Simulation::restart_with_losses() {
       --spare_disks;
       if (world_.chance(0.4)) {
         world_.log(master->name() + " stays down");
-        gone.masters.insert(master->name());
+        gone.masters.push_back(master->name());
         continue;
       }
       world_.log(master->name() + " has an empty disk");
@@ -60,9 +60,11 @@ protocol::Awaited Simulation::restart_with_losses() {
       owner.start();
     } else {
       world_.log(owner.name() + " stays down");
-      gone.owners.insert(owner.name());
+      gone.owners.push_back(owner.name());
     }
   }
+  std::ranges::sort(gone.masters);
+  std::ranges::sort(gone.owners);
   return gone;
 }
 

@@ -26,8 +26,14 @@ Stoppage find_stoppage(const Context& context,
       found.waiting += replica->state().last() != EntryId{} && !rejoin.has_census() ? 1 : 0;
       add_silent(rejoin.awaited(), found.awaited);
       can_go_on |= rejoin.could_go_on_with_only(found.linked);
+      found.is_ignored |=
+          std::ranges::any_of(found.linked, std::bind_front(&Rejoin::is_ignored_by, &rejoin));
     }
   }
+  std::ranges::copy_if(found.linked, std::back_inserter(found.rivals), [&](MasterId disk) {
+    return std::ranges::any_of(replicas,
+                               [&](const auto& item) { return item.second->is_rival(disk); });
+  });
   if (found.waiting > 0) {
     std::ranges::copy(context.roll_call.awaited_owners(), std::back_inserter(found.awaited_owners));
   }

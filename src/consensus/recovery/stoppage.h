@@ -24,9 +24,11 @@ struct Stoppage {
   // Whom an order to recover has to name: the awaited, and the unheard, since they may know better.
   // Empty if no group could go on without them.
   std::vector<MasterId> to_give_up;
-  uint32_t lost = 0;        // Groups that have stopped, for want of a majority of their disks.
-  uint32_t outdated = 0;    // Stopped groups in which every log lacks what has been seen.
-  uint32_t supplanted = 0;  // See Replica::is_supplanted.
+  uint32_t lost = 0;             // Groups that have stopped, for want of a majority of their disks.
+  uint32_t outdated = 0;         // Stopped groups in which every log lacks what has been seen.
+  uint32_t supplanted = 0;       // See Replica::is_supplanted.
+  std::vector<MasterId> rivals;  // The linked disks that have another history of some group.
+  bool is_ignored = false;  // A linked voter has never answered, as none does to a copy of a disk.
 };
 
 Stoppage find_stoppage(const Context& context,

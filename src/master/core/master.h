@@ -45,7 +45,6 @@ class Master : public consensus::Application {
 
   // The masters on the command line, which does not go back in time with the disk.
   void set_listed(std::vector<protocol::MasterInfo> masters) { listed_ = std::move(masters); }
-  protocol::RollCall roll_call(Time now) const;
   std::set<std::string> strangers(Time now) const;  // See Absences.
   // From an operator on this master's host. It holds for this run, on top of earlier ones.
   Result<> recover(const protocol::RecoveryOrder& order, Time now);

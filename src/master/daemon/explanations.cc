@@ -10,8 +10,15 @@ namespace {
 std::vector<std::string> reasons_for_stop(const Master& master, const consensus::NodeStatus& node,
                                           Time now) {
   std::vector<std::string> reasons;
-  if (const protocol::RollCall call = master.roll_call(now); call.awaited != protocol::Awaited{}) {
-    reasons.push_back(admin::sentence_for(call));
+  const protocol::MasterStatus status = master.status(now);
+  if (status.roll_call->awaited != protocol::Awaited{}) {
+    reasons.push_back(admin::sentence_for(*status.roll_call));
+  }
+  if (!status.rivals->empty()) {
+    reasons.push_back(
+        fmt::format("the fleet has two histories, which never merge: that of this disk, and that "
+                    "of {}. `poolkv status` says what to do",
+                    fmt::join(*status.rivals, ", ")));
   }
   if (const auto strangers = master.strangers(now); !strangers.empty() && !reasons.empty()) {
     reasons.push_back(fmt::format(

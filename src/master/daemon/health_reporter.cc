@@ -33,10 +33,16 @@ void count_owners(const protocol::MasterStatus& status, service::Metrics& metric
 }
 
 void name_the_awaited(const protocol::Awaited& awaited, service::Metrics& metrics) {
-  const auto name_each = [&](const char* kind, const std::set<std::string>& names) {
+  const auto name_each = [&](const char* kind, const std::vector<std::string>& names) {
+    const auto gauge = [&](const std::string& name, double value) {
+      metrics.gauge("master_roll_call_awaits", "1 for each node that its roll call waits for",
+                    value, {{"kind", kind}, {"name", name}});
+    };
     for (const std::string& name : names) {
-      metrics.gauge("master_roll_call_awaits", "1 for each node that its roll call waits for", 1,
-                    {{"kind", kind}, {"name", name}});
+      gauge(name, 1);
+    }
+    if (names.empty()) {
+      gauge("", 0);
     }
   };
   name_each("master", awaited.masters);
@@ -75,14 +81,9 @@ void HealthReporter::update(Server& server, Time now) {
   log_changes(server, node, status.caught_up, now);
   log_foreign_owners(status_.strays, status.strays);
   log_ignored_order(server.take_ignored_order(), now);
-  protocol::Awaited awaited;
-  if (!status.caught_up) {
-    awaited = server.master().roll_call(now).awaited;
-  }
   const std::lock_guard lock(mutex_);
   status_ = std::move(status);
   node_ = std::move(node);
-  awaited_ = std::move(awaited);
   refused_reads_ = server.master().refused_reads();
 }
 
@@ -178,7 +179,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
   gauge("fleet_format", "The fleet's format, as far as it has heard", raw(status_.formats->fleet));
   count_owners(status_, metrics);
   count_spare_masters(status_, metrics);
-  name_the_awaited(awaited_, metrics);
+  name_the_awaited(status_.roll_call->awaited, metrics);
   counter("refused_reads", "Reads that it was too busy for", refused_reads_);
   const consensus::Counters& counters = node_.counters;
   counter("campaigns", "Elections that it called for want of a leader", counters.campaigns);

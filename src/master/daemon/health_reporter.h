@@ -33,7 +33,6 @@ class HealthReporter {
   std::mutex mutex_;
   protocol::MasterStatus status_;
   consensus::NodeStatus node_;
-  protocol::Awaited awaited_;
   uint64_t refused_reads_ = 0;
 };
 

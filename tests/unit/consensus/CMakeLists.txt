@@ -37,10 +37,10 @@ if(POOLKV_SABOTAGE)
   set(safeguards masters-witness replace-false-log doubt-false-root
                  refute-false-past record-commits doubt-forgotten
                  hear-linked-masters rest-failed-heirs
-                 await-every-voter await-owners await-seen-entries)
-  set(tests ALoneVoter WhatItHasCommitted AFalseRoot OneGoodDisk NorIsItIfItsLastEntry
+                 await-every-voter await-owners await-seen-entries keep-applied)
+  set(tests ALoneVoter WhatItHasCommitted AFalseRoot NoSideOfAFork NorIsItIfItsLastEntry
             ALongHistoryVouches NoOrderGivesUp AnHeirWhoseVotes
-            WaitsForEveryVoterAnd WaitsForMostOwners NoGroupElectsWhileOne)
+            WaitsForEveryVoterAnd WaitsForMostOwners NoGroupElectsWhileOne NoSideOfAFork)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME consensus_without_${safeguard}
              COMMAND consensus_test --gtest_filter=*.${test}*)

@@ -907,7 +907,7 @@ class PastResetTest : public NodeTest {
     machine(master).disk.save(
         kShard,
         with_header({.term = last.term, .last = last, .membership = members, .lineage = lineage},
-                    {}));
+                    Format::k10, {}));
     machine(master).disk.sync();
     machine(master).disk.crash(fleet_->random());
     fleet_->start(master);
@@ -937,11 +937,11 @@ TEST_F(PastResetTest, AReplicaThatHasMissedOneGivesUpWhatItAppliedBefore) {
   fleet_->set_writing(false);
   fleet_->run(1s);
   fleet_->crash(2);
-  fleet_->entries(kShard).clear();
   for (const int master : {0, 1}) {
     restart_after_a_reset(master, kFirstAfter, {all()});
   }
   fleet_->start(2);
+  fleet_->entries(kShard).clear();
   ASSERT_TRUE(settles());
   EXPECT_GT(log_of(2).applied.index, kFresh.index);
 }

@@ -3,7 +3,7 @@ target_include_directories(poolkv_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES allegiance_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
-  departure_test.cc fenced_sources_test.cc forged_orders_test.cc hearsay_test.cc suspect_disks_test.cc
+  departure_test.cc fenced_sources_test.cc hearsay_test.cc suspect_disks_test.cc
   cores_test.cc backlog_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
 poolkv_test(fetch_times_test SOURCES fetch_times_test.cc LIBRARIES poolkv_owner_core)
@@ -34,9 +34,8 @@ if(POOLKV_SABOTAGE)
   add_test(NAME cores_without_doubt-false-root COMMAND cores_test --gtest_filter=FalseRootTest.*)
   set_tests_properties(cores_without_doubt-false-root PROPERTIES LABELS sabotage WILL_FAIL ON
                        ENVIRONMENT POOLKV_WITHOUT=doubt-false-root)
-  set(safeguards suspect-disks suspect-all remember-backups heed-orphans ask-owners-to-recover)
-  set(tests SuspectDisksTest.* SuspectDisksTest.NoMasterIsFollowed* SuspectDisksTest.TheFirstRight*
-            ForgedOrdersTest.NoReset* ForgedOrdersTest.NoVoter*)
+  set(safeguards suspect-disks suspect-all remember-backups)
+  set(tests SuspectDisksTest.* SuspectDisksTest.NoMasterIsFollowed* SuspectDisksTest.TheFirstRight*)
   list(APPEND safeguards leave-on-current-records verify-before-leaving)
   list(APPEND tests Departures.AHolderCountsOnlyOnACurrent* Departures.AHolderCountsOnlyOnce*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)

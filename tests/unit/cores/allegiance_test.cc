@@ -164,16 +164,8 @@ TEST(Allegiance, AnOwnerIsOrphanedFromTheMomentThatItNamesNoDiskOfItsFleet) {
   hear(allegiance, 2, own, kStart);
   const Time gone = kStart + Allegiance::kMasterGoneAfter;
   EXPECT_EQ(allegiance.check_in(LinkId{1}, gone - 1ns).heard, std::vector{own.disk});
-  EXPECT_FALSE(allegiance.check_in(LinkId{1}, gone - 1ns).is_orphaned);
-  EXPECT_TRUE(allegiance.check_in(LinkId{1}, gone).is_orphaned);
-}
-
-TEST(Allegiance, AnOwnerIsNotOrphanedByAResetThatWasInterrupted) {
-  Allegiance allegiance(kConfigured, of(kOurs));
-  hear(allegiance, 1, {}, kStart);
-  EXPECT_TRUE(allegiance.check_in(LinkId{1}, kStart).is_orphaned);
-  hear(allegiance, 2, {.is_being_reset = true}, kStart);
-  EXPECT_FALSE(allegiance.check_in(LinkId{1}, kStart).is_orphaned);
+  EXPECT_FALSE(allegiance.is_orphaned(gone - 1ns));
+  EXPECT_TRUE(allegiance.is_orphaned(gone));
 }
 
 TEST(Allegiance, AnOwnerTakesNothingFromAMasterOfAnotherFleetOrOfNone) {

@@ -1,7 +1,6 @@
 // Peers that have a good certificate, and say what is not theirs to say.
 #include <gtest/gtest.h>
 
-#include "master/core/membership/bootstrap.h"
 #include "unit/cores/rig.h"
 
 namespace poolkv::protocol {
@@ -119,15 +118,13 @@ TEST_F(GateTest, AnOwnerCannotSpeakForOneThatIsAboutToRegister) {
   EXPECT_FALSE(member(2).leaving);
 }
 
-TEST(Reset, DoesNotLetAnOperatorChooseTheSecret) {
-  const Reset order{.generation = Generation{1},
-                    .groups = {{GroupId{0}, {MasterId{1}}}, {GroupId{1}, {MasterId{1}}}},
-                    .settings = {.shards = 1, .secret = {7, 7}},
-                    .masters = {{.id = MasterId{1}}},
-                    .newest = Incarnation{1}};
-  const auto root =
-      decode_marked<master::RootCommand>(master::foundations(order).at(0).second.entry);
-  EXPECT_EQ(std::get<master::FoundFleet>(*root).settings.secret, DigestSecret{});
+TEST_F(GateTest, TheNetworkCarriesNoOrderToRecoverOrToReset) {
+  const LinkId tool = connect(Party::kOperator, "operator");
+  EXPECT_TRUE(send(tool, Recover{}));
+  EXPECT_EQ(rig_.master().take_ignored_order(), "recover");
+  EXPECT_TRUE(send(tool, Reset{.generation = Generation{1}, .groups = {{GroupId{1}}}}));
+  EXPECT_EQ(rig_.master().take_ignored_order(), "reset");
+  expect_no_harm();
 }
 
 TEST_F(GateTest, AnOwnerCannotFenceOthersWithABulletinOfItsOwn) {

@@ -100,10 +100,6 @@ class Rig : private master::Host, private consensus::Groups {
   void take_attendance(const consensus::Attendance& /*attendance*/) override {}
   void excuse(consensus::Waiver /*waiver*/) override {}
   consensus::Stoppage stoppage(Time /*now*/) const override { return {}; }
-  uint64_t known_runs() const override { return 0; }
-  void recover_without(uint64_t /*seen_runs*/, const consensus::Waiver& /*waiver*/) override {}
-  void reset(GroupId /*group*/, const consensus::Seen& /*seen*/,
-             consensus::Foundation /*foundation*/) override {}
   std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }
   bool caught_up() const override { return true; }
 

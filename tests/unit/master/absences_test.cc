@@ -90,6 +90,22 @@ TEST_F(AbsencesTest, NoOrderLeavesAMinority) {
   EXPECT_THAT(refusal({.masters = {"c"}}), HasSubstr("lack most of their disks"));
 }
 
+TEST_F(AbsencesTest, NoOrderIsTakenForGroupsThatAreLostAlready) {
+  stoppage_ = {.waiting = 1, .linked = {a_, new_disk_id("b", 7), new_disk_id("c", 7)}, .lost = 1};
+  EXPECT_THAT(refusal({.masters = {"b", "c"}}), HasSubstr("poolkv reset"));
+}
+
+TEST_F(AbsencesTest, NoOrderIsAdvisedAgainstAnOwnerThatObjects) {
+  stoppage_.outdated = 1;
+  own_.objectors = {"o"};
+  EXPECT_EQ(absences().roll_call(), (protocol::RollCall{"a", {{"c"}, {}, {"o"}}, false}));
+}
+
+TEST_F(AbsencesTest, NoOrderIsAdvisedToAMasterThatTheOthersIgnore) {
+  stoppage_.is_ignored = true;
+  EXPECT_FALSE(absences().roll_call().can_be_excused);
+}
+
 TEST_F(AbsencesTest, ALaterOrderAddsToAnEarlierOne) {
   excused_ = {vacant_id("c")};
   stoppage_.awaited.clear();

@@ -37,32 +37,28 @@ class RollCallsTest : public testing::Test {
   Survey survey_;
 };
 
-TEST_F(RollCallsTest, AVoterIsAwaitedUntilSomeDiskAnswersAtItsAddress) {
-  hear("a");
-  hear("b");
-  EXPECT_THAT(problems(), Contains(HasSubstr("the roll call of a, b waits for the masters c;")));
-  EXPECT_THAT(problems(), Contains(HasSubstr("`poolkv recover --data-dir DIR --without c`")));
-  hear_empty("c");
-  EXPECT_THAT(status().roll_calls, testing::IsEmpty());
-}
-
-TEST_F(RollCallsTest, AVoterThatTheRootHasForgottenGoesByItsLabel) {
-  for (const char* name : {"a", "b", "c"}) {
-    hear(name).groups[0].voters.push_back(founder_id("d"));
-  }
-  EXPECT_THAT(problems(), Contains(HasSubstr("--without " + label_of(founder_id("d")))));
+TEST_F(RollCallsTest, MastersThatWaitForTheSameShareASentence) {
+  hear("b").roll_call = protocol::RollCall{"b", {{"c"}, {"o", "p"}}, true};
+  hear("a").roll_call = protocol::RollCall{"a", {{"c"}, {"o", "p"}}, true};
+  EXPECT_THAT(
+      problems(),
+      Contains(HasSubstr("the roll call of a, b waits for the masters c and the owners o, p;")));
+  EXPECT_THAT(
+      problems(),
+      Contains(HasSubstr("`poolkv recover --data-dir DIR --without c --without-owners o,p`")));
+  EXPECT_THAT(to_json(status()), HasSubstr(R"("fleet": "0000000000000001")"));
 }
 
 TEST_F(RollCallsTest, NoOrderIsAdvisedOverAMasterThatOnlyTheOperatorKnows) {
-  hear("b");
+  hear("b").roll_call = protocol::RollCall{"b", {{"a"}}, true};
   hear("c");
   survey_.strangers = {"host:7100"};
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
   EXPECT_THAT(problems(), Contains(HasSubstr("the stopped groups lack: a, host:7100")));
 }
 
-TEST_F(RollCallsTest, NorOverOneThatOnlyTheOwnersKnow) {
-  hear("b");
+TEST_F(RollCallsTest, NorOverOneThatOnlyAnotherMastersOwnersKnow) {
+  hear("b").roll_call = protocol::RollCall{"b", {{"a"}}, true};
   hear("c").hearsay = {LogIndex{2}, {{founder_id("b"), "b"}, {new_disk_id("d", 7), "d"}}};
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
 }
@@ -76,37 +72,14 @@ TEST_F(RollCallsTest, NorIsANewFormat) {
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
 }
 
-TEST_F(RollCallsTest, NoOrderIsAdvisedThatWouldLeaveAMinority) {
-  hear("a");
-  EXPECT_THAT(problems(), Contains(HasSubstr("waits for the masters b, c")));
-  EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv re"))));
-}
-
-TEST_F(RollCallsTest, TheLiveOwnersThatHaveNotCheckedInWithThisFleetAreNamed) {
-  using enum protocol::OwnerState;
-  hear("a");
-  hear("b");
-  protocol::MasterStatus& answer = hear("c");
-  answer.owners = {{{.identity = {"heard"}}},
-                   {{.identity = {"live"}}},
-                   {{.identity = {"foreign"}}},
-                   {{.identity = {"silent"}, .state = kSilent}},
-                   {{.identity = {"removed"}, .state = kRemoved}}};
-  answer.witnesses.owners = {"heard", "foreign", "removed", "new"};
-  answer.strays = {{.name = "foreign", .is_foreign = true}};
-  EXPECT_THAT(problems(), Contains(HasSubstr("of c waits for the owners foreign, live;")));
-  EXPECT_THAT(problems(), Contains(HasSubstr("--without-owners foreign,live`")));
-  EXPECT_THAT(to_json(status()), HasSubstr(R"("fleet": "0000000000000001")"));
-}
-
-TEST_F(RollCallsTest, NoOrderIsAdvisedAgainstAnOwnerThatObjects) {
-  for (const char* name : {"a", "b"}) {
-    protocol::MasterStatus& answer = hear(name);
-    answer.groups[0].is_behind = true;
-    answer.objectors = {"o"};
-  }
-  EXPECT_THAT(problems(), Contains(HasSubstr("a disk with what the owners o have seen")));
-  EXPECT_THAT(problems(), Not(Contains(HasSubstr("poolkv recover"))));
+TEST_F(RollCallsTest, BothSidesOfAForkAreNamed) {
+  *hear("c").rivals = {"a"};
+  *hear("a").rivals = {"b", "c"};
+  hear("b").objectors = {"misled"};
+  survey_.answers[1].objectors = {"o", "p"};
+  EXPECT_THAT(problems(),
+              Contains(HasSubstr(
+                  "that of a with the owners misled, and that of b, c with the owners o, p;")));
 }
 
 TEST(RollCallText, ANameStaysOneWordInACommand) {

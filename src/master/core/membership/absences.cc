@@ -14,16 +14,24 @@ using protocol::MasterInfo;
 protocol::RollCall Absences::roll_call() const {
   protocol::RollCall call{.master = own_.name};
   if (stoppage_.outdated > 0) {
-    call.awaited.objectors = {own_.objectors.begin(), own_.objectors.end()};
+    call.awaited.objectors = own_.objectors;
   }
   if (!stoppage_.awaited.empty() || !stoppage_.awaited_owners.empty()) {
-    call.awaited.masters = silent_masters();
-    call.awaited.owners = {stoppage_.awaited_owners.begin(), stoppage_.awaited_owners.end()};
-    call.can_be_excused = stoppage_.outdated == 0 && stoppage_.lost < stoppage_.waiting &&
-                          (stoppage_.awaited.empty() || !stoppage_.to_give_up.empty()) &&
-                          strangers().empty();
+    std::ranges::copy(silent_masters(), std::back_inserter(call.awaited.masters));
+    call.awaited.owners = stoppage_.awaited_owners;
+    std::ranges::sort(call.awaited.owners);
+    call.can_be_excused =
+        stoppage_.outdated == 0 && stoppage_.lost < stoppage_.waiting && !stoppage_.is_ignored &&
+        (stoppage_.awaited.empty() || !stoppage_.to_give_up.empty()) && strangers().empty();
   }
   return call;
+}
+
+std::vector<std::string> Absences::rivals() const {
+  std::vector<std::string> names;
+  std::ranges::transform(stoppage_.rivals, std::back_inserter(names),
+                         std::bind_front(&Absences::name_of, this));
+  return names;
 }
 
 std::set<std::string> Absences::strangers() const {
@@ -64,7 +72,8 @@ Result<> Absences::check(const protocol::RecoveryOrder& order) const {
                      "only if it is gone for good add --without " +
                      names};
   }
-  if (!stoppage_.awaited.empty() && stoppage_.to_give_up.empty()) {
+  const bool are_all_lost = stoppage_.lost >= stoppage_.waiting && stoppage_.outdated == 0;
+  if (are_all_lost || (!stoppage_.awaited.empty() && stoppage_.to_give_up.empty())) {
     return Error{ErrorCode::kRefused,
                  "without those masters, the groups lack most of their disks and cannot vouch for "
                  "their last writes; bring a master back, or format the fleet anew, as `poolkv "

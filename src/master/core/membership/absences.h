@@ -2,6 +2,8 @@
 
 #include <poolkv/result.h>
 
+#include <set>
+
 #include "consensus/groups.h"
 #include "protocol/admin.h"
 
@@ -17,6 +19,7 @@ class Absences {
       : own_(own), stoppage_(stoppage), listed_(listed), excused_(excused) {}
 
   protocol::RollCall roll_call() const;
+  std::vector<std::string> rivals() const;
   // The masters that the command line or the owners know of, but neither the disk nor any link.
   std::set<std::string> strangers() const;
   // Says why not. The code is kRetry if waiting may help.
