@@ -151,7 +151,7 @@ end:
        applied[GHOST] = applied[1];
        knows_successor = BIT(0) | BIT(1);
        lose_memory() }
-  /* The shard starts empty elsewhere, and these replicas never hear of it. */
+  /* Masters of release 0.1 start the shard empty elsewhere, and these replicas never hear of it. */
   :: d_step { mishap == Reset && !has_happened && !leased -> has_happened = true }
   od
 }

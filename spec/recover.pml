@@ -1,22 +1,37 @@
-/* Masters 0, 1 and 2 are a group's voters. Master 3 gains a vote, master 0 loses its own, and writes
- * are committed, each on any majority. Then all lose power. Some are gone for good, and any of the
- * others may be down, out of another's reach, or running on an empty folder while its disk is away.
- * The operator names as gone only masters that are. No floor may lack a committed entry, and no
- * reset may be given while the disks that are left could go on.
+/* The roll call. Masters 0, 1 and 2 are a group's voters. Master 3 gains a vote, master 0 loses its
+ * own, and writes are committed, each on any majority. At some point all lose power. Then one master
+ * hears some of the others and some owners, and the operator may give it an order to recover.
  *
- * An order may also be forged, and name masters that run. That is safe too, if each of those is linked
- * to the master that obeys, or heard by an owner, whether or not that owner reaches the master.
+ * It takes no floor that lacks a committed entry, if any one of these holds:
  *
- * The history is one line, so a log is only its length. Of the masters that have a vote in the end,
- * one may have an old copy of its disk. rejoin.pml covers what follows from a floor.
+ *   NoBackup    no disk is old, however many are lost
+ *   OneBadDisk  only one disk is old or lost, beside the host of a master that has been removed
+ *   Witnesses   half of the owners that it lists are live and remember the entry, or all of them do
  *
- *   BREAK=1  only the operator gives a voter up, and never an empty disk at its address
- *   BREAK=2  `recover` waits until every master on the operator's list is heard or named as gone
- *   BREAK=3  a census that gives a voter up includes every master that the tool heard
- *   BREAK=4  `reset` waits like `recover`
- *   BREAK=5  a master gives a voter up only while an owner reaches it
- *   BREAK=6  and only in a census that includes every master that the owner hears
- *   BREAK=7  and every master that it is linked to
+ * Nor does it take one in another group, which has been idle, while witnesses stop this one. With one
+ * bad disk it needs no order, if it hears every master and most of the live owners.
+ *
+ * The history is one line, so a log is only its length. rejoin.pml covers what follows from a floor.
+ * In a group that has grown from one voter, one bad disk is too many: see witness.pml.
+ *
+ * Disks
+ *   BREAK=1   every voter has answered, and not merely a majority
+ *   BREAK=2   an empty disk at a voter's address answers for it
+ *   BREAK=3   but most voters are intact
+ * Owners
+ *   BREAK=4   more have checked in than are missing, and half are not enough
+ *   BREAK=5   only those count that the master lists
+ *   BREAK=6   they count by name, and so also after a restart
+ *   BREAK=7   nobody waits for one that was silent already
+ *   BREAK=8   unless none has checked in
+ * Entries
+ *   BREAK=9   no linked owner has seen an entry beyond the best log heard
+ *   BREAK=10  in any group of this master
+ * Orders
+ *   BREAK=11  one is taken only if every master on the list is linked or named
+ *   BREAK=12  and no owner hears a master that is not linked
+ *   BREAK=13  it counts only in a census that includes every linked master
+ *   BREAK=14  it excuses no owner that objects
  */
 #ifndef BREAK
 #define BREAK 0
@@ -24,6 +39,7 @@
 #define RULE(n) (BREAK != n)
 
 #define N 4
+#define OWNERS 4
 #define BIT(n) (1 << (n))
 #define HAS(set, n) (((set) >> (n)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
@@ -32,6 +48,7 @@
 #define MAYBE(set, from, m) if :: HAS(from, m) -> set = set | BIT(m) :: true fi
 #define SOME(set, from) \
   set = 0; MAYBE(set, from, 0); MAYBE(set, from, 1); MAYBE(set, from, 2); MAYBE(set, from, 3)
+#define EITHER(flag) if :: flag = true :: flag = false fi
 
 /* The entries. The odd ones are writes, which also put the commit of the change before on disk. */
 #define PROMOTION 2
@@ -39,81 +56,131 @@
 #define LAST 5
 #define VOTERS(log) ((log > DEMOTION -> 14 : (log > PROMOTION -> 15 : 7)))
 #define NEXT_VOTERS(log) VOTERS(log + 1)
-#define ALL_VOTERS(log) (VOTERS(log) | NEXT_VOTERS(log))
 #define EVERYONE 15
 
+mtype = { NoBackup, OneBadDisk, Witnesses, Unlisted, Silent, Live };
+
+mtype given;
 byte log[N];
-byte committed;
-byte gone;    /* for good */
-byte running; /* on their own disks */
-byte some;
-byte linked, needed;
-hidden byte i, best;
+byte committed, best;
+byte lost;            /* for good */
+byte blank;           /* those of them for which an empty disk has answered */
+byte linked, heard;   /* on their own disks */
+byte named;           /* by an order */
+hidden byte i;
+byte m;
 
-inline find_best(set) {
-  best = 0;
-  EACH(i) { best = (HAS(set, i) && log[i] > best -> log[i] : best) }
-}
+/* What comes of the disks. */
+bool has_disks, lacks_entry, must_heal;
 
-#define CAN_VOUCH(set) (IS_MAJORITY(set, VOTERS(best)) && IS_MAJORITY(set, NEXT_VOTERS(best)))
+/* What comes of the owners. */
+byte listed, remembering, live, live_linked, witnesses;
+byte present, missing, silent;
+bool objects;
 
-/* The tool has heard all that run. Without the operator's list, it knows only the best log's. */
-#define MAY_ORDER(rule) (((RULE(rule) -> EVERYONE : ALL_VOTERS(best)) & ~running & ~gone) == 0)
+#define IS_COMPLETE(answered) \
+  ((((VOTERS(best) | NEXT_VOTERS(best)) & ~(answered)) == 0 || !RULE(1)) && \
+   ((IS_MAJORITY(heard, VOTERS(best)) && IS_MAJORITY(heard, NEXT_VOTERS(best))) || !RULE(3)))
 
-inline take_census(given_up) {
-  find_best(some);
-  assert(best >= committed || (ALL_VOTERS(best) & ~some & ~(given_up)) || !CAN_VOUCH(some))
-}
-
-/* The owner hears those that are not linked. */
-inline obey_forgery() {
-  SOME(linked, running);
+inline commit() {
+  SOME(heard, EVERYONE);
   if
-  :: needed = (RULE(6) -> running & ~linked : 0)
-  :: !RULE(5) -> needed = 0 /* It does not reach this master. */
-  fi;
-  needed = needed | (RULE(7) -> linked : 0);
-  if
-  :: (needed & ~some) == 0 -> take_census(EVERYONE)
+  :: IS_MAJORITY(heard, VOTERS(committed + 1)) ->
+       d_step { committed++; EACH(i) { log[i] = (HAS(heard, i) -> committed : log[i]) }; skip }
   :: else
-  fi
+  fi;
+  heard = 0
 }
+
+#define CUT(n) log[n] = (log[n] > m -> m : log[n])
+
+inline restore(n) { do :: log[n] > 0 -> log[n]-- :: break od; skip }
+
+inline spoil_disks() {
+  if
+  :: given = NoBackup; SOME(lost, EVERYONE); SOME(blank, lost)
+  :: given = OneBadDisk;
+     select(m : 0 .. 3);
+     if
+     :: lost = BIT(m); SOME(blank, lost)
+     :: restore(m)
+     fi;
+     MAYBE(lost, committed == LAST, 0)
+  :: given = Witnesses;
+     select(m : 0 .. LAST); /* No disk has more than so many entries. */
+     CUT(0); CUT(1); CUT(2); CUT(3)
+  fi;
+  m = 0
+}
+
+/* The operator names those that are gone, and by mistake any that this master or an owner hears. */
+inline take_order() {
+  SOME(linked, ~lost & ~heard);
+  linked = linked | heard;
+  if
+  :: named = lost | linked
+  :: (linked | lost) == EVERYONE || !RULE(12) -> named = EVERYONE
+  fi;
+  named = ((named == EVERYONE || !RULE(11)) && (linked == heard || !RULE(13)) -> named : 0)
+}
+
+inline call_disks() {
+  SOME(heard, ~lost);
+  if :: take_order() :: true fi;
+  d_step {
+    EACH(i) { best = (HAS(heard, i) && log[i] > best -> log[i] : best); log[i] = 0 }
+    has_disks = IS_COMPLETE(heard | named | (RULE(2) -> blank : 0));
+    lacks_entry = best < committed;
+    must_heal = given == OneBadDisk && (heard | blank) == EVERYONE;
+    committed = 0; best = 0; lost = 0; blank = 0; linked = 0; heard = 0; named = 0
+  }
+}
+
+/* An order may name any owner that is linked, by mistake. */
+inline call_owner() {
+  if :: state = Unlisted :: state = Silent :: state = Live fi;
+  EITHER(has_restarted); EITHER(is_linked); EITHER(is_named);
+  d_step {
+    listed = listed + (state != Unlisted);
+    remembering = remembering + (state != Unlisted && !has_restarted);
+    live = live + (state == Live);
+    live_linked = live_linked + (state == Live && is_linked);
+    witnesses = witnesses + (state == Live && !has_restarted);
+    if
+    :: is_linked && (state != Unlisted || !RULE(5)) && (!has_restarted || RULE(6)) -> present++
+    :: else -> missing = missing + (state == Live); silent = silent + (state == Silent)
+    fi;
+    objects = objects || (lacks_entry && is_linked && !has_restarted && (!is_named || RULE(14)));
+    state = 0; has_restarted = false; is_linked = false; is_named = false
+  }
+}
+
+#define AWAITED (missing + ((present == 0 && RULE(8)) || !RULE(7) -> silent : 0))
+#define HAS_OWNERS (AWAITED == 0 || present + !RULE(4) > AWAITED)
+#define TAKES_FLOOR (has_disks && HAS_OWNERS && (!objects || !RULE(9)))
+#define IDLE_GROUP_TAKES_FLOOR (HAS_OWNERS && (!objects || !RULE(10)))
+#define ARE_ENOUGH_WITNESSES (listed > 0 && (2 * witnesses >= listed || remembering == listed))
 
 active proctype fleet() {
-  do
-  :: atomic {
-       committed < LAST ->
-       SOME(some, EVERYONE);
-       if
-       :: IS_MAJORITY(some, VOTERS(committed + 1)) ->
-            committed++;
-            EACH(i) { log[i] = (HAS(some, i) -> committed : log[i]) }
-       :: else
-       fi;
-       some = 0
-     }
-  :: committed == LAST -> break
-  od;
+  mtype state;
+  bool has_restarted, is_linked, is_named;
 
+  do
+  :: atomic { committed < LAST -> commit() }
+  :: break
+  od;
+  atomic { spoil_disks() }
+  atomic { call_disks() }
+  for (m : 1 .. OWNERS) {
+    atomic { call_owner() }
+  }
   atomic {
-    /* Master 0 has been removed, so its disk may be gone beside one bad disk of the three. */
-    SOME(gone, 1);
-    select(some : 1 .. 3);
     if
-    :: gone = gone | BIT(some)
-    :: do :: log[some] > 0 -> log[some]-- :: break od
+    :: given != Witnesses -> assert(!lacks_entry || !TAKES_FLOOR)
+    :: given == Witnesses && ARE_ENOUGH_WITNESSES ->
+         assert(!lacks_entry || !(TAKES_FLOOR || IDLE_GROUP_TAKES_FLOOR))
+    :: else
     fi;
-    SOME(running, ~gone);
-    SOME(some, running); /* those that one master hears */
-    if
-    :: take_census((RULE(1) -> 0 : ~running))
-    :: find_best(running);
-       if
-       :: MAY_ORDER(2) && (some == running || !RULE(3)) -> take_census(gone)
-       :: (running | gone) == EVERYONE -> obey_forgery()
-       :: MAY_ORDER(4) -> assert(CAN_VOUCH(running))
-       :: else
-       fi
-    fi
+    assert(TAKES_FLOOR || !must_heal || 2 * live_linked <= live)
   }
 }

@@ -3,6 +3,9 @@
  * whenever they like. The owner is linked to those that run. Once it has heard every backup at once,
  * the operator may put right disks back, in place of those that lack the write.
  *
+ * The idle shard may pass its roll call all the same, on other owners' word or through master 3, which
+ * lacks nothing. Histories never merge, so what it then commits is lost with the backups.
+ *
  * The owner saves nothing in the idle shard before a right disk is back, so all of them can go back
  * at once. Afterwards it saves only through a leader whose disk is going to stay.
  *

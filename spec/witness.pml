@@ -1,17 +1,18 @@
 /* Master 0 was a group's only voter when its backup was taken. Masters 1 and 2 have joined since,
  * which left a stamp, and a value was saved in an owner. Then all lose power, and master 0 is
  * restored. Each master starts whenever it likes, and anybody may go unheard for any time. Master 0
- * may elect itself, commit entries, and change its own members.
+ * may pass a roll call among owners that know no better, commit entries, and change its own members.
  *
  * The owner never takes an answer that lacks the value, no good disk is emptied, and a replica that
- * acknowledges the true leader's log has it. Whatever has happened, the good disks can still elect.
- * That takes for granted that no owner has joined the false history, and speaks for it.
+ * acknowledges the true leader's log has it. The false history is not overwritten either, until the
+ * operator wipes it. Whatever has happened, the good disks can still elect. That takes for granted
+ * that no owner of the false history speaks for it.
  *
  *   BREAK=1  an owner takes nothing from a history that lacks a stamp which it has seen
  *   BREAK=2  a master takes no log or dismissal from such a history
  *   BREAK=3  a census passes over such a log, however long it is
- *   BREAK=4  a log that lacks its leader's stamp is replaced, and never continued
- *   BREAK=5  a floor that lacks a stamp from before its run is given up
+ *   BREAK=4  a replica votes for no log that lacks what it has applied
+ *   BREAK=5  and follows none
  *   BREAK=6  stamps are random, and not merely counted
  */
 #ifndef BREAK
@@ -32,25 +33,18 @@
 #define LONGEST 3
 
 byte history[3], known[3], last[3], floor[3];
-bool has_value[3], runs[3], has_floor[3], floor_is_false[3], leads[3];
+bool has_value[3], runs[3], has_floor[3], leads[3];
+bool has_forked; /* master 0 has been elected, and so has applied an entry of its own */
 byte m, other;
 hidden byte i, best;
 
 #define ACCEPTS(who, from) (HAS(history[from], known[who]) || !RULE(2))
 #define IS_CURRENT(who) HAS(history[who], known[who])
 #define IS_ALONE(who) (who == 0 && !has_value[0])
+#define IS_FORKED(who) (who == 0 && has_forked)
 
 inline hear(who, from) {
-  if
-  :: HAS(history[from], known[who]) ->
-       known[who] = history[from];
-       if
-       :: floor_is_false[who] && !HAS(history[who], history[from]) && RULE(5) ->
-            has_floor[who] = false; floor_is_false[who] = false; leads[who] = false
-       :: else
-       fi
-  :: else
-  fi
+  known[who] = (HAS(history[from], known[who]) -> history[from] : known[who])
 }
 
 active proctype fleet() {
@@ -75,7 +69,7 @@ end:
 
        /* The false history. */
        :: runs[m] && IS_ALONE(m) && IS_CURRENT(m) && !leads[m] ->
-            has_floor[m] = true; floor_is_false[m] = true; floor[m] = 0; leads[m] = true
+            has_floor[m] = true; floor[m] = 0; leads[m] = true; has_forked = true
        :: leads[m] && IS_ALONE(m) && last[m] < LONGEST -> last[m]++
        :: leads[m] && IS_ALONE(m) && IS_CURRENT(m) ->
             history[m] = FALSE_STAMP; known[m] = FALSE_STAMP
@@ -94,7 +88,7 @@ end:
             hear(other, m);
             if
             :: has_floor[other] && ACCEPTS(other, m) && last[m] >= last[other] &&
-               last[m] >= floor[other] ->
+               last[m] >= floor[other] && (!IS_FORKED(other) || !RULE(4)) ->
                  assert(has_value[m]);
                  leads[m] = true
             :: else
@@ -102,13 +96,9 @@ end:
        :: leads[m] && !IS_ALONE(m) && m != other && has_floor[other] ->
             hear(other, m);
             if
-            :: has_floor[other] && ACCEPTS(other, m) ->
-                 if /* Raft alone takes equal ids for equal entries. */
-                 :: last[other] < last[m] || (!HAS(history[other], history[m]) && RULE(4)) ->
-                      has_value[other] = true; last[other] = last[m]; history[other] = history[m]
-                 :: else
-                 fi;
-                 assert(has_value[other])
+            :: has_floor[other] && ACCEPTS(other, m) && (!IS_FORKED(other) || !RULE(5)) ->
+                 assert(!IS_FORKED(other));
+                 has_value[other] = true; last[other] = last[m]; history[other] = history[m]
             :: else
             fi
 
