@@ -84,7 +84,22 @@ void Operator::format() {
   }
 }
 
-void Operator::keep_wiping_retired_disks() {
+// Unlike an empty disk, a retired one does not answer the roll call for its lost successor.
+void Operator::look_after_retired_disks() {
+  wipe_retired_disk();
+  protocol::Awaited gone;
+  for (const MasterProcess* master : cluster_.masters) {
+    if (answers_the_tool(master) && cluster_.oracle.was_retired(master->id())) {
+      gone.masters.push_back(master->name());
+    }
+  }
+  if (!gone.masters.empty() && (cluster_.twin == nullptr || !cluster_.twin->is_running())) {
+    recover_without(gone);
+  }
+  world_.after(world_.between(500ms, 2s), [this] { look_after_retired_disks(); });
+}
+
+void Operator::wipe_retired_disk() {
   const auto is_in_place = [&](const MasterProcess* master) {
     if (is_spare(*master) || master->is_caught_up() || master->is_retired()) {
       return true;
@@ -102,7 +117,6 @@ void Operator::keep_wiping_retired_disks() {
     (*retired)->disk() = {};
     (*retired)->start();
   }
-  world_.after(world_.between(500ms, 2s), [this] { keep_wiping_retired_disks(); });
 }
 
 admin::Survey Operator::survey() const {

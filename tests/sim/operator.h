@@ -30,10 +30,11 @@ class Operator {
   // Stops every master, empties its disk, formats all but the spare, and starts them.
   void format();
 
-  // From now on, as the logs ask. The fleet must get over everything else by itself.
-  void keep_wiping_retired_disks();
+  // From now on, and as the status asks. The fleet must get over everything else by itself.
+  void look_after_retired_disks();
 
  private:
+  void wipe_retired_disk();
   admin::Survey survey() const;
   std::string name_of(MasterId disk) const;
   MasterProcess& master_named(const std::string& name) const;

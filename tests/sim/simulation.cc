@@ -68,7 +68,7 @@ const World& Simulation::run() {
   watch_readiness();
   watch_fences();
   count_quorum_reads();
-  operator_.keep_wiping_retired_disks();
+  operator_.look_after_retired_disks();
   set_traffic(true);
   world_.run_for(world_.between(0s, 2s));
   nemesis_.start(world_.between(200ms, 1500ms));
