@@ -42,8 +42,8 @@ void check_fork(const FleetStatus& status, Problems& found) {
   if (!status.fork[0].empty()) {
     found.push_back(
         fmt::format("the fleet has two histories, which never merge: {}, and {}; start the masters "
-                    "of the false "
-                    "one on empty disks and restart its owners, or format the fleet anew",
+                    "of the false one on empty disks and restart its owners, or format the fleet "
+                    "anew",
                     side(0), side(1)));
   }
 }

@@ -52,6 +52,11 @@ std::string sentence_for(const protocol::RollCall& call) {
         owners.size() > kMostNamed ? "what `poolkv recover --masters` prints"
                                    : "`" + command_for(call.awaited) + "`");
   }
+  if (!owners.empty()) {
+    advice +=
+        ". Owners that run may be cut off, or lack a master's new address: correct `masters` in "
+        "their --config files, and do not restart them";
+  }
   return fmt::format("the roll call of {} waits for {}; {}", call.master, fmt::join(parts, " and "),
                      advice);
 }

@@ -14,6 +14,11 @@ std::vector<std::string> reasons_for_stop(const Master& master, const consensus:
   if (status.roll_call->awaited != protocol::Awaited{}) {
     reasons.push_back(admin::sentence_for(*status.roll_call));
   }
+  if (node.is_ignored) {
+    reasons.emplace_back(
+        "other masters are linked, but do not answer its roll call. If this disk is a copy of one "
+        "that is in use, stop this master and give no order: a successor starts on an empty disk");
+  }
   if (!status.rivals->empty()) {
     reasons.push_back(
         fmt::format("the fleet has two histories, which never merge: that of this disk, and that "
@@ -62,8 +67,7 @@ Explanation explain_wait(const Master& master, const consensus::NodeStatus& node
         fmt::format(
             "this disk has gone its own way in {} groups, as a restored backup can, and histories "
             "never merge. If the other masters are right, start this one on an empty disk once "
-            "those "
-            "groups have leaders, and restart the owners that followed it",
+            "those groups have leaders, and restart the owners that followed it",
             node.supplanted)};
   }
   if (const auto reasons = reasons_for_stop(master, node, now); !reasons.empty()) {

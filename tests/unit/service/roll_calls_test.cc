@@ -49,6 +49,14 @@ TEST_F(RollCallsTest, MastersThatWaitForTheSameShareASentence) {
   EXPECT_THAT(to_json(status()), HasSubstr(R"("fleet": "0000000000000001")"));
 }
 
+TEST_F(RollCallsTest, OwnersThatAreAwaitedMayOnlyLackAnAddress) {
+  protocol::MasterStatus& answer = hear("a");
+  answer.roll_call = protocol::RollCall{"a", {.owners = {"o"}}, true};
+  EXPECT_THAT(problems(), Contains(HasSubstr("lack a master's new address")));
+  answer.roll_call = protocol::RollCall{"a", {.masters = {"b"}}, true};
+  EXPECT_THAT(problems(), Not(Contains(HasSubstr("new address"))));
+}
+
 TEST_F(RollCallsTest, NoOrderIsAdvisedOverAMasterThatOnlyTheOperatorKnows) {
   hear("b").roll_call = protocol::RollCall{"b", {{"a"}}, true};
   hear("c");
