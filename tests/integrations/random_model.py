@@ -20,7 +20,7 @@ def prompt(seed: object, length: int) -> list[int]:
     return random.Random(str(seed)).choices(range(VOCABULARY), k=length)
 
 
-def _matrices(seed: int):
+def matrices(seed: int):
     generator = np.random.default_rng(seed)
     return lambda rows, columns, gain=1.0: (
         generator.standard_normal((rows, columns)) * gain / columns**0.5
@@ -44,7 +44,7 @@ def write_model(folder: Path, seed: int = 0, window: int | None = None, **more: 
     if window:
         config["sliding_window"] = window
         config["layer_types"] = ["sliding_attention", "full_attention"] * (LAYERS // 2)
-    matrix, ones = _matrices(seed), np.ones(HIDDEN, np.float32)
+    matrix, ones = matrices(seed), np.ones(HIDDEN, np.float32)
     weights = {
         "model.embed_tokens.weight": matrix(VOCABULARY, HIDDEN),
         "model.norm.weight": ones,
@@ -74,7 +74,7 @@ def write_mixture(folder: Path) -> Path:
     """A Mixtral with two experts in each layer. Every token uses both, so rounding decides none."""
     shape = {"num_local_experts": 2, "num_experts_per_tok": 2}
     write_model(folder, architectures=["MixtralForCausalLM"], model_type="mixtral", **shape)
-    weights, matrix = load_file(folder / "model.safetensors"), _matrices(1)
+    weights, matrix = load_file(folder / "model.safetensors"), matrices(1)
     weights = {name: each for name, each in weights.items() if ".mlp." not in name}
     for block in (f"model.layers.{layer}.block_sparse_moe" for layer in range(LAYERS)):
         weights[f"{block}.gate.weight"] = matrix(2, HIDDEN)
@@ -132,7 +132,7 @@ def write_tokenizer(folder: Path) -> Path:
 
 def write_adapter(folder: Path, seed: int) -> Path:
     """A LoRA on the projection of values, so that it changes the KV cache."""
-    matrix, weights = _matrices(seed), {}
+    matrix, weights = matrices(seed), {}
     for layer in range(LAYERS):
         name = f"base_model.model.model.layers.{layer}.self_attn.v_proj"
         weights[f"{name}.lora_A.weight"] = matrix(_RANK, HIDDEN)

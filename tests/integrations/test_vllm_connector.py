@@ -12,7 +12,7 @@ from transformers import LlamaConfig
 from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding
 from vllm.config import EngramConfig, MultiModalConfig
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
-from vllm.v1.core.single_type_kv_cache_manager import ChunkedLocalAttentionManager
+from vllm.v1.core.single_type_kv_cache_manager import RSWAManager
 from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import RequestStatus
 
@@ -359,9 +359,11 @@ def test_loads_leave_the_pages_that_their_requests_will_need(start, fails):
 @pytest.mark.parametrize("layers", LAYERS.values(), ids=LAYERS)
 @pytest.mark.parametrize("overlap_steps", [False, True])
 def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_steps):
+    crowd(start, layers=layers, ranks=2, pages=34 * len(set(layers)), overlap_steps=overlap_steps)
+
+
+def crowd(start, **shape):
     chance = random.Random(0)
-    pages = 34 * len(set(layers))
-    shape = {"layers": layers, "ranks": 2, "pages": pages, "overlap_steps": overlap_steps}
     engines = [start(0, **shape), start(3, **shape)]
     requests = []
     with failing_loads(lambda index, name: random.random() < 0.03), slow_saves():
@@ -391,14 +393,14 @@ def test_crowded_engines_with_aborts_and_failing_loads(start, layers, overlap_st
             {"change": lambda c: setattr(c.cache_config, "prefix_caching_hash_algo", "xxhash")},
             "sha",
         ),
-        ({"change": lambda c: setattr(c.parallel_config, "world_size", 2)}, "pipeline"),
+        (
+            {"change": lambda c: setattr(c.parallel_config, "prefill_context_parallel_size", 2)},
+            "context parallelism",
+        ),
         ({"layout": "LHBNC"}, "not one run of bytes"),
         ({"settings": {"chunk_tokens": 24}}, "multiple of 16"),
         ({"settings": {"chunk_tokens": 64.0}}, "an integer"),
-        (
-            {"layers": [ChunkedLocalAttentionManager.layer_config(SPEC, attention_chunk_size=64)]},
-            "ChunkedLocalAttentionManager",
-        ),
+        ({"layers": [RSWAManager.layer_config(SPEC, rswa_window=64)]}, "RSWAManager"),
         ({"change": lambda c: setattr(c.parallel_config, "enable_eplb", True)}, "moves experts"),
         ({"change": lambda c: setattr(c, "engram_config", EngramConfig())}, "Engram's tables"),
     ],

@@ -1,106 +1,67 @@
 """The newest vLLM's scheduler and paged KV cache, around a stand-in for the model.
 
-Its wheel needs a GPU to run a model. The stand-in writes to each token's slot a number that depends
-on all that a real model's bytes would, and at every step it checks each slot that it attends to.
+Its wheel needs a GPU to run a model. See vllm_rank.py for what the stand-in checks.
 """
 
 from __future__ import annotations
 
 import itertools
-import pickle
 import zlib
 from collections import defaultdict, deque
-from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
 import torch
 from vllm import SamplingParams
 from vllm.config import KVTransferConfig
-from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.utils import (
     KVOutputAggregator,
     get_transferred_mrope_position_delta,
 )
-from vllm.distributed.kv_transfer.kv_connector.v1 import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.platforms import current_platform
 from vllm.utils.hashing import sha256
 from vllm.v1.core import kv_cache_utils
 from vllm.v1.core.kv_cache_planning import get_global_kv_cache_groups, plan_kv_cache
 from vllm.v1.core.sched.interface import PauseState
-from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager, SlidingWindowManager
-from vllm.v1.kv_cache_interface import AttentionSpec
-from vllm.v1.outputs import KVConnectorOutput, ModelRunnerOutput
+from vllm.v1.core.single_type_kv_cache_manager import (
+    ChunkedLocalAttentionManager,
+    FullAttentionManager,
+    MambaManager,
+    SlidingWindowManager,
+)
+from vllm.v1.kv_cache_interface import AttentionSpec, MambaSpec, MLAAttentionSpec
+from vllm.v1.outputs import DraftTokenIds, ModelRunnerOutput
 from vllm.v1.request import Request
 from vllm.v1.structured_output import StructuredOutputManager
-from vllm.v1.worker.utils import allocate_kv_cache
+from vllm_rank import PAGE_TOKENS, Rank, Work
 
 from harness import PATIENCE, wait_until
 from poolkv.integrations.vllm_weights.watcher import Watcher
 from random_model import VOCABULARY
 from vllm_worker import Executor, number_in
 
-PAGE_TOKENS = 16
+GUESSES = 3  # Of a draft, in each step.
 SPEC = AttentionSpec(block_size=PAGE_TOKENS, num_kv_heads=2, head_size=8, dtype=torch.float32)
 FULL = FullAttentionManager.layer_config(SPEC)
+LATENT = FullAttentionManager.layer_config(
+    MLAAttentionSpec(
+        block_size=PAGE_TOKENS, num_kv_heads=1, head_size=32, dtype=torch.float32, max_tp_shards=1
+    )
+)
 
 
 def windowed(tokens):
     return SlidingWindowManager.layer_config(SPEC, sliding_window=tokens)
 
 
-class Rank:
-    def __init__(self, config, kv_cache_config, rank, backend):
-        layout = config.cache_config.get_resolved_kv_cache_layout()
-        caches = allocate_kv_cache(kv_cache_config, torch.device("cpu"), layout)
-        layer = SimpleNamespace(get_attn_backend=lambda: SimpleNamespace(get_name=lambda: backend))
-        config.compilation_config.static_forward_context.update(dict.fromkeys(caches, layer))
-        with mock.patch(
-            "poolkv.integrations.vllm_connector._connector.get_tensor_model_parallel_rank",
-            return_value=rank,
-        ):
-            self.connector = KVConnectorFactory.create_connector(
-                config, KVConnectorRole.WORKER, kv_cache_config
-            )
-        self.connector.register_kv_caches(caches)
-        self._rank = rank
-        self._groups = kv_cache_config.kv_cache_groups
-        self._slots = {name: cache.view(torch.int32).numpy() for name, cache in caches.items()}
+def local(tokens):
+    return ChunkedLocalAttentionManager.layer_config(SPEC, attention_chunk_size=tokens)
 
-    def begin_step(self, orders):
-        orders = pickle.loads(pickle.dumps(orders))
-        self.connector.handle_preemptions(orders)
-        self.connector.bind_connector_metadata(orders)
 
-    def compute(self, states, start, tables, is_mixed):
-        for group, table in zip(self._groups, tables, strict=True):
-            window = getattr(group.manager_config.params, "sliding_window", len(states))
-            tokens = np.arange(max(0, start - window + 1), len(states))
-            pages, offsets = np.array(table)[tokens // PAGE_TOKENS], tokens % PAGE_TOKENS
-            new = tokens >= start
-            for name in group.layer_names:
-                slots = self._slots[name]
-                inside = np.arange(slots[0, :, 0].size).reshape(slots[0, :, 0].shape)
-                salt = zlib.crc32(f"{name}/{self._rank}".encode())
-                right = ((states[tokens] ^ salt)[:, None, None] + inside).astype(np.int32)
-                slots[pages[new], :, offsets[new]] = 0 if is_mixed else right[new]
-                is_right = (slots[pages, :, offsets] == right).all()
-                assert is_right or is_mixed, f"a wrong block in {name}"
-
-    def end_step(self, finished_ids):
-        """The calls that vLLM's model runner makes after a forward pass."""
-        self.connector.start_load_kv(None)
-        self.connector.wait_for_save()
-        results = self.connector.get_transfer_results(finished_ids)
-        output = KVConnectorOutput(
-            finished_recving=results.finished_recving,
-            failed_recving=results.failed_recving,
-            invalid_block_ids=self.connector.get_block_ids_with_load_errors(),
-            kv_connector_worker_meta=self.connector.build_connector_worker_meta(),
-        )
-        self.connector.clear_connector_metadata()
-        return output
+def recurrent(**params):
+    spec = MambaSpec(PAGE_TOKENS, ((SPEC.page_size_bytes // 4,),), (torch.float32,))
+    return MambaManager.layer_config(spec, enable_prefix_caching=True, **params)
 
 
 class Engine:
@@ -110,6 +71,8 @@ class Engine:
         model,
         layers=(FULL, FULL),
         ranks=1,
+        stages=1,
+        draft=None,
         pages=256,
         layout="LBHNC",
         backend="FLASH_ATTN",
@@ -118,15 +81,18 @@ class Engine:
         before_handshake=lambda config: None,
         **arguments,
     ):
+        if draft:
+            speculation = {"method": "eagle", "model": str(draft)}
+            arguments["speculative_config"] = speculation | {"num_speculative_tokens": GUESSES}
+        arguments = {"max_model_len": 512, "max_num_batched_tokens": 100} | arguments
         flags = EngineArgs(
             model=str(model),
             skip_tokenizer_init=True,
             block_size=PAGE_TOKENS,
-            max_model_len=512,
-            max_num_batched_tokens=100,
             max_num_seqs=8,
             num_gpu_blocks_override=pages,
             tensor_parallel_size=ranks,
+            pipeline_parallel_size=stages,
             kv_transfer_config=KVTransferConfig(**transfer),
             **arguments,
         )
@@ -136,31 +102,50 @@ class Engine:
         config.scheduler_config.async_scheduling = overlap_steps
         config.cache_config.kv_cache_layout = layout
         change(config)
-        each_rank = [{f"layers.{index}": layer for index, layer in enumerate(layers)}] * ranks
+        self._config = config
+        named = [(f"layers.{index}", layer) for index, layer in enumerate(layers)]
+        size = len(layers) // stages
+        each_stage = [dict(named[first : first + size]) for first in range(0, len(layers), size)]
+        if draft:
+            each_stage[-1]["draft"] = FULL
+        draft_weights = number_in(draft, "model.safetensors") if draft else None
+        each_rank = [stage for stage in each_stage for _ in range(ranks)]
         groups = get_global_kv_cache_groups(config, each_rank)
-        plan, ranks_plans = plan_kv_cache(config, each_rank, [1 << 30] * ranks, groups)
+        plan, ranks_plans = plan_kv_cache(config, each_rank, [1 << 30] * len(each_rank), groups)
         config.cache_config.num_gpu_blocks = plan.num_blocks
-        self.ranks = [Rank(config, each, rank, backend) for rank, each in enumerate(ranks_plans)]
-        self.executor = Executor(config, number_in(model, "model.safetensors"), ranks)
+        self._hash_tokens = config.cache_config.prefix_match_unit or PAGE_TOKENS
+        self.ranks = [
+            Rank(config, each, rank, backend, draft_weights)
+            for rank, each in enumerate(ranks_plans)
+        ]
+        self.executor = Executor(config, number_in(model, "model.safetensors"), len(self.ranks))
+        if draft:
+            guesser = torch.nn.Module()
+            guesser.weight = torch.nn.Parameter(torch.tensor(draft_weights), requires_grad=False)
+            for worker in self.executor.workers[-ranks:]:
+                worker.get_draft_model = lambda: guesser
         Watcher(self.executor)
         self.scheduler = config.scheduler_config.get_scheduler_cls()(
-            config, plan, StructuredOutputManager(config), PAGE_TOKENS, PAGE_TOKENS
+            config, plan, StructuredOutputManager(config), PAGE_TOKENS, self._hash_tokens
         )
         before_handshake(config)
         self.shake_hands()
         kv_cache_utils.init_none_hash(sha256)
         self.cached_tokens = {}  # By request: where its first computation began.
-        self._aggregator = KVOutputAggregator(ranks)
+        self._aggregator = KVOutputAggregator(len(self.ranks))
         self._ids = itertools.count()
         self._tokens = {}
         self._ran_on = defaultdict(set)  # The weights, for each request since it last started.
+        self._computed = {}  # Likewise its tokens.
         self._in_flight = deque()
-        self._depth = 2 if overlap_steps else 1
+        self._depth = config.max_concurrent_batches
 
     def shake_hands(self):
         """At the start, and at each wake-up."""
+        ranks = self._config.parallel_config.tensor_parallel_size
+        formats = (rank.connector.get_handshake_metadata() for rank in self.ranks)
         self.scheduler.connector.set_xfer_handshake_metadata_pp_aware(
-            {(0, i): rank.connector.get_handshake_metadata() for i, rank in enumerate(self.ranks)}
+            {divmod(index, ranks): each for index, each in enumerate(formats)}
         )
 
     def add(
@@ -177,7 +162,8 @@ class Engine:
             max_tokens=max_tokens, ignore_eos=True, prompt_logprobs=prompt_logprobs
         )
         sampling.extra_args = {"kv_transfer_params": transfer_params}
-        hasher = kv_cache_utils.get_request_block_hasher(PAGE_TOKENS, sha256)
+        lookahead = self._config.num_hash_lookahead_tokens
+        hasher = kv_cache_utils.get_request_block_hasher(self._hash_tokens, sha256, lookahead)
         name = str(next(self._ids))
         request = Request(name, list(prompt), sampling, None, block_hasher=hasher, **options)
         self._tokens[name] = list(prompt)
@@ -187,7 +173,7 @@ class Engine:
         return request
 
     def step(self):
-        has_work = self.scheduler.has_requests()
+        has_work = self.scheduler.should_schedule()
         if has_work:
             plan = self.scheduler.schedule()
             self._in_flight.append((plan, self._execute(plan)))
@@ -232,7 +218,8 @@ class Engine:
             for worker in self.executor.workers
         )
 
-    def _states(self, request, weights, length):
+    def _states(self, request, weights, length, more):
+        """Also gives the `more` tokens that follow the first `length`, which it samples."""
         delta = get_transferred_mrope_position_delta(
             self.scheduler.vllm_config, request.sampling_params
         )
@@ -245,30 +232,49 @@ class Engine:
         for position, row in enumerate(embeddings):
             if not (request.prompt_is_token_ids and request.prompt_is_token_ids[position]):
                 inputs[position].append(row)
-        states = []
-        for position, token in enumerate(self._tokens[request.request_id][:length]):
-            state = zlib.crc32(f"{token}/{inputs.get(position)}".encode(), state)
+        tokens, states = self._tokens[request.request_id], []
+        # A draft reads one token ahead.
+        for position in range(min(length + max(more, 1), len(tokens) + more)):
+            if length <= position < length + more:
+                tokens[position : position + 1] = [state % VOCABULARY]
+            state = zlib.crc32(f"{tokens[position]}/{inputs.get(position)}".encode(), state)
             states.append(state)
-        return np.array(states)
+        return np.array(states), tokens[length : length + more]
+
+    def _run(self, plan, request, count):
+        """Gives its new tokens."""
+        name, run = request.request_id, (request.request_id, request.num_preemptions)
+        start = request.num_computed_tokens - count
+        if self._config.speculative_config:  # With overlapping steps, vLLM has to guess it.
+            start = self._computed.get(run, start)
+        self.cached_tokens.setdefault(name, start)
+        guesses = len(plan.scheduled_spec_decode_tokens.get(name, ()))
+        known = start + count - guesses
+        good_guesses = zlib.crc32(b"%d" % start) % (guesses + 1)
+        self._computed[run] = known + good_guesses
+        weights = self._weights_for(request)
+        more = 0 if request.is_prefill_chunk else 1 + good_guesses
+        states, sampled = self._states(request, weights, known, more)
+        # vLLM lets a request go on from its own pages after an update. No other may use them.
+        self._ran_on[run].add(weights)
+        is_mixed = len(self._ran_on[run]) > 1
+        work = Work(request, states, start, self._computed[run], start + count, is_mixed)
+        for rank in self.ranks:
+            rank.compute(plan, work, self.scheduler.kv_cache_manager.get_block_ids(name))
+        return sampled
+
+    def _guess(self, output):
+        sampled = dict(zip(output.req_ids, output.sampled_token_ids, strict=True))
+        names = [*filter(sampled.get, sampled)]
+        self.scheduler.update_draft_token_ids(DraftTokenIds(names, [[0] * GUESSES for _ in names]))
 
     def _execute(self, plan):
         for rank in self.ranks:
-            rank.begin_step(plan.kv_connector_metadata)
-        sampled = []
-        for name, count in plan.num_scheduled_tokens.items():
-            request, tokens = self.scheduler.requests[name], self._tokens[name]
-            end = request.num_computed_tokens
-            weights = self._weights_for(request)
-            states = self._states(request, weights, end)
-            # vLLM lets a request go on from its own pages after an update. No other may use them.
-            ran_on = self._ran_on[name, request.num_preemptions]
-            ran_on.add(weights)
-            self.cached_tokens.setdefault(name, end - count)
-            for rank in self.ranks:
-                tables = self.scheduler.kv_cache_manager.get_block_ids(name)
-                rank.compute(states, end - count, tables, len(ran_on) > 1)
-            sampled.append([] if request.is_prefill_chunk else [int(states[-1]) % VOCABULARY])
-            tokens[end : end + len(sampled[-1])] = sampled[-1]
+            rank.begin_step(plan)
+        sampled = [
+            self._run(plan, self.scheduler.requests[name], count)
+            for name, count in plan.num_scheduled_tokens.items()
+        ]
         outputs = [
             ModelRunnerOutput(
                 list(plan.num_scheduled_tokens),

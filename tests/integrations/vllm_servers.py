@@ -30,6 +30,7 @@ REQUEST_PATIENCE = 240
 
 PROGRAMS = Path(sys.executable).parent
 VLLM = (PROGRAMS / "vllm",)
+FORKING = (sys.executable, "-m", "vllm_forking")
 ENVIRONMENT = {
     "HF_HUB_OFFLINE": "1",
     "TORCH_COMPILE_DISABLE": "1",
@@ -43,6 +44,7 @@ ENVIRONMENT = {
     "GLOO_SOCKET_IFNAME": "lo",
     "LMCACHE_MP_TRANSFER_MODE": "engine_driven",
 }
+RECORDING = ["--worker-extension-cls", "vllm_saved.Saved"]  # For `take_saved`.
 
 # Of a log-probability. Rounding moves one by much less, and a wrong block by much more.
 TOLERANCE = 0.002
@@ -151,6 +153,11 @@ class Server:
             lambda: json.loads(self.call("/reset_prefix_cache", {}))["success"],
             "the server holds no page",
         )
+
+    def take_saved(self) -> list[tuple[bytes, int]]:
+        """The key and the size of each value that a rank has saved since the last call."""
+        ranks = json.loads(self.call("/collective_rpc", {"method": "take_saved"}))["results"]
+        return [(bytes.fromhex(key), size) for rank in ranks for key, size in json.loads(rank)]
 
     def metric(self, name: str) -> float:
         samples = re.findall(rf"^vllm:{name}{{.*}} (\S+)$", self.call("/metrics"), re.MULTILINE)

@@ -50,7 +50,7 @@ def keys_of(server, tokens):
     hashes = [None]
     for end in range(128, len(tokens) + 1, 128):
         hashes.append(kv_cache_utils.hash_block_tokens(sha256, hashes[-1], tokens[end - 128 : end]))
-    return [b"\0%b/%b/0/0" % (prefix, each) for each in hashes[2::2]]
+    return [b"\0%b/%b/0/0.0/0" % (prefix, each) for each in hashes[2::2]]
 
 
 def test_a_server_on_another_owner_has_the_prefix_and_gives_the_same_tokens(fleet):

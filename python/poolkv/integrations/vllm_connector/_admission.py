@@ -40,6 +40,6 @@ class LoadAdmission:
     def _most_pages(self, tokens: int, tokens_in_flight: int) -> int:
         pages = 0
         for group in self._groups:
-            kept = tokens if group.window is None else min(tokens, group.window + tokens_in_flight)
+            kept = group.rule.most_tokens(tokens, tokens_in_flight)
             pages += kept // group.page_tokens + 2  # Either end may be part of a page.
         return pages

@@ -9,83 +9,114 @@ from __future__ import annotations
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from poolkv.integrations._cache import BlockCache, Deadline
 from poolkv.integrations.vllm_connector._messages import key_of
 from poolkv.integrations.vllm_connector._refusals import require
+from poolkv.integrations.vllm_connector._rules import Everything, Rule, Snapshot
+from poolkv.integrations.vllm_connector._shards import MAX_SHARD_BYTES
 
-# Each value costs a commit, so a chunk is as long as these allow. A hit ends at a whole chunk, so
-# longer ones would waste more of a prefix; and values of a few MiB suit the pool's allocator.
+# Each value costs a commit, so a chunk is as long as this and the size of a shard allow. A hit ends
+# at a whole chunk, so longer ones would waste more of a prefix.
 _MAX_CHUNK_TOKENS = 256
-_MAX_VALUE_BYTES = 4 << 20
 
 
 @dataclass(frozen=True)
 class Group:
+    rule: Rule
     page_tokens: int
-    page_bytes: int
-    window: int | None  # How many earlier tokens a token attends to. None for all of them.
+    shards: dict[str, int]  # The bytes of a page in each, by its name.
+
+
+@dataclass(frozen=True)
+class Found:
+    """What the pool has of a request, in chunks."""
+
+    hit: int  # The most after which the model could go on, and that the request may skip.
+    saved: int  # The same, however few tokens that would leave it to compute.
+    shared: int  # The most that the groups which keep everything have. Others may lack theirs.
 
 
 class Chunking:
-    def __init__(self, groups: list[Group], ranks: int, tokens: int | None) -> None:
+    def __init__(
+        self, groups: list[Group], tokens: int | None, hash_tokens: int, unhashed_lookahead: int
+    ) -> None:
+        """Each of vLLM's hashes adds `hash_tokens`.
+
+        A draft's pages depend on a few tokens after them, which vLLM's hashes may leave out.
+        """
         self.groups = groups
-        self.ranks = ranks
+        self.snapshots = [i for i, group in enumerate(groups) if isinstance(group.rule, Snapshot)]
+        self._hash_tokens = hash_tokens
+        self._hashes_ahead = math.ceil(unhashed_lookahead / hash_tokens)
         unit = math.lcm(*(group.page_tokens for group in groups))
-        if tokens is None:
-            token_bytes = max(group.page_bytes // group.page_tokens for group in groups)
+        if self.snapshots:
+            require(
+                tokens in (None, unit),
+                f"vLLM may keep a state at the end of any page, so chunk_tokens must be {unit}",
+            )
             tokens = unit
-            while 2 * tokens <= min(_MAX_CHUNK_TOKENS, _MAX_VALUE_BYTES // token_bytes):
+        elif tokens is None:
+            token_bytes = max(max(group.shards.values()) // group.page_tokens for group in groups)
+            tokens = unit
+            while 2 * tokens <= min(_MAX_CHUNK_TOKENS, MAX_SHARD_BYTES // token_bytes):
                 tokens *= 2
-        require(
-            isinstance(tokens, int) and tokens > 0 and tokens % unit == 0,
-            f"chunk_tokens must be an integer and a multiple of {unit}, not {tokens!r}",
-        )
+        require(tokens % unit == 0, f"chunk_tokens must be a multiple of {unit}, not {tokens}")
         self.tokens = tokens
 
     @staticmethod
     def name(prefix: bytes, chunk_hash: bytes, group: int) -> bytes:
         return b"%b/%b/%d" % (prefix, chunk_hash, group)
 
+    def hashed_chunks(self, request: Any) -> int:
+        hashes = max(0, len(request.block_hashes) - self._hashes_ahead)
+        return hashes * self._hash_tokens // self.tokens
+
+    def hash(self, request: Any, chunk: int) -> bytes:
+        """Covers every token that the chunk depends on, images, the adapter and cache_salt."""
+        hashes = (chunk + 1) * self.tokens // self._hash_tokens + self._hashes_ahead
+        return bytes(request.block_hashes[hashes - 1])
+
     def page_indices(self, group: int, chunk: int) -> range:
-        """Where a value's pages are in the request's table.
-
-        Of a short window only the chunk's last pages are kept, since no hit can use the others.
-        """
-        page_tokens, window = self.groups[group].page_tokens, self.groups[group].window
+        """Where a value's pages are in the request's table: only those that some hit could use."""
+        rule, page_tokens = self.groups[group].rule, self.groups[group].page_tokens
         end = (chunk + 1) * self.tokens
-        kept = self.tokens if window is None else min(self.tokens, window)
-        return range((end - kept) // page_tokens, end // page_tokens)
+        start = max(chunk * self.tokens, rule.first_token(end))
+        return range(start // page_tokens, end // page_tokens)
 
-    def first_needed(self, group: int, end: int) -> int:
-        """The first chunk that a group needs, for the model to go on after `end` chunks."""
-        window = self.groups[group].window
-        return 0 if window is None else max(0, end * self.tokens - window) // self.tokens
-
-    def longest_hit(
-        self, cache: BlockCache, prefix: bytes, hashes: Sequence[bytes], deadline: Deadline
-    ) -> int:
-        """The most chunks after which the model could go on from what is in the pool."""
-
+    def look_up(
+        self,
+        cache: BlockCache,
+        prefix: bytes,
+        hashes: Sequence[bytes],
+        skippable: int,
+        deadline: Deadline,
+    ) -> Found:
         def keys(groups: list[int], chunks: int) -> list[bytes]:
-            names = (self.name(prefix, each, group) for each in hashes[:chunks] for group in groups)
-            return [key_of(name, rank) for name in names for rank in range(self.ranks)]
+            return [
+                key_of(self.name(prefix, each, group), shard)
+                for each in hashes[:chunks]
+                for group in groups
+                for shard in self.groups[group].shards
+            ]
 
-        full = [index for index, group in enumerate(self.groups) if group.window is None]
-        windowed = [index for index in range(len(self.groups)) if index not in full]
-        chunks = len(hashes)
-        if full and chunks:
-            chunks = cache.match(keys(full, chunks), deadline) // (len(full) * self.ranks)
-        if not windowed or not chunks:
-            return chunks
+        full = [index for index, group in enumerate(self.groups) if group.rule == Everything()]
+        partial = [index for index in range(len(self.groups)) if index not in full]
+        shared = len(hashes)
+        if full and shared:
+            shared = cache.match(keys(full, shared), deadline) // len(keys(full, 1))
+        if not partial or not shared:
+            return Found(min(shared, skippable), shared, shared)
 
-        found = iter(cache.contains(keys(windowed, chunks), deadline))
-        present_from = dict.fromkeys(windowed, 0)
-        longest = 0
-        for end in range(1, chunks + 1):
-            for group in windowed:
-                if sum(next(found) for _ in range(self.ranks)) < self.ranks:
+        found = iter(cache.contains(keys(partial, shared), deadline))
+        present_from = dict.fromkeys(partial, 0)  # In tokens.
+        hit = saved = 0
+        for chunks in range(1, shared + 1):
+            end = chunks * self.tokens
+            for group in partial:
+                if False in [next(found) for _ in self.groups[group].shards]:
                     present_from[group] = end
-            if all(present_from[group] <= self.first_needed(group, end) for group in windowed):
-                longest = end
-        return longest
+            if all(present_from[g] <= self.groups[g].rule.first_token(end) for g in partial):
+                hit, saved = chunks if chunks <= skippable else hit, chunks
+        return Found(hit, saved, shared if full else saved)

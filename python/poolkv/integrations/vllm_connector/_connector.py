@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import Any
 
-from vllm.distributed import get_tensor_model_parallel_rank
+from vllm.distributed import get_pp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
@@ -29,8 +29,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         if role == KVConnectorRole.SCHEDULER:
             self._scheduler = SchedulerSide(vllm_config, self._cache, threads, chunk_tokens)
         else:
-            rank = get_tensor_model_parallel_rank()
-            self._worker = WorkerSide(vllm_config, self._cache, threads, rank)
+            self._worker = WorkerSide(vllm_config, self._cache, threads, _own_rank())
 
     @property
     def requires_kv_delivery(self) -> bool:
@@ -46,8 +45,9 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         super().bind_kv_cache_manager(kv_cache_manager)
         self._scheduler.bind(kv_cache_manager)
 
-    def set_xfer_handshake_metadata(self, metadata: dict[int, Any]) -> None:
-        ranks = range(self._vllm_config.parallel_config.tensor_parallel_size)
+    def set_xfer_handshake_metadata_pp_aware(self, metadata: dict[tuple[int, int], Any]) -> None:
+        parallel = self._vllm_config.parallel_config
+        ranks = [divmod(each, parallel.tensor_parallel_size) for each in range(parallel.world_size)]
         require(
             all(isinstance(metadata.get(rank), RankFormat) for rank in ranks),
             "the workers' handshake is another connector's; list this one first in MultiConnector",
@@ -67,7 +67,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         self._scheduler.on_allocated(request, blocks.blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Orders:
-        return self._scheduler.take_orders(scheduler_output.num_scheduled_tokens)
+        return self._scheduler.take_orders(scheduler_output)
 
     def update_connector_output(self, connector_output: Any) -> None:
         self._scheduler.provenance.on_loaded(connector_output.finished_recving or ())
@@ -83,7 +83,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
 
     def has_pending_push_work(self) -> bool:
         """Keeps an idle or pausing engine stepping, for workers report only with steps."""
-        return not self._scheduler.saves.is_empty() or self._scheduler.provenance.is_loading()
+        return self._scheduler.has_transfers()
 
     def has_pending_block_frees(self) -> bool:
         """Otherwise vLLM would preempt one request after another, and gain no page from any."""
@@ -99,7 +99,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         self._worker.register(self._kv_cache_config, kv_caches)
 
     def get_handshake_metadata(self) -> RankFormat:
-        return self._worker.format
+        return self._worker.shards.format
 
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
         self._worker.start_loads(self._get_connector_metadata())
@@ -122,3 +122,9 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
 
     def build_connector_worker_meta(self) -> Report | None:
         return self._worker.take_report()
+
+
+def _own_rank() -> int:
+    """Among those of all stages, one stage after another."""
+    stage = get_tp_group()
+    return int(get_pp_group().rank_in_group * stage.world_size + stage.rank_in_group)

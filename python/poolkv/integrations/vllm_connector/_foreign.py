@@ -37,6 +37,9 @@ class ForeignPages:
             _log.warning("poolkv saves nothing of requests that use pages from another connector")
         return True
 
+    def include(self, page: Any) -> bool:
+        return page.block_id in self._pages
+
     def on_own_load(self, request: Any, tokens: int) -> None:
         if self._loads.pop(request.request_id, None) == tokens:
             self._users.remove(request.request_id)

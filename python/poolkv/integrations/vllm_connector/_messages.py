@@ -12,28 +12,32 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 
+@dataclass(frozen=True)
+class Shard:
+    group: int
+    name: str
+    page_bytes: int  # Over all its layers.
+
+
 @dataclass
 class RankFormat(KVConnectorHandshakeMetadata):
     """From each worker, at the start."""
 
     fingerprint: str
-    page_bytes: list[int]  # For each group, over all its layers.
+    shards: list[Shard]
 
 
 @dataclass
 class Value:
-    """One group's pages of one chunk. Each rank has a key of its own for it."""
+    """One group's pages of one chunk. Each of the group's shards has a key of its own for it."""
 
     name: bytes
     group: int
     pages: list[int | None]  # A load drops the bytes for None.
 
-    def key(self, rank: int) -> bytes:
-        return key_of(self.name, rank)
 
-
-def key_of(name: bytes, rank: int) -> bytes:
-    return b"%b/%d" % (name, rank)
+def key_of(name: bytes, shard: str) -> bytes:
+    return b"%b/%b" % (name, shard.encode())
 
 
 @dataclass

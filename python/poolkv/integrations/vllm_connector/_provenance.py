@@ -194,9 +194,12 @@ class Provenance:
 
     def _leave_old_pages(self, request: Any) -> None:
         self._on_renamed(request.request_id)
-        if request.is_finished() or not any(self._tables.get_blocks(request.request_id).blocks):
+        if not any(self._tables.get_blocks(request.request_id).blocks):
             return
-        if request.status == RequestStatus.RUNNING or request.resumable:
+        if request.is_finished():  # vLLM may yet cache a state of its, as it frees the pages.
+            request.cache_salt = uuid.uuid4().hex
+            rehash(request)
+        elif request.status == RequestStatus.RUNNING or request.resumable:
             self._make_private(request)
         else:
             self._drop_load(request)

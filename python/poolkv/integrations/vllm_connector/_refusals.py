@@ -1,11 +1,35 @@
-"""What the connector cannot handle. Each is refused when the server starts."""
+"""What the connectors cannot handle. The plugin asks before the weights load."""
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
+
+import vllm.envs
 
 from poolkv.integrations.vllm_weights.facts import STATELESS_DRAFTS
 from poolkv.integrations.vllm_weights.refusals import refuse_untrue_hashes
+
+_MODULE = "poolkv.integrations.vllm_connector"
+# Their layers are in vLLM's groups, and a page of theirs depends only on the tokens up to just
+# after it. The others that vLLM knows, such as DFlash, fill theirs in other ways.
+_PAGED_DRAFTS = ("draft_model", "eagle", "eagle3", "mtp")
+# Exact names: a subclass may keep state that is not a function of the tokens before it.
+_SPECS = (
+    "AttentionSpec",
+    "ChunkedLocalAttentionSpec",
+    "FullAttentionSpec",
+    "MambaSpec",
+    "MLAAttentionSpec",
+    "SlidingWindowSpec",
+)
+_MANAGERS = (
+    "ChunkedLocalAttentionManager",
+    "FullAttentionManager",
+    "MambaManager",
+    "SlidingWindowManager",
+)
 
 
 def require(condition: object, otherwise: str) -> None:
@@ -27,15 +51,69 @@ def check_config(config: Any) -> None:
         "--kv-transfer-config names poolkv more than once",
     )
     require(
-        parallel.world_size == parallel.tensor_parallel_size
-        and parallel.decode_context_parallel_size == 1,
-        "pipeline and context parallelism are not supported",
+        parallel.prefill_context_parallel_size == parallel.decode_context_parallel_size == 1,
+        "context parallelism divides a page's tokens among ranks, which is not supported",
     )
-    speculation = config.speculative_config
+    is_through_lmcache = f"{_MODULE}.lmcache" in repr(transfer)
+    if parallel.pipeline_parallel_size > 1:
+        require(not is_through_lmcache, "a pipeline needs PoolKVConnector, in place of LMCache")
+        require(
+            parallel.distributed_executor_backend != "ray"
+            or getattr(vllm.envs, "VLLM_USE_RAY_V2_EXECUTOR_BACKEND", True),
+            "on Ray's compiled graphs a check of the weights can overtake a pipeline's steps; "
+            "set VLLM_USE_RAY_V2_EXECUTOR_BACKEND=1",
+        )
+    if speculation := config.speculative_config:
+        method = getattr(speculation, "custom_method", None) or speculation.method
+        known = STATELESS_DRAFTS if is_through_lmcache else (*_PAGED_DRAFTS, *STATELESS_DRAFTS)
+        require(method in known, f"it can speculate with {', '.join(known)}, but not with {method}")
     require(
-        speculation is None or speculation.method in STATELESS_DRAFTS,
-        "a draft model's attention state is not supported; speculate with ngram or suffix",
+        not config.cache_config.use_replayssm,
+        "--use-replayssm keeps a part of each state outside its page",
     )
+
+
+def check_spec(layer: str, spec: Any) -> None:
+    kind = type(spec).__name__
+    require(kind in _SPECS, f"layer {layer} keeps a {kind}, which is not supported")
+
+
+def check_manager(kind: type) -> None:
+    require(
+        kind.__name__ in _MANAGERS, f"some layers use a {kind.__name__}, which is not supported"
+    )
+
+
+@contextmanager
+def checking_layers(config: Any) -> Iterator[None]:
+    """In a worker: of each model that vLLM builds meanwhile, before it reads the weights."""
+    from vllm.model_executor.model_loader.base_loader import BaseModelLoader
+
+    build = BaseModelLoader.create_model
+
+    def build_and_check(*args: Any, **kwargs: Any) -> Any:
+        model = build(*args, **kwargs)
+        for name, layer in config.compilation_config.static_forward_context.items():
+            _check_layer(config, name, layer)
+        return model
+
+    BaseModelLoader.create_model = build_and_check
+    try:
+        yield
+    finally:
+        BaseModelLoader.create_model = build
+
+
+def _check_layer(config: Any, name: str, layer: Any) -> None:
+    try:
+        cache = (getattr(layer, "get_kv_cache_config", None) or layer.get_kv_cache_spec)(config)
+    except Exception:
+        return  # It keeps none, or cannot tell yet. Each is checked again once it has its pages.
+    if hasattr(cache, "manager_cls"):  # Before vLLM 0.36, the spec decides the manager.
+        check_manager(cache.manager_cls)
+        cache = cache.spec
+    if cache is not None:
+        check_spec(name, cache)
 
 
 def window_of(manager: Any) -> int | None:

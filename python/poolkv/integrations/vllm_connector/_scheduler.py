@@ -3,22 +3,27 @@
 from __future__ import annotations
 
 import logging
+from collections.abc import Collection
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import filterfalse
 from typing import Any
 
 from vllm.v1.request import RequestStatus
 
 from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
 from poolkv.integrations.vllm_connector._admission import LoadAdmission
-from poolkv.integrations.vllm_connector._chunks import Chunking, Group
+from poolkv.integrations.vllm_connector._chunks import Chunking, Found, Group
 from poolkv.integrations.vllm_connector._foreign import ForeignPages
-from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Value
+from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Shard, Value
+from poolkv.integrations.vllm_connector._planner import SavePlanner
 from poolkv.integrations.vllm_connector._provenance import Provenance
 from poolkv.integrations.vllm_connector._recall import PageRecall
-from poolkv.integrations.vllm_connector._refusals import check_config, window_of
+from poolkv.integrations.vllm_connector._refusals import check_config, require
+from poolkv.integrations.vllm_connector._rules import Everything, rule_of
 from poolkv.integrations.vllm_connector._saves import Saves
-from poolkv.integrations.vllm_connector._worker import start_saves, wait_for_transfers
+from poolkv.integrations.vllm_connector._shards import holders_of
+from poolkv.integrations.vllm_connector._worker import share_saves, start_saves, wait_for_transfers
 from poolkv.integrations.vllm_weights.facts import plain
 from poolkv.integrations.vllm_weights.watcher import watcher_of
 
@@ -28,14 +33,13 @@ _log = logging.getLogger("vllm.poolkv")
 @dataclass
 class _Progress:
     request: Any
-    lookup: Future[int] | None = None  # Of how many chunks hit.
+    lookup: Future[Found] | None = None
     is_admitted: bool = False  # It got its pages after that lookup.
-    next_to_save: int | None = None  # Until its first step after that lookup.
     # The end of the hit that vLLM was last told of. It may ask for the load a step later.
     promised_chunks: int = 0
     loaded_after: int | None = None  # How often it had been preempted at its last load.
 
-    def hit(self) -> int | None:
+    def found(self) -> Found | None:
         return self.lookup.result() if self.lookup and self.lookup.done() else None
 
 
@@ -47,6 +51,10 @@ class SchedulerSide:
     ) -> None:
         self._watcher = watcher_of(config.kv_transfer_config.engine_id)
         check_config(self._watcher.config)
+        require(
+            chunk_tokens is None or (type(chunk_tokens) is int and chunk_tokens > 0),
+            f"chunk_tokens must be an integer above 0, not {chunk_tokens!r}",
+        )
         self._config = config
         self._cache = cache
         self._chunk_tokens = chunk_tokens
@@ -60,30 +68,24 @@ class SchedulerSide:
         self._foreign = ForeignPages(kv_cache_manager)
 
     def start(self, formats: list[RankFormat]) -> None:
-        managers = self._tables.coordinator.single_type_managers
-        groups = [
-            Group(manager.block_size, page_bytes, window_of(manager))
-            for manager, page_bytes in zip(managers, formats[0].page_bytes, strict=True)
-        ]
-        self._chunking = Chunking(groups, len(formats), self._chunk_tokens)
-        in_flight = (
-            self._config.scheduler_config.max_num_batched_tokens
-            * self._config.max_concurrent_batches
-        )
+        holders = holders_of(formats)
+        self._chunking = chunking = self._choose_chunks(holders)
         # One of vLLM's pages stands for "none".
-        self._admission = LoadAdmission(groups, self._pool.num_gpu_blocks - 1, in_flight)
-        self._format = fingerprint(plain([formats, groups, self._chunking.tokens]))
+        pages = self._pool.num_gpu_blocks - 1
+        self._admission = LoadAdmission(chunking.groups, pages, self._config.max_in_flight_tokens)
+        self._format = fingerprint(plain([formats, chunking.groups, chunking.tokens]))
         if not hasattr(self, "provenance"):  # vLLM shakes hands again after each sleep.
-            self.provenance = Provenance(self._watcher, self._drop_lookup)
-            self.saves = Saves(
-                self._watcher, self._pool, len(formats), self.provenance.check_adapters, start_saves
+            watcher = self._watcher
+            watcher.call_workers(share_saves, args=(holders,))
+            self.provenance = provenance = Provenance(watcher, self._drop_lookup)
+            self.saves = saves = Saves(
+                watcher, self._pool, len(formats), provenance.check_adapters, start_saves
             )
             self._recall = PageRecall(
-                self._watcher,
-                self.provenance,
-                self.saves,
-                self.provenance.has_own_loads,
-                self._end_transfers,
+                watcher, provenance, saves, provenance.has_own_loads, self._end_transfers
+            )
+            self._planner = SavePlanner(
+                watcher, chunking, saves, self._foreign, self._recall.forbids_transfers
             )
         _log.info("poolkv's keys begin with %s", self._prefix().decode())
 
@@ -98,17 +100,19 @@ class SchedulerSide:
             progress.lookup = self._look_up(progress)
             progress.is_admitted = False
         size = self._chunking.tokens
-        hit = progress.hit()
+        found = progress.found()
         # Even a request that will load nothing waits, to learn which of its chunks to save.
-        if hit is None:
+        if found is None:
             return None if request.num_tokens // size * size > local_tokens else 0
+        self._mark_junction(request, found, local_tokens)
         if not self._config.kv_transfer_config.is_kv_consumer or self._recall.forbids_transfers():
             return 0
-        # The last token is always computed, for its logits.
-        end = min(hit, (int(request.num_tokens) - 1) // size)
-        if end * size <= local_tokens:
+        end = found.hit
+        # Another connector may have shortened the prompt since the lookup.
+        if end * size <= local_tokens or end > self._skippable_chunks(request):
             return 0
-        if not self._admission.admit(request.request_id, end * size, request.num_tokens):
+        all_tokens = request.num_tokens + self._config.num_lookahead_tokens
+        if not self._admission.admit(request.request_id, end * size, all_tokens):
             return None
         progress.promised_chunks = end
         return end * size - local_tokens
@@ -129,22 +133,28 @@ class SchedulerSide:
         start = end * self._chunking.tokens - external_tokens
         self._orders.loads[request.request_id] = self._plan_load(request, tables, start, end)
 
-    def take_orders(self, scheduled_tokens: dict[str, int]) -> Orders:
-        if self._config.kv_transfer_config.is_kv_producer and not self._recall.forbids_transfers():
-            for request_id, tokens in scheduled_tokens.items():
-                if progress := self._requests.get(request_id):
-                    self._plan_save(progress, tokens)
+    def take_orders(self, step: Any) -> Orders:
+        scheduled_tokens = step.num_scheduled_tokens
+        if self._config.kv_transfer_config.is_kv_producer:
+            for request_id in filterfalse(self._planner.has_begun, scheduled_tokens):
+                self._begin_saving(request_id)
+            self._planner.on_step(step)
         self._admission.end_step(lambda each: each not in scheduled_tokens and self._has_load(each))
         orders, self._orders = self._orders, Orders()
-        orders.keeps_partial_loads = [group.window for group in self._chunking.groups] == [None]
+        orders.keeps_partial_loads = [each.rule for each in self._chunking.groups] == [Everything()]
         orders.step = self._watcher.quarantine.steps_planned
         orders.steps_ended = self._watcher.quarantine.steps_ended
         # vLLM counts the ranks' reports, and might take one that came twice for another rank's.
-        if self._config.parallel_config.tensor_parallel_size == 1:
+        if self._config.parallel_config.world_size == 1:
             orders.steps_to_report_again = self._watcher.failed_steps
         return orders
 
+    def has_transfers(self) -> bool:
+        has_saves = not self.saves.is_empty() or self._planner.needs_a_step()
+        return has_saves or self.provenance.is_loading()
+
     def forget(self, request: Any) -> None:
+        self._planner.on_finished(request)
         self._drop_lookup(request.request_id)
         self._requests.pop(request.request_id, None)
         self.provenance.forget(request.request_id)
@@ -152,6 +162,20 @@ class SchedulerSide:
 
     def close(self) -> None:
         self._lookups.shutdown(cancel_futures=True)
+
+    def _choose_chunks(self, shards: Collection[Shard]) -> Chunking:
+        groups = [
+            Group(
+                rule_of(manager),
+                manager.block_size,
+                {shard.name: shard.page_bytes for shard in shards if shard.group == index},
+            )
+            for index, manager in enumerate(self._tables.coordinator.single_type_managers)
+        ]
+        # vLLM 0.36's hashes cover the tokens that a draft reads ahead, and 0.32's do not.
+        is_hashed = hasattr(self._config, "num_hash_lookahead_tokens")
+        lookahead = 0 if is_hashed else self._config.num_prefill_lookahead_tokens
+        return Chunking(groups, self._chunk_tokens, self._pool.hash_block_size, lookahead)
 
     def _end_transfers(self) -> bool:
         self._watcher.call_workers(wait_for_transfers)
@@ -168,6 +192,7 @@ class SchedulerSide:
 
     def _drop_lookup(self, request_id: str) -> None:
         """A request saves nothing without one."""
+        self._planner.stop(request_id)
         progress = self._requests.get(request_id)
         if progress and progress.lookup:
             progress.lookup.cancel()
@@ -176,22 +201,35 @@ class SchedulerSide:
     def _prefix(self) -> bytes:
         return f"vllm/{self._watcher.name}/{self._format[:16]}".encode()
 
-    def _hash(self, request: Any, chunk: int) -> bytes:
-        """Covers every token up to the chunk's end, images, the adapter and cache_salt."""
-        hashes_per_chunk = self._chunking.tokens // self._pool.hash_block_size
-        return bytes(request.block_hashes[(chunk + 1) * hashes_per_chunk - 1])
-
-    def _hashed_chunks(self, request: Any) -> int:
-        return int(len(request.block_hashes) * self._pool.hash_block_size // self._chunking.tokens)
-
-    def _look_up(self, progress: _Progress) -> Future[int]:
-        request = progress.request
-        hashes = [self._hash(request, chunk) for chunk in range(self._hashed_chunks(request))]
-        deadline = Deadline(self._cache.lookup_timeout)
-        progress.next_to_save = None
+    def _look_up(self, progress: _Progress) -> Future[Found]:
+        request, chunking = progress.request, self._chunking
+        hashes = [chunking.hash(request, chunk) for chunk in range(chunking.hashed_chunks(request))]
+        skippable, deadline = self._skippable_chunks(request), Deadline(self._cache.lookup_timeout)
+        self._planner.stop(request.request_id)
         return self._lookups.submit(
-            self._chunking.longest_hit, self._cache, self._prefix(), hashes, deadline
+            chunking.look_up, self._cache, self._prefix(), hashes, skippable, deadline
         )
+
+    def _skippable_chunks(self, request: Any) -> int:
+        """The last token is always computed, for its logits."""
+        tokens = int(request.num_tokens) - 1
+        if self._chunking.snapshots:
+            # Some kernels must not be left a single token, which they would take for a decode.
+            tokens -= getattr(self._watcher.scheduler, "prefill_chunk_alignment", 1) > 1
+            # vLLM caches a state beyond the prompt when the request ends, even if its load failed.
+            tokens = min(tokens, request.num_prompt_tokens)
+        return max(0, tokens) // self._chunking.tokens
+
+    def _mark_junction(self, request: Any, found: Found, local_tokens: int) -> None:
+        """vLLM keeps a state only at a prompt's end, and where it has seen two prompts part.
+
+        If the pool shows such a place and lacks its state, this request stops there to save it.
+        """
+        size = self._chunking.tokens
+        junction = min(found.shared, self._skippable_chunks(request)) * size
+        reached = max(local_tokens, found.hit * size)
+        if self._chunking.snapshots and request.shared_prefix_boundary <= reached < junction:
+            request.shared_prefix_boundary = junction
 
     def _plan_load(self, request: Any, tables: Any, start_token: int, end: int) -> list[Value]:
         chunking = self._chunking
@@ -209,40 +247,18 @@ class SchedulerSide:
             for group, wanted in enumerate(unfilled):
                 pages = [wanted.pop(index, None) for index in chunking.page_indices(group, chunk)]
                 if any(page is not None for page in pages):
-                    name = chunking.name(self._prefix(), self._hash(request, chunk), group)
+                    name = chunking.name(self._prefix(), chunking.hash(request, chunk), group)
                     values.append(Value(name, group, pages))
         assert not any(unfilled), "vLLM would take pages as loaded that no value covers"
         return values
 
-    def _plan_save(self, progress: _Progress, scheduled_tokens: int) -> None:
-        """The chunks that will be whole after this step."""
-        request, chunking, hit = progress.request, self._chunking, progress.hit()
-        if hit is None or self._foreign.are_used_by(request):
+    def _begin_saving(self, request_id: str) -> None:
+        """As the request runs, when it is known how its load went."""
+        progress = self._requests.get(request_id)
+        if progress is None or (found := progress.found()) is None:
             return
-        # Speculated tokens have no hashes.
-        computed = request.num_computed_tokens + scheduled_tokens
-        end = min(computed // chunking.tokens, self._hashed_chunks(request))
-        if progress.next_to_save is None:
+        loaded = progress.request.num_computed_tokens // self._chunking.tokens
+        if self._has_load(request_id) and loaded < progress.promised_chunks:
             # What failed to load is saved again. A lookup may go on finding it, though it is lost.
-            loaded = request.num_computed_tokens // chunking.tokens
-            has_failed = self._has_load(request.request_id) and loaded < progress.promised_chunks
-            progress.next_to_save = loaded if has_failed else hit
-        chunks = range(progress.next_to_save, end)
-        if not chunks:
-            return
-        tables = self._tables.get_blocks(request.request_id).blocks
-        room = self.saves.room()
-        values: list[Value] = []
-        held: list[Any] = []
-        for chunk in chunks:
-            if len(held) >= room:
-                break  # A later step goes on from here.
-            progress.next_to_save = chunk + 1
-            for group, table in enumerate(tables):
-                name = chunking.name(self._prefix(), self._hash(request, chunk), group)
-                pages = [table[index] for index in chunking.page_indices(group, chunk)]
-                if not self.saves.has(name) and not any(page.is_null for page in pages):
-                    values.append(Value(name, group, [page.block_id for page in pages]))
-                    held += pages
-        if values:
-            self.saves.add(values, held)
+            found = Found(loaded, loaded, loaded)
+        self._planner.begin(progress.request, self._prefix(), found)

@@ -11,11 +11,10 @@ from typing import Any
 
 import torch
 
-from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
-from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report, Value
-from poolkv.integrations.vllm_connector._pages import as_pages, pages_of
-from poolkv.integrations.vllm_connector._refusals import require
-from poolkv.integrations.vllm_weights.facts import plain, specs_of
+from poolkv.integrations._cache import BlockCache, Deadline
+from poolkv.integrations.vllm_connector._messages import Orders, Report, Shard, Value
+from poolkv.integrations.vllm_connector._pages import pages_of
+from poolkv.integrations.vllm_connector._shards import Shards
 
 # Each batch has a timeout of its own, so a long prefix is not cut short while a silent store is
 # soon given up. This also bounds what a thread stages.
@@ -25,8 +24,12 @@ _log = logging.getLogger("vllm.poolkv")
 _sides: weakref.WeakValueDictionary[tuple[str, int], WorkerSide] = weakref.WeakValueDictionary()
 
 
+def share_saves(worker: Any, holders: dict[Shard, list[int]]) -> None:
+    """The scheduler calls this and the next two in each worker, between steps."""
+    _side_of(worker).holders = holders
+
+
 def start_saves(worker: Any, saves: dict[int, list[Value]]) -> None:
-    """The scheduler calls this and the next in each worker, between steps."""
     _side_of(worker).start_saves(saves)
 
 
@@ -41,6 +44,9 @@ def _side_of(worker: Any) -> WorkerSide:
 class WorkerSide:
     def __init__(self, config: Any, cache: BlockCache, threads: int, rank: int) -> None:
         _sides[config.kv_transfer_config.engine_id, rank] = self
+        self.holders: dict[Shard, list[int]] = {}
+        """The ranks that have each shard."""
+        self._config = config
         self._cache = cache
         self._rank = rank
         # Apart, so that a request's load never queues behind saves.
@@ -56,32 +62,16 @@ class WorkerSide:
         self._bad_pages: set[int] = set()
 
     def register(self, kv_cache_config: Any, caches: dict[str, torch.Tensor]) -> None:
-        groups: list[list[torch.Tensor]] = []
-        facts: list[object] = []
-        for index, group in enumerate(kv_cache_config.kv_cache_groups):
-            require(
-                index in kv_cache_config.prefix_cacheable_group_ids and not group.host_resident,
-                f"vLLM keeps layer {group.layer_names[0]} out of its own prefix cache",
-            )
-            distinct: dict[int, torch.Tensor] = {}
-            for name, spec in specs_of(group).items():
-                tensor = caches[name]
-                # A layer may read another's cache.
-                distinct.setdefault(tensor.data_ptr(), as_pages(name, tensor, spec))
-                inside = [tensor.dtype, tensor.shape[1:], tensor.stride()[1:]]
-                facts.append([index, name, spec, inside])
-            groups.append(list(distinct.values()))
-        require(groups, "the model keeps no KV cache")
-        self._pages = pages_of(groups)
-        page_bytes = [sum(layer.shape[1] for layer in group) for group in groups]
-        self.format = RankFormat(fingerprint(plain(facts)), page_bytes)
+        self.shards = Shards(self._config, kv_cache_config, caches, self._rank)
+        self._pages = pages_of(self.shards.layers)
 
     def start_loads(self, orders: Orders) -> None:
         self._step = orders.step
         self._take_back_lost_reports(orders)
         self._keeps_partial_loads = orders.keeps_partial_loads
         for request_id, values in orders.loads.items():
-            self._loads[request_id] = self._loaders.submit(self._load, values, self._pages.fence())
+            shards = self.shards.to_load(values)
+            self._loads[request_id] = self._loaders.submit(self._load, shards, self._pages.fence())
 
     def start_saves(self, saves: dict[int, list[Value]]) -> None:
         """Right after a check of the weights, which has waited for the device to end its steps."""
@@ -89,7 +79,8 @@ class WorkerSide:
             # From now, so that saves which queue behind a silent store all end together.
             deadline = Deadline(self._cache.timeout)
             fence = self._pages.fence()
-            self._saves[number] = self._savers.submit(self._save, values, fence, deadline)
+            shards = self.shards.to_save(values, self.holders)
+            self._saves[number] = self._savers.submit(self._save, shards, fence, deadline)
 
     def wait_for_transfers(self) -> None:
         """Afterwards neither a thread nor a step that was under way touches a page."""
@@ -153,7 +144,7 @@ class WorkerSide:
         return values[done:]
 
     def _save(self, values: list[Value], fence: Any, deadline: Deadline) -> None:
-        # The pool keeps a chain's early blocks the longest, and each group is a chain of its own.
+        # The pool keeps a chain's early blocks the longest, and each shard is a chain of its own.
         for group in sorted({value.group for value in values}):
             for batch in self._batches([value for value in values if value.group == group]):
                 blocks = self._pages.to_read(batch, fence)
@@ -162,9 +153,8 @@ class WorkerSide:
                 deadline = Deadline(self._cache.timeout)
 
     def _keys(self, values: list[Value]) -> list[bytes]:
-        return [value.key(self._rank) for value in values]
+        return [value.name for value in values]
 
     def _batches(self, values: list[Value]) -> Iterator[list[Value]]:
-        sizes = (len(value.pages) * self.format.page_bytes[value.group] for value in values)
-        count = max(1, _BATCH_BYTES // max(sizes, default=1))
+        count = max(1, _BATCH_BYTES // max(map(self.shards.size, values), default=1))
         return (values[first : first + count] for first in range(0, len(values), count))

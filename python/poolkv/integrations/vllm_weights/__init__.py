@@ -7,7 +7,7 @@ vLLM shows a connector or a tier neither the model nor the calls that can change
 from __future__ import annotations
 
 import functools
-from contextlib import nullcontext
+from contextlib import ExitStack
 from typing import Any
 
 
@@ -22,7 +22,10 @@ def register() -> None:
     from poolkv.integrations.vllm_weights.facts import note_choices, server_facts
     from poolkv.integrations.vllm_weights.hashes import mend_hashes
     from poolkv.integrations.vllm_weights.planned import PlannedPages
-    from poolkv.integrations.vllm_weights.refusals import refuse_in_callers_process
+    from poolkv.integrations.vllm_weights.refusals import (
+        refuse_in_callers_process,
+        refuse_unseen_weights,
+    )
     from poolkv.integrations.vllm_weights.resets import Reset
     from poolkv.integrations.vllm_weights.watcher import Watcher, watcher_of
 
@@ -38,6 +41,10 @@ def register() -> None:
 
     @functools.wraps(start_executor)
     def watch_executor(executor: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
+        if _uses_poolkv(vllm_config):
+            refuse_unseen_weights(vllm_config)
+        if _uses_connector(vllm_config):
+            _connectors_refusals().check_config(vllm_config)
         # The layers are built from the configuration as it is now, and vLLM changes it later.
         facts = server_facts(vllm_config) if _uses_poolkv(vllm_config) else None
         start_executor(executor, vllm_config, *args, **kwargs)
@@ -82,7 +89,11 @@ def register() -> None:
 
     def load_model(wrapper: Any, *args: Any, **kwargs: Any) -> None:
         uses_poolkv = _uses_poolkv(wrapper.vllm_config)
-        with watch_packing() if uses_poolkv else nullcontext():
+        with ExitStack() as stack:
+            if uses_poolkv:
+                stack.enter_context(watch_packing())
+            if _uses_connector(wrapper.vllm_config):
+                stack.enter_context(_connectors_refusals().checking_layers(wrapper.vllm_config))
             wrapper.worker.load_model(*args, **kwargs)
         if uses_poolkv:
             note_choices(wrapper.worker)
@@ -106,6 +117,17 @@ def _take_first_step(worker: Any) -> None:
     """It may convert a buffer, so it comes before the name. vLLM skips it only on the CPU."""
     if worker.device.type == "cpu" and not worker._should_warm_up_model():
         worker.execute_dummy_batch()
+
+
+def _connectors_refusals() -> Any:
+    """Imported only where it is used, since it brings the whole connector with it."""
+    from poolkv.integrations.vllm_connector import _refusals
+
+    return _refusals
+
+
+def _uses_connector(config: Any) -> bool:
+    return "poolkv.integrations.vllm_connector" in repr(config.kv_transfer_config)
 
 
 def _uses_poolkv(config: Any) -> bool:

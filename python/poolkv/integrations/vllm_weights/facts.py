@@ -90,7 +90,8 @@ def server_facts(config: Any) -> dict[str, object]:
         facts["images"] = plain(config.model_config.hf_image_processor_config)
         facts["preprocessors"] = [transformers.__version__, vllm.envs.VLLM_VIDEO_LOADER_BACKEND]
     if (speculation := config.speculative_config) and speculation.method not in STATELESS_DRAFTS:
-        facts["draft"] = [speculation.method, plain(speculation.draft_model_config)]
+        draft = plain(speculation.draft_model_config)
+        facts["draft"] = [speculation.method, draft, config.num_prefill_lookahead_tokens]
     return facts
 
 
@@ -111,7 +112,8 @@ def page_facts(kv_cache_config: Any) -> object:
 def specs_of(group: Any) -> dict[str, Any]:
     """By layer. vLLM 0.32 has one spec for a group, unless its layers differ."""
     holder = getattr(group, "kv_cache_spec", group)
-    return getattr(holder, "kv_cache_specs", None) or dict.fromkeys(group.layer_names, holder)
+    by_layer = getattr(holder, "kv_cache_specs", {})
+    return {name: by_layer.get(name, holder) for name in group.layer_names}
 
 
 def note_choices(worker: Any) -> None:
@@ -138,10 +140,10 @@ def worker_facts(worker: Any) -> object:
         for name in vllm.envs.compile_factors().keys() & os.environ.keys()
         if not _VARIABLES_NOT_IN_KEYS.search(name)
     }
-    return [backends, worker.poolkv_choices, variables, _device_facts(worker.device)]
+    return [backends, worker.poolkv_choices, variables, device_facts(worker.device)]
 
 
-def _device_facts(device: torch.device) -> object:
+def device_facts(device: torch.device) -> object:
     """Kernels arrange the inside of a page as suits the hardware."""
     if device.type != "cpu":
         return torch.get_device_module(device).get_device_name(device)
