@@ -279,7 +279,8 @@ def test_pages_of_one_size_are_kept_apart_if_their_states_lie_differently(cluste
     def with_draft_tokens(count):
         shapes, dtypes = ((3 + count, 64), (8, 8)), (torch.bfloat16, torch.float32)
         spec = MambaSpec(block_size=16, shapes=shapes, dtypes=dtypes, page_size_padded=CHUNK_BYTES)
-        return engine(cluster.owners[0], groups=[SimpleNamespace(kv_cache_specs={"layer": spec})])
+        group = SimpleNamespace(layer_names=["layer"], kv_cache_specs={"layer": spec})
+        return engine(cluster.owners[0], groups=[group])
 
     with_draft_tokens(2).store(keys)
     assert len(with_draft_tokens(2).load(keys)) == len(keys)

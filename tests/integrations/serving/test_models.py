@@ -4,6 +4,8 @@ import json
 from collections import defaultdict
 
 import pytest
+from huggingface_hub import snapshot_download
+from transformers import AutoTokenizer
 from random_drafts import write_eagle, write_eagle3, write_predictor
 from random_layers import write_llama4, write_mamba, write_qwen3_5, write_qwen3_next
 
@@ -14,6 +16,7 @@ from vllm_servers import FORKING, RECORDING, on_poolkv, serving
 
 pytestmark = pytest.mark.timeout(1800)
 
+PRETRAINED = "HuggingFaceTB/SmolLM2-135M-Instruct"
 BFLOAT16 = ["--dtype", "bfloat16"]  # The CPU build has linear attention in no other type.
 BY_PAGES = {"chunk_tokens": 128}  # So that a hit ends where vLLM's own does, as one of states does.
 
@@ -50,10 +53,13 @@ def kind(request):
 def servers(kind, cluster, tmp_path_factory):
     write, flags_for, settings = KINDS[kind]
     model = write(tmp_path_factory.mktemp("models") / "model")
-    flags = flags_for(model) + RECORDING
-    each = (flags + on_poolkv(cluster.owners[i], **PATIENT, **settings) for i in (0, 3))
-    with serving(model, *each, program=FORKING) as started:
+    with two_servers(cluster, model, flags_for(model), settings) as started:
         yield started
+
+
+def two_servers(cluster, model, flags, settings):
+    on_each = (on_poolkv(cluster.owners[i], **PATIENT, **settings) for i in (0, 3))
+    return serving(model, *(flags + RECORDING + each for each in on_each), program=FORKING)
 
 
 def save(server, tokens):
@@ -94,3 +100,24 @@ def test_one_wrong_block_of_any_group_or_stage_would_be_noticed(servers, store):
         second.finish_saves_and_forget()
         store.put(keys[shard][-1], right, timeout=PATIENCE)
     assert second.complete(tokens, 16) == reference
+
+
+def test_a_pretrained_model_recalls_what_another_server_has_read(cluster, store):
+    model = snapshot_download(PRETRAINED, allow_patterns=["*.json", "*.safetensors"])
+    words = AutoTokenizer.from_pretrained(model)
+
+    def story(city):
+        filler = "The train went on through fields and forests. " * 15
+        return words.encode(f"The traveler was born in {city}. {filler}The traveler was born in")
+
+    with two_servers(cluster, model, ["--max-model-len", 512], BY_PAGES) as (first, second):
+        reference, keys = save(first, story("Paris"))
+        _, other_keys = save(first, story("Tokyo"))
+        assert reference.cached_tokens == 128
+        assert words.decode(reference.tokens).startswith(" Paris")
+        assert second.complete(story("Paris"), 16) == reference
+
+        second.finish_saves_and_forget()
+        for shard in keys:
+            store.put(keys[shard][0], read(store, other_keys[shard][0]), timeout=PATIENCE)
+        assert words.decode(second.complete(story("Paris"), 16).tokens).startswith(" Tokyo")
