@@ -467,7 +467,7 @@ WRECKS += [wrecks.damage_most_disks]
 SCENARIOS = {
     "calls": Scenario(calls, SMALL_BUDGETS, EVERY_CALL),
     "calls-storm": Scenario(storm, SMALL_BUDGETS, EVERY_CALL),
-    "procedures": operated(operate(*procedures.PROCEDURES)),
+    "procedures": operated(operate(*procedures.PROCEDURES, procedures.recover_without_owners)),
     "credentials": operated(operate(procedures.change_credentials)),
     "twins": operated(operate(*slips.TWINS)),
     "successions": operated(operate(*slips.SUCCESSIONS)),
@@ -476,9 +476,7 @@ SCENARIOS = {
     "bad-copy": operated(operate(slips.spoil_copy)),
     "lost-fleet": operated(operate(wrecks.wipe_most_disks, wrecks.lose_most_hosts)),
     "damaged-fleet": operated(operate(wrecks.damage_most_disks)),
-    "late-orders": operated(
-        operate(wrecks.reset_after_disk_is_found, wrecks.reset_after_another_reset)
-    ),
+    "mislaid-disks": operated(operate(wrecks.mislay_disk, wrecks.mislay_disk)),
     "formats": operated(operate(wrecks.format_most_disks, wrecks.format_all_disks)),
     "lost-shards": operated(
         operate(wrecks.wipe_most_disks, wrecks.wipe_all_disks), masters=6, shard_replicas=3

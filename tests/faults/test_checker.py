@@ -59,9 +59,8 @@ def lose(at, machine):
     return note("pool_lost", at, machine=machine)
 
 
-def reset(at, *stopped):
-    """The order, and its event a second later."""
-    return note("stopped", at, keys=stopped) + note("event", at + 1, event={"event": "reset"})
+def reset(at):
+    return note("event", at, event={"event": "reset"})
 
 
 def verdicts(moments, healthy, *failing):
@@ -124,7 +123,6 @@ GOOD = {
     ],
     "a read just after an eviction's commit": [FIRST, event(3, "eviction", 10), get(4, 5, A)],
     "a slow call of a stopped worker": [get(1, 200, "retry"), note("stalled", 199, since=SECOND)],
-    "a reset of a stopped shard": [PINNED, reset(3, "k"), get(6, 7, "absent")],
     "a new founding": [PINNED, founded(3), get(6, 7, "absent")],
     "a status that is slow to notice": [
         verdicts(range(10), True, "o0"),
@@ -218,31 +216,8 @@ BAD = {
         "endings",
         [PINNED, lose(3, "x"), note("repaired", 4), lose(5, "y"), event(6, "loss", 10)],
     ),
-    "a reset that nobody is told of": (
-        ORDER,
-        [PINNED, note("stopped", 3, keys=["k"]), get(6, 7, "absent")],
-    ),
-    "a reset of a shard that had not stopped": (
-        ORDER,
-        [PINNED, reset(3, "other"), get(6, 7, "absent")],
-    ),
-    "a reset that brings back an older value": (
-        ORDER,
-        [FIRST, put(3, 4, B), reset(5, "k"), get(7, 8, A)],
-    ),
-    "a value that returns after a reset": (
-        ORDER,
-        [FIRST, reset(3, "k"), get(5, 6, "absent"), get(7, 8, A)],
-    ),
-    "a put that vanishes after a reset": (
-        ORDER,
-        [reset(1, "k"), put(3, 4, A), get(5, 6, "absent")],
-    ),
-    "a reset of a healthy fleet": ("endings", [note("event", 3, event={"event": "reset"})]),
-    "a reset after the incident": (
-        "endings",
-        [reset(1, "k"), note("repaired", 3), note("event", 4, event={"event": "reset"})],
-    ),
+    "a reset": ("endings", [reset(3)]),
+    "a value that vanishes with a reset": (ORDER, [PINNED, reset(3), get(6, 7, "absent")]),
     "a value of the earlier founding": (ORDER, [FIRST, founded(3), get(5, 6, "present")]),
     "a put that vanishes after a founding": (
         ORDER,

@@ -20,7 +20,6 @@ class Excuses:
                 if event["event"] == "eviction":
                     self._evictions[value].append(note)
         self.disasters = disasters(history)
-        self._emptied = emptied(history)
         self._troubles = troubles(history)
 
     def evicted_from(self, key: str, put: Operation) -> int:
@@ -34,8 +33,6 @@ class Excuses:
         return min(map(self._earliest_commit, notes), default=NEVER)
 
     def was_lost(self, key: str, put: Operation) -> bool:
-        if put.call < self._emptied[key]:
-            return True
         return any(put.call < end for end in self.disasters) and self._ended("loss", key, put)
 
     def may_displace(self, put: Operation) -> bool:
@@ -56,29 +53,6 @@ class Excuses:
 
     def _ended(self, how: str, key: str, put: Operation) -> bool:
         return self.ends[how].get((key, size_of(put.value)), 0) > put.call
-
-
-def resets(history: History) -> list[int]:
-    return [note["t"] for note in history.notes["event"] if note["event"]["event"] == "reset"]
-
-
-def wrecks(history: History) -> list[tuple[int, int, list[str]]]:
-    """From each order to reset until the next full repair, with the keys that had stopped."""
-    repairs = [note["t"] for note in history.notes["repaired"]]
-    return [
-        (note["t"], min((t for t in repairs if t > note["t"]), default=NEVER), note["keys"])
-        for note in history.notes["stopped"]
-    ]
-
-
-def emptied(history: History) -> dict[str, int]:
-    """When each key last lost its value with a whole shard, or with the whole fleet."""
-    last = defaultdict(int)
-    for start, end, keys in wrecks(history):
-        told = max((t for t in resets(history) if start < t < end), default=0)
-        for key in keys:
-            last[key] = max(last[key], told)
-    return last
 
 
 def troubles(history: History) -> list[tuple[int, int]]:

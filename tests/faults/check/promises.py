@@ -5,7 +5,7 @@ import subprocess
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from faults.check.excuses import Excuses, resets, wrecks
+from faults.check.excuses import Excuses
 from faults.check.history import NEVER, SECOND, History, Operation, size_of
 from faults.check.registers import register
 
@@ -59,9 +59,9 @@ def endings(history: History, excuses: Excuses):
         puts = (op for op in history.operations[key] if op.op == "put" and op.result != "refused")
         if not any(size_of(op.value) == size and not op.pin for op in puts):
             yield f"{key} was evicted, but no unpinned put wrote its {size} bytes"
-    for told in resets(history):
-        if not any(start < told < end for start, end, _ in wrecks(history)):
-            yield f"a group was reset at {told}, though none had lost a majority of its disks"
+    for note in history.notes["event"]:
+        if note["event"]["event"] == "reset":
+            yield f"a group was reset at {note['t']}, which nothing may bring about"
     if not excuses.disasters:
         for key, size in excuses.ends["loss"]:
             yield f"{key} ({size} bytes) was lost, though fewer than R machines failed"

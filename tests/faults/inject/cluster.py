@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import mmap
-import re
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -32,6 +31,10 @@ class Shape:
 
 class Master(Daemon):
     disk: Disk
+
+    def recovery(self, *flags: str) -> list[str]:
+        """The words of a `poolkv recover` on this master's host."""
+        return ["recover", "--data-dir", str(self.disk.data), *flags]
 
 
 class Owner(Daemon):
@@ -138,7 +141,6 @@ class Cluster:
         """Either the address is led to the new host, as when a name in the DNS is moved, or the
         new host has another. The other masters' configurations stay as they are."""
         new = self.spare_master(old.name)
-        old.disk.was_damaged = new.disk.was_damaged = True
         if not (keeps_address and self.network.divert(self.address_of(old), new.address)):
             self._addresses[new.name] = new.address
         self.masters[self.masters.index(old)] = new
@@ -164,42 +166,24 @@ class Cluster:
         return self.workers[-1]
 
     def await_health(self):
+        """It gives no order, whatever the status advises. A fleet that needs one fails the run."""
+
         def complaint():
             for process in self.daemons + self.workers:
                 process.check_alive()
             unready = [daemon.name for daemon in self.daemons if daemon.page("/readyz") is None]
-            if unready:
-                self.recover_if_asked()
             return f"{unready} not ready" if unready else self.tool.ailment()
 
         wait_for("health", complaint)
 
     def await_leaders(self):
-        """A group that waits for a lost disk gets the order that the status names."""
-
         def complaint():
-            self.recover_if_asked()
             status = self.tool.status()
             if not status or status["leaderless_shards"]:
                 return "some shard has none"
             return not any(each["leads_root"] for each in status["masters"]) and "the root has none"
 
         wait_for("every group to have a leader", complaint)
-
-    def recover_if_asked(self):
-        """Only as the status asks, and only if every master runs. A sound disk is never given up,
-        so a group that cannot go on without that order fails the run."""
-        if all(master.page("/healthz") is not None for master in self.masters):
-            problems = str((self.tool.status() or {}).get("problems"))
-            advice = re.search(r"`poolkv (recover --without (\S+))`", problems)
-            sound = {each.name for each in self.masters if not each.disk.was_damaged}
-            if advice and sound.isdisjoint(advice[2].split(",")):
-                self.tool.order(*advice[1].split(), *self.without_owners(), "--timeout", "10s")
-
-    def without_owners(self) -> list[str]:
-        """Names those that are down, and the retired nodes, whose removal a disk may not know."""
-        names = self.tool.retired | {o.name for o in self.owners if o.page("/healthz") is None}
-        return ["--without-owners", ",".join(sorted(names))] if names else []
 
     def leaders(self) -> list[Master]:
         """The masters, from the one that leads most."""

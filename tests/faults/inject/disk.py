@@ -22,7 +22,6 @@ class Disk:
         self._backup = folder.with_suffix(".backup")
         self._unsupported = None
         self.data = folder / "data"
-        self.was_damaged = False  # Or replaced, at any time in the run. A power cut is no damage.
         folder.mkdir()
         try:
             sandbox.require()
@@ -79,19 +78,16 @@ class Disk:
         shell("cp", "-aT", other.data, self.data)
 
     def wipe(self, _: random.Random):
-        self.was_damaged = True
         shutil.rmtree(self.data)
         self.data.mkdir()
         shell("sync", "--file-system", self.data)  # Or a power cut would bring the files back.
 
     def roll_back(self, _: random.Random):
-        self.was_damaged = True
         shutil.rmtree(self.data)
         shell("cp", "-a", self._backup, self.data)
 
     def tear(self, chance: random.Random):
         """The newest file loses its end: cut off, or left as zeros."""
-        self.was_damaged = True
         if not (files := self._files()):
             return
         path = max(files, key=lambda path: path.stat().st_mtime_ns)
@@ -101,14 +97,12 @@ class Disk:
             os.truncate(path, size)
 
     def corrupt(self, chance: random.Random):
-        self.was_damaged = True
         files = self._files()
         for path in chance.choices(files, k=3 if files else 0):
             flip_bit(path, chance)
 
     def maim(self, chance: random.Random):
         """Unlike `tear` and `corrupt`, it is sure to hit what was synced and is in use."""
-        self.was_damaged = True
         snapshot = chance.choice(sorted(self.data.glob("snapshot-*[0-9]")))
         logs = sorted(self.data.glob("log-*"))
         harms = [Path.unlink, lambda path: os.truncate(path, 0)]

@@ -6,7 +6,6 @@ The operator's tool runs in the middle, so no partition cuts it off.
 import contextlib
 import itertools
 import json
-import re
 import socket
 import subprocess
 import sys
@@ -14,8 +13,6 @@ from pathlib import Path
 
 from faults.inject import relay, sandbox
 from faults.inject.sandbox import Unsupported, shell
-
-PACKETS = re.compile(r"counter packets (\d+)")
 
 
 class Network:
@@ -55,15 +52,14 @@ class Network:
 
     @contextlib.contextmanager
     def treat(self, paths: list[tuple[str, str]], *actions: str):
-        """Applies nftables statements to what is sent along each (from, to). Gives a function that
-        tells how many packets their counters have seen."""
+        """Applies nftables statements to what is sent along each (from, to)."""
         table = f"ip fault{next(self._numbers)}"
         pairs = ", ".join(f"{self._hosts[a]} . {self._hosts[b]}" for a, b in paths)
         rules = "".join(f"ip saddr . ip daddr {{ {pairs} }} {action}\n" for action in actions)
         chain = f"chain forward {{ type filter hook forward priority 0;\n{rules}}}"
         shell("nft", "-f", "-", stdin=f"table {table} {{\n{chain}\n}}")
         try:
-            yield lambda: sum(map(int, PACKETS.findall(shell("nft", f"list table {table}"))))
+            yield
         finally:
             shell("nft", f"delete table {table}")
 

@@ -6,6 +6,7 @@ None of these is given an excuse for a lost value, not even where an owner's poo
 import contextlib
 import shutil
 import signal
+from collections.abc import Sequence
 
 from faults.inject.cluster import ROLES, Master, Owner
 from faults.inject.process import Daemon
@@ -157,6 +158,25 @@ def move_master_with_disk(rig: Rig):
     yield [new]
 
 
+def recover(rig: Rig, masters: Sequence[Master] = (), owners: Sequence[Owner] = ()):
+    """Excuses those on every other master's host, once the status has named them."""
+    flags = []
+    for flag, missing in (("--without", masters), ("--without-owners", owners)):
+        flags += [flag, ",".join(node.name for node in missing)] * bool(missing)
+
+    def names_them(status: dict) -> bool:
+        calls = status["roll_call"]
+        named = {
+            name for call in calls for name in call["awaited_masters"] + call["awaited_owners"]
+        }
+        return named >= {node.name for node in (*masters, *owners)}
+
+    rig.await_status("the status to name whom the roll call awaits", names_them)
+    for master in rig.cluster.masters:
+        if master not in masters:
+            rig.order(*master.recovery(*flags))
+
+
 @contextlib.contextmanager
 def recovered_without(rig: Rig, gone: Master):
     """All masters go down, and one of them for good. Afterwards it gets an empty disk."""
@@ -165,20 +185,42 @@ def recovered_without(rig: Rig, gone: Master):
         with dead([master for master in rig.cluster.masters if master is not gone]):
             gone.disk.wipe(rig.random)
         rig.pause(0, 2)
+        recover(rig, masters=[gone])
         yield
+
+
+def recover_needlessly(rig: Rig, gone: Master):
+    """Each of the other masters may take the order or refuse it."""
+    for master in rig.cluster.masters:
+        if master is not gone:
+            rig.cluster.tool.order(*master.recovery("--without", gone.name, "--timeout", "1s"))
 
 
 def recover_without_master(rig: Rig):
     gone = rig.random.choice(rig.cluster.masters)
     with rig.alone() as daemons, recovered_without(rig, gone):
-        rig.order("recover", "--without", gone.name, *rig.cluster.without_owners())
         rig.await_service(avoiding=[])
-        rig.cluster.tool.order("recover", "--without", gone.name)  # To be on the safe side.
+        recover_needlessly(rig, gone)  # To be on the safe side.
         if is_removed := rig.random.random() < 0.5:
             rig.order("remove-master", gone.name, "--timeout", "20s")
         yield daemons
     if is_removed:
         rig.order("add-master", gone.name, rig.cluster.address_of(gone))
+
+
+def recover_without_owners(rig: Rig):
+    """All masters restart while half of the owners hang. Those wake after they were excused."""
+    cluster = rig.cluster
+    hung = rig.random.sample(cluster.owners, (len(cluster.owners) + 1) // 2)
+    with rig.alone() as daemons:
+        with dead(cluster.masters):
+            for owner in hung:
+                owner.signal(signal.SIGSTOP)
+        recover(rig, owners=hung)
+        cluster.await_leaders()
+        yield daemons
+        for owner in hung:
+            owner.signal(signal.SIGCONT)
 
 
 PROCEDURES = [

@@ -7,7 +7,12 @@ import signal
 
 from faults.inject.cluster import Master
 from faults.inject.network_faults import both_ways, cut, one_way
-from faults.inject.procedures import move_master_with_disk, recovered_without, take_over
+from faults.inject.procedures import (
+    move_master_with_disk,
+    recover_needlessly,
+    recovered_without,
+    take_over,
+)
 from faults.inject.process_faults import dead
 from faults.inject.rig import Rig
 from faults.record import audit
@@ -184,6 +189,8 @@ def give_wrong_orders(rig: Rig):
         ]
         for names in (master.name, f"{master.name},{other.name}", everyone, owner.name):
             orders += [["recover", "--without", names], ["reset", "--without", names]]
+            orders += [other.recovery("--without", names)]
+        orders += [other.recovery("--without-owners", owner.name)]
         for words in rig.random.sample(orders * 2, 2 * len(orders)):
             cluster.tool.order(*words)
         yield daemons
@@ -209,9 +216,9 @@ def lose_disk_after_recovery(rig: Rig):
     with rig.alone() as daemons:
         gone, behind, wiped = rig.random.sample(rig.cluster.masters, 3)
         with recovered_without(rig, gone):
-            rig.cluster.tool.order("recover", "--without", gone.name, *rig.cluster.without_owners())
+            rig.cluster.await_leaders()
         rig.await_recovery()
-        rig.cluster.tool.order("recover", "--without", gone.name)  # Far too late.
+        recover_needlessly(rig, gone)  # Far too late.
         behind.kill()
         audit.pin(rig.store(avoiding=[]), COLD[:200])
         gone.signal(signal.SIGSTOP)
@@ -221,7 +228,7 @@ def lose_disk_after_recovery(rig: Rig):
         for master in (behind, wiped):
             master.start()
         rig.pause(4, 5)
-        rig.cluster.tool.order("recover", "--without", gone.name)  # It must refuse to go back.
+        recover_needlessly(rig, gone)  # It must refuse to go back.
         rig.pause(2, 3)
         yield daemons
         gone.signal(signal.SIGCONT)

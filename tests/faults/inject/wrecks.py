@@ -1,13 +1,11 @@
-"""More disks go than the masters can spare. Values may then be lost, but only on an order."""
+"""More disks go than the masters can spare. The fleet must stop, until it is founded anew."""
 
 import contextlib
 import signal
 import time
-from collections.abc import Sequence
 
-from faults.inject.cluster import Master, Owner
+from faults.inject.cluster import Master
 from faults.inject.disk import Disk
-from faults.inject.late_order import late_reset
 from faults.inject.process_faults import dead
 from faults.inject.rig import Rig
 from faults.inject.slips import wipe_if_retired
@@ -27,65 +25,47 @@ def a_shards_masters(rig: Rig) -> list[Master]:
     return rig.random.sample(masters[start : start + count], count)
 
 
-def without(masters: list[Master], owners: Sequence[Owner] = ()) -> list[str]:
-    """The flags that give these up."""
-    flags = ["--without", ",".join(master.name for master in masters)]
-    return flags + ["--without-owners", ",".join(owner.name for owner in owners)] * bool(owners)
-
-
 @contextlib.contextmanager
 def with_sleeper(rig: Rig):
-    """Gives a client, and any other owner that sleeps through it, with old copies and writes."""
+    """Gives a client. Another owner may sleep through it, with old copies and writes."""
     sleepers = rig.random.sample(rig.cluster.owners, rig.random.randint(0, 1))
     for owner in sleepers:
         owner.signal(signal.SIGSTOP)
-    yield rig.store(avoiding=sleepers), sleepers
+    yield rig.store(avoiding=sleepers)
     for owner in sleepers:
         owner.signal(signal.SIGCONT)
 
 
-def await_owners(rig: Rig):
-    """They follow a reset by themselves, also those that had no link at the time."""
-
-    def have_joined(status: dict) -> bool:
-        live = sum(owner["state"] == "live" for owner in status["owners"])
-        return live >= len(rig.cluster.owners)
-
-    rig.await_status("every owner to join", have_joined)
-
-
-def reset(rig: Rig, store: RecordedStore, flags: list[str], are_hosts_gone: bool = False):
-    """The fleet must stay stopped and say so, until the order. Only what had stopped may go."""
-    tool = rig.cluster.tool
+def check_it_stays_stopped(rig: Rig, store: RecordedStore, lost: list[Master]):
+    """No order brings back a group that has lost those disks. The other groups lose nothing."""
+    cluster, names = rig.cluster, ",".join(master.name for master in lost)
     rig.pause(2, 2)
+    cluster.tool.order("reset", "--without", names)
+    for master in cluster.masters:
+        if master not in lost:
+            cluster.tool.order(*master.recovery("--without", names, "--timeout", "1s"))
     deadline = time.monotonic() + BEYOND_ELECTIONS
     while time.monotonic() < deadline:
-        if (tool.status() or {}).get("healthy"):
+        if (cluster.tool.status() or {}).get("healthy"):
             raise Stuck("a majority of the disks is gone, and the status is healthy")
-    if not are_hosts_gone:
-        await_call_for_reset(rig)
-    stopped = audit.unanswered(store, USUAL_KEYS + audit.PROBES)
-    ordered = rig.log.clock.earliest()
-    rig.log.write("stopped", t=ordered, keys=stopped)
-    digest = store.client.digest(COLD[0])
+    if not audit.unanswered(store, USUAL_KEYS + audit.PROBES):
+        raise Stuck("a majority of the disks is gone, and every key is answered")
 
-    def is_stopped():
-        status = tool.status()
-        return "the order fails" if not status or status["leaderless_shards"] else None
 
-    if rig.random.random() < 0.5:
-        tool.order("reset", *flags, seconds=rig.random.uniform(0.01, 0.2))  # Cut short by Ctrl-C.
-    wait_for("the reset", lambda: tool.order("reset", *flags) and is_stopped())
-    tool.order("reset", *flags)  # The first seemed slow.
-    if are_hosts_gone:
-        await_owners(rig)
-    rig.cluster.await_leaders()  # The root may have lost too few disks for a reset.
+def found_anew(rig: Rig, store: RecordedStore):
+    """As `poolkv reset` says. The owners run on, and must join the new fleet by themselves."""
+    with dead(rig.cluster.masters):
+        format_anew(rig, rig.cluster.masters)
     audit.await_service(store)
-    with audit.keeping_values(store):
-        tool.order("reset", *flags)  # A colleague has not heard, and by now there is more to lose.
-    if store.client.digest(COLD[0]) != digest:  # The root was among them.
-        rig.log.write("stopped", t=ordered, keys=USUAL_KEYS + audit.PROBES)
-        audit.write_setup(store, rig.cluster.shape.replicas)
+    rig.cluster.tool.await_word_of_founding()
+    audit.write_setup(store, rig.cluster.shape.replicas)
+
+
+def start_afresh(rig: Rig, store: RecordedStore, lost: list[Master]):
+    """Those masters run on empty disks."""
+    check_it_stays_stopped(rig, store, lost)
+    await_call_for_reset(rig)
+    found_anew(rig, store)
 
 
 def wipe(rig: Rig, masters: list[Master], damage=Disk.wipe):
@@ -100,12 +80,12 @@ def await_call_for_reset(rig: Rig):
 
 def wipe_most_disks(rig: Rig, damage=Disk.wipe):
     """The disk that is left is behind, so to go on from it would bring old values back."""
-    with rig.alone() as daemons, with_sleeper(rig) as (store, sleepers):
+    with rig.alone() as daemons, with_sleeper(rig) as store:
         behind, *others = a_shards_masters(rig)
         with dead([behind]):
             audit.pin(store, COLD[:200])
             wipe(rig, others, damage)
-        reset(rig, store, without(others, sleepers))
+        start_afresh(rig, store, others)
         yield daemons
 
 
@@ -114,72 +94,43 @@ def damage_most_disks(rig: Rig):
     yield from wipe_most_disks(rig, Disk.maim)
 
 
-@contextlib.contextmanager
-def with_disk_mislaid(rig: Rig):
-    """Of three masters, two start on empty disks, and then one gets its own again."""
-    found, lost = rig.random.sample(rig.cluster.masters, 2)
-    with dead([found, lost]):
-        found.disk.back_up()
-        found.disk.wipe(rig.random)
-        lost.disk.wipe(rig.random)
-    await_call_for_reset(rig)
-    yield without([found, lost])
-    wipe(rig, [found], Disk.roll_back)
-
-    def complaint():
-        rig.cluster.recover_if_asked()
-        return lost.page("/readyz") is None and "not ready"
-
-    wait_for("the empty disk to catch up", complaint)
-    wipe_if_retired(rig, found)  # The last leader may have seen its successor.
-    rig.cluster.await_health()
-
-
-def reset_after_disk_is_found(rig: Rig):
-    """One order arrives when the fleet has recovered, and one in the next such incident."""
-    rig.cluster.network.require_faults()
-    with rig.alone() as daemons, contextlib.ExitStack() as stack:
-        with with_disk_mislaid(rig) as flags:
-            late, later = [stack.enter_context(late_reset(rig.cluster, *flags)) for _ in range(2)]
-        late()
-        with with_disk_mislaid(rig):
-            later()
-    yield daemons
-
-
-def reset_after_another_reset(rig: Rig):
-    """No master starts between the two."""
-    rig.cluster.network.require_faults()
+def mislay_disk(rig: Rig):
+    """Of three masters, two start on empty disks. One gets its own again after the status has
+    called the fleet lost, and the fleet comes back with every value."""
     with rig.alone() as daemons:
-        wipe(rig, masters := a_shards_masters(rig)[1:])
+        found, lost = rig.random.sample(rig.cluster.masters, 2)
+        with dead([found, lost]):
+            found.disk.back_up()
+            found.disk.wipe(rig.random)
+            lost.disk.wipe(rig.random)
         await_call_for_reset(rig)
-        with late_reset(rig.cluster, *without(masters)) as deliver:
-            reset(rig, rig.stores[0], without(masters))
-            with audit.keeping_values(rig.stores[0]):
-                deliver()
-        yield daemons
+        wipe(rig, [found], Disk.roll_back)
+        wait_for("the empty disk to catch up", lambda: lost.page("/readyz") is None and "not ready")
+        wipe_if_retired(rig, found)  # The last leader may have seen its successor.
+    yield daemons
 
 
 def wipe_all_disks(rig: Rig):
     """Of some shard."""
-    with rig.alone() as daemons, with_sleeper(rig) as (store, sleepers):
+    with rig.alone() as daemons, with_sleeper(rig) as store:
         wipe(rig, masters := a_shards_masters(rig))
-        reset(rig, store, without(masters, sleepers))
+        start_afresh(rig, store, masters)
         yield daemons
 
 
 def lose_most_hosts(rig: Rig):
-    """They stay away until the rest has been reset, and come back on empty disks. Then the same
-    hosts go again."""
+    """They come back on empty disks, and the fleet is founded anew. Then they go again."""
     with rig.alone() as daemons:
-        # The first in the list stays. It leads the root, and does so from one reset to the next.
+        # The first in the list stays. It leads the root, and does so in each fleet.
         gone = sorted(a_shards_masters(rig), key=rig.cluster.masters.index)[1:]
         for _ in range(2):
             with dead(gone):
-                reset(rig, rig.store(avoiding=[]), without(gone), are_hosts_gone=True)
+                check_it_stays_stopped(rig, rig.store(avoiding=[]), gone)
                 rig.pause(0, 2)
                 for master in gone:
                     master.disk.wipe(rig.random)
+            await_call_for_reset(rig)
+            found_anew(rig, rig.store(avoiding=[]))
             rig.await_recovery()
         yield daemons
 
@@ -193,23 +144,18 @@ def format_most_disks(rig: Rig):
                 rig.cluster.format(master)
         rig.pause(2, 4)
         wipe(rig, masters)
-        reset(rig, rig.store(avoiding=[]), without(masters))
+        start_afresh(rig, rig.store(avoiding=[]), masters)
         yield daemons
 
 
 def format_all_disks(rig: Rig):
-    """The owners run on, and must join the new fleet by themselves."""
     with rig.alone() as daemons:
-        with dead(rig.cluster.masters):
-            found_anew(rig, rig.cluster.masters)
+        found_anew(rig, rig.store(avoiding=[]))
         rig.await_service(avoiding=[])
-        rig.cluster.await_health()
-        rig.cluster.tool.await_word_of_founding()
-        audit.write_setup(rig.stores[0], rig.cluster.shape.replicas)
         yield daemons
 
 
-def found_anew(rig: Rig, masters: list[Master]):
+def format_anew(rig: Rig, masters: list[Master]):
     since = rig.log.clock.earliest()
     for master in masters:
         master.disk.wipe(rig.random)
@@ -229,7 +175,7 @@ def miss_masters_in_founding(rig: Rig):
         for owner in owners:
             owner.kill()
         with dead(cluster.masters[:-3]):
-            found_anew(rig, cluster.masters[:-3])
+            format_anew(rig, cluster.masters[:-3])
         for owner in owners:
             owner.start()
             rig.pause(0.3, 0.3)
@@ -245,6 +191,5 @@ def miss_masters_in_founding(rig: Rig):
             audit.read(rig.store(avoiding=[]), saved)
             for master in missed:
                 master.disk.wipe(rig.random)
-        rig.log.write("stopped", keys=[])  # Their shards never had a value in this fleet.
-        rig.order("reset", *without(missed))
-        audit.write_setup(rig.stores[0], cluster.shape.replicas)
+        await_call_for_reset(rig)
+        found_anew(rig, rig.store(avoiding=[]))

@@ -73,22 +73,6 @@ def await_slow_service(store: RecordedStore):
     insist("slow lookups to be answered", PROBES, patient.contains, at_once=len(PROBES))
 
 
-@contextlib.contextmanager
-def keeping_values(store: RecordedStore):
-    """Every shard keeps its values meanwhile. Not even a reset that is told excuses their loss."""
-    pin(store, PROBES)
-    yield
-
-    def attempt(some: list[str]):
-        words = store.contains(some)
-        if "absent" in words:
-            text = f"a reset has emptied a shard that had recovered: {some} gave {words}"
-            store.log.write("violation", promise="endings", text=text)
-        return words
-
-    insist("lookups to be answered", PROBES, attempt)
-
-
 def unanswered(store: RecordedStore, keys: list[str]) -> list[str]:
     for _ in range(2):
         words = store.contains(keys)

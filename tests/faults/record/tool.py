@@ -137,8 +137,6 @@ class Tool:
             self._foundings.release()
             return
         self._heard[event["group"]].add(event.get("sequence"))
-        if event["event"] == "reset":  # It ends every value, and the numbers jump.
-            self._start[event["group"]] = event["sequence"]
 
 
 class Follower:
