@@ -183,6 +183,29 @@ def test_all_masters_move_at_once_with_their_volumes(fleet):
     fleet.pass_values()
 
 
+def test_all_masters_restart_while_one_loses_its_volume(fleet):
+    fleet.api.kubectl("delete", "pvc", f"data-{MASTERS[0]}", NAMESPACE, "--wait=false")
+    fleet.crash(*MASTERS, lose_volumes=False)
+    fleet.pass_values()
+    assert "read 0 groups" in fleet.nodes.pod(MASTERS[0]).log.read_text()
+
+
+def test_masters_that_restart_while_one_stays_away_are_recovered_in_their_pods(fleet):
+    *waiting, away = MASTERS
+    fleet.api.kubectl("scale", "statefulset/poolkv-master", "--replicas=2", NAMESPACE)
+    wait_until(lambda: len(fleet.masters()) == 2, "one has gone")
+    fleet.crash(*waiting, lose_volumes=False)
+
+    for pod in map(fleet.nodes.pod, waiting):
+        wait_until(lambda pod=pod: f"--without {away}`" in pod.log.read_text(), "it asks for it")
+    for pod in map(fleet.nodes.pod, waiting):
+        pod.exec("poolkv", "recover", "--data-dir=/var/lib/poolkv/data", f"--without={away}")
+
+    fleet.engines()[0].exec("python", "-c", WORKER, fleet.socket, "put", "later")
+    fleet.api.kubectl("scale", "statefulset/poolkv-master", "--replicas=3", NAMESPACE)
+    fleet.pass_values()
+
+
 def test_the_budget_lets_one_master_be_evicted_and_no_second(fleet):
     def evict(name):
         eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": name}}
