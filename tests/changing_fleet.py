@@ -10,6 +10,8 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
+from roll_calls import assert_none_elects
+
 import poolkv
 from harness import PATIENCE, Node, wait_until
 from hosts import Hosts, master_address, masters_at
@@ -32,13 +34,17 @@ class ChangingFleet:
     ) -> None:
         self.hosts = hosts
         self.listed = dict(listed or masters_at(*names))
-        founders = hosts.found(self.listed, "--shards", shards, "--max-value", "1MiB", *flags)
+        self._settings = ("--shards", shards, "--max-value", "1MiB", *flags)
+        founders = hosts.found(self.listed, *self._settings)
         self.nodes: dict[str, Node] = dict(zip(names, founders, strict=True))
         self._new_hosts = itertools.count(10)
         self.owners = [hosts.start_owner(host, self.listed) for host in range(2)]
         for owner in self.owners:
             self.await_health(owner.name)
         self.writer, self.reader = map(hosts.connect, self.owners)
+
+    def masters(self, *disks: str) -> list[Node]:
+        return [self.nodes[disk] for disk in disks]
 
     def start(self, *disks: str, at: str = "", listed: Mapping[str, str] | None = None) -> None:
         for disk in disks:
@@ -71,6 +77,14 @@ class ChangingFleet:
     def restore(self, disk: str) -> None:
         self.wipe(disk)
         (self.hosts.dir / f"{disk}-backup").rename(self.hosts.dir / disk)
+
+    def found_anew(self) -> None:
+        """The steps that `poolkv reset` prints, for the masters that are listed."""
+        self.cut_power()
+        for name in self.listed:
+            self.wipe(name)
+        founders = self.hosts.found(self.listed, *self._settings)
+        self.nodes = dict(zip(self.listed, founders, strict=True))
 
     def tool(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return self.hosts.tool(self.listed, *arguments)
@@ -122,6 +136,23 @@ class ChangingFleet:
             f"every key is saved as {value}",
         )
 
+    def put_through_every_owner(self, value: str) -> None:
+        """So each of them is a witness of it."""
+        for _ in self.owners:
+            self.put(value)
+            self.writer, self.reader = self.reader, self.writer
+
+    def hand_over_to_later_owners(self, value: str) -> list[Node]:
+        """Kills the first two. No backup knows the new ones, and only they see the value put."""
+        for owner in self.owners:
+            owner.kill()
+        later = [self.hosts.start_owner(host, self.listed) for host in (2, 3)]
+        wait_until(lambda: all("joined the fleet" in each.log() for each in later), "they join")
+        wait_until(lambda: "silent owners: o0, o1" in self.problems(), "the others are missed")
+        self.writer, self.reader = map(self.hosts.connect, later)
+        self.put_through_every_owner(value)
+        return later
+
     @contextmanager
     def saving(self, value: str) -> Iterator[None]:
         """Puts go on meanwhile, whatever comes of them."""
@@ -160,6 +191,14 @@ class ChangingFleet:
         """The puts show that every shard has a leader, whatever the reader has in its cache."""
         wait_until(lambda: self.assert_no_wrong_answer(saved), "every key is answered")
         self.put(saved)
+
+    def assert_is_empty(self) -> None:
+        wait_until(lambda: self.gets()["not-found"] == len(KEYS), "the fleet serves, empty")
+
+    def assert_waits(self, *disks: str, saved: str) -> str:
+        """Those masters elect nobody, and no answer is wrong. Gives what they log meanwhile."""
+        masters = self.masters(*disks)
+        return assert_none_elects(*masters, meanwhile=lambda: self.assert_no_wrong_answer(saved))
 
     def await_log(self, disk: str, *phrases: str) -> str:
         """Gives the first line from now on that has any of the phrases."""

@@ -36,13 +36,14 @@ class Hosts:
 
     def __init__(self) -> None:
         self.dir = Path(tempfile.mkdtemp(prefix="poolkv-"))
+        self.formatter = BIN / "poolkv-master"  # Its release decides the fleet's format.
         self._nodes: list[Node] = []
         self._clients: list[poolkv.Client] = []
         self._http_ports = itertools.count(9000)
 
     def format(self, name: str, masters: Masters, *flags: object, disk: str = "") -> None:
         own = ["--name", name, "--data-dir", self.dir / (disk or name)]
-        output_of("poolkv-master", "--format", *own, "--masters", _listed(masters), *flags)
+        output_of(str(self.formatter), "--format", *own, "--masters", _listed(masters), *flags)
 
     def start_master(
         self, name: str, masters: Masters, *flags: object, disk: str = "", at: str = ""

@@ -5,6 +5,7 @@ import re
 import shutil
 
 import pytest
+from roll_calls import await_refusal, excuse, recover
 
 import poolkv
 from harness import (
@@ -32,6 +33,12 @@ def values(store):
     return {read(store, key) for key in KEYS}
 
 
+def answers(store):
+    views = store.get_many(KEYS, timeout=2)
+    assert None not in views
+    return {"retry" if isinstance(view, poolkv.Retry) else bytes(view) for view in views}
+
+
 def wipe(*nodes):
     for node in nodes:
         node.kill()
@@ -41,6 +48,18 @@ def wipe(*nodes):
 
 def refusal(cluster, *arguments):
     return complaint("poolkv", *arguments, "--dir", cluster.dir)
+
+
+def follow_the_steps_of_reset(cluster):
+    done = run("poolkv", "reset", "--dir", cluster.dir, text=True)
+    assert done.returncode == 1 and "nothing was reset" in done.stderr
+    steps = "stop every master.*empty.*poolkv-master --format.*start"
+    assert re.search(steps, done.stdout, re.IGNORECASE | re.DOTALL), done.stdout
+    wipe(*cluster.masters)
+    for node in cluster.masters:
+        output_of(*node.argv, "--format")
+    for node in cluster.masters:
+        node.restart()
 
 
 def twin_of(cluster, node):
@@ -131,7 +150,8 @@ def test_a_second_process_cannot_take_the_name_of_a_running_master(start_cluster
 
     log = cluster.dir / f"{twin.name}.restarted.log"
     wait_until(
-        lambda: re.search("catching up|add-master", log.read_text()), "it has waited in vain"
+        lambda: re.search("roll call|catching up|add-master", log.read_text()),
+        "it has waited in vain",
     )
     assert not twin.is_ready()
     cluster.masters[0].kill()
@@ -169,10 +189,8 @@ def test_a_fleet_recovers_without_a_master_whose_successor_waits_at_a_new_addres
         node.restart()
     log = cluster.dir / f"{successor.name}.restarted.log"
     wait_until(lambda: "listening" in log.read_text(), "the successor runs")
-    addresses = ",".join(node.address for node in (m0, m1, successor))
-    access = ["--masters", addresses, "--credentials", cluster.dir / "credentials/operator"]
 
-    output_of("poolkv", "recover", "--without", "m2", *access)
+    excuse([m0, m1], "--without", "m2")
 
     cluster.tool("add-master", "m2", successor.address)
     wait_until(successor.is_ready, "the successor has caught up")
@@ -194,14 +212,9 @@ def test_an_empty_disk_at_another_address_does_not_answer_for_a_master_that_is_d
     addresses = ",".join(node.address for node in (m0, stray, m2))
     access = ["--masters", addresses, "--credentials", cluster.dir / "credentials/operator"]
 
-    assert "m1 does not answer" in complaint("poolkv", "reset", *access)
     assert b"poolkv reset" not in run("poolkv", "status", *access).stdout
 
     m1.restart()
-    wait_until(
-        lambda: "--without m2`" in str(cluster.status()["problems"]), "an order is asked for"
-    )
-    cluster.tool("recover", "--without", "m2")
     cluster.tool("wait")
     assert values(cluster.connect(1)) == {b"kept"}
 
@@ -210,16 +223,16 @@ def test_an_order_to_recover_is_for_one_incident(start_cluster):
     cluster = start_cluster()
     m0, m1, m2 = cluster.masters
     put_all(cluster.connect(0), b"first")
-    assert "m2 answers" in refusal(cluster, "recover", "--without", "m2")
+    assert "waits for nobody" in recover(m0, "--without", "m2").stdout
     backup = cluster.dir / "backup"
     for node in cluster.masters:
         node.kill()
     shutil.copytree(m1.data_dir, backup)
     for node in (m0, m1):
         node.restart()
-    assert "no master named 'm9'" in refusal(cluster, "recover", "--without", "m9")
+    await_refusal(m0, "--without", "m9", saying="no master named 'm9'")
 
-    cluster.tool("recover", "--without", "m2")
+    excuse([m0, m1], "--without", "m2")
 
     assert values(cluster.connect(1)) == {b"first"}
     m2.restart()
@@ -238,7 +251,7 @@ def test_an_order_to_recover_is_for_one_incident(start_cluster):
     assert values(cluster.connect(2)) == {b"second"}
 
 
-def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster):
+def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_founded_anew(start_cluster):
     cluster = start_cluster()
     m0, m1, m2 = cluster.masters
     store = cluster.connect(0)
@@ -249,8 +262,7 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
     wipe(m1, m2)
     for node in (m0, m1):
         node.restart()
-    assert "m2 does not answer" in refusal(cluster, "reset")
-    assert "poolkv reset" in refusal(cluster, "recover", "--without", "m2")
+    await_refusal(m0, "--without", "m2", saying="poolkv reset")
     m2.restart()
 
     wait_until(lambda: len(cluster.status()["lost_groups"]) == 49, "the status tells of the loss")
@@ -259,10 +271,12 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
     with pytest.raises(poolkv.Retry):
         reader.get("key/never-put", timeout=3)
 
-    assert "m1,m2 does not answer with its own disk" in refusal(cluster, "reset")
+    assert "nothing was reset" in refusal(cluster, "reset", "--without", "m1,m2")
+    await_refusal(m0, "--without", "m1,m2", saying="groups have stopped")
+    assert len(cluster.status()["lost_groups"]) == 49
     with cluster.following_events() as events:
-        assert "the whole fleet" in cluster.tool("reset", "--without", "m1,m2")
-        wait_until(lambda: [e["event"] for e in events()].count("reset") == 49, "all are told")
+        follow_the_steps_of_reset(cluster)
+        wait_until(lambda: "founding" in [e["event"] for e in events()], "it is told")
     cluster.tool("wait")
     put_eventually(store, "fresh", b"value")
     assert read(reader, "fresh") == b"value"
@@ -272,7 +286,7 @@ def test_a_fleet_that_has_lost_most_disks_stops_until_it_is_reset(start_cluster)
 
 
 @pytest.mark.parametrize("disks_lost", [2, 3])
-def test_only_the_shards_that_lost_most_disks_are_reset(start_cluster, disks_lost):
+def test_only_the_shards_that_lost_most_disks_stop(start_cluster, disks_lost):
     cluster = start_cluster(masters=9, flags=("--shard-replicas", 3, "--accept-loss-by-a-minority"))
     store, reader = cluster.connect(0), cluster.connect(1)
     put_all(store, b"old")
@@ -286,20 +300,19 @@ def test_only_the_shards_that_lost_most_disks_are_reset(start_cluster, disks_los
         wait_until(lambda: cluster.status()["lost_groups"], "the status tells of the loss")
         lost = cluster.status()["lost_groups"]
         assert 0 not in lost
+        wait_until(lambda: answers(reader) == {b"new", "retry"}, "only those shards have stopped")
 
-        cluster.tool("reset", "--without", ",".join(node.name for node in group[:disks_lost]))
-        wait_until(
-            lambda: sorted(e["group"] for e in events() if e["event"] == "reset") == lost,
-            "each loss is told",
-        )
-    cluster.tool("wait")
-    assert values(store) == values(reader) == {b"new", None}
+        follow_the_steps_of_reset(cluster)
+        wait_until(lambda: "founding" in [e["event"] for e in events()], "it is told")
+    for owner in cluster.owners:
+        cluster.tool("wait", owner.name)
+    assert values(store) == values(reader) == {None}
     assert store.save(KEYS, [b"new"] * len(KEYS), timeout=PATIENCE) == [None] * len(KEYS)
     assert values(reader) == {b"new"}
     cluster.tool("drain", "o2")
 
 
-def test_masters_that_are_gone_for_good_are_left_out_of_a_reset(start_cluster):
+def test_masters_that_are_gone_for_good_are_left_out_of_a_new_founding(start_cluster):
     cluster = start_cluster()
     store = cluster.connect(0)
     put_all(store, b"old")
@@ -307,10 +320,15 @@ def test_masters_that_are_gone_for_good_are_left_out_of_a_reset(start_cluster):
         node.kill()
     wait_until(lambda: cluster.status()["leaderless_shards"] == 48, "every shard has stopped")
 
-    cluster.tool("reset", "--without", "m1,m2")
+    m0 = cluster.masters[0]
+    del cluster.masters[1:]
+    for node in (m0, *cluster.owners):
+        node.argv = node.argv_with("--masters", f"m0={m0.address}")
 
-    for name in ("m1", "m2"):
-        cluster.tool("remove-master", name)
+    follow_the_steps_of_reset(cluster)
+
+    for owner in cluster.owners:  # Most of the addresses that they have are dead.
+        owner.restart()
     put_eventually(store, "fresh", b"value")
     assert values(store) == {None}
 

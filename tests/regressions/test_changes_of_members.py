@@ -46,14 +46,6 @@ def assert_it_heals_by_itself(fleet):
     assert fleet.nodes["c"].exit_status() == 3
 
 
-def recover_without(fleet, names):
-    def has_leaders():
-        assert "poolkv reset" not in fleet.tool("recover", "--without", names).stderr
-        return fleet.status().get("leaderless_shards") == 0
-
-    wait_until(has_leaders, "every shard has a leader")
-
-
 @pytest.mark.parametrize("delay", [0, 0.15])
 def test_another_disk_may_be_lost_while_a_healthy_master_is_replaced(hosts, delay):
     fleet = ChangingFleet(hosts, shards=48)
@@ -127,7 +119,6 @@ def test_a_dead_master_whose_groups_have_moved_on_is_no_lost_disk_after_a_power_
     fleet.wipe("b")
     fleet.start("a", "b", "d")
 
-    recover_without(fleet, "b,c")
     fleet.assert_serves("saved")
 
 
@@ -143,17 +134,12 @@ def test_a_replaced_host_counts_for_nothing_after_a_power_loss(hosts, loses_a_di
         fleet.wipe("c")
     fleet.start("a", "b2", "c")
 
-    if loses_a_disk:
-        recover_without(fleet, "c")
     fleet.await_health()
     fleet.assert_serves("saved")
 
 
 def test_a_fleet_that_has_shrunk_to_one_master_can_grow_again(hosts):
     fleet = ChangingFleet(hosts)
-    fleet.kill("b", "c")
-    wait_until(lambda: fleet.status()["leaderless_shards"] == 8, "every shard has stopped")
-    wait_until(lambda: fleet.tool("reset", "--without", "b,c").returncode == 0, "it is reset")
     fleet.remove("b")
     fleet.remove("c")
 

@@ -67,19 +67,14 @@ def test_an_owner_of_a_fleet_that_has_shrunk_names_the_step_that_brings_it_back(
     await_leases(restarted)
 
 
-def test_an_owner_that_has_no_link_during_a_reset_follows_the_one_master_that_is_left(hosts):
-    m0, *gone = hosts.found(OURS, *FEW_SHARDS)
-    sleeper, _ = start_owners(hosts, 0, 1)
-    store = hosts.connect(sleeper)
+def test_an_owner_that_has_no_link_during_a_new_founding_follows_it(hosts):
+    fleet = ChangingFleet(hosts)
+    sleeper, store = fleet.owners[0], fleet.writer
     put_eventually(store, "key", b"old", pin=True)
 
     with sleeper.paused():
-        for master in gone:
-            master.kill()
-        m0.restart()
-        wait_until(lambda: hosts.status(OURS).get("masters"), "m0 answers")
-        done = hosts.tool(OURS, "reset", "--without", "m1,m2", "--without-owners", sleeper.name)
-        assert done.returncode == 0, done.stderr
+        fleet.found_anew()
+        fleet.assert_is_empty()
 
     put_eventually(store, "fresh", b"value")
     assert read(store, "key") is None

@@ -1,23 +1,14 @@
-"""Backups that elect a leader give no wrong answer, and the status says who knows better."""
-
-from contextlib import ExitStack
+"""Backups elect nobody unasked, give no wrong answer, and the status says who knows better."""
 
 import pytest
-from changing_fleet import KEYS, ChangingFleet
+from changing_fleet import ChangingFleet
+from roll_calls import assert_none_elects, excuse, paused
 
-from harness import put_eventually, wait_until
+from harness import wait_until
 from hosts import master_address
-from known_bugs import known_bug, promise
 
 
-def put_through_every_owner(fleet, value):
-    """So each of them is a witness of it."""
-    for _ in fleet.owners:
-        fleet.put(value)
-        fleet.writer, fleet.reader = fleet.reader, fleet.writer
-
-
-def restore_every_master(hosts, names, are_owners_heard):
+def restore_every_master(hosts, names, owners):
     """The good disks are kept, as `NAME-good`."""
     fleet = ChangingFleet(hosts, names, 2)
     fleet.put("old")
@@ -25,19 +16,20 @@ def restore_every_master(hosts, names, are_owners_heard):
         fleet.back_up(name)
     latecomer = hosts.start_owner(2, fleet.listed)  # So the root goes on too.
     fleet.await_health(latecomer.name)
-    put_through_every_owner(fleet, "new")
+    fleet.put_through_every_owner("new")
     fleet.await_health()
     fleet.cut_power()
     for name in names:
         (hosts.dir / name).rename(hosts.dir / f"{name}-good")
         (hosts.dir / f"{name}-backup").rename(hosts.dir / name)
 
-    with ExitStack() as pauses:
-        for owner in [] if are_owners_heard else [*fleet.owners, latecomer]:
-            pauses.enter_context(owner.paused())
+    with paused([] if owners == "heard" else [*fleet.owners, latecomer]):
         fleet.start(*names)
-        if not are_owners_heard:
+        if owners == "excused":
+            excuse(fleet.masters(*names), "--without-owners", "o0,o1")
             wait_until(fleet.nodes["a"].is_ready, "the backups have elected their leaders")
+        else:
+            assert_none_elects(*fleet.masters(*names))
 
     def has_stopped():
         fleet.assert_no_wrong_answer("new")
@@ -48,10 +40,10 @@ def restore_every_master(hosts, names, are_owners_heard):
     return fleet
 
 
-@pytest.mark.parametrize("are_owners_heard", [True, False], ids=["heard", "unheard"])
+@pytest.mark.parametrize("owners", ["heard", "unheard", "excused"])
 @pytest.mark.parametrize("names", ["a", "abc"])
-def test_backups_of_every_master_stop_until_the_good_disks_are_back(hosts, names, are_owners_heard):
-    fleet = restore_every_master(hosts, names, are_owners_heard)
+def test_backups_of_every_master_stop_until_the_good_disks_are_back(hosts, names, owners):
+    fleet = restore_every_master(hosts, names, owners)
 
     fleet.cut_power()
     fleet.start(*(f"{name}-good" for name in names))
@@ -60,12 +52,12 @@ def test_backups_of_every_master_stop_until_the_good_disks_are_back(hosts, names
     fleet.await_health()
 
 
-def test_the_backup_of_the_only_master_can_be_reset(hosts):
-    fleet = restore_every_master(hosts, "a", are_owners_heard=True)
+def test_the_backup_of_the_only_master_can_be_founded_anew(hosts):
+    fleet = restore_every_master(hosts, "a", owners="heard")
 
-    wait_until(lambda: fleet.tool("reset").returncode == 0, "it is reset")
+    fleet.found_anew()
 
-    wait_until(lambda: fleet.gets()["not-found"] == len(KEYS), "the fleet serves, empty")
+    fleet.assert_is_empty()
 
 
 def replicas_of(fleet, name):
@@ -76,22 +68,28 @@ def replicas_of(fleet, name):
 OBJECTION = "what master b lacks (restart them only if they joined a restored backup): o2"
 
 
-def let_an_owner_join_a_backup_that_goes_its_own_way(hosts):
-    """Its operator adds a new master to it, and those that seem to be missing."""
+def grow_a_lone_master_and_restore_it(hosts):
     fleet = ChangingFleet(hosts, "a", 2)
     fleet.back_up("a")
     fleet.add("b")
     fleet.add("c")
     wait_until(lambda: fleet.status().get("spare_masters") == 1, "a master may fail")
-    put_through_every_owner(fleet, "new")
+    fleet.put_through_every_owner("new")
     fleet.await_health()
     fleet.cut_power()
     fleet.restore("a")
+    return fleet
+
+
+def let_an_owner_join_a_backup_that_goes_its_own_way(hosts):
+    """Its operator excuses the owners, and adds a new master and those that seem to be missing."""
+    fleet = grow_a_lone_master_and_restore_it(hosts)
     listed = fleet.listed
 
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
+    with paused(fleet.owners):
         fleet.listed = {"a": listed["a"]}
         fleet.start("a")
+        excuse(fleet.masters("a"), "--without-owners", "o0,o1")
         fleet.add("d")
         wait_until(lambda: replicas_of(fleet, "d") == 2, "both shards have changed their members")
         for name in "bc":
@@ -115,15 +113,22 @@ def test_the_status_names_an_owner_that_has_joined_a_backup_and_to_stop_it_is_en
     fleet.assert_serves("new")
 
 
-@known_bug(62)
-def test_an_owner_that_has_joined_a_backup_does_not_stop_the_good_masters(hosts):
-    fleet, _ = let_an_owner_join_a_backup_that_goes_its_own_way(hosts)
+def test_an_owner_that_has_called_on_a_backup_does_not_stop_the_good_masters(hosts):
+    """Bug 62. The backup takes neither an owner nor a master."""
+    fleet = grow_a_lone_master_and_restore_it(hosts)
+    backup = {"a": fleet.listed["a"]}
+    with paused(fleet.owners):
+        fleet.start("a")
+        newcomer = hosts.start_owner(2, backup)
+        assert hosts.tool(backup, "add-master", "d", master_address(20)).returncode != 0
+        assert_none_elects(fleet.nodes["a"])
+        assert not newcomer.is_ready()
+        fleet.kill("a")
 
-    tally = fleet.gets(timeout=10)
+    fleet.start("b", "c", "a")
 
-    assert set(tally) <= {"new", "retry"}
-    with promise():
-        assert "retry" not in tally
+    assert set(fleet.gets(timeout=10)) == {"new"}
+    fleet.await_health(newcomer.name)
 
 
 def come_and_go(fleet, times):
@@ -137,13 +142,14 @@ def test_a_backup_that_has_changed_its_members_many_times_still_stops_for_a_witn
     fleet = ChangingFleet(hosts, "a", 1)
     fleet.back_up("a")
     fleet.add("b")
-    put_through_every_owner(fleet, "new")
+    fleet.put_through_every_owner("new")
     fleet.cut_power()
     fleet.restore("a")
     del fleet.listed["b"]
 
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
+    with paused(fleet.owners):
         fleet.start("a")
+        excuse(fleet.masters("a"), "--without-owners", "o0,o1")
         wait_until(fleet.nodes["a"].is_ready, "the backup has elected itself")
         come_and_go(fleet, 30)
 
@@ -163,7 +169,7 @@ def test_a_backup_from_many_changes_of_members_ago_stops_and_then_catches_up(hos
     fleet.add("b")
     fleet.add("d")
     wait_until(lambda: fleet.status().get("spare_masters") == 1, "a master may fail")
-    put_through_every_owner(fleet, "new")
+    fleet.put_through_every_owner("new")
     fleet.cut_power()
     fleet.restore("a")
 
@@ -177,43 +183,3 @@ def test_a_backup_from_many_changes_of_members_ago_stops_and_then_catches_up(hos
 
     fleet.assert_serves("new")
     fleet.await_health()
-
-
-def test_one_good_disk_among_backups_that_have_gone_on_replaces_their_state(hosts):
-    """The good log has the later terms, so it is elected, and the false one is the longer."""
-    fleet = ChangingFleet(hosts, "abc", 1)
-    fleet.put("old")
-    for name in "abc":
-        fleet.back_up(name)
-    for _ in range(6):
-        fleet.cut_power()
-        fleet.start(*"abc")
-        fleet.await_health()
-    latecomer = hosts.start_owner(4, fleet.listed)  # So the root goes on too.
-    fleet.await_health(latecomer.name)
-    put_through_every_owner(fleet, "new")
-    fleet.await_health()
-    fleet.cut_power()
-    (hosts.dir / "a").rename(hosts.dir / "a-good")
-    (hosts.dir / "a-backup").rename(hosts.dir / "a")
-    fleet.restore("b")
-    fleet.restore("c")
-
-    with fleet.owners[0].paused(), fleet.owners[1].paused(), latecomer.paused():
-        fleet.start(*"abc")
-        newcomers = [hosts.start_owner(host, fleet.listed) for host in (2, 3)]
-        for newcomer in newcomers:
-            wait_until(newcomer.is_ready, "a new owner has joined the backups")
-        client = hosts.connect(newcomers[0])
-        for _ in range(200):
-            put_eventually(client, KEYS[0], b"false")
-        for newcomer in newcomers:
-            newcomer.kill()
-    wait_until(lambda: "2 groups have stopped" in fleet.problems(), "the backups have stopped")
-    fleet.kill("a")
-    fleet.start("a-good")
-
-    fleet.assert_serves("new")
-    fleet.await_health()
-    fleet.kill("a-good")
-    fleet.assert_serves("new")

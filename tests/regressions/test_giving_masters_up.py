@@ -1,40 +1,34 @@
-"""Only the operator gives a voter up, and never over the head of a master that may know better
-(bugs 15, 17 and 19).
-"""
+"""No voter is given up over the head of a node that may know better (bugs 15, 17, 19 and 93)."""
 
 import resource
 import subprocess
+from contextlib import contextmanager
 
 import pytest
-from changing_fleet import ChangingFleet
+from changing_fleet import KEYS, ChangingFleet
+from roll_calls import assert_none_elects, await_refusal, awaited, excuse, paused
 
-from harness import BIN, PATIENCE, wait_until
+from harness import BIN, PATIENCE, read, wait_until
 from hosts import master_address, masters_at
-from known_bugs import known_bug, promise
 from network import between, dropping
 
-# One of these is in the log of a master that has waited for five seconds, or that has gone on.
-VERDICTS = ("recovery waits", "have stopped", "caught up in all")
+TOOL = "127.0.0.1"
+NEWCOMER = "127.0.2.3"
 
 
-def assert_it_waits(fleet, disk):
-    """Gives what the master says about that."""
-    verdict = fleet.await_log(disk, *VERDICTS)
+def assert_no_order_is_advised_or_taken(fleet, *disks, gone):
+    advice = fleet.assert_waits(*disks, saved="new") + fleet.problems()
+    for master in fleet.masters(*disks):
+        advice += await_refusal(master, "--without", gone, saying="add --without d")
     fleet.assert_no_wrong_answer("new")
-    assert "caught up" not in verdict
-    return verdict
-
-
-def assert_no_order_is_advised_or_taken(fleet, disk, gone, asks_after=""):
-    advice = fleet.await_log(disk, *VERDICTS) + fleet.problems()
-    for order in ("recover", "reset"):
-        refusal = fleet.tool(order, "--without", gone, "--timeout", "10s")
-        assert (asks_after or fleet.listed["d"]) in refusal.stderr
-        advice += refusal.stderr
-    fleet.assert_no_wrong_answer("new")
-    assert "caught up" not in advice
     assert "poolkv recover" not in advice
     assert "poolkv reset" not in advice
+
+
+def assert_the_order_waits_for_the_owners(fleet):
+    for master in fleet.masters(*"bc"):
+        await_refusal(master, "--without", "a", saying="waits for the owners o0, o1")
+    assert_none_elects(*fleet.masters(*"bc"))
 
 
 def assert_all_is_there_with(fleet, *late):
@@ -43,7 +37,7 @@ def assert_all_is_there_with(fleet, *late):
 
 
 @pytest.mark.parametrize("has_moved", [True, False], ids=["moved", "unmounted"])
-def test_an_empty_disk_at_a_masters_address_does_not_give_that_master_up(hosts, has_moved):
+def test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup(hosts, has_moved):
     fleet = ChangingFleet(hosts)
     fleet.put("old")
     fleet.back_up("c")
@@ -56,15 +50,17 @@ def test_an_empty_disk_at_a_masters_address_does_not_give_that_master_up(hosts, 
     fleet.cut_power()
     fleet.restore("c")
 
-    with fleet.owners[0].paused(), fleet.owners[1].paused():  # They would stop the others anyway.
+    with paused(fleet.owners):
         fleet.start("a-empty", "b", "c")
-        assert "recover --without a`" in assert_it_waits(fleet, "b")
+        assert "the owners o0, o1" in assert_none_elects(*fleet.masters(*"bc"))
 
-    fleet.await_log("b", "this disk lacks writes")
-    fleet.assert_no_wrong_answer("new")
+    assert "have seen" in fleet.assert_waits("b", "c", saved="new")
     fleet.kill("a-empty")
     fleet.listed["a"] = master_address(9) if has_moved else former
-    assert_all_is_there_with(fleet, "a")
+    fleet.start("a")
+    if has_moved:  # The power may have failed before the owners had heard where to find it.
+        excuse(fleet.masters("a"), "--without-owners", "o0,o1")
+    fleet.assert_serves("new")
 
 
 def test_one_lost_volume_heals_by_itself_in_a_running_fleet(hosts):
@@ -98,7 +94,7 @@ def test_the_wiped_host_of_a_removed_master_does_not_revive_the_former_members(h
     fleet.start("a", at=master_address(0))
     fleet.start("b", "c")
 
-    assert_it_waits(fleet, "b")
+    fleet.assert_waits("b", "c", saved="new")
     assert_all_is_there_with(fleet, "d")
 
 
@@ -117,10 +113,8 @@ def test_two_bad_disks_of_five_do_not_revive_the_three_founders(hosts):
 
     fleet.start("a", "b", "c")
 
-    assert_it_waits(fleet, "b")
+    fleet.assert_waits("b", "c", saved="new")
     fleet.start("d", "e")
-    wait_until(lambda: "--without a`" in fleet.problems(), "the status asks for an order")
-    fleet.order("recover", "--without", "a")
     fleet.assert_serves("new")
 
 
@@ -129,7 +123,7 @@ def test_a_master_that_was_down_for_a_change_does_not_recover_without_the_newcom
 
     fleet.start("b", "c")
 
-    assert_no_order_is_advised_or_taken(fleet, "b", gone="a")
+    assert_no_order_is_advised_or_taken(fleet, "b", "c", gone="a")
     assert_all_is_there_with(fleet, "d")
 
 
@@ -140,30 +134,18 @@ def test_the_owners_speak_for_a_newcomer_that_no_list_of_masters_has(hosts):
     fleet.start("b", "c")
 
     wait_until(lambda: "lack: a, d" in fleet.problems(), "the owners have told of d")
-    assert_no_order_is_advised_or_taken(fleet, "b", gone="a", asks_after="d does not answer")
+    assert_no_order_is_advised_or_taken(fleet, "b", "c", gone="a")
     fleet.listed = current
     assert_all_is_there_with(fleet, "d")
-
-
-def await_refusal(fleet, *order, saying):
-    """A master that is slow to answer makes the tool refuse for another reason."""
-
-    def is_refused():
-        done = fleet.tool(*order, "--timeout", "1s")
-        assert done.returncode != 0 and "order was given" not in done.stderr
-        return saying in done.stderr
-
-    wait_until(is_refused, f"the tool says '{saying}'")
 
 
 def test_no_order_is_taken_while_the_owners_that_could_tell_of_a_newcomer_are_unheard(hosts):
     fleet = swap_a_for_d_while_b_is_down(hosts)
     current, fleet.listed = fleet.listed, masters_at(*"abc")
 
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
+    with paused(fleet.owners):
         fleet.start("b", "c")
-        fleet.await_log("b", *VERDICTS)
-        await_refusal(fleet, "recover", "--without", "a", saying="--without-owners o0,o1")
+        assert_the_order_waits_for_the_owners(fleet)
 
     fleet.listed = current
     assert_all_is_there_with(fleet, "d")
@@ -177,28 +159,12 @@ def test_an_owner_that_reaches_only_an_empty_disk_does_not_count_as_heard(hosts)
     with dropping(*(rule for pair in pairs for rule in between(*pair))):
         fleet.start("a", at=master_address(0))
         fleet.start("b", "c")
-        fleet.await_log("b", *VERDICTS)
-        await_refusal(fleet, "recover", "--without", "a", saying="--without-owners o0,o1")
+        assert_the_order_waits_for_the_owners(fleet)
 
     fleet.listed = current
     assert_all_is_there_with(fleet, "d")
 
 
-def test_a_fleet_recovers_without_an_owner_that_is_named_as_down(hosts):
-    fleet = ChangingFleet(hosts)
-    fleet.put("saved")
-    fleet.cut_power()
-
-    with fleet.owners[0].paused():
-        fleet.start("b", "c")
-        await_refusal(fleet, "recover", "--without", "a", saying="--without-owners o0\n")
-        order = ("recover", "--without", "a", "--without-owners", "o0")
-        wait_until(lambda: fleet.tool(*order).returncode == 0, "the order is taken")
-
-    fleet.assert_serves("saved")
-
-
-@known_bug(17, by_a_race=True)
 def test_no_order_is_taken_while_only_owners_that_no_disk_knows_could_tell_of_a_newcomer(hosts):
     fleet = ChangingFleet(hosts)
     fleet.put("old")
@@ -206,24 +172,72 @@ def test_no_order_is_taken_while_only_owners_that_no_disk_knows_could_tell_of_a_
     fleet.kill("b")
     fleet.add("d")
     fleet.remove("a")
-    for owner in fleet.owners:
-        owner.kill()
-    later = [hosts.start_owner(host, fleet.listed) for host in (2, 3)]
-    wait_until(lambda: all("joined the fleet" in each.log() for each in later), "they have joined")
-    fleet.writer, fleet.reader = map(hosts.connect, later)
-    fleet.put("new")
+    later = fleet.hand_over_to_later_owners("new")
     fleet.cut_power()
     fleet.restore("c")
-    fleet.listed = masters_at(*"abc")
+    current, fleet.listed = fleet.listed, masters_at(*"abc")
 
-    with later[0].paused(), later[1].paused():
-        fleet.owners[0].restart()  # The order needs some owner, and this one knows nothing.
+    with paused(later):
+        fleet.owners[0].restart()  # It answers the roll call, and knows nothing.
         fleet.start("b", "c")
-        fleet.await_log("b", *VERDICTS)
-        order = fleet.tool("recover", "--without", "a", "--without-owners", "o0,o1")
+        assert_none_elects(*fleet.masters(*"bc"))
+        assert fleet.tool("recover", "--without", "a", "--without-owners", "o0,o1").returncode != 0
+        for master in fleet.masters(*"bc"):
+            await_refusal(master, "--without", "a", saying="waits for the owners o1")
+        assert_none_elects(*fleet.masters(*"bc"))
 
-    with promise():
-        assert order.returncode != 0, "b and c have gone on without the writes that d has"
+    fleet.listed = current
+    wait_until(lambda: awaited(fleet.status(), "objectors").keys() == {"b", "c"}, "they are heard")
+    fleet.owners[1].restart()
+    assert_all_is_there_with(fleet, "d")
+
+
+@contextmanager
+def the_only_good_disk_cut_off(hosts, *also_from):
+    """Only a has the values: b was down, and c has been restored from a backup. The owners that
+    have seen the puts are paused. Afterwards every value must be there.
+    """
+    fleet = ChangingFleet(hosts, "abc", 2)
+    fleet.back_up("c")
+    fleet.kill("b")
+    fleet.put("saved")
+    fleet.cut_power()
+    fleet.restore("c")
+    far = [TOOL, fleet.listed["b"], fleet.listed["c"], *also_from]
+    rules = [rule for address in far for rule in between(fleet.listed["a"], address)]
+    with dropping(*rules), paused(fleet.owners):
+        fleet.start(*"abc")
+        yield fleet
+        assert_none_elects(*fleet.masters(*"bc"))
+    fleet.assert_serves("saved")
+
+
+def test_no_master_gives_up_a_voter_that_an_owner_hears(hosts):
+    with the_only_good_disk_cut_off(hosts) as fleet:
+        hosts.start_owner(2, fleet.listed)
+        assert_none_elects(*fleet.masters(*"bc"))
+        for master in fleet.masters(*"bc"):
+            order = ("--without", "a", "--without-owners", "o0,o1")
+            await_refusal(master, *order, saying="o2 still hears a")
+
+
+def test_nor_does_one_that_no_owner_reaches(hosts):
+    with the_only_good_disk_cut_off(hosts) as fleet:
+        for master in fleet.masters(*"bc"):
+            await_refusal(master, "--without", "a", saying="waits for the owners o0, o1")
+
+
+def test_nor_does_one_that_is_cut_off_together_with_a_new_owner(hosts):
+    with the_only_good_disk_cut_off(hosts, NEWCOMER) as fleet:
+        newcomer = hosts.start_owner(2, fleet.listed)
+        assert_none_elects(*fleet.masters(*"bc"))
+        assert fleet.tool("recover", "--without", "a", "--without-owners", "o0,o1").returncode != 0
+        for master in fleet.masters(*"bc"):
+            await_refusal(master, "--without", "a", saying="waits for the owners o0, o1")
+        assert not newcomer.is_ready()
+
+    store = hosts.connect(newcomer)
+    assert {read(store, key) for key in KEYS} == {b"saved"}
 
 
 @pytest.mark.parametrize("swaps", [{"a": "d"}, {"a": "d", "c": "e"}], ids=["one", "two"])
@@ -286,8 +300,8 @@ def test_a_predecessor_can_be_given_up_while_its_successor_runs(hosts):
 
     fleet.start("a", "b")
 
-    assert "recover --without c`" in fleet.await_log("a", *VERDICTS)
-    fleet.order("recover", "--without", "c")
+    assert "--without c`" in fleet.await_log("b", "the roll call of", "caught up in all")
+    excuse(fleet.masters(*"ab"), "--without", "c")
     fleet.await_health()
     fleet.assert_serves("saved")
 
@@ -323,13 +337,7 @@ def test_recover_works_while_a_host_runs_that_has_missed_its_replacement(hosts):
     fleet.start("b", "c2")
     fleet.start("c", listed=first)
 
-    def has_recovered():
-        """The former host may hear that it is retired, and end, before it has answered."""
-        former = {"former": first["c"]} if fleet.nodes["c"].is_running() else {}
-        hosts.tool(fleet.listed | former, "recover", "--without", "a", "--timeout", "10s")
-        return fleet.status().get("leaderless_shards") == 0
-
-    wait_until(has_recovered, "the order has worked")
+    excuse(fleet.masters("b", "c2"), "--without", "a")
 
     fleet.assert_serves("saved")
     assert fleet.nodes["c"].exit_status() == 3

@@ -4,10 +4,10 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from roll_calls import paused
 
-from harness import PATIENCE, complaint, put_eventually, wait_until
+from harness import PATIENCE, complaint, put_eventually, run, wait_until
 from hosts import master_address, masters_at
-from known_bugs import known_bug, promise, throughout
 from network import between, dropping
 
 MASTERS = masters_at("m0", "m1", "m2")
@@ -115,15 +115,37 @@ def test_a_stray_master_is_not_taken_for_the_fleet_if_its_address_is_the_only_on
     assert_it_took_no_order(hosts, stray, *others)
 
 
-@known_bug(1)
 def test_a_stray_master_is_not_taken_for_the_fleet_while_no_node_of_the_fleet_reaches_it(hosts):
-    m0, m1, m2 = hosts.found(MASTERS, *FEW_SHARDS)
-    wait_until(lambda: m1.is_ready() and m2.is_ready(), "the fleet is founded")
+    """Only the fleet's id tells it from a new fleet of one. Even without that, it clears no node
+    to be stopped.
+    """
+    m0, *others = hosts.found(MASTERS, *FEW_SHARDS)
+    owners = [hosts.start_owner(host, MASTERS) for host in range(2)]
+    for owner in owners:
+        hosts.await_health(MASTERS, owner.name)
+    fleet = hosts.status(MASTERS)["fleet"]
 
-    with m1.paused(), m2.paused():
-        format_by_mistake(hosts, m0)
-        with promise():
-            throughout(lambda: not hosts.status(STRAY))
+    with paused(others + owners):
+        stray = format_by_mistake(hosts, m0)
+        for command in (["status", "--json"], ["events"], ["add-master", "m3", master_address(3)]):
+            done = hosts.tool(STRAY, *command, "--fleet", fleet)
+            assert (done.returncode, done.stdout) == (1, "")
+            assert f"no master of the fleet {fleet} answers" in done.stderr
+        for command in (["wait"], ["wait", "o0"], ["drain", "o0"], ["remove-master", "m1"]):
+            assert hosts.tool(STRAY, *command, "--timeout", "1s").returncode != 0
+
+    assert_it_took_no_order(hosts, stray, *others, *owners)
+
+
+def test_the_tool_takes_the_id_that_the_status_prints_and_no_other(cluster, monkeypatch):
+    fleet = cluster.status()["fleet"]
+    assert fleet in cluster.tool("status", "--fleet", fleet)
+    assert run("poolkv", "status", "--dir", cluster.dir, "--fleet", "ours").returncode == 2
+
+    monkeypatch.setenv("POOLKV_FLEET", f"{int(fleet, 16) ^ 1:016x}")
+    assert "no master of the fleet" in complaint("poolkv", "drain", "o0", "--dir", cluster.dir)
+    monkeypatch.setenv("POOLKV_FLEET", fleet)
+    assert {owner["state"] for owner in cluster.status()["owners"]} == {"live"}
 
 
 def test_a_drain_does_not_end_on_the_word_of_a_stray_master(hosts):

@@ -1,9 +1,8 @@
-"""Bugs 63 and 97: one lost disk and one restart stop a fleet until it is given an order."""
+"""Bugs 63 and 97: a fleet needs no order after one lost disk and one restart."""
 
 from changing_fleet import ChangingFleet
 
 from harness import wait_until
-from known_bugs import known_bug, promise
 
 
 def lose_a_disk_and_restart_a_second(hosts, names):
@@ -20,19 +19,15 @@ def lose_a_disk_and_restart_a_second(hosts, names):
     return fleet
 
 
-@known_bug(63)
 def test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart(hosts):
     fleet = lose_a_disk_and_restart_a_second(hosts, "abcd")
 
-    with promise():
-        wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
+    wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
     fleet.assert_serves("saved")
 
 
-@known_bug(97)
 def test_three_masters_resume_by_themselves_after_a_lost_disk_and_a_restart(hosts):
     fleet = lose_a_disk_and_restart_a_second(hosts, "abc")
 
-    with promise():
-        wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
+    wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
     fleet.assert_serves("saved")

@@ -1,25 +1,12 @@
 """A backup from before a change of members never takes the fleet back in time (bug 18)."""
 
 import time
-from contextlib import ExitStack
 
 import pytest
 from changing_fleet import KEYS, ChangingFleet
+from roll_calls import assert_none_elects, await_refusal, paused, recover
 
-from harness import PATIENCE, put_eventually, wait_until
-from known_bugs import known_bug, promise
-
-
-def await_verdict(fleet, disk):
-    """Until that master has gone on, or has said for some seconds why it does not."""
-    node = fleet.nodes[disk]
-    start = len(node.log())
-
-    def has_decided():
-        news = node.log()[start:]
-        return "have stopped" in news or "recovery waits" in news or node.is_ready()
-
-    wait_until(has_decided, f"{disk} has gone on or stopped")
+from harness import put_eventually, read, wait_until
 
 
 def assert_no_wrong_answer_for_a_while(fleet):
@@ -60,7 +47,7 @@ def test_the_backup_of_a_lone_master_does_not_wipe_those_that_joined_it(hosts):
     fleet = grow_a_lone_master_and_restore_it(hosts)
 
     fleet.start("a")
-    await_verdict(fleet, "a")
+    fleet.assert_waits("a", saved="new")
 
     assert_the_good_disks_win(fleet, "b", "c")
 
@@ -85,18 +72,17 @@ def test_a_backup_and_two_replaced_hosts_do_not_revive_the_founders(hosts, has_o
 
     fleet.start("c")
     fleet.start("a", "b", listed=founders)
-    await_verdict(fleet, "c")
+    fleet.assert_waits("c", saved="new")
 
     assert_the_good_disks_win(fleet, "a2", "b2")
     assert [fleet.nodes[former].exit_status() for former in "ab"] == [3, 3]
 
 
 @pytest.mark.parametrize("are_owners_heard", [True, False], ids=["heard", "unheard"])
-def test_a_backup_from_after_a_reset_does_not_elect_itself(hosts, are_owners_heard):
+def test_a_backup_from_when_the_fleet_had_shrunk_does_not_elect_itself(hosts, are_owners_heard):
     fleet = ChangingFleet(hosts)
-    fleet.kill("b", "c")
-    wait_until(lambda: fleet.status()["leaderless_shards"] == 8, "every shard has stopped")
-    wait_until(lambda: fleet.tool("reset", "--without", "b,c").returncode == 0, "it is reset")
+    fleet.remove("b")
+    fleet.remove("c")
     fleet.put("old")
     fleet.back_up("a")
     fleet.add("b2")
@@ -106,11 +92,9 @@ def test_a_backup_from_after_a_reset_does_not_elect_itself(hosts, are_owners_hea
     fleet.cut_power()
     fleet.restore("a")
 
-    with ExitStack() as pauses:
-        for owner in [] if are_owners_heard else fleet.owners:
-            pauses.enter_context(owner.paused())
+    with paused([] if are_owners_heard else fleet.owners):
         fleet.start("a")
-        await_verdict(fleet, "a")
+        assert_none_elects(fleet.nodes["a"])
 
     assert_the_good_disks_win(fleet, "b2", "c2")
 
@@ -165,19 +149,17 @@ def test_the_backup_of_a_master_that_a_shard_has_left_does_not_lead_it_too(hosts
         return len(found) == len(elsewhere)
 
     fleet.start("a")
-    await_verdict(fleet, "a")
-    are_all_there()
+    assert_none_elects(fleet.nodes["a"], meanwhile=are_all_there)
     fleet.start("b", "c", "d", "e")
     wait_until(are_all_there, "every key on the other masters is answered")
     # The backup was the only voter of the rest, which have lost their last writes.
     wait_until(lambda: fleet.status()["leaderless_shards"] == 3, "only those have stopped")
     fleet.assert_no_wrong_answer("new")
-    wait_until(lambda: fleet.tool("reset").returncode == 0, "they are reset")
-    fleet.await_health()
+    wait_until(lambda: "poolkv reset" in fleet.problems(), "the status names the way on")
     wait_until(are_all_there, "every key on the other masters is still answered")
 
 
-def test_a_backup_says_why_it_has_stopped_and_can_be_reset_if_the_others_are_gone(hosts):
+def test_a_backup_says_why_it_has_stopped_and_can_be_founded_anew_if_the_others_are_gone(hosts):
     fleet = grow_a_lone_master_and_restore_it(hosts)
 
     fleet.start("a")
@@ -185,18 +167,40 @@ def test_a_backup_says_why_it_has_stopped_and_can_be_reset_if_the_others_are_gon
     wait_until(lambda: "from before a change of members" in fleet.problems(), "the status tells")
     assert "poolkv reset" not in fleet.problems()
     fleet.listed = {"a": fleet.listed["a"]}
-    assert "b,c does not answer" in fleet.tool("reset").stderr
-    wait_until(lambda: fleet.tool("reset", "--without", "b,c").returncode == 0, "it is reset")
-    wait_until(lambda: fleet.status()["healthy"], "the owners have joined the new fleet")
+    await_refusal(fleet.nodes["a"], "--without-owners", "o0,o1", saying="add --without b,c")
+    assert recover(fleet.nodes["a"], "--without", "b,c", "--timeout", "1s").returncode == 1
+    fleet.assert_waits("a", saved="new")
+    fleet.found_anew()
+    for owner in fleet.owners:  # They follow no founding that lacks most of their masters.
+        owner.restart()
+    fleet.assert_is_empty()
+    wait_until(lambda: fleet.status().get("healthy"), "the owners have joined the new fleet")
 
 
-@known_bug(18)
 def test_a_new_owner_takes_no_answer_from_a_backup_that_no_witness_reaches(hosts):
     fleet = grow_a_lone_master_and_restore_it(hosts)
 
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
+    with paused(fleet.owners):
         fleet.start("a")
         newcomer = hosts.start_owner(2, {"a": fleet.listed["a"]})
-        wait_until(newcomer.is_ready, "the new owner has joined")
-        with promise():
-            assert hosts.connect(newcomer).get("later", timeout=PATIENCE) is not None
+        assert_none_elects(fleet.nodes["a"])
+        assert not newcomer.is_ready()
+
+    assert_the_good_disks_win(fleet, "b", "c")
+    assert read(hosts.connect(newcomer), "later") == b"new"
+
+
+def test_nor_from_a_backup_on_which_every_owner_is_silent(hosts):
+    fleet = ChangingFleet(hosts, "a", 2)
+    with paused(fleet.owners):
+        wait_until(lambda: "silent owners: o0, o1" in fleet.problems(), "both are silent")
+        time.sleep(1)  # For the master to write down that this is committed.
+        fleet.back_up("a")
+    fleet.put("new")
+
+    with paused(fleet.owners):
+        fleet.restore("a")
+        fleet.start("a")
+        newcomer = hosts.start_owner(2, fleet.listed)
+        assert_none_elects(fleet.nodes["a"])
+        assert not newcomer.is_ready()

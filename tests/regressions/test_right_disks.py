@@ -7,13 +7,12 @@ from contextlib import ExitStack, suppress
 
 import pytest
 from changing_fleet import KEYS, ChangingFleet
+from roll_calls import assert_none_elects, excuse, paused
 
 from harness import PATIENCE, put_eventually, read, wait_until
 from hosts import master_address
-from known_bugs import known_bug, promise
 
 OTHER_KEYS = [f"other/{number}" for number in range(32)]
-TIME_TO_RECORD = 1  # Seconds, for a follower to write down what is committed.
 SPARES = shutil.ignore_patterns("spare-*")
 
 
@@ -46,7 +45,22 @@ def await_idle_disks(fleet, names):
 
 def start_on_the_backups(fleet, names):
     fleet.cut_power()
-    fleet.start(*(f"{name}-backup" for name in names))
+    disks = [f"{name}-backup" for name in names]
+    fleet.start(*disks)
+    return fleet.masters(*disks)
+
+
+def let_them_elect(*backups):
+    """By a mistaken order, while the owners are paused."""
+    excuse(backups, "--without-owners", "o0,o1")
+    for backup in backups:
+        wait_until(backup.is_ready, "the backups have their leaders")
+
+
+# What becomes of backups that no owner reaches.
+either_way = pytest.mark.parametrize(
+    "run_unheard", [assert_none_elects, let_them_elect], ids=["unheard", "excused"]
+)
 
 
 def await_the_verdict(fleet):
@@ -58,19 +72,17 @@ def saved_others(client):
     return [key for key, error in zip(OTHER_KEYS, errors, strict=True) if not error]
 
 
-@pytest.mark.parametrize("are_owners_heard", [True, False], ids=["heard", "unheard"])
+@pytest.mark.parametrize("owners", ["heard", "unheard", "excused"])
 @pytest.mark.parametrize("names", ["a", "abc"])
-def test_idle_shards_save_nothing_on_backups_and_the_right_disks_go_on(
-    hosts, names, are_owners_heard
-):
+def test_idle_shards_save_nothing_on_backups_and_the_right_disks_go_on(hosts, names, owners):
     fleet = back_up_every_master(hosts, names)
     overwrite_one_key(fleet)
-    with ExitStack() as pauses:
-        for owner in [] if are_owners_heard else fleet.owners:
-            pauses.enter_context(owner.paused())
-        start_on_the_backups(fleet, names)
-        if not are_owners_heard:
-            wait_until(fleet.nodes["a-backup"].is_ready, "the backups have elected their leaders")
+    with paused([] if owners == "heard" else fleet.owners):
+        backups = start_on_the_backups(fleet, names)
+        if owners == "excused":
+            let_them_elect(*backups)
+        else:
+            assert_none_elects(*backups)
     await_the_verdict(fleet)
 
     assert saved_others(fleet.writer) == []
@@ -82,21 +94,17 @@ def test_idle_shards_save_nothing_on_backups_and_the_right_disks_go_on(
 
 
 def test_nothing_is_saved_through_a_backup_that_votes_in_no_shard_that_was_written(hosts):
-    """Each shard leaves out one of the six masters, so one shard elects though a master is late."""
+    """Each shard leaves out one of the six masters, so one has its voters though one is late."""
     names = "abcdef"
     fleet = back_up_every_master(hosts, names, shards=6)
     overwrite_one_key(fleet)
     await_idle_disks(fleet, names)
 
-    def has_elected_or_stopped():
-        status = fleet.status()
-        return status.get("leaderless_shards", 6) < 6 or status.get("lost_groups")
-
     for late in "ab":  # At least one of them votes in the shard that was written.
         start_on_the_backups(fleet, names.replace(late, ""))
-        wait_until(has_elected_or_stopped, "the shard that has all its voters has a verdict")
         wait_until(lambda: fleet.problems().count(": o0, o1") >= 4, "the masters hear both owners")
         assert saved_others(fleet.writer) == saved_others(fleet.reader) == []
+        assert fleet.status()["leaderless_shards"] == 6
     fleet.cut_power()
     fleet.start(*names)
 
@@ -165,23 +173,15 @@ def test_the_right_disks_can_go_back_one_at_a_time_while_workers_save(hosts):
     fleet.assert_serves("old")
 
 
-def test_a_reset_of_the_backups_keeps_the_values_of_the_idle_shards(hosts):
+def test_a_fleet_of_backups_is_founded_anew_under_the_owners_that_object_to_them(hosts):
     fleet = back_up_every_master(hosts, "abc")
     overwrite_one_key(fleet)
     start_on_the_backups(fleet, "abc")
     await_the_verdict(fleet)
 
-    lost = set()
+    fleet.found_anew()
 
-    def serves_after_a_reset():
-        lost.update(fleet.status()["lost_groups"])
-        fleet.tool("reset")
-        return "retry" not in fleet.gets()
-
-    wait_until(serves_after_a_reset, "every key is answered")
-
-    # On a busy machine an owner may have fallen silent since the backup, which every group records.
-    assert fleet.gets()["old"] > 0 or 0 in lost
+    fleet.assert_is_empty()
     fleet.put("new")
     fleet.await_health()
 
@@ -213,7 +213,7 @@ def test_owners_follow_the_right_disks_after_the_backups_have_led_in_later_terms
     fleet.assert_serves("old")
 
 
-def save_once_and_let_the_backups_elect(hosts, pauses):
+def save_once_and_start_the_backups(hosts, pauses, run_unheard):
     """The owners are paused until `pauses` ends."""
     fleet = ChangingFleet(hosts, "abc", 1)
     fleet.put("old")
@@ -223,11 +223,8 @@ def save_once_and_let_the_backups_elect(hosts, pauses):
     put_eventually(fleet.writer, OTHER_KEYS[0], b"new", pin=True)
     await_idle_disks(fleet, "abc")
     fleet.cut_power()
-    for owner in fleet.owners:
-        pauses.enter_context(owner.paused())
-    start_on_the_backups(fleet, "abc")
-    for name in "abc":
-        wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    pauses.enter_context(paused(fleet.owners))
+    run_unheard(*start_on_the_backups(fleet, "abc"))
     return fleet
 
 
@@ -238,9 +235,12 @@ def assert_nothing_is_lost(fleet):
     fleet.await_health()
 
 
-def test_backups_do_not_overwrite_the_only_put_that_the_right_disks_have_beyond_them(hosts):
+@either_way
+def test_backups_do_not_overwrite_the_only_put_that_the_right_disks_have_beyond_them(
+    hosts, run_unheard
+):
     with ExitStack() as pauses:
-        fleet = save_once_and_let_the_backups_elect(hosts, pauses)
+        fleet = save_once_and_start_the_backups(hosts, pauses, run_unheard)
         for name in "abc":
             fleet.kill(f"{name}-backup")
             fleet.start(name)
@@ -250,19 +250,25 @@ def test_backups_do_not_overwrite_the_only_put_that_the_right_disks_have_beyond_
     assert_nothing_is_lost(fleet)
 
 
-def test_two_right_disks_go_on_though_the_third_is_a_backup_with_later_terms(hosts):
+@either_way
+def test_two_right_disks_go_on_though_the_third_is_a_backup(hosts, run_unheard):
     with ExitStack() as pauses:
-        fleet = save_once_and_let_the_backups_elect(hosts, pauses)
+        fleet = save_once_and_start_the_backups(hosts, pauses, run_unheard)
     await_the_verdict(fleet)
 
     fleet.kill("a-backup", "b-backup")
     fleet.start("a", "b")
 
+    if run_unheard is let_them_elect:  # It has a history of its own, which only a person may end.
+        wait_until(lambda: "master c lacks writes" in fleet.problems(), "the status names it")
+        fleet.assert_no_wrong_answer("old")
+        fleet.kill("c-backup")
+        fleet.start("c-empty")
     assert_nothing_is_lost(fleet)
 
 
-@known_bug(115, by_a_race=True)  # It shows only if the backups' terms have gone beyond the others'.
 def test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks(hosts):
+    """Bug 115."""
     fleet = ChangingFleet(hosts, "abc", 1)
     fleet.put("old")
     await_idle_disks(fleet, "abc")
@@ -270,17 +276,14 @@ def test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks(h
         fleet.back_up(name)
     fleet.kill("b")
     put_eventually(fleet.writer, OTHER_KEYS[0], b"new", pin=True)
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
-        for _ in range(3):
-            start_on_the_backups(fleet, "abc")
-            for name in "abc":
-                wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    with paused(fleet.owners):
+        assert_none_elects(*start_on_the_backups(fleet, "abc"))
     await_the_verdict(fleet)
 
     fleet.kill("a-backup", "b-backup")
     fleet.start("a", "b")
-    with promise():
-        wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
+    wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
+    assert_nothing_is_lost(fleet)
 
 
 def test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections(hosts):
@@ -289,11 +292,8 @@ def test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections(ho
         fleet.kill(name)
         fleet.start(name)
         fleet.await_health()
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
-        for _ in range(4):
-            start_on_the_backups(fleet, "abc")
-            for name in "abc":
-                wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    with paused(fleet.owners):
+        assert_none_elects(*start_on_the_backups(fleet, "abc"))
         fleet.kill("a-backup", "b-backup")
         fleet.start("a", "b")
 
@@ -301,24 +301,19 @@ def test_idle_groups_go_on_beside_a_backup_that_differs_only_in_its_elections(ho
     fleet.assert_serves("old")
 
 
-@known_bug(126, by_a_race=True)  # An observer that is run late may not have written it down.
 def test_right_disks_go_on_beside_a_backup_of_the_roots_observer(hosts):
-    """The backups record that an owner is silent, which no owner hears of."""
+    """Bug 126. Backups that elected would record that the owners are silent."""
     fleet = back_up_every_master(hosts, "abcdef", shards=1)
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
-        start_on_the_backups(fleet, "abcdef")
-        wait_until(lambda: "silent owners: o0, o1" in fleet.problems(), "the root has recorded it")
-        wait_until(fleet.nodes["f-backup"].is_ready, "the observer follows")
-        time.sleep(TIME_TO_RECORD)
+    with paused(fleet.owners):
+        assert_none_elects(*start_on_the_backups(fleet, "abcdef"))
         fleet.cut_power()
     fleet.start(*"abcde", "f-backup")
 
-    with promise():
-        wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
+    wait_until(fleet.nodes["a"].is_ready, "the right disks go on", patience=10)
 
 
-@known_bug(126, by_a_race=True)  # The wait ends if an owner falls silent, as on a busy machine.
 def test_a_right_disk_with_an_uncommitted_order_follows_the_backups(hosts):
+    """Bug 126."""
     fleet = back_up_every_master(hosts, "abc", shards=1)
     for name in "abc":  # Each restart adds empty entries that the backups lack.
         fleet.nodes[name].restart(["env", "--ignore-signal=XFSZ", *fleet.nodes[name].argv])
@@ -328,30 +323,25 @@ def test_a_right_disk_with_an_uncommitted_order_follows_the_backups(hosts):
     for name in "abc".replace(leader, ""):
         resource.prlimit(fleet.nodes[name].pid, resource.RLIMIT_FSIZE, (0, 0))
     assert fleet.tool("add-master", "d", master_address(20)).returncode != 0
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
-        for _ in range(8):
-            start_on_the_backups(fleet, "abc")
-            for name in "abc":
-                wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    with paused(fleet.owners):
+        assert_none_elects(*start_on_the_backups(fleet, "abc"))
 
     fleet.kill(f"{leader}-backup")
     fleet.start(leader)
 
-    with promise():
-        wait_until(fleet.nodes[leader].is_ready, "the right disk follows", patience=10)
+    wait_until(fleet.nodes[leader].is_ready, "the right disk follows", patience=10)
 
 
-def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(hosts):
+@either_way
+def test_the_first_right_disk_lets_nothing_be_saved_on_the_other_backups_alone(hosts, run_unheard):
     def are_both_others_suspect():
         problems = fleet.problems()
         return "master b lacks" in problems and "master c lacks" in problems
 
     fleet = back_up_every_master(hosts, "abc")
     overwrite_one_key(fleet)
-    with fleet.owners[0].paused(), fleet.owners[1].paused():
-        start_on_the_backups(fleet, "abc")
-        for name in "abc":
-            wait_until(fleet.nodes[f"{name}-backup"].is_ready, "the backups have their leaders")
+    with paused(fleet.owners):
+        run_unheard(*start_on_the_backups(fleet, "abc"))
     wait_until(lambda: fleet.problems().count(": o0, o1") >= 3, "every master hears both owners")
     wait_until(are_both_others_suspect, "the status names each backup")
     assert saved_others(fleet.writer) == []

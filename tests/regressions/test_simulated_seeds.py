@@ -27,11 +27,6 @@ def test_the_simulator_spoils_no_majority_of_a_shard_that_the_map_has_moved():
     assert_passes(400120646)
 
 
-def test_the_simulator_forges_no_reset_for_a_master_whose_fellows_have_just_died():
-    assert_passes(400203719)
-    assert_passes(400724585)
-
-
 def test_the_root_lets_a_stranded_master_go_as_soon_as_it_has_no_vote():
     assert_passes(400500497)
 

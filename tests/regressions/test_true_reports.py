@@ -178,7 +178,7 @@ def test_the_only_master_can_move_if_its_owners_are_told_first(hosts):
     assert read(store, "key") == b"value"
 
 
-def test_a_reset_right_after_the_loss_leaves_no_group_stopped(hosts):
+def test_a_new_founding_right_after_the_loss_leaves_no_group_stopped(hosts):
     masters, _ = start_fleet(hosts)
     wait_until(lambda: all(each["leads"] for each in hosts.status(MASTERS)["masters"]), "all lead")
     lost = masters[1:]
@@ -187,8 +187,10 @@ def test_a_reset_right_after_the_loss_leaves_no_group_stopped(hosts):
         shutil.rmtree(master.data_dir)
     for master in lost:
         master.restart()
-    reset = ("reset", "--without", ",".join(master.name for master in lost))
-    wait_until(lambda: hosts.tool(MASTERS, *reset).returncode == 0, "the reset succeeds")
+    for master in masters:
+        master.kill()
+        shutil.rmtree(master.data_dir, ignore_errors=True)  # It may not have made it yet.
+    hosts.found(MASTERS)
     hosts.await_health(MASTERS)
 
 
