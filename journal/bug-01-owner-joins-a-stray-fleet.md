@@ -45,7 +45,7 @@ their own fleet's disks too, and the tool counts an owner as heard only by a mas
 **Not taken.** Owners could refuse to follow while their old fleet serves them. That only delays the loss, since the old masters take the new generation once they
 meet it. If those refused too, two fleets would serve the same keys for good, and a lost value would become a wrong answer.
 
-**What is left.** A master is cut off together with an owner, and the operator names all other masters and owners as gone. Every node on that side then sees just what
+**What was left.** A master is cut off together with an owner, and the operator names all other masters and owners as gone. Every node on that side then sees just what
 it would if those hosts had burnt, when the reset must succeed. Both sides take writes from then on, so when they meet, one must lose its values.
 
 ## The tool, given only a stray master's address
@@ -58,7 +58,12 @@ or one bad owner could keep the tool from removing it. Nor does it count at an e
 
 **Cost.** A fleet that is founded anew with half as many masters or fewer has no status while the leftovers of the old one dial it.
 
-**What is left.** If no node of the fleet reaches the stray master, neither it nor the tool's list differs from those of a new fleet of one, which must answer.
+**What was left.** If no node of the fleet reaches the stray master, neither it nor the tool's list differs from those of a new fleet of one, which must answer.
 Two more cases are left by choice, so that no single node can silence a sound fleet: a stray fleet with owners that only owners dial, and one with more masters than dial it.
 
-Each remainder has a test that is expected to fail.
+## How it ended
+
+`reset` went with [the roll call](roll-call.md#the-four-rules), and all of its checks with it. A fleet is emptied only by formatting its masters, on their own hosts: `test_no_order_to_a_lone_master_empties_the_fleet`.
+
+The status prints the fleet's id, and with `--fleet` the tool takes no other fleet's answer. Without it, a lone stray master still gives its own status. That loses nothing, since it passes no `wait`, `drain` or `remove-master`:
+`test_a_stray_master_is_not_taken_for_the_fleet_while_no_node_of_the_fleet_reaches_it`. The tests of resets above were [replaced](recovery-tests.md).

@@ -28,7 +28,7 @@ of the records. The switch `leave-on-current-records` turns the rule off.
 
 **Cost.** Without masters, an owner that holds values stays until they return, or until a second signal.
 
-**What that missed.** In 6 of 2,000 seeds of [the simulator](roll-call-checks.md), the cut, the move, the crash and the signal all came within one lease, and the owner still went.
+**What that missed.** In 6 of 2,000 seeds of [the simulator](simulator.md), the cut, the move, the crash and the signal all came within one lease, and the owner still went.
 So the lease must have been asked for after the signal: `Departures.ALeaseFromBeforeTheStopMakesNoRecordCurrent`. That costs one renewal, 200 ms, and only with a shorter `--drain-timeout` than that.
 
 **What no rule can give.** During the stop a record may grow one lease old, and an answer 1.5 s. A holder that dies in that time is as one that dies just after the owner has gone, and an owner that goes at its timeout always leaves values one copy short.

@@ -12,5 +12,10 @@ The one that is not doubted tells them from two backups beside one right disk.
 
 **The tests.** `BackupsTest.MostGoodDisksGoOnThoughOneOfThemLags`, and rule 8 of [backups.pml](../spec/backups.pml). `CensusTest` had asserted the stop, and now asserts it where all of the majority are doubted. The fix costs nothing.
 
-**Where it still waits.** If the disk that lags has applied nothing at all in a group since the backup, it cannot be told from a second backup. The third right disk ends that wait, and so does wiping the backup and `poolkv recover --without`.
-`test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks` is expected to fail.
+**Where it still waited.** If the disk that lags has applied nothing at all in a group since the backup, it cannot be told from a second backup. The third right disk ends that wait, and so does wiping the backup and `poolkv recover --without`.
+`test_two_right_disks_go_on_though_one_has_missed_all_that_the_backup_lacks` showed it.
+
+## How it ended
+
+With [the roll call](roll-call.md#the-four-rules) unheard backups elect nobody, and so gain no later term. A backup is then only a disk that lags. That test passes, and the rule above has gone.
+A backup that has elected on a mistaken order must be wiped, and the status names it.

@@ -23,7 +23,7 @@ The leader now sees it for itself: `BackupsTest.AnIdleRightDiskCatchesUpWithBack
 
 **The cost.** The wire changed: an answer to a census and a descent each carry one more reign.
 
-**Where it still waits.** Both cases have a test that is expected to fail. Neither lost a value or gave a wrong answer.
+**Where it still waited.** Neither case lost a value or gave a wrong answer.
 
 - A replica that has a proposal which the leader lacks keeps it, even if that was never committed, since [it cannot know](bug-83-last-entry-overwritten.md). The wait ends once an owner has seen a later write in that group.
   An owner repeats an undecided put, so a shard mended itself in every trial. The root may be idle for long: `test_a_right_disk_with_an_uncommitted_order_follows_the_backups`. A new owner ended that wait, and so did starting the master empty.
@@ -33,3 +33,7 @@ The leader now sees it for itself: `BackupsTest.AnIdleRightDiskCatchesUpWithBack
 
 **What we did not do.** The replica could drop its proposal, and the census could pass over the observer. But swap which disks are the backups, and each is the last copy of a committed write, with no owner to say so.
 Either rule would turn a wait into a loss.
+
+## How it ended
+
+With [the roll call](roll-call.md#the-four-rules) unheard backups elect nobody, so they commit no empty entry and record no silent owner. Both tests pass, and no replica gives up what it has applied.

@@ -22,3 +22,8 @@ switch is `await-order`.
 - A disk is put back into a lost group, and another stays lost.
 
 One lost disk in a running fleet still heals by itself. The status and the logs give the command.
+
+## How it ended
+
+That cost was [bug 97](bug-97-a-lost-disk-and-a-restart.md). With [the roll call](roll-call.md#the-four-rules) an empty disk answers for its master again, and it is the owners that keep this bug away: the masters wait for most of them, and elect no log that lacks what one has seen.
+The test is `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup`, and `await-order` has gone.

@@ -29,6 +29,12 @@ It costs the operator one more refusal whenever an owner is down.
 At first an owner counted as heard if it reached only an empty disk, which it tells nothing of the newcomer. The order was then taken with no owner named.
 Only a master of the owner's fleet can hear it now: `test_an_owner_that_reaches_only_an_empty_disk_does_not_count_as_heard`.
 
-**What is left.** The tool's list is as old as the disks, each owner that they know is down, has restarted or has missed the change too, and no later owner reaches a master that runs, though [some owner does](bug-93-forged-recover.md). The disks,
+**What was left.** The tool's list is as old as the disks, each owner that they know is down, has restarted or has missed the change too, and no later owner reaches a master that runs, though [some owner does](bug-93-forged-recover.md). The disks,
 the list and all that is heard are then the same as after a power cut that cost one disk, with no newcomer, when the order must succeed. It is taken, and the newcomer's writes are lost.
-`test_no_order_is_taken_while_only_owners_that_no_disk_knows_could_tell_of_a_newcomer` shows that, and is expected to fail.
+`test_no_order_is_taken_while_only_owners_that_no_disk_knows_could_tell_of_a_newcomer` showed that.
+
+## How it ended
+
+Since [the roll call](roll-call.md#the-four-rules) each master waits for most of its own owners, and itself judges an order, which is given on its host. That test passes: the old list's order does nothing, and every value is there once the newcomer is back.
+
+A person can still excuse, on each master's host, every owner that knows better. [Nothing can mend that](roll-call.md#a-backup-whose-witnesses-are-all-gone). The tests of the tool's checks were [replaced](recovery-tests.md).

@@ -33,9 +33,16 @@ moved the line. A replacement of a master leaves four stamps, so after a hundred
 `test_a_backup_that_has_changed_its_members_many_times_still_stops_for_a_witness` and `AHistoryHasItsOwnStampsAndNoOthersHoweverManyChangesFollow` failed before.
 The reverse, a backup from more than 32 changes ago, did no harm, and has a test too.
 
-**What is left, and why nothing can mend it.** An owner that has started since the change, and has heard no good leader, takes the backup's answers
+**What was left, and why we thought that nothing could mend it.** An owner that has started since the change, and has heard no good leader, takes the backup's answers
 until a witness reaches that backup. Compare two runs. In one, a fleet's only master loses power just after its backup, and comes back to find its owners
 gone and a new one calling. In the other, the fleet has grown since the backup, the backup is restored, and all other masters and all earlier owners are out of
 reach. The disk, the settings and every message that the master and the new owner get are the same, so they must act alike. In the first run
 they have to serve, or no power cut would ever heal without an operator. A longer wait only moves the line, since a witness may be silent for longer. The same holds with three former hosts in the place of
-one. The test of this case is marked as a known bug.
+one.
+
+## How it ended
+
+That argument had a wrong step. After a power cut the owners come back under their old names, so a master need not serve on a stranger's call alone. With [the roll call](roll-call.md#the-four-rules) it waits for most of those names, and the backup never elects.
+`test_a_new_owner_takes_no_answer_from_a_backup_that_no_witness_reaches` asserts that. No snapshot replaces what a backup has applied any more.
+
+The argument does hold if most of the backup's owners have restarted and all who know better are unheard. That is now [an assumption](roll-call.md#a-backup-whose-witnesses-are-all-gone), and test_forks.py shows what follows when it fails.

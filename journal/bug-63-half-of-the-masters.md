@@ -2,7 +2,7 @@
 
 **Found by** the independent check.
 
-**Open.** No answer was wrong, and no value was lost.
+No answer was wrong, and no value was lost.
 
 **How it showed.** In a storm of faults on four masters, one lost its disk and a second restarted before the first had a successor. The other two ran
 throughout. No group had a leader 75 s later, and the status asked for `poolkv recover --without`. The documents gave that case only for a majority of restarts.
@@ -23,8 +23,12 @@ four replicas, two restarts and elections only, and asked that no term have two 
 A second trial model had logs of three entries, three terms, two restarts, one old disk, and a change from three voters to four. It held, in 27 million states and 154 s. Without
 the word that the voters are sealed, one term had two leaders again. The other two changes were not needed at that size, so the model says nothing for them.
 
-**What is left to try.** That model is too narrow to build on. The fleet of this bug goes straight on to a succession, with two disks sharing a vote, and the model has neither that, nor a second change
-that begins while the answers are collected, nor the two present ways to a floor beside the new one. Six voters with two old disks are beyond it too. The next step is to add the rule, for four voters only,
+**Where that stopped.** That model is too narrow to build on. The fleet of this bug goes straight on to a succession, with two disks sharing a vote, and the model has neither that, nor a second change
+that begins while the answers are collected, nor the two present ways to a floor beside the new one. Six voters with two old disks are beyond it too. The next step would have been to add the rule, for four voters only,
 to `succession.pml`. Nothing was built, since the stop loses nothing and the status gives the way on.
 
 **The test.** `test_four_masters_resume_by_themselves_after_a_lost_disk_and_a_restart`, in tests/regressions/test_lost_disk_and_restart.py. It passes at 3b8f549.
+
+## How it ended
+
+No rule for four voters was needed. In [the roll call](roll-call.md#the-four-rules) an empty disk answers for its master, as in [bug 97](bug-97-a-lost-disk-and-a-restart.md), and the test passes.

@@ -12,3 +12,7 @@ survivor had led stayed lost.
 **The test.** `test_a_reset_right_after_the_loss_leaves_no_group_stopped`.
 
 **The cost.** Those seconds. A survivor that is starved for longer still calls for a second reset.
+
+## How it ended
+
+`reset` went with [the roll call](roll-call.md#the-four-rules), and its test was [replaced](recovery-tests.md).

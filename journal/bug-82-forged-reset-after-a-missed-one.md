@@ -26,4 +26,6 @@ of every owner that reaches it. A check-in and its answer have a byte more each.
 an interrupted reset. Now such a master says so, and an owner that hears one is not orphaned. A tester then found that a master which had been formatted by mistake
 said so too. It no longer does: `test_a_master_that_has_missed_a_reset_obeys_no_forgery_beside_one_formatted_by_mistake`.
 
-**What remains** is [that of bug 49](bug-49-forged-reset.md).
+## How it ended
+
+These rules went with `reset`, [as in bug 49](bug-49-forged-reset.md#how-it-ended). `test_a_master_that_has_missed_a_founding_cannot_empty_the_new_fleet` [replaced](recovery-tests.md) their tests.

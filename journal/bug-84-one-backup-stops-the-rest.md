@@ -19,3 +19,7 @@ The sabotage switch is `overrule-backups`. `backups.pml` has the rule, and shows
 
 **Where it still waits.** One right disk of three does not overrule two backups with later terms, since that is also how one false disk among two good ones looks. The next right disk ends the wait.
 So it does where the disks stopped [too soon to record the commit](bug-83-last-entry-overwritten.md).
+
+## How it ended
+
+With [the roll call](roll-call.md#the-four-rules) unheard backups elect nobody, and so gain no later term. This rule has gone, and its tests were [replaced](recovery-tests.md). A backup that has elected on a mistaken order must be wiped.

@@ -22,6 +22,11 @@ An empty master whose disk has stalled or is full does not hold the order up. We
 The census now just includes it. And every master needed an owner, though they stop calling a disk that is being removed or succeeded, which may still have a vote. One that knows that it is on its way out
 now needs none. It still waits for those that it is linked to, and the other restarted voters still ask their owners.
 
-**What is left, and why.** If the masters are cut off from that voter together with all the owners that reach them, then all that they hear is the same as after the loss of its host
+**What was left, and why.** If the masters are cut off from that voter together with all the owners that reach them, then all that they hear is the same as after the loss of its host
 and of the other owners, when the order must succeed. They cannot ask that every owner be heard or named, since a forger would name them all. It does harm only beside a backup,
-and only to owners that have not seen the later writes. `test_nor_does_one_that_is_cut_off_together_with_a_new_owner` shows it, and is expected to fail.
+and only to owners that have not seen the later writes. `test_nor_does_one_that_is_cut_off_together_with_a_new_owner` showed it.
+
+## How it ended
+
+No key can forge the order any more, since [it is a file in the master's data folder](roll-call.md#the-four-rules). So masters can ask that most owners be heard or named, and they do.
+That test passes, in test_giving_masters_up.py, and `test_no_order_from_afar_gives_up_a_voter` sends the old order. The cost is that `recover` needs the masters' hosts.
