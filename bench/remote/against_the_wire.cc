@@ -8,7 +8,6 @@
 namespace poolkv::bench {
 namespace {
 
-constexpr uint64_t kStockBytes = 768 * kMiB;  // More than the caches hold.
 constexpr uint64_t kLeastStreamBytes = 128 * kKiB;
 constexpr uint64_t kMostStreamBytes = 8 * kMiB;
 // Connections, stripes and windows open during these.
@@ -21,6 +20,9 @@ struct Case {
 
   uint64_t bytes() const { return block_bytes * blocks; }
 };
+
+// Reads the blocks, and returns the wait.
+using Read = std::function<Result<Duration>(Blocks)>;
 
 struct BareWay {
   unsigned streams = 0;
@@ -57,14 +59,15 @@ std::list<BareWay> ways_to_copy(uint64_t bytes) {
   return ways;
 }
 
-Result<> take_sample(Testbed& testbed, BareTcp& bare, Blocks blocks, Timings& timings) {
+Result<> take_sample(Testbed& testbed, BareTcp& bare, const Read& read, Blocks blocks,
+                     Timings& timings) {
   std::vector<pid_t> owners;
   for (const local::Node& node : testbed.cluster().owners) {
     owners.push_back(node.pid);
   }
   CpuMeter meter(owners);
   std::this_thread::sleep_for(kPause);
-  const Result<Duration> wait = testbed.restore_unseen(blocks);
+  const Result<Duration> wait = read(blocks);
   if (!wait) {
     return wait.error();
   }
@@ -84,7 +87,8 @@ Result<> take_sample(Testbed& testbed, BareTcp& bare, Blocks blocks, Timings& ti
   return {};
 }
 
-Result<> take_samples(Testbed& testbed, BareTcp& bare, const Case& what, Timings& timings) {
+Result<> take_samples(Testbed& testbed, BareTcp& bare, const Read& read, const Case& what,
+                      Timings& timings) {
   timings.bare = ways_to_copy(what.bytes());
   while (timings.poolkv.count() < what.samples) {
     const size_t samples =
@@ -94,7 +98,8 @@ Result<> take_samples(Testbed& testbed, BareTcp& bare, const Case& what, Timings
       return stock.error();
     }
     for (Blocks left = *stock; !left.empty(); left = left.subspan(what.blocks)) {
-      if (Result<> taken = take_sample(testbed, bare, left.first(what.blocks), timings); !taken) {
+      if (Result<> taken = take_sample(testbed, bare, read, left.first(what.blocks), timings);
+          !taken) {
         return taken;
       }
     }
@@ -137,23 +142,51 @@ void add_rows(const Case& what, const Timings& timings, Report& report) {
   }
 }
 
-}  // namespace
-
-Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
-                                  Report& report) {
+Result<> measure_each_size(Testbed& testbed, BareTcp& bare, const Read& read, uint32_t samples,
+                           Report& report) {
   const uint32_t fewer = std::max(samples / 4, 1U);
   for (const Case& what : {Case{256 * kKiB, 1, samples}, Case{kMiB, 1, samples},
                            Case{8 * kMiB, 1, fewer}, Case{kMiB, 32, fewer}}) {
     const auto untimed = std::make_unique<Timings>();
     const auto timings = std::make_unique<Timings>();
     const Case warm_up{what.block_bytes, what.blocks, std::min(kUntimedSamples, samples)};
-    Result<> taken = take_samples(testbed, bare, warm_up, *untimed);
-    taken = taken ? take_samples(testbed, bare, what, *timings) : taken;
+    Result<> taken = take_samples(testbed, bare, read, warm_up, *untimed);
+    taken = taken ? take_samples(testbed, bare, read, what, *timings) : taken;
     if (!taken) {
       return taken;
     }
     add_rows(what, *timings, report);
     add_phases(what, *timings, report);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
+                                  Report& report) {
+  const auto view = [&](Blocks blocks) { return testbed.restore_unseen(blocks); };
+  return measure_each_size(testbed, bare, view, samples, report);
+}
+
+Result<> measure_copies_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
+                                         Report& report) {
+  ColdBuffers buffers(kStockBytes);
+  for (const bool matches_first : {false, true}) {
+    const auto copy = [&](Blocks blocks) -> Result<Duration> {
+      if (matches_first) {
+        if (const Result<> matched = testbed.match(blocks); !matched) {
+          return matched.error();
+        }
+        std::this_thread::sleep_for(kPause);
+      }
+      return testbed.restore_into(blocks, buffers.take(blocks.size() * blocks[0].size));
+    };
+    Report part;
+    if (Result<> done = measure_each_size(testbed, bare, copy, samples, part); !done) {
+      return done;
+    }
+    report.set(matches_first ? "copies_after_match" : "copies", part);
   }
   return {};
 }

@@ -8,8 +8,12 @@ namespace {
 class RemoteCommand : public Command {
  public:
   void declare(Flags& flags) override {
-    flags.add_choice("--only", &only_, {"all", "wire", "overlap", "crowd", "bad-source"},
-                     "which part to run");
+    flags.add_choice(
+        "--only", &only_,
+        {"all", "wire", "copies", "overlap", "crowd", "bad-source", "full-rate", "prefix"},
+        "which part to run; full-rate and prefix fill the pools, so they run only alone");
+    flags.add("--prefix-blocks", &prefix_blocks_,
+              "of 3 MB each; the run takes seven times their memory");
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
     flags.add("--spin", &spin_, "for every owner and master, such as 20ms");
     flags.add("--owner-flag", &owner_flag_, "one more for each owner, such as --encrypt-data");
@@ -20,9 +24,15 @@ class RemoteCommand : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--samples must be from 1 to " + std::to_string(kMaxSamples)};
     }
+    if (prefix_blocks_ == 0 || prefix_blocks_ > kMaxPrefixBlocks) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "--prefix-blocks must be from 1 to " + std::to_string(kMaxPrefixBlocks)};
+    }
     BareTcp bare;
-    // The reader's pool is small, so that it forgets what the crowd restores.
-    local::LaunchOptions options{.pools = {512 * kMiB, 2 * kGiB, 2 * kGiB, 2 * kGiB}};
+    // Each of the three holders pins two thirds of a prefix, in less than half of its pool.
+    const uint64_t prefix = only_ == "prefix" ? prefix_blocks_ * kLongPrefixBlockBytes : 0;
+    const uint64_t pool = (2 + prefix * 3 / 2 / kGiB) * kGiB;
+    local::LaunchOptions options{.pools = {kReadersPoolBytes, pool, pool, pool}};
     options.master_flags = options.owner_flags = {"--spin", spin_};
     if (!owner_flag_.empty()) {
       options.owner_flags.push_back(owner_flag_);
@@ -45,6 +55,7 @@ class RemoteCommand : public Command {
 
  private:
   static constexpr uint32_t kMaxSamples = 2000;  // Their stock must fit the pools.
+  static constexpr uint32_t kMaxPrefixBlocks = 4000;
 
   bool runs(std::string_view part) const { return only_ == "all" || only_ == part; }
 
@@ -54,6 +65,15 @@ class RemoteCommand : public Command {
     Result<> done;
     if (runs("wire")) {
       done = measure_against_the_wire(testbed, bare, samples_, report);
+    }
+    if (done && runs("copies")) {
+      done = measure_copies_against_the_wire(testbed, bare, samples_, report);
+    }
+    if (only_ == "full-rate") {
+      done = measure_full_rate(testbed, samples_, report);
+    }
+    if (only_ == "prefix") {
+      done = measure_long_prefix(testbed, bare, prefix_blocks_, report);
     }
     if (done && runs("overlap")) {
       done = measure_overlap(testbed, samples_, report);
@@ -70,6 +90,7 @@ class RemoteCommand : public Command {
 
   std::string only_ = "all";
   uint32_t samples_ = 1000;
+  uint32_t prefix_blocks_ = 3000;
   std::string spin_ = "0s";
   std::string owner_flag_;
 };

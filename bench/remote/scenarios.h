@@ -3,6 +3,7 @@
 
 #include "bench/common/report.h"
 #include "bench/remote/bare_tcp.h"
+#include "bench/remote/cold_buffers.h"
 #include "bench/remote/testbed.h"
 
 namespace poolkv::bench {
@@ -10,9 +11,24 @@ namespace poolkv::bench {
 // Between two timings, long enough for every thread to fall asleep.
 inline constexpr Duration kPause = 300us;
 
+inline constexpr uint64_t kStockBytes = 768 * kMiB;  // More than the caches hold.
+// Small, so that the reader's host forgets what the crowd restores.
+inline constexpr uint64_t kReadersPoolBytes = 512 * kMiB;
+
 // Gets and restores of unseen blocks, in turns with the bare copies of the same bytes.
 Result<> measure_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
                                   Report& report);
+
+// The same into the caller's buffers, without a `match` and after one.
+Result<> measure_copies_against_the_wire(Testbed& testbed, BareTcp& bare, uint32_t samples,
+                                         Report& report);
+
+// Restores of single unseen blocks into buffers, 2,000 a second, on a host that also saves 500.
+Result<> measure_full_rate(Testbed& testbed, uint32_t samples, Report& report);
+
+// One restore of an unseen prefix into buffers, against the bare rate, and what it evicts.
+inline constexpr uint64_t kLongPrefixBlockBytes = 3'000'000;
+Result<> measure_long_prefix(Testbed& testbed, BareTcp& bare, uint32_t blocks, Report& report);
 
 // Restores into buffers beside their fetch alone and their copy alone, and streams.
 Result<> measure_overlap(Testbed& testbed, uint32_t samples, Report& report);

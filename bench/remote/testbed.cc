@@ -8,6 +8,7 @@ namespace poolkv::bench {
 namespace {
 
 constexpr uint64_t kBytesPerSave = 32 * kMiB;
+constexpr auto kLongestRestore = 60s;
 
 std::vector<Key> keys_of(Blocks blocks) {
   std::vector<Key> keys;
@@ -121,6 +122,14 @@ Result<Duration> Testbed::restore_unseen(Blocks blocks) {
   return restored->wait;
 }
 
+Result<> Testbed::match(Blocks blocks) {
+  const Result<size_t> length = clients_[kReaderHost].match(keys_of(blocks));
+  if (!length || *length < blocks.size()) {
+    return length ? came_back_short() : length.error();
+  }
+  return {};
+}
+
 Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room) {
   const std::vector<Key> keys = keys_of(blocks);
   std::vector<Scatter> buffers;
@@ -128,7 +137,8 @@ Result<Duration> Testbed::restore_into(Blocks blocks, MutableByteSpan room) {
     buffers.push_back({room.subspan(buffers.size() * block.size, block.size)});
   }
   const Time start = Clock::now();
-  const Result<std::vector<size_t>> sizes = clients_[kReaderHost].restore_into(keys, buffers);
+  const Result<std::vector<size_t>> sizes =
+      clients_[kReaderHost].restore_into(keys, buffers, kLongestRestore);
   const Duration wait = Clock::now() - start;
   if (!sizes || sizes->size() < blocks.size()) {
     return sizes ? came_back_short() : sizes.error();

@@ -46,6 +46,8 @@ class Testbed {
   // The same through the reader's own client. An error if any block did not cross the network.
   Result<Duration> restore_unseen(Blocks blocks);
 
+  // An error unless that client finds them all.
+  Result<> match(Blocks blocks);
   // Through that client into `room`, which is as large as the blocks.
   Result<Duration> restore_into(Blocks blocks, MutableByteSpan room);
 

@@ -1,0 +1,207 @@
+#!/usr/bin/env python3
+"""Runs the cases by which poolkv is judged, and prints a line or a few for each.
+
+A replay runs on each store in turn, and CASE@LOAD gives it another load. Waits are p50/p99, in
+milliseconds for replays. Hits are a share of an ideal LRU's. Run this from the project's root.
+"""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+AGENTS = "agent_trace.jsonl"
+CONVERSATIONS = "conversation_trace.jsonl"
+SMALL = "--block-size 256KiB --pool 512MiB"
+# The trace, if any, and the other flags, which end with the load.
+REPLAYS = {
+    "chat": ("", "--workload chat --pool 1GiB --workers 24 --duration 9 --load 7"),
+    "agents": (AGENTS, f"{SMALL} --load 20"),
+    "agents-fast": (AGENTS, f"{SMALL} --workers 24 --requests 1700 --load 60"),
+    "conversations": (CONVERSATIONS, "--pool 2GiB --requests 3000 --load 70"),
+    "conversations-fast": (CONVERSATIONS, f"{SMALL} --workers 24 --requests 7000 --load 250"),
+    "burst": ("", "--workload burst --pool 1GiB --workers 24 --load 7"),
+    "long": ("", "--workload long --pool 2GiB --workers 1 --duration 30 --load 2"),
+}
+WRONG_ANSWERS = 3  # The benchmark's exit status.
+
+Report = dict[str, Any]
+
+
+def waits(figures: Report) -> str:
+    milliseconds = (figures[name] / 1e3 for name in ("p50", "p99"))
+    return "/".join(f"{each:.{1 if each < 100 else 0}f}" for each in milliseconds)
+
+
+def service(part: Report) -> str:
+    hits = part["byte_hit_ratio"] / part["ideal_lru_byte_hit_ratio"]
+    return (
+        f"{waits(part['restore_us'])} {waits(part['save_us'])} {hits:.3f} "
+        f"{part['local_hit_share']:.0%} {100 * part['refused_put_share']:.2g}%"
+    )
+
+
+def describe_replay(report: Report) -> str:
+    text = f"{service(report)} {report['verified_gb_per_core_second']:.3f}"
+    if "stolen_seconds" in report:  # --bench may name an older program.
+        text += f" {report['stolen_seconds']:.1f}"
+    for name in ("wrong_answers", "failed_requests", "abandoned_requests", "cold_buffers"):
+        if report.get(name):
+            text += f" {name.partition('_')[0]}={report[name]}"
+    if not report["kept_up"]:
+        text += " behind"
+    for period, part in report.get("burst", {}).items():
+        text += f"\n {period} {service(part)}"
+    return text
+
+
+def against_bare(part: Report) -> str:
+    rows = [*part["get"], *(row | {"block": "32 MiB"} for row in part["restore_of_32"])]
+    return "; ".join(
+        f"{p50['block']} {p50['poolkv_us']:.0f}/{p99['poolkv_us']:.0f}us"
+        f" {p50['poolkv_us'] / p50['bare_us']:.2f}x{p50['bare_us']:.0f}"
+        for p50, p99 in zip(rows[::2], rows[1::2], strict=True)
+    )
+
+
+def describe_copies(report: Report) -> str:
+    return f"{against_bare(report['copies'])}\nmatched {against_bare(report['copies_after_match'])}"
+
+
+def describe_full_rate(report: Report) -> str:
+    line = "{block} {get_p50_us:.0f}/{get_p99_us:.0f}us save {save_p50_us:.0f}/{save_p99_us:.0f}"
+    return "; ".join(f"{line.format(**row)} failed={row['failed']}" for row in report["full_rate"])
+
+
+def describe_prefix(report: Report) -> str:
+    prefix = report["prefix"]
+    bare = ", ".join("{gb_per_second:.1f} on {streams}".format(**row) for row in prefix["bare"])
+    return f"{prefix['gb_per_second']:.1f} GB/s evicted={prefix['evictions']} bare {bare} streams"
+
+
+def describe_local(report: Report) -> str:
+    verified = report["without_trust"]["worst_p99_us"]
+    return f"worst p99 {report['worst_p99_us']:.2f}us, verified {verified:.0f}"
+
+
+def describe_fanout(report: Report) -> str:
+    line = "{hosts} hosts {median_ms:.0f}ms worst {worst_ms:.0f} short={short_restores}"
+    return "; ".join(line.format(**row) for row in report["last_reader"])
+
+
+def describe_flood(report: Report) -> str:
+    return (
+        f"put {waits(report['put_us'])}ms {report['put_p99_against_room']:.2f}x"
+        f" restore {waits(report['restore_us'])} {report['restore_p99_against_calm']:.2f}x"
+        f" hits {report['hits_against_calm']:.3f} refused {report['refused_put_share']:.2%}"
+    )
+
+
+def describe_control(report: Report) -> str:
+    step = report["step_1"]
+    rates = {name: f"{rate / 1e3:.0f}k" for name, rate in step["per_second"].items()}
+    return (
+        "lookups {lookups} refused {refused_lookups}, puts {puts} refused {refused_writes},".format(
+            **rates
+        )
+        + f" round {waits(step['calm']['lookup_us'])}ms {step['p99_over_bare']['lookup']:.0f}x,"
+        f" leases lost {step['leases_lost']}, elections heard {step['elections_heard']}"
+    )
+
+
+def describe_limits(report: Report) -> str:
+    memory = report["memory_gb_per_second"]
+    tcp = {(row["bytes"] >> 10, row["streams"]): row["copy_us"]["p50"] for row in report["tcp"]}
+    return (
+        " ".join(f"{name} {rates['one_thread']:.1f}" for name, rates in memory.items())
+        + f" GB/s; TCP 256 KiB {tcp[256, 1]:.0f}us, 32 MiB on 4 {tcp[32 << 10, 4]:.0f};"
+        f" wake-up {report['wake_up_us']['after_idling']['p50']:.0f};"
+        f" TLS {report['polled_round_trip_us']['tls']['p50']:.0f}"
+    )
+
+
+# Of poolkv alone. "2.50x100" is a p50 of 2.5 times a bare copy's, which took 100 microseconds.
+OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
+    "limits": ("limits --duration 0.2", describe_limits),
+    "views": ("remote --only wire --samples 200", against_bare),
+    "copies": ("remote --only copies --samples 200", describe_copies),
+    "full-rate": ("remote --only full-rate --samples 300", describe_full_rate),
+    "prefix": ("remote --only prefix", describe_prefix),
+    "local": ("local --seconds 0.5", describe_local),
+    "fanout": ("fanout --hosts 8 32 --rounds 5", describe_fanout),
+    "flood": ("flood", describe_flood),
+    "control": ("control --owners 600 --masters 5 --duration 8", describe_control),
+}
+FROM_PYTHON = "env PYTHONPATH=tests .venv/bin/python bench/python/remote_restore.py"
+
+
+def broke_off(ran: subprocess.CompletedProcess[str]) -> tuple[int, str]:
+    return 1, "broke off: " + ran.stderr.strip().rpartition("\n")[2]
+
+
+def measure(command: list[str], describe: Callable[[Report], str]) -> tuple[int, str]:
+    with tempfile.NamedTemporaryFile() as report:
+        command = [*command, "--json", report.name]
+        ran = subprocess.run(command, capture_output=True, text=True, check=False)
+        if ran.returncode not in (0, WRONG_ANSWERS):
+            return broke_off(ran)
+        return ran.returncode, describe(json.load(report)) + (" WRONG" if ran.returncode else "")
+
+
+def run_case(case: str, options: argparse.Namespace) -> Iterator[tuple[int, str]]:
+    """The exit status and the text of each run."""
+    name, _, load = case.partition("@")
+    if name in REPLAYS:
+        trace, flags = REPLAYS[name]
+        command = [options.bench, "replay", "--owners", "8", *flags.split()]
+        command[-1] = load or command[-1]
+        command += ["--trace", str(Path(options.traces, trace))] if trace else []
+        for store in options.stores.split(","):
+            status, text = measure([*command, "--store", store], describe_replay)
+            yield status, f"{store} {text}"
+    elif name in OTHERS:
+        flags, describe = OTHERS[name]
+        yield measure([options.bench, *flags.split()], describe)
+    else:
+        ran = subprocess.run(FROM_PYTHON.split(), capture_output=True, text=True, check=False)
+        yield broke_off(ran) if ran.returncode else (0, "; ".join(ran.stdout.splitlines()))
+
+
+def parse_options() -> argparse.Namespace:
+    names = [*REPLAYS, *OTHERS, "python"]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", metavar="CASE", help=", ".join(names))
+    parser.add_argument("--stores", default="poolkv-copies,memcached,valkey,mooncake")
+    parser.add_argument("--traces", default=".", help=f"the folder of {AGENTS} and {CONVERSATIONS}")
+    parser.add_argument("--bench", default="build/bin/poolkv-bench")
+    options = parser.parse_args()
+    if not Path(options.bench).is_file():
+        parser.error(f"{options.bench} is missing; run `make`, or see --bench")
+    for case in options.cases:
+        trace, _ = REPLAYS.get(case.partition("@")[0], (None, None))
+        if trace is None and case not in names:
+            parser.error(f"{case} is not a case; there are {', '.join(names)}")
+        if trace and not Path(options.traces, trace).is_file():
+            parser.error(f"{Path(options.traces, trace)} is missing; see --traces")
+    return options
+
+
+def main() -> int:
+    options = parse_options()
+    worst = 0
+    if any(case.partition("@")[0] in REPLAYS for case in options.cases):
+        print("store restore save hits local refused GB/core-s stolen-s")
+    for case in options.cases:
+        print(f"# {case}")
+        for status, text in run_case(case, options):
+            print(text, flush=True)
+            worst = max(worst, status)
+    return worst
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,174 @@
+"""Times `restore_into` from Python, for blocks that the reading host has never seen.
+
+PYTHONPATH=tests .venv/bin/python bench/python/remote_restore.py
+
+The cases are those of `poolkv-bench remote --only copies` and `--only full-rate`, which also give
+the bare copies. Waits are in microseconds, as p50/p99.
+"""
+
+import argparse
+import functools
+import itertools
+import multiprocessing
+import random
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, ProcessPoolExecutor
+from contextlib import closing, contextmanager
+
+import numpy as np
+
+import poolkv
+from harness import KIB, MIB, Cluster
+
+PAUSE = 300e-6  # Long enough for every thread to fall asleep.
+STOCK_BYTES = 768 * MIB
+GETS_PER_SECOND, PUTS_PER_SECOND = 2000, 500
+READERS, SAVERS = 24, 8  # Processes, each with one call at a time.
+
+
+def new_keys(count: int) -> list[str]:
+    return [uuid.uuid4().hex for _ in range(count)]
+
+
+def block_of(key: str, size: int) -> np.ndarray:
+    return np.arange(1, size // 8 + 1, dtype=np.uint64) * np.uint64(int(key[:16], 16) | 1)
+
+
+def buffers_for(keys: list[str], size: int) -> list[np.ndarray]:
+    return list(np.ones((len(keys), size // 8), np.uint64))
+
+
+def check(keys: list[str], buffers: list[np.ndarray]) -> None:
+    for key, buffer in zip(keys, buffers, strict=True):
+        assert np.array_equal(buffer, block_of(key, buffer.nbytes)), "a wrong or missing block"
+
+
+@contextmanager
+def stock(cluster: Cluster, count: int, size: int) -> Iterator[list[str]]:
+    """Pinned blocks with no copy on the first host."""
+    reader, *others = cluster.owners
+    writers = [owner.connect() for owner in others]
+    kept: list[str] = []
+    for writer in itertools.takewhile(lambda _: len(kept) < count, itertools.cycle(writers)):
+        keys = new_keys(8)
+        writer.put_many(keys, [block_of(key, size) for key in keys], pin=True)
+        for key in keys:
+            if len(kept) < count and reader.name not in writer.where(key).owners:
+                kept.append(key)
+            else:
+                writer.delete(key)
+    yield kept
+    writers[0].delete_many(kept)
+    for writer in writers:
+        writer.close()
+
+
+def rounds(count: int, bytes_each: int) -> list[int]:
+    most = STOCK_BYTES // bytes_each
+    return [min(most, count - done) for done in range(0, count, most)]
+
+
+def time_alone(cluster: Cluster, size: int, blocks: int, samples: int) -> list[float]:
+    """Every second restore follows a `match`."""
+    store = cluster.connect(0)
+    waits: list[float] = []
+    for count in rounds(samples, blocks * size):
+        with stock(cluster, count * blocks, size) as keys:
+            buffers = buffers_for(keys, size)
+            for first in range(0, len(keys), blocks):
+                chain, into = keys[first : first + blocks], buffers[first : first + blocks]
+                if len(waits) % 2:
+                    store.match(chain)
+                time.sleep(PAUSE)
+                start = time.monotonic()
+                store.restore_into(chain, into)
+                waits.append(time.monotonic() - start)
+            check(keys, buffers)
+    return waits
+
+
+def time_calls(call: Callable[[int], object], times: list[float]) -> list[float]:
+    """A call that falls due before the previous one has returned counts that wait too."""
+    waits = []
+    for number, due in enumerate(times):
+        early = due - time.monotonic()
+        time.sleep(max(early, 0))
+        start = time.monotonic() if early > 0 else due
+        call(number)
+        waits.append(time.monotonic() - start)
+    return waits
+
+
+@functools.cache
+def workers_client(socket: str) -> poolkv.Client:
+    return poolkv.connect(socket)
+
+
+def read_at(socket: str, keys: list[str], size: int, times: list[float], end: float) -> list[float]:
+    buffers = buffers_for(keys, size)
+    store = workers_client(socket)
+    waits = time_calls(lambda at: store.restore_into([keys[at]], [buffers[at]]), times)
+    time.sleep(max(end - time.monotonic(), 0))
+    check(keys, buffers)
+    return waits
+
+
+def save_at(socket: str, size: int, times: list[float]) -> None:
+    keys = new_keys(len(times))
+    blocks = [block_of(key, size) for key in keys]
+    errors: list[poolkv.Error | None] = []
+    store = workers_client(socket)
+    time_calls(lambda at: errors.extend(store.save([keys[at]], [blocks[at]])), times)
+    assert not any(errors), "a save was refused"
+
+
+def time_full_rate(cluster: Cluster, workers: Executor, size: int, gets: int) -> list[float]:
+    socket = cluster.owners[0].socket
+    with stock(cluster, gets, size) as keys:
+        start = time.monotonic() + 0.3
+        end = start + gets / GETS_PER_SECOND
+        reads, saves = (
+            sorted(random.uniform(start, end) for _ in range(count))
+            for count in (gets, gets * PUTS_PER_SECOND // GETS_PER_SECOND)
+        )
+        savers = [workers.submit(save_at, socket, size, saves[n::SAVERS]) for n in range(SAVERS)]
+        readers = [
+            workers.submit(read_at, socket, keys[n::READERS], size, reads[n::READERS], end)
+            for n in range(READERS)
+        ]
+        for saver in savers:
+            saver.result()
+        return [wait for reader in readers for wait in reader.result()]
+
+
+def percentiles(waits: list[float]) -> str:
+    return "/".join(f"{1e6 * wait:.0f}" for wait in np.percentile(waits, [50, 99]))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--samples", type=int, default=300, help="ten times as many at full rate")
+    samples = parser.parse_args().samples
+    if samples < 8:
+        parser.error("--samples must be at least 8")
+    with closing(Cluster(pool_mib=2048)) as cluster:
+        for size, blocks, count in [(256 * KIB, 1, samples), (MIB, 32, samples // 8)]:
+            untimed = 2 * (count // 8)
+            waits = time_alone(cluster, size, blocks, untimed + 2 * count)[untimed:]
+            alone, matched = percentiles(waits[::2]), percentiles(waits[1::2])
+            print(f"{blocks}x{size // KIB}KiB {alone} matched {matched}")
+        spawn = multiprocessing.get_context("spawn")
+        with ProcessPoolExecutor(READERS + SAVERS, spawn) as workers:
+            # This starts the processes, and opens the links.
+            time_full_rate(cluster, workers, 256 * KIB, 10 * samples)
+            for size in (256 * KIB, MIB):
+                parts = [
+                    time_full_rate(cluster, workers, size, n) for n in rounds(10 * samples, size)
+                ]
+                print(f"full rate {size // KIB}KiB {percentiles([*itertools.chain(*parts)])}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,43 @@
+"""The commands that give the main job's figures work. Nothing here asserts on speed."""
+
+import json
+import runpy
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, ROOT, output_of
+
+MAIN_JOB = ROOT / "bench/main_job.py"
+
+
+@pytest.mark.parametrize(
+    ("case", "lighter", "expected"),
+    [
+        ("copies", "--samples=2", "\nmatched 256 KiB"),
+        ("full-rate", "--samples=2", "failed=0; 1 MiB"),
+        ("prefix", "--prefix-blocks=10", "GB/s evicted="),
+    ],
+    ids=["copies", "full-rate", "prefix"],
+)
+def test_remote_restores_are_checked_and_described(
+    tmp_path: Path, case: str, lighter: str, expected: str
+) -> None:
+    path = tmp_path / "report.json"
+    output_of("poolkv-bench", "remote", "--only", case, lighter, "--json", path)
+    report = json.loads(path.read_text())
+    assert report["wrong_answers"] == 0
+    _, describe = runpy.run_path(str(MAIN_JOB))["OTHERS"][case]
+    assert expected in describe(report)
+
+
+@pytest.mark.parametrize(
+    ("case", "error"), [("chats", "chats is not a case"), ("agents@5", "is missing; see --traces")]
+)
+def test_a_bad_case_is_refused_before_any_runs(case: str, error: str) -> None:
+    command = [sys.executable, MAIN_JOB, "--bench", BIN / "poolkv-bench", "limits", case]
+    ran = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (ran.returncode, ran.stdout) == (2, "")
+    assert error in ran.stderr
