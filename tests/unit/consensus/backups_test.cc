@@ -249,6 +249,32 @@ TEST_F(BackupsTest, ABackupTakesNoFloorFromTheFormerMembersAndSoHelpsElectNobody
   expect_the_good_disks_to_win();
 }
 
+// Its floor says nothing of what it has forgotten, and only 1 and 2 had the last entry.
+TEST_F(BackupsTest, ABackupThatHasElectedItselfHelpsElectNoOtherHistory) {
+  back_up({1});
+  for (const std::vector<int>& voters : {std::vector{3, 2, 1}, {1, 2, 3}, {2, 1, 3}}) {
+    move_to(voters);
+    ASSERT_TRUE(commits());
+  }
+  ASSERT_TRUE(settles());
+  fleet_->isolate(3);
+  commit_one_entry();
+  restore();
+  let_the_backups_elect(1);
+  const std::vector<Applied> rightful = std::exchange(fleet_->entries(kShard), {});
+  machine(2).is_astray = true;  // Its lease may not have run out yet.
+  commit_one_entry();
+  fleet_->entries(kShard) = rightful;
+  machine(2).is_astray = false;
+
+  fleet_->heal();
+  fleet_->isolate(2);
+  EXPECT_FALSE(fleet_->run_until([&] { return fleet_->status(3).leads > 0; }, 5s));
+
+  put_in({{1, {}}});
+  expect_the_good_disks_to_win();
+}
+
 TEST_F(BackupsTest, AVoterThatHasOnlyMissedAChangeStillHelpsElectALeader) {
   back_up({1, 2, 3});
   fleet_->isolate(3);
