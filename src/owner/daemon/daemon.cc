@@ -203,12 +203,16 @@ void Daemon::give_up_former_addresses() {
   }
 }
 
-// Every host that it knows may have been replaced while it was away. A restart would empty its
-// pool.
+// Every host that it knows may have been replaced while it was away, or masters that have moved may
+// wait for it in their roll call. A restart would empty its pool.
 void Daemon::look_for_lost_masters() {
+  bool has_found_root = false;
   bool is_orphaned = false;
-  tell([&](Time now) { is_orphaned = core_.allegiance().is_orphaned(now); });
-  if (!is_orphaned || !searches_.due(Clock::now())) {
+  tell([&](Time now) {
+    has_found_root = core_.allegiance().has_found_root();
+    is_orphaned = core_.allegiance().is_orphaned(now);
+  });
+  if ((has_found_root && !is_orphaned) || !searches_.due(Clock::now())) {
     return;
   }
   const auto listed = service::masters_in_config(config_path_);
@@ -225,7 +229,7 @@ void Daemon::look_for_lost_masters() {
   }
   if (has_news) {
     dial(std::vector(masters_));
-  } else if (Clock::now() >= next_word_on_loss_) {
+  } else if (is_orphaned && Clock::now() >= next_word_on_loss_) {
     next_word_on_loss_ = Clock::now() + kReminderInterval;
     spdlog::warn(
         "no master of this fleet answers. If they have all moved, {}. A restart would empty this "
