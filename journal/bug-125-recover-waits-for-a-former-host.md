@@ -12,3 +12,6 @@ and the status asked for the same order again. Nothing was lost.
 If two former hosts of a master that has been removed both run, the tool refuses, since no owner reaches one of them. It now says to switch them off.
 
 **The test.** `test_recover_works_while_a_host_runs_that_has_missed_its_replacement`. The fix costs nothing.
+
+**It came back** with [the roll call](roll-call.md), and this test caught it in a run where the former host had not yet heard that it was retired. The successor now refused the order, since owners heard a disk that it did not, and it dialled that
+disk only for an order that it had taken. So a master that has not caught up now dials the former address of any disk that an owner hears. No order has to be given twice.

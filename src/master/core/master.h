@@ -46,6 +46,7 @@ class Master : public consensus::Application {
   // The masters on the command line, which does not go back in time with the disk.
   void set_listed(std::vector<protocol::MasterInfo> masters) { listed_ = std::move(masters); }
   std::set<std::string> strangers(Time now) const;  // See Absences.
+  bool owners_hear(MasterId disk, Time now) const;
   // From an operator on this master's host. It holds for this run, on top of earlier ones.
   Result<> recover(const protocol::RecoveryOrder& order, Time now);
   // "recover" or "reset", if one has come over the network since the previous call.
