@@ -129,7 +129,8 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
   }
 }
 
-void ShardLeader::propose_now(const ShardCommand& command) {
+// If it is inlined, GCC 12 warns of a roster that the command does not hold.
+[[gnu::noinline]] void ShardLeader::propose_now(const ShardCommand& command) {
   proposals_.add(command);
   context_.needs_round.raise();
 }
