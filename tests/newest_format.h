@@ -26,4 +26,10 @@ template <class T, class Handler>
                         : decode_each_marked<T>(batch, handle);
 }
 
+// The same T, or the same nothing, as an earlier release would have written it.
+template <class T>
+Bytes in_format(Format format, ByteSpan marked) {
+  return marked.empty() ? Bytes() : encode_marked(decode_marked<T>(marked).value(), format);
+}
+
 }  // namespace poolkv

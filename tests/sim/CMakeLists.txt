@@ -5,7 +5,7 @@ endif()
 
 add_executable(poolkv-sim backups.cc departures.cc main.cc master_process.cc nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
-                          simulation.cc worker.cc world.cc)
+                          simulation.cc upgrade.cc worker.cc world.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
                                          poolkv_owner_core poolkv_admin CLI11::CLI11)
 set_target_properties(poolkv-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
@@ -34,6 +34,7 @@ elseif(POOLKV_SANITIZE)
   add_test(NAME sim COMMAND poolkv-sim --seeds 100)
 else()
   add_test(NAME sim COMMAND poolkv-sim --seeds 2000)
+  add_test(NAME sim_upgrade COMMAND poolkv-sim --upgrade --seeds 200)
   add_test(NAME sim_overload COMMAND poolkv-sim --overload --seeds 40)
   add_test(NAME sim_backups COMMAND poolkv-sim --backups --seeds 200)
 endif()

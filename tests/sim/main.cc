@@ -24,6 +24,10 @@ struct Options {
   // Found a lost lease in one seed of 200. Off, since it takes the place of all faults. Turn it on
   // after a change to how masters shed load. See journal/load-shedding.md.
   bool overload = false;
+  // Runs the old format and the change to the new one; it has found no bug yet. Off, since the new
+  // format's features then meet fewer faults. Turn it on after a change that depends on the format.
+  // See journal/rolling-formats.md.
+  bool upgrade = false;
   // Reaches false histories, which the usual faults do not; its yield was not measured. Off, since
   // it takes their place. Turn it on after a change to the witnesses. See
   // journal/bug-18-old-backups.md.
@@ -84,6 +88,9 @@ class Campaign {
   }
 
   const World& play(Simulation& simulation) const {
+    if (options_.upgrade) {
+      return simulation.run_with_upgrade();
+    }
     if (options_.backups) {
       return simulation.run_with_backups();
     }
@@ -92,11 +99,12 @@ class Campaign {
 
   void run_seed(uint64_t seed) {
     std::snprintf(last_words.data(), last_words.size(), "seed %" PRIu64 " aborted\n", seed);
-    Simulation simulation(seed, options_.verbose, options_.backups);
+    const Format founded_in = options_.upgrade ? kOldestFormat : kNewestFormat;
+    Simulation simulation(seed, options_.verbose, options_.backups, founded_in);
     const World& world = play(simulation);
     std::string failure = world.failure();
     if (failure.empty() && seed % kReplayEvery == 0) {
-      Simulation replay(seed, false, options_.backups);
+      Simulation replay(seed, false, options_.backups, founded_in);
       failure = play(replay).fingerprint() != world.fingerprint() ? "the replay differs" : "";
     }
     const std::lock_guard lock(mutex_);
@@ -126,6 +134,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.first, "The first seed");
   app.add_option("--seeds", options.seeds, "How many to run");
   app.add_option("--jobs", options.jobs, "How many to run at once");
+  app.add_flag("--upgrade", options.upgrade, "Finish an upgrade amid the faults");
   app.add_flag("--overload", options.overload, "Overload the masters, in place of any fault");
   app.add_flag("--backups", options.backups,
                "Restore backups that can elect, in place of any fault");

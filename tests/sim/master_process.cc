@@ -113,6 +113,13 @@ void MasterProcess::stall_a_thread(Duration span) {
 void MasterProcess::give(const protocol::Order& order) {
   after(0ms, [this, order] {
     const LinkId link{++cluster_.last_id};
+    master::NodeFormats::ByName masters;
+    for (const MasterProcess* host : cluster_.master_hosts()) {
+      if (host == this || consensus::contains(connected(), host->id_)) {
+        masters.emplace(host->name(), kNewestFormat);
+      }
+    }
+    master_->set_master_formats(std::move(masters));
     on_link_up(link, protocol::Party::kOperator, "operator");
     on_batch(link, encode<protocol::ToMaster>(order));
     on_link_down(link);

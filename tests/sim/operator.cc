@@ -2,6 +2,7 @@
 
 #include "consensus/recovery/format.h"
 #include "master/core/membership/bootstrap.h"
+#include "newest_format.h"
 
 namespace poolkv::sim {
 
@@ -56,7 +57,7 @@ bool Operator::sees_lost_groups() const {
   return !all.answers.empty() && !admin::diagnose(all).lost.empty();
 }
 
-void Operator::format() {
+void Operator::format(Format fleets) {
   world_.log("the masters are formatted");
   for (MasterProcess* host : cluster_.master_hosts()) {
     host->kill();
@@ -74,7 +75,7 @@ void Operator::format() {
   for (const auto& group : master::bootstrap_groups(cluster_.settings, founders)) {
     for (const MasterId voter : group.placement.voters) {
       consensus::bootstrap_group(master_named(name_of(voter)).disk(), group.group, group.placement,
-                                 group.first_entry);
+                                 in_format<master::RootCommand>(fleets, group.first_entry));
     }
   }
   for (MasterProcess* master : cluster_.masters) {

@@ -28,7 +28,7 @@ class Operator {
   // Whether the status says that some group has lost most of its disks.
   bool sees_lost_groups() const;
   // Stops every master, empties its disk, formats all but the spare, and starts them.
-  void format();
+  void format(Format fleets = kNewestFormat);
 
   // From now on, and as the status asks. The fleet must get over everything else by itself.
   void look_after_retired_disks();

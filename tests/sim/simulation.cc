@@ -47,16 +47,16 @@ bool counts_on_a_lost_disk(const std::vector<MasterProcess*>& members) {
 
 }  // namespace
 
-Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups)
+Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in)
     : world_(seed),
       settings_(draw_settings(world_, is_for_backups)),
       oracle_(world_, settings_.replicas,
               [this](Incarnation owner) { return running_as(owner) == nullptr; }) {
   world_.verbose = verbose;
   if (is_for_backups) {
-    found_masters(world_.chance(0.7) ? 1 : 3);
+    found_masters(world_.chance(0.7) ? 1 : 3, founded_in);
   } else {
-    found_masters(world_.chance(0.8) ? 3 : 5);
+    found_masters(world_.chance(0.8) ? 3 : 5, founded_in);
     add_standbys();
   }
   add_owners(settings_.replicas + 1 + world_.random.below(world_.chance(0.2) ? 6 : 2));
@@ -110,12 +110,12 @@ const World& Simulation::run() {
   return world_;
 }
 
-void Simulation::found_masters(size_t count) {
+void Simulation::found_masters(size_t count, Format format) {
   cluster_.founders = count;
   for (size_t index = 0; index < count; ++index) {
     cluster_.masters.push_back(&masters_.emplace_back(cluster_, "m" + std::to_string(index)));
   }
-  operator_.format();
+  operator_.format(format);
 }
 
 void Simulation::add_standbys() {

@@ -8,7 +8,7 @@ namespace poolkv::sim {
 class Simulation {
  public:
   // For backups, it has few founders, and nobody stands by.
-  Simulation(uint64_t seed, bool verbose, bool is_for_backups);
+  Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format founded_in);
 
   // The world then tells what happened.
   const World& run();
@@ -16,12 +16,14 @@ class Simulation {
   const World& run_overloaded();
   // Or the founders all come back on backups, after the fleet has grown or only gone on.
   const World& run_with_backups();
+  // Or the fleet was founded in an older format, and its upgrade is finished amid the faults.
+  const World& run_with_upgrade();
 
  private:
   using Disks = std::vector<std::pair<MasterProcess*, consensus::MemoryDisk>>;
   using Reigns = std::map<std::pair<size_t, GroupId>, Reign>;  // The newest, by master and group.
 
-  void found_masters(size_t count);
+  void found_masters(size_t count, Format format);
   void add_standbys();
   void add_owners(size_t count);
   OwnerProcess& add_owner(size_t machine);
@@ -61,6 +63,10 @@ class Simulation {
   protocol::Awaited restart_with_losses();
   void require_no_leader_for(Duration span, const std::string& though);
   std::string what_has_no_leader() const;
+
+  // upgrade.cc
+  void finish_upgrade();
+  std::string what_lacks_the_newest_format();
 
   // overload.cc
   void add_readers(double overload);

@@ -1,0 +1,44 @@
+// The usual run, in a fleet whose format rises amid the faults.
+#include "sim/simulation.h"
+
+namespace poolkv::sim {
+
+const World& Simulation::run_with_upgrade() {
+  world_.after(world_.between(500ms, 6s), [this] { finish_upgrade(); });
+  run();
+  await([this] { return what_lacks_the_newest_format(); });
+  return world_;
+}
+
+// Only until one master's disk has it, whatever becomes of that entry. The rest is up to the fleet.
+void Simulation::finish_upgrade() {
+  const auto has_it = [](MasterProcess* master) {
+    return master->is_running() && master->status().formats->fleet == kNewestFormat;
+  };
+  if (std::ranges::none_of(members(), has_it)) {
+    world_.log("the upgrade is to be finished");
+    operator_.order(protocol::Action::kFinishUpgrade, "");
+  }
+  world_.after(world_.between(100ms, 1s), [this] { finish_upgrade(); });
+}
+
+std::string Simulation::what_lacks_the_newest_format() {
+  size_t shards = 0;
+  bool has_root = false;
+  for (MasterProcess* master : members()) {
+    const protocol::MasterStatus status =
+        master->is_running() ? master->status() : protocol::MasterStatus{};
+    shards += std::ranges::count_if(
+        status.shards, [](const auto& shard) { return *shard.format == kNewestFormat; });
+    has_root |= status.leads_root && std::ranges::all_of(status.owners, [](const auto& owner) {
+                  return owner.member.state != protocol::OwnerState::kLive ||
+                         *owner.report.fleet_format == kNewestFormat;
+                });
+  }
+  if (shards < settings_.shards) {
+    return "a shard lacks the newest format";
+  }
+  return has_root ? "" : "an owner lacks the newest format";
+}
+
+}  // namespace poolkv::sim
