@@ -6,6 +6,8 @@ from typing import Protocol
 RELEASED = Path(__file__).resolve().parent.parent / "build/released"
 RELEASED_BIN = RELEASED / "bin"
 RELEASED_PYTHON = RELEASED / "python"
+RELEASED_SOURCE = RELEASED / "source"
+RELEASED_VERSION = "0.1.0"
 
 
 class Daemon(Protocol):

@@ -22,7 +22,7 @@ def start_workers(cluster: Cluster, scenario: Scenario, record: Path, seed: int)
     for crew in scenario.crews:
         flags = ["--workload", crew.workload, "--threads", crew.threads, "--pause", crew.pause]
         for owner in cluster.owners * crew.per_owner:
-            cluster.add_worker(owner, *flags, "--seed", seed)
+            cluster.add_worker(owner, *flags, "--seed", seed, released=crew.released)
 
     def complaint():
         logs = (path.read_text() for path in record.glob("o*w*.jsonl"))

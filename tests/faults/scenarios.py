@@ -10,7 +10,7 @@ from faults import relief
 from faults.inject import disk_faults as disk
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
-from faults.inject import procedures, slips, wrecks
+from faults.inject import procedures, slips, upgrades, wrecks
 from faults.inject import process_faults as process
 from faults.inject.cluster import Master, Shape
 from faults.inject.rig import Rig
@@ -430,6 +430,7 @@ class Crew:
     per_owner: int = 1
     threads: int = 3
     pause: float = 0.005
+    released: bool = False  # They have the last release's client.
 
 
 @dataclass(frozen=True)
@@ -461,6 +462,11 @@ EVERY_CALL = (
     Crew("every-cpp-call", threads=1, pause=0.05),
     Crew("resizer", threads=2, pause=0.01),
 )
+BOTH_CLIENTS = tuple(
+    Crew(workload, threads=1, pause=pause, released=released)
+    for workload, pause in (("roomy", 0.01), ("engine", 0.2))
+    for released in (False, True)
+)
 HARMLESS_ACTS = [*procedures.PROCEDURES, *slips.TWINS, *slips.SUCCESSIONS, *slips.MISTAKES]
 WRECKS = [wrecks.wipe_most_disks, wrecks.lose_most_hosts, wrecks.format_most_disks]
 WRECKS += [wrecks.damage_most_disks]
@@ -469,6 +475,7 @@ SCENARIOS = {
     "calls-storm": Scenario(storm, SMALL_BUDGETS, EVERY_CALL),
     "procedures": operated(operate(*procedures.PROCEDURES, procedures.recover_without_owners)),
     "credentials": operated(operate(procedures.change_credentials)),
+    "upgrade": Scenario(operate(*upgrades.STEPS), Shape(owners=4, released=True), BOTH_CLIENTS),
     "twins": operated(operate(*slips.TWINS)),
     "successions": operated(operate(*slips.SUCCESSIONS)),
     "mistakes": operated(operate(*slips.MISTAKES)),

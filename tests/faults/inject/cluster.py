@@ -13,6 +13,7 @@ from faults.inject.network import make_network
 from faults.inject.process import Daemon, Process, with_flag
 from faults.inject.sandbox import Unsupported
 from faults.record.tool import PATIENCE, Stuck, Tool, wait_for
+from released import RELEASED_BIN, RELEASED_PYTHON
 
 ROLES = ("master", "owner", "operator")
 
@@ -27,6 +28,7 @@ class Shape:
     relayed: bool = False  # Links to the masters go through a relay, which can delay them.
     spin: str = "0"
     encrypt_data: bool = False
+    released: bool = False  # The daemons begin as those of the last release.
 
 
 class Master(Daemon):
@@ -62,7 +64,7 @@ class Cluster:
     def __init__(self, shape: Shape, programs: Path, record: Path, scratch: Path):
         self.shape = shape
         self.workers: list[Process] = []
-        self._programs, self._record, self._scratch = programs, record, scratch
+        self.programs, self._record, self._scratch = programs, record, scratch
         self._spares: list[Daemon] = []  # They are not kept running, nor struck at random.
         self._numbers = itertools.count(100)
         master_names = [f"m{index}" for index in range(shape.masters)]
@@ -93,7 +95,7 @@ class Cluster:
         self.await_health()
 
     def make_credentials(self, name: str) -> Path:
-        command = [self._programs / "poolkv", "credentials", self._scratch / name]
+        command = [self.programs / "poolkv", "credentials", self._scratch / name]
         subprocess.run(command, check=True, capture_output=True)
         return self._scratch / name
 
@@ -157,9 +159,10 @@ class Cluster:
         if 2 * len(right) <= len(configured):
             owner.argv = with_flag(owner.argv, "--masters", listing(self._addresses))
 
-    def add_worker(self, owner: Owner, *flags) -> Process:
-        argv = [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]
-        argv += ["--build", self._programs.parent]
+    def add_worker(self, owner: Owner, *flags, released: bool = False) -> Process:
+        argv = ["env", f"PYTHONPATH={RELEASED_PYTHON}"] * released
+        argv += [sys.executable, "-m", "faults", "work", self._record, "--socket", owner.socket]
+        argv += ["--build", self.programs.parent]
         name = f"{owner.name}w{len(self.workers)}"
         self.workers.append(Process(name, [*argv, "--name", name, *flags], self._record))
         self.workers[-1].start()
@@ -204,7 +207,8 @@ class Cluster:
         return ["--masters", listing(self._addresses), "--credentials", credentials]
 
     def _argv(self, role: str, host: str) -> list:
-        launch = [*self.network.launcher(host), self._programs / f"poolkv-{role}"]
+        programs = RELEASED_BIN if self.shape.released else self.programs
+        launch = [*self.network.launcher(host), programs / f"poolkv-{role}"]
         return [*launch, "--plain-http", "--spin", self.shape.spin, *self._common_flags(role)]
 
     def _master(self, host: str, address: str) -> Master:

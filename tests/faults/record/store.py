@@ -171,7 +171,7 @@ class RecordedStore:
             finally:
                 buffers.scribble()
 
-        self._call("get", keys, send, lambda one: "present" if one is True else reading(one))
+        return self._call("get", keys, send, lambda one: "present" if one is True else reading(one))
 
     def delete(self, keys: list[str]) -> list[str]:
         def send():

@@ -26,6 +26,7 @@ WORKLOADS = {
     "flood": workloads.Flood,
     "contested": workloads.Contested,
     "large": workloads.Large,
+    "engine": workloads.Engine,
     "tile-reader": workloads.TileReader,
     "streamer": workloads.Streamer,
     "prefix-reader": workloads.PrefixReader,

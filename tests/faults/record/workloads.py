@@ -25,6 +25,7 @@ EITHER = family("either", 8)
 EMPTY = family("empty", 8)
 COLD = family("cold", 2000)
 CHAINS = [family(f"chain{index}", 6) for index in range(120)]
+CHAIN_BLOCKS = 64 * KIB, 3000 * KIB
 LARGE = [family(f"large{index}", 4) for index in range(6)]
 PREFIX = family("prefix", 6)
 CONTESTED = family("contested", 160)
@@ -142,9 +143,7 @@ class Mixed(Workload):
             return
         restored = sum(view is not None for _, view in self.store.restore(keys))
         if missing := keys[restored:]:
-            self.store.save(
-                missing, [fresh_value(self.size(64 * KIB, 3000 * KIB)) for _ in missing]
-            )
+            self.store.save(missing, [fresh_value(self.size(*CHAIN_BLOCKS)) for _ in missing])
 
     def empty(self):
         key = self.random.choice(EMPTY)
@@ -268,6 +267,19 @@ class Large(Workload):
         else:
             store.put(keys, [fresh_value(self.size(largest // 8, largest)) for _ in keys])
         self.release(time.monotonic())
+
+
+class Engine(Workload):
+    """As a connector serves a prompt: it matches, restores into its own pages, saves the rest."""
+
+    def step(self) -> None:
+        keys, largest = CHAINS[self.size(8, len(CHAINS) + 8) - 8], CHAIN_BLOCKS[1]
+        self.store.match(keys, exact=self.chance(0.5))
+        pages = Buffers([largest] * len(keys), self.random)
+        results = self.store.scatter("restore_into", keys, pages, cramped=False)
+        if missing := keys[sum(value is not None for _, value in results) :]:
+            blocks = [fresh_value(self.size(*CHAIN_BLOCKS)) for _ in missing]
+            self.store.gather("save_from", missing, blocks, Buffers.holding(blocks, self.random))
 
 
 class TileReader(Workload):

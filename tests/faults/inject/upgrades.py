@@ -1,0 +1,53 @@
+"""A rolling upgrade from release 0.1, as docs/upgrades.md has it. It may lose no value."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from faults.inject.procedures import restart
+from faults.inject.process import Daemon
+from faults.inject.rig import Rig
+from faults.record import audit
+from faults.record.tool import Stuck
+from faults.record.workloads import COLD
+from released import RELEASED_BIN, RELEASED_VERSION, use_programs
+
+
+def roll(rig: Rig, daemons: list[Daemon], programs: Path) -> None:
+    for daemon in daemons:
+        use_programs(daemon, programs)
+        restart(rig, daemon)
+        is_old = f'version="{RELEASED_VERSION}"' in daemon.page("/metrics")
+        if is_old != (programs == RELEASED_BIN):
+            raise Stuck(f"{daemon.name} does not run the program in {programs}")
+
+
+def upgrade_masters_first(rig: Rig) -> Iterator[list[Daemon]]:
+    audit.pin(rig.stores[0], COLD)  # Most are never written again, and so meet every step.
+    with rig.alone() as daemons:
+        roll(rig, daemons, rig.cluster.programs)
+    yield daemons
+
+
+def take_upgrade_back(rig: Rig) -> Iterator[list[Daemon]]:
+    with rig.alone() as daemons:
+        roll(rig, rig.random.sample(daemons, len(daemons)), RELEASED_BIN)
+    yield daemons
+
+
+def upgrade_owners_first(rig: Rig) -> Iterator[list[Daemon]]:
+    with rig.alone() as daemons:
+        roll(rig, daemons[::-1], rig.cluster.programs)
+    yield daemons
+
+
+def finish_upgrade(rig: Rig) -> Iterator[list[Daemon]]:
+    """The masters then read disks that hold both formats, and an owner joins in the new one."""
+    cluster = rig.cluster
+    with rig.alone() as daemons:
+        rig.order("upgrade", "finish")
+        rig.pause(3, 4)  # The new features start on links and copies from before it.
+        roll(rig, [*cluster.masters, cluster.owners[0]], cluster.programs)
+    yield daemons
+
+
+STEPS = [upgrade_masters_first, take_upgrade_back, upgrade_owners_first, finish_upgrade]
