@@ -103,8 +103,8 @@ test-serving: programs engines
 	$(call PYTEST,$(VLLM_CPU)) -n $(TEST_JOBS) --dist loadfile tests/integrations/serving
 
 # In namespaces of its own, so that its pods and their network end with it.
-test-deploy: wheel image chart python $(VENV)/requirements-test $(TOOLS)/etcd $(TOOLS)/actionlint \
-             build/trees/bookworm.tar build/trees/trixie.tar
+test-deploy: wheel image chart python released $(VENV)/requirements-test $(TOOLS)/etcd \
+             $(TOOLS)/actionlint build/trees/bookworm.tar build/trees/trixie.tar
 	unshare --net --pid --mount-proc --kill-child env $(call PYTEST,$(VENV)) tests/deploy
 
 bench-vllm: export PYTHONDONTWRITEBYTECODE =

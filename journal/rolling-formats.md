@@ -66,3 +66,18 @@ Samples that are filled by position cannot show that two fields of one type have
 The same walk is compiled with 0.1's sources, and all 386 lines of format 10 agree.
 
 Building 0.1 for the tests takes about 6 core-minutes on a busy machine, with `-Og`, in batches, and with only the three programs and the Python module.
+
+## The tests
+
+| Test | Why it is there | A run |
+|---|---|---|
+| The fault scenario `upgrade` | Only 0.1's real programs show what 0.1 accepts. Each owner has workers of both releases, which never connect again. | 25 restarts, 58,000 operations, 4,600 evictions and 18,000 repairs in 53 s, on two cores |
+| `test_upgrades.py` | Refusals, and disks that only the other release wrote | 40 s of five light tests |
+| `poolkv-sim --upgrade` | Real processes finish on a calm fleet. Here `finish` meets crashes, partitions and lost disks, and is given only until one master's disk has it. | 200 seeds in 55 core-seconds |
+| `tests/deploy` | Helm rolls masters and owners side by side, and `dpkg` replaces programs that are running. | 93 s and 25 s |
+
+The simulator has no code of 0.1, only today's code in format 10. Had every seed drawn its format, each new feature would have met fewer faults,
+and each sabotage switch would have needed more seeds. So the usual 2,000 seeds stay in the newest format, and 200 more begin in the old one.
+
+The workload `every-call` would have been the obvious load, but it grows with the client, and 0.1's lacks the new calls. The scenario has `engine` in its place:
+`match`, `restore_into` and `save_from`, whose paths differ most between the formats.

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 import yaml
+from last_release import pack_released_chart
 
 from containers import DIST, built, shell
 from control_plane import ControlPlane
@@ -18,6 +19,7 @@ from documents import code_blocks
 from harness import BIN, PATIENCE, ROOT, wait_until
 from known_bugs import known_bug, promise
 from nodes import Nodes, Pod
+from released import RELEASED_VERSION
 
 MASTERS = [f"poolkv-master-{index}" for index in range(3)]
 PODS = "/api/v1/namespaces/poolkv/pods"
@@ -56,6 +58,11 @@ class Fleet:
         script = "".join(text for language, text in blocks if language == "sh")
         environment = self.api.environment | {"PATH": f"{BIN}:{self.api.environment['PATH']}"}
         return shell("bash", "-euc", script, cwd=self.folder, env=environment)
+
+    def take_chart_from(self, folder: Path) -> None:
+        link = self.folder / "build" / "dist"
+        link.unlink(missing_ok=True)
+        link.symlink_to(folder)
 
     def helm(self, verb: str, *flags: str) -> list[object]:
         return [
@@ -126,6 +133,8 @@ class Fleet:
                     engine.exec("touch", "/dev/shm/stop", user=0)
         for reader in readers:
             reader.result()
+        for engine in engines:
+            engine.exec("rm", "/dev/shm/stop", user=0)
 
     def crash(self, *masters: str, lose_volumes: bool) -> None:
         """The StatefulSet then makes them anew."""
@@ -144,7 +153,6 @@ class Fleet:
 def fleet(api, nodes, scratch):
     folder = scratch / "operator"
     (folder / "build").mkdir(parents=True)
-    (folder / "build" / "dist").symlink_to(DIST)
     ((_, text),) = [
         each for each in code_blocks("docs/kubernetes.md", "Found a fleet") if each[0] == "yaml"
     ]
@@ -153,6 +161,7 @@ def fleet(api, nodes, scratch):
     (folder / "values.yaml").write_text(yaml.dump(values))
 
     started = Fleet(api, nodes, folder)
+    started.take_chart_from(DIST)
     started.follow("Found a fleet")
     started.start_engines()
     return started
@@ -345,6 +354,41 @@ def test_masters_that_have_all_lost_their_volumes_wait_until_the_fleet_is_founde
     fleet.follow("Start afresh")
     fleet.batches = 0
     fleet.pass_values()
+
+
+def test_a_fleet_of_the_last_release_is_upgraded_taken_back_and_finished(
+    fleet: Fleet, tmp_path: Path
+) -> None:
+    def old_pods() -> list[Pod]:
+        pods = fleet.masters() + fleet.owners()
+        return [pod for pod in pods if RELEASED_VERSION in pod.spec["containers"][0]["image"]]
+
+    fleet.take_chart_from(pack_released_chart(tmp_path))
+    fleet.follow("Start afresh")
+    fleet.take_chart_from(DIST)
+    fleet.batches = 0
+    fleet.pass_values()
+    assert len(old_pods()) == 6
+
+    with fleet.engines_reading():
+        fleet.follow("Upgrade")
+        fleet.pass_values()
+        assert not old_pods()
+        fleet.api.helm("rollback", "poolkv", NAMESPACE, "--wait")
+        fleet.pass_values()
+        assert len(old_pods()) == 6
+        fleet.follow("Upgrade")
+        assert "No upgrade is under way" in fleet.masters()[0].exec("poolkv", "upgrade", "finish")
+
+    fleet.api.helm("rollback", "poolkv", NAMESPACE)  # Too late.
+    for refusal in ("reads only format 7", "it speaks wire version 11"):
+        wait_until(
+            lambda text=refusal: any(text in pod.log.read_text() for pod in old_pods()), refusal
+        )
+    assert [pod.ready for pod in old_pods()] == [False, False]
+    fleet.follow("Upgrade")
+    fleet.pass_values()
+    assert not old_pods()
 
 
 def test_a_new_node_takes_an_owner_and_a_further_master(fleet):
