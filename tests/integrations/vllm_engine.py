@@ -30,6 +30,7 @@ from vllm.v1.core.single_type_kv_cache_manager import (
     MambaManager,
     SlidingWindowManager,
 )
+from vllm.v1.engine.core import EngineCore
 from vllm.v1.kv_cache_interface import AttentionSpec, MambaSpec, MLAAttentionSpec
 from vllm.v1.outputs import DraftTokenIds, ModelRunnerOutput
 from vllm.v1.request import Request
@@ -169,16 +170,21 @@ class Engine:
         self._tokens[name] = list(prompt)
         if is_misled:
             self._ran_on[name, 0].add("unknown weights")
+        core = mock.Mock(scheduler=self.scheduler, vllm_config=self._config, mm_receiver_cache=None)
+        with mock.patch.object(Request, "from_engine_core_request", return_value=request):
+            EngineCore.preprocess_add_request(core, mock.Mock(block_hashes=None))
         self.scheduler.add_request(request)
         return request
 
     def step(self):
+        """Gives the outputs for each client."""
         has_work = self.scheduler.should_schedule()
         if has_work:
             plan = self.scheduler.schedule()
             self._in_flight.append((plan, self._execute(plan)))
         if len(self._in_flight) >= (self._depth if has_work else 1):
-            self.scheduler.update_from_output(*self._in_flight.popleft())
+            return self.scheduler.update_from_output(*self._in_flight.popleft())
+        return {}
 
     def step_until(self, condition, what):
         def has_happened():

@@ -60,12 +60,12 @@ class Rank:
     def begin_step(self, plan):
         orders = pickle.loads(pickle.dumps(plan.kv_connector_metadata))
         self.connector.handle_preemptions(orders)
-        self.connector.bind_connector_metadata(orders)
         for slots in self._slots.values():
             slots[plan.new_block_ids_to_zero or []] = 0
         for source, target in plan.kv_cache_block_copies or ():
             for slots in self._slots.values():
                 slots[target] = slots[source]
+        self.connector.bind_connector_metadata(orders)
 
     def compute(self, plan, work, tables):
         for index, (group, table) in enumerate(zip(self._groups, tables, strict=True)):
@@ -127,6 +127,7 @@ class Rank:
             failed_recving=results.failed_recving,
             invalid_block_ids=self.connector.get_block_ids_with_load_errors(),
             kv_connector_worker_meta=self.connector.build_connector_worker_meta(),
+            kv_connector_stats=self.connector.get_kv_connector_stats(),
         )
         self.connector.clear_connector_metadata()
         return output

@@ -159,9 +159,9 @@ class Server:
         ranks = json.loads(self.call("/collective_rpc", {"method": "take_saved"}))["results"]
         return [(bytes.fromhex(key), size) for rank in ranks for key, size in json.loads(rank)]
 
-    def metric(self, name: str) -> float:
-        samples = re.findall(rf"^vllm:{name}{{.*}} (\S+)$", self.call("/metrics"), re.MULTILINE)
-        return sum(map(float, samples))
+    def metric(self, name: str, label: str = "") -> float:
+        sample = re.compile(rf"^vllm:{name}{{.*{label}.*}} (\S+)$", re.MULTILINE)
+        return sum(map(float, sample.findall(self.call("/metrics"))))
 
     def close(self) -> None:
         """Asks first, since a server that is killed leaves its shared memory behind."""

@@ -6,7 +6,8 @@ import hashlib
 import json
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import islice
 from typing import TypeVar
 
 import poolkv
@@ -15,6 +16,9 @@ from poolkv.integrations._fork import renew_after_fork
 T = TypeVar("T")
 Name = str | bytes
 Block = Sequence[memoryview]  # Its pieces, in the engine's own memory.
+
+LOOKUP_KEYS = 4096
+"""In one call, which then takes a small part of any sensible `lookup_timeout`."""
 
 # Engines ask for one request at a time, and each would wait out its whole deadline. So a call that
 # gets no answer makes these kinds miss for a while. What failed to load must still be saved again.
@@ -44,10 +48,23 @@ def _seconds(setting: str, value: object) -> float:
 
 class Deadline:
     def __init__(self, seconds: float) -> None:
+        self.was_in_vain = False
+        """Whether a call got no answer, so that what it gave as a miss may be in the pool."""
+        self._seconds = seconds
         self._end = time.monotonic() + seconds
 
     def left(self) -> float:
         return max(0.0, self._end - time.monotonic())
+
+    def on_answer(self) -> None:
+        """To a lookup, or to a part of one."""
+
+
+class Patience(Deadline):
+    """One that begins anew with each answer, for a caller that can wait while the store works."""
+
+    def on_answer(self) -> None:
+        self._end = time.monotonic() + self._seconds
 
 
 class BlockCache:
@@ -80,18 +97,42 @@ class BlockCache:
         except poolkv.Error as error:
             self._warn(error)
 
-    def match(self, names: Sequence[Name], deadline: Deadline) -> int:
-        """The length of the saved prefix, up to a block that is being evicted."""
-        keys = self._keys(names)
-        return self._ask(
-            "lookup", lambda store: store.match(keys, deadline.left(), exact=False), deadline, 0
-        )
+    def is_connected(self) -> bool:
+        """Never waits."""
+        client = self._client
+        try:
+            return client is not None and client.limits(timeout=0) is not None
+        except poolkv.Error:
+            return False
+
+    def match(self, names: Iterable[Name], deadline: Deadline) -> int:
+        """The length of the saved prefix, up to a block that is being evicted or found too late."""
+
+        def look_up(store: poolkv.Client) -> int:
+            length, rest = 0, iter(names)
+            while keys := self._keys(islice(rest, LOOKUP_KEYS)):
+                try:
+                    found = store.match(keys, deadline.left(), exact=False)
+                except poolkv.Retry as error:
+                    if length == 0:
+                        raise
+                    self._warn(error)  # The store does answer, so other requests may still ask.
+                    deadline.was_in_vain = True
+                    break
+                deadline.on_answer()
+                length += found
+                if found < len(keys):
+                    break
+            return length
+
+        return self._ask("lookup", look_up, deadline, 0)
 
     def contains(self, names: Sequence[Name], deadline: Deadline) -> list[bool]:
         def look_up(store: poolkv.Client) -> list[bool]:
             found = store.contains_many(self._keys(names), deadline.left(), exact=False)
             if found and all(isinstance(each, poolkv.Error) for each in found):
                 raise poolkv.Retry(found[0])
+            deadline.on_answer()
             return [each is True for each in found]
 
         return self._ask("lookup", look_up, deadline, [False] * len(names))
@@ -145,12 +186,13 @@ class BlockCache:
     def renew(self) -> None:
         self._client = None
 
-    def _keys(self, names: Sequence[Name]) -> list[bytes]:
+    def _keys(self, names: Iterable[Name]) -> list[bytes]:
         keys = [self._prefix + (name.encode() if isinstance(name, str) else name) for name in names]
         return [key if len(key) <= _MAX_KEY_BYTES else hashlib.sha256(key).digest() for key in keys]
 
     def _ask(self, kind: str, call: Callable[[poolkv.Client], T], deadline: Deadline, miss: T) -> T:
         if deadline.left() == 0 or time.monotonic() < self._resting_until[kind]:
+            deadline.was_in_vain = True
             return miss
         try:
             client = self._client
@@ -164,6 +206,7 @@ class BlockCache:
             end = time.monotonic() + _REST_SECONDS
             for each in _RESTING_AFTER[kind]:
                 self._resting_until[each] = max(self._resting_until[each], end)
+        deadline.was_in_vain = True
         return miss
 
     def _succeeded(self, results: list[poolkv.Error | None]) -> list[bool]:

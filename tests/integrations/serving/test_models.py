@@ -5,9 +5,9 @@ from collections import defaultdict
 
 import pytest
 from huggingface_hub import snapshot_download
-from transformers import AutoTokenizer
 from random_drafts import write_eagle, write_eagle3, write_predictor
 from random_layers import write_llama4, write_mamba, write_qwen3_5, write_qwen3_next
+from transformers import AutoTokenizer
 
 from engines import PATIENT
 from harness import PATIENCE, read

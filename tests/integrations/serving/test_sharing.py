@@ -109,3 +109,31 @@ def test_a_request_with_no_adapter_gets_none_from_its_batch(fleet):
         other.result()
     fleet.first.finish_saves_and_forget()
     fleet.check_second_hits(tokens, 512)
+
+
+def test_each_prompt_that_is_handed_over_hits_at_once(fleet):
+    for number in range(12):
+        tokens = prompt(("handed over", number), 300)
+        answer = fleet.first.complete(tokens, 1, kv_transfer_params={"do_remote_decode": True})
+        answer.check_against(fleet.check_second_hits(tokens, 256, max_tokens=1))
+
+
+def test_vllms_metrics_count_hits_bytes_and_waits(fleet):
+    def totals():
+        return [
+            fleet.first.metric("poolkv_requests_total", 'outcome="not_saved"'),
+            fleet.second.metric("poolkv_requests_total", 'outcome="hit"'),
+            fleet.second.metric("poolkv_wait_seconds_count", 'what="lookup"'),
+            fleet.second.metric("poolkv_wait_seconds_count", 'what="load"'),
+            fleet.first.metric("poolkv_bytes_total", 'direction="save"'),
+            fleet.second.metric("poolkv_bytes_total", 'direction="load"'),
+        ]
+
+    fleet.first.finish_saves_and_forget()
+    before, tokens = totals(), prompt("counted", 600)
+    fleet.save_on_first(tokens)
+    fleet.check_second_hits(tokens, 512)
+    *counts, saved, loaded = (now - then for now, then in zip(totals(), before, strict=True))
+    assert counts == [1, 1, 1, 1]
+    assert saved == loaded > 0
+    assert fleet.second.metric("poolkv_owner_connected") == 1

@@ -7,14 +7,11 @@ is one group's pages of one chunk. Chunks are counted from the start of the requ
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from poolkv.integrations._cache import BlockCache, Deadline
-from poolkv.integrations.vllm_connector._messages import key_of
 from poolkv.integrations.vllm_connector._refusals import require
-from poolkv.integrations.vllm_connector._rules import Everything, Rule, Snapshot
+from poolkv.integrations.vllm_connector._rules import Rule, Snapshot
 from poolkv.integrations.vllm_connector._shards import MAX_SHARD_BYTES
 
 # Each value costs a commit, so a chunk is as long as this and the size of a shard allow. A hit ends
@@ -27,15 +24,6 @@ class Group:
     rule: Rule
     page_tokens: int
     shards: dict[str, int]  # The bytes of a page in each, by its name.
-
-
-@dataclass(frozen=True)
-class Found:
-    """What the pool has of a request, in chunks."""
-
-    hit: int  # The most after which the model could go on, and that the request may skip.
-    saved: int  # The same, however few tokens that would leave it to compute.
-    shared: int  # The most that the groups which keep everything have. Others may lack theirs.
 
 
 class Chunking:
@@ -78,45 +66,13 @@ class Chunking:
         hashes = (chunk + 1) * self.tokens // self._hash_tokens + self._hashes_ahead
         return bytes(request.block_hashes[hashes - 1])
 
+    def hashes(self, request: Any) -> list[bytes]:
+        stride = self.tokens // self._hash_tokens
+        return list(request.block_hashes[stride + self._hashes_ahead - 1 :: stride])
+
     def page_indices(self, group: int, chunk: int) -> range:
         """Where a value's pages are in the request's table: only those that some hit could use."""
         rule, page_tokens = self.groups[group].rule, self.groups[group].page_tokens
         end = (chunk + 1) * self.tokens
         start = max(chunk * self.tokens, rule.first_token(end))
         return range(start // page_tokens, end // page_tokens)
-
-    def look_up(
-        self,
-        cache: BlockCache,
-        prefix: bytes,
-        hashes: Sequence[bytes],
-        skippable: int,
-        deadline: Deadline,
-    ) -> Found:
-        def keys(groups: list[int], chunks: int) -> list[bytes]:
-            return [
-                key_of(self.name(prefix, each, group), shard)
-                for each in hashes[:chunks]
-                for group in groups
-                for shard in self.groups[group].shards
-            ]
-
-        full = [index for index, group in enumerate(self.groups) if group.rule == Everything()]
-        partial = [index for index in range(len(self.groups)) if index not in full]
-        shared = len(hashes)
-        if full and shared:
-            shared = cache.match(keys(full, shared), deadline) // len(keys(full, 1))
-        if not partial or not shared:
-            return Found(min(shared, skippable), shared, shared)
-
-        found = iter(cache.contains(keys(partial, shared), deadline))
-        present_from = dict.fromkeys(partial, 0)  # In tokens.
-        hit = saved = 0
-        for chunks in range(1, shared + 1):
-            end = chunks * self.tokens
-            for group in partial:
-                if False in [next(found) for _ in self.groups[group].shards]:
-                    present_from[group] = end
-            if all(present_from[g] <= self.groups[g].rule.first_token(end) for g in partial):
-                hit, saved = chunks if chunks <= skippable else hit, chunks
-        return Found(hit, saved, shared if full else saved)

@@ -2,9 +2,13 @@
 
 from __future__ import annotations
 
+from contextlib import suppress
+from dataclasses import fields
 from typing import Any
 
+import vllm.envs
 from vllm.distributed import get_pp_group, get_tp_group
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorBase_V1,
     KVConnectorRole,
@@ -12,24 +16,30 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     SupportsHMA,
 )
 
-from poolkv.integrations._cache import BlockCache
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Report
+from poolkv.integrations.vllm_connector._metrics import (
+    MeteredCache,
+    PrometheusMetrics,
+    Recorder,
+    Stats,
+)
 from poolkv.integrations.vllm_connector._refusals import require
-from poolkv.integrations.vllm_connector._scheduler import SchedulerSide
+from poolkv.integrations.vllm_connector._scheduler import SchedulerSide, Settings
 from poolkv.integrations.vllm_connector._worker import WorkerSide
 
 
 class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        settings = dict(self._kv_transfer_config.kv_connector_extra_config)
-        threads = settings.pop("threads", 8)
-        chunk_tokens = settings.pop("chunk_tokens", None)
-        self._cache = BlockCache(**settings)
+        given = dict(self._kv_transfer_config.kv_connector_extra_config)
+        own = given.keys() & {each.name for each in fields(Settings)}
+        settings = Settings(**{name: given.pop(name) for name in own})
+        self._recorder = Recorder()
+        self._cache = MeteredCache(self._recorder, **given)
         if role == KVConnectorRole.SCHEDULER:
-            self._scheduler = SchedulerSide(vllm_config, self._cache, threads, chunk_tokens)
+            self._scheduler = SchedulerSide(vllm_config, self._cache, self._recorder, settings)
         else:
-            self._worker = WorkerSide(vllm_config, self._cache, threads, _own_rank())
+            self._worker = WorkerSide(vllm_config, self._cache, settings.threads, _own_rank())
 
     @property
     def requires_kv_delivery(self) -> bool:
@@ -38,6 +48,20 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     def shutdown(self) -> None:
         self._cache.close()
         (self._scheduler if self.role == KVConnectorRole.SCHEDULER else self._worker).close()
+
+    def get_kv_connector_stats(self) -> Stats | None:
+        return self._recorder.take()
+
+    # In the front end.
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> Stats:
+        """A copy, since vLLM gives the same data to each of its loggers."""
+        return Stats().aggregate(Stats(data or {}))
+
+    @classmethod
+    def build_prom_metrics(cls, *arguments: Any) -> PrometheusMetrics:
+        return PrometheusMetrics(*arguments)
 
     # In the scheduler.
 
@@ -70,7 +94,7 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
         return self._scheduler.take_orders(scheduler_output)
 
     def update_connector_output(self, connector_output: Any) -> None:
-        self._scheduler.provenance.on_loaded(connector_output.finished_recving or ())
+        self._scheduler.on_loaded(connector_output.finished_recving or ())
         if connector_output.kv_connector_worker_meta is not None:
             self._scheduler.saves.on_report(connector_output.kv_connector_worker_meta)
 
@@ -101,8 +125,18 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     def get_handshake_metadata(self) -> RankFormat:
         return self._worker.shards.format
 
+    @property
+    def supports_transfer_polling(self) -> bool:
+        """Not in its caller's process, where we must know which failed step took a report along."""
+        return bool(vllm.envs.VLLM_ENABLE_V1_MULTIPROCESSING)
+
+    def bind_connector_metadata(self, connector_metadata: Orders) -> None:
+        """vLLM has cleared and copied the step's new pages, and is about to run the model."""
+        super().bind_connector_metadata(connector_metadata)
+        self._worker.start_loads(connector_metadata)
+
     def start_load_kv(self, forward_context: Any, **kwargs: Any) -> None:
-        self._worker.start_loads(self._get_connector_metadata())
+        """vLLM calls this after the model has run, and a load would end a step later."""
 
     def wait_for_layer_load(self, layer_name: str) -> None:
         """A request is not scheduled until its load has ended."""
@@ -122,6 +156,11 @@ class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
 
     def build_connector_worker_meta(self) -> Report | None:
         return self._worker.take_report()
+
+
+# MultiConnector finds by this name alone who reads our statistics. The caller may have given it.
+with suppress(ValueError):
+    KVConnectorFactory.register_connector("PoolKVConnector", __name__, "PoolKVConnector")
 
 
 def _own_rank() -> int:

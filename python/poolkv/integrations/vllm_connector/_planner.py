@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from poolkv.integrations.vllm_connector._chunks import Chunking, Found
+from poolkv.integrations.vllm_connector._chunks import Chunking
 from poolkv.integrations.vllm_connector._foreign import ForeignPages
+from poolkv.integrations.vllm_connector._lookups import Found
 from poolkv.integrations.vllm_connector._messages import Value
 from poolkv.integrations.vllm_connector._rules import Everything
 from poolkv.integrations.vllm_connector._saves import Saves
@@ -21,6 +23,7 @@ class _Saving:
     prefix: bytes  # Of its keys.
     in_pool: Found
     next_chunk: int
+    awaited: list[bytes] | None  # The names of its values, if its answer is to wait for them.
 
 
 class SavePlanner:
@@ -42,8 +45,17 @@ class SavePlanner:
         self._snapshots = Snapshots(watcher, self._save_snapshots)
         self._requests: dict[str, _Saving] = {}
 
-    def begin(self, request: Any, prefix: bytes, in_pool: Found) -> None:
-        self._requests[request.request_id] = _Saving(request, prefix, in_pool, in_pool.saved)
+    def begin(self, request: Any, prefix: bytes, in_pool: Found, is_awaited: bool) -> None:
+        saving = _Saving(request, prefix, in_pool, in_pool.saved, [] if is_awaited else None)
+        self._requests[request.request_id] = saving
+
+    def awaited_by(self, request_id: str) -> list[bytes] | None:
+        saving = self._requests.get(request_id)
+        return saving.awaited if saving else None
+
+    def is_being_saved(self, name: bytes) -> bool:
+        """By any request."""
+        return self._saves.has(name) or self._snapshots.has(name)
 
     def has_begun(self, request_id: str) -> bool:
         return request_id in self._requests
@@ -79,8 +91,15 @@ class SavePlanner:
             return None
         return saving
 
-    def _name(self, saving: _Saving, chunk: int, group: int) -> bytes:
-        return self._chunking.name(saving.prefix, self._chunking.hash(saving.request, chunk), group)
+    def _name_to_save(self, saving: _Saving, chunk: int, group: int) -> bytes:
+        name = self._chunking.name(saving.prefix, self._chunking.hash(saving.request, chunk), group)
+        if saving.awaited is not None:
+            saving.awaited.append(name)
+        return name
+
+    def _room(self, saving: _Saving) -> float:
+        """In pages. A request that waits for its saves may as well keep its own until then."""
+        return self._saves.room() if saving.awaited is None else math.inf
 
     def _save_chunks(self, saving: _Saving, computed_tokens: int) -> None:
         """Those that will be whole after this step, in the groups that keep tokens."""
@@ -91,7 +110,7 @@ class SavePlanner:
         if not chunks:
             return
         tables = self._tables.get_blocks(request.request_id).blocks
-        room = self._saves.room()
+        room = self._room(saving)
         values: list[Value] = []
         held: list[Any] = []
         for chunk in chunks:
@@ -102,7 +121,7 @@ class SavePlanner:
                 is_in_pool = group.rule == Everything() and chunk < saving.in_pool.shared
                 if is_in_pool or index in chunking.snapshots:
                     continue
-                name = self._name(saving, chunk, index)
+                name = self._name_to_save(saving, chunk, index)
                 pages = [tables[index][each] for each in chunking.page_indices(index, chunk)]
                 if pages and not self._saves.has(name) and not any(page.is_null for page in pages):
                     values.append(Value(name, index, [page.block_id for page in pages]))
@@ -121,13 +140,15 @@ class SavePlanner:
     def _consider(self, saving: _Saving, group: int, page_id: int, tokens: int) -> None:
         chunks, rest = divmod(tokens, self._chunking.tokens)
         is_in_pool = chunks in (saving.in_pool.hit, saving.in_pool.saved)
-        if not (rest or is_in_pool) and chunks <= self._chunking.hashed_chunks(saving.request):
-            name = self._name(saving, chunks - 1, group)
+        if rest or is_in_pool or self._room(saving) <= 0:
+            return
+        if chunks <= self._chunking.hashed_chunks(saving.request):
+            name = self._name_to_save(saving, chunks - 1, group)
             self._snapshots.consider(saving.request, tokens, name, group, page_id)
 
     def _save_snapshots(self, found: list[tuple[Value, Any]]) -> None:
         """They were named up to a step ago, and their pages may have changed hands since."""
-        if found and not self._is_forbidden() and self._saves.room() > 0:
+        if found and not self._is_forbidden():
             for value, page in found:
                 if not (self._foreign.include(page) or self._saves.has(value.name)):
                     self._saves.add([value], [page])

@@ -3,19 +3,23 @@
 from __future__ import annotations
 
 import logging
+import time
 from collections.abc import Collection
-from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
+from concurrent.futures import Future
+from dataclasses import dataclass, field
 from itertools import filterfalse
 from typing import Any
 
 from vllm.v1.request import RequestStatus
 
-from poolkv.integrations._cache import BlockCache, Deadline, fingerprint
+from poolkv.integrations._cache import BlockCache, fingerprint
 from poolkv.integrations.vllm_connector._admission import LoadAdmission
-from poolkv.integrations.vllm_connector._chunks import Chunking, Found, Group
+from poolkv.integrations.vllm_connector._chunks import Chunking, Group
 from poolkv.integrations.vllm_connector._foreign import ForeignPages
+from poolkv.integrations.vllm_connector._handover import Handovers
+from poolkv.integrations.vllm_connector._lookups import Found, Lookups, Question
 from poolkv.integrations.vllm_connector._messages import Orders, RankFormat, Shard, Value
+from poolkv.integrations.vllm_connector._metrics import Outcome, Recorder
 from poolkv.integrations.vllm_connector._planner import SavePlanner
 from poolkv.integrations.vllm_connector._provenance import Provenance
 from poolkv.integrations.vllm_connector._recall import PageRecall
@@ -30,6 +34,26 @@ from poolkv.integrations.vllm_weights.watcher import watcher_of
 _log = logging.getLogger("vllm.poolkv")
 
 
+@dataclass(frozen=True)
+class Settings:
+    """Those beyond `BlockCache`'s."""
+
+    threads: int = 8
+    chunk_tokens: int | None = None
+    # Lets the next server find all that a request computed here. Off, since it delays each answer
+    # by a check of the weights and a save. Turn it on in a prefill server whose proxy does not ask
+    # for that with `do_remote_decode`. See journal/vllm-waits.md.
+    wait_for_saves: bool = False
+
+    def __post_init__(self) -> None:
+        tokens, waits = self.chunk_tokens, self.wait_for_saves
+        require(
+            tokens is None or (type(tokens) is int and tokens > 0),
+            f"chunk_tokens must be an integer above 0, not {tokens!r}",
+        )
+        require(type(waits) is bool, f"wait_for_saves must be true or false, not {waits!r}")
+
+
 @dataclass
 class _Progress:
     request: Any
@@ -38,6 +62,7 @@ class _Progress:
     # The end of the hit that vLLM was last told of. It may ask for the load a step later.
     promised_chunks: int = 0
     loaded_after: int | None = None  # How often it had been preempted at its last load.
+    waiting_since: dict[str, float] = field(default_factory=dict)  # For its lookup, or its load.
 
     def found(self) -> Found | None:
         return self.lookup.result() if self.lookup and self.lookup.done() else None
@@ -47,18 +72,15 @@ class SchedulerSide:
     _chunking: Chunking
 
     def __init__(
-        self, config: Any, cache: BlockCache, threads: int, chunk_tokens: int | None
+        self, config: Any, cache: BlockCache, recorder: Recorder, settings: Settings
     ) -> None:
         self._watcher = watcher_of(config.kv_transfer_config.engine_id)
         check_config(self._watcher.config)
-        require(
-            chunk_tokens is None or (type(chunk_tokens) is int and chunk_tokens > 0),
-            f"chunk_tokens must be an integer above 0, not {chunk_tokens!r}",
-        )
         self._config = config
         self._cache = cache
-        self._chunk_tokens = chunk_tokens
-        self._lookups = ThreadPoolExecutor(threads, thread_name_prefix="poolkv-lookup")
+        self._recorder = recorder
+        self._settings = settings
+        self._lookups = Lookups(cache, settings.threads)
         self._requests: dict[str, _Progress] = {}
         self._orders = Orders()
 
@@ -87,6 +109,9 @@ class SchedulerSide:
             self._planner = SavePlanner(
                 watcher, chunking, saves, self._foreign, self._recall.forbids_transfers
             )
+            scheduler = watcher.scheduler
+            self._handovers = Handovers(scheduler, self._planner.is_being_saved, self._recorder)
+            scheduler.poolkv_on_arrival = self._on_arrival
         _log.info("poolkv's keys begin with %s", self._prefix().decode())
 
     def loadable_tokens(self, request: Any, local_tokens: int) -> int | None:
@@ -97,13 +122,14 @@ class SchedulerSide:
         if progress.loaded_after == request.num_preemptions:
             return 0  # Its load has failed, and the store is not worth another wait.
         if progress.lookup is None or progress.is_admitted:
-            progress.lookup = self._look_up(progress)
-            progress.is_admitted = False
+            self._look_up(progress)
         size = self._chunking.tokens
         found = progress.found()
         # Even a request that will load nothing waits, to learn which of its chunks to save.
         if found is None:
-            return None if request.num_tokens // size * size > local_tokens else 0
+            has_new_chunks = request.num_tokens // size * size > local_tokens
+            return None if has_new_chunks or self._waits_for_saves(request) else 0
+        self._end_wait(progress, "lookup")
         self._mark_junction(request, found, local_tokens)
         if not self._config.kv_transfer_config.is_kv_consumer or self._recall.forbids_transfers():
             return 0
@@ -124,6 +150,7 @@ class SchedulerSide:
         progress.is_admitted = True
         if external_tokens == 0:
             return
+        progress.waiting_since["load"] = time.monotonic()
         progress.loaded_after = request.num_preemptions
         if not self.provenance.begin_load(request):
             self._orders.loads[request.request_id] = []  # vLLM still waits for its end.
@@ -133,8 +160,14 @@ class SchedulerSide:
         start = end * self._chunking.tokens - external_tokens
         self._orders.loads[request.request_id] = self._plan_load(request, tables, start, end)
 
+    def on_loaded(self, request_ids: Collection[str]) -> None:
+        self.provenance.on_loaded(request_ids)
+        for progress in filter(None, map(self._requests.get, request_ids)):
+            self._end_wait(progress, "load")
+
     def take_orders(self, step: Any) -> Orders:
         scheduled_tokens = step.num_scheduled_tokens
+        self._count_outcomes([each.req_id for each in step.scheduled_new_reqs])
         if self._config.kv_transfer_config.is_kv_producer:
             for request_id in filterfalse(self._planner.has_begun, scheduled_tokens):
                 self._begin_saving(request_id)
@@ -151,17 +184,20 @@ class SchedulerSide:
 
     def has_transfers(self) -> bool:
         has_saves = not self.saves.is_empty() or self._planner.needs_a_step()
-        return has_saves or self.provenance.is_loading()
+        return has_saves or not self._handovers.is_empty() or self.provenance.is_loading()
 
     def forget(self, request: Any) -> None:
         self._planner.on_finished(request)
+        if names := self._planner.awaited_by(request.request_id):
+            self._handovers.hold(request.request_id, names)
+            self._watcher.quarantine.is_urgent = True
         self._drop_lookup(request.request_id)
         self._requests.pop(request.request_id, None)
         self.provenance.forget(request.request_id)
         self._foreign.forget(request.request_id)
 
     def close(self) -> None:
-        self._lookups.shutdown(cancel_futures=True)
+        self._lookups.close()
 
     def _choose_chunks(self, shards: Collection[Shard]) -> Chunking:
         groups = [
@@ -175,7 +211,8 @@ class SchedulerSide:
         # vLLM 0.36's hashes cover the tokens that a draft reads ahead, and 0.32's do not.
         is_hashed = hasattr(self._config, "num_hash_lookahead_tokens")
         lookahead = 0 if is_hashed else self._config.num_prefill_lookahead_tokens
-        return Chunking(groups, self._chunk_tokens, self._pool.hash_block_size, lookahead)
+        tokens = self._settings.chunk_tokens
+        return Chunking(groups, tokens, self._pool.hash_block_size, lookahead)
 
     def _end_transfers(self) -> bool:
         self._watcher.call_workers(wait_for_transfers)
@@ -201,14 +238,22 @@ class SchedulerSide:
     def _prefix(self) -> bytes:
         return f"vllm/{self._watcher.name}/{self._format[:16]}".encode()
 
-    def _look_up(self, progress: _Progress) -> Future[Found]:
-        request, chunking = progress.request, self._chunking
-        hashes = [chunking.hash(request, chunk) for chunk in range(chunking.hashed_chunks(request))]
-        skippable, deadline = self._skippable_chunks(request), Deadline(self._cache.lookup_timeout)
+    def _on_arrival(self, request: Any) -> None:
+        """On vLLM's thread for input, so that the answer is there when the current step ends."""
+        # An adapter has no name, and so its request no keys, until it has a slot.
+        if self.provenance.is_shared(request) and not request.lora_request:
+            self._lookups.begin_early(request, self._chunking, self._question(request))
+
+    def _look_up(self, progress: _Progress) -> None:
+        request = progress.request
         self._planner.stop(request.request_id)
-        return self._lookups.submit(
-            chunking.look_up, self._cache, self._prefix(), hashes, skippable, deadline
-        )
+        progress.lookup = self._lookups.begin(request, self._chunking, self._question(request))
+        progress.is_admitted = False
+        progress.waiting_since["lookup"] = time.monotonic()
+
+    def _question(self, request: Any) -> Question:
+        hashes = self._chunking.hashes(request)
+        return Question(self._prefix(), hashes, self._skippable_chunks(request))
 
     def _skippable_chunks(self, request: Any) -> int:
         """The last token is always computed, for its logits."""
@@ -257,8 +302,47 @@ class SchedulerSide:
         progress = self._requests.get(request_id)
         if progress is None or (found := progress.found()) is None:
             return
-        loaded = progress.request.num_computed_tokens // self._chunking.tokens
-        if self._has_load(request_id) and loaded < progress.promised_chunks:
+        request = progress.request
+        if self._has_failed_load(progress):
             # What failed to load is saved again. A lookup may go on finding it, though it is lost.
+            loaded = request.num_computed_tokens // self._chunking.tokens
             found = Found(loaded, loaded, loaded)
-        self._planner.begin(progress.request, self._prefix(), found)
+        self._planner.begin(request, self._prefix(), found, self._waits_for_saves(request))
+
+    def _has_failed_load(self, progress: _Progress) -> bool:
+        request, promised = progress.request, progress.promised_chunks * self._chunking.tokens
+        return self._has_load(request.request_id) and request.num_computed_tokens < promised
+
+    def _waits_for_saves(self, request: Any) -> bool:
+        """Beside a connector that moves prefills, `do_remote_decode` is meant for that one."""
+        is_alone = self._watcher.config.kv_transfer_config.kv_connector == "PoolKVConnector"
+        told = request.kv_transfer_params
+        is_asked = isinstance(told, dict) and told.get("do_remote_decode") is True
+        return self._settings.wait_for_saves or (is_alone and is_asked)
+
+    def _end_wait(self, progress: _Progress, what: str) -> None:
+        if since := progress.waiting_since.pop(what, None):
+            self._recorder.note(f"wait_seconds/{what}", time.monotonic() - since)
+
+    def _count_outcomes(self, request_ids: list[str]) -> None:
+        for request in map(self._watcher.scheduler.requests.get, request_ids):
+            if not request.num_preemptions:
+                self._recorder.note(f"requests/{self._outcome(request)}", 1)
+        if request_ids:
+            self._recorder.note("owner_connected", int(self._cache.is_connected()))
+
+    def _outcome(self, request: Any) -> Outcome:
+        """As it first runs."""
+        progress = self._requests.get(request.request_id)
+        if progress is None or not self.provenance.is_shared(request):
+            return Outcome.PRIVATE
+        if self._has_load(request.request_id):
+            return Outcome.LOAD_FAILED if self._has_failed_load(progress) else Outcome.HIT
+        own, found = request.num_computed_tokens // self._chunking.tokens, progress.found()
+        if own >= self._skippable_chunks(request):
+            return Outcome.NOT_NEEDED
+        if found is None or found.hit > own:
+            return Outcome.NOT_LOADED
+        if found.is_cut_short:
+            return Outcome.NO_ANSWER
+        return Outcome.NO_WINDOW_OR_STATE if found.shared > own else Outcome.NOT_SAVED

@@ -49,6 +49,9 @@ class Snapshots:
     def is_empty(self) -> bool:
         return not self._candidates
 
+    def has(self, name: bytes) -> bool:
+        return any(each.value.name == name for each in self._candidates)
+
     def _on_schedule(self, *args: Any, **kwargs: Any) -> Any:
         """Only once a step's plan is final are all hashes true: see vllm_weights/planned.py."""
         plan = self._schedule(*args, **kwargs)

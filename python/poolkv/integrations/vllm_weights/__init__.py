@@ -32,6 +32,7 @@ def register() -> None:
     start_executor, start_scheduler = Executor.__init__, Scheduler.__init__
     start_core, reset = EngineCore.__init__, EngineCoreProc.reset_prefix_cache
     end_step, meet_engines = EngineCore.post_step, DPEngineCoreProc._has_global_unfinished_reqs
+    receive = EngineCore.preprocess_add_request
 
     @functools.wraps(start_core)
     def check_core(core: Any, vllm_config: Any, *args: Any, **kwargs: Any) -> None:
@@ -60,6 +61,13 @@ def register() -> None:
             watcher = watcher_of(scheduler.vllm_config.kv_transfer_config.engine_id)
             watcher.attach(scheduler)
             scheduler.poolkv_watcher = watcher
+
+    @functools.wraps(receive)
+    def announce_request(core: Any, *args: Any, **kwargs: Any) -> Any:
+        request, wave = receive(core, *args, **kwargs)
+        if on_arrival := getattr(core.scheduler, "poolkv_on_arrival", None):
+            on_arrival(request)
+        return request, wave
 
     @functools.wraps(end_step)
     def after_step(core: Any, *args: Any, **kwargs: Any) -> None:
@@ -106,6 +114,7 @@ def register() -> None:
     EngineCore.__init__ = check_core
     Executor.__init__ = watch_executor
     Scheduler.__init__ = watch_scheduler
+    EngineCore.preprocess_add_request = announce_request
     EngineCore.post_step = after_step
     EngineCoreProc.reset_prefix_cache = reset_between_transfers
     DPEngineCoreProc._has_global_unfinished_reqs = after_step_of_all_engines
