@@ -49,7 +49,8 @@ std::string memory_text(const Report& report) {
                       fmt::format("{} cores", report.number("cores"))},
                      row("memcpy", "copy"),
                      row("copy past the cache", "uncached_copy"),
-                     row("CRC32C", "checksum")});
+                     row("CRC32C", "checksum"),
+row("poolkv's copy with CRC32C", "checked_copy")});
 }
 
 std::string tcp_text(const Report& report) {

@@ -155,12 +155,6 @@ Error damaged_copy_error() {
           "to drop it; try again"};
 }
 
-Error changed_value_error() {
-  return refused(
-      "the value's bytes changed while they were being copied; wait for whatever writes to them, "
-      "and try again");
-}
-
 Error too_many_slots_error() {
   return refused(
       "this process has as many slots open as it can map; commit or abort some, or raise "

@@ -26,7 +26,6 @@ Error late_copy_error(ErrorCode code);
 // The same error for a write that has not begun.
 Error as_refusal(Error error);
 Error damaged_copy_error();
-Error changed_value_error();
 Error too_many_slots_error();
 Error lost_slot_error();
 Error inherited_error();

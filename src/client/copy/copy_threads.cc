@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/scheduling.h"
-#include "client/copy/uncached_copy.h"
+#include "client/copy/checked_copy.h"
 #include "client/threads.h"
 
 namespace poolkv::client {
@@ -23,11 +23,8 @@ size_t helpers_for(std::span<const Chunk> chunks) {
 }
 
 void copy_chunk(Chunk& chunk) {
-  if (chunk.to != nullptr) {
-    copy_uncached(chunk.from, chunk.to);
-  }
-  // After the copy, so that it sees any damage that the copy saw. The target is in no cache.
-  chunk.checksum = crc32c(chunk.from);
+  chunk.checksum =
+      chunk.to != nullptr ? copy_out_of_pool(chunk.from, chunk.to) : crc32c(chunk.from);
   chunk.is_copied = true;
 }
 

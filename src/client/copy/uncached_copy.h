@@ -8,14 +8,16 @@
 
 namespace poolkv::client {
 
+// To make up for the fence that follows non-temporal stores.
+inline constexpr size_t kLeastUncachedBytes = 16 * kKiB;
+
 // A copy with non-temporal stores, for bytes that this core will not read again. It also avoids
 // the `rep movsb` in glibc's memcpy, which some AMD cores run several times slower when the target
 // lies just past a page boundary, as a large malloc's does. See journal/streaming-restores.md.
 inline void copy_uncached(ByteSpan from, std::byte* to) {
 #if defined(__x86_64__)
-  constexpr size_t kLeastBytes = 16 * kKiB;  // To make up for the fence.
   constexpr size_t kLineBytes = 64;
-  if (from.size() >= kLeastBytes) {
+  if (from.size() >= kLeastUncachedBytes) {
     size_t done = -reinterpret_cast<uintptr_t>(to) % kLineBytes;
     copy_bytes(from.first(done), to);
     for (; from.size() - done >= kLineBytes; done += kLineBytes) {

@@ -1,9 +1,7 @@
 #include "client/write/filling.h"
 
-#include <cstring>
-
-#include "base/checksum.h"
 #include "client/attach/lone_mapping.h"
+#include "client/copy/checked_copy.h"
 #include "client/errors.h"
 
 namespace poolkv::client {
@@ -11,37 +9,16 @@ namespace {
 
 using protocol::WriteOutcome;
 
-// Small enough that the checksum finds in the cache what the copy has just brought there.
-constexpr size_t kChunkBytes = 32 * kKiB;
-
-// False if the checksum may be of other bytes than those that were given, or if those have changed.
-bool copy_with_checksum(ByteSpan from, std::byte* to, uint32_t& checksum) {
-  for (size_t offset = 0; offset < from.size(); offset += kChunkBytes) {
-    const size_t length = std::min(from.size() - offset, kChunkBytes);
-    copy_bytes(from.subspan(offset, length), to + offset);
-    checksum = crc32c({to + offset, length}, checksum);
-    if (std::memcmp(from.data() + offset, to + offset, length) != 0) {
-      return false;
-    }
-  }
-  return true;
-}
-
 Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& deadline) {
   uint32_t checksum = 0;
-  bool is_exact = true;
   for (const ByteSpan piece : pieces) {
     const auto step = [&](size_t offset, size_t length) {
-      is_exact = is_exact && copy_with_checksum(piece.subspan(offset, length),
-                                                buffer.data() + offset, checksum);
+      checksum = copy_into_pool(piece.subspan(offset, length), buffer.data() + offset, checksum);
     };
     if (!deadline.copy_in_steps(piece.size(), step)) {
       return late_copy_error(ErrorCode::kRefused);
     }
     buffer = buffer.subspan(piece.size());
-  }
-  if (!is_exact) {
-    return changed_value_error();
   }
   return checksum;
 }

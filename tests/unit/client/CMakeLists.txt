@@ -5,6 +5,8 @@ target_link_libraries(poolkv_client_harness PUBLIC poolkv_client_static poolkv_o
 poolkv_test(client_test SOURCES calls_test.cc copies_test.cc lifetime_test.cc queue_test.cc
             gateway_test.cc stream_test.cc LIBRARIES poolkv_client_harness)
 
+poolkv_test(checked_copy_test SOURCES checked_copy_test.cc LIBRARIES poolkv_client_harness)
+
 poolkv_test(client_cluster_test SOURCES cluster_test.cc LIBRARIES poolkv_client_harness poolkv_local)
 add_dependencies(client_cluster_test poolkv-master poolkv-owner)
 set_tests_properties(client_cluster_test PROPERTIES

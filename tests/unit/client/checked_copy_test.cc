@@ -1,0 +1,129 @@
+#include "client/copy/checked_copy.h"
+
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <thread>
+
+#include "base/random.h"
+#include "client/attach/lone_mapping.h"
+
+namespace poolkv::client {
+namespace {
+
+// The definition, bit by bit. Element n is the checksum after n bytes.
+std::vector<uint32_t> checksums_of_prefixes(ByteSpan bytes, uint32_t so_far) {
+  std::vector<uint32_t> checksums{so_far};
+  for (const std::byte byte : bytes) {
+    uint32_t state = ~checksums.back() ^ static_cast<uint32_t>(byte);
+    for (int bit = 0; bit < 8; ++bit) {
+      state = (state >> 1) ^ ((state & 1) != 0 ? 0x82f63b78 : 0);
+    }
+    checksums.push_back(~state);
+  }
+  return checksums;
+}
+
+std::vector<const ChecksumKernel*> every_kernel_and_none() {
+  std::vector<const ChecksumKernel*> kernels{nullptr};
+  for (const ChecksumKernel& kernel : checksum_kernels()) {
+    kernels.push_back(&kernel);
+  }
+  return kernels;
+}
+
+// To read or write beyond either end of `source_` or `target_` faults.
+class CheckedCopy : public testing::TestWithParam<const ChecksumKernel*> {
+ protected:
+  static constexpr size_t kBytes = 128 * kKiB;
+  static constexpr size_t kLine = 64;
+  static constexpr uint32_t kSoFar = 0x9e3779b9;
+  static constexpr std::byte kUntouched{0xa5};
+
+  void SetUp() override {
+    if (GetParam() != nullptr && !GetParam()->can_run()) {
+      GTEST_SKIP() << "this processor lacks the instructions";
+    }
+    Random random(1);
+    std::ranges::generate(source_, [&] { return static_cast<std::byte>(random.next()); });
+  }
+
+  ~CheckedCopy() override {
+    unmap_alone(source_);
+    unmap_alone(target_);
+  }
+
+  // Whether `copy(to)` gives that checksum, and writes just the bytes of `from`.
+  template <class Copy>
+  bool is_exact(ByteSpan from, size_t alignment, uint32_t checksum, Copy copy) {
+    Bytes expected(alignment + from.size() + kLine, kUntouched);
+    copy_bytes(expected, target_.data());
+    copy_bytes(from, &expected[alignment]);
+    return copy(&target_[alignment]) == checksum &&
+           std::memcmp(target_.data(), expected.data(), expected.size()) == 0;
+  }
+
+  const MutableByteSpan source_ = *map_fresh_pages_alone(kBytes);
+  const MutableByteSpan target_ = *map_fresh_pages_alone(kBytes);
+};
+
+TEST_P(CheckedCopy, AKernelIsRightAtEveryAlignmentAndLengthUpToSeveralStrides) {
+  const ChecksumKernel* kernel = GetParam();
+  const auto checksum = kernel != nullptr ? kernel->checksum : portable_crc32c;
+  for (size_t start = 0; start < kLine; ++start) {
+    const std::vector<uint32_t> expected =
+        checksums_of_prefixes(source_.subspan(start, 1600), kSoFar);
+    for (size_t length = 0; length < expected.size(); ++length) {
+      const ByteSpan from = source_.subspan(start, length);
+      const auto copy = [&](std::byte* to) {
+        return kernel != nullptr ? kernel->copy(from, to, kSoFar)
+                                 : copy_into_pool(from, to, kSoFar, nullptr);
+      };
+      ASSERT_EQ(checksum(from, kSoFar), expected[length]) << start << "+" << length;
+      // Each alignment of the target meets each length, and each alignment of the source.
+      ASSERT_TRUE(is_exact(from, (start + length) % kLine, expected[length], copy))
+          << start << "+" << length;
+    }
+  }
+}
+
+TEST_P(CheckedCopy, IsRightBothWaysUpToTheEndOfAMapping) {
+  for (const size_t length : std::initializer_list<size_t>{
+           0, 1, kLeastUncachedBytes - 1, kLeastUncachedBytes, 32 * kKiB + 1, 70'001, kBytes}) {
+    const ByteSpan from = source_.last(length);
+    const uint32_t alone = checksums_of_prefixes(from, 0).back();
+    const uint32_t continued = checksums_of_prefixes(from, kSoFar).back();
+    const auto in = [&](std::byte* to) { return copy_into_pool(from, to, kSoFar, GetParam()); };
+    const auto out = [&](std::byte* to) { return copy_out_of_pool(from, to, GetParam()); };
+    for (size_t alignment = 0; alignment < kLine && length < kBytes; ++alignment) {
+      ASSERT_TRUE(is_exact(from, alignment, continued, in)) << length << " to " << alignment;
+      ASSERT_TRUE(is_exact(from, alignment, alone, out)) << length << " to " << alignment;
+    }
+    EXPECT_EQ(in(target_.last(length).data()), continued);
+    EXPECT_EQ(out(target_.last(length).data()), alone);
+    EXPECT_EQ(crc32c(from, kSoFar), continued);
+  }
+}
+
+TEST_P(CheckedCopy, TheChecksumIsOfWhatWasStoredThoughTheSourceChanges) {
+#if defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the race is the test";
+#endif
+  const MutableByteSpan from = source_.first(kLeastUncachedBytes + 200);
+  std::atomic<size_t> laps = 0;
+  const std::jthread scribbler([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::ranges::fill(from, static_cast<std::byte>(++laps));
+    }
+  });
+  for (int copies = 0; copies < 1000 || laps < 1000; ++copies) {
+    const uint32_t checksum = copy_into_pool(from, &target_[1], 0, GetParam());
+    ASSERT_EQ(checksum, crc32c(target_.subspan(1, from.size())));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernels, CheckedCopy, testing::ValuesIn(every_kernel_and_none()),
+                         [](const auto& each) { return each.param ? each.param->name : "none"; });
+
+}  // namespace
+}  // namespace poolkv::client
