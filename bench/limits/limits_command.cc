@@ -50,7 +50,7 @@ std::string memory_text(const Report& report) {
                      row("memcpy", "copy"),
                      row("copy past the cache", "uncached_copy"),
                      row("CRC32C", "checksum"),
-row("poolkv's copy with CRC32C", "checked_copy")});
+                     row("poolkv's copy with CRC32C", "checked_copy")});
 }
 
 std::string tcp_text(const Report& report) {

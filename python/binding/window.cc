@@ -18,12 +18,12 @@ std::shared_ptr<Window> Window::open(ByteSpan in_pool) {
   if (open_windows >= kMostOpenWindows) {
     return nullptr;
   }
-  const Result<MutableByteSpan> mapping = client::map_again_alone(in_pool, pool::Access::kReadOnly);
-  if (!mapping) {
+  const auto mapped = client::map_again_alone({&in_pool, 1}, pool::Access::kReadOnly);
+  if (!mapped) {
     return nullptr;
   }
   ++open_windows;
-  return std::shared_ptr<Window>(new Window(*mapping));
+  return std::shared_ptr<Window>(new Window(mapped->mapping, {mapped->starts[0], in_pool.size()}));
 }
 
 Window::~Window() {

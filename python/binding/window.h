@@ -19,13 +19,14 @@ class Window {
   Window(const Window&) = delete;
   ~Window();
 
-  ByteSpan bytes() const { return mapping_; }
+  ByteSpan bytes() const { return bytes_; }
   void close();  // Once, before it is destroyed.
 
  private:
-  explicit Window(MutableByteSpan mapping) : mapping_(mapping) {}
+  Window(MutableByteSpan mapping, ByteSpan bytes) : mapping_(mapping), bytes_(bytes) {}
 
   const MutableByteSpan mapping_;
+  const ByteSpan bytes_;
   const client::ForkGuard fork_guard_;
 };
 

@@ -178,7 +178,7 @@ constexpr ChecksumKernel kKernels[] = {
     {"avx512",
      [] { return __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vpclmulqdq"); },
      portable_crc32c,  // With these instructions, ISA-L folds too.
- with_avx512<copy_pass<Avx512Line>>},
+     with_avx512<copy_pass<Avx512Line>>},
     {"avx2", [] { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("vpclmulqdq"); },
      with_avx2<checksum_pass<Avx2Line>>, with_avx2<copy_pass<Avx2Line>>},
 };

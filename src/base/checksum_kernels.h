@@ -1,5 +1,6 @@
 // CRC32C in vector instructions, alone and during a copy. ISA-L has no copy that takes this
-// checksum, and without AVX-512 it uses only one of a core's two units for it. See journal/one-pass.md.
+// checksum, and without AVX-512 it uses only one of a core's two units for it. See
+// journal/one-pass.md.
 #pragma once
 
 #include "base/bytes.h"

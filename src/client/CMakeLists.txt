@@ -4,7 +4,7 @@ set(sources client.cc deadline.cc errors.cc fork_guard.cc lease.cc queue.cc thre
             copy/copier.cc copy/copy_threads.cc
             read/local_hit.cc read/lookup.cc read/reads.cc read/stopwatch.cc read/stream.cc
             read/verifying.cc
-            write/commits.cc write/filling.cc write/writes.cc)
+            write/commits.cc write/filling.cc write/writable_rooms.cc write/writes.cc)
 
 add_library(poolkv_client_objects OBJECT ${sources})
 target_link_libraries(poolkv_client_objects PRIVATE poolkv_pool)

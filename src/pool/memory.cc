@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/pages.h"
 #include "pool/fork_fence.h"
 
 namespace poolkv::pool {
@@ -75,9 +76,7 @@ Mapping::~Mapping() {
 
 void map_ahead(ByteSpan bytes) {
   constexpr size_t kFaultAroundBytes = 64 * kKiB;
-  for (size_t offset = 0; offset < bytes.size(); offset += kFaultAroundBytes) {
-    [[maybe_unused]] const volatile std::byte touched = bytes[offset];
-  }
+  touch_pages(bytes, kFaultAroundBytes);
 }
 
 Result<SharedMemory> share_memory(const char* name, uint64_t bytes, Writers writers) {

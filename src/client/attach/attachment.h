@@ -78,6 +78,7 @@ class alignas(64) Attachment {
   // On a thread of its own, since that takes time in proportion to their size.
   static void unmap_in_background(std::vector<Buffer> buffers);
   static ByteSpan room_of(const Slot& slot) { return slot.in_pool_; }
+  static size_t segment_of(const Slot& slot) { return slot.segment_; }
   static void abandon(Slot& slot);
   static Attachment* of(const Slot& slot) { return slot.attachment_.get(); }
   static Result<AttachmentGuard> acquire_owner_of(const Slot& slot);

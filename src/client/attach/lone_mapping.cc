@@ -23,8 +23,8 @@ constexpr int kNothing = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 // Addresses are taken in stretches, since page tables are freed only for a long range at once.
 constexpr size_t kLeastStretchBytes = 64 * kMiB;
 
-// How many addresses rest before the oldest are used again. They cost no memory. With its gap, a
-// mapping takes at most twice its size.
+// How many addresses rest before the oldest are used again. They cost no memory. With its gaps, a
+// mapping takes at most three times its size.
 size_t resting_bytes_wanted() {
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   getrlimit(RLIMIT_AS, &limit);
@@ -167,6 +167,20 @@ Result<MutableByteSpan> map_alone(size_t bytes, size_t alignment, Map map) {
   return mapping;
 }
 
+bool covers_a_huge_page(ByteSpan bytes) {
+  const auto start = reinterpret_cast<uintptr_t>(bytes.data());
+  return pool::round_up(start, pool::kHugePageBytes) + pool::kHugePageBytes <= start + bytes.size();
+}
+
+bool map_again_at(std::byte* start, ByteSpan in_pool, pool::Access access) {
+  // With an old size of zero this makes a second mapping, and so needs no open file. Like the
+  // first, it is kept from forked children and from core files.
+  void* const source = const_cast<std::byte*>(in_pool.data());
+  return mremap(source, 0, in_pool.size(), MREMAP_MAYMOVE | MREMAP_FIXED, start) != MAP_FAILED &&
+         (access == pool::Access::kReadOnly ||
+          mprotect(start, in_pool.size(), PROT_READ | PROT_WRITE) == 0);
+}
+
 }  // namespace
 
 Result<MutableByteSpan> map_fresh_pages_alone(size_t bytes) {
@@ -182,18 +196,32 @@ Result<MutableByteSpan> map_fresh_pages_alone(size_t bytes) {
   });
 }
 
-Result<MutableByteSpan> map_again_alone(ByteSpan in_pool, pool::Access access) {
-  return map_alone(in_pool.size(), getpagesize(), [&](MutableByteSpan pages) {
-    // With an old size of zero this makes a second mapping, and so needs no open file. Like the
-    // first, it is kept from forked children and from core files.
-    void* const source = const_cast<std::byte*>(in_pool.data());
-    if (mremap(source, 0, pages.size(), MREMAP_MAYMOVE | MREMAP_FIXED, pages.data()) ==
-        MAP_FAILED) {
-      return false;
+Result<MappedParts> map_again_alone(std::span<const ByteSpan> parts, pool::Access access) {
+  const size_t page_bytes = getpagesize();
+  std::vector<size_t> offsets;
+  size_t end = 0;
+  size_t alignment = page_bytes;
+  for (const ByteSpan part : parts) {
+    size_t offset = end == 0 ? 0 : pool::round_up(end, page_bytes) + page_bytes;
+    // A huge page is mapped in one step, but only at an address that suits it.
+    if (covers_a_huge_page(part)) {
+      alignment = pool::kHugePageBytes;
+      offset += (reinterpret_cast<uintptr_t>(part.data()) - offset) % alignment;
     }
-    return access == pool::Access::kReadOnly ||
-           mprotect(pages.data(), pages.size(), PROT_READ | PROT_WRITE) == 0;
+    offsets.push_back(offset);
+    end = offset + part.size();
+  }
+  std::vector<std::byte*> starts;
+  const Result<MutableByteSpan> mapping = map_alone(end, alignment, [&](MutableByteSpan pages) {
+    return std::ranges::all_of(parts, [&](ByteSpan part) {
+      starts.push_back(pages.data() + offsets[starts.size()]);
+      return map_again_at(starts.back(), part, access);
+    });
   });
+  if (!mapping) {
+    return mapping.error();
+  }
+  return MappedParts{*mapping, std::move(starts)};
 }
 
 void revoke_access(MutableByteSpan mapping) {

@@ -12,8 +12,17 @@ namespace poolkv::client {
 // Zeros, in pages of this process's own. The kernel gives those to nobody else for as long as a
 // device has them pinned, so a DMA that comes after `unmap_alone` harms nothing.
 Result<MutableByteSpan> map_fresh_pages_alone(size_t bytes);
-// `in_pool` starts a page of a mapping of the pool, and no other value lies in its last page.
-Result<MutableByteSpan> map_again_alone(ByteSpan in_pool, pool::Access access);
+
+// Parts of the pool, with nothing between them, in a mapping that ends in one step. Each end of a
+// mapping interrupts all the cores on which the process runs.
+struct MappedParts {
+  MutableByteSpan mapping;
+  std::vector<std::byte*> starts;
+};
+
+// Each part starts a page of a mapping of the pool, and no other value lies in its last page. None
+// is empty.
+Result<MappedParts> map_again_alone(std::span<const ByteSpan> parts, pool::Access access);
 
 // Makes every access fault, and keeps the addresses until `unmap_alone`.
 void revoke_access(MutableByteSpan mapping);

@@ -8,16 +8,6 @@
 namespace poolkv::client {
 namespace {
 
-Result<Filled> prepare(Slot slot, size_t index, Deadline& deadline) {
-  const ByteSpan value = slot.buffer();
-  const Result<uint32_t> checksum = fill(slot, {&value, 1}, deadline);
-  if (!checksum) {
-    return checksum.error();
-  }
-  Attachment::take_buffer(slot).reset();
-  return Filled{index, std::move(slot), *checksum};
-}
-
 // For slots whose turn has come after the deadline, so it touches neither room nor buffer.
 void give_up(std::span<Slot> slots, std::span<Result<>> results) {
   std::vector<Buffer> buffers;
@@ -112,16 +102,20 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
       results[next++] = owner.error();
       continue;
     }
-    std::vector<Filled> window;
+    std::vector<Slot> taken;
     for (uint64_t bytes = 0; may_go_on() && Attachment::of(slots[next]) == owner->get() &&
-                             has_room(window.size(), bytes);
+                             has_room(taken.size(), bytes);
          ++next) {
       bytes += slots[next].buffer().size();
-      Result<Filled> filled = prepare(Attachment::take_for_commit(slots[next]), next, deadline);
-      if (filled) {
-        window.push_back(*std::move(filled));
+      taken.push_back(Attachment::take_for_commit(slots[next]));
+    }
+    const std::vector<Result<uint32_t>> checksums = seal(taken, deadline);
+    std::vector<Filled> window;
+    for (size_t i = 0, index = next - taken.size(); i < taken.size(); ++i, ++index) {
+      if (checksums[i]) {
+        window.push_back({index, std::move(taken[i]), *checksums[i]});
       } else {
-        results[next] = filled.error();
+        results[index] = checksums[i].error();
       }
     }
     if (!window.empty()) {

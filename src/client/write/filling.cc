@@ -1,8 +1,10 @@
 #include "client/write/filling.h"
 
-#include "client/attach/lone_mapping.h"
+#include <algorithm>
+
 #include "client/copy/checked_copy.h"
 #include "client/errors.h"
+#include "client/write/writable_rooms.h"
 
 namespace poolkv::client {
 namespace {
@@ -13,6 +15,7 @@ Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& de
   uint32_t checksum = 0;
   for (const ByteSpan piece : pieces) {
     const auto step = [&](size_t offset, size_t length) {
+      pool::map_ahead(buffer.subspan(offset, length));  // Or each page's first write would fault.
       checksum = copy_into_pool(piece.subspan(offset, length), buffer.data() + offset, checksum);
     };
     if (!deadline.copy_in_steps(piece.size(), step)) {
@@ -21,6 +24,20 @@ Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& de
     buffer = buffer.subspan(piece.size());
   }
   return checksum;
+}
+
+// Fills as many as one mapping can serve, and at least one.
+void fill_some(std::span<const Filling> fillings, Deadline& deadline,
+               std::vector<Result<uint32_t>>& checksums) {
+  WritableRooms rooms;
+  size_t count = 0;
+  while (count < fillings.size() && rooms.add(*fillings[count].slot)) {
+    ++count;
+  }
+  const Result<> mapped = rooms.map();
+  for (const auto& [slot, pieces] : fillings.first(count)) {
+    checksums.push_back(mapped ? copy_pieces(rooms.of(*slot), pieces, deadline) : mapped.error());
+  }
 }
 
 }  // namespace
@@ -46,17 +63,24 @@ std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reser
   return rooms;
 }
 
-Result<uint32_t> fill(const Slot& slot, Pieces pieces, Deadline& deadline) {
-  const Result<MutableByteSpan> room =
-      map_again_alone(Attachment::room_of(slot), pool::Access::kReadWrite);
-  if (!room) {
-    return room.error();
+std::vector<Result<uint32_t>> fill(std::span<const Filling> fillings, Deadline& deadline) {
+  std::vector<Result<uint32_t>> checksums;
+  while (checksums.size() < fillings.size()) {
+    fill_some(fillings.subspan(checksums.size()), deadline, checksums);
   }
-  // Also if an Interruptible throws.
-  const auto unmap = [](const MutableByteSpan* mapping) { unmap_alone(*mapping); };
-  const std::unique_ptr<const MutableByteSpan, decltype(unmap)> mapped(&*room);
-  pool::map_ahead(*room);  // Or each page's first write would fault.
-  return copy_pieces(*room, pieces, deadline);
+  return checksums;
+}
+
+std::vector<Result<uint32_t>> seal(std::span<Slot> slots, Deadline& deadline) {
+  std::vector<ByteSpan> buffers(slots.size());
+  std::vector<Filling> fillings;
+  for (size_t i = 0; i < slots.size(); ++i) {
+    buffers[i] = slots[i].buffer();
+    fillings.push_back({&slots[i], {&buffers[i], 1}});
+  }
+  std::vector<Result<uint32_t>> checksums = fill(fillings, deadline);
+  std::ranges::for_each(slots, Attachment::take_buffer);
+  return checksums;
 }
 
 }  // namespace poolkv::client

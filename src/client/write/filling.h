@@ -16,8 +16,17 @@ struct Room {
 std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reserve request,
                                               std::span<const Digest> keys, Deadline& deadline);
 
-// Copies to the slot's room, and gives the checksum. This is the only time that a worker can write
-// to the pool, so it needs an AttachmentGuard: the owner takes a closed client's room back.
-Result<uint32_t> fill(const Slot& slot, Pieces pieces, Deadline& deadline);
+struct Filling {
+  const Slot* slot;
+  Pieces pieces;
+};
+
+// Copies to the slots' rooms in order, and gives the checksums. Only those rooms are writable, and
+// only during this call. It needs an AttachmentGuard: the owner takes a closed client's room back.
+std::vector<Result<uint32_t>> fill(std::span<const Filling> fillings, Deadline& deadline);
+
+// The same for slots whose callers have written to their buffers, which are theirs no longer
+// unless they are kept.
+std::vector<Result<uint32_t>> seal(std::span<Slot> slots, Deadline& deadline);
 
 }  // namespace poolkv::client

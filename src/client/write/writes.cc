@@ -143,12 +143,19 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
     waiting_.insert(waiting_.begin(), window.begin(), window.end());
     return;
   }
+  std::vector<Filling> fillings;
+  for (size_t i = 0; i < window.size(); ++i) {
+    if (const Result<Slot>& slot = (*rooms)[i].slot) {
+      fillings.push_back({&*slot, values_[window[i]]});
+    }
+  }
+  const std::vector<Result<uint32_t>> checksums = fill(fillings, deadline_);
+  auto next_checksum = checksums.begin();
   std::vector<Filled> filled;
   std::vector<size_t> unwritten;
   for (size_t i = 0; i < window.size(); ++i) {
     Room& room = (*rooms)[i];
-    const Result<uint32_t> checksum =
-        room.slot ? fill(*room.slot, values_[window[i]], deadline_) : room.slot.error();
+    const Result<uint32_t> checksum = room.slot ? *next_checksum++ : room.slot.error();
     if (checksum) {
       filled.push_back({window[i], *std::move(room.slot), *checksum});
     } else {
