@@ -31,6 +31,8 @@ class POOLKV_API Client {
   // Returns once the bytes are on R machines and their placement is committed.
   Result<> put(Key key, ByteSpan data, PutOptions options = {}, Timeout timeout = kDefaultTimeout);
   Result<Slot> reserve(Key key, size_t size, Timeout timeout = kDefaultTimeout);
+  Result<Slot> reserve(Key key, size_t size, ReserveOptions options,
+                       Timeout timeout = kDefaultTimeout);
   // Empty when the key has no value.
   Result<std::optional<View>> get(Key key, Timeout timeout = kDefaultTimeout);
   // A get that never waits. Empty unless it is a local hit, which says nothing about the key.
@@ -60,6 +62,8 @@ class POOLKV_API Client {
   // A chain written through slots: reserve its blocks, fill them, and commit them in order.
   std::vector<Result<Slot>> reserve_many(Keys keys, std::span<const size_t> sizes,
                                          Timeout timeout = kDefaultTimeout);
+  std::vector<Result<Slot>> reserve_many(Keys keys, std::span<const size_t> sizes,
+                                         ReserveOptions options, Timeout timeout = kDefaultTimeout);
   std::vector<Result<>> commit_many(std::span<Slot> slots, PutOptions options = {},
                                     Timeout timeout = kDefaultTimeout);
 

@@ -42,8 +42,9 @@ class POOLKV_API View {
   bool was_local_ = false;
 };
 
-// Room in the pool for one value, and a buffer in this process's own memory, which a commit copies
-// there. Destroying it without a commit aborts the put.
+// Room in the pool for one value, and a buffer: that room itself if it was reserved in place, or
+// else this process's own memory, which a commit copies there. Destroying it without a commit
+// aborts the put.
 class POOLKV_API Slot {
  public:
   Slot(Slot&& other) noexcept = default;
@@ -56,7 +57,7 @@ class POOLKV_API Slot {
   // and to touch it faults.
   Result<> commit(PutOptions options = {}, Timeout timeout = kDefaultTimeout);
   // For a buffer that something may go on writing to. It then outlasts the commit, and is the
-  // caller's until the slot is destroyed.
+  // caller's until the slot is destroyed. One that is in place is copied out of the pool for that.
   void keep_after_commit() { is_kept_ = true; }
 
  private:

@@ -39,6 +39,13 @@ struct PutOptions {
   bool if_absent = false;
 };
 
+struct ReserveOptions {
+  // The slot's buffer is its room in the pool, so nothing is copied. Off, since no process can take
+  // back pages that a device has pinned. Set it if every device's write to the slot ends before its
+  // commit or abort. See journal/writing-in-place.md.
+  bool in_place = false;
+};
+
 struct LookupOptions {
   // If not, a value that is being evicted or replaced, or has no live holder, may count as not
   // there, as it may for a restore. An exact answer waits for the eviction, which a failed owner

@@ -57,24 +57,25 @@ auto putting(nb::handle keys, nb::handle values, PutOptions options, Loans& loan
       };
 }
 
-auto reserving(nb::handle keys, const std::vector<int64_t>& sizes) {
+auto reserving(nb::handle keys, const std::vector<int64_t>& sizes, ReserveOptions options) {
   KeyList list(keys);
   list.check_count(sizes.size(), "sizes");
   if (std::ranges::any_of(sizes, [](int64_t size) { return size < 0; })) {
     raise_invalid("size must be 0 or more bytes");
   }
   std::vector<size_t> bytes(sizes.begin(), sizes.end());
-  return [list = std::move(list), bytes = std::move(bytes)](Client& client, Timeout timeout) {
-    std::vector<Result<PySlot>> slots;
-    for (Result<Slot>& slot : client.reserve_many(list.keys(), bytes, timeout)) {
-      if (slot) {
-        slots.emplace_back(PySlot({client, *std::move(slot)}));
-      } else {
-        slots.emplace_back(slot.error());
-      }
-    }
-    return slots;
-  };
+  return
+      [list = std::move(list), bytes = std::move(bytes), options](Client& client, Timeout timeout) {
+        std::vector<Result<PySlot>> slots;
+        for (Result<Slot>& slot : client.reserve_many(list.keys(), bytes, options, timeout)) {
+          if (slot) {
+            slots.emplace_back(PySlot({client, *std::move(slot)}));
+          } else {
+            slots.emplace_back(slot.error());
+          }
+        }
+        return slots;
+      };
 }
 
 // Makes a batch of one give its only result.
@@ -99,13 +100,13 @@ nb::object put_many(Calls& self, nb::handle keys, nb::handle values, bool pin, b
   return self.call(to_timeout(seconds), std::move(work), std::move(loans));
 }
 
-nb::object reserve(Calls& self, nb::handle key, int64_t size, Seconds seconds) {
-  return self.call(to_timeout(seconds), single(reserving(nb::make_tuple(key), {size})));
+nb::object reserve(Calls& self, nb::handle key, int64_t size, Seconds seconds, bool in_place) {
+  return self.call(to_timeout(seconds), single(reserving(nb::make_tuple(key), {size}, {in_place})));
 }
 
 nb::object reserve_many(Calls& self, nb::handle keys, const std::vector<int64_t>& sizes,
-                        Seconds seconds) {
-  return self.call(to_timeout(seconds), reserving(keys, sizes));
+                        Seconds seconds, bool in_place) {
+  return self.call(to_timeout(seconds), reserving(keys, sizes, {in_place}));
 }
 
 nb::object commit_many(Calls& self, nb::handle slots, bool pin, bool if_absent, Seconds seconds) {
@@ -130,8 +131,12 @@ void bind_single_keys(nb::class_<Calls>& calls) {
             R"(Returns once the bytes are on R machines and their placement is committed.
 
 A value with `pin` is never evicted. `if_absent` leaves a value that is there.)");
-  calls.def("reserve", &reserve, "key"_a, "size"_a, timeout_argument(),
-            "A Slot of `size` bytes, to be filled and committed.");
+  calls.def("reserve", &reserve, "key"_a, "size"_a, timeout_argument(), nb::kw_only(),
+            "in_place"_a = false,
+            R"(A Slot of `size` bytes, to be filled and committed.
+
+With `in_place` its buffer lies in the pool, and nothing is copied. Every device's write to it must
+then have ended before it is committed or aborted.)");
   calls.def("get", &Calls::get, "key"_a, timeout_argument(),
             "A View of the key's value, or None if it has none.");
   calls.def("delete", &with_key<&Client::delete_>, "key"_a, timeout_argument(),
@@ -174,8 +179,8 @@ void bind_batches(nb::class_<Calls>& calls) {
   }
   calls.def("delete_many", &with_keys<&Client::delete_many>, "keys"_a, timeout_argument(),
             "None or an Error for each key.");
-  calls.def("reserve_many", &reserve_many, "keys"_a, "sizes"_a, timeout_argument(),
-            "A Slot or an Error for each key.");
+  calls.def("reserve_many", &reserve_many, "keys"_a, "sizes"_a, timeout_argument(), nb::kw_only(),
+            "in_place"_a = false, "A Slot or an Error for each key. See `reserve` for `in_place`.");
   calls.def("commit_many", &commit_many, "slots"_a, "pin"_a = false, "if_absent"_a = false,
             timeout_argument(),
             "Commits slots as a chain; see Slot.commit. None or an Error for each.");

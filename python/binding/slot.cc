@@ -59,8 +59,8 @@ std::vector<Result<>> Commit::run(Client& client, PutOptions options, Timeout ti
 }
 
 void bind_slot(nb::module_& module) {
-  nb::class_<PySlot, Memory> slot(
-      module, "Slot", R"(Room in the pool for one value, and a buffer that the commit copies there.
+  nb::class_<PySlot, Memory> slot(module, "Slot",
+                                  R"(Room in the pool for one value, and a buffer to write it in.
 
 Leaving `with` without a commit aborts it.)");
   slot.def_prop_ro(

@@ -5,9 +5,11 @@ import signal
 import subprocess
 import sys
 import time
+import zlib
 from mmap import MADV_REMOVE, PAGESIZE, mmap
 from pathlib import Path
 
+import numpy
 import pytest
 from pinning import pinned
 
@@ -31,7 +33,8 @@ from harness import (
 CARELESS = """
 import ctypes, mmap, sys, numpy, poolkv
 store, how, size = poolkv.connect(sys.argv[1]), sys.argv[2], int(sys.argv[3])
-slot = store.reserve("shared prefix", size, timeout=60)
+reserve = lambda key: store.reserve(key, size, timeout=60, in_place=sys.argv[4] == "True")
+slot = reserve("shared prefix")
 address = numpy.frombuffer(slot, numpy.uint8).ctypes.data
 ctypes.memset(address, 1, size)
 if how == "overrun":
@@ -42,30 +45,32 @@ elif how == "after an abort":
     slot.abort()
 else:
     slot.commit(if_absent=True, timeout=60)
-mine = [store.reserve("another", size, timeout=60) for _ in range(2)] if "own" in how else []
+mine = [reserve("another") for _ in range(2)] if "own" in how else []
 print("ready", flush=True)
 input()
 ctypes.memset(address, 0, 64)
 """
 
 
-def careless_worker(cluster, how, size):
-    command = [sys.executable, "-c", CARELESS, cluster.owners[0].socket, how, size]
+def careless_worker(cluster, how, size, in_place):
+    command = [sys.executable, "-c", CARELESS, cluster.owners[0].socket, how, size, in_place]
     return running(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
 
-@pytest.mark.parametrize("size", [100, MIB])
+@pytest.mark.parametrize(("size", "in_place"), [(100, False), (MIB, False), (4 * MIB, True)])
 @pytest.mark.parametrize(
     "how",
     ["overrun", "underrun", "after an abort", "after a commit", "after a commit, beside its own"],
 )
-def test_a_write_outside_an_open_slot_faults_and_changes_no_value(start_cluster, how, size):
-    cluster = start_cluster(masters=1, owners=2, pool_mib=32)
+def test_a_write_outside_an_open_slot_faults_and_changes_no_value(
+    start_cluster, how, size, in_place
+):
+    cluster = start_cluster(masters=1, owners=2, pool_mib=64 if in_place else 32)
     stores = cluster.connect_to_all()
     values = {key: payload(key, size) for key in ("shared prefix", "open", "saved")}
     put_eventually(stores[0], "shared prefix", values["shared prefix"])
 
-    with careless_worker(cluster, how, size) as careless:
+    with careless_worker(cluster, how, size, in_place) as careless:
         assert careless.stdout.readline() == "ready\n"
         slot = stores[0].reserve("open", size, timeout=PATIENCE)
         slot.buffer[:] = values["open"]
@@ -263,6 +268,22 @@ def test_a_late_dma_changes_no_value(start_cluster, ending, size):
             other.commit(timeout=PATIENCE)
 
     assert read(store, "second") == value
+
+
+@pytest.mark.parametrize("size", [100, 4 * MIB + 1])
+def test_an_array_that_outlives_a_commit_in_place_is_moved_off_the_pool(cluster, store, key, size):
+    value = payload(key, size)
+    with store.reserve(key, size, timeout=PATIENCE, in_place=True) as slot:
+        array = numpy.frombuffer(slot.buffer, numpy.uint8)
+        array[:] = memoryview(value)
+        assert access_to_the_pool(cluster.owners[0]) == {"r--s", "rw-s"}
+        slot.commit(timeout=PATIENCE)
+
+    assert access_to_the_pool(cluster.owners[0]) == {"r--s"}
+    assert array.tobytes() == value
+    array[:] = 0
+    with store.get(key, timeout=PATIENCE) as view:
+        assert zlib.crc32(view) == zlib.crc32(value)  # It reads through a second mapping.
 
 
 REUSER = """

@@ -78,7 +78,7 @@ class PoolkvSession : public Session {
       }
       std::vector<Result<Slot>> reserved =
           client_.reserve_many(keys.subspan(first, end - first), sizes.subspan(first, end - first),
-                               deadline - Clock::now());
+                               {.in_place = true}, deadline - Clock::now());
       std::vector<Slot> slots;
       std::vector<size_t> indexes;
       for (size_t index = first; index < end; ++index) {

@@ -1,48 +1,12 @@
 #include "client/attach/attachment.h"
 
-#include <pthread.h>
-
 #include <algorithm>
-#include <fstream>
-#include <thread>
 
-#include "client/attach/lone_mapping.h"
+#include "client/attach/slot_buffer.h"
 #include "client/errors.h"
-#include "client/threads.h"
 #include "pool/read_lease.h"
 
 namespace poolkv::client {
-namespace {
-
-// A buffer takes two of the kernel's mappings: itself, and the gap after it. The rest of the
-// program needs the other half, if only to allocate memory.
-size_t most_buffers() {
-  size_t most_mappings = 65530;
-  std::ifstream("/proc/sys/vm/max_map_count") >> most_mappings;
-  return most_mappings / 4;
-}
-
-const size_t kMostBuffers = most_buffers();
-std::atomic<size_t> buffers_of_this_process = 0;
-std::atomic<size_t> unmapping_threads = 0;
-
-// A child has none of its parent's.
-[[gnu::constructor]] void watch_forks() {
-  pthread_atfork(nullptr, nullptr, [] {
-    buffers_of_this_process = 0;
-    unmapping_threads = 0;
-  });
-}
-
-// A buffer that is on its way out causes no refusal. The wait is for one call to the kernel.
-bool may_map_a_buffer() {
-  while (buffers_of_this_process >= kMostBuffers && unmapping_threads > 0) {
-    std::this_thread::sleep_for(100us);
-  }
-  return buffers_of_this_process < kMostBuffers;
-}
-
-}  // namespace
 
 Attachment::Attachment(Handover handover, std::shared_ptr<const EventFd> chores)
     : segments_(handover.segments.size()),
@@ -130,24 +94,36 @@ Result<Slot> Attachment::open_slot(const protocol::Reservation& reservation, con
   return slot;
 }
 
-Result<Slot> Attachment::with_buffer(Slot slot) {
+Result<Slot> Attachment::with_buffer(Slot slot, ReserveOptions options) {
   if (slot.in_pool_.empty()) {
     return slot;
   }
-  const Result<MutableByteSpan> buffer =
-      may_map_a_buffer() ? map_fresh_pages_alone(slot.in_pool_.size()) : too_many_slots_error();
+  Result<std::shared_ptr<SlotBuffer>> buffer = SlotBuffer::make(slot, options);
   if (!buffer) {
     return buffer.error();
   }
-  ++buffers_of_this_process;
-  slot.buffer_ = *buffer;
-  slot.pages_ = {buffer->data(), [buffer = *buffer, fork_guard = ForkGuard()](void* /*start*/) {
-                   if (fork_guard.is_this_process()) {
-                     unmap_alone(buffer);
-                     --buffers_of_this_process;
-                   }
-                 }};
+  slot.buffer_ = (*buffer)->bytes();
+  slot.pages_ = *std::move(buffer);
   return slot;
+}
+
+bool Attachment::is_in_place(const Slot& slot) {
+  return slot.pages_ && buffer_of(slot)->is_in_pool();
+}
+
+Result<> Attachment::end_writes_in_place(Slot& slot, Deadline& deadline) {
+  if (slot.is_kept_) {
+    return buffer_of(slot)->copy_out_of_room(deadline);
+  }
+  buffer_of(slot)->unmap_room();
+  return {};
+}
+
+Buffer Attachment::take_buffer(Slot& slot) {
+  if (is_in_place(slot)) {
+    abandon(slot);
+  }
+  return std::move(slot.pages_);
 }
 
 Slot Attachment::take_for_commit(Slot& slot) {
@@ -158,22 +134,6 @@ Slot Attachment::take_for_commit(Slot& slot) {
     left.is_kept_ = true;
   }
   return std::exchange(slot, std::move(left));
-}
-
-void Attachment::unmap_in_background(std::vector<Buffer> buffers) {
-  if (buffers.empty()) {
-    return;
-  }
-  ++unmapping_threads;
-  Result<std::thread> thread = start_thread("poolkv-unmap", [all = std::move(buffers)]() mutable {
-    all.clear();
-    --unmapping_threads;
-  });
-  if (thread) {
-    thread->detach();
-  } else {
-    --unmapping_threads;  // They have been unmapped on this one instead.
-  }
 }
 
 bool Attachment::verify(const View& view, uint32_t checksum) {
@@ -207,7 +167,9 @@ void Attachment::surrender(Slot& slot) {
 
 void Attachment::abandon(Slot& slot) {
   if (slot.attachment_ && slot.attachment_->fork_guard_.is_this_process()) {
-    slot.attachment_->channel_->abandon(SlotId{slot.slot_});
+    if (!is_in_place(slot)) {  // Or else the end of its buffer tells the owner.
+      slot.attachment_->channel_->abandon(SlotId{slot.slot_});
+    }
     surrender(slot);
   }
 }

@@ -14,6 +14,7 @@
 namespace poolkv::client {
 
 class Attachment;
+class SlotBuffer;
 
 // Keeps an attachment's tables and channel in place for the length of a call.
 struct LeaveAttachment {
@@ -21,7 +22,7 @@ struct LeaveAttachment {
 };
 using AttachmentGuard = std::unique_ptr<Attachment, LeaveAttachment>;
 
-// A share of a slot's buffer. The end of the last one unmaps it.
+// A share of a SlotBuffer.
 using Buffer = std::shared_ptr<void>;
 
 // A worker's hold on one incarnation of its owner. Once it is retired, each piece of shared memory
@@ -69,14 +70,15 @@ class alignas(64) Attachment {
   static bool is_trusted(const View& view) { return view.attachment_->annex().trusts_memory; }
   // Whether the view's bytes should have this checksum. If not, its owner is told.
   static bool verify(const View& view, uint32_t checksum);
-  // For a slot that goes to the caller, who is never given pages of the pool to write to: a device
-  // could pin those, and write to them when they hold another value.
-  static Result<Slot> with_buffer(Slot slot);
+  // For a slot that goes to the caller.
+  static Result<Slot> with_buffer(Slot slot, ReserveOptions options);
+  // Whether the caller can write to its room.
+  static bool is_in_place(const Slot& slot);
+  static Result<> end_writes_in_place(Slot& slot, Deadline& deadline);
   // Leaves nothing in `slot` but its buffer, and that only if it is to be kept.
   static Slot take_for_commit(Slot& slot);
-  static Buffer take_buffer(Slot& slot) { return std::move(slot.pages_); }
-  // On a thread of its own, since that takes time in proportion to their size.
-  static void unmap_in_background(std::vector<Buffer> buffers);
+  // One that is in place takes the room along.
+  static Buffer take_buffer(Slot& slot);
   static ByteSpan room_of(const Slot& slot) { return slot.in_pool_; }
   static size_t segment_of(const Slot& slot) { return slot.segment_; }
   static void abandon(Slot& slot);
@@ -94,6 +96,10 @@ class alignas(64) Attachment {
   };
 
   Attachment(Handover handover, std::shared_ptr<const EventFd> chores);
+
+  static SlotBuffer* buffer_of(const Slot& slot) {
+    return static_cast<SlotBuffer*>(slot.pages_.get());
+  }
 
   // An empty value lies nowhere, whatever its offset says.
   static size_t segment_of(Extent extent) {

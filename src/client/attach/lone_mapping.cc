@@ -10,6 +10,7 @@
 #include <bit>
 #include <deque>
 #include <map>
+#include <memory>
 #include <mutex>
 
 #include "base/check.h"
@@ -167,6 +168,18 @@ Result<MutableByteSpan> map_alone(size_t bytes, size_t alignment, Map map) {
   return mapping;
 }
 
+// Anywhere, if `start` is null. Null if it fails.
+std::byte* map_own_pages(std::byte* start, size_t bytes) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | (start != nullptr ? MAP_FIXED : 0);
+  void* const pages = mmap(start, bytes, PROT_READ | PROT_WRITE, flags, -1, 0);
+  if (pages == MAP_FAILED) {
+    return nullptr;
+  }
+  madvise(pages, bytes, MADV_HUGEPAGE);  // Or each page's first write would fault.
+  madvise(pages, bytes, MADV_DONTDUMP);  // As the pool is.
+  return static_cast<std::byte*>(pages);
+}
+
 bool covers_a_huge_page(ByteSpan bytes) {
   const auto start = reinterpret_cast<uintptr_t>(bytes.data());
   return pool::round_up(start, pool::kHugePageBytes) + pool::kHugePageBytes <= start + bytes.size();
@@ -186,13 +199,7 @@ bool map_again_at(std::byte* start, ByteSpan in_pool, pool::Access access) {
 Result<MutableByteSpan> map_fresh_pages_alone(size_t bytes) {
   const size_t alignment = bytes >= pool::kHugePageBytes ? pool::kHugePageBytes : getpagesize();
   return map_alone(bytes, alignment, [](MutableByteSpan pages) {
-    constexpr int kOwn = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
-    if (mmap(pages.data(), pages.size(), PROT_READ | PROT_WRITE, kOwn, -1, 0) == MAP_FAILED) {
-      return false;
-    }
-    madvise(pages.data(), pages.size(), MADV_HUGEPAGE);  // Or each page's first write would fault.
-    madvise(pages.data(), pages.size(), MADV_DONTDUMP);  // As the pool is.
-    return true;
+    return map_own_pages(pages.data(), pages.size()) != nullptr;
   });
 }
 
@@ -222,6 +229,27 @@ Result<MappedParts> map_again_alone(std::span<const ByteSpan> parts, pool::Acces
     return mapping.error();
   }
   return MappedParts{*mapping, std::move(starts)};
+}
+
+Result<> replace_with_fresh_pages(MutableByteSpan part,
+                                  const std::function<Result<>(std::byte* fresh)>& fill) {
+  // Not a lone mapping: the move would leave a hole there, which the kernel could give to anyone.
+  std::byte* const fresh = map_own_pages(nullptr, part.size());
+  if (fresh == nullptr) {
+    return mapping_error();
+  }
+  const auto unmap = [&](std::byte* pages) { munmap(pages, part.size()); };
+  std::unique_ptr<std::byte, decltype(unmap)> unmoved(fresh, unmap);
+  madvise(fresh, part.size(), MADV_DONTFORK);  // As the part is.
+  if (Result<> filled = fill(fresh); !filled) {
+    return filled;
+  }
+  if (mremap(fresh, part.size(), part.size(), MREMAP_MAYMOVE | MREMAP_FIXED, part.data()) ==
+      MAP_FAILED) {
+    return mapping_error();
+  }
+  std::ignore = unmoved.release();
+  return {};
 }
 
 void revoke_access(MutableByteSpan mapping) {

@@ -4,6 +4,8 @@
 
 #include <poolkv/result.h>
 
+#include <functional>
+
 #include "base/bytes.h"
 #include "pool/memory.h"
 
@@ -23,6 +25,11 @@ struct MappedParts {
 // Each part starts a page of a mapping of the pool, and no other value lies in its last page. None
 // is empty.
 Result<MappedParts> map_again_alone(std::span<const ByteSpan> parts, pool::Access access);
+
+// Has `fill` write to fresh pages of this process's own, and then puts those in the place of a part
+// of a mapping, in one step. If either fails, the part stays as it is.
+Result<> replace_with_fresh_pages(MutableByteSpan part,
+                                  const std::function<Result<>(std::byte* fresh)>& fill);
 
 // Makes every access fault, and keeps the addresses until `unmap_alone`.
 void revoke_access(MutableByteSpan mapping);

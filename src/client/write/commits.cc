@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/attach/slot_buffer.h"
 #include "client/errors.h"
 #include "client/write/filling.h"
 
@@ -19,7 +20,7 @@ void give_up(std::span<Slot> slots, std::span<Result<>> results) {
       Slot slot = Attachment::take_for_commit(slots[next]);
       buffers.push_back(Attachment::take_buffer(slot));
       results[next] = owner ? late_copy_error(ErrorCode::kRefused) : owner.error();
-      if (owner) {
+      if (owner && Attachment::of(slot) != nullptr) {
         rooms.push_back(Attachment::describe(slot).slot);
         Attachment::surrender(slot);
       }
@@ -28,7 +29,7 @@ void give_up(std::span<Slot> slots, std::span<Result<>> results) {
       (*owner)->channel().abandon(rooms);
     }
   }
-  Attachment::unmap_in_background(std::move(buffers));
+  SlotBuffer::end_in_background(std::move(buffers));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "client/write/filling.h"
 
-#include <algorithm>
-
+#include "base/checksum.h"
 #include "client/copy/checked_copy.h"
 #include "client/errors.h"
 #include "client/write/writable_rooms.h"
@@ -40,6 +39,22 @@ void fill_some(std::span<const Filling> fillings, Deadline& deadline,
   }
 }
 
+Result<uint32_t> seal_in_place(Slot& slot, Deadline& deadline) {
+  // First, so that no store can come after the checksum.
+  if (const Result<> ended = Attachment::end_writes_in_place(slot, deadline); !ended) {
+    return ended.error();
+  }
+  const ByteSpan room = Attachment::room_of(slot);
+  uint32_t checksum = 0;
+  const auto step = [&](size_t offset, size_t length) {
+    checksum = crc32c(room.subspan(offset, length), checksum);
+  };
+  if (!deadline.copy_in_steps(room.size(), step)) {
+    return late_copy_error(ErrorCode::kRefused);
+  }
+  return checksum;
+}
+
 }  // namespace
 
 std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reserve request,
@@ -76,10 +91,21 @@ std::vector<Result<uint32_t>> seal(std::span<Slot> slots, Deadline& deadline) {
   std::vector<Filling> fillings;
   for (size_t i = 0; i < slots.size(); ++i) {
     buffers[i] = slots[i].buffer();
-    fillings.push_back({&slots[i], {&buffers[i], 1}});
+    if (!Attachment::is_in_place(slots[i])) {
+      fillings.push_back({&slots[i], {&buffers[i], 1}});
+    }
   }
-  std::vector<Result<uint32_t>> checksums = fill(fillings, deadline);
-  std::ranges::for_each(slots, Attachment::take_buffer);
+  const std::vector<Result<uint32_t>> copied = fill(fillings, deadline);
+  auto next_copied = copied.begin();
+  std::vector<Result<uint32_t>> checksums;
+  for (Slot& slot : slots) {
+    if (Attachment::is_in_place(slot)) {
+      checksums.push_back(seal_in_place(slot, deadline));
+    } else {
+      checksums.push_back(*next_copied++);
+      Attachment::take_buffer(slot).reset();
+    }
+  }
   return checksums;
 }
 

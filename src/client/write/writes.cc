@@ -216,11 +216,20 @@ std::vector<Result<>> Client::save_from(Keys keys, std::span<const Gather> block
 }
 
 Result<Slot> Client::reserve(Key key, size_t size, Timeout timeout) {
-  return std::move(reserve_many({&key, 1}, {&size, 1}, timeout).front());
+  return reserve(key, size, ReserveOptions(), timeout);
+}
+
+Result<Slot> Client::reserve(Key key, size_t size, ReserveOptions options, Timeout timeout) {
+  return std::move(reserve_many({&key, 1}, {&size, 1}, options, timeout).front());
 }
 
 std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t> sizes,
                                                Timeout timeout) {
+  return reserve_many(keys, sizes, ReserveOptions(), timeout);
+}
+
+std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t> sizes,
+                                               ReserveOptions options, Timeout timeout) {
   Deadline deadline(timeout);
   std::vector<Result<Slot>> results;
   const std::vector<size_t> valid = validate(*connection_, keys, sizes, deadline, results);
@@ -232,7 +241,7 @@ std::vector<Result<Slot>> Client::reserve_many(Keys keys, std::span<const size_t
     } else if (auto rooms = reserve_window(**owner, keys, sizes, window, deadline)) {
       for (Room& room : *rooms) {
         results[valid[first++]] =
-            room.slot ? Attachment::with_buffer(*std::move(room.slot)) : room.slot.error();
+            room.slot ? Attachment::with_buffer(*std::move(room.slot), options) : room.slot.error();
       }
     }
   }

@@ -1,0 +1,133 @@
+#include "client/attach/slot_buffer.h"
+
+#include <pthread.h>
+
+#include <fstream>
+#include <thread>
+
+#include "client/attach/lone_mapping.h"
+#include "client/errors.h"
+#include "client/threads.h"
+
+namespace poolkv::client {
+namespace {
+
+// A buffer takes two of the kernel's mappings: itself, and the gap after it. The rest of the
+// program needs the other half, if only to allocate memory.
+size_t most_buffers() {
+  size_t most_mappings = 65530;
+  std::ifstream("/proc/sys/vm/max_map_count") >> most_mappings;
+  return most_mappings / 4;
+}
+
+const size_t kMostBuffers = most_buffers();
+std::atomic<size_t> buffers_of_this_process = 0;
+std::atomic<size_t> unmapping_threads = 0;
+
+// A child has none of its parent's.
+[[gnu::constructor]] void watch_forks() {
+  pthread_atfork(nullptr, nullptr, [] {
+    buffers_of_this_process = 0;
+    unmapping_threads = 0;
+  });
+}
+
+// A buffer that is on its way out causes no refusal. The wait is for one call to the kernel.
+bool may_map_a_buffer() {
+  while (buffers_of_this_process >= kMostBuffers && unmapping_threads > 0) {
+    std::this_thread::sleep_for(100us);
+  }
+  return buffers_of_this_process < kMostBuffers;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<SlotBuffer>> SlotBuffer::make(const Slot& slot, ReserveOptions options) {
+  if (!may_map_a_buffer()) {
+    return too_many_slots_error();
+  }
+  std::shared_ptr<SlotBuffer> buffer(new SlotBuffer, UnlessInherited());
+  const Result<> mapped = options.in_place
+                              ? buffer->map_room(slot)
+                              : buffer->map_fresh_pages(Attachment::room_of(slot).size());
+  if (!mapped) {
+    return mapped.error();
+  }
+  return buffer;
+}
+
+SlotBuffer::SlotBuffer() {
+  ++buffers_of_this_process;
+}
+
+SlotBuffer::~SlotBuffer() {
+  unmap_alone(mapping_);
+  --buffers_of_this_process;
+  if (is_in_pool()) {
+    owner_->channel().abandon(*room_);
+  }
+}
+
+Result<> SlotBuffer::map_fresh_pages(size_t bytes) {
+  const Result<MutableByteSpan> mapping = map_fresh_pages_alone(bytes);
+  if (!mapping) {
+    return mapping.error();
+  }
+  mapping_ = bytes_ = *mapping;
+  return {};
+}
+
+Result<> SlotBuffer::map_room(const Slot& slot) {
+  Result<AttachmentGuard> owner = Attachment::acquire_owner_of(slot);
+  const ByteSpan room = Attachment::room_of(slot);
+  const Result<MappedParts> mapped =
+      owner ? map_again_alone({&room, 1}, pool::Access::kReadWrite) : owner.error();
+  if (!mapped) {
+    return mapped.error();
+  }
+  mapping_ = mapped->mapping;
+  bytes_ = {mapped->starts[0], room.size()};
+  room_ = Attachment::describe(slot).slot;
+  owner_ = *std::move(owner);
+  pool::map_ahead(bytes_);  // Or each page's first write would fault.
+  return {};
+}
+
+void SlotBuffer::unmap_room() {
+  unmap_alone(std::exchange(mapping_, {}));
+  owner_.reset();
+}
+
+Result<> SlotBuffer::copy_out_of_room(Deadline& deadline) {
+  const Result<> replaced = replace_with_fresh_pages(bytes_, [&](std::byte* fresh) -> Result<> {
+    const auto step = [&](size_t offset, size_t length) {
+      copy_bytes(bytes_.subspan(offset, length), fresh + offset);
+    };
+    if (!deadline.copy_in_steps(bytes_.size(), step)) {
+      return late_copy_error(ErrorCode::kRefused);
+    }
+    return {};
+  });
+  if (replaced) {
+    owner_.reset();
+  }
+  return replaced;
+}
+
+void SlotBuffer::end_in_background(std::vector<Buffer> buffers) {
+  if (buffers.empty()) {
+    return;
+  }
+  ++unmapping_threads;
+  Result<std::thread> thread = start_thread("poolkv-unmap", [all = std::move(buffers)]() mutable {
+    all.clear();
+    --unmapping_threads;
+  });
+  if (thread) {
+    thread->detach();
+  } else {
+    --unmapping_threads;  // They have been unmapped on this one instead.
+  }
+}
+
+}  // namespace poolkv::client
