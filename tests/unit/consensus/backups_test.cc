@@ -456,6 +456,28 @@ TEST_F(BackupsTest, NorIsItIfItsLastEntryIsAllThatTheBackupsLack) {
   EXPECT_TRUE(machine(3).node->bears_out(kShard, seen));
 }
 
+TEST_F(BackupsTest, AMasterIsNoRivalOnceItsGoodDiskIsBack) {
+  back_up({1, 2, 3});
+  commit_one_entry();
+  cut_power();
+  const MemoryDisk good = machine(3).disk;
+  const std::map<int, MemoryDisk> others{{1, machine(1).disk}, {2, machine(2).disk}};
+  restore();
+  let_the_backups_elect(10);
+  put_in({{3, good}});
+  fleet_->run(5s);
+  ASSERT_FALSE(fleet_->status(3).rivals.empty());
+
+  put_in(others);
+  for (const int master : {1, 2}) {  // So no new leader's word clears it up.
+    machine(master).node->take_attendance({.missing = {"o0"}});
+  }
+  fleet_->run(5s);
+
+  EXPECT_TRUE(fleet_->status(3).rivals.empty());
+  EXPECT_EQ(fleet_->status(3).supplanted, 0U);
+}
+
 TEST_F(BackupsTest, MostGoodDisksGoOnBesideABackup) {
   back_up({1, 2, 3});
   const Sighting seen = commit_one_entry();
