@@ -123,3 +123,30 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | test_bad_copies.py | Its owners trust their memory. Otherwise a view would find each bad copy before the scrub or the transfer under test. |
 | The engines' tests that hid a write behind `.data` | That is counted now, so they write through NumPy, which nothing counts. |
 | `Greeting.OfAnotherVersionNamesBoth` | `Greeting.OfALaterReleaseIsUnderstood`, since [formats roll](rolling-formats.md) |
+
+## What the new tests found
+
+- [Bug 125](bug-125-recover-waits-for-a-former-host.md) had come back.
+- A master went on naming another as its rival after that one had restarted on its right disk. The status then advised wiping a good disk, and `poolkv wait` never passed.
+  A replica now forgets a rivalry with the run that it was about: `BackupsTest.AMasterIsNoRivalOnceItsGoodDiskIsBack`.
+
+## Runs beside the tests
+
+**The main job, with a master and an owner killed.** Each whole trace ran once on 3 masters and 4 hosts, with `--block-size 32KiB --faults '12 kill master_leader,20 kill owner 2'`.
+The machine was busy, so the times mean nothing. The dead host's own requests, a quarter of the later ones, cannot be served.
+
+| Trace | `--load` | Wrong answers, with every byte verified | Served |
+|---|---|---|---|
+| Conversations | 90 | 0 | 83% |
+| Agents | 22 | 0 | 83% |
+
+**The scripts that first showed the new bugs**, run again:
+
+| Bug | Result |
+|---|---|
+| [163](bug-163-a-bad-copys-word.md) | The pinned value is there after the restart, and the bad copy was repaired. |
+| [164](bug-164-a-lost-block.md) | None of 2,000 interrupted streams gave another key's block. |
+| [165](bug-165-dead-holders-are-promised.md) | `match` and `restore` miss at once, and a save mends the key. An exact get still ends in `Retry`, at its timeout. |
+| [166](bug-166-a-changing-buffer.md) | 44 of 300 changing buffers are still saved torn. No copy can know that, so it was the promise that went. |
+
+`test_old_disks_open_under_running_old_owners` opens the masters' disks of 4dea12d under that commit's running owners, also after one of its resets.
