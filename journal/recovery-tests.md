@@ -75,6 +75,7 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | `test_a_master_that_was_down_for_a_change_does_not_recover_without_the_newcomer`, `test_the_owners_speak_for_a_newcomer_that_no_list_of_masters_has`, `test_no_order_is_taken_while_the_owners_that_could_tell_of_a_newcomer_are_unheard`, `test_an_owner_that_reaches_only_an_empty_disk_does_not_count_as_heard`, `test_no_master_gives_up_a_voter_that_an_owner_hears`, `test_nor_does_one_that_no_owner_reaches` | The local order must fail at each master, and both must elect nobody. The last two are in test_giving_masters_up.py. The last no longer names the owners, since an order may now excuse them all. |
 | `test_a_fleet_recovers_without_an_owner_that_is_named_as_down` | It is the first half of `test_an_order_excuses_only_whom_it_names_and_only_for_that_run`. |
 | `test_an_empty_disk_at_a_masters_address_does_not_give_that_master_up` | `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup` has the same scene, and the masters wait for the owners instead. A master that had just moved needs its owners excused in the end, since they may not know its address. |
+| `test_owners_take_nothing_from_the_leaders_of_another_fleet` | The stranger's own owners are dead, so the set-up excuses them. |
 | `test_a_second_process_cannot_take_the_name_of_a_running_master` | It also knows the log's new words for waiting. |
 
 ## Real processes: a backup elects nobody

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import pytest
+from roll_calls import excuse
 
 import poolkv
 from harness import (
@@ -176,6 +177,7 @@ def test_owners_take_nothing_from_the_leaders_of_another_fleet(start_cluster, pl
     replaced = ours.masters[place]
     replaced.kill()
     stranger.restart(stranger.argv_with("--listen", replaced.address))
+    excuse([stranger], "--without-owners", "o0,o1")
     wait_until(stranger.is_ready, "it leads at the address of one of our masters")
 
     for node in ours.owners:
