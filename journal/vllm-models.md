@@ -51,8 +51,8 @@ Servers with different numbers of ranks still share nothing: the digest of the w
 
 ## Refusing early
 
-The plugin checks the configuration before it starts a worker, and each layer between the building of the model and the reading of its weights.
-The size of a block and the layout of the cache are settled only after that, so what depends on them is still refused late.
+The plugin checks the configuration before it starts a worker, and each layer, its rotation and a layout that the user chose between the building of the model and the reading of its weights.
+The size of a block and a layout of vLLM's own choice are settled only after that, so what depends on them is still refused late.
 
 ## What the tests cost
 

@@ -305,16 +305,28 @@ def test_a_configuration_is_refused_before_any_worker_starts(start):
         UniProcExecutor(config)
 
 
-def test_a_kind_of_layer_is_refused_before_the_weights_load(start):
-    config = start(0).executor.vllm_config
-    layer = mock.Mock(get_kv_cache_config=lambda _: RSWAManager.layer_config(SPEC, rswa_window=64))
+@pytest.mark.parametrize(
+    ("cache", "layout", "rotation", "reason"),
+    [
+        (RSWAManager.layer_config(SPEC, rswa_window=64), "LBHNC", "default", "RSWAManager"),
+        (FULL, "LHBNC", "default", "not one run of bytes"),
+        (FULL, "LBHNC", "dynamic", "--max-model-len 64"),
+    ],
+)
+def test_a_model_is_refused_before_the_weights_load(
+    start, monkeypatch, cache, layout, rotation, reason
+):
+    config, built = start(0).executor.vllm_config, torch.nn.Module()
+    vars(built).update(rope_type=rotation, max_seq_len_cached=64, original_max_seq_len=64)
+    layer = mock.Mock(get_kv_cache_config=lambda _: cache)
     config.compilation_config.static_forward_context["odd"] = layer
+    monkeypatch.setenv("VLLM_KV_CACHE_LAYOUT", layout)
     loader = DummyModelLoader(config.load_config)
     worker = mock.Mock(load_model=lambda: loader.load_model(config, config.model_config))
     with (
-        mock.patch.object(base_loader, "initialize_model", return_value=torch.nn.Module()),
+        mock.patch.object(base_loader, "initialize_model", return_value=built),
         mock.patch.object(loader, "load_weights", side_effect=AssertionError),
-        pytest.raises(ValueError, match="RSWAManager"),
+        pytest.raises(ValueError, match=reason),
     ):
         WorkerWrapperBase.load_model(mock.Mock(vllm_config=config, worker=worker))
 

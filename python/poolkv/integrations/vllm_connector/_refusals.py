@@ -8,6 +8,7 @@ from typing import Any
 
 import vllm.envs
 
+from poolkv.integrations._rotation import refuse_rotation_by_batch
 from poolkv.integrations.vllm_weights.facts import STATELESS_DRAFTS
 from poolkv.integrations.vllm_weights.refusals import refuse_untrue_hashes
 
@@ -30,6 +31,7 @@ _MANAGERS = (
     "MambaManager",
     "SlidingWindowManager",
 )
+_LAYOUTS_BY_HEAD = ("BHLNC", "LHBNC")
 
 
 def require(condition: object, otherwise: str) -> None:
@@ -54,7 +56,7 @@ def check_config(config: Any) -> None:
         parallel.prefill_context_parallel_size == parallel.decode_context_parallel_size == 1,
         "context parallelism divides a page's tokens among ranks, which is not supported",
     )
-    is_through_lmcache = f"{_MODULE}.lmcache" in repr(transfer)
+    is_through_lmcache = _is_through_lmcache(config)
     if parallel.pipeline_parallel_size > 1:
         require(not is_through_lmcache, "a pipeline needs PoolKVConnector, in place of LMCache")
         require(
@@ -93,6 +95,7 @@ def checking_layers(config: Any) -> Iterator[None]:
 
     def build_and_check(*args: Any, **kwargs: Any) -> Any:
         model = build(*args, **kwargs)
+        refuse_rotation_by_batch(model, config.model_config.max_model_len, "--max-model-len")
         for name, layer in config.compilation_config.static_forward_context.items():
             _check_layer(config, name, layer)
         return model
@@ -114,6 +117,16 @@ def _check_layer(config: Any, name: str, layer: Any) -> None:
         cache = cache.spec
     if cache is not None:
         check_spec(name, cache)
+    if getattr(cache, "num_kv_heads", 1) > 1 and not _is_through_lmcache(config):
+        layout = vllm.envs.VLLM_KV_CACHE_LAYOUT
+        require(
+            layout not in _LAYOUTS_BY_HEAD,
+            f"in {layout} a page is not one run of bytes; set VLLM_KV_CACHE_LAYOUT to LBHNC",
+        )
+
+
+def _is_through_lmcache(config: Any) -> bool:
+    return f"{_MODULE}.lmcache" in repr(config.kv_transfer_config)
 
 
 def window_of(manager: Any) -> int | None:

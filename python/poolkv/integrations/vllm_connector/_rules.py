@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 from dataclasses import dataclass
 from typing import Any
 
-from poolkv.integrations.vllm_connector._refusals import check_manager, require, window_of
+from poolkv.integrations.vllm_connector._refusals import check_manager, window_of
 
 # The state that a step reads, the one that it writes, a checkpoint, and one kept for the next turn.
 _STATES_OF_A_REQUEST = 4
@@ -79,8 +79,6 @@ def rule_of(manager: Any) -> Rule:
     check_manager(type(manager))
     match type(manager).__name__:
         case "MambaManager":
-            is_aligned = getattr(manager, "mamba_cache_mode", "align") == "align"
-            require(is_aligned, "--mamba-cache-mode must be align, or vLLM caches no state")
             states = _STATES_OF_A_REQUEST + manager.num_speculative_blocks
             return Snapshot(states * manager.block_size)
         case "ChunkedLocalAttentionManager":
