@@ -93,6 +93,8 @@ TEST_F(AbsencesTest, NoOrderLeavesAMinority) {
 TEST_F(AbsencesTest, NoOrderIsTakenForGroupsThatAreLostAlready) {
   stoppage_ = {.waiting = 1, .linked = {a_, new_disk_id("b", 7), new_disk_id("c", 7)}, .lost = 1};
   EXPECT_THAT(refusal({.masters = {"b", "c"}}), HasSubstr("poolkv reset"));
+  stoppage_.waiting = 0;  // This master has not restarted, and so calls no roll.
+  EXPECT_THAT(refusal({.masters = {"b", "c"}}), HasSubstr("poolkv reset"));
 }
 
 TEST_F(AbsencesTest, NoOrderIsAdvisedAgainstAnOwnerThatObjects) {
@@ -103,6 +105,7 @@ TEST_F(AbsencesTest, NoOrderIsAdvisedAgainstAnOwnerThatObjects) {
 
 TEST_F(AbsencesTest, NoOrderIsAdvisedToAMasterThatTheOthersIgnore) {
   stoppage_.is_ignored = true;
+  EXPECT_THAT(refusal({.masters = {"c"}}), HasSubstr("a copy of one that is in use"));
   EXPECT_FALSE(absences().roll_call().can_be_excused);
 }
 

@@ -52,7 +52,7 @@ std::set<std::string> Absences::strangers() const {
 }
 
 Result<> Absences::check(const protocol::RecoveryOrder& order) const {
-  if (Result<> known = check_names(order); !known || stoppage_.waiting == 0) {
+  if (Result<> known = check_names(order); !known || stoppage_.waiting + stoppage_.lost == 0) {
     return known;
   }
   if (Result<> gone = check_masters_are_gone(order.masters); !gone) {
@@ -72,12 +72,18 @@ Result<> Absences::check(const protocol::RecoveryOrder& order) const {
                      "only if it is gone for good add --without " +
                      names};
   }
-  const bool are_all_lost = stoppage_.lost >= stoppage_.waiting && stoppage_.outdated == 0;
+  const bool are_all_lost =
+      stoppage_.waiting == 0 || (stoppage_.lost >= stoppage_.waiting && stoppage_.outdated == 0);
   if (are_all_lost || (!stoppage_.awaited.empty() && stoppage_.to_give_up.empty())) {
     return Error{ErrorCode::kRefused,
                  "without those masters, the groups lack most of their disks and cannot vouch for "
                  "their last writes; bring a master back, or format the fleet anew, as `poolkv "
                  "reset` explains"};
+  }
+  if (stoppage_.is_ignored) {
+    return Error{ErrorCode::kRetry,
+                 "other masters are linked, but do not answer this one's roll call; if its disk is "
+                 "a copy of one that is in use, stop it"};
   }
   return {};
 }
