@@ -42,6 +42,10 @@ Most waited for such an election too, or gave an order that had gone.
   `witness.pml` shows it (`BREAK=4`). Now a replica votes for no log that lacks what it has applied.
   Only the candidate can tell that, and at first it could win before it had heard of the voter's past. So a voter tells its past with each pre-vote that it gives.
 - **Masters that moved while they were down waited for ever**, if another stayed. Its answers kept the owners from reading their configuration again. Now they read it whenever the root has no leader.
+- **A new format did not wait as a reset had.** An owner of the former fleet could still serve a value that the new fleet had already called absent. One of 10,000 fresh seeds found that (705379, at 6625ceff). It is bug 167.
+- **Orders that could not help were reported as taken:** on a lost group whose master had not restarted, and on a copy of a running master's disk. Both are refused now.
+- **Three sabotage tests had gone blind**, since the new rules cover for the old ones. `replace-false-log` now matters only for entries that were never applied, and has a test of just that.
+  `refute-false-past` moved to a test that catches it. The simulator needed 900 seeds for `masters-witness`, which is left to its unit test.
 
 ## What went
 

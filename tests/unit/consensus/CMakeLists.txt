@@ -38,7 +38,7 @@ if(POOLKV_SABOTAGE)
                  refute-false-past record-commits doubt-forgotten
                  hear-linked-masters rest-failed-heirs
                  await-every-voter await-owners await-seen-entries keep-applied)
-  set(tests ALoneVoter WhatItHasCommitted AFalseRoot NoSideOfAFork NorIsItIfItsLastEntry
+  set(tests ALoneVoter ABackupsUnapplied AFalseRoot WhatItHasCommitted NorIsItIfItsLastEntry
             ALongHistoryVouches NoOrderGivesUp AnHeirWhoseVotes
             WaitsForEveryVoterAnd WaitsForMostOwners NoGroupElectsWhileOne NoSideOfAFork)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)

@@ -128,5 +128,45 @@ TEST_F(RollCallTest, NoGroupElectsWhileOneLacksWhatAnOwnerHasSeenEvenIfThatIsExc
   EXPECT_TRUE(settles());
 }
 
+// It has passed one roll call, and crashes before it has recorded a commit. So its disk has applied
+// nothing false, but its log ends in false entries that have true ones' terms and indexes.
+TEST(AfterARollCall, ABackupsUnappliedEntryNeverPassesForTheLeaders) {
+  Fleet fleet(1, 6, 2, 3);
+  const auto settles = [&] {
+    fleet.heal();
+    return fleet.run_until([&] { return fleet.is_settled(); });
+  };
+  const auto commits = [&](size_t count, uint64_t entry) {
+    for (size_t number = 0; number < count; ++number) {
+      EXPECT_TRUE(fleet[1].node->propose(kShard, encode(entry)));
+    }
+    return fleet.run_until([&] { return fleet.committed(kShard) == count; });
+  };
+  fleet.set_writing(false);
+  fleet.place(kRootGroup, {0, 4, 5});
+  fleet.place(kShard, {1});
+  ASSERT_TRUE(settles());
+  fleet.crash(1);
+  const MemoryDisk backup = fleet[1].disk;
+  ASSERT_TRUE(settles() && commits(1, 1));
+  fleet.place(kShard, {2, 1, 3});
+  ASSERT_TRUE(settles());
+
+  const std::vector<Applied> rightful = std::exchange(fleet.entries(kShard), {});
+  fleet.crash(1);
+  fleet[1].disk = backup;
+  fleet[1].is_astray = fleet[2].is_astray = true;  // Each leads a history of its own.
+  fleet.isolate(1);
+  fleet.start(1);
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.sure_leader(kShard) == 1; }) && commits(40, 2));
+  fleet.crash(1);
+  fleet.entries(kShard) = rightful;
+  fleet[1].is_astray = fleet[2].is_astray = false;
+
+  fleet.start(1);
+  fleet[1].node->take_attendance({.missing = {"a"}});
+  EXPECT_TRUE(settles()) << fleet.describe();
+}
+
 }  // namespace
 }  // namespace poolkv::consensus
