@@ -21,6 +21,7 @@ Safeguard named(std::string_view name) {
       {"keep-undecided", Safeguard::kKeepUndecided},
       {"check-incarnation", Safeguard::kCheckIncarnation},
       {"check-route", Safeguard::kCheckRoute},
+      {"judge-hints", Safeguard::kJudgeHints},
       {"honour-read-leases", Safeguard::kHonourReadLeases},
       {"withhold-vote", Safeguard::kWithholdVote},
       {"scrub", Safeguard::kScrub},

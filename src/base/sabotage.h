@@ -16,6 +16,7 @@ enum class Safeguard {
   kKeepUndecided,      // A copy stays until the shard has decided its put.
   kCheckIncarnation,   // A commit that names a fenced incarnation is refused.
   kCheckRoute,         // A source sends only the very value that was asked for.
+  kJudgeHints,         // A holder follows a hint only as it would allow a local hit.
   kHonourReadLeases,   // Leased bytes are not freed.
   kWithholdVote,       // A restarted master does not vote until it has caught up.
   kScrub,              // Every copy is checked against its checksum now and then.

@@ -15,6 +15,7 @@ namespace poolkv::pool {
 struct Annex {
   FormatRange formats;                      // Of protocol/worker.h.
   std::atomic<bool> trusts_memory = false;  // If not, workers verify each view.
+  std::atomic<uint64_t> fences = 0;         // Of any owner, that this one has heard of.
 };
 
 inline constexpr uint64_t kAnnexBytes = 4 * kKiB;

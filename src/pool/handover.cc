@@ -8,22 +8,45 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/check.h"
+
 namespace poolkv::pool {
 namespace {
 
 constexpr size_t kFilesInAMessage = 128;
 
-// A message that carries only files. It has one byte, since an empty one means that the socket
-// closed.
+// A message that carries files.
 struct Envelope {
-  char byte = 0;
-  iovec piece{&byte, 1};
+  iovec piece;
   alignas(cmsghdr) std::array<char, CMSG_SPACE(kFilesInAMessage * sizeof(int))> control{};
   msghdr header{.msg_iov = &piece,
                 .msg_iovlen = 1,
                 .msg_control = control.data(),
                 .msg_controllen = control.size()};
+
+  // As recvmsg.
+  ssize_t receive(const Fd& socket, std::vector<Fd>& files) {
+    const ssize_t size =
+        recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC | MSG_TRUNC);
+    if (const cmsghdr* rights = size >= 0 ? CMSG_FIRSTHDR(&header) : nullptr) {
+      const auto* numbers = reinterpret_cast<const int*>(CMSG_DATA(rights));
+      for (const int number : std::span(numbers, (rights->cmsg_len - CMSG_LEN(0)) / sizeof(int))) {
+        files.emplace_back(number);
+      }
+    }
+    return size;
+  }
 };
+
+std::optional<ByteSpan> whole_message(ssize_t size, MutableByteSpan buffer) {
+  if (size > 0 && static_cast<size_t>(size) <= buffer.size()) {
+    return buffer.first(size);
+  }
+  if (size >= 0) {
+    errno = size == 0 ? EPIPE : EMSGSIZE;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -76,14 +99,8 @@ bool send_message(const Fd& socket, ByteSpan message) {
 }
 
 std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer) {
-  const ssize_t size = recv(socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT | MSG_TRUNC);
-  if (size > 0 && static_cast<size_t>(size) <= buffer.size()) {
-    return buffer.first(size);
-  }
-  if (size >= 0) {
-    errno = size == 0 ? EPIPE : EMSGSIZE;
-  }
-  return std::nullopt;
+  return whole_message(recv(socket.get(), buffer.data(), buffer.size(), MSG_DONTWAIT | MSG_TRUNC),
+                       buffer);
 }
 
 std::optional<ByteSpan> receive_message_without_files(const Fd& socket, MutableByteSpan buffer) {
@@ -98,38 +115,46 @@ std::optional<ByteSpan> receive_message_without_files(const Fd& socket, MutableB
   return receive_message(socket, buffer);
 }
 
+bool send_message(const Fd& socket, ByteSpan message, std::span<const int> files) {
+  POOLKV_CHECK(files.size() <= kFilesInAMessage);
+  Envelope envelope{{const_cast<std::byte*>(message.data()), message.size()}};
+  envelope.header.msg_controllen = CMSG_SPACE(files.size_bytes());
+  cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
+  rights->cmsg_len = CMSG_LEN(files.size_bytes());
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  std::ranges::copy(files, reinterpret_cast<int*>(CMSG_DATA(rights)));
+  return sendmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+}
+
+std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer,
+                                        std::vector<Fd>& files) {
+  Envelope envelope{{buffer.data(), buffer.size()}};
+  return whole_message(envelope.receive(socket, files), buffer);
+}
+
+// Each message has one byte, since an empty one means that the socket closed.
 bool send_files(const Fd& socket, std::span<const Fd* const> files) {
   while (!files.empty()) {
-    const size_t count = (files.size() - 1) % kFilesInAMessage + 1;
-    Envelope envelope;
-    envelope.header.msg_controllen = CMSG_SPACE(count * sizeof(int));
-    cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
-    rights->cmsg_len = CMSG_LEN(count * sizeof(int));
-    rights->cmsg_level = SOL_SOCKET;
-    rights->cmsg_type = SCM_RIGHTS;
-    std::ranges::transform(files.first(count), reinterpret_cast<int*>(CMSG_DATA(rights)), &Fd::get);
-    if (sendmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) {
+    std::vector<int> numbers((files.size() - 1) % kFilesInAMessage + 1);
+    std::ranges::transform(files.first(numbers.size()), numbers.begin(), &Fd::get);
+    if (!send_message(socket, Bytes(1), numbers)) {
       return false;
     }
-    files = files.subspan(count);
+    files = files.subspan(numbers.size());
   }
   return true;
 }
 
 bool receive_files(const Fd& socket, std::vector<Fd>& files) {
-  Envelope envelope;
-  if (recvmsg(socket.get(), &envelope.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) {
+  char byte = 0;
+  Envelope envelope{{&byte, 1}};
+  const size_t before = files.size();
+  if (envelope.receive(socket, files) < 0) {
     return false;
   }
-  const cmsghdr* rights = CMSG_FIRSTHDR(&envelope.header);
-  if (rights != nullptr) {
-    const auto* numbers = reinterpret_cast<const int*>(CMSG_DATA(rights));
-    for (const int number : std::span(numbers, (rights->cmsg_len - CMSG_LEN(0)) / sizeof(int))) {
-      files.emplace_back(number);
-    }
-  }
   const bool some_were_dropped = (envelope.header.msg_flags & MSG_CTRUNC) != 0;
-  if (rights == nullptr || some_were_dropped) {
+  if (files.size() == before || some_were_dropped) {
     errno = some_were_dropped ? EMFILE : EPIPE;
     return false;
   }

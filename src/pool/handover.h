@@ -1,7 +1,8 @@
 // How a worker gets the shared memory. The owner's socket keeps messages whole. Its first one is a
 // Greeting, and if that is a welcome, the next ones carry files: the index, the worker's
-// lease table, its mailboxes, the segments in order, and the annex. From then on only the worker
-// sends: the mark of the format that it has chosen, unless that is 10, and then its requests.
+// lease table, its mailboxes, the segments in order, and the annex. The worker sends the mark of
+// the format that it has chosen, unless that is 10, and then its requests. The owner sends only
+// loans from then on.
 //
 // The annex is in one message with the last segment. So a client knows without waiting whether
 // there is one, and a client that expects none just closes it.
@@ -62,6 +63,10 @@ std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer
 // The same, but a message with files is a failure, and stays in the socket. Dropping a file can
 // block.
 std::optional<ByteSpan> receive_message_without_files(const Fd& socket, MutableByteSpan buffer);
+// A message with up to 128 files. Those for which the receiver has no descriptor are dropped.
+bool send_message(const Fd& socket, ByteSpan message, std::span<const int> files);
+std::optional<ByteSpan> receive_message(const Fd& socket, MutableByteSpan buffer,
+                                        std::vector<Fd>& files);
 // The last message is a full one, if there are several.
 bool send_files(const Fd& socket, std::span<const Fd* const> files);
 // Appends those of one message, which may not be all that were sent.

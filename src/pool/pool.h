@@ -36,6 +36,7 @@ class Pool final : public SharedIndexWriter {
   void publish(const IndexEntry& entry) override;
   void unpublish(const Digest& key) override;
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override;
+  void show_fences(uint64_t count) override { annex().fences = count; }
   void lend(WorkerId worker, SlotId slot) override;
   bool is_leased(SlotId slot) const override;
   void collect_hits(std::vector<SlotId>& slots) override;

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "protocol/loan.h"
 #include "protocol/read_times.h"
 #include "protocol/value.h"
 
@@ -36,6 +37,13 @@ constexpr bool is_prefix(ReadMode mode) {
   return mode == ReadMode::kPrefix || mode == ReadMode::kProbePrefix;
 }
 
+// Whether the worker would take values on lent links.
+enum class Direct : uint8_t {
+  kNo,
+  kIfCold,
+  kAgain,  // That has just failed, which makes no value hot.
+};
+
 struct Read {
   RequestId id{};
   Time deadline;
@@ -44,6 +52,7 @@ struct Read {
   std::vector<Digest> keys;
   bool is_exact = true;  // If not, kUnsettled will do for an answer.
   bool wants_arrivals = false;
+  HintSince<Format::k11, Direct> direct;
 };
 
 enum class ReadStatus : uint8_t {
@@ -61,14 +70,21 @@ enum class ReadStatus : uint8_t {
   kPoolFull,
   kOverBudget,
   kNextRound,  // The read was answered early, to give up its room. Ask again at once.
+  // No "retry": it was found, and asked for on a lent link. Only the worker knows if it has come.
+  kLent,
 };
+
+constexpr auto later_values(ReadStatus /*any*/) {
+  return std::to_array<LaterValue<ReadStatus>>({{ReadStatus::kLent, Format::k11}});
+}
 
 constexpr bool is_leased(ReadStatus status) {
   return status == ReadStatus::kLocal || status == ReadStatus::kFetched;
 }
 
 constexpr bool is_found(ReadStatus status) {
-  return is_leased(status) || status == ReadStatus::kPresent || status == ReadStatus::kDegraded;
+  return is_leased(status) || status == ReadStatus::kPresent || status == ReadStatus::kDegraded ||
+         status == ReadStatus::kLent;
 }
 
 struct ReadResult {
@@ -90,6 +106,12 @@ struct ReadDone {
 struct Arrived {
   RequestId id{};
   std::vector<uint16_t> positions;
+};
+
+// Over the socket, before the answer or an Arrived wakes the worker. A read may get several.
+struct Lent {
+  RequestId read{};
+  Loan loan;
 };
 
 struct Reserve {
@@ -167,7 +189,8 @@ struct Cancel {
   std::vector<RequestId> requests;
 };
 
-using WorkerRequest = std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged, Cancel>;
+using WorkerRequest =
+    std::variant<Read, Reserve, Commit, Abandon, Erase, Locate, Damaged, Cancel, Return>;
 using WorkerReply = std::variant<ReadDone, Reserved, WriteDone, Located, Arrived>;
 
 // No worker may hold more than this in reservations, nor more than this in read leases.

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "protocol/loan.h"
 #include "protocol/value.h"
 
 namespace poolkv::transfer {
@@ -19,6 +20,9 @@ struct Peer {
 
 // Earlier ones go first.
 enum class Urgency : uint8_t { kSmallRead, kLargeRead, kSave, kRepair };
+
+// No source counts as silent before it has had so many.
+inline constexpr int kRoundTripsToAnswer = 4;
 
 struct Pull {
   PullId id{};
@@ -41,6 +45,12 @@ enum class PullResult : uint8_t {
   kWithdrawn,
 };
 
+enum class Delivery : uint8_t {
+  kToPool,
+  kDirect,  // To a worker, so the reader's host will not pass it on.
+  kHinted,  // The same, with no master's word for it: only if the source may serve the value now.
+};
+
 // What a source is asked for. No offset leaves a machine.
 struct Route {
   Incarnation source{};
@@ -49,6 +59,21 @@ struct Route {
   uint32_t size = 0;
   Incarnation reader{};
   bool is_from_quorum = false;  // A quorum read sent it here, and not a leader, which sends few.
+  Since<Format::k11, Delivery> delivery;
+};
+
+// A stretch of a value.
+struct Part {
+  Route route;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+// A link that the transport has stopped reading, so that a worker can.
+struct SpareLink {
+  protocol::LentLink link;  // With no pieces yet.
+  Duration round_trip{};
+  Duration lease{};  // For how long its source keeps what it is asked for unchanged, at least.
 };
 
 inline Route route_of(const Pull& pull) {
@@ -66,6 +91,12 @@ class Transport {
   // Ends the pull if its source has sent nothing at all since it was asked, though it has had four
   // round trips to. Otherwise it does nothing.
   virtual void withdraw_if_unheard(PullId id) = 0;
+
+  // Up to `count` idle links, at once. It opens more for the next time, if they are worth that.
+  virtual std::vector<SpareLink> set_aside(const Peer& source, Urgency urgency, size_t count) = 0;
+  virtual void ask(protocol::LoanId loan, std::vector<Part> parts) = 0;  // At most once.
+  // Exactly once for each. The source may then change the bytes, so nobody must believe any more.
+  virtual void take_back(const protocol::ReturnedLink& link) = 0;
 
   // Each `on_asked` gets one of these two, at once or later. `serve` ends in exactly one
   // `on_served`, within a bounded time, after which no receiver can believe bytes read from `from`.

@@ -42,8 +42,13 @@ def test_each_hold_up_shows_in_its_own_phase(start_cluster):
     now = phases(reader)
     assert now["connecting"] + now["transfer"] - before["transfer"] > HOLD
 
-    assert store.restore_into(remote[1:2], [bytearray(MIB)]) == [MIB]
+    # The first is in this pool by now. A call counts only if it asks the owner for something.
+    assert store.get_many_into([remote[0], "missing"], [bytearray(MIB), bytearray(1)])[0] == MIB
     assert phases(reader)["copy"] > 0
+
+    before = phases(reader)
+    assert store.restore_into(remote[1:2], [bytearray(MIB)]) == [MIB]
+    assert phases(reader)["transfer"] > before["transfer"]
 
     before = phases(reader)
     hold_up(store, "missing", *cluster.masters)

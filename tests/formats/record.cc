@@ -39,6 +39,7 @@ void record(Format format) {
   record_format_10<consensus::Label, master::Piece, master::Introduction>(recorder);
   if (format >= Format::k11) {
     recorder.record<FormatRange>("FormatRange");
+    recorder.record<protocol::Lent>("protocol::Lent");
   }
 }
 

@@ -47,23 +47,33 @@ def is_holding(owner, size: int):
     return lambda: metric(owner, "passing_bytes") == size
 
 
-def test_a_cancelled_read_lets_go_of_its_blocks(halted):
+@pytest.mark.parametrize("into_buffers", [False, True])
+def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
     cluster, keys, stopped = halted
     owner, writer, batch = cluster.owners[0], cluster.connect(1), keys[:8]
     for key in batch:
-        put_eventually(writer, key, bytes(MIB))
+        put_eventually(writer, key, b"x" * MIB)
     buffers = [bytearray(MIB) for _ in range(len(batch) + 1)]
 
     def has_fetched_them() -> bool:
+        if into_buffers:
+            return all(buffer == b"x" * MIB for buffer in buffers[:-1])
         return metric(owner, "cached_bytes") == len(batch) * MIB
 
     async def read_and_cancel(queue) -> None:
-        await cancel_once(has_fetched_them, queue.get_many_into([*batch, stopped], buffers, None))
+        asked = [*batch, stopped]
+        call = (
+            queue.get_many_into(asked, buffers, None)
+            if into_buffers
+            else queue.get_many(asked, None)
+        )
+        await cancel_once(has_fetched_them, call)
 
     with cluster.connect(0).queue() as queue:
         asyncio.run(read_and_cancel(queue))
     assert not any(writer.delete_many(batch, timeout=PATIENCE))
-    wait_until(is_holding(owner, 0), "the deleted blocks are freed")
+    for each in cluster.owners:
+        wait_until(is_holding(each, 0), "the deleted blocks are freed")
 
 
 def test_a_cancelled_put_gives_its_room_back(halted):

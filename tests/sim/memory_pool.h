@@ -40,6 +40,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override {
     serving_[shard] = {epoch, deadline};
   }
+  void show_fences(uint64_t /*count*/) override {}
   void lend(WorkerId worker, SlotId slot) override { leases_.emplace(slot, worker); }
   bool is_leased(SlotId slot) const override {
     const auto lease = leases_.lower_bound({slot, WorkerId{}});

@@ -75,6 +75,14 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void decline(transfer::ServeId id) override;
   void post(const transfer::Peer& to, ByteSpan note) override;
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
+  std::vector<transfer::SpareLink> set_aside(const transfer::Peer& /*source*/,
+                                             transfer::Urgency /*urgency*/,
+                                             size_t /*count*/) override {
+    return {};
+  }
+  void ask(protocol::LoanId /*loan*/, std::vector<transfer::Part> /*parts*/) override {}
+  void take_back(const protocol::ReturnedLink& /*link*/) override {}
+  bool lend_links(WorkerId /*worker*/, const protocol::Lent& /*lent*/) override { return false; }
   OwnerProcess& at(const std::string& address) const;
   void end_pull(transfer::PullId id, transfer::PullResult result);
   void receive(transfer::PullId id, ByteSpan bytes);

@@ -169,6 +169,10 @@ void Channel::report_damage(SlotId slot) {
   try_send(encode(WorkerRequest(protocol::Damaged{slot}), format_));
 }
 
+void Channel::return_links(protocol::Return links) {
+  try_send(encode(WorkerRequest(std::move(links)), format_));
+}
+
 std::vector<WorkerReply> Channel::take_late_replies() {
   std::unique_lock lock(mutex_);
   const auto answered = std::ranges::partition(
@@ -180,6 +184,11 @@ std::vector<WorkerReply> Channel::take_late_replies() {
   std::vector<WorkerReply> replies;
   for (const uint32_t mailbox : to_read) {
     if (std::optional<WorkerReply> reply = mailboxes_.read(mailbox, format_)) {
+      if (const auto* read = std::get_if<protocol::ReadDone>(&*reply)) {
+        for (const BorrowedLinks& links : take_loans(read->id)) {
+          return_links(untouched(links.loan));
+        }
+      }
       replies.push_back(*std::move(reply));
     }
     give_back(mailbox);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/attach/loan_inbox.h"
 #include "client/deadline.h"
 #include "client/threads.h"
 #include "pool/mailboxes.h"
@@ -38,6 +39,7 @@ class Call {
   // Before `wait`, for a small request. It polls only if the last such request was answered soon.
   void poll();
 
+  protocol::RequestId id() const { return id_; }
   bool is_answered() const;
   // The positions of the keys that have arrived since the last time. Empty once `wait` would not.
   std::vector<uint16_t> await_arrivals(Deadline& deadline);
@@ -84,6 +86,11 @@ class Channel {
   void abandon(std::span<const SlotId> slots);
   // Is dropped if the socket is full. The next read that meets the damage reports it again.
   void report_damage(SlotId slot);
+  std::vector<BorrowedLinks> take_loans(protocol::RequestId read) {
+    return loans_.take(read, socket_, format_);
+  }
+  // Is dropped if the socket is full. The owner then closes the links when their time is up.
+  void return_links(protocol::Return links);
 
   // The chores.
   std::vector<protocol::WorkerReply> take_late_replies();
@@ -112,6 +119,7 @@ class Channel {
   const Fd socket_;
   const Format format_;
   pool::Mailboxes mailboxes_;
+  LoanInbox loans_;
   const std::shared_ptr<const EventFd> chores_;
   std::atomic<bool> answers_soon_ = false;
   std::atomic<bool> closed_ = false;

@@ -125,7 +125,7 @@ bool Connection::tend_calls() {
 // Until the owner hangs up, or this side does.
 void Connection::watch(Attachment& attachment) {
   std::array<pollfd, 2> files{
-      {{attachment.channel().socket(), POLLIN, 0}, {event_->fd(), POLLIN, 0}}};
+      {{attachment.channel().socket(), POLLRDHUP, 0}, {event_->fd(), POLLIN, 0}}};
   do {
     event_->clear();
     if (closing_) {

@@ -2,44 +2,57 @@
 
 #include <algorithm>
 
+#include "client/copy/scatter.h"
 #include "client/errors.h"
 
 namespace poolkv::client {
 namespace {
 
+using protocol::ReadStatus;
+
 // Below this, hearing of each arrival costs more than the overlap gains.
 constexpr size_t kLeastBytesToCopyEarly = 2 * kMiB;
+
+// A link that waits for a thread ends after the others, so each gets one unless it is short.
+constexpr size_t kBytesWorthAThread = kMiB;
 
 // Their pauses come to 12 ms. Views that fill the budget for longer are the caller's own, and not
 // those of other threads' copies.
 constexpr int kMostIdleRounds = 5;
 
-size_t room_in(const Scatter& buffers) {
-  size_t room = 0;
-  for (const MutableByteSpan buffer : buffers) {
-    room += buffer.size();
-  }
-  return room;
-}
-
-// The parts of `buffers` that a value of `size` bytes fills.
-Scatter first_bytes(const Scatter& buffers, size_t size) {
-  Scatter pieces;
-  for (const MutableByteSpan buffer : buffers) {
-    if (const size_t length = std::min(size, buffer.size()); length > 0) {
-      pieces.push_back(buffer.first(length));
-      size -= length;
-    }
-  }
-  return pieces;
-}
-
 }  // namespace
 
+// What a loan has not brought is asked for once more, from another holder, and then through the
+// pool, which has the patience for sources that are slow or hot.
 std::vector<Finding> Copier::read(std::span<const size_t> indexes) {
-  const ViewTaker taker{.take = [&](std::span<Finding> findings) { copy(findings, indexes); },
-                        .options = {.wants_arrivals = is_worth_overlapping(indexes),
-                                    .may_overdraw = idle_rounds_ > kMostIdleRounds}};
+  using enum protocol::Direct;
+  std::vector<Finding> findings(indexes.size());
+  for (Finding& finding : findings) {
+    finding.status = ReadStatus::kLent;
+  }
+  for (const protocol::Direct direct : {kIfCold, kAgain, kNo}) {
+    std::vector<size_t> open;
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      if (findings[i].status == ReadStatus::kLent && !results_[indexes[i]] && indexes[i] < end_) {
+        open.push_back(i);
+      }
+    }
+    if (open.empty()) {
+      break;
+    }
+    for (size_t next = 0; Finding & finding : read(pick(indexes, open), direct)) {
+      findings[open[next++]] = std::move(finding);
+    }
+  }
+  return findings;
+}
+
+std::vector<Finding> Copier::read(std::span<const size_t> indexes, protocol::Direct direct) {
+  const ViewTaker taker{
+      .take = [&](std::span<Finding> found, Inquiry& inquiry) { take(found, indexes, inquiry); },
+      .options = {.wants_arrivals = is_worth_overlapping(indexes),
+                  .may_overdraw = idle_rounds_ > kMostIdleRounds,
+                  .direct = direct}};
   return look_up(connection_, pick(keys_, indexes), want_, deadline_, taker);
 }
 
@@ -62,58 +75,125 @@ bool Copier::is_worth_overlapping(std::span<const size_t> indexes) const {
   return indexes.size() > 1 && room >= kLeastBytesToCopyEarly;
 }
 
-// All the views that are at hand go together, so that the threads can share them.
-void Copier::copy(std::span<Finding> findings, std::span<const size_t> indexes) {
-  struct Planned {
-    View view;
-    size_t index;
-    size_t end_of_chunks;
-  };
-  std::vector<Planned> values;
-  std::vector<Chunk> chunks;
-  for (size_t i = 0; i < findings.size(); ++i) {
-    const size_t index = indexes[i];
-    if (findings[i].view && !results_[index] && index < end_) {
-      results_[index] = plan(findings[i].view->bytes(), buffers_[index], chunks);
-      was_local_[index] = findings[i].view->was_local();
-      values.push_back({*std::move(findings[i].view), index, chunks.size()});
-      end_ = want_ == Want::kPrefix && !*results_[index] ? index : end_;
+// All that is at hand goes together, so that the threads can share it.
+void Copier::take(std::span<Finding> findings, std::span<const size_t> indexes, Inquiry& inquiry) {
+  std::vector<Source> sources;
+  std::deque<DirectRead> reads;
+  for (BorrowedLinks& links : inquiry.take_loans()) {
+    for (DirectRead::Value& value :
+         reads.emplace_back(inquiry.owner(), std::move(links)).values()) {
+      if (const Finding& finding = inquiry.finding_at(value.position); !finding.view) {
+        sources.push_back({.index = indexes[&finding - findings.data()], .direct = &value});
+      }
     }
-    findings[i].view.reset();
   }
-  const Time began = Clock::now();
-  connection_.copy_threads().copy(chunks, deadline_);
-  deadline_.stopwatch().note_copy(began);
-
-  size_t chunk = 0;
-  for (const Planned& value : values) {
-    const auto own = std::span(chunks).subspan(chunk, value.end_of_chunks - chunk);
-    if (!std::ranges::all_of(own, &Chunk::is_copied)) {
-      results_[value.index] = late_copy_error(ErrorCode::kRetry);
-    } else if (*results_[value.index] && !Attachment::verify(value.view, checksum_of(own))) {
-      results_[value.index] = damaged_copy_error();
+  for (size_t i = 0; i < findings.size(); ++i) {
+    if (findings[i].view) {
+      sources.push_back({indexes[i], std::exchange(findings[i].view, std::nullopt)});
     }
-    chunk = value.end_of_chunks;
+  }
+  if (sources.empty()) {
+    return;
+  }
+  // Of two values that would overlap, the earlier gets the room.
+  std::ranges::sort(sources, {}, &Source::index);
+  std::vector<Chunk> chunks;
+  std::vector<const Source*> planned;
+  for (Source& source : sources) {
+    if (plan(source, chunks)) {
+      planned.push_back(&source);
+    }
+  }
+  fill(reads, chunks);
+  for (const Source* source : planned) {
+    settle(*source, std::span(chunks).subspan(source->first_chunk, source->chunks));
   }
 }
 
-Result<size_t> Copier::plan(ByteSpan value, const Scatter& buffers, std::vector<Chunk>& chunks) {
-  if (const size_t room = room_in(buffers); value.size() > room) {
-    return Error{ErrorCode::kInvalidArgument, "the value has " + std::to_string(value.size()) +
+bool Copier::plan(Source& source, std::vector<Chunk>& chunks) {
+  const size_t index = source.index;
+  if (results_[index] || index >= end_) {
+    return false;
+  }
+  const size_t size = source.view ? source.view->bytes().size() : source.direct->size;
+  Result<Scatter> room = claim_room(size, buffers_[index]);
+  if (!source.view) {
+    // Its size may be that of a value that has ended, so only a view can show the buffers wrong.
+    source.direct->into = room ? std::optional(*std::move(room)) : std::nullopt;
+    return source.direct->into.has_value();
+  }
+  if (!room) {
+    results_[index] = room.error();
+    end_ = want_ == Want::kPrefix ? index : end_;
+    return false;
+  }
+  source.first_chunk = chunks.size();
+  ByteSpan rest = source.view->bytes();
+  for (const MutableByteSpan piece : *room) {
+    add_chunks(rest.first(piece.size()), piece.data(), chunks);
+    rest = rest.subspan(piece.size());
+  }
+  source.chunks = chunks.size() - source.first_chunk;
+  return true;
+}
+
+// The links come first, since each is one thread's work, while any number can share the chunks.
+void Copier::fill(std::deque<DirectRead>& reads, std::span<Chunk> chunks) {
+  std::vector<std::pair<DirectRead*, size_t>> links;
+  size_t remote_bytes = 0;
+  for (DirectRead& read : reads) {
+    for (size_t link = 0; link < read.links(); ++link) {
+      links.emplace_back(&read, link);
+    }
+    for (const DirectRead::Value& value : read.values()) {
+      remote_bytes += value.size;
+    }
+  }
+  const Time began = Clock::now();
+  const size_t threads = std::max(protocol::streams_for(remote_bytes + bytes_in(chunks)),
+                                  std::min(links.size(), remote_bytes / kBytesWorthAThread));
+  connection_.copy_threads().run(links.size() + chunks.size(), threads, deadline_,
+                                 [&](size_t task, CopyThreads::Permit& permit) {
+                                   if (task < links.size()) {
+                                     links[task].first->drain(links[task].second, permit);
+                                   } else {
+                                     copy_chunk(chunks[task - links.size()], permit);
+                                   }
+                                 });
+  std::ranges::for_each(reads, &DirectRead::judge);
+  Stopwatch& stopwatch = deadline_.stopwatch();
+  links.empty() ? stopwatch.note_copy(began) : stopwatch.note_transfer(began);
+}
+
+void Copier::settle(const Source& source, std::span<const Chunk> chunks) {
+  std::optional<Result<size_t>>& result = results_[source.index];
+  if (!source.view && source.direct->has_come) {
+    result = source.direct->size;
+  } else if (!source.view) {
+    release(*source.direct->into);
+  } else if (!std::ranges::all_of(chunks, &Chunk::is_copied)) {
+    result = late_copy_error(ErrorCode::kRetry);
+  } else if (!Attachment::verify(*source.view, checksum_of(chunks))) {
+    result = damaged_copy_error();
+  } else {
+    result = source.view->bytes().size();
+    was_local_[source.index] = source.view->was_local();
+  }
+}
+
+Result<Scatter> Copier::claim_room(size_t size, const Scatter& buffers) {
+  if (const size_t room = room_in(buffers); size > room) {
+    return Error{ErrorCode::kInvalidArgument, "the value has " + std::to_string(size) +
                                                   " bytes, and its buffers only " +
                                                   std::to_string(room) + "; give larger ones"};
   }
-  const Scatter pieces = first_bytes(buffers, value.size());
+  Scatter pieces;
+  append_stretch(buffers, 0, size, pieces);
   if (!claim(pieces)) {
     return Error{ErrorCode::kInvalidArgument,
                  "the value's buffers overlap others of this call; give each byte its own place"};
   }
-  ByteSpan rest = value;
-  for (const MutableByteSpan piece : pieces) {
-    add_chunks(rest.first(piece.size()), piece.data(), chunks);
-    rest = rest.subspan(piece.size());
-  }
-  return value.size();
+  return pieces;
 }
 
 // False if writing there would spoil bytes that this call delivers.
@@ -122,14 +202,18 @@ bool Copier::claim(const Scatter& pieces) {
     const auto after = written_.lower_bound(pieces[i].data() + pieces[i].size());
     if (after != written_.begin() &&
         std::prev(after)->first + std::prev(after)->second > pieces[i].data()) {
-      for (const MutableByteSpan claimed : std::span(pieces).first(i)) {
-        written_.erase(claimed.data());
-      }
+      release(std::span(pieces).first(i));
       return false;
     }
     written_.emplace_hint(after, pieces[i].data(), pieces[i].size());
   }
   return true;
+}
+
+void Copier::release(std::span<const MutableByteSpan> pieces) {
+  for (const MutableByteSpan piece : pieces) {
+    written_.erase(piece.data());
+  }
 }
 
 }  // namespace poolkv::client

@@ -1,15 +1,17 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
+#include "client/copy/direct_read.h"
 #include "client/read/lookup.h"
 
 namespace poolkv::client {
 
-// Reads values into the caller's buffers, and copies each as it arrives, in any order.
+// Reads values into the caller's buffers, in any order: from views, or on links that are lent.
 //
-// Each key's buffers are written once, from one view, and that decides the key's result. A second
-// look could find another put's value. Only bytes that match their checksum count as read.
+// A key's first view decides its result, and so does a direct read that brings the value. One that
+// does not is made again. Only bytes that match their checksum count as read.
 class Copier {
  public:
   Copier(Connection& connection, Keys keys, std::span<const Scatter> buffers, Want want,
@@ -27,16 +29,30 @@ class Copier {
   std::vector<Finding> read(std::span<const size_t> indexes);
   // After a round in which some value did not fit the budget.
   bool should_ask_again(bool made_progress, bool is_beyond_budget);
-  // The value's size, or why it is not in its buffers. Empty unless the key has had a view.
+  // The value's size, or why it is not in its buffers. Empty until that is decided.
   const std::optional<Result<size_t>>& result(size_t index) const { return results_[index]; }
   // The caller gets this value. One beyond the end of a prefix may have been copied for nothing.
   void note_delivered(size_t index) const;
 
  private:
+  // A value that is at hand, in one of the two ways.
+  struct Source {
+    size_t index = 0;
+    std::optional<View> view;
+    DirectRead::Value* direct = nullptr;
+    size_t first_chunk = 0;
+    size_t chunks = 0;
+  };
+
+  std::vector<Finding> read(std::span<const size_t> indexes, protocol::Direct direct);
   bool is_worth_overlapping(std::span<const size_t> indexes) const;
-  void copy(std::span<Finding> findings, std::span<const size_t> indexes);
-  Result<size_t> plan(ByteSpan value, const Scatter& buffers, std::vector<Chunk>& chunks);
+  void take(std::span<Finding> findings, std::span<const size_t> indexes, Inquiry& inquiry);
+  bool plan(Source& source, std::vector<Chunk>& chunks);  // False if it is of no use.
+  void fill(std::deque<DirectRead>& reads, std::span<Chunk> chunks);
+  void settle(const Source& source, std::span<const Chunk> chunks);
+  Result<Scatter> claim_room(size_t size, const Scatter& buffers);
   bool claim(const Scatter& pieces);
+  void release(std::span<const MutableByteSpan> pieces);
 
   Connection& connection_;
   const Keys keys_;

@@ -4,25 +4,17 @@
 #include "base/scheduling.h"
 #include "client/copy/checked_copy.h"
 #include "client/threads.h"
+#include "protocol/loan.h"
 
 namespace poolkv::client {
 namespace {
 
-// The figures behind these are in journal/streaming-restores.md.
-constexpr size_t kMostHelpers = 3;
-constexpr size_t kBytesForEachThread = kMiB;  // A wake-up costs about as much as copying this.
+constexpr size_t kMostHelpers = 23;
 constexpr Duration kLongestChunk = 100us;
+// Each thread wakes so many more, so that the caller pays for few wake-ups and all come soon.
+constexpr size_t kCalledByEach = 2;
 
-size_t helpers_for(std::span<const Chunk> chunks) {
-  size_t bytes = 0;
-  for (const Chunk& chunk : chunks) {
-    bytes += chunk.from.size();
-  }
-  const size_t threads = std::min(bytes / kBytesForEachThread, kMostHelpers + 1);
-  return threads < 2 ? 0 : std::min<size_t>(threads, usable_cores()) - 1;
-}
-
-void copy_chunk(Chunk& chunk) {
+void copy_now(Chunk& chunk) {
   chunk.checksum =
       chunk.to != nullptr ? copy_out_of_pool(chunk.from, chunk.to) : crc32c(chunk.from);
   chunk.is_copied = true;
@@ -45,9 +37,28 @@ uint32_t checksum_of(std::span<const Chunk> chunks) {
   return checksum;
 }
 
-Chunk* CopyThreads::Job::take_chunk() {
-  const size_t index = next++;
-  return index < chunks.size() ? &chunks[index] : nullptr;
+void copy_chunk(Chunk& chunk, CopyThreads::Permit& permit) {
+  permit.step(chunk.from.size(), [&] { copy_now(chunk); });
+}
+
+size_t bytes_in(std::span<const Chunk> chunks) {
+  size_t bytes = 0;
+  for (const Chunk& chunk : chunks) {
+    bytes += chunk.from.size();
+  }
+  return bytes;
+}
+
+void CopyThreads::Job::work(Deadline* deadline) {
+  Permit permit(until, deadline);
+  // A helper that is out of time must leave the next task to the caller.
+  while (!permit.is_over() && (deadline != nullptr || Clock::now() < permit.until())) {
+    const size_t index = next++;
+    if (index >= count) {
+      return;
+    }
+    task(index, permit);
+  }
 }
 
 CopyThreads::~CopyThreads() {
@@ -58,78 +69,100 @@ CopyThreads::~CopyThreads() {
   std::ranges::for_each(threads_, &std::thread::join);
 }
 
-void CopyThreads::copy(std::span<Chunk> chunks, Deadline& deadline) {
-  const size_t helpers = deadline.has_passed() ? 0 : helpers_for(chunks);
-  Job job{chunks, deadline.at(), BufferLoan::current(), helpers};
+void CopyThreads::run(size_t count, size_t threads, Deadline& deadline, const Task& task) {
+  threads = std::min(threads, count);
+  const size_t helpers =
+      threads < 2 || deadline.has_passed() ? 0 : std::min<size_t>(threads, usable_cores()) - 1;
+  Job job{task, count, deadline.at(), BufferLoan::current(), helpers};
+  if (helpers == 0) {
+    job.work(&deadline);
+    return;
+  }
   // Also if an Interruptible throws.
   const auto end = [this](Job* shared) { dismiss(*shared); };
-  const std::unique_ptr<Job, decltype(end)> invitation(helpers > 0 ? &job : nullptr, end);
-  if (invitation) {
-    invite(job);
+  const std::unique_ptr<Job, decltype(end)> invitation(&job, end);
+  invite(job);
+  job.work(&deadline);
+  job.next = count;
+  if (!spin_until([&] { return job.helpers == 0; }, kLongestChunk)) {
+    deadline.wait([&](Duration longest) { return await_helpers(job, longest); });
   }
-  while (Chunk* chunk = job.take_chunk()) {
-    if (!deadline.copy_in_steps(chunk->from.size(), [&](size_t, size_t) { copy_chunk(*chunk); })) {
-      break;
-    }
-    job.until = deadline.at();  // An interruption brings it forward.
-  }
+}
+
+void CopyThreads::copy(std::span<Chunk> chunks, Deadline& deadline) {
+  run(chunks.size(), protocol::streams_for(bytes_in(chunks)), deadline,
+      [&](size_t index, Permit& permit) { copy_chunk(chunks[index], permit); });
 }
 
 void CopyThreads::invite(Job& job) {
   std::unique_lock lock(mutex_);
-  const size_t helpers = job.vacancies;
   jobs_.push_back(&job);
-  while (threads_.size() < helpers) {
-    Result<std::thread> thread = start_thread("poolkv-copy", [this] { serve(); });
+  call_helpers(std::move(lock));
+}
+
+void CopyThreads::call_helpers(std::unique_lock<std::mutex> lock) {
+  size_t vacancies = 0;
+  for (const Job* job : jobs_) {
+    vacancies += job->vacancies;
+  }
+  size_t to_wake = 0;
+  for (size_t calls = 0; calls < kCalledByEach && called_ < vacancies; ++calls, ++called_) {
+    if (asleep_ > 0) {
+      --asleep_;
+      ++to_wake;
+      continue;
+    }
+    Result<std::thread> thread = Error{};
+    if (threads_.size() < kMostHelpers) {
+      thread = start_thread("poolkv-copy", [this] { serve(); });
+    }
     if (!thread) {
-      break;  // The copy only takes longer.
+      break;  // The job only takes longer.
     }
     threads_.push_back(*std::move(thread));
   }
   lock.unlock();
-  invited_.notify_one();
+  for (; to_wake > 0; --to_wake) {
+    invited_.notify_one();
+  }
+}
+
+bool CopyThreads::await_helpers(Job& job, Duration longest) {
+  std::unique_lock lock(mutex_);
+  return helper_left_.wait_for(lock, longest, [&] { return job.helpers == 0; });
 }
 
 void CopyThreads::dismiss(Job& job) {
-  job.next = job.chunks.size();
-  const auto all_have_left = [&] { return job.helpers == 0; };
-  spin_until(all_have_left, kLongestChunk);
+  job.until = Time();
   std::unique_lock lock(mutex_);
   std::erase(jobs_, &job);
-  helper_left_.wait(lock, all_have_left);
+  helper_left_.wait(lock, [&] { return job.helpers == 0; });
 }
 
 void CopyThreads::serve() {
-  std::unique_lock lock(mutex_);
-  while (true) {
-    invited_.wait(lock, [this] { return closing_ || !jobs_.empty(); });
+  for (std::unique_lock lock(mutex_);; ++asleep_) {
+    invited_.wait(lock, [this] { return closing_ || called_ > 0; });
     if (closing_) {
       return;
+    }
+    --called_;
+    std::erase_if(jobs_, [](const Job* job) { return job->next >= job->count; });
+    if (jobs_.empty()) {
+      continue;
     }
     Job& job = *jobs_.front();
     ++job.helpers;
     if (--job.vacancies == 0) {
       jobs_.erase(jobs_.begin());
     }
-    const bool wants_more = !jobs_.empty();
-    lock.unlock();
-    if (wants_more) {
-      invited_.notify_one();  // Each wakes the next, so that the caller pays for one wake-up.
+    call_helpers(std::move(lock));
+    {
+      const BufferLoan::Scope under_loan(job.loan);
+      job.work(nullptr);
     }
-    help(job);
-    lock.lock();
-    --job.helpers;
-    helper_left_.notify_all();
-  }
-}
-
-// Only the caller may copy after its time, so that it can count those bytes.
-void CopyThreads::help(Job& job) {
-  const BufferLoan::Scope under_loan(job.loan);
-  while (Clock::now() < job.until.load()) {
-    Chunk* chunk = job.take_chunk();
-    if (chunk == nullptr || !BufferLoan::use([&] { copy_chunk(*chunk); })) {
-      return;
+    lock = std::unique_lock(mutex_);
+    if (--job.helpers == 0) {
+      helper_left_.notify_all();
     }
   }
 }

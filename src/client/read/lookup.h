@@ -33,12 +33,14 @@ class Inquiry {
   struct Options {
     bool wants_arrivals = false;
     bool may_overdraw = false;  // The answer's views may take a second budget, being short-lived.
+    protocol::Direct direct{};
   };
 
   Inquiry(AttachmentGuard owner, Keys keys, Want want, Options options, Deadline& deadline,
           std::span<Finding> findings);
 
   bool has_asked() const { return call_.has_value(); }
+  bool has_asked_for_several() const { return call_ && asked_.size() > 1; }
   bool awaits_answer() const { return call_ && !call_->is_answered(); }
   // Waits for blocks to arrive ahead of the answer, and gives their findings views. Those may be
   // taken out. False once `finish` would not wait.
@@ -47,10 +49,16 @@ class Inquiry {
   // still open, and should be asked for again. Once only.
   bool finish();
 
+  // Those that the arrivals or the answer have brought since the last time.
+  std::vector<BorrowedLinks> take_loans();
+  Finding& finding_at(size_t position) const { return *asked_.at(position); }
+  Attachment& owner() const { return *owner_; }
+
  private:
   const AttachmentGuard owner_;
   const Want want_;
   const uint64_t overdraft_;
+  const bool takes_loans_;
   Deadline& deadline_;
   // For each key of the request.
   std::vector<Digest> digests_;
@@ -60,12 +68,13 @@ class Inquiry {
   uint64_t budget_ = 0;
   Time sent_;
   std::optional<Call> call_;
+  bool was_woken_ = false;
 };
 
-// Takes the views that are at hand after each round, so that the next has their room. They
-// are not verified yet.
+// Takes the views and the loans that are at hand after each round, so that the next has their room.
+// The views are not verified yet.
 struct ViewTaker {
-  std::function<void(std::span<Finding>)> take;
+  std::function<void(std::span<Finding>, Inquiry&)> take;
   Inquiry::Options options;  // With arrivals, also while the owner works on the rest.
 };
 

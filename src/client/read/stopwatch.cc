@@ -26,6 +26,11 @@ void Stopwatch::note_copy(Time since) {
   times_.copy += busy_until_ - since;
 }
 
+void Stopwatch::note_transfer(Time since) {
+  busy_until_ = Clock::now();
+  times_.transfer += busy_until_ - since;
+}
+
 void Stopwatch::report(Connection& connection) const {
   if (!has_asked_) {
     return;

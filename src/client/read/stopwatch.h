@@ -15,6 +15,7 @@ class Stopwatch {
   void note_request(Time sent, const protocol::ReadDone* reply);
   // The worker was busy with blocks that it had, from then until now.
   void note_copy(Time since);
+  void note_transfer(Time since);  // The same, with some that it received itself.
   // Counts the call in its owner's metrics, unless it never asked the owner.
   void report(Connection& connection) const;
 

@@ -10,6 +10,8 @@ add_library(poolkv_owner_core STATIC
   cluster/departure.cc
   cluster/fleet.cc
   cluster/link_warmer.cc
+  read/lender.cc
+  read/loan_plan.cc
   read/lookups.cc
   cluster/master_links.cc
   cluster/prober.cc
@@ -26,6 +28,7 @@ add_library(poolkv_owner_core STATIC
   repair/scrubber.cc
   write/replicas.cc
   write/reservations.cc
+  read/recent_keys.cc
   read/sender.cc
   write/shard_writes.cc
   copies/allocation_queue.cc

@@ -4,6 +4,7 @@
 #include "owner/core/alarms.h"
 #include "owner/core/environment.h"
 #include "owner/core/local_state.h"
+#include "owner/core/read/direct_counts.h"
 
 namespace poolkv::owner {
 
@@ -12,6 +13,7 @@ struct Context : LocalState, Environment {
   Random random;
   Alarms alarms;
   protocol::OwnerReport counters;
+  DirectCounts direct_counts;
 };
 
 }  // namespace poolkv::owner

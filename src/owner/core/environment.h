@@ -33,6 +33,8 @@ class Host {
   virtual void set_masters(const std::vector<protocol::MasterInfo>& masters) = 0;
 
   virtual void reply(WorkerId worker, const protocol::WorkerReply& reply) = 0;
+  // With the sockets of its links, and ahead of any later reply. False if the worker gets nothing.
+  [[nodiscard]] virtual bool lend_links(WorkerId worker, const protocol::Lent& lent) = 0;
 
   // Copies the bytes, then calls Owner::on_moved.
   virtual void start_move(const Move& move) = 0;

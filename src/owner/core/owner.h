@@ -62,6 +62,7 @@ class Owner {
   bool awaits_lookup() const { return lookups_.quorum().is_watching(); }
   protocol::OwnerReport report(Time now) const;
   const Allegiance& allegiance() const { return links_.allegiance(); }
+  const DirectCounts& direct_counts() const { return context_.direct_counts; }
   const Copies& copies() const { return copies_; }
 
  private:
@@ -90,8 +91,9 @@ class Owner {
   Verifier verifier_{context_, fleet_, copies_, disowns_, scrubber_};
   Departure departure_{context_, fleet_, copies_, verifier_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
-  Sender sender_{context_, copies_, lookups_};
-  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, auditor_, verifier_};
+  Sender sender_{context_, copies_, lookups_, disowns_};
+  Lender lender_{context_, fleet_};
+  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, auditor_, verifier_};
   WriteWindow window_{context_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
   Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_};

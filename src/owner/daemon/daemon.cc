@@ -77,8 +77,12 @@ void Daemon::act() {
   const uint64_t poll = ++polls_;
   awaits_lookup_ = core_.awaits_lookup();
   const auto replies = std::exchange(replies_, {});
+  const bool has_lent = std::exchange(has_lent_, false);
   lock.unlock();
 
+  if (has_lent) {
+    transport_->flush();  // First, since a worker that is woken may take this thread's core.
+  }
   for (const auto& [worker, reply] : replies) {
     parts_.gateway->reply(worker, reply);
   }
@@ -110,6 +114,7 @@ void Daemon::collect(service::Metrics& metrics) {
   std::unique_lock lock(mutex_);
   const protocol::OwnerReport report = core_.report(Clock::now());
   const PullCounts pulls = pulls_;
+  const DirectCounts direct = core_.direct_counts();
   const MasterTraffic traffic = core_.links().traffic();
   const size_t foreign_masters = core_.allegiance().foreign_links().size();
   lock.unlock();
@@ -118,6 +123,7 @@ void Daemon::collect(service::Metrics& metrics) {
                 foreign_masters);
   add_metrics(*parts_.pool, metrics);
   add_metrics(pulls, metrics);
+  add_metrics(direct, metrics);
   add_metrics(traffic, metrics);
   add_metrics(report, metrics);
   add_metrics(transport_->counters(), metrics);
@@ -314,6 +320,17 @@ void Daemon::set_masters(const std::vector<protocol::MasterInfo>& masters) {
 
 void Daemon::reply(WorkerId worker, const protocol::WorkerReply& reply) {
   replies_.emplace_back(worker, reply);
+}
+
+// Under the lock, so that no other thread can take a link back or answer the read first. It wakes
+// nobody.
+bool Daemon::lend_links(WorkerId worker, const protocol::Lent& lent) {
+  std::vector<int> sockets;
+  for (const protocol::LentLink& link : lent.loan.links) {
+    sockets.push_back(transport_->socket_of(link.loan));
+  }
+  has_lent_ = true;
+  return parts_.gateway->lend(worker, lent, sockets);
 }
 
 void Daemon::start_move(const Move& move) {

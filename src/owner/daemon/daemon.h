@@ -65,6 +65,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
+  bool lend_links(WorkerId worker, const protocol::Lent& lent) override;
   void start_move(const Move& move) override;
   void slide(Extent from, Extent to) override;
   void start_checks(const std::vector<Check>& checks) override;
@@ -119,6 +120,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   std::mutex mutex_;
   Owner core_;
   uint64_t polls_ = 0;
+  bool has_lent_ = false;  // Since the last poll.
   PullCounts pulls_{};
   std::vector<std::pair<WorkerId, protocol::WorkerReply>> replies_;
 

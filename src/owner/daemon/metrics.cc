@@ -21,6 +21,27 @@ void add_metrics(const PullCounts& pulls, service::Metrics& out) {
   }
 }
 
+void add_metrics(const DirectCounts& counts, service::Metrics& out) {
+  for (const auto& [route, count] :
+       {std::pair("looked_up", counts.looked_up), std::pair("hinted", counts.hinted),
+        std::pair("repeated", counts.repeated)}) {
+    out.counter("owner_direct_reads_total", "Values asked for on links lent to workers.", count,
+                {{"route", route}});
+  }
+  for (const auto& [reason, count] :
+       {std::pair("hot", counts.hot), std::pair("no_link", counts.without_link)}) {
+    out.counter("owner_indirect_reads_total",
+                "Values for workers' buffers that this owner chose to bring through its pool.",
+                count, {{"reason", reason}});
+  }
+  constexpr std::array kOutcomes = {"unfinished", "drained", "silent", "broken", "cut_off"};
+  for (size_t i = 0; i < kOutcomes.size(); ++i) {
+    out.counter("owner_lent_links_total", "Links lent to workers, by how the loan ended.",
+                i < counts.returned_links.size() ? counts.returned_links[i] : counts.links_cut_off,
+                {{"outcome", kOutcomes.at(i)}});
+  }
+}
+
 void add_metrics(const MasterTraffic& traffic, service::Metrics& out) {
   out.counter("owner_master_frames_total", "Frames sent to the masters.", traffic.frames);
   out.counter("owner_master_call_frames_total", "Those that carried a part of a worker's call.",

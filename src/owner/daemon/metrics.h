@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/core/cluster/master_traffic.h"
+#include "owner/core/read/direct_counts.h"
 #include "pool/pool.h"
 #include "protocol/fleet.h"
 #include "service/metrics.h"
@@ -12,6 +13,7 @@ namespace poolkv::owner {
 using PullCounts = std::array<uint64_t, 5>;
 
 void add_metrics(const PullCounts& pulls, service::Metrics& out);
+void add_metrics(const DirectCounts& counts, service::Metrics& out);
 void add_metrics(const MasterTraffic& traffic, service::Metrics& out);
 void add_metrics(const pool::Pool& pool, service::Metrics& out);
 void add_metrics(const protocol::OwnerReport& report, service::Metrics& out);

@@ -29,6 +29,7 @@ class SocketGateway final : public Gateway {
   void admit(net::EventLoop& loop, pool::Pool& pool, const protocol::Settings& settings,
              GatewayEvents& events) override;
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
+  bool lend(WorkerId worker, const protocol::Lent& lent, std::span<const int> sockets) override;
   WorkerFacts facts() const override;
 
  private:
@@ -39,6 +40,7 @@ class SocketGateway final : public Gateway {
   void on_readable(Worker& worker);
   void take_next_turn();
   void read_request(Worker& worker);
+  void close_socket(Worker& worker);
   void hang_up(Worker& worker);
   void disown(Worker& worker);
   void report_gone(Worker& worker);
@@ -212,9 +214,16 @@ void SocketGateway::read_request(Worker& worker) {
   events_->on_request(worker.id, *request);
 }
 
-void SocketGateway::hang_up(Worker& worker) {
+void SocketGateway::close_socket(Worker& worker) {
   loop_->unwatch(worker.socket.get());
-  listener_->close(std::move(worker.socket));
+  std::unique_lock lock(mutex_);  // Another thread may be lending.
+  Fd socket = std::move(worker.socket);
+  lock.unlock();
+  listener_->close(std::move(socket));
+}
+
+void SocketGateway::hang_up(Worker& worker) {
+  close_socket(worker);
   if (worker.leases->turn_away() || worker.leases->has_departed()) {
     remove(worker);
   }
@@ -241,8 +250,7 @@ void SocketGateway::report_gone(Worker& worker) {
 void SocketGateway::remove(Worker& worker) {
   const WorkerId id = worker.id;
   if (worker.socket) {
-    loop_->unwatch(worker.socket.get());
-    listener_->close(std::move(worker.socket));
+    close_socket(worker);
   }
   loop_->unwatch(worker.peer.pidfd.get());
   pool_->remove_worker(id);
@@ -301,6 +309,13 @@ void SocketGateway::reply(WorkerId id, const protocol::WorkerReply& reply) {
   lock.unlock();  // The worker that is woken may take this thread's core.
   worker->requests_in_flight -= std::holds_alternative<protocol::Arrived>(reply) ? 0 : 1;
   worker->mailboxes.deliver(reply, worker->format);
+}
+
+bool SocketGateway::lend(WorkerId id, const protocol::Lent& lent, std::span<const int> sockets) {
+  const std::lock_guard lock(mutex_);
+  const auto found = workers_.find(id);
+  return found != workers_.end() &&
+         pool::send_message(found->second->socket, encode(lent, found->second->format), sockets);
 }
 
 WorkerFacts SocketGateway::facts() const {

@@ -53,6 +53,8 @@ class Gateway {
 
   // These are for any thread, and never block.
   virtual void reply(WorkerId worker, const protocol::WorkerReply& reply) = 0;
+  [[nodiscard]] virtual bool lend(WorkerId worker, const protocol::Lent& lent,
+                                  std::span<const int> sockets) = 0;
   virtual WorkerFacts facts() const = 0;
 };
 

@@ -16,6 +16,8 @@ size_t batch_size(const protocol::WorkerRequest& request) {
       return any.sizes.size();
     } else if constexpr (requires { any.requests; }) {
       return any.requests.size();
+    } else if constexpr (requires { any.links; }) {
+      return any.links.size();
     } else {
       return 1;
     }

@@ -160,13 +160,19 @@ Channel::Handshake Channel::bind_to(const Introduction& theirs) {
   return Handshake::kDone;
 }
 
-std::optional<size_t> Channel::read(MutableByteSpan first, MutableByteSpan then) {
+std::optional<size_t> Channel::read(MutableByteSpan room) {
+  iovec whole{room.data(), room.size()};
+  return read(std::span(&whole, 1));
+}
+
+// Each call says that it does not wait, since a worker that is lent the socket shares its flags.
+std::optional<size_t> Channel::read(std::span<iovec> parts) {
+  const MutableByteSpan first(static_cast<std::byte*>(parts[0].iov_base), parts[0].iov_len);
   if (encrypts_) {
-    return moved_by(stream_.read(first.empty() ? then : first));
+    return moved_by(stream_.read(first));
   }
-  std::array parts{iovec{first.data(), first.size()}, iovec{then.data(), then.size()}};
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  const ssize_t moved = recvmsg(socket(), &message, 0);
+  const ssize_t moved = recvmsg(socket(), &message, MSG_DONTWAIT);
   if (moved < 0 && errno == EFAULT) {
     touch_pages(first);
   }
@@ -181,7 +187,7 @@ std::optional<size_t> Channel::write(ByteSpan bytes, bool more_follows) {
   if (encrypts_) {
     return moved_by(stream_.write(bytes));
   }
-  const int flags = MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0);
+  const int flags = MSG_DONTWAIT | MSG_NOSIGNAL | (more_follows ? MSG_MORE : 0);
   return outcome(send(socket(), bytes.data(), bytes.size(), flags));
 }
 
@@ -218,6 +224,11 @@ Duration Channel::round_trip() const {
   socklen_t size = sizeof info;
   getsockopt(socket(), IPPROTO_TCP, TCP_INFO, &info, &size);
   return std::chrono::microseconds(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
+}
+
+void Channel::shut_down() {
+  set_option(socket(), SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1, .l_linger = 0});
+  shutdown(socket(), SHUT_RDWR);
 }
 
 // No lane goes below large reads: on a full link, saves and repair would starve there.

@@ -2,6 +2,8 @@
 // or encrypted.
 #pragma once
 
+#include <sys/uio.h>
+
 #include <optional>
 
 #include "net/tls/stream.h"
@@ -28,12 +30,14 @@ class Channel {
   FrameMac& incoming_mac() { return incoming_mac_; }
 
   // How many bytes moved: zero if the socket is not ready, and nothing once it has ended.
-  std::optional<size_t> read(MutableByteSpan first, MutableByteSpan then);
+  std::optional<size_t> read(std::span<iovec> parts);
+  std::optional<size_t> read(MutableByteSpan room);
   std::optional<size_t> write(ByteSpan bytes, bool more_follows);
   // Unless it encrypts, this gives the kernel the pool's own pages, to read at a time of its
   // choice.
   std::optional<size_t> write(const PoolRange& range);
 
+  bool encrypts() const { return encrypts_; }
   bool has_buffered_input() const { return stream_.has_buffered_input(); }
   // False if what was written was copied, or the other end has closed the socket.
   bool may_expose_pool() const { return !encrypts_ && !was_hung_up_; }
@@ -41,6 +45,8 @@ class Channel {
   bool is_ready(bool also_for_writing) const;
   Duration round_trip() const;
   void set_priority(Urgency lane);
+  // Ends the connection for whoever else has its socket, and whatever they have done to that.
+  void shut_down();
 
  private:
   // The listener wants nobody in particular.

@@ -1,6 +1,5 @@
 #include "transfer/tcp/io_thread.h"
 
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include <csignal>
@@ -33,13 +32,12 @@ IoThread::~IoThread() {
   stop();
 }
 
-void IoThread::watch(int socket, bool also_writable, std::shared_ptr<Task> task) {
+void IoThread::watch(int socket, uint32_t events, std::shared_ptr<Task> task) {
   std::unique_lock lock(mutex_);
   start_locked();
   const bool is_new = watched_.try_emplace(socket, std::move(task)).second;
   lock.unlock();
-  arm(socket, is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD,
-      EPOLLONESHOT | (also_writable ? EPOLLIN | EPOLLOUT : EPOLLIN));
+  arm(socket, is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, EPOLLONESHOT | events);
 }
 
 void IoThread::forget(int socket) {

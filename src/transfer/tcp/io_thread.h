@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <atomic>
 #include <memory>
@@ -36,8 +37,9 @@ class IoThread {
   IoThread(const char* name, SchedulingOptions scheduling);
   ~IoThread();
 
-  // Runs the task once, when the socket is next ready. The thread keeps the task until `forget`.
-  void watch(int socket, bool also_writable, std::shared_ptr<Task> task);
+  // Runs the task once, when the socket next has one of epoll's `events`. The thread keeps the
+  // task until `forget`.
+  void watch(int socket, uint32_t events, std::shared_ptr<Task> task);
   void forget(int socket);
 
   void schedule(std::shared_ptr<Task> task);

@@ -23,7 +23,7 @@ void Link::run() {
     if (next == Next::kClose) {
       close();
     } else if (next != Next::kMoreToDo) {
-      thread_.load()->watch(channel_->socket(), next == Next::kAwaitRoom, shared_from_this());
+      watch(next == Next::kAwaitRoom);
     }
     lock.lock();
   }
@@ -97,11 +97,26 @@ void Link::set_busy(bool busy) {
   ++thread_.load()->busy_links;
 }
 
+void Link::set_lent(bool lent) {
+  is_lent_ = lent;
+  was_lent_ = true;
+  const uint32_t input = lent ? 0U : EPOLLIN;
+  thread_.load()->watch(channel_->socket(), outbox_.empty() ? input : input | EPOLLOUT,
+                        shared_from_this());
+}
+
+// With nothing to wait for, epoll would still report a broken socket, over and over.
+void Link::watch(bool also_for_room) {
+  if (const uint32_t events = (is_lent_ ? 0U : EPOLLIN) | (also_for_room ? EPOLLOUT : 0U)) {
+    thread_.load()->watch(channel_->socket(), events, shared_from_this());
+  }
+}
+
 void Link::move_to(IoThread& thread) {
   IoThread* const former = thread_.exchange(&thread);
   if (channel_) {
     former->forget(channel_->socket());
-    thread.watch(channel_->socket(), false, shared_from_this());
+    watch(false);
   }
 }
 
@@ -164,6 +179,9 @@ Link::Next Link::turn() {
 void Link::close() {
   if (channel_) {
     thread_.load()->forget(channel_->socket());
+    if (was_lent_) {
+      channel_->shut_down();
+    }
     channel_.reset();
     --context_.connections;
   }

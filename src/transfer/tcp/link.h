@@ -50,6 +50,8 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   }
 
   // The rest are for the thread whose turn it is.
+  bool is_lent() const { return is_lent_; }
+  void set_lent(bool lent);  // Input gives a lent link no turn.
   void open(Channel channel);
   void join_lane(Urgency lane);
   // A link that turns busy moves to an idler thread, if its own has other busy links.
@@ -66,12 +68,15 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   bool begin_turn();
   void end_short_turn(bool finished);
   Next turn();
+  void watch(bool also_for_room);
   void move_to(IoThread& thread);
   void close();
 
   size_t signed_bytes_ = 0;  // At the front of the outbox.
   bool is_secure_ = false;
   bool is_busy_ = false;
+  bool is_lent_ = false;
+  bool was_lent_ = false;
   Urgency lane_;
   std::atomic<IoThread*> thread_;
 

@@ -5,19 +5,10 @@
 namespace poolkv::transfer {
 namespace {
 
-// Small enough that the checksum finds the bytes still in the core's own cache.
-constexpr size_t kBytesPerRead = 256 * kKiB;
-
 // If the peer's end closes unheard in the midst of the handshake, ours has nothing left to send, so
 // TCP never finds out. These are 8 s, by when a peer that runs has answered or closed the link.
 // Sweeps are counted, and not time, so that a pause of our own proves nothing.
 constexpr int kMostSweepsToConnect = 16;
-
-// For bytes that were already on their way when their piece was abandoned.
-MutableByteSpan wastebasket() {
-  thread_local Bytes basket(64 * kKiB);
-  return basket;
-}
 
 }  // namespace
 
@@ -44,6 +35,58 @@ void PullLink::abandon(PullId pull, PullResult why) {
 void PullLink::send(Request request) {
   const std::lock_guard lock(inbox_mutex_);
   new_requests_.push_back(std::move(request));
+}
+
+std::optional<PullLink::Lent> PullLink::lend() {
+  std::optional<Lent> lent;
+  if (is_connecting() || is_encrypted() || bytes_awaited() > 0 || is_within_chunk()) {
+    return lent;
+  }
+  write_now([&] {
+    const std::lock_guard lock(inbox_mutex_);
+    take_handback();
+    if (!is_retired_ && receipts_.empty() && new_pieces_.empty() && !is_within_chunk()) {
+      set_lent(true);
+      lent = {{.link = {.reply_key = channel_->incoming_mac().key(),
+                        .replies = replies_->position(),
+                        .first_ask = raw(successor(last_ask_))},
+               .round_trip = least_round_trip_,
+               .lease = context_.options.lease},
+              channel_->socket()};
+    }
+    return !is_retired_;
+  });
+  return lent;
+}
+
+void PullLink::take_back(std::optional<protocol::ReplyPosition> position, uint64_t asks) {
+  std::unique_lock lock(inbox_mutex_);
+  handback_ = {std::move(position), asks};
+  lock.unlock();
+  write_now([this] {
+    const std::lock_guard in_turn(inbox_mutex_);
+    take_handback();
+    return !is_retired_;
+  });
+}
+
+// Whatever a worker says, no bytes that were asked for in its name go to the pool.
+void PullLink::take_handback() {
+  std::optional<Handback> handback = std::exchange(handback_, std::nullopt);
+  if (!handback) {
+    return;
+  }
+  set_lent(false);
+  last_ask_ = last_sent_ask_ = AskId{raw(last_ask_) + handback->asks};
+  std::optional<protocol::ReplyPosition>& position = handback->position;
+  if (position) {
+    position->chunk_ask = 0;
+    last_heard_ = position->frames > replies_->position().frames ? Clock::now() : last_heard();
+  }
+  if (!position || !replies_->seek(*position)) {
+    is_retired_ = true;
+  }
+  is_within_chunk_ = replies_->is_within_chunk();
 }
 
 void PullLink::retire() {
@@ -86,12 +129,20 @@ bool PullLink::prepare() {
     }
     due_ = due;
   }
-  return now < due_.load() && !is_retired_;
+  return is_lent() || (now < due_.load() && !is_retired_);
 }
 
 Link::Next PullLink::exchange() {
+  if (!replies_) {
+    replies_.emplace(channel_->incoming_mac().key());
+    is_encrypted_ = channel_->encrypts();
+    least_round_trip_ = channel_->round_trip();
+  }
   send_asks();
   const Next after_writing = write_outbox();
+  if (is_lent()) {  // The worker finds out if it is broken.
+    return after_writing == Next::kClose ? Next::kAwaitInput : after_writing;
+  }
   if (after_writing == Next::kClose) {
     return Next::kClose;
   }
@@ -111,11 +162,12 @@ void PullLink::wind_up() {
 
 void PullLink::take_asks() {
   std::unique_lock lock(inbox_mutex_);
+  take_handback();
   for (const Piece& piece : new_pieces_) {
     const auto size = static_cast<uint32_t>(piece.into.size());
     const Time deadline = Clock::now() + transfer_lease(context_.options.lease, size);
     last_ask_ = successor(last_ask_);
-    receipts_.emplace(last_ask_, Receipt{piece, deadline});
+    receipts_.emplace(last_ask_, Receipt{piece, deadline, piece.into});
     due_ = std::min(due_.load(), deadline);
   }
   new_pieces_.clear();
@@ -168,18 +220,8 @@ void PullLink::take_abandoned() {
 
 Link::Next PullLink::read_replies() {
   for (size_t moved = 0; moved < kBytesPerTurn;) {
-    const auto receipt = receipts_.find(chunk_ask_);
-    MutableByteSpan body;
-    if (chunk_left_ > 0) {
-      body = receipt == receipts_.end()
-                 ? wastebasket()
-                 : receipt->second.piece.into.subspan(receipt->second.received);
-      body = body.first(std::min({body.size(), size_t{chunk_left_}, kBytesPerRead}));
-    }
-    // The end of a chunk and the next reply take one system call.
-    const MutableByteSpan next_reply =
-        body.size() == chunk_left_ ? reader_.room() : MutableByteSpan();
-    const auto count = channel_->read(body, next_reply);
+    ReplyStream::Room room = replies_->room(*this);
+    const auto count = channel_->read(room.parts());
     if (!count) {
       return Next::kClose;
     }
@@ -189,61 +231,34 @@ Link::Next PullLink::read_replies() {
     last_heard_ = Clock::now();
     first_heard_ = std::min(first_heard_, last_heard_.load());
     moved += std::max<size_t>(*count, kKiB);
-
-    body = body.first(std::min(*count, body.size()));
-    reader_.received(*count - body.size());
-    if (!body.empty()) {
-      take_chunk_bytes(body);
+    const uint64_t of_values = std::min(*count, room.bytes_of_values());
+    bytes_received_ += of_values;
+    context_.bytes_received += of_values;
+    if (!replies_->received(room, *count, *this)) {
+      return reject();
     }
-    if (reader_.room().empty()) {
-      const auto reply = reader_.take(channel_->incoming_mac());
-      if (!reply || !start_reply(*reply)) {
-        return reject();
-      }
-    }
+    is_within_chunk_ = replies_->is_within_chunk();
   }
   return Next::kMoreToDo;
 }
 
-bool PullLink::start_reply(const Reply& reply) {
-  const auto receipt = receipts_.find(reply.ask);
-  const bool is_awaited = receipt != receipts_.end();
-  switch (reply.kind) {
-    case ReplyKind::kPong:
-      return true;
-    case ReplyKind::kDeclined:
-      if (is_awaited) {
-        end_piece(reply.ask, PullResult::kDeclined);
-      }
-      return true;
-    case ReplyKind::kChunk:
-      if (reply.size > kMaxChunkBytes ||
-          (is_awaited &&
-           reply.size > receipt->second.piece.into.size() - receipt->second.received)) {
-        return false;
-      }
-      chunk_ask_ = is_awaited ? reply.ask : AskId{};
-      chunk_left_ = reply.size;
-      take_chunk_bytes({});  // A value may be empty.
-      return true;
-  }
-  return false;
+std::optional<uint32_t> PullLink::awaited(AskId ask) {
+  const auto found = receipts_.find(ask);
+  return found != receipts_.end() ? std::optional<uint32_t>(found->second.unfilled.size())
+                                  : std::nullopt;
 }
 
-void PullLink::take_chunk_bytes(ByteSpan bytes) {
-  chunk_left_ -= bytes.size();
-  bytes_received_ += bytes.size();
-  context_.bytes_received += bytes.size();
-  const auto found = receipts_.find(chunk_ask_);
-  if (found == receipts_.end()) {
-    return;
-  }
-  Receipt& receipt = found->second;
+std::span<const MutableByteSpan> PullLink::places(AskId ask) {
+  return {&receipts_.at(ask).unfilled, 1};
+}
+
+void PullLink::on_bytes(AskId ask, ByteSpan bytes) {
+  Receipt& receipt = receipts_.at(ask);
   receipt.checksum = crc32c(bytes, receipt.checksum);
-  receipt.received += bytes.size();
-  if (receipt.received == receipt.piece.into.size()) {
+  receipt.unfilled = receipt.unfilled.subspan(bytes.size());
+  if (receipt.unfilled.empty()) {
     const bool in_time = last_heard_.load() < receipt.deadline;
-    end_piece(chunk_ask_, in_time ? PullResult::kComplete : PullResult::kUnreachable);
+    end_piece(ask, in_time ? PullResult::kComplete : PullResult::kUnreachable);
   }
 }
 

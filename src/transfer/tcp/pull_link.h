@@ -1,4 +1,5 @@
-// The receiver's end of a link: it asks for pieces, and reads them straight into the pool.
+// The receiver's end of a link: it asks for pieces, and reads them straight into the pool. While
+// it is lent, it still asks, but a worker reads.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -6,7 +7,7 @@
 #include "transfer/policy/clog_detector.h"
 #include "transfer/policy/inflight_limiter.h"
 #include "transfer/tcp/link.h"
-#include "transfer/tcp/wire.h"
+#include "transfer/tcp/reply_stream.h"
 
 namespace poolkv::transfer {
 
@@ -19,7 +20,7 @@ struct Piece {
   InflightLimiter::Portion portion;
 };
 
-class PullLink : public Link {
+class PullLink : public Link, private ReplyStream::Receiver {
  public:
   // Called in the link's turns, with no lock held.
   class Listener {
@@ -41,6 +42,15 @@ class PullLink : public Link {
   void send(Request request);
   void flush();
 
+  struct Lent {
+    SpareLink spare;
+    int socket = -1;  // Stays open until `take_back`.
+  };
+
+  std::optional<Lent> lend();  // Empty unless it is idle, and in the clear.
+  // After so many asks for the worker. It closes unless there is a position to go on from.
+  void take_back(std::optional<protocol::ReplyPosition> position, uint64_t asks);
+
   void retire();
   void retire_if_clogged();  // At each sweep.
 
@@ -49,7 +59,8 @@ class PullLink : public Link {
   Time first_heard() const { return first_heard_; }  // Only for the Listener.
   Time last_heard() const { return last_heard_; }
   Time last_used() const { return last_used_; }
-  bool is_within_chunk() const { return chunk_left_ > 0; }
+  bool is_within_chunk() const { return is_within_chunk_; }
+  bool is_encrypted() const { return is_encrypted_; }
   uint64_t bytes_received() const { return bytes_received_; }
   uint64_t bytes_awaited() const { return bytes_awaited_; }
 
@@ -57,22 +68,31 @@ class PullLink : public Link {
   struct Receipt {
     Piece piece;
     Time deadline;
-    uint32_t received = 0;
+    MutableByteSpan unfilled;
     uint32_t checksum = 0;
+  };
+
+  struct Handback {
+    std::optional<protocol::ReplyPosition> position;
+    uint64_t asks = 0;
   };
 
   bool prepare() override;
   Next exchange() override;
   void wind_up() override;
 
+  std::optional<uint32_t> awaited(AskId ask) override;
+  std::span<const MutableByteSpan> places(AskId ask) override;
+  void on_bytes(AskId ask, ByteSpan bytes) override;
+  void on_declined(AskId ask) override { end_piece(ask, PullResult::kDeclined); }
+
   void append(const Request& request) { writer_.append(request, context_.format, outbox_); }
+  void take_handback();  // Under the inbox's lock.
   void take_asks();
   bool can_ask() const;
   void send_asks();
   void take_abandoned();
   Next read_replies();
-  bool start_reply(const Reply& reply);
-  void take_chunk_bytes(ByteSpan bytes);
   void end_piece(AskId ask, PullResult result);
 
   Listener& listener_;
@@ -81,7 +101,8 @@ class PullLink : public Link {
   std::atomic<Time> last_used_ = Clock::now();
   std::atomic<uint64_t> bytes_awaited_ = 0;
   std::atomic<uint64_t> bytes_received_ = 0;
-  std::atomic<uint32_t> chunk_left_ = 0;
+  std::atomic<bool> is_within_chunk_ = false;
+  std::atomic<bool> is_encrypted_ = false;
   std::atomic<bool> is_retired_ = false;
 
   ClogDetector clogs_;
@@ -91,6 +112,7 @@ class PullLink : public Link {
   std::vector<Piece> new_pieces_;
   std::vector<std::pair<PullId, PullResult>> abandoned_;
   std::vector<Request> new_requests_;
+  std::optional<Handback> handback_;
 
   // The rest belongs to the turn.
   bool has_dialled_ = false;
@@ -101,8 +123,8 @@ class PullLink : public Link {
   size_t open_asks_ = 0;
   absl::flat_hash_map<AskId, Receipt> receipts_;
   FrameWriter writer_;
-  ReplyReader reader_;
-  AskId chunk_ask_{};
+  std::optional<ReplyStream> replies_;  // Once the handshake has given its key.
+  Duration least_round_trip_{};
 };
 
 }  // namespace poolkv::transfer

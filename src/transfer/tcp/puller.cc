@@ -15,8 +15,6 @@ namespace {
 
 constexpr Duration kSilenceThatFreesRation = 10ms;
 
-constexpr int kRoundTripsToAnswer = 4;
-
 constexpr Duration kLatenessThatDoublesPatience = 3ms;
 constexpr Duration kMostLateness = 30ms;
 constexpr Duration kLongestStretch = 1s;
@@ -38,7 +36,7 @@ void Puller::order(Order order) {
 }
 
 void Puller::flush() {
-  if (const std::lock_guard lock(orders_mutex_); orders_.empty()) {
+  if (const std::lock_guard lock(orders_mutex_); !owes_flush_.exchange(false) && orders_.empty()) {
     return;
   }
   std::unique_lock lock(mutex_);
@@ -52,6 +50,28 @@ void Puller::flush() {
   // Only now, so that the whole batch counts when its first pull is cut into pieces.
   ask_more();
   unlock_and_flush(std::move(lock));
+}
+
+std::vector<SpareLink> Puller::set_aside(const Peer& peer, Urgency lane, size_t count) {
+  const std::lock_guard lock(mutex_);
+  owes_flush_ = true;
+  return loans_.set_aside(peer, lane, count, to_flush_);
+}
+
+int Puller::socket_of(protocol::LoanId loan) {
+  const std::lock_guard lock(mutex_);
+  return loans_.socket_of(loan);
+}
+
+void Puller::take_back(const protocol::ReturnedLink& returned) {
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<PullLink> link = loans_.take_back(returned);
+  if (returned.outcome == protocol::LinkOutcome::kDrained) {
+    owed_dones_.push_back({std::move(link), Clock::now()});
+  } else {
+    to_flush_.push_back(std::move(link));  // So that the source sends no more.
+    owes_flush_ = true;
+  }
 }
 
 Puller::Activity Puller::tick(Time now, Duration lateness) {

@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "transfer/tcp/sources.h"
+#include "transfer/tcp/lent_links.h"
 
 namespace poolkv::transfer {
 
@@ -24,7 +24,12 @@ struct Withdrawal {
   PullId pull{};
 };
 
-using Order = std::variant<Warm, Pull, Post, Withdrawal>;
+struct LoanAsks {
+  protocol::LoanId loan{};
+  std::vector<Part> parts;
+};
+
+using Order = std::variant<Warm, Pull, Post, Withdrawal, LoanAsks>;
 
 // Thread-safe. Only its links' turns call the events.
 class Puller : private PullLink::Listener {
@@ -34,6 +39,11 @@ class Puller : private PullLink::Listener {
   // Orders take effect in the order of these calls, at the next flush.
   void order(Order order);
   void flush();
+
+  // These take effect at once, and may leave work for the next flush.
+  std::vector<SpareLink> set_aside(const Peer& peer, Urgency lane, size_t count);
+  int socket_of(protocol::LoanId loan);
+  void take_back(const protocol::ReturnedLink& returned);
 
   // How soon the next tick is needed. Most pulls end before any tick has seen them.
   enum class Activity : uint8_t { kIdle, kFlowing, kWaiting };
@@ -74,6 +84,7 @@ class Puller : private PullLink::Listener {
   void carry_out(const Pull& pull);
   void carry_out(const Post& post);
   void carry_out(const Withdrawal& withdrawal);
+  void carry_out(const LoanAsks& asks) { loans_.ask(asks.loan, asks.parts, to_flush_); }
   void account_for(const Piece& piece, Urgency urgency, bool has_arrived);
   void ask_more();
   void ask_next_piece(Progress& progress, Time now);
@@ -88,9 +99,11 @@ class Puller : private PullLink::Listener {
 
   std::mutex orders_mutex_;  // Taken under the core's lock, so never held for long.
   std::vector<Order> orders_;
+  std::atomic<bool> owes_flush_ = false;
 
   std::mutex mutex_;
   Sources sources_{context_, *this};
+  LentLinks loans_{context_, sources_};
   absl::flat_hash_map<PullId, Progress> pulls_;
   std::array<Lane, kLanes> lanes_;
   Duration recent_lateness_{};

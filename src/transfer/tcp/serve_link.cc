@@ -88,7 +88,7 @@ void ServeLink::wind_up() {
 Link::Next ServeLink::read_requests() {
   for (int reads = 0; reads < kReadsPerTurn; ++reads) {
     const MutableByteSpan room = reader_.room();
-    const auto count = channel_->read(room, {});
+    const auto count = channel_->read(room);
     if (!count) {
       return Next::kClose;
     }

@@ -81,7 +81,7 @@ void Server::run() {
 }
 
 void Server::await_connections() {
-  context_.threads(Urgency::kSmallRead).first().watch(listener_.get(), false, shared_from_this());
+  context_.threads(Urgency::kSmallRead).first().watch(listener_.get(), EPOLLIN, shared_from_this());
 }
 
 ServeId Server::new_serve(ServeLink& link) {

@@ -26,11 +26,11 @@ void Source::remove(const PullLink& link) {
 }
 
 bool Source::has_links() const {
-  return !std::ranges::all_of(lanes_, &PullLinks::empty);
+  return links_lent > 0 || !std::ranges::all_of(lanes_, &PullLinks::empty);
 }
 
 size_t Source::stripes() const {
-  size_t count = 0;
+  size_t count = links_lent;
   for (const PullLinks& links : lanes_) {
     count += std::max<size_t>(links.size(), 1) - 1;
   }

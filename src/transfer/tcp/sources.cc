@@ -11,6 +11,8 @@ constexpr size_t kMaxStripes = 512;
 // A handshake takes as much CPU as moving several MiB. A source that is used once, as a relay in a
 // stampede is, would do it at its busiest moment and for nothing.
 constexpr uint64_t kBytesWorthAStripe = 16 * kMiB;
+constexpr size_t kSpareLinks = 2;
+constexpr size_t kMaxStripesOfASource = 64;
 
 }  // namespace
 
@@ -46,6 +48,20 @@ std::shared_ptr<PullLink> Sources::choose_link(Source& source, Urgency lane, uin
     ++stripes_;
   }
   return chosen;
+}
+
+void Sources::restock(Source& source, Urgency lane, size_t lacking, PullLinks& to_flush) {
+  const PullLinks& links = source.lane(lane);
+  if (std::ranges::any_of(links, &PullLink::is_encrypted)) {
+    return;  // No more could be lent than these.
+  }
+  const size_t wanted =
+      std::min<size_t>(lacking + kSpareLinks, source.bytes_asked_lately / kBytesWorthAStripe);
+  for (size_t idle = std::ranges::count(links, 0U, &PullLink::bytes_awaited);
+       idle < wanted && stripes_ < kMaxStripes && source.stripes() < kMaxStripesOfASource; ++idle) {
+    to_flush.push_back(add_link(source, lane));
+    ++stripes_;
+  }
 }
 
 void Sources::sweep(Time now) {

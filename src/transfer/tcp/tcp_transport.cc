@@ -22,10 +22,25 @@ class Tcp : public TcpTransport {
 
   void pull(const Pull& pull) override {
     puller_.order(pull);
-    has_new_pulls_ = true;
+    needs_ticks_ = true;
   }
 
   void withdraw_if_unheard(PullId id) override { puller_.order(Withdrawal{id}); }
+
+  std::vector<SpareLink> set_aside(const Peer& source, Urgency urgency, size_t count) override {
+    return puller_.set_aside(source, urgency, count);
+  }
+
+  int socket_of(protocol::LoanId loan) override { return puller_.socket_of(loan); }
+
+  void ask(protocol::LoanId loan, std::vector<Part> parts) override {
+    puller_.order(LoanAsks{loan, std::move(parts)});
+  }
+
+  void take_back(const protocol::ReturnedLink& link) override {
+    puller_.take_back(link);
+    needs_ticks_ = true;
+  }
 
   void serve(ServeId id, Extent from) override { server_->answer(id, from); }
   void decline(ServeId id) override { server_->answer(id, std::nullopt); }
@@ -41,7 +56,7 @@ class Tcp : public TcpTransport {
   void accept_from(Fd listener) override { server_->accept_from(std::move(listener)); }
 
   void flush() override {
-    const bool needs_ticks = has_new_pulls_.exchange(false);
+    const bool needs_ticks = needs_ticks_.exchange(false);
     puller_.flush();
     server_->flush();
     if (needs_ticks) {
@@ -105,7 +120,7 @@ class Tcp : public TcpTransport {
   Context context_;
   Puller puller_{context_};
   const std::shared_ptr<Server> server_ = std::make_shared<Server>(context_);
-  std::atomic<bool> has_new_pulls_ = false;
+  std::atomic<bool> needs_ticks_ = false;
 
   std::mutex timer_mutex_;
   std::condition_variable timer_bell_;

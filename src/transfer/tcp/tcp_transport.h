@@ -70,6 +70,9 @@ class TcpTransport : public Transport {
   // starts it, in batches. Call it each time that lock has been released. It calls no event.
   virtual void flush() = 0;
 
+  // Of a link that is set aside. It is open until the link is taken back.
+  virtual int socket_of(protocol::LoanId loan) = 0;
+
   // Joins the threads, so it must not be called under a lock that the events take. No event
   // follows. The destructor does it too, but by then the events could no longer use their pointer
   // to this.

@@ -69,7 +69,10 @@ class FrameMac {
  public:
   using Key = std::array<std::byte, 16>;
 
-  explicit FrameMac(const Key& key = {}) : key_(key) {}
+  explicit FrameMac(const Key& key = {}, uint64_t frames = 0) : key_(key), frames_(frames) {}
+
+  const Key& key() const { return key_; }
+  uint64_t frames() const { return frames_; }
 
   void sign(MutableByteSpan frames);  // Whole ones, in the order in which they are sent.
   [[nodiscard]] bool verify(MutableByteSpan frame);  // Overwrites its tag.
@@ -78,7 +81,7 @@ class FrameMac {
   uint64_t next_tag(MutableByteSpan frame);
 
   Key key_;
-  uint64_t frames_ = 0;
+  uint64_t frames_;
 };
 
 // Cuts a stream of bytes into requests, in bounded memory.
@@ -104,7 +107,7 @@ class RequestReader {
 enum class ReplyKind : uint32_t { kChunk, kDeclined, kPong };
 
 // Of one size in each format, so that the receiver never reads a value's bytes into anything but
-// the pool.
+// their place.
 struct Reply {
   AskId ask{};
   ReplyKind kind{};
@@ -114,6 +117,11 @@ struct Reply {
 // Reads one link's replies.
 class ReplyReader {
  public:
+  explicit ReplyReader(Format format = Format::k10) : format_(format) {}
+
+  Format format() const { return format_; }
+  ByteSpan so_far() const { return std::span(buffer_).first(end_); }
+
   // Where the rest of the next reply goes. Once that is empty, call `take`.
   MutableByteSpan room();
   void received(size_t count) { end_ += count; }
@@ -122,7 +130,7 @@ class ReplyReader {
  private:
   std::array<std::byte, kFrameHeaderBytes + sizeof(Reply)> buffer_{};
   size_t end_ = 0;
-  Format format_ = Format::k10;
+  Format format_;
 };
 
 // Writes what goes one way on one link. It leaves the frames to be signed, since a link may have no

@@ -94,6 +94,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   void set_serving_lease(GroupId shard, Epoch /*epoch*/, Time /*deadline*/) override {
     POOLKV_CHECK(raw(shard) <= kShards);
   }
+  void show_fences(uint64_t /*count*/) override {}
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
@@ -134,6 +135,14 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     });
   }
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
+  std::vector<transfer::SpareLink> set_aside(const transfer::Peer& /*source*/,
+                                             transfer::Urgency /*urgency*/,
+                                             size_t /*count*/) override {
+    return {};
+  }
+  void ask(protocol::LoanId /*loan*/, std::vector<transfer::Part> /*parts*/) override {}
+  void take_back(const protocol::ReturnedLink& /*link*/) override {}
+  bool lend_links(WorkerId /*worker*/, const protocol::Lent& /*lent*/) override { return false; }
 
   void ask(const transfer::Route& route) {
     core.on_asked(std::exchange(next_ask, successor(next_ask)), route, rig.now_);

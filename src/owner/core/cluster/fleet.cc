@@ -116,10 +116,13 @@ void Fleet::warm_links() {
 void Fleet::take_member(const Member& member) {
   const Incarnation previous = std::exchange(latest_[member.identity.name], member.incarnation);
   newest_ = std::max(newest_, member.incarnation);
-  members_.erase(previous);
+  const bool was_member = members_.erase(previous) > 0;
   suspects_.erase(previous);
   if (member.state != OwnerState::kRemoved) {
     members_[member.incarnation] = member;
+  }
+  if (was_member && !members_.contains(previous)) {
+    context_.shared_index.show_fences(++fences_);
   }
 }
 

@@ -34,6 +34,7 @@ class Fleet {
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
   bool is_fenced(Incarnation owner) const { return owner <= newest_ && find(owner) == nullptr; }
+  uint64_t fences() const { return fences_; }  // How many it has heard of.
   // Whether this owner knows of every fence that holds in the key's shard.
   bool knows_every_fence(const Digest& key) const;
   bool is_live(Incarnation owner) const;
@@ -64,6 +65,7 @@ class Fleet {
   MasterLinks& links_;
   LogIndex version_{};
   Incarnation newest_{};
+  uint64_t fences_ = 0;
   Time stamp_;
   bool wants_news_ = false;
   bool leaving_ = false;

@@ -1,19 +1,12 @@
 #include "owner/core/read/attempts.h"
 
 #include <algorithm>
-#include <array>
 
 namespace poolkv::owner {
 
 namespace {
 
-// A source that shares its link among several readers looks stalled for less than this. And two
-// relays that are silent at once are more likely short of cores than stopped: the holders would be
-// too, if every reader turned to them sooner.
-constexpr Duration kLongWait = 400ms;
-// The first is well under a restore's p99. A false alarm costs no bytes, since a source that was
-// not running finds the ask withdrawn.
-constexpr std::array<Duration, 4> kWaits{2ms, 8ms, 32ms, kLongWait};
+constexpr Duration kLongWait = kWaitsForASource.back();
 constexpr Duration kWaitAtLastResort = 1s;
 // To leave a source that has begun wastes what it has sent.
 constexpr Duration kLeastPatience = 25ms;
@@ -44,7 +37,7 @@ Duration Attempts::patience_if_busy() const {
 }
 
 void Attempts::slow_down() {
-  silences_ = kWaits.size() - 1;
+  silences_ = kWaitsForASource.size() - 1;
 }
 
 void Attempts::on_silence() {
@@ -57,7 +50,7 @@ void Attempts::on_silence() {
 }
 
 Duration Attempts::wait() const {
-  return sources_.size() > 1 ? kWaits.at(silences_) : kWaitAtLastResort;
+  return sources_.size() > 1 ? kWaitsForASource.at(silences_) : kWaitAtLastResort;
 }
 
 }  // namespace poolkv::owner

@@ -1,11 +1,24 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
+#include "protocol/timing.h"
 #include "transfer/transport.h"
 
 namespace poolkv::owner {
+
+// How long one source after another may be silent. The first is well under a restore's p99. A false
+// alarm costs no bytes, since a source that was not running finds the ask withdrawn.
+//
+// A source that shares its link among several readers looks stalled for less than the last. And two
+// relays that are silent at once are more likely short of cores than stopped: the holders would be
+// too, if every reader turned to them sooner.
+inline constexpr std::array<Duration, 4> kWaitsForASource{2ms, 8ms, 32ms, 400ms};
+
+// It may only have been waiting for a core. If not, the leaders name it last before this is over.
+inline constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
 
 // Whom one fetch asks, and how long it waits for each. It goes back and forth between the first two
 // sources, waiting longer each time, and turns to a third only when one of them is out. See

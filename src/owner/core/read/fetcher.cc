@@ -1,7 +1,5 @@
 #include "owner/core/read/fetcher.h"
 
-#include "protocol/timing.h"
-
 namespace poolkv::owner {
 
 using transfer::Peer;
@@ -11,8 +9,6 @@ using transfer::Urgency;
 namespace {
 
 constexpr Duration kLongestWaitForRoom = 2s;
-// It may only have been waiting for a core. If not, the leaders name it last before this is over.
-constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
 
 bool is_for_a_read(Urgency urgency) {
   return urgency <= Urgency::kLargeRead;

@@ -1,6 +1,7 @@
 #include "owner/core/read/reads.h"
 
 #include "owner/core/read/fetch_times.h"
+#include "owner/core/read/urgency.h"
 
 namespace poolkv::owner {
 
@@ -14,7 +15,8 @@ namespace {
 constexpr size_t kMostUnderWay = 16384;
 constexpr size_t kMostKeysBegunAtOnce = 4096;
 
-constexpr uint64_t kSmallReadBytes = 2 * kMiB;
+// One loan spreads a read better than several, but a late shard must not hold up the other keys.
+constexpr Duration kLongestWaitToLend = 5ms;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kRetryPauseOverBudget = 400ms;
 // A restore can use a shorter prefix, while a get has nothing to show without its one value.
@@ -29,6 +31,10 @@ ReadStatus presence(const Answer& answer) {
     return answer.is_refused ? ReadStatus::kOverloaded : ReadStatus::kMissing;
   }
   return answer.found->degraded ? ReadStatus::kDegraded : ReadStatus::kPresent;
+}
+
+bool is_here_or_coming(const Answer& answer) {
+  return answer.copy && (answer.copy->whole || answer.found->granted);
 }
 
 // No master names an owner that it knows to be fenced.
@@ -74,6 +80,8 @@ void Reads::begin(uint64_t id) {
   const protocol::Read& request = read.request;
   read.items.resize(request.keys.size());
   read.lifetime = std::make_shared<bool>();
+  const bool may_go_direct = *request.direct != protocol::Direct::kNo && !is_probe(request.mode) &&
+                             context_.format >= Format::k11;
   for (size_t index = 0; index < read.items.size(); ++index) {
     Item& item = read.items[index];
     Hold copy = is_probe(request.mode) ? Hold{} : lookups_.granted(request.keys[index]);
@@ -82,6 +90,12 @@ void Reads::begin(uint64_t id) {
       item.stage = Stage::kFound;
       // Now, as a lookup would: a block beyond a gap is not handed over, but is still wanted.
       copies_.note_read(*item.copy, true);
+      continue;
+    }
+    item.may_go_direct = may_go_direct && is_cold(read, index);
+    context_.direct_counts.hot += may_go_direct && !item.may_go_direct ? 1 : 0;
+    if (item.may_go_direct && take_hint(read, index)) {
+      read.lend_by = context_.now;
     } else if (lookups_.is_full(request.keys[index])) {
       item = {.stage = Stage::kDone, .status = ReadStatus::kOverloaded};
     } else {
@@ -198,15 +212,34 @@ bool Reads::is_out_of_reach(WriteId value, const protocol::Holders& holders) con
   return here == nullptr || !here->whole;
 }
 
+bool Reads::is_cold(const Read& read, size_t index) const {
+  return *read.request.direct == protocol::Direct::kAgain ||
+         !recent_.is_hot(read.request.keys[index], context_.now);
+}
+
+// A hint serves only the read that takes it, which began before the holder is asked.
+bool Reads::take_hint(Read& read, size_t index) {
+  const std::optional<Whereabouts> hint = recent_.take_hint(read.request.keys[index], context_.now);
+  if (!hint || copies_.peek(hint->value.id) != nullptr) {
+    return false;
+  }
+  Item& item = read.items[index];
+  item.stage = Stage::kFound;
+  item.status = ReadStatus::kNoSource;
+  item.where = hint;
+  return true;
+}
+
 void Reads::ask(Ticket ticket) {
   const Read& read = reads_.at(ticket.read);
   const protocol::Read& request = read.request;
-  lookups_.ask(
-      {.key = request.keys[ticket.item], .wants_grant = !is_probe(request.mode), .is_use = true},
-      request.deadline, [this, ticket](const Answer& answer) { on_answer(ticket, answer); },
-      {.takes_quorum = read.items[ticket.item].takes_quorum,
-       .takes_unsettled = !request.is_exact,
-       .asker = read.lifetime});
+  const bool wants_grant = !is_probe(request.mode) && !read.items[ticket.item].may_go_direct;
+  lookups_.ask({.key = request.keys[ticket.item], .wants_grant = wants_grant, .is_use = true},
+               request.deadline,
+               [this, ticket](const Answer& answer) { on_answer(ticket, answer); },
+               {.takes_quorum = read.items[ticket.item].takes_quorum,
+                .takes_unsettled = !request.is_exact,
+                .asker = read.lifetime});
 }
 
 void Reads::on_answer(Ticket ticket, const Answer& answer) {
@@ -228,7 +261,13 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     }
     if (read->request.mode == ReadMode::kProbeCopies && item.status == ReadStatus::kPresent) {
       verify(ticket, item, answer.found->record);
+    } else if (item.status == ReadStatus::kPresent && !answer.copy) {
+      recent_.keep_hint(answer.found->record, context_.now);
     }
+  } else if (item.may_go_direct && !is_here_or_coming(answer)) {
+    item.stage = Stage::kFound;
+    item.status = ReadStatus::kNoSource;
+    item.where = {answer.found->record.value, answer.found->record.holders};
   } else if (!answer.copy) {
     item.status = ReadStatus::kPoolFull;
   } else {
@@ -309,6 +348,8 @@ Reads::Read* Reads::touch_read(uint64_t id) {
 bool Reads::advance(uint64_t id, Read& read) {
   const bool is_a_prefix = is_prefix(read.request.mode);
   bool is_done = true;
+  bool is_asking = false;
+  std::vector<uint16_t> to_lend;
   // A stream keeps the blocks that it is told of, so they must not take the room of earlier ones.
   bool may_announce = read.request.wants_arrivals;
   for (size_t index = 0; index < read.items.size(); ++index) {
@@ -316,6 +357,10 @@ bool Reads::advance(uint64_t id, Read& read) {
     if (item.stage == Stage::kFound) {
       start_fetch({id, index}, read, item);
     }
+    if (item.stage == Stage::kToLend) {
+      to_lend.push_back(index);
+    }
+    is_asking = is_asking || item.stage == Stage::kAsking;
     is_done = is_done && item.stage == Stage::kDone;
     may_announce = may_announce && !(is_a_prefix && item.awaits_room());
     if (may_announce) {
@@ -326,11 +371,67 @@ bool Reads::advance(uint64_t id, Read& read) {
       break;
     }
   }
-  return is_done;
+  if (to_lend.empty() || (is_asking && !is_time_to_lend(id, read))) {
+    return is_done;
+  }
+  lend(id, read, to_lend);
+  return advance(id, read);
+}
+
+bool Reads::is_time_to_lend(uint64_t id, Read& read) {
+  if (!read.lend_by) {
+    const Time deadline = std::max(read.request.deadline, context_.now);
+    read.lend_by = context_.now + std::min(kLongestWaitToLend, (deadline - context_.now) / 2);
+    read.lending = context_.alarms.set(*read.lend_by, [this, id] { touch_read(id); });
+  }
+  return context_.now >= *read.lend_by;
+}
+
+void Reads::lend(uint64_t id, Read& read, std::span<const uint16_t> positions) {
+  read.lend_by.reset();
+  read.lending = {};
+  DirectCounts& counts = context_.direct_counts;
+  const bool is_repeated = *read.request.direct == protocol::Direct::kAgain;
+  std::vector<DirectItem> wanted;
+  for (const uint16_t position : positions) {
+    // Of the reads that began together, only the first finds it so.
+    if (is_cold(read, position)) {
+      wanted.push_back({position, *read.items[position].where});
+    } else {
+      ++counts.hot;
+      turn_to_pool({id, position}, read);
+    }
+  }
+  lender_.lend(read.worker, read.request, wanted);
+  for (const auto& [position, where, fate] : wanted) {
+    Item& item = read.items[position];
+    if (fate == DirectItem::Fate::kNoLink) {
+      ++counts.without_link;
+      turn_to_pool({id, position}, read);
+    } else if (fate == DirectItem::Fate::kLater) {
+      let_go(read, {&item, 1}, ReadStatus::kNextRound);
+    } else {
+      item.stage = Stage::kDone;
+      item.status = ReadStatus::kLent;
+      read.arrived.push_back(position);
+      ++(is_repeated ? counts.repeated : where.is_hint ? counts.hinted : counts.looked_up);
+      if (!is_repeated) {
+        recent_.note_direct_read(where.value.key, context_.now);
+      }
+    }
+  }
+}
+
+// That takes a grant, and so a new lookup.
+void Reads::turn_to_pool(Ticket ticket, Read& read) {
+  Item& item = read.items[ticket.item];
+  read.charged_bytes -= item.charged_bytes;
+  item = {};
+  ask(ticket);
 }
 
 void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
-  const uint32_t size = item.copy->value.size;
+  const uint32_t size = item.where ? item.where->value.size : item.copy->value.size;
   item.stage = Stage::kDone;
   const uint32_t charge = pool::budget_charge(size, context_.identity.pool_bytes);
   if (read.charged_bytes + charge > read.request.budget_bytes) {
@@ -340,6 +441,10 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   }
   item.charged_bytes = charge;
   read.charged_bytes += charge;
+  if (item.where) {
+    item.stage = Stage::kToLend;
+    return;
+  }
   if (item.copy->whole) {
     item.status = ReadStatus::kLocal;
     return;
@@ -347,9 +452,8 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
   item.stage = Stage::kFetching;
   item.fetching_since = context_.now;
   item.status = ReadStatus::kNoSource;
-  const bool is_small = uint64_t{size} * read.items.size() <= kSmallReadBytes;
   fetcher_.fetch(
-      Hold(item.copy), is_small ? transfer::Urgency::kSmallRead : transfer::Urgency::kLargeRead,
+      Hold(item.copy), urgency_of_read(uint64_t{size} * read.items.size()),
       [this, ticket](FetchResult result) { on_fetched(ticket, result); }, item.only_from);
 }
 
@@ -396,6 +500,7 @@ protocol::ReadTimes Reads::times_of(const Read& read) const {
 protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
   protocol::OwnerReport& counters = context_.counters;
   if (!is_leased(item.status)) {
+    counters.remote_hits += item.status == ReadStatus::kLent ? 1 : 0;
     counters.misses += item.status == ReadStatus::kMissing ? 1 : 0;
     counters.unsettled_stops += item.status == ReadStatus::kUnsettled ? 1 : 0;
     return {item.status};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "owner/core/read/fetcher.h"
+#include "owner/core/read/lender.h"
 #include "owner/core/read/lookups.h"
 #include "owner/core/read/read_line.h"
 #include "owner/core/repair/auditor.h"
@@ -8,17 +9,19 @@
 
 namespace poolkv::owner {
 
-// Workers' reads: one round of lookups for all the keys, then all the fetches at once. Only so
-// many keys are under way, and further reads stand in line.
+// Workers' reads: one round of lookups for all the keys, then all the fetches at once, or one
+// loan of links for those that the worker takes directly. Only so many keys are under way, and
+// further reads stand in line.
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
-        Auditor& auditor, Verifier& verifier)
+        Lender& lender, Auditor& auditor, Verifier& verifier)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lookups_(lookups),
         fetcher_(fetcher),
+        lender_(lender),
         auditor_(auditor),
         verifier_(verifier) {}
 
@@ -36,13 +39,15 @@ class Reads {
   bool has_work() const { return !changed_.empty(); }
 
  private:
-  enum class Stage : uint8_t { kAsking, kFound, kFetching, kDone };
+  enum class Stage : uint8_t { kAsking, kFound, kFetching, kToLend, kDone };
 
   struct Item {
     Stage stage = Stage::kAsking;
     // What to answer if time ran out now.
     protocol::ReadStatus status = protocol::ReadStatus::kNoQuorum;
     Hold copy;
+    bool may_go_direct = false;
+    std::optional<Whereabouts> where;  // In place of a copy, if it is to.
     OnlyFrom only_from;
     bool asked = false;  // Then the leader has told the holders of this read.
     bool takes_quorum = true;
@@ -67,6 +72,8 @@ class Reads {
     uint64_t charged_bytes = 0;
     bool changed = false;
     Alarms::Handle deadline;
+    std::optional<Time> lend_by;  // Until then a loan waits for the other lookups.
+    Alarms::Handle lending;
     Time began;
     size_t last_fetched = 0;
     std::vector<uint16_t> arrived;  // Since the worker was last told, if it wants to be.
@@ -81,6 +88,8 @@ class Reads {
   bool has_room() const;
   void begin(uint64_t id);
   bool is_out_of_reach(WriteId value, const protocol::Holders& holders) const;
+  bool is_cold(const Read& read, size_t index) const;
+  bool take_hint(Read& read, size_t index);
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
   void verify(Ticket ticket, Item& item, const protocol::Record& record);
@@ -92,6 +101,9 @@ class Reads {
   // Whether there is nothing left to wait for.
   bool advance(uint64_t id, Read& read);
   void start_fetch(Ticket ticket, Read& read, Item& item);
+  bool is_time_to_lend(uint64_t id, Read& read);
+  void lend(uint64_t id, Read& read, std::span<const uint16_t> positions);
+  void turn_to_pool(Ticket ticket, Read& read);
   static void note_arrival(Read& read, size_t index);
   // Each tells whether it has left anything to a later round.
   static bool cut_prefix_short(Read& read);
@@ -106,9 +118,11 @@ class Reads {
   Copies& copies_;
   Lookups& lookups_;
   Fetcher& fetcher_;
+  Lender& lender_;
   Auditor& auditor_;
   Verifier& verifier_;
   std::map<uint64_t, Read> reads_;
+  RecentKeys recent_;
   ReadLine line_;
   std::map<uint64_t, std::shared_ptr<Alarms::Handle>> locates_;
   std::vector<uint64_t> changed_;

@@ -14,11 +14,23 @@ constexpr Duration kLongestRelayWait = 4s;
 
 void Sender::on_asked(transfer::ServeId id, const transfer::Route& route) {
   const Ask ask{id, route, context_.now + kLongestRelayWait};
-  if (route.is_from_quorum && !quorum_readers_.admits(route.value, route.reader, context_.now)) {
+  if (*route.delivery != transfer::Delivery::kToPool) {
+    answer_direct(id, route);
+  } else if (route.is_from_quorum &&
+             !quorum_readers_.admits(route.value, route.reader, context_.now)) {
     ++context_.counters.capped_pulls;
     context_.transport.decline(id);
   } else if (!answer(ask)) {
     waiting_.push_back(ask);
+  }
+}
+
+void Sender::on_served(transfer::ServeId id) {
+  if (const auto served = serving_.extract(id); served && served.mapped().is_direct) {
+    const auto reader = direct_readers_.find(served.mapped().value);
+    if (--reader->second.asks == 0) {
+      direct_readers_.erase(reader);
+    }
   }
 }
 
@@ -31,9 +43,8 @@ bool Sender::answer(const Ask& ask) {
   const Hold copy =
       enforced(Safeguard::kCheckRoute) ? copies_.find(route.value) : copies_.granted(route.key);
   const bool is_for_us = route.source == context_.self;
-  if (is_for_us && copy && copy->whole && copy->value.key == route.key &&
-      copy->value.size == route.size) {
-    serving_[ask.id] = copy;
+  if (can_serve(copy, route)) {
+    serving_[ask.id] = {copy};
     context_.transport.serve(ask.id, *copy->extent);
     return true;
   }
@@ -46,6 +57,41 @@ bool Sender::answer(const Ask& ask) {
   }
   context_.transport.decline(ask.id);
   return true;
+}
+
+void Sender::answer_direct(transfer::ServeId id, const transfer::Route& route) {
+  const bool is_hinted = *route.delivery == transfer::Delivery::kHinted;
+  const Hold copy = copies_.find(route.value);
+  // The test of a local hit. The read takes effect at this moment.
+  const auto is_current = [&] {
+    const Hold granted = copies_.granted(route.key);
+    return (granted && granted->slot == copy->slot) || !enforced(Safeguard::kJudgeHints);
+  };
+  if (!can_serve(copy, route) || (is_hinted && !is_current())) {
+    context_.transport.decline(id);
+    if (!is_hinted && route.source == context_.self) {
+      disowns_.ask_shard(route.key);  // A master has just named this owner as a holder.
+    }
+    return;
+  }
+  DirectReader& reader =
+      direct_readers_.try_emplace(route.value, DirectReader{route.reader}).first->second;
+  if (reader.owner != route.reader) {
+    ++context_.counters.capped_pulls;
+    context_.transport.decline(id);
+    return;
+  }
+  ++reader.asks;
+  if (is_hinted) {
+    copies_.note_read(*copy, /*tell_holders=*/false);  // The match has told them.
+  }
+  serving_[id] = {copy, route.value, /*is_direct=*/true};
+  context_.transport.serve(id, *copy->extent);
+}
+
+bool Sender::can_serve(const Hold& copy, const transfer::Route& route) const {
+  return route.source == context_.self && copy && copy->whole && copy->value.key == route.key &&
+         copy->value.size == route.size;
 }
 
 }  // namespace poolkv::owner

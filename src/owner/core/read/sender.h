@@ -2,17 +2,18 @@
 
 #include "owner/core/read/lookups.h"
 #include "owner/core/read/reader_cap.h"
+#include "owner/core/repair/disowns.h"
 
 namespace poolkv::owner {
 
 // Answers other owners' pulls. A value that is still on its way here is passed on once it is whole.
 class Sender {
  public:
-  Sender(Context& context, Copies& copies, const Lookups& lookups)
-      : context_(context), copies_(copies), lookups_(lookups) {}
+  Sender(Context& context, Copies& copies, const Lookups& lookups, Disowns& disowns)
+      : context_(context), copies_(copies), lookups_(lookups), disowns_(disowns) {}
 
   void on_asked(transfer::ServeId id, const transfer::Route& route);
-  void on_served(transfer::ServeId id) { serving_.erase(id); }
+  void on_served(transfer::ServeId id);
   void poll();
 
  private:
@@ -22,15 +23,32 @@ class Sender {
     Time deadline;
   };
 
+  struct Serving {
+    Hold copy;  // The transfer's lease on its source.
+    WriteId value;
+    bool is_direct = false;
+  };
+
+  struct DirectReader {
+    Incarnation owner{};
+    size_t asks = 0;
+  };
+
   // False if the ask has to wait.
   bool answer(const Ask& ask);
+  void answer_direct(transfer::ServeId id, const transfer::Route& route);
+  bool can_serve(const Hold& copy, const transfer::Route& route) const;
 
   Context& context_;
   Copies& copies_;
   const Lookups& lookups_;
+  Disowns& disowns_;
   std::vector<Ask> waiting_;
   ReaderCap quorum_readers_;
-  absl::flat_hash_map<transfer::ServeId, Hold> serving_;  // The transfers' leases on their sources.
+  absl::flat_hash_map<transfer::ServeId, Serving> serving_;
+  // A direct reader passes nothing on, so a value goes to one at a time. For any other it is hot:
+  // that one gets a grant and a place in the fan-out tree.
+  absl::flat_hash_map<WriteId, DirectReader> direct_readers_;
 };
 
 }  // namespace poolkv::owner

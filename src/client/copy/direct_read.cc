@@ -1,0 +1,216 @@
+#include "client/copy/direct_read.h"
+
+#include <sys/socket.h>
+
+#include "base/checksum.h"
+#include "base/poll_budget.h"
+#include "client/copy/scatter.h"
+#include "transfer/tcp/reply_stream.h"
+
+namespace poolkv::client {
+
+using protocol::LentPiece;
+using protocol::LinkOutcome;
+using transfer::AskId;
+
+namespace {
+
+// A holder that has begun is left if it takes longer for so many bytes. It may only be sharing its
+// link, which the pool's path is better at telling.
+constexpr Duration kPatienceOnceBegun = 25ms;
+constexpr size_t kLeastProgress = 64 * kKiB;
+
+// The rest is asked for again only once all links have ended, so none gives up before the others.
+constexpr Duration kGraceAfterOthers = 500us;
+
+// So that a helper notices if its call is interrupted.
+constexpr Duration kLongestSleep = 5ms;
+
+}  // namespace
+
+// Puts one link's pieces in their places, and takes their checksums while they are in the cache.
+class DirectRead::Receiver : public transfer::ReplyStream::Receiver {
+ public:
+  Receiver(DirectRead& read, size_t link)
+      : read_(read), link_(read.loan_.links[link]), checksums_(read.checksums_[link]) {
+    for (const LentPiece& piece : link_.pieces) {
+      const std::optional<Scatter>& into = read.value_at(piece.position).into;
+      progress_.push_back(
+          {.is_open = into.has_value(), .left = piece.size, .place = places_.size()});
+      if (into) {
+        append_stretch(*into, piece.offset, piece.size, places_);
+        ++open_;
+      }
+    }
+  }
+
+  bool is_done() const { return open_ == 0; }
+  bool drops_some() const { return open_ < progress_.size(); }
+
+  std::optional<uint32_t> awaited(AskId ask) override {
+    const size_t index = index_of(ask);
+    return index < progress_.size() && progress_[index].is_open
+               ? std::optional(progress_[index].left)
+               : std::nullopt;
+  }
+
+  // No chunk is longer than what its ask awaits, so it never reaches the next piece's places.
+  std::span<const MutableByteSpan> places(AskId ask) override {
+    return std::span(places_).subspan(progress_[index_of(ask)].place);
+  }
+
+  void on_bytes(AskId ask, ByteSpan bytes) override {
+    Progress& progress = progress_[index_of(ask)];
+    progress.checksum = crc32c(bytes, progress.checksum);
+    progress.left -= bytes.size();
+    if (progress.left > 0) {
+      MutableByteSpan& place = places_[progress.place];
+      place = place.subspan(bytes.size());
+      progress.place += place.empty() ? 1 : 0;
+      return;
+    }
+    if (read_.may_believe()) {
+      checksums_[index_of(ask)] = progress.checksum;
+    }
+    close(ask);
+  }
+
+  void on_declined(AskId ask) override { close(ask); }
+
+ private:
+  struct Progress {
+    bool is_open = false;
+    uint32_t left = 0;
+    uint32_t checksum = 0;
+    size_t place = 0;
+  };
+
+  size_t index_of(AskId ask) const { return raw(ask) - link_.first_ask; }
+
+  void close(AskId ask) {
+    progress_[index_of(ask)].is_open = false;
+    --open_;
+  }
+
+  DirectRead& read_;
+  const protocol::LentLink& link_;
+  std::vector<std::optional<uint32_t>>& checksums_;
+  std::vector<Progress> progress_;
+  Scatter places_;
+  size_t open_ = 0;
+};
+
+DirectRead::DirectRead(Attachment& owner, BorrowedLinks links)
+    : owner_(owner),
+      loan_(std::move(links.loan)),
+      sockets_(std::move(links.sockets)),
+      return_(untouched(loan_)) {
+  for (const protocol::LentLink& link : loan_.links) {
+    checksums_.emplace_back(link.pieces.size());
+    for (const LentPiece& piece : link.pieces) {
+      if (piece.offset == 0) {
+        values_.push_back({piece.position, piece.value_size});
+      }
+    }
+  }
+  std::ranges::sort(values_, {}, &Value::position);
+}
+
+DirectRead::~DirectRead() {
+  owner_.channel().return_links(std::move(return_));
+}
+
+void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
+  const protocol::LentLink& lent = loan_.links[link];
+  protocol::ReturnedLink& returned = return_.links[link];
+  returned.outcome = LinkOutcome::kBroken;  // Also if an Interruptible throws.
+  transfer::ReplyStream replies(lent.reply_key);
+  if (!replies.seek(lent.replies)) {
+    return;
+  }
+  Receiver receiver(*this, link);
+  LinkOutcome outcome = receiver.drops_some() ? LinkOutcome::kUnfinished : LinkOutcome::kDrained;
+  Time due = loan_.asked + lent.patience;
+  for (size_t owed = 1; !receiver.is_done();) {
+    transfer::ReplyStream::Room room = replies.room(receiver);
+    size_t count = 0;
+    bool is_broken = false;
+    const auto receive = [&] {
+      msghdr message{.msg_iov = room.parts().data(), .msg_iovlen = room.parts().size()};
+      const ssize_t moved = recvmsg(sockets_[link].get(), &message, MSG_DONTWAIT);
+      count = std::max<ssize_t>(moved, 0);
+      is_broken =
+          moved < 0 ? errno != EAGAIN : moved == 0 || !replies.received(room, count, receiver);
+    };
+    if (!may_believe() || !permit.step(room.bytes(), receive)) {
+      outcome = LinkOutcome::kUnfinished;
+      break;
+    }
+    if (is_broken) {
+      return;
+    }
+    if (count >= owed) {
+      const Time now = Clock::now();
+      last_progress_.store(now, std::memory_order_relaxed);
+      due = now + std::max(kPatienceOnceBegun, lent.patience);
+      owed = kLeastProgress;
+    } else if (owed -= count; count == 0 && !await_bytes(sockets_[link], due, permit)) {
+      outcome = Clock::now() < permit.until() ? LinkOutcome::kSilent : LinkOutcome::kUnfinished;
+      break;
+    }
+  }
+  returned.outcome = outcome;
+  returned.replies = replies.position();
+}
+
+void DirectRead::judge() {
+  struct Tally {
+    bool is_whole = true;
+    uint32_t mismatch = 0;  // The value's checksum, less the shares of its pieces.
+    size_t link = 0;
+  };
+  std::vector<Tally> tallies(values_.size());
+  for (size_t link = 0; link < loan_.links.size(); ++link) {
+    for (size_t index = 0; const LentPiece& piece : loan_.links[link].pieces) {
+      const std::optional<uint32_t> checksum = checksums_[link][index++];
+      Tally& tally = tallies[&value_at(piece.position) - values_.data()];
+      tally.is_whole = tally.is_whole && checksum;
+      tally.mismatch ^= piece.offset == 0 ? piece.value_checksum : 0;
+      tally.mismatch ^=
+          crc32c_share(checksum.value_or(0), piece.value_size - piece.offset - piece.size);
+      tally.link = link;
+    }
+  }
+  for (size_t index = 0; index < values_.size(); ++index) {
+    const Tally& tally = tallies[index];
+    values_[index].has_come = tally.is_whole && tally.mismatch == 0;
+    if (tally.is_whole && tally.mismatch != 0) {
+      return_.links[tally.link].corrupt.push_back(values_[index].position);
+    }
+  }
+}
+
+DirectRead::Value& DirectRead::value_at(uint16_t position) {
+  return *std::ranges::lower_bound(values_, position, {}, &Value::position);
+}
+
+bool DirectRead::may_believe() const {
+  return Clock::now() < loan_.until && owner_.annex().fences == loan_.fences;
+}
+
+// False if it is time to give up.
+bool DirectRead::await_bytes(const Fd& socket, Time due, CopyThreads::Permit& permit) {
+  static PollBudget budget;  // Of the whole process, whose cores these are.
+  pollfd input{socket.get(), POLLIN, 0};
+  const auto is_ready = [&] { return await_ready({&input, 1}, 0s); };
+  if (links() == 1 && budget.poll(is_ready, loan_.asked + PollBudget::kLongestPoll)) {
+    return true;
+  }
+  const Time until =
+      std::min(std::max(due, last_progress_.load() + kGraceAfterOthers), permit.until());
+  const Duration left = until - Clock::now();
+  // This thread may have been stopped since it last looked.
+  return await_ready({&input, 1}, std::clamp(left, Duration(), kLongestSleep)) || left > 0s;
+}
+
+}  // namespace poolkv::client

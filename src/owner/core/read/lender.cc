@@ -1,0 +1,128 @@
+#include "owner/core/read/lender.h"
+
+#include "owner/core/read/attempts.h"
+
+namespace poolkv::owner {
+
+using protocol::LinkOutcome;
+
+namespace {
+
+// Each takes one of the worker's descriptors, of which a process often has only 1,024.
+constexpr size_t kMostLinksOfAWorker = 128;
+
+// For so long a stopped worker keeps blocks in place on other hosts. A read that is slower than
+// this, 20 MB/s on a link, keeps what it has, and asks again.
+constexpr Duration loan_time(uint64_t bytes) {
+  return 500ms + static_cast<int64_t>(bytes) * 50ns;
+}
+
+}  // namespace
+
+void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<DirectItem> items) {
+  const size_t attempt = *request.direct == protocol::Direct::kAgain ? 1 : 0;
+  const size_t most_links =
+      std::min(protocol::kMostLinksInALoan, kMostLinksOfAWorker - loans_[worker].size());
+  std::vector<PlannedLink> links =
+      plan_loan(context_, fleet_, raw(context_.self) + attempt, most_links, items);
+  // The worker's threads take them in this order, so the longest begin first.
+  std::ranges::stable_sort(links, std::greater(), [](const PlannedLink& link) {
+    return std::pair(link.bytes, link.items.size());
+  });
+  for (; !links.empty() && links.back().items.empty(); links.pop_back()) {
+    take_back_unused(links.back().spare.link);
+  }
+  if (links.empty()) {
+    return;
+  }
+
+  protocol::Lent lent{
+      request.id, {context_.now, context_.now + loan_time(links.front().bytes), fleet_.fences()}};
+  for (const PlannedLink& link : links) {
+    lent.loan.until = std::min(lent.loan.until, context_.now + link.spare.lease);
+    lent.loan.links.push_back(link.spare.link);
+    lent.loan.links.back().patience = std::max(
+        kWaitsForASource.at(attempt), transfer::kRoundTripsToAnswer * link.spare.round_trip);
+  }
+  if (context_.host.lend_links(worker, lent)) {
+    for (const PlannedLink& link : links) {
+      ask(worker, link, lent.loan.until);
+    }
+    return;
+  }
+  std::ranges::for_each(lent.loan.links, std::bind_front(&Lender::take_back_unused, this));
+  for (DirectItem& item : items) {
+    item.fate = DirectItem::Fate::kNoLink;
+  }
+}
+
+void Lender::on_return(WorkerId worker, const protocol::Return& returned) {
+  for (const protocol::ReturnedLink& link : returned.links) {
+    auto& counts = context_.direct_counts.returned_links;
+    if (raw(link.outcome) >= counts.size()) {
+      continue;
+    }
+    if (const auto loan = loans_[worker].extract(link.loan)) {
+      ++counts[raw(link.outcome)];
+      judge_holder(loan.mapped(), link);
+      context_.transport.take_back(link);
+    }
+  }
+}
+
+void Lender::on_worker_gone(WorkerId worker) {
+  for (const auto& loans = loans_[worker]; !loans.empty();) {
+    cut_off(worker, loans.begin()->first);
+  }
+  loans_.erase(worker);
+}
+
+void Lender::ask(WorkerId worker, const PlannedLink& link, Time until) {
+  const protocol::LoanId id = link.spare.link.loan;
+  Loan& loan = loans_[worker][id];
+  loan.holder = link.holder;
+  loan.expiry = context_.alarms.set(until, [=, this] { cut_off(worker, id); });
+  std::vector<transfer::Part> parts;
+  for (const protocol::LentPiece& piece : link.spare.link.pieces) {
+    const auto& [value, holders, is_hint] = link.items[parts.size()]->where;
+    const transfer::Route route{
+        .source = link.holder,
+        .key = value.key,
+        .value = value.id,
+        .size = value.size,
+        .reader = context_.self,
+        .delivery = is_hint ? transfer::Delivery::kHinted : transfer::Delivery::kDirect};
+    parts.push_back({route, piece.offset, piece.size});
+    loan.values.emplace_back(piece.position, value);
+  }
+  context_.transport.ask(id, std::move(parts));
+}
+
+void Lender::take_back_unused(const protocol::LentLink& link) {
+  context_.transport.take_back({link.loan, LinkOutcome::kDrained, link.replies});
+}
+
+void Lender::cut_off(WorkerId worker, protocol::LoanId id) {
+  ++context_.direct_counts.links_cut_off;
+  loans_[worker].erase(id);
+  context_.transport.take_back({id, LinkOutcome::kBroken});
+}
+
+void Lender::judge_holder(const Loan& loan, const protocol::ReturnedLink& link) {
+  if (link.outcome == LinkOutcome::kDrained) {
+    fleet_.trust(loan.holder);
+  } else if (link.outcome == LinkOutcome::kSilent) {
+    fleet_.suspect(loan.holder, kDoubtAfterHedge);
+  } else if (link.outcome == LinkOutcome::kBroken) {
+    fleet_.suspect(loan.holder);
+  }
+  std::vector<uint16_t> corrupt = link.corrupt;
+  std::ranges::sort(corrupt);
+  for (const auto& [position, value] : loan.values) {
+    if (std::ranges::binary_search(corrupt, position)) {
+      fleet_.post(loan.holder, protocol::Suspect{value.key, value.id, context_.self});
+    }
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,146 @@
+#include "owner/core/read/loan_plan.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "owner/core/read/urgency.h"
+#include "transfer/policy/striping.h"
+
+namespace poolkv::owner {
+namespace {
+
+// A longer read takes several rounds. So no holder's blocks are kept in place for long, and a read
+// that began with too few links soon has more.
+constexpr uint64_t kMostBytesOnALink = 96 * kMiB;
+
+class LoanPlanner {
+ public:
+  LoanPlanner(Context& context, const Fleet& fleet, size_t turn, size_t most_links, uint64_t bytes)
+      : context_(context),
+        fleet_(fleet),
+        turn_(turn),
+        most_links_(most_links),
+        urgency_(urgency_of_read(bytes)),
+        share_(std::max<uint64_t>(bytes / protocol::streams_for(bytes), 1)) {}
+
+  std::vector<PlannedLink> plan(std::span<DirectItem> items) && {
+    std::vector<Holder*> chosen;
+    for (DirectItem& item : items) {
+      chosen.push_back(choose_holder(item.where));
+      if (chosen.back() == nullptr && links_.size() == most_links_) {
+        chosen.pop_back();
+        break;
+      }
+    }
+    for (auto& [incarnation, holder] : holders_) {
+      if (const size_t wanted = (holder.bytes + share_ / 2) / share_; wanted > 1) {
+        add_links(incarnation, wanted - 1);
+      }
+    }
+    size_t next = 0;
+    for (; next < chosen.size(); ++next) {
+      if (chosen[next] != nullptr && !deal(items[next], *chosen[next])) {
+        break;
+      }
+    }
+    for (DirectItem& item : items.subspan(next)) {
+      item.fate = links_.empty() ? DirectItem::Fate::kNoLink : DirectItem::Fate::kLater;
+    }
+    return std::move(links_);
+  }
+
+ private:
+  struct Holder {
+    uint64_t bytes = 0;
+    std::vector<size_t> links;
+    bool was_tried = false;
+  };
+
+  // A holder that is in use gets its share before another costs a link.
+  Holder* choose_holder(const Whereabouts& where) {
+    const auto named = protocol::named(where.holders);
+    absl::InlinedVector<std::tuple<bool, bool, uint64_t, size_t>, protocol::kMaxReplicas> ranks;
+    for (size_t place = 0; place < named.size(); ++place) {
+      const Incarnation owner = named[(turn_ + place) % named.size()];
+      if (owner != context_.self && fleet_.is_present(owner)) {
+        const Holder& holder = holders_[owner];
+        const bool has_room = !holder.links.empty() && holder.bytes < share_;
+        ranks.emplace_back(fleet_.is_doubtful(owner), !has_room, holder.bytes, place);
+      }
+    }
+    std::ranges::sort(ranks);
+    for (const auto& rank : ranks) {
+      const Incarnation owner = named[(turn_ + std::get<3>(rank)) % named.size()];
+      Holder& holder = holders_[owner];
+      if (!std::exchange(holder.was_tried, true)) {
+        add_links(owner, 1);
+      }
+      if (!holder.links.empty()) {
+        holder.bytes += where.value.size;
+        return &holder;
+      }
+    }
+    return nullptr;
+  }
+
+  void add_links(Incarnation owner, size_t count) {
+    count = std::min(count, most_links_ - links_.size());
+    if (count == 0) {
+      return;
+    }
+    const transfer::Peer peer{owner, fleet_.find(owner)->identity.address};
+    for (transfer::SpareLink& spare : context_.transport.set_aside(peer, urgency_, count)) {
+      holders_[owner].links.push_back(links_.size());
+      links_.push_back({owner, std::move(spare)});
+    }
+  }
+
+  PlannedLink& idlest_link(const Holder& holder) {
+    return links_[std::ranges::min(holder.links, {}, [&](size_t at) { return links_[at].bytes; })];
+  }
+
+  bool deal(DirectItem& item, const Holder& holder) {
+    if (idlest_link(holder).bytes >= kMostBytesOnALink) {
+      return false;
+    }
+    const protocol::Value& value = item.where.value;
+    // Values that are large beside a link's load are cut up, or the links would end far apart.
+    const uint64_t most = holder.links.size() == 1
+                              ? value.size
+                              : transfer::piece_size(value.size, std::max(share_ / 4, 256 * kKiB));
+    uint32_t offset = 0;
+    do {
+      const auto size = static_cast<uint32_t>(std::min<uint64_t>(most, value.size - offset));
+      PlannedLink& link = idlest_link(holder);
+      link.spare.link.pieces.push_back({item.position, value.size, value.checksum, offset, size});
+      link.items.push_back(&item);
+      link.bytes += size;
+      offset += size;
+    } while (offset < value.size);
+    item.fate = DirectItem::Fate::kLent;
+    return true;
+  }
+
+  Context& context_;
+  const Fleet& fleet_;
+  const size_t turn_;
+  const size_t most_links_;
+  const transfer::Urgency urgency_;
+  const uint64_t share_;  // What one link should carry.
+  std::map<Incarnation, Holder> holders_;
+  std::vector<PlannedLink> links_;
+};
+
+}  // namespace
+
+std::vector<PlannedLink> plan_loan(Context& context, const Fleet& fleet, size_t turn,
+                                   size_t most_links, std::span<DirectItem> items) {
+  uint64_t bytes = 0;
+  for (const DirectItem& item : items) {
+    bytes += item.where.value.size;
+  }
+  return LoanPlanner(context, fleet, turn, most_links, bytes).plan(items);
+}
+
+}  // namespace poolkv::owner

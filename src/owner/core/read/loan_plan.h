@@ -1,0 +1,33 @@
+#pragma once
+
+#include "owner/core/cluster/fleet.h"
+#include "owner/core/read/recent_keys.h"
+
+namespace poolkv::owner {
+
+// A value that a read could take directly.
+struct DirectItem {
+  enum class Fate : uint8_t {
+    kNoLink,  // It has to come through the pool.
+    kLater,   // The loan was full.
+    kLent,
+  };
+
+  uint16_t position = 0;
+  Whereabouts where;
+  Fate fate{};
+};
+
+struct PlannedLink {
+  Incarnation holder{};
+  transfer::SpareLink spare;             // With its pieces. It may have got none.
+  std::vector<const DirectItem*> items;  // For each piece.
+  uint64_t bytes = 0;
+};
+
+// Chooses a holder for each item, sets links aside, and deals the bytes out evenly, so that the
+// items arrive roughly in order. Readers with different `turn`s begin with different holders.
+std::vector<PlannedLink> plan_loan(Context& context, const Fleet& fleet, size_t turn,
+                                   size_t most_links, std::span<DirectItem> items);
+
+}  // namespace poolkv::owner
