@@ -69,8 +69,8 @@ class POOLKV_API Client {
 
   // The same from and to the caller's own buffers, with one copy. The reads give each value's size,
   // and may cover more than the budget. A value that is larger than its buffers is an error, and so
-  // is one that would overwrite another of the same call. Buffers for which no size is given may
-  // have been written to.
+  // is one that would overwrite another of the same call. Any part of the buffers that no size
+  // covers may have been written to.
   std::vector<Result<>> put_many_from(Keys keys, std::span<const Gather> values,
                                       PutOptions options = {}, Timeout timeout = kDefaultTimeout);
   std::vector<Result<>> save_from(Keys keys, std::span<const Gather> blocks,

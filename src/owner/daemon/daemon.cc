@@ -113,7 +113,7 @@ bool Daemon::is_ready() {
 void Daemon::collect(service::Metrics& metrics) {
   std::unique_lock lock(mutex_);
   const protocol::OwnerReport report = core_.report(Clock::now());
-  const PullCounts pulls = pulls_;
+  PullCounts pulls = pulls_;
   const DirectCounts direct = core_.direct_counts();
   const MasterTraffic traffic = core_.links().traffic();
   const size_t foreign_masters = core_.allegiance().foreign_links().size();
@@ -122,6 +122,7 @@ void Daemon::collect(service::Metrics& metrics) {
   metrics.gauge("owner_foreign_masters", "Those of them that are of another fleet.",
                 foreign_masters);
   add_metrics(*parts_.pool, metrics);
+  pulls.at(raw(transfer::PullResult::kCorrupt)) += direct.corrupt;  // An alert watches this.
   add_metrics(pulls, metrics);
   add_metrics(direct, metrics);
   add_metrics(traffic, metrics);

@@ -13,6 +13,7 @@ struct DirectCounts {
   uint64_t repeated = 0;
   uint64_t hot = 0;
   uint64_t without_link = 0;
+  uint64_t corrupt = 0;
 
   std::array<uint64_t, 4> returned_links{};  // For each protocol::LinkOutcome.
   uint64_t links_cut_off = 0;

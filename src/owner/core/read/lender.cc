@@ -120,6 +120,7 @@ void Lender::judge_holder(const Loan& loan, const protocol::ReturnedLink& link) 
   std::ranges::sort(corrupt);
   for (const auto& [position, value] : loan.values) {
     if (std::ranges::binary_search(corrupt, position)) {
+      ++context_.direct_counts.corrupt;
       fleet_.post(loan.holder, protocol::Suspect{value.key, value.id, context_.self});
     }
   }
