@@ -113,6 +113,7 @@ class Engine:
             schedule=lambda: None,
             update_from_output=lambda plan: None,
             running=[],
+            _handle_blocked_waiting_request=None,
             kv_cache_config=SimpleNamespace(kv_cache_groups=groups),
             has_requests=lambda: True,
             has_unfinished_requests=lambda: True,

@@ -1,6 +1,7 @@
 """Stand-ins for vLLM's workers and executor, as far as poolkv reads weights from them."""
 
 import zlib
+from concurrent.futures import Future
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -52,8 +53,10 @@ class Executor:
         self.vllm_config = config
         self.workers = [Worker(config, rank, weights) for rank in range(ranks)]
 
-    def collective_rpc(self, method, args=()):
-        return [method(worker, *args) for worker in self.workers]
+    def collective_rpc(self, method, args=(), non_block=False):
+        answers = Future()
+        answers.set_result([method(worker, *args) for worker in self.workers])
+        return answers if non_block else answers.result()
 
     def add_lora(self, lora):
         self.collective_rpc(Worker.add_lora, [lora])

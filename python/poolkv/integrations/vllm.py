@@ -105,7 +105,7 @@ class PoolKVTier(SecondaryTierManager):
 
     def lookup(self, key: OffloadKey, req_context: ReqContext) -> LookupResult:
         found = self._lookups.lookup(key, req_context)
-        if found is None:
+        if found is None or (found and self._watcher.is_auditing()):
             return LookupResult.RETRY
         return LookupResult.HIT if found else LookupResult.MISS
 

@@ -29,11 +29,10 @@ class Quarantine:
     def awaits_check(self) -> bool:
         return bool(self._held) and self._held[0][0] <= self.steps_ended
 
-    def release(self) -> None:
-        """After a check that has passed. A step that was still under way needs another."""
-        self.is_urgent = False
+    def release(self, last_step: int) -> None:
+        """After a check that has passed. A step that had not ended when it began needs another."""
         passed = []
-        while self.awaits_check():
+        while self._held and self._held[0][0] <= last_step:
             passed.append(self._held.popleft()[1])
         if passed:
             self.on_passed(passed)

@@ -14,7 +14,7 @@ from vllm.distributed import get_dp_group
 from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
-from poolkv.integrations._digest import Weights
+from poolkv.integrations.vllm_weights.check import Check, Reading
 from poolkv.integrations.vllm_weights.facts import page_facts, server_facts, worker_facts
 from poolkv.integrations.vllm_weights.quarantine import Quarantine
 from poolkv.integrations.vllm_weights.refusals import engines_behind_a_block, refuse_unseen_weights
@@ -76,7 +76,9 @@ class Watcher:
         self._engines = engines_behind_a_block(self.config)
         self._agreed: tuple[str | None, str | None] | None = None  # Its own name, and theirs.
         self._under_way: deque[Any] = deque()  # The plans of steps.
-        self._writes: tuple[object, ...] = ()  # By rank, at the last check.
+        self._check: Check | None = None  # Under way.
+        self._joint_check: Check | None = None  # Until all engines' have ended.
+        self._writes: list[object] = []  # By rank, at the last check.
         self._is_suspect = False
         self._has_run = self._has_run_since_check = False
         self._audit_at = self._audit_for_saves_at = 0.0
@@ -96,24 +98,39 @@ class Watcher:
         self._schedule, scheduler.schedule = scheduler.schedule, self._on_schedule
         self._update, scheduler.update_from_output = scheduler.update_from_output, self._on_output
         self._reset, scheduler.reset_prefix_cache = scheduler.reset_prefix_cache, self._on_reset
+        self._is_unblocked = scheduler._handle_blocked_waiting_request
+        scheduler._handle_blocked_waiting_request = self._may_start
         if self._engines > 1:
             self._pause, scheduler.set_pause_state = scheduler.set_pause_state, self._on_pause
-        self._check()
+        self._check_now()
         if self.name is None:
             raise ValueError("poolkv cannot read this model's weights; the workers have logged why")
 
+    def is_auditing(self) -> bool:
+        """While it is, the name is too old to take any block by it."""
+        return self._check is not None and time.monotonic() >= self._audit_at
+
+    def finish_check(self) -> None:
+        """When no step may follow that would hear of its end."""
+        if self._check:
+            self._conclude(self._check.last_step, self._check.wait())
+
     def check_for_saves(self) -> None:
         """When no step may follow, or none before the pages are needed."""
+        self.finish_check()
         if self._engines == 1 and self.quarantine.awaits_check() and not self._is_suspect:
-            self._check()
+            self._check_now()
 
     def check_with_other_engines(self, group: Any) -> None:
         """All that divide the experts call this after the same step."""
-        if _is_true_of_any(self._is_check_for_saves_due(), group):
-            self._check()
-            # An engine whose weights have changed has stopped instead of coming here.
-            torch.distributed.barrier(group)
-            self.quarantine.release()
+        self._poll_check()
+        if self._joint_check is None:
+            if _is_true_of_any(self._is_check_for_saves_due(), group):
+                self._joint_check = self._begin_check()
+        # An engine whose weights have changed has stopped instead of coming here.
+        elif not _is_true_of_any(self._check is self._joint_check, group):
+            self.quarantine.release(self._joint_check.last_step)
+            self._joint_check = None
 
     def _on_call(self, method: Any, *args: Any, **kwargs: Any) -> Any:
         if method not in _READ_ONLY_CALLS:
@@ -122,14 +139,16 @@ class Watcher:
             if self.scheduler.pause_state != PauseState.UNPAUSED:
                 self._agreed = None  # A pause is complete, on all engines.
         elif self._agreed and method == "execute_dummy_batch":
+            self._poll_check()
             self._check_if_due()  # Its experts are about to compute for the other engines.
         return self.call_workers(method, *args, **kwargs)
 
     def _on_pause(self, state: PauseState) -> None:
         self._pause(state)
         if state == PauseState.UNPAUSED:  # All engines resume together.
+            self.finish_check()
             self._agreed, self._is_suspect = None, True
-            self._check()
+            self._check_now()
 
     def _on_reset(self, reset_running_requests: bool = False, reset_connector: bool = False) -> Any:
         self._expect_a_change()  # Whoever writes to the weights directly must reset the cache too.
@@ -140,8 +159,9 @@ class Watcher:
         return is_done
 
     def _on_schedule(self, *args: Any, **kwargs: Any) -> Any:
-        if self._engines == 1 and self._is_check_for_saves_due():
-            self._check()
+        self._poll_check()
+        if self._engines == 1 and not self._check and self._is_check_for_saves_due():
+            self._begin_check()
         # A paused engine neither computes nor starts a load, and its weights may be asleep.
         if self.scheduler.has_unfinished_requests():
             self._check_if_due()
@@ -162,12 +182,23 @@ class Watcher:
         self.quarantine.steps_ended = self.quarantine.steps_planned - len(self._under_way)
         return self._update(plan, *args, **kwargs)
 
+    def _may_start(self, request: Any) -> bool:
+        """Only one that would go on from cached or loaded pages waits for an audit."""
+        if not self._is_unblocked(request):
+            return False
+        if not self.is_auditing():
+            return True
+        find_hit = self.scheduler.kv_cache_manager.coordinator.find_longest_cache_hit
+        own_hit = find_hit(request.block_hashes, request.num_tokens - 1)[1]
+        return not (own_hit or request.num_computed_tokens)
+
     def _expect_a_change(self) -> None:
         """The last chance to see the weights and adapters that computed the latest blocks."""
+        self.finish_check()  # A call may take the memory that it reads.
         if self._is_suspect:
             return
         if self._engines == 1 and (self._has_run_since_check or self.quarantine.awaits_check()):
-            self._check()
+            self._check_now()
         self.before_call()
         self._is_suspect = True
 
@@ -179,13 +210,28 @@ class Watcher:
         return is_time or self.quarantine.is_urgent or not is_computing
 
     def _check_if_due(self) -> None:
-        if self._is_suspect or time.monotonic() >= self._audit_at:
-            self._check()
+        if self._is_suspect or (not self._check and time.monotonic() >= self._audit_at):
+            self._begin_check()
 
-    def _check(self) -> None:
-        began = time.monotonic()
-        self._has_run_since_check = False
-        ranks, writes = zip(*self.call_workers(_read_weights), strict=True)
+    def _check_now(self) -> None:
+        self._begin_check()
+        self.finish_check()
+
+    def _begin_check(self) -> Check:
+        self.finish_check()
+        self._has_run_since_check = self.quarantine.is_urgent = False
+        check = self._check = Check(self.call_workers, self.quarantine)
+        if self._is_suspect:  # No step can be planned without a name.
+            self.finish_check()
+        return check
+
+    def _poll_check(self) -> None:
+        if self._check and (readings := self._check.poll()):
+            self._conclude(self._check.last_step, readings)
+
+    def _conclude(self, last_step: int, readings: list[Reading]) -> None:
+        self._check = None
+        ranks, writes = [each.digests for each in readings], [each.writes for each in readings]
         was_written, self._writes = writes != self._writes and not self._is_suspect, writes
         name = None if None in ranks else fingerprint([self._facts, ranks])
         if self._engines > 1:
@@ -194,7 +240,7 @@ class Watcher:
             _log.error("the weights were written unannounced: poolkv drops its waiting saves")
             self._rename(None)  # They are as they were, but need not have been during each step.
         # New weights are hashed in full, which says nothing of what an audit costs.
-        cost = (time.monotonic() - began) * self._engines if name == self.name else 0
+        cost = max(each.seconds for each in readings) * self._engines if name == self.name else 0
         self._audit_at = time.monotonic() + max(_MIN_AUDIT_SECONDS, cost / _AUDIT_SHARE)
         self._audit_for_saves_at = time.monotonic() + cost / _SAVING_AUDIT_SHARE
         if name != self.name:
@@ -202,7 +248,7 @@ class Watcher:
                 _log.error("the weights changed unannounced: poolkv drops its waiting saves")
             self._rename(name)
         else:
-            self._confirm()
+            self._confirm(last_step)
         self._is_suspect = False
 
     def _rename(self, name: str | None) -> None:
@@ -213,9 +259,9 @@ class Watcher:
         self.name = name
         self.after_check()
 
-    def _confirm(self) -> None:
+    def _confirm(self, last_step: int) -> None:
         if self._engines == 1:
-            self.quarantine.release()
+            self.quarantine.release(last_step)
         if self._is_suspect:
             if not self._has_run:
                 self.stale_inputs &= self.scheduler.encoder_cache_manager.cached.keys()
@@ -232,17 +278,6 @@ class Watcher:
                 "what its new experts compute in poolkv under the old weights' name"
             )
         return self._agreed[1]
-
-
-def _read_weights(worker: Any) -> tuple[object | None, object]:
-    """In each worker: their digest, and the count of writes to them."""
-    try:
-        models = [m for m in (worker.get_model(), worker.get_draft_model()) if m is not None]
-        weights = [*map(Weights, models)]
-        return [each.digest() for each in weights], [each.count_writes() for each in weights]
-    except Exception:
-        _log.exception("going on without poolkv, which cannot read the weights")
-        return None, 0
 
 
 def _gather_from_engines(_worker: Any, own: str | None) -> list[str | None]:
