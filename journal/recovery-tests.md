@@ -100,6 +100,7 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | The simulator's `reset_too_late` and `reset_one_that_is_cut_off`, the late resets in `put_disks_back`, and `test_the_simulator_forges_no_reset_for_a_master_whose_fellows_have_just_died` | They have no order to give. The operator formats anew, and the oracle knows no reset. |
 | The fuzzer `orders` also forged `Reset` and `Recover`. | Only the orders that masters still read |
 | The switches `await-order`, `hear-whom-tool-heard`, `hear-every-owner`, `ask-owners`, `hear-all-that-run`, `heed-orphans`, `reset-as-seen`, `confirm-reset`, `drop-false-floor` and `overrule-backups` | Their code has gone. The roll call has `await-every-voter`, `await-owners`, `await-seen-entries` and `keep-applied`. |
+| `sim_without_masters-witness` | The roll call covers for that switch in the first 900 seeds, so only `consensus_without_masters-witness` catches it. `replace-false-log` and `refute-false-past` are caught by other unit tests than before. |
 
 ## Unit tests
 
