@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "base/format.h"
 #include "protocol/loan.h"
 #include "protocol/read_times.h"
 #include "protocol/value.h"
@@ -138,6 +139,7 @@ struct FilledSlot {
   Digest key;
   uint32_t checksum = 0;
   ChainPosition position;
+  HintSince<Format::k11, bool> was_in_place;  // Its caller had its address. 0.1 assumes so.
 };
 
 struct Commit {

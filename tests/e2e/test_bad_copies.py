@@ -66,17 +66,23 @@ def test_the_scrub_finds_a_bad_copy_and_it_is_made_again(start_cluster, owners):
     assert [read(store, "key") == VALUE for store in stores] == [True] * (owners - 1)
 
 
-def test_a_write_after_a_commit_is_found_without_waiting_for_a_lap(start_cluster):
+def put_in_place(store, key, value):
+    with store.reserve(key, len(value), timeout=PATIENCE, in_place=True) as slot:
+        slot.buffer[:] = value
+        slot.commit(timeout=PATIENCE)
+
+
+def test_a_write_after_a_commit_in_place_is_found_without_waiting_for_a_lap(start_cluster):
     cluster = start_cluster(owners=2)
     restart_owners(cluster, scrub_rate="1B")
     store = cluster.connect(0)
     put_eventually(store, "stalls the lap", VALUE)
-    wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") == 2 * MIB, "it stalls")
+    wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") == MIB, "it stalls")
 
     # The write has to land before the one check, so a stall of this process calls for another try.
     def late_write_is_found() -> bool:
         checked = metric(cluster.owners[0], "scrubbed_bytes_total")
-        store.put("key", VALUE, timeout=PATIENCE)
+        put_in_place(store, "key", VALUE)
         spoil(cluster.owners[0], store, "key")
         wait_until(lambda: metric(cluster.owners[0], "scrubbed_bytes_total") > checked, "a check")
         return try_read(store, "key") == VALUE
@@ -136,13 +142,15 @@ def test_saves_of_what_is_there_put_nothing_before_the_check_of_a_new_value(star
     restart_owners(cluster, scrub_rate="1B")
     store, owner = cluster.connect(0), cluster.owners[0]
     put_eventually(store, "stalls the lap", VALUE)
-    wait_until(lambda: metric(owner, "scrubbed_bytes_total") == 2 * MIB, "it stalls")
+    wait_until(lambda: metric(owner, "scrubbed_bytes_total") == MIB, "it stalls")
 
     save_again_and_again(store)
-    store.put("new", b"new")
+    with store.reserve("copied", MIB, timeout=PATIENCE) as slot:
+        slot.commit(timeout=PATIENCE)
+    put_in_place(store, "new", b"new")
 
     wait_until(lambda: metric(owner, "scrubbed_bytes_total") % MIB == len(b"new"), "its check")
-    assert metric(owner, "scrubbed_bytes_total") // MIB == 2 + 8
+    assert metric(owner, "scrubbed_bytes_total") // MIB == 1  # No value that was copied in.
 
 
 def test_saves_of_what_is_there_put_nothing_before_a_repair(start_cluster):

@@ -280,7 +280,7 @@ void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Dura
       const MutableByteSpan buffer = pool_->bytes(slot.extent);
       Oracle::fill(tag, buffer);
       if (!mean_pause_ || world_.chance(0.97)) {
-        filled.slots.push_back({slot.slot, keys[index], crc32c(buffer)});
+        filled.slots.push_back({slot.slot, keys[index], crc32c(buffer), {}, index % 2 == 0});
         attempts.push_back({tag, floors[index]});
       } else if (owner_.run() == owner_run_) {
         owner_.request(id_, protocol::Abandon{{slot.slot}});

@@ -158,7 +158,9 @@ Result<AttachmentGuard> Attachment::acquire_owner_of(const Slot& slot) {
 }
 
 protocol::FilledSlot Attachment::describe(const Slot& slot) {
-  return {.slot = SlotId{slot.slot_}, .key = {slot.key_high_, slot.key_low_}};
+  return {.slot = SlotId{slot.slot_},
+          .key = {slot.key_high_, slot.key_low_},
+          .was_in_place = slot.pages_ && buffer_of(slot)->began_in_pool()};
 }
 
 void Attachment::surrender(Slot& slot) {

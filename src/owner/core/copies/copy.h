@@ -29,6 +29,7 @@ struct Copy {
   std::optional<Extent> extent;  // Empty until there is room.
   bool whole = false;            // The bytes are in place, and must never change.
   Integrity integrity = Integrity::kTrusted;
+  bool was_filled_in_place = false;
 
   Epoch grant{};       // May be served while this is its shard's epoch.
   bool ended = false;  // Nothing can find it any more. It goes with its last hold and lease.

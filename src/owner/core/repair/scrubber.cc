@@ -13,7 +13,7 @@ constexpr uint64_t kLeastCost = 32 * kKiB;
 constexpr size_t kMostSlotsPerBatch = 2048;
 constexpr Duration kRestBetweenLaps = 1s;  // A nearly empty pool is not read over and over.
 
-// Long enough for a late write to land, if a worker has gone round the client. See
+// Long enough for a device's write to land, if its worker has committed too soon. See
 // journal/bad-copies.md.
 constexpr Duration kFreshDelay = 100ms;
 // Fresh values are checked in batches, which share a wake-up.
@@ -39,7 +39,8 @@ bool Scrubber::Batch::is_full() const {
 }
 
 void Scrubber::check_soon(WriteId value) {
-  if (rate_ > 0 && fresh_.size() < kMostFresh) {
+  const Copy* copy = copies_.peek(value);
+  if (copy != nullptr && copy->was_filled_in_place && rate_ > 0 && fresh_.size() < kMostFresh) {
     fresh_.emplace_back(context_.now + kFreshDelay, value);
   }
 }

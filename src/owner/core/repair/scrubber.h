@@ -25,7 +25,7 @@ class Scrubber {
   // In bytes a second, for the laps of the whole pool. Zero stops all routine checks.
   void set_rate(uint64_t rate) { rate_ = rate; }
 
-  // A worker here has just committed the value, and may not have stopped writing to it.
+  // A worker here has just committed the value. If it was in place, a device may still write to it.
   void check_soon(WriteId value);
   // Has the value's copy rechecked. False if there is no whole copy.
   bool suspect(WriteId value);

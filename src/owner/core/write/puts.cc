@@ -38,6 +38,7 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
     }
     copies_.seal(*copy, {filled.key, writes_.begin(filled.key), copy->value.size, filled.checksum});
     copy->position = filled.position;
+    copy->was_filled_in_place = *filled.was_in_place;
     Put& put =
         add({.copy = copy,
              .share = window_.take(copy->value.size),
