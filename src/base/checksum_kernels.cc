@@ -6,6 +6,7 @@
 #include <array>
 #include <cstring>
 
+#include "base/trial.h"
 #include "base/checksum_polynomials.h"
 
 #if defined(__x86_64__)
@@ -194,7 +195,7 @@ std::span<const ChecksumKernel> checksum_kernels() {
 
 const ChecksumKernel* best_checksum_kernel() {
   for (const ChecksumKernel& kernel : kKernels) {
-    if (kernel.can_run()) {
+    if (kernel.can_run() && !TRIAL("passes") && !(TRIAL("avx2") && &kernel == kKernels)) {
       return &kernel;
     }
   }
