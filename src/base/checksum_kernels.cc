@@ -6,7 +6,6 @@
 #include <array>
 #include <cstring>
 
-#include "base/trial.h"
 #include "base/checksum_polynomials.h"
 
 #if defined(__x86_64__)
@@ -195,7 +194,7 @@ std::span<const ChecksumKernel> checksum_kernels() {
 
 const ChecksumKernel* best_checksum_kernel() {
   for (const ChecksumKernel& kernel : kKernels) {
-    if (kernel.can_run() && !TRIAL("passes") && !(TRIAL("avx2") && &kernel == kKernels)) {
+    if (kernel.can_run()) {
       return &kernel;
     }
   }

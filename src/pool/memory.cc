@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include "base/pages.h"
-#include "base/trial.h"
 #include "pool/fork_fence.h"
 
 namespace poolkv::pool {
@@ -45,10 +44,6 @@ Result<Mapping> Mapping::of(const Fd& file, uint64_t bytes, Access access) {
   const int protection = access == Access::kReadWrite ? PROT_READ | PROT_WRITE : PROT_READ;
   if (mmap(start, bytes, protection, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED) {
     return errno_error("cannot map shared memory");
-  }
-  if (access == Access::kReadOnly && (TRIAL("pwrite") || TRIAL("alias"))) {
-    const std::lock_guard lock(trial_mutex);
-    trial_files[start] = dup(file.get());
   }
   add_fork_fence(mapping.bytes());
   // A core file should be neither as large as the pool nor full of users' prompts.

@@ -14,7 +14,6 @@
 #include <mutex>
 
 #include "base/check.h"
-#include "base/trial.h"
 #include "pool/fork_fence.h"
 
 namespace poolkv::client {
@@ -212,7 +211,7 @@ Result<MappedParts> map_again_alone(std::span<const ByteSpan> parts, pool::Acces
   for (const ByteSpan part : parts) {
     size_t offset = end == 0 ? 0 : pool::round_up(end, page_bytes) + page_bytes;
     // A huge page is mapped in one step, but only at an address that suits it.
-    if (!TRIAL("each") && covers_a_huge_page(part)) {
+    if (covers_a_huge_page(part)) {
       alignment = pool::kHugePageBytes;
       offset += (reinterpret_cast<uintptr_t>(part.data()) - offset) % alignment;
     }

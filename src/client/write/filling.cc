@@ -1,9 +1,6 @@
 #include "client/write/filling.h"
 
 #include "base/checksum.h"
-#include <sys/mman.h>
-#include <unistd.h>
-#include "base/trial.h"
 #include "client/copy/checked_copy.h"
 #include "client/errors.h"
 #include "client/write/writable_rooms.h"
@@ -17,16 +14,7 @@ Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& de
   uint32_t checksum = 0;
   for (const ByteSpan piece : pieces) {
     const auto step = [&](size_t offset, size_t length) {
-      if (!TRIAL("each"))
       pool::map_ahead(buffer.subspan(offset, length));  // Or each page's first write would fault.
-      if (TRIAL("compare")) {
-        for (size_t at = offset, n = 0; at < offset + length; at += n) {
-          n = std::min<size_t>(32 * kKiB, offset + length - at);
-          checksum = copy_into_pool(piece.subspan(at, n), buffer.data() + at, checksum, nullptr);
-          checksum += std::memcmp(piece.data() + at, buffer.data() + at, n);
-        }
-        return;
-      }
       checksum = copy_into_pool(piece.subspan(offset, length), buffer.data() + offset, checksum);
     };
     if (!deadline.copy_in_steps(piece.size(), step)) {
@@ -37,51 +25,9 @@ Result<uint32_t> copy_pieces(MutableByteSpan buffer, Pieces pieces, Deadline& de
   return checksum;
 }
 
-Result<uint32_t> fill_on_trial(ByteSpan room, Pieces pieces, Deadline& deadline) {
-  if (TRIAL("each")) {
-    const MappedParts mapped = *map_again_alone({&room, 1}, pool::Access::kReadWrite);
-    for (size_t offset = 0; offset < room.size(); offset += 64 * kKiB) {
-      [[maybe_unused]] const volatile std::byte touched = mapped.starts[0][offset];
-    }
-    const auto checksum = copy_pieces({mapped.starts[0], room.size()}, pieces, deadline);
-    unmap_alone(mapped.mapping);
-    return checksum;
-  }
-  std::unique_lock lock(trial_mutex);
-  const auto [start, file] = *std::prev(trial_files.upper_bound(room.data()));
-  if (TRIAL("pwrite")) {
-    lock.unlock();
-    uint32_t checksum = 0;
-    size_t at = room.data() - start;
-    for (ByteSpan piece : pieces) {
-      for (size_t n = 0; !piece.empty(); piece = piece.subspan(n), at += n) {
-        n = pwrite(file, piece.data(), std::min<size_t>(piece.size(), 128 * kKiB), at);
-        checksum = crc32c({start + at, n}, checksum);
-      }
-    }
-    return checksum;
-  }
-  static std::map<int, std::byte*> aliases;
-  std::byte*& alias = aliases[file];
-  if (alias == nullptr) {
-    const ByteSpan all(start, lseek(file, 0, SEEK_END));
-    alias = map_again_alone({&all, 1}, pool::Access::kReadOnly)->starts[0];
-  }
-  const MutableByteSpan writable(alias + (room.data() - start), room.size());
-  lock.unlock();
-  mprotect(writable.data(), writable.size(), PROT_READ | PROT_WRITE);
-  const auto checksum = copy_pieces(writable, pieces, deadline);
-  mprotect(writable.data(), writable.size(), PROT_READ);
-  return checksum;
-}
-
 // Fills as many as one mapping can serve, and at least one.
 void fill_some(std::span<const Filling> fillings, Deadline& deadline,
                std::vector<Result<uint32_t>>& checksums) {
-  if (TRIAL("each") || TRIAL("alias") || TRIAL("pwrite")) {
-    checksums.push_back(fill_on_trial(Attachment::room_of(*fillings[0].slot), fillings[0].pieces, deadline));
-    return;
-  }
   WritableRooms rooms;
   size_t count = 0;
   while (count < fillings.size() && rooms.add(*fillings[count].slot)) {

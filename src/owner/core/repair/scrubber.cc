@@ -1,7 +1,6 @@
 #include "owner/core/repair/scrubber.h"
 
 #include "base/sabotage.h"
-#include "base/trial.h"
 
 namespace poolkv::owner {
 
@@ -41,7 +40,7 @@ bool Scrubber::Batch::is_full() const {
 
 void Scrubber::check_soon(WriteId value) {
   const Copy* copy = copies_.peek(value);
-  if (copy != nullptr && (copy->was_filled_in_place || TRIAL("recheck")) && rate_ > 0 && fresh_.size() < kMostFresh) {
+  if (copy != nullptr && copy->was_filled_in_place && rate_ > 0 && fresh_.size() < kMostFresh) {
     fresh_.emplace_back(context_.now + kFreshDelay, value);
   }
 }
