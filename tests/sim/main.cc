@@ -24,7 +24,7 @@ struct Options {
   // Found a lost lease in one seed of 200. Off, since it takes the place of all faults. Turn it on
   // after a change to how masters shed load. See journal/load-shedding.md.
   bool overload = false;
-  // Runs the old format and the change to the new one; it has found no bug yet. Off, since the new
+  // Runs the old format and the change to the new one; neither has failed yet. Off, since the new
   // format's features then meet fewer faults. Turn it on after a change that depends on the format.
   // See journal/rolling-formats.md.
   bool upgrade = false;

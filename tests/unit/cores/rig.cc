@@ -210,13 +210,14 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   owner::Owner core;
 };
 
-Rig::Rig(size_t owners) : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
+Rig::Rig(size_t owners, Duration age)
+    : master_("m0", founder_id("m0"), {1, 2}, *this, *this, {}, 0) {
   const protocol::Settings settings{.shards = kShards};
   for (const auto& founding :
        master::bootstrap_groups(settings, {{founder_id("m0"), "m0", "m0"}})) {
     machines_.push_back(&master_.open(founding.group));
     machines_.back()->apply(last_index_, founding.first_entry, now_);
-    machines_.back()->lead(Term{2}, now_);
+    machines_.back()->lead(Term{2}, founding.group == kRootGroup ? now_ : now_ - age);
   }
   nodes_.resize(owners);
   for (size_t host = 0; host < owners; ++host) {

@@ -17,10 +17,12 @@ class Rig : private master::Host, private consensus::Groups {
  public:
   static constexpr size_t kOwners = 2;
   static constexpr uint64_t kPoolBytes = 4 * kMiB;
+  static constexpr Time kStart{1s};
 
   static protocol::RunSecret secret_of(size_t host) { return {host + 1, 7}; }
 
-  explicit Rig(size_t owners = kOwners);
+  // It returns once it has served a first value. Its shards have been led for `age` at the start.
+  explicit Rig(size_t owners = kOwners, Duration age = 2s);
   ~Rig() override;
 
   Time now() const { return now_; }
@@ -103,7 +105,7 @@ class Rig : private master::Host, private consensus::Groups {
   std::vector<consensus::ReplicaReport> replicas(Time /*now*/) const override { return {}; }
   bool caught_up() const override { return true; }
 
-  Time now_{1s};
+  Time now_ = kStart;
   bool is_sure_ = true;
   bool is_full_ = false;
   bool is_in_doubt_ = false;

@@ -211,7 +211,7 @@ void ShardLeader::poll(Round& round, Time now) {
   if (!until_sure_.empty() && is_sure(now)) {
     ask_all(std::exchange(until_sure_, {}), now);
   }
-  follow_roster();
+  follow_roster(now);
   if (chores_.due(now)) {
     do_chores(now);
   }
@@ -220,10 +220,10 @@ void ShardLeader::poll(Round& round, Time now) {
   round.is_unfinished |= !until_sure_.empty() || repairer_.is_active() || !proposals_.empty();
 }
 
-void ShardLeader::follow_roster() {
+void ShardLeader::follow_roster(Time now) {
   const FleetState& fleet = context_.fleet;
   const Roster::Rank had = std::max(state_.roster().rank(), proposed_roster_);
-  if (fleet.roster().rank() <= had || state_.awaits_former_leases()) {
+  if (fleet.roster().rank() <= had || revocations_.awaits_former_leases(now)) {
     return;
   }
   // That of a false root may claim any version, and would fence owners that hold values.

@@ -57,7 +57,7 @@ class ShardLeader {
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
                          Time now);
   void clear_debts(Time now);
-  void follow_roster();
+  void follow_roster(Time now);
   void do_chores(Time now);
 
   // Answers now if that is safe, and otherwise once it is.

@@ -66,10 +66,6 @@ class ShardState {
   // The latest fence, until it is settled; then zero.
   LogIndex unsettled_fence() const { return unsettled_fence_; }
 
-  // It has just been restarted empty, and leases on its former values may still be running.
-  bool awaits_former_leases() const {
-    return roster_.version == LogIndex{} && unsettled_fence_ != LogIndex{};
-  }
   // How many records name each incarnation.
   const ByOwner<uint64_t>& copies() const { return copies_; }
   // How many of those copies are with owners that are fenced or silent.
