@@ -1,5 +1,8 @@
-// Copies that give the CRC32C of what they have copied: in one pass with a kernel, or else in two.
+// Copies that give the CRC32C of what they have copied: in one pass with a kernel, or else in
+// several.
 #pragma once
+
+#include <array>
 
 #include "base/checksum.h"
 #include "base/checksum_kernels.h"
@@ -7,18 +10,18 @@
 
 namespace poolkv::client {
 
-// The checksum is of the bytes that were stored, even if the caller's change meanwhile.
+// The checksum is of the bytes that were stored, whoever else writes to either place meanwhile.
 inline uint32_t copy_into_pool(ByteSpan from, std::byte* to, uint32_t so_far = 0,
                                const ChecksumKernel* kernel = best_checksum_kernel()) {
   if (kernel != nullptr && from.size() >= kLeastUncachedBytes) {
     return kernel->copy(from, to, so_far);
   }
-  // Small enough that the checksum finds in the cache what the copy has just brought there.
-  constexpr size_t kStepBytes = 32 * kKiB;
-  for (size_t offset = 0; offset < from.size(); offset += kStepBytes) {
-    const size_t length = std::min(from.size() - offset, kStepBytes);
-    copy_bytes(from.subspan(offset, length), to + offset);
-    so_far = crc32c({to + offset, length}, so_far);
+  alignas(64) std::array<std::byte, kLeastUncachedBytes> stack;
+  for (size_t offset = 0; offset < from.size(); offset += stack.size()) {
+    const ByteSpan step(stack.data(), std::min(from.size() - offset, stack.size()));
+    copy_bytes(from.subspan(offset, step.size()), stack.data());
+    copy_uncached(step, to + offset);
+    so_far = crc32c(step, so_far);  // While those stores drain.
   }
   return so_far;
 }

@@ -105,22 +105,41 @@ TEST_P(CheckedCopy, IsRightBothWaysUpToTheEndOfAMapping) {
   }
 }
 
-TEST_P(CheckedCopy, TheChecksumIsOfWhatWasStoredThoughTheSourceChanges) {
-#if defined(__SANITIZE_THREAD__)
-  GTEST_SKIP() << "the race is the test";
-#endif
-  const MutableByteSpan from = source_.first(kLeastUncachedBytes + 200);
+#if !defined(__SANITIZE_THREAD__)  // These races are the tests.
+
+// Whether `is_right()` every time, while another thread writes to `bytes`.
+template <class IsRight>
+bool holds_under_writes_to(MutableByteSpan bytes, IsRight is_right) {
   std::atomic<size_t> laps = 0;
   const std::jthread scribbler([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
-      std::ranges::fill(from, static_cast<std::byte>(++laps));
+      std::ranges::fill(bytes, static_cast<std::byte>(++laps));
     }
   });
-  for (int copies = 0; copies < 1000 || laps < 1000; ++copies) {
-    const uint32_t checksum = copy_into_pool(from, &target_[1], 0, GetParam());
-    ASSERT_EQ(checksum, crc32c(target_.subspan(1, from.size())));
+  for (int tries = 0; tries < 1000 || laps < 1000; ++tries) {
+    if (!is_right()) {
+      return false;
+    }
   }
+  return true;
 }
+
+TEST_P(CheckedCopy, TheChecksumIsOfWhatWasStoredThoughTheSourceChanges) {
+  const MutableByteSpan from = source_.first(kLeastUncachedBytes + 200);
+  EXPECT_TRUE(holds_under_writes_to(from, [&] {
+    const uint32_t checksum = copy_into_pool(from, &target_[1], 0, GetParam());
+    return checksum == crc32c(target_.subspan(1, from.size()));
+  }));
+}
+
+TEST_P(CheckedCopy, AStrayWriteToThePoolNeverGetsIntoTheChecksum) {
+  const ByteSpan from = source_.first(kLeastUncachedBytes + 200);
+  EXPECT_TRUE(holds_under_writes_to(target_.subspan(1, from.size()), [&] {
+    return copy_into_pool(from, &target_[1], 0, GetParam()) == crc32c(from);
+  }));
+}
+
+#endif
 
 INSTANTIATE_TEST_SUITE_P(Kernels, CheckedCopy, testing::ValuesIn(every_kernel_and_none()),
                          [](const auto& each) { return each.param ? each.param->name : "none"; });
