@@ -72,6 +72,7 @@ class Sandbox:
     capabilities: tuple[str, ...] = ()
     read_only: bool = False
     host_pid: bool = False
+    has_init: bool = False  # Bubblewrap is then process 1, as a pod's pause container would be.
 
     def command(self, argv: list[str], *bwrap_flags: str) -> list[str]:
         root = self.image.root
@@ -82,7 +83,8 @@ class Sandbox:
         for name, value in (self.image.environment | self.environment).items():
             command += ["--setenv", name, value]
         command += ["--remount-ro", "/"] if self.read_only else []
-        command += [] if self.host_pid else ["--unshare-pid", "--as-pid-1"]
+        command += [] if self.host_pid else ["--unshare-pid"]
+        command += [] if self.host_pid or self.has_init else ["--as-pid-1"]
         command += [] if self.network else ["--unshare-net"]
         command += ["--chdir", "/", *bwrap_flags, "setpriv", "--reuid", self.user]
         command += ["--regid", self.groups[0], "--groups", ",".join(map(str, self.groups))]
@@ -97,6 +99,7 @@ class Sandbox:
 
 class Container:
     def __init__(self, sandbox: Sandbox, argv: list[str], log: Path) -> None:
+        self._has_init = sandbox.has_init
         self._info = log.with_name("bwrap.json")
         with self._info.open("wb") as info, log.open("ab") as output:
             self.process = subprocess.Popen(
@@ -110,6 +113,9 @@ class Container:
     def signal(self, number: int) -> None:
         """To the container's first process, and not to bubblewrap."""
         while self.process.poll() is None:
-            with suppress(ValueError, ProcessLookupError):
-                os.kill(json.loads(self._info.read_text())["child-pid"], number)
+            with suppress(ValueError, FileNotFoundError, ProcessLookupError):
+                pid = json.loads(self._info.read_text())["child-pid"]
+                if self._has_init:
+                    pid = int(Path(f"/proc/{pid}/task/{pid}/children").read_text())
+                os.kill(pid, number)
                 return

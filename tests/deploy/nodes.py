@@ -286,6 +286,7 @@ class Pod:
             capabilities=security.get("capabilities", {}).get("add", ()),
             read_only=security.get("readOnlyRootFilesystem", False),
             host_pid=self.spec.get("hostPID", False),
+            has_init=self.spec.get("shareProcessNamespace", False),
         )
 
     def _cgroup(self, spec: dict) -> Path:

@@ -89,6 +89,12 @@ def test_the_memory_limit_counts_the_pool(api):
     assert owner["resources"]["limits"] == {"memory": f"{(64 + 4 + 1) * 1024}Mi"}
 
 
+@pytest.mark.parametrize("host_pid", ["true", "false"])
+def test_an_owner_is_never_process_1(api, host_pid: str) -> None:
+    pod = render(api, f"--set=owners.hostPID={host_pid}")["DaemonSet"]["spec"]["template"]["spec"]
+    assert pod["hostPID"] != pod["shareProcessNamespace"]
+
+
 def test_monitoring_has_the_alerts_and_the_dashboard_and_finds_both_daemons(api):
     made = render(api, "--set=monitoring.enabled=true", "--api-versions=monitoring.coreos.com/v1")
     alerts = (ROOT / "deploy/prometheus/alerts.yml").read_text()

@@ -22,6 +22,8 @@ spec:
     spec:
       {{- include "poolkv.pod" (list . $owners) | nindent 6 }}
       hostPID: {{ $owners.hostPID }}
+      # As process 1 it would miss a SIGTERM in its first moments, and stall an upgrade for good.
+      shareProcessNamespace: {{ not $owners.hostPID }}
       hostNetwork: {{ $owners.hostNetwork }}
       dnsPolicy: ClusterFirstWithHostNet
       terminationGracePeriodSeconds: {{ add $owners.drainSeconds $owners.lastCopySeconds }}
