@@ -17,3 +17,6 @@ a get succeeded there after the new fleet had overwritten the key, in three runs
 
 **Fix.** The last. Without a roster neither the leader nor a voter answers any owner. The rule covers 0.1's resets too, so their own has gone.
 `test_quick_founding.py` and `NewFleet.OutwaitsTheLeasesOfOneThatItReplaces` hold it.
+
+**It had propped up a test.** With the fix, 500 seeds of `--backups` no longer catch the sabotage `suspect-disks`. Without it, 3 of the first 66 did, each by a stale read
+half a second after a formatting: that is, by this bug. `cores_without_suspect-disks` catches the sabotage itself.
