@@ -24,6 +24,10 @@ REPLAYS = {
     "agents-fast": (AGENTS, f"{SMALL} --workers 24 --requests 1700 --load 60"),
     "conversations": (CONVERSATIONS, "--pool 2GiB --requests 3000 --load 70"),
     "conversations-fast": (CONVERSATIONS, f"{SMALL} --workers 24 --requests 7000 --load 250"),
+    # At 70% of memcached's knee. The traces' blocks are then of 1 MiB.
+    "chat-knee": ("", "--workload chat --pool 1GiB --workers 24 --duration 9 --load 8.3"),
+    "agents-knee": (AGENTS, "--pool 2GiB --workers 24 --requests 1000 --load 17.8"),
+    "conversations-knee": (CONVERSATIONS, "--pool 2GiB --workers 24 --requests 5000 --load 118"),
     "burst": ("", "--workload burst --pool 1GiB --workers 24 --load 7"),
     "long": ("", "--workload long --pool 2GiB --workers 1 --duration 30 --load 2"),
 }
@@ -129,7 +133,7 @@ OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
     "limits": ("limits --duration 0.2", describe_limits),
     "views": ("remote --only wire --samples 200", against_bare),
     "copies": ("remote --only copies --samples 200", describe_copies),
-    "full-rate": ("remote --only full-rate --samples 300", describe_full_rate),
+    "full-rate": ("remote --only full-rate", describe_full_rate),
     "prefix": ("remote --only prefix", describe_prefix),
     "local": ("local --seconds 0.5", describe_local),
     "fanout": ("fanout --hosts 8 32 --rounds 5", describe_fanout),

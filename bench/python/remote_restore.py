@@ -13,9 +13,9 @@ import multiprocessing
 import random
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Executor, ProcessPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing
 
 import numpy as np
 
@@ -23,7 +23,7 @@ import poolkv
 from harness import KIB, MIB, Cluster
 
 PAUSE = 300e-6  # Long enough for every thread to fall asleep.
-STOCK_BYTES = 768 * MIB
+UNTIMED = 20  # Links and windows open during these restores.
 GETS_PER_SECOND, PUTS_PER_SECOND = 2000, 500
 READERS, SAVERS = 24, 8  # Processes, each with one call at a time.
 
@@ -45,48 +45,28 @@ def check(keys: list[str], buffers: list[np.ndarray]) -> None:
         assert np.array_equal(buffer, block_of(key, buffer.nbytes)), "a wrong or missing block"
 
 
-@contextmanager
-def stock(cluster: Cluster, count: int, size: int) -> Iterator[list[str]]:
-    """Pinned blocks with no copy on the first host."""
-    reader, *others = cluster.owners
-    writers = [owner.connect() for owner in others]
-    kept: list[str] = []
-    for writer in itertools.takewhile(lambda _: len(kept) < count, itertools.cycle(writers)):
-        keys = new_keys(8)
-        writer.put_many(keys, [block_of(key, size) for key in keys], pin=True)
-        for key in keys:
-            if len(kept) < count and reader.name not in writer.where(key).owners:
-                kept.append(key)
-            else:
-                writer.delete(key)
-    yield kept
-    writers[0].delete_many(kept)
-    for writer in writers:
-        writer.close()
+def stock(writers: list[poolkv.Client], count: int, size: int) -> list[str]:
+    keys = new_keys(count)
+    for first, writer in zip(range(0, count, 8), itertools.cycle(writers), strict=False):
+        run = keys[first : first + 8]
+        assert not any(writer.put_many(run, [block_of(key, size) for key in run], pin=True))
+    return keys
 
 
-def rounds(count: int, bytes_each: int) -> list[int]:
-    most = STOCK_BYTES // bytes_each
-    return [min(most, count - done) for done in range(0, count, most)]
-
-
-def time_alone(cluster: Cluster, size: int, blocks: int, samples: int) -> list[float]:
+def time_alone(store: poolkv.Client, keys: list[str], size: int, blocks: int) -> list[float]:
     """Every second restore follows a `match`."""
-    store = cluster.connect(0)
     waits: list[float] = []
-    for count in rounds(samples, blocks * size):
-        with stock(cluster, count * blocks, size) as keys:
-            buffers = buffers_for(keys, size)
-            for first in range(0, len(keys), blocks):
-                chain, into = keys[first : first + blocks], buffers[first : first + blocks]
-                if len(waits) % 2:
-                    store.match(chain)
-                time.sleep(PAUSE)
-                start = time.monotonic()
-                store.restore_into(chain, into)
-                waits.append(time.monotonic() - start)
-            check(keys, buffers)
-    return waits
+    buffers = buffers_for(keys, size)
+    for first in range(0, len(keys), blocks):
+        chain, into = keys[first : first + blocks], buffers[first : first + blocks]
+        if len(waits) % 2:
+            store.match(chain)
+        time.sleep(PAUSE)
+        start = time.monotonic()
+        store.restore_into(chain, into)
+        waits.append(time.monotonic() - start)
+    check(keys, buffers)
+    return waits[UNTIMED:]
 
 
 def time_calls(call: Callable[[int], object], times: list[float]) -> list[float]:
@@ -124,27 +104,53 @@ def save_at(socket: str, size: int, times: list[float]) -> None:
     assert not any(errors), "a save was refused"
 
 
-def time_full_rate(cluster: Cluster, workers: Executor, size: int, gets: int) -> list[float]:
-    socket = cluster.owners[0].socket
-    with stock(cluster, gets, size) as keys:
-        start = time.monotonic() + 0.3
-        end = start + gets / GETS_PER_SECOND
-        reads, saves = (
-            sorted(random.uniform(start, end) for _ in range(count))
-            for count in (gets, gets * PUTS_PER_SECOND // GETS_PER_SECOND)
-        )
-        savers = [workers.submit(save_at, socket, size, saves[n::SAVERS]) for n in range(SAVERS)]
-        readers = [
-            workers.submit(read_at, socket, keys[n::READERS], size, reads[n::READERS], end)
-            for n in range(READERS)
-        ]
-        for saver in savers:
-            saver.result()
-        return [wait for reader in readers for wait in reader.result()]
+def time_full_rate(socket: str, workers: Executor, keys: list[str], size: int) -> list[float]:
+    start = time.monotonic() + 1.5  # The workers make their buffers meanwhile.
+    end = start + len(keys) / GETS_PER_SECOND
+    reads, saves = (
+        sorted(random.uniform(start, end) for _ in range(count))
+        for count in (len(keys), len(keys) * PUTS_PER_SECOND // GETS_PER_SECOND)
+    )
+    savers = [workers.submit(save_at, socket, size, saves[n::SAVERS]) for n in range(SAVERS)]
+    readers = [
+        workers.submit(read_at, socket, keys[n::READERS], size, reads[n::READERS], end)
+        for n in range(READERS)
+    ]
+    for saver in savers:
+        saver.result()
+    return [wait for reader in readers for wait in reader.result()]
 
 
 def percentiles(waits: list[float]) -> str:
     return "/".join(f"{1e6 * wait:.0f}" for wait in np.percentile(waits, [50, 99]))
+
+
+def measure(cluster: Cluster, samples: int) -> None:
+    # The reader's host is away while the blocks are saved, so it gets no copy of any.
+    reader = cluster.owners[0]
+    reader.kill()
+    writers = [cluster.connect(host) for host in range(1, len(cluster.owners))]
+    alone = {
+        (size, blocks): stock(writers, (UNTIMED + 2 * count) * blocks, size)
+        for size, blocks, count in [(256 * KIB, 1, samples), (MIB, 32, samples // 8)]
+    }
+    warm_up = stock(writers, samples, 256 * KIB)
+    at_full_rate = {size: stock(writers, 10 * samples, size) for size in (256 * KIB, MIB)}
+    # Its pool is as small as in the C++ benchmark, so that it soon fills up.
+    reader.argv[reader.argv.index("--pool") + 1] = "512MiB"
+    reader.restart()
+    cluster.tool("wait")
+
+    store = cluster.connect(0)
+    for (size, blocks), keys in alone.items():
+        waits = time_alone(store, keys, size, blocks)
+        cold, matched = percentiles(waits[::2]), percentiles(waits[1::2])
+        print(f"{blocks}x{size // KIB}KiB {cold} matched {matched}")
+    with ProcessPoolExecutor(READERS + SAVERS, multiprocessing.get_context("spawn")) as workers:
+        time_full_rate(reader.socket, workers, warm_up, 256 * KIB)
+        for size, keys in at_full_rate.items():
+            waits = time_full_rate(reader.socket, workers, keys, size)
+            print(f"full rate {size // KIB}KiB {percentiles(waits)}")
 
 
 def main() -> None:
@@ -153,21 +159,8 @@ def main() -> None:
     samples = parser.parse_args().samples
     if samples < 8:
         parser.error("--samples must be at least 8")
-    with closing(Cluster(pool_mib=2048)) as cluster:
-        for size, blocks, count in [(256 * KIB, 1, samples), (MIB, 32, samples // 8)]:
-            untimed = 2 * (count // 8)
-            waits = time_alone(cluster, size, blocks, untimed + 2 * count)[untimed:]
-            alone, matched = percentiles(waits[::2]), percentiles(waits[1::2])
-            print(f"{blocks}x{size // KIB}KiB {alone} matched {matched}")
-        spawn = multiprocessing.get_context("spawn")
-        with ProcessPoolExecutor(READERS + SAVERS, spawn) as workers:
-            # This starts the processes, and opens the links.
-            time_full_rate(cluster, workers, 256 * KIB, 10 * samples)
-            for size in (256 * KIB, MIB):
-                parts = [
-                    time_full_rate(cluster, workers, size, n) for n in rounds(10 * samples, size)
-                ]
-                print(f"full rate {size // KIB}KiB {percentiles([*itertools.chain(*parts)])}")
+    with closing(Cluster(pool_mib=1024 + 32 * samples)) as cluster:
+        measure(cluster, samples)
 
 
 if __name__ == "__main__":

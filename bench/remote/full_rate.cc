@@ -10,7 +10,8 @@ namespace {
 
 constexpr double kGetsPerSecond = 2000;
 constexpr size_t kGetsPerPut = 4;
-constexpr size_t kGetsPerSample = 10;
+constexpr size_t kGetsPerSample = 3;
+constexpr std::array kFullRateSizes{256 * kKiB, kMiB};
 constexpr size_t kCallingThreads = 16;
 
 // Makes calls at random times, whether or not the earlier ones have returned.
@@ -65,11 +66,12 @@ Result<Duration> save_a_block(Client& client, ByteSpan value) {
 }
 
 // Reads each of the blocks once.
-void run_at_full_rate(Testbed& testbed, Blocks stock, ColdBuffers& buffers, OpenLoop& gets,
-                      OpenLoop& puts) {
+void run_at_full_rate(Testbed& testbed, Blocks stock, OpenLoop& gets, OpenLoop& puts) {
   const uint64_t size = stock[0].size;
   const size_t saves = stock.size() / kGetsPerPut;
-  const MutableByteSpan memory = buffers.take((saves + stock.size()) * size);
+  const uint64_t bytes = (saves + stock.size()) * size;
+  ColdBuffers buffers(bytes);
+  const MutableByteSpan memory = buffers.take(bytes);
   const auto buffer = [&](size_t number) { return memory.subspan(number * size, size); };
   for (size_t number = 0; number < saves; ++number) {
     fill_payload(buffer(number), entropy());
@@ -86,22 +88,26 @@ void run_at_full_rate(Testbed& testbed, Blocks stock, ColdBuffers& buffers, Open
 
 }  // namespace
 
+uint64_t full_rate_stock_bytes(uint32_t samples) {
+  return samples * kGetsPerSample * (kFullRateSizes[0] + kFullRateSizes[1]);
+}
+
 Result<> measure_full_rate(Testbed& testbed, uint32_t samples, Report& report) {
-  ColdBuffers buffers(kStockBytes + kStockBytes / kGetsPerPut);
-  for (const uint64_t size : {256 * kKiB, kMiB}) {
+  // All comes before the first save: new copies go to the host that has the oldest values.
+  std::vector<std::vector<Block>> stocks;
+  for (const uint64_t size : kFullRateSizes) {
+    auto stock = testbed.stock(samples * kGetsPerSample, size);
+    if (!stock) {
+      return stock.error();
+    }
+    stocks.push_back(*std::move(stock));
+  }
+  for (const Blocks stock : stocks) {
     OpenLoop gets;
     OpenLoop puts;
-    for (size_t left = samples * kGetsPerSample; left > 0;) {
-      const auto stock = testbed.stock(std::min(left, kStockBytes / size), size);
-      if (!stock) {
-        return stock.error();
-      }
-      run_at_full_rate(testbed, *stock, buffers, gets, puts);
-      testbed.remove(*stock);
-      left -= stock->size();
-    }
+    run_at_full_rate(testbed, stock, gets, puts);
     Report row;
-    row.set("block", size_text(size));
+    row.set("block", size_text(stock[0].size));
     row.set("get_p50_us", gets.waits().percentile_us(0.5));
     row.set("get_p99_us", gets.waits().percentile_us(0.99));
     row.set("save_p50_us", puts.waits().percentile_us(0.5));

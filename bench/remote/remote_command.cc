@@ -29,9 +29,8 @@ class RemoteCommand : public Command {
                    "--prefix-blocks must be from 1 to " + std::to_string(kMaxPrefixBlocks)};
     }
     BareTcp bare;
-    // Each of the three holders pins two thirds of a prefix, in less than half of its pool.
-    const uint64_t prefix = only_ == "prefix" ? prefix_blocks_ * kLongPrefixBlockBytes : 0;
-    const uint64_t pool = (2 + prefix * 3 / 2 / kGiB) * kGiB;
+    // Each of the three holders pins two thirds of a stock, in less than half of its pool.
+    const uint64_t pool = (2 + large_stock_bytes() * 3 / 2 / kGiB) * kGiB;
     local::LaunchOptions options{.pools = {kReadersPoolBytes, pool, pool, pool}};
     options.master_flags = options.owner_flags = {"--spin", spin_};
     if (!owner_flag_.empty()) {
@@ -58,6 +57,12 @@ class RemoteCommand : public Command {
   static constexpr uint32_t kMaxPrefixBlocks = 4000;
 
   bool runs(std::string_view part) const { return only_ == "all" || only_ == part; }
+
+  uint64_t large_stock_bytes() const {
+    return only_ == "prefix"      ? prefix_blocks_ * kLongPrefixBlockBytes
+           : only_ == "full-rate" ? full_rate_stock_bytes(samples_)
+                                  : 0;
+  }
 
   Result<Report> measure(Testbed& testbed, BareTcp& bare) const {
     Report report;

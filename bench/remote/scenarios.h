@@ -25,6 +25,7 @@ Result<> measure_copies_against_the_wire(Testbed& testbed, BareTcp& bare, uint32
 
 // Restores of single unseen blocks into buffers, 2,000 a second, on a host that also saves 500.
 Result<> measure_full_rate(Testbed& testbed, uint32_t samples, Report& report);
+uint64_t full_rate_stock_bytes(uint32_t samples);
 
 // One restore of an unseen prefix into buffers, against the bare rate, and what it evicts.
 inline constexpr uint64_t kLongPrefixBlockBytes = 3'000'000;

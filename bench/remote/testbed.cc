@@ -8,6 +8,7 @@ namespace poolkv::bench {
 namespace {
 
 constexpr uint64_t kBytesPerSave = 32 * kMiB;
+constexpr size_t kMostVainTurns = 1000;
 constexpr auto kLongestRestore = 60s;
 
 std::vector<Key> keys_of(Blocks blocks) {
@@ -64,7 +65,10 @@ Result<std::vector<Block>> Testbed::save(size_t host, size_t count, uint64_t siz
 
 Result<std::vector<Block>> Testbed::stock(size_t count, uint64_t size) {
   std::vector<Block> kept;
-  for (size_t turn = 0; kept.size() < count; ++turn) {
+  for (size_t turn = 0, vain_turns = 0; kept.size() < count; ++turn) {
+    if (++vain_turns > kMostVainTurns) {
+      return Error{ErrorCode::kRetry, "every new block gets a copy on the reader's host"};
+    }
     const size_t host = 1 + turn % (clients_.size() - 1);
     const size_t batch = std::clamp<size_t>(kBytesPerSave / size, 1, 8);
     Result<std::vector<Block>> blocks = save(host, batch, size, {.pin = true});
@@ -80,6 +84,7 @@ Result<std::vector<Block>> Testbed::stock(size_t count, uint64_t size) {
       if (kept.size() < count &&
           std::ranges::count(block.owners, cluster_.owners[kReaderHost].name) == 0) {
         kept.push_back(std::move(block));
+        vain_turns = 0;
       } else {
         remove({&block, 1});
       }
