@@ -1,4 +1,4 @@
-"""Runs `vllm bench serve` on prefixes that several servers share, with each cache in turn.
+"""Times vLLM's servers on a pretrained model, with each cache in turn. See docs/vllm.md.
 
 make bench-vllm
 """
@@ -17,13 +17,24 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from huggingface_hub import snapshot_download
+from vllm_waits import (
+    HANDOVERS,
+    first_token_of_anothers_prompt,
+    first_token_without_hits,
+    handovers_that_hit,
+    throughput_without_hits,
+)
+
 from engines import documented_config, lmcache_server
-from harness import Cluster, accepts_connections, free_port, running, wait_until
-from random_model import write_model, write_tokenizer
+from harness import MIB, Cluster, accepts_connections, free_port, running, wait_until
 from vllm_servers import ENVIRONMENT, PROGRAMS, Server, on_lmcache, on_poolkv, serving
 
-# A server's own cache holds about 17 of these prompts.
-PREFIXES = 32
+MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+MODEL_FILES = ["*.json", "*.txt", "*.safetensors"]
+# A server's own cache holds about 6 of these prompts.
+FLAGS = ["--no-skip-tokenizer-init", "--dtype", "auto", "--kv-cache-memory-bytes", 256 * MIB]
+PREFIXES = 12
 PREFIX_TOKENS = 1792
 SUFFIX_TOKENS = 64
 OUTPUT_TOKENS = 8
@@ -35,6 +46,10 @@ COLUMNS = {
     "Requests a second": "request_throughput",
     "Cached, %": "cached_percent",
     "Same answers, %": "same_percent",
+    "Another server's prompt: first token, ms": "anothers_prompt_ms",
+    "No hits: first token, % of a plain server's": "no_hit_ttft_percent",
+    "No hits: throughput, %": "no_hit_throughput_percent",
+    f"Handovers that hit, of {HANDOVERS}": "handovers",
 }
 
 LMCACHES_OWN_CONNECTOR = {
@@ -48,7 +63,7 @@ def no_cache(stack: ExitStack, servers: int) -> list[list]:
 
 
 def poolkv(stack: ExitStack, servers: int) -> list[list]:
-    cluster = stack.enter_context(closing(Cluster(owners=servers + 2, pool_mib=512)))
+    cluster = stack.enter_context(closing(Cluster(owners=servers + 2, pool_mib=1024)))
     return [on_poolkv(owner) for owner in cluster.owners[:servers]]
 
 
@@ -65,7 +80,7 @@ def lmcache_on_redis(stack: ExitStack, servers: int) -> list[list]:
 
 
 def lmcache_on_poolkv(stack: ExitStack, servers: int) -> list[list]:
-    cluster = stack.enter_context(closing(Cluster(owners=servers + 2, pool_mib=512)))
+    cluster = stack.enter_context(closing(Cluster(owners=servers + 2, pool_mib=1024)))
     owners = cluster.owners[:servers]
     return through_lmcache(stack, [documented_config("lmcache", each.socket) for each in owners])
 
@@ -139,6 +154,16 @@ def bench(model: Path, servers: list[Server], prompts: int, seed: int) -> dict:
     return result
 
 
+def waits(first: Server, second: Server, plain: Server) -> dict[str, float]:
+    length = PREFIX_TOKENS + SUFFIX_TOKENS
+    return {
+        "anothers_prompt_ms": 1e3 * first_token_of_anothers_prompt(first, second, length),
+        "no_hit_ttft_percent": 100 * first_token_without_hits(first, plain),
+        "no_hit_throughput_percent": 100 * throughput_without_hits(first, plain),
+        "handovers": handovers_that_hit(first, second),
+    }
+
+
 def describe(samples: list[float]) -> str:
     return f"{statistics.median(samples):.1f} ({min(samples):.1f}-{max(samples):.1f})"
 
@@ -147,23 +172,27 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--servers", type=int, default=2)
     parser.add_argument("--threads", type=int, default=2, help="of each server")
-    parser.add_argument("--prompts", type=int, default=256)
+    parser.add_argument("--prompts", type=int, default=72)
     parser.add_argument("--runs", type=int, default=3, help="each has prefixes of its own")
+    parser.add_argument("--caches", nargs="+", choices=[*CACHES][1:], default=[*CACHES][1:])
     options = parser.parse_args()
+    if options.servers < 2:
+        parser.error("--servers must be at least 2")
+    model = Path(snapshot_download(MODEL, allow_patterns=MODEL_FILES))
 
     print("| Cache |", " | ".join(COLUMNS), "|")
     print("|---" * (1 + len(COLUMNS)) + "|", flush=True)
     references = []
-    with tempfile.TemporaryDirectory() as folder:
-        model = write_tokenizer(write_model(Path(folder)))
-        for name, start in CACHES.items():
+    with serving(model, FLAGS, threads=options.threads) as (plain,):
+        for name in [next(iter(CACHES)), *options.caches]:
             with ExitStack() as stack:
-                flags = [["--no-skip-tokenizer-init", *f] for f in start(stack, options.servers)]
+                flags = [FLAGS + each for each in CACHES[name](stack, options.servers)]
                 servers = stack.enter_context(serving(model, *flags, threads=options.threads))
-                for server in servers:
+                for server in [*servers, plain]:
                     server.complete([0] * PREFIX_TOKENS)
                 runs = [
-                    bench(model, servers, options.prompts, seed) for seed in range(options.runs)
+                    bench(model, servers, options.prompts, seed) | waits(*servers[:2], plain)
+                    for seed in range(options.runs)
                 ]
             references = references or [run["generated_texts"] for run in runs]
             for run, reference in zip(runs, references, strict=True):
