@@ -8,6 +8,7 @@
 #   make test-integrations  LMCache, SGLang, vLLM and transformers; downloads about 6 GB
 #   make test-deploy        the wheels, the image and the chart, on a real control plane; needs root
 #   make compare            poolkv beside its peers, on chat and on each file in TRACES; takes long
+#   make bench-gpu          the connector's copies to and from a GPU, against a pinned copy
 #   make bench-vllm         `vllm bench serve` on two servers, with poolkv and with other caches
 #   make fuzz               each fuzzer, for FUZZ_SECONDS
 #   make package            a Debian package, in build/
@@ -50,7 +51,7 @@ UV_INSTALL = $(VENV)/bin/uv pip install --quiet --system-certs --no-deps --pytho
 .PHONY: build demo test lint format clean work
 .PHONY: test-programs test-units test-models test-clusters test-faults sabotaged test-sabotage
 .PHONY: test-integrations test-engines test-serving
-.PHONY: bench-vllm fuzz fuzzers package compare peers small-peers
+.PHONY: bench-gpu bench-vllm fuzz fuzzers package compare peers small-peers
 .PHONY: programs python released everything engines packages tools-test tools-lint
 .PHONY: wheel image chart test-deploy tools-wheel tools-deploy
 
@@ -111,6 +112,10 @@ bench-vllm: export PYTHONDONTWRITEBYTECODE =
 bench-vllm: programs $(VLLM_CPU)/has-poolkv $(PEERS)/bin/redis-server
 	PATH="$(PEERS)/bin:$$PATH" PYTHONPATH=tests:tests/integrations POOLKV_BUILD=$(BUILD) \
 	  $(VLLM_CPU)/bin/python bench/python/vllm_serve.py $(BENCH_FLAGS)
+
+# The newest vLLM brings a PyTorch for CUDA.
+bench-gpu: programs $(ENGINES)/has-poolkv
+	PYTHONPATH=tests POOLKV_BUILD=$(BUILD) $(ENGINES)/bin/python bench/python/gpu.py $(BENCH_FLAGS)
 
 compare: peers
 	scripts/compare $(TRACES) -- $(COMPARE_FLAGS)

@@ -17,8 +17,10 @@ from vllm.v1.engine.core import EngineCore
 from vllm.v1.request import RequestStatus
 
 from engines import HASTY, PATIENT, documented_config, frozen
+from late_device import LateDevice
 from poolkv.integrations._cache import BlockCache
-from poolkv.integrations.vllm_connector import _pages, _worker
+from poolkv.integrations._paged import Mover
+from poolkv.integrations.vllm_connector import _worker
 from poolkv.integrations.vllm_connector._refusals import check_config
 from poolkv.integrations.vllm_weights.facts import worker_facts
 from poolkv.integrations.vllm_weights.watcher import Watcher
@@ -92,9 +94,9 @@ def test_other_layouts(start, layout):
 
 
 def test_staging_makes_and_reads_the_same_values(start):
-    """The path for a GPU, but on a CPU, whose streams and events do nothing."""
+    """The path for a GPU, on a stand-in whose every operation is late."""
     layers = LAYERS["long window"]
-    with mock.patch.object(_worker, "pages_of", _pages.StagedPages):
+    with mock.patch.object(_worker, "Mover", lambda *arguments: Mover(*arguments, LateDevice())):
         saver, loader = start(0, layers=layers), start(3, layers=layers)
     saver.run(TOKENS)
     assert loader.run(TOKENS[:90]) == CHUNK

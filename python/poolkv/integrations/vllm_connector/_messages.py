@@ -11,6 +11,8 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorWorkerMetadata,
 )
 
+from poolkv.integrations._paged import Value as Value
+
 
 @dataclass(frozen=True)
 class Shard:
@@ -27,16 +29,8 @@ class RankFormat(KVConnectorHandshakeMetadata):
     shards: list[Shard]
 
 
-@dataclass
-class Value:
-    """One group's pages of one chunk. Each of the group's shards has a key of its own for it."""
-
-    name: bytes
-    group: int
-    pages: list[int | None]  # A load drops the bytes for None.
-
-
 def key_of(name: bytes, shard: str) -> bytes:
+    """The scheduler names one group's pages of one chunk. Each shard has its own key for them."""
     return b"%b/%b" % (name, shard.encode())
 
 

@@ -78,9 +78,6 @@ class Shards:
 
         return [*filter(has_turn, self.to_load(values))]
 
-    def size(self, shard: Value) -> int:
-        return len(shard.pages) * self._shards[shard.group].page_bytes
-
 
 def holders_of(formats: list[RankFormat]) -> dict[Shard, list[int]]:
     holders: dict[Shard, list[int]] = {}

@@ -2,25 +2,18 @@
 
 from __future__ import annotations
 
-import logging
 import weakref
 from collections import Counter, deque
-from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from typing import Any
 
 import torch
 
-from poolkv.integrations._cache import BlockCache, Deadline
+from poolkv.integrations._cache import BlockCache
+from poolkv.integrations._paged import Mover
 from poolkv.integrations.vllm_connector._messages import Orders, Report, Shard, Value
-from poolkv.integrations.vllm_connector._pages import pages_of
 from poolkv.integrations.vllm_connector._shards import Shards
 
-# Each batch has a timeout of its own, so a long prefix is not cut short while a silent store is
-# soon given up. This also bounds what a thread stages.
-_BATCH_BYTES = 64 << 20
-
-_log = logging.getLogger("vllm.poolkv")
 _sides: weakref.WeakValueDictionary[tuple[str, int], WorkerSide] = weakref.WeakValueDictionary()
 
 
@@ -49,11 +42,10 @@ class WorkerSide:
         self._config = config
         self._cache = cache
         self._rank = rank
-        # Apart, so that a request's load never queues behind saves.
-        self._loaders = ThreadPoolExecutor(threads, thread_name_prefix="poolkv-load")
-        self._savers = ThreadPoolExecutor(threads, thread_name_prefix="poolkv-save")
+        self._threads = threads
+        self._mover: Mover
         self._loads: dict[str, Future[list[Value]]] = {}
-        self._saves: dict[int, Future[None]] = {}
+        self._saves: dict[int, Future[list[Value]]] = {}
         self._step = 0
         # Until it is known whether the step that told of its end had an output: that step, and the
         # transfer as it was in one of the two tables above.
@@ -63,31 +55,24 @@ class WorkerSide:
 
     def register(self, kv_cache_config: Any, caches: dict[str, torch.Tensor]) -> None:
         self.shards = Shards(self._config, kv_cache_config, caches, self._rank)
-        self._pages = pages_of(self.shards.layers)
+        self._mover = Mover(self._cache, self.shards.layers, self._threads)
 
     def start_loads(self, orders: Orders) -> None:
         self._step = orders.step
         self._take_back_lost_reports(orders)
         self._keeps_partial_loads = orders.keeps_partial_loads
         for request_id, values in orders.loads.items():
-            shards = self.shards.to_load(values)
-            self._loads[request_id] = self._loaders.submit(self._load, shards, self._pages.fence())
+            self._loads[request_id] = self._mover.load(self.shards.to_load(values))
 
     def start_saves(self, saves: dict[int, list[Value]]) -> None:
-        """Right after a check of the weights, which has waited for the device to end its steps."""
         for number, values in saves.items():
-            # From now, so that saves which queue behind a silent store all end together.
-            deadline = Deadline(self._cache.timeout)
-            fence = self._pages.fence()
-            shards = self.shards.to_save(values, self.holders)
-            self._saves[number] = self._savers.submit(self._save, shards, fence, deadline)
+            self._saves[number] = self._mover.save(self.shards.to_save(values, self.holders))
 
     def wait_for_transfers(self) -> None:
         """Afterwards neither a thread nor a step that was under way touches a page."""
         wait(self._loads.values())
         wait(self._saves.values())
-        if fence := self._pages.fence():
-            fence.synchronize()
+        self._mover.wait_for_steps()
 
     def take_loads(self) -> tuple[set[str], set[str]]:
         """The requests whose loads have ended, and those among them that must start afresh."""
@@ -108,13 +93,12 @@ class WorkerSide:
     def take_report(self) -> Report | None:
         ended = [number for number, save in self._saves.items() if save.done()]
         for number in ended:
-            if error := self._take(self._saves, number).exception():
-                _log.error("a save failed", exc_info=error)
+            self._take(self._saves, number)
         return Report(Counter(ended)) if ended else None
 
     def close(self) -> None:
-        self._loaders.shutdown(cancel_futures=True)
-        self._savers.shutdown(cancel_futures=True)
+        if hasattr(self, "_mover"):  # A start may fail before there are pages.
+            self._mover.close()
 
     def _take(self, table: dict[Any, Any], key: Any) -> Future[Any]:
         transfer: Future[Any] = table.pop(key)
@@ -127,34 +111,3 @@ class WorkerSide:
             step, table, key, transfer = self._reported.popleft()
             if step in orders.steps_to_report_again:
                 table[key] = transfer
-
-    def _load(self, values: list[Value], fence: Any) -> list[Value]:
-        """Gives the values from the first that did not load."""
-        done = 0
-        try:
-            for batch in self._batches(values):
-                with self._pages.to_write(batch, fence) as blocks:
-                    deadline = Deadline(self._cache.timeout)
-                    loaded = self._cache.load(self._keys(batch), blocks, deadline)
-                if not all(loaded):
-                    return values[done + loaded.index(False) :]
-                done += len(batch)
-        except Exception:
-            _log.exception("a load failed")
-        return values[done:]
-
-    def _save(self, values: list[Value], fence: Any, deadline: Deadline) -> None:
-        # The pool keeps a chain's early blocks the longest, and each shard is a chain of its own.
-        for group in sorted({value.group for value in values}):
-            for batch in self._batches([value for value in values if value.group == group]):
-                blocks = self._pages.to_read(batch, fence)
-                if not all(self._cache.save(self._keys(batch), blocks, deadline)):
-                    return
-                deadline = Deadline(self._cache.timeout)
-
-    def _keys(self, values: list[Value]) -> list[bytes]:
-        return [value.name for value in values]
-
-    def _batches(self, values: list[Value]) -> Iterator[list[Value]]:
-        count = max(1, _BATCH_BYTES // max(map(self.shards.size, values), default=1))
-        return (values[first : first + count] for first in range(0, len(values), count))
