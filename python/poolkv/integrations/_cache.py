@@ -84,6 +84,7 @@ class BlockCache:
             raise ValueError(f"poolkv's `namespace` must be a string, not {namespace!r}")
         self.lookup_timeout = _seconds("lookup_timeout", lookup_timeout)
         self.timeout = _seconds("timeout", timeout)
+        self.namespace = namespace
         self._socket = socket
         self._prefix = f"{namespace}\0".encode()
         self._client: poolkv.Client | None = None

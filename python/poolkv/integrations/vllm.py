@@ -22,7 +22,7 @@ from poolkv.integrations._fork import renew_after_fork
 from poolkv.integrations._jobs import Jobs
 from poolkv.integrations.vllm_weights.refusals import refuse_untrue_hashes
 from poolkv.integrations.vllm_weights.resets import Reset
-from poolkv.integrations.vllm_weights.watcher import watcher_of
+from poolkv.integrations.vllm_weights.watcher import log_facts, watcher_of
 
 # A key covers all of vLLM's offloading config but for what is listed here, so that a field which a
 # later vLLM adds costs hits until it is listed, and never gives a wrong chunk.
@@ -96,6 +96,7 @@ class PoolKVTier(SecondaryTierManager):
         self._transfers: set[int] = set()  # The jobs that may be waiting for poolkv.
         self._watcher.resets.is_held_up = self._holds_up
         self._cache = BlockCache(**settings)
+        log_facts(namespace=self._cache.namespace, values={"format": self._format})
         self._lookups = _Lookups(tier_type, self._contains)
         self._jobs: Jobs[tuple[TransferJob, list[OffloadKey]]] = Jobs(threads)
         renew_after_fork(self)

@@ -1,4 +1,6 @@
-"""Servers whose settings or tensors change after their layers were built."""
+"""Servers whose settings differ, or whose settings or tensors change after the layers are built."""
+
+from contextlib import closing
 
 import pytest
 import torch
@@ -7,7 +9,7 @@ import transformers
 from engines import PATIENT
 from harness import MIB
 from random_model import prompt, write_model
-from vllm_servers import on_poolkv, serving
+from vllm_servers import Server, on_poolkv, serving
 
 pytestmark = pytest.mark.timeout(1800)
 
@@ -52,3 +54,17 @@ def test_a_table_that_the_first_step_converts_does_not_change_the_name(cluster, 
         server.finish_saves_and_forget()
         assert server.complete(tokens).cached_tokens == 512
         assert server.log().count("poolkv names these weights") == 1
+
+
+def test_settings_that_are_not_in_the_key_change_no_bit(cluster, tmp_path, monkeypatch):
+    model, tokens = write_model(tmp_path), prompt("harmless", 600)
+    flags = ["--max-model-len", 1024, "--trust-remote-code", "--use-fp64-gumbel"]
+    with closing(Server(model, *on_poolkv(cluster.owners[0], **PATIENT))) as first:
+        monkeypatch.setenv("PYTHONHASHSEED", "1")
+        monkeypatch.setenv("VLLM_DISABLE_LOG_LOGO", "1")
+        with serving(model, flags + on_poolkv(cluster.owners[3], **PATIENT)) as (second,):
+            first.wait_until_ready()
+            assert first.complete(tokens) == second.complete(tokens, cache_salt="its own")
+            own_hit = first.complete(tokens)
+            first.finish_saves_and_forget()
+            assert own_hit.cached_tokens == 512 and second.complete(tokens) == own_hit

@@ -29,7 +29,7 @@ from poolkv.integrations.vllm_connector._saves import Saves
 from poolkv.integrations.vllm_connector._shards import holders_of
 from poolkv.integrations.vllm_connector._worker import share_saves, start_saves, wait_for_transfers
 from poolkv.integrations.vllm_weights.facts import plain
-from poolkv.integrations.vllm_weights.watcher import watcher_of
+from poolkv.integrations.vllm_weights.watcher import log_facts, watcher_of
 
 _log = logging.getLogger("vllm.poolkv")
 
@@ -96,6 +96,10 @@ class SchedulerSide:
         pages = self._pool.num_gpu_blocks - 1
         self._admission = LoadAdmission(chunking.groups, pages, self._config.max_in_flight_tokens)
         self._format = fingerprint(plain([formats, chunking.groups, chunking.tokens]))
+        log_facts(
+            namespace=self._cache.namespace,
+            values={"tokens": chunking.tokens, "format": self._format},
+        )
         if not hasattr(self, "provenance"):  # vLLM shakes hands again after each sleep.
             watcher = self._watcher
             watcher.call_workers(share_saves, args=(holders,))

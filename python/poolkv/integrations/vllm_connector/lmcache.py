@@ -38,7 +38,7 @@ from poolkv.integrations.vllm_connector._refusals import check_config, require, 
 from poolkv.integrations.vllm_connector._saves import Saves
 from poolkv.integrations.vllm_weights.facts import plain
 from poolkv.integrations.vllm_weights.hashes import describe
-from poolkv.integrations.vllm_weights.watcher import watcher_of
+from poolkv.integrations.vllm_weights.watcher import log_facts, watcher_of
 
 # LMCache's own switches, which are off by default. What they gain was not measured. Never turn them
 # on with poolkv, for the reasons here. See journal/bug-23-lmcache-keys.md.
@@ -101,6 +101,7 @@ class NamedLMCacheConnector(LMCacheMPConnector):
         self._tables = self._watcher.scheduler.kv_cache_manager
         managers = self._tables.coordinator.single_type_managers
         self._format = plain([lmcache.__version__, metadata, [*map(window_of, managers)]])
+        log_facts(values={"format": self._format})
         self.scheduler_adapter.model_name = metadata[0].model_name
         self._provenance = Provenance(self._watcher, on_renamed=lambda _: None)
         self._saves = Saves(

@@ -17,6 +17,7 @@ import vllm.envs
 from poolkv.integrations._cache import fingerprint
 from poolkv.integrations._files import digest_files
 from poolkv.integrations._rotation import refuse_rotation_by_batch
+from poolkv.integrations.vllm_weights.hashes import keeps_hashes_to_itself
 
 # These propose tokens without a model, and so keep no attention state of their own.
 STATELESS_DRAFTS = ("ngram", "ngram_gpu", "suffix")
@@ -51,6 +52,12 @@ _NOT_IN_KEYS = frozenset(
         "renderer_num_workers",
         "seed",
         "served_model_name",
+        # Only the sampler reads these, after the last layer.
+        "logprobs_mode",
+        "return_sampling_mask",
+        "use_fp64_gumbel",
+        # The size itself is in the key.
+        "user_specified_block_size",
         # Already applied to hf_config, and possibly a function.
         "hf_overrides",
         # Set only where a worker shares the scheduler's process. They decide no block's bytes.
@@ -71,18 +78,41 @@ _NOT_IN_KEYS = frozenset(
         "num_gpu_blocks_override",
     }
 )
+# Others may compute otherwise with another --max-model-len, as Llama 4 does. Of these models' code
+# only LongRoPE reads it, and keeps its choice where `note_choices` sees it.
+BLIND_TO_LENGTH = (
+    "GptOssForCausalLM",
+    "LlamaForCausalLM",
+    "MistralForCausalLM",
+    "MixtralForCausalLM",
+    "Qwen2ForCausalLM",
+    "Qwen3ForCausalLM",
+    "Qwen3MoeForCausalLM",
+)
 # Where a model came from, as transformers notes it in each part of its configuration.
 _HUB_SOURCE = ("_commit_hash", "_name_or_path")
 # A key also covers each variable by which vLLM says that it may compute otherwise. But its list has
 # some that differ from host to host, and only say where things are, or how long to wait.
+# Others are credentials, or belong to its logs and its API.
 _VARIABLES_NOT_IN_KEYS = re.compile(
     r"_(DIR|HOME|HOST|HOSTNAME|IPS?|PATH|PORT|TIMEOUT|TIMEOUT_S)$"
     r"|^VLLM_(BUILD|DP|EC|NIXL|P2P|PROCESS_NAME|RAY)_|MOONCAKE_|_NIC_|_OMP_THREADS_|^RAY_"
+    r"|_(API|ACCESS)_KEY|_SECRET|_PASSWORD"
+    r"|^VLLM_(CONFIGURE_LOGGING|DISABLE_LOG_LOGO|IMAGE_TAG|LOG_\w+|USAGE_SOURCE)$"
+    r"|^VLLM_(ALLOW_RUNTIME_LORA_UPDATING|ENABLE_COHERE_API|ENABLE_RESPONSES_API_STORE)$"
+    r"|^VLLM_MAX_(COMPLETION_PROMPTS|N_SEQUENCES|STOP_STRINGS|STOP_TOKEN_IDS)$"
 )
 
 
 def server_facts(config: Any) -> dict[str, object]:
-    facts = {name: plain(getattr(config, name)) for name in _CONFIGS}
+    facts: dict[str, Any] = {name: plain(getattr(config, name)) for name in _CONFIGS}
+    if config.model_config.architecture in BLIND_TO_LENGTH:
+        del facts["model_config"]["max_model_len"]
+    if not config.model_config.multimodal_config:
+        # The model's code is among the files, and a tokenizer's only makes the tokens.
+        del facts["model_config"]["trust_remote_code"]
+    if "PYTHONHASHSEED" in os.environ and not keeps_hashes_to_itself(config):
+        facts["PYTHONHASHSEED"] = fingerprint(os.environ["PYTHONHASHSEED"])
     facts["vllm"] = vllm.__version__
     facts["interleaving"] = config.parallel_config.cp_kv_cache_interleave_size
     facts["files"] = _file_facts(config)
@@ -106,7 +136,13 @@ def _file_facts(config: Any) -> list[str]:
 
 def page_facts(kv_cache_config: Any) -> object:
     """What lies where in each layer's pages, which their sizes do not tell."""
-    return plain([specs_of(group) for group in kv_cache_config.kv_cache_groups])
+    return [_in_short(specs_of(group)) for group in kv_cache_config.kv_cache_groups]
+
+
+def _in_short(by_layer: dict[str, Any]) -> object:
+    """For the log, since most layers are alike."""
+    kinds = {fingerprint(each): each for each in map(plain, by_layer.values())}
+    return {"kinds": [*kinds.values()], "layers": fingerprint(plain(by_layer))}
 
 
 def specs_of(group: Any) -> dict[str, Any]:
@@ -140,7 +176,12 @@ def worker_facts(worker: Any) -> object:
         for name in vllm.envs.compile_factors().keys() & os.environ.keys()
         if not _VARIABLES_NOT_IN_KEYS.search(name)
     }
-    return [backends, worker.poolkv_choices, variables, device_facts(worker.device)]
+    return {
+        "backends": _in_short(backends),
+        "choices": worker.poolkv_choices,
+        "variables": variables,
+        "device": device_facts(worker.device),
+    }
 
 
 def device_facts(device: torch.device) -> object:

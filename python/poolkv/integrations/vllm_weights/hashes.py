@@ -12,10 +12,22 @@ import uuid
 from itertools import pairwise
 from typing import Any
 
+from vllm.v1.core import kv_cache_utils
+
 from poolkv.integrations._cache import fingerprint
+
+_vllms_seed_of = kv_cache_utils.resolve_none_hash_seed
+
+
+def keeps_hashes_to_itself(config: Any) -> bool:
+    """A router, a tier or another connector may count on hashes that begin from PYTHONHASHSEED."""
+    connector = config.kv_transfer_config.kv_connector_module_path or ""
+    return connector.startswith("poolkv.") and config.kv_events_config is None
 
 
 def mend_hashes(scheduler: Any) -> None:
+    if keeps_hashes_to_itself(scheduler.vllm_config):  # The engine is about to ask for its seed.
+        kv_cache_utils.resolve_none_hash_seed = _seed_of
     add_request = scheduler.add_request
 
     def add_with_true_hashes(request: Any) -> None:
@@ -28,6 +40,13 @@ def mend_hashes(scheduler: Any) -> None:
         add_request(request)
 
     scheduler.add_request = add_with_true_hashes
+
+
+def _seed_of(hash_function: Any) -> Any:
+    """As without PYTHONHASHSEED, unless the function is so weak that it needs a secret."""
+    if hash_function in kv_cache_utils._NON_CRYPTO_HASH_FUNCTIONS:
+        return _vllms_seed_of(hash_function)
+    return kv_cache_utils.DEFAULT_NONE_HASH_SEED
 
 
 def has_unnameable_pages(request: Any) -> bool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import logging
 import time
 import weakref
@@ -14,6 +15,7 @@ from vllm.distributed import get_dp_group
 from vllm.v1.core.sched.interface import PauseState
 
 from poolkv.integrations._cache import fingerprint
+from poolkv.integrations.differences import LOG_MARK
 from poolkv.integrations.vllm_weights.check import Check, Reading
 from poolkv.integrations.vllm_weights.facts import page_facts, server_facts, worker_facts
 from poolkv.integrations.vllm_weights.quarantine import Quarantine
@@ -48,6 +50,12 @@ def watcher_of(engine_id: str) -> Watcher:
             "poolkv with pip, and if VLLM_PLUGINS is set, add poolkv to it"
         )
     return _by_engine[engine_id]
+
+
+def log_facts(**parts: object) -> None:
+    """Of all that goes into a key, for `poolkv.integrations.differences`."""
+    for name, facts in parts.items():
+        _log.info("%s%s", LOG_MARK, json.dumps({name: facts}, sort_keys=True, default=str))
 
 
 class Watcher:
@@ -88,13 +96,13 @@ class Watcher:
 
     def attach(self, scheduler: Any) -> None:
         self.scheduler = scheduler
-        self._facts = [
-            self._facts_before_loading,
-            server_facts(self.config),
-            page_facts(scheduler.kv_cache_config),
-            self.call_workers(worker_facts),
-        ]
-        _log.debug("poolkv's keys cover %s", self._facts)
+        self._facts = {
+            "as_given": self._facts_before_loading,
+            "as_built": server_facts(self.config),
+            "pages": page_facts(scheduler.kv_cache_config),
+            "ranks": self.call_workers(worker_facts),
+        }
+        log_facts(**self._facts)
         self._schedule, scheduler.schedule = scheduler.schedule, self._on_schedule
         self._update, scheduler.update_from_output = scheduler.update_from_output, self._on_output
         self._reset, scheduler.reset_prefix_cache = scheduler.reset_prefix_cache, self._on_reset
@@ -246,6 +254,7 @@ class Watcher:
         if name != self.name:
             if name and self.name and not self._is_suspect:
                 _log.error("the weights changed unannounced: poolkv drops its waiting saves")
+            log_facts(weights=[*map(fingerprint, ranks)], name=name)
             self._rename(name)
         else:
             self._confirm(last_step)

@@ -1,0 +1,56 @@
+"""Shows why two vLLM servers share no blocks, from their logs. It exits with 1 if they differ."""
+
+from __future__ import annotations
+
+import argparse
+import json
+import sys
+from collections.abc import Iterable, Iterator
+
+LOG_MARK = "poolkv's keys cover "
+
+
+def read_facts(log: Iterable[str]) -> dict[str, str]:
+    """By their paths. A later line replaces an earlier one about the same part."""
+    parts = {}
+    for line in log:
+        if LOG_MARK in line:
+            parts.update(json.JSONDecoder().raw_decode(line.partition(LOG_MARK)[2])[0])
+    if not parts:
+        raise ValueError(f'it has no line with "{LOG_MARK}": give all of it, at level INFO')
+    return {path: fact for name, part in parts.items() for path, fact in _leaves(name, part)}
+
+
+def differences(first: dict[str, str], second: dict[str, str]) -> list[str]:
+    return [
+        f"{path}: {first.get(path, '(absent)')} | {second.get(path, '(absent)')}"
+        for path in first | second
+        if first.get(path) != second.get(path)
+    ]
+
+
+def _leaves(path: str, value: object) -> Iterator[tuple[str, str]]:
+    if value and isinstance(value, dict | list):
+        for name, each in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from _leaves(f"{path}.{name}", each)
+    else:
+        yield path, str(value)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m poolkv.integrations.differences", None, __doc__)
+    parser.add_argument("logs", nargs=2, metavar="LOG")
+    facts = []
+    for path in parser.parse_args().logs:
+        try:
+            with open(path, errors="replace") as log:
+                facts.append(read_facts(log))
+        except (OSError, TypeError, ValueError) as error:
+            parser.error(f"cannot use {path}: {error}")
+    found = differences(*facts)
+    print("\n".join(found) or "These servers give a block the same key.")
+    sys.exit(1 if found else 0)
+
+
+if __name__ == "__main__":
+    main()

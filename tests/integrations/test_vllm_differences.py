@@ -1,0 +1,89 @@
+"""Which settings part two engines' blocks, and how an operator sees them."""
+
+import inspect
+import logging
+import subprocess
+import sys
+
+import pytest
+from test_vllm_connector import CHUNK, TOKENS, model, start  # noqa: F401
+from test_vllm_updates import ALL
+from vllm import ModelRegistry
+from vllm.config import KVEventsConfig
+
+from engines import PATIENT
+from poolkv.integrations.vllm_weights import facts
+
+# ruff: noqa: F811
+
+
+def compare(*logs):
+    command = [sys.executable, "-m", "poolkv.integrations.differences", *logs]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.fixture
+def log_of(start, tmp_path_factory, caplog):
+    caplog.set_level(logging.INFO, "vllm.poolkv")
+
+    def start_with_log(**options):
+        handler = logging.FileHandler(path := tmp_path_factory.mktemp("server") / "log")
+        logging.getLogger("vllm.poolkv").addHandler(handler)
+        start(0, **options)
+        logging.getLogger("vllm.poolkv").removeHandler(handler)
+        handler.close()
+        return path
+
+    return start_with_log
+
+
+def test_settings_that_change_no_byte_do_not_part_engines(start, monkeypatch):
+    start(0).run(TOKENS)
+    for name in ("PYTHONHASHSEED", "VLLM_DISABLE_LOG_LOGO", "VLLM_ALLOW_RUNTIME_LORA_UPDATING"):
+        monkeypatch.setenv(name, "1")
+    flags = {"max_model_len": 400, "logprobs_mode": "raw_logits", "trust_remote_code": True}
+    assert start(3, **flags).run(TOKENS) == ALL
+
+
+def test_the_length_parts_engines_of_a_model_that_is_not_known_to_ignore_it(start, monkeypatch):
+    monkeypatch.setattr(facts, "BLIND_TO_LENGTH", ())
+    start(0).run(TOKENS)
+    assert start(3, max_model_len=400).run(TOKENS) == 0
+
+
+@pytest.mark.parametrize("name", facts.BLIND_TO_LENGTH)
+def test_no_model_that_is_said_to_ignore_the_length_reads_it(name):
+    classes = ModelRegistry.models[name].load_model_cls().__mro__[:-1]
+    for each in classes:
+        is_mixin = each.__module__.endswith(".interfaces")  # That file has other models' too.
+        assert "max_model_len" not in inspect.getsource(
+            each if is_mixin else inspect.getmodule(each)
+        )
+
+
+def test_two_logs_show_each_difference_that_matters(log_of, monkeypatch):
+    first = log_of()
+    assert compare(first, log_of(max_model_len=400)).returncode == 0
+    monkeypatch.setenv("VLLM_FLOAT32_MATMUL_PRECISION", "medium")
+    monkeypatch.setenv("VLLM_API_KEY", "a password")
+    settings = PATIENT | {"namespace": "another", "chunk_tokens": 2 * CHUNK}
+    second = log_of(dtype="float16", settings=settings, hf_token="a password")
+    shown = compare(first, second)
+    assert shown.returncode == 1 and "a password" not in second.read_text()
+    found = dict(line.split(": ", 1) for line in shown.stdout.splitlines())
+    assert found["as_built.model_config.dtype"].endswith("| torch.float16")
+    assert found["ranks.0.variables.VLLM_FLOAT32_MATMUL_PRECISION"] == "(absent) | medium"
+    assert found["namespace"].endswith("| another")
+    assert found["values.tokens"] == f"{CHUNK} | {2 * CHUNK}"
+
+
+def test_a_seed_that_a_router_may_count_on_shows_in_the_log(log_of, monkeypatch):
+    first = log_of(kv_events_config=KVEventsConfig())
+    monkeypatch.setenv("PYTHONHASHSEED", "1")
+    assert "PYTHONHASHSEED" in compare(first, log_of(kv_events_config=KVEventsConfig())).stdout
+
+
+def test_a_log_without_its_start_is_refused(tmp_path):
+    (log := tmp_path / "log").write_text("Application startup complete.\n")
+    shown = compare(log, log)
+    assert shown.returncode == 2 and "give all of it" in shown.stderr
