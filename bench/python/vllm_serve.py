@@ -174,17 +174,24 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=2, help="of each server")
     parser.add_argument("--prompts", type=int, default=72)
     parser.add_argument("--runs", type=int, default=3, help="each has prefixes of its own")
-    parser.add_argument("--caches", nargs="+", choices=[*CACHES][1:], default=[*CACHES][1:])
+    parser.add_argument(
+        "--caches",
+        nargs="+",
+        choices=CACHES,
+        default=CACHES,
+        help="answers are compared with the first's",
+    )
     options = parser.parse_args()
     if options.servers < 2:
         parser.error("--servers must be at least 2")
+    del ENVIRONMENT["VLLM_ENABLE_V1_MULTIPROCESSING"]  # Only tests need to save a process.
     model = Path(snapshot_download(MODEL, allow_patterns=MODEL_FILES))
 
     print("| Cache |", " | ".join(COLUMNS), "|")
     print("|---" * (1 + len(COLUMNS)) + "|", flush=True)
     references = []
     with serving(model, FLAGS, threads=options.threads) as (plain,):
-        for name in [next(iter(CACHES)), *options.caches]:
+        for name in options.caches:
             with ExitStack() as stack:
                 flags = [FLAGS + each for each in CACHES[name](stack, options.servers)]
                 servers = stack.enter_context(serving(model, *flags, threads=options.threads))
