@@ -47,7 +47,24 @@ A key now ends in a shard: a stage, a run of its layers, and who holds them. A l
 and a checksum of the key chooses the rank that saves it. 27b9de7 decided that for a whole group, so one divided layer, such as a draft's, brought all the copies back.
 It also refused ranks on devices of two kinds, which now have a shard for each kind. Runs are cut at 4 MiB, since a hybrid's page is a MiB or more in each layer.
 
+On real servers one prompt now takes 18.0 MiB of the pool on 1, 2 and 4 ranks.
 Servers with different numbers of ranks still share nothing: the digest of the weights is taken by rank.
+
+## Balanced experts
+
+`--enable-eplb` moves experts between ranks, so a digest by rank would rename the model at each move.
+
+| Option | |
+|---|---|
+| Leave the experts out of the name | Two models that differ only in their experts would share. |
+| Keep the name from the start, and digest anew after each move | It would also adopt whatever else had been written, and servers that start from other placements would not share. |
+| **Digest each slot, and name it by the expert that vLLM's map has there** | Chosen. The name covers the union over all ranks. An engine among several holds its slots against the union that they agreed on. |
+
+Ranks read at their own pace, so an expert could go from one that had not read it yet to one that had finished. So no expert moves during a reading: a balancer
+in the background is told that its transfer is not ready, and one in the foreground waits. A move leaves torch's count of writes as it was, so a write that it undoes is still seen.
+
+A digest for each slot would wait for the device some 2,000 times a check, so a layer has one checksum, and is hashed again when that changes. The first check after
+a move therefore takes as long as a SHA-256 of the moved layers, and puts off the next in proportion. What that costs on a GPU is not known: the CPU build cannot balance.
 
 ## Refusing early
 
@@ -63,12 +80,13 @@ Our first Llama 4 normalized its queries and keys, and a swapped block moved its
 and the check kept. With Mamba-2 the server died on its first prompt: vLLM takes a state from within a step with a Triton kernel, which the CPU build lacks.
 The test's server has that turned off.
 
+Two results looked like our bugs and were not. A Qwen3.5 whose prompt of 1,500 tokens fitted one step hit only at its third use, and so it did in vLLM 0.32 alone.
+And in bfloat16 a hit on random tokens can answer otherwise than a cold run, as vLLM's own hit can. Hits of equal length gave equal tokens.
+
 ## What is left
 
 - Nothing here has run on a GPU.
-- `--enable-eplb` is still refused. The name would have to be taken over logical experts: digest each slot, place it by vLLM's map, gather all ranks and engines once,
-  and afterwards hold each slot against that table. The moves must also be told from writes, while a check runs beside them. The CPU build cannot balance, so none of it could be tried.
 - States with a draft, and a pipeline with a draft, run only on the stand-in. It cannot settle a state late, so its test checks only that none is saved.
 - A hit ends at a whole chunk, where vLLM's own may end within a page (`--prefix-match-unit`).
-- DFlash and its kin, R-SWA, static sinks, cross-attention and context parallelism are refused.
+- DFlash and its kin, R-SWA, circular buffers, static sinks, cross-attention and context parallelism are refused.
 - Requests that arrive together each load their common prefix. 27b9de7's `_followers.py` has them wait for the first.

@@ -24,8 +24,8 @@ def slow_check():
     real, turn = Weights.digest, threading.Semaphore()
     has_read, may_end = threading.Event(), threading.Event()
 
-    def digest(weights):
-        name = real(weights)
+    def digest(weights, without):
+        name = real(weights, without)
         if turn.acquire(blocking=False):
             has_read.set()
             assert may_end.wait(PATIENCE)

@@ -403,7 +403,7 @@ def crowd(start, **shape):
         ({"settings": {"chunk_tokens": 24}}, "multiple of 16"),
         ({"settings": {"chunk_tokens": 64.0}}, "an integer"),
         ({"layers": [RSWAManager.layer_config(SPEC, rswa_window=64)]}, "RSWAManager"),
-        ({"change": lambda c: setattr(c.parallel_config, "enable_eplb", True)}, "moves experts"),
+        ({"change": lambda c: setattr(c.parallel_config, "enable_elastic_ep", True)}, "elastic"),
         ({"change": lambda c: setattr(c, "engram_config", EngramConfig())}, "Engram's tables"),
     ],
 )

@@ -12,6 +12,7 @@ from typing import Any
 import torch
 
 from poolkv.integrations._digest import Weights
+from poolkv.integrations.vllm_weights.experts import BalancedExperts
 from poolkv.integrations.vllm_weights.quarantine import Quarantine
 
 _log = logging.getLogger("vllm.poolkv")
@@ -24,6 +25,7 @@ class Reading:
     digests: object = None  # None if the weights cannot be read.
     writes: object = None
     seconds: float = 0
+    experts: frozenset[str] = frozenset()  # Those that vLLM balances. `digests` leaves them out.
 
 
 class Check:
@@ -64,7 +66,9 @@ def _begin_reading(worker: Any) -> None:
     began = time.monotonic()
     try:
         models = [m for m in (worker.get_model(), worker.get_draft_model()) if m is not None]
-        worker.poolkv_reading = worker.poolkv_reader.submit(_read, [*map(Weights, models)], began)
+        weights, experts = [*map(Weights, models)], BalancedExperts(worker)
+        worker.poolkv_reading = worker.poolkv_reader.submit(_read, weights, experts, began)
+        experts.keep_in_place_during(worker.poolkv_reading)
     except Exception as error:
         worker.poolkv_reading = Future()
         worker.poolkv_reading.set_exception(error)
@@ -77,9 +81,10 @@ def _use_device(device: torch.device) -> None:
         torch.accelerator.set_stream(torch.Stream(device))
 
 
-def _read(models: list[Weights], began: float) -> Reading:
-    digests = [each.digest() for each in models]
-    return Reading(digests, [each.count_writes() for each in models], time.monotonic() - began)
+def _read(models: list[Weights], experts: BalancedExperts, began: float) -> Reading:
+    digests = [each.digest(without=experts.tensors()) for each in models]
+    balanced, writes = experts.digests(), [each.count_writes() for each in models]
+    return Reading(digests, writes, time.monotonic() - began, balanced)
 
 
 def _reading_if_ended(worker: Any) -> Reading | None:

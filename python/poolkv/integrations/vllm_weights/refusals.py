@@ -23,7 +23,7 @@ def refuse_unseen_weights(config: Any) -> None:
             engines_behind_a_block(config) > 1 and config.lora_config
         ),
         "--enable-fault-tolerance moves experts between engines": parallel.enable_fault_tolerance,
-        "--enable-eplb moves experts as it runs": parallel.enable_eplb,
+        "--enable-elastic-ep adds and removes engines as it runs": parallel.enable_elastic_ep,
         "--offload-group-size swaps layers as it runs": (
             config.offload_config.prefetch.offload_group_size
         ),

@@ -83,6 +83,7 @@ class Watcher:
         self.call_workers = executor.collective_rpc
         self._engines = engines_behind_a_block(self.config)
         self._agreed: tuple[str | None, str | None] | None = None  # Its own name, and theirs.
+        self._agreed_experts: frozenset[str] = frozenset()  # Those balanced over all engines.
         self._under_way: deque[Any] = deque()  # The plans of steps.
         self._check: Check | None = None  # Under way.
         self._joint_check: Check | None = None  # Until all engines' have ended.
@@ -242,8 +243,11 @@ class Watcher:
         ranks, writes = [each.digests for each in readings], [each.writes for each in readings]
         was_written, self._writes = writes != self._writes and not self._is_suspect, writes
         name = None if None in ranks else fingerprint([self._facts, ranks])
+        experts = frozenset().union(*(each.experts for each in readings))
         if self._engines > 1:
-            name = self._name_with_other_engines(name, was_written)
+            name = self._name_with_other_engines(name, experts, was_written)
+        else:
+            name = _name_of_all([name], experts)
         if was_written and name and name == self.name:
             _log.error("the weights were written unannounced: poolkv drops its waiting saves")
             self._rename(None)  # They are as they were, but need not have been during each step.
@@ -276,12 +280,15 @@ class Watcher:
                 self.stale_inputs &= self.scheduler.encoder_cache_manager.cached.keys()
             self.after_check()
 
-    def _name_with_other_engines(self, own: str | None, was_written: bool) -> str | None:
+    def _name_with_other_engines(
+        self, own: str | None, experts: frozenset[str], was_written: bool
+    ) -> str | None:
         """They can hear of each other only at the start and at the end of a pause."""
         if self._agreed is None:
-            names = self.call_workers(_gather_from_engines, args=(own,))[0]
-            self._agreed = own, None if None in names else fingerprint(names)
-        elif own != self._agreed[0] or was_written:
+            engines = self.call_workers(_gather_from_engines, args=((own, experts),))[0]
+            self._agreed_experts = frozenset().union(*(theirs for _, theirs in engines))
+            self._agreed = own, _name_of_all([name for name, _ in engines], self._agreed_experts)
+        elif own != self._agreed[0] or was_written or not experts <= self._agreed_experts:
             raise RuntimeError(
                 "the weights changed outside a pause. This engine stops, or the others would save "
                 "what its new experts compute in poolkv under the old weights' name"
@@ -289,7 +296,11 @@ class Watcher:
         return self._agreed[1]
 
 
-def _gather_from_engines(_worker: Any, own: str | None) -> list[str | None]:
+def _name_of_all(engines: list[str | None], experts: frozenset[str]) -> str | None:
+    return None if None in engines else fingerprint([engines, sorted(experts)])
+
+
+def _gather_from_engines(_worker: Any, own: object) -> list[object]:
     group = get_dp_group()
     names = [own] * int(group.world_size)
     torch.distributed.all_gather_object(names, own, group.cpu_group)
