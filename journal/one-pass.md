@@ -116,4 +116,4 @@ From Python and the tool, the wait in ms, before and after:
 | `poolkv put` | 10, 10 | 13, 14 | 83, 74 |
 | `poolkv get` | 7.2, 6.9 | 8.0, 8.8 | 19, 18 |
 
-Most of the tool's time lies outside the client's call.
+Most of the tool's time lies outside the client's call. `poolkv put` grew its buffer as it read. With that reserved at once, 32 MiB took 54 ms instead of 80 (medians of nine, in turn, on the busy machine).

@@ -83,6 +83,7 @@ Result<std::string> read_file(const std::string& path, const Fd& input, size_t l
   }
   std::string bytes;
   std::string piece(kMiB, '\0');
+  bytes.reserve(limit + piece.size());  // Only the pages that the value fills take memory.
   while (bytes.size() <= limit) {
     const ssize_t count = read(file.get(), piece.data(), piece.size());
     if (count < 0 && errno == EAGAIN) {
