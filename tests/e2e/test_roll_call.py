@@ -184,11 +184,28 @@ def test_an_order_with_a_slip_in_it_is_refused_with_the_reason(fleet: ChangingFl
     assert not a.is_ready() and not b.is_ready()
 
 
-def test_from_afar_recover_only_prints_commands_and_those_work(fleet: ChangingFleet) -> None:
+def test_a_master_on_an_empty_disk_refuses_the_order(fleet: ChangingFleet) -> None:
     fleet.cut_power()
     fleet.start("a", "b")
+    fleet.start_on_new_host("c2")
+
+    await_refusal(fleet.nodes["c2"], "--without", "c", saying="c has an empty disk")
+
+
+@pytest.mark.parametrize("gone", ["c", "c, d"])
+def test_from_afar_recover_only_prints_commands_and_those_work(
+    fleet: ChangingFleet, gone: str
+) -> None:
+    listed = fleet.listed
+    if "d" in gone:  # Bug 183: it has been removed, but is still in the others' `--masters`.
+        fleet.add("d")
+        listed = dict(fleet.listed)
+        fleet.remove("d")
+        fleet.put("saved")
+    fleet.cut_power()
+    fleet.start("a", "b", listed=listed)
     masters = fleet.masters(*"ab")
-    wait_until(lambda: "of a, b waits for the masters c;" in fleet.problems(), "only c is awaited")
+    wait_until(lambda: f"of a, b waits for the masters {gone};" in fleet.problems(), "both wait")
 
     done = fleet.tool("recover", "--without", "c")
 

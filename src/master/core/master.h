@@ -10,6 +10,8 @@
 
 namespace poolkv::master {
 
+class Absences;
+
 // All of a master's decisions, with no I/O, clock, thread or randomness of its own. This class is
 // the core of the consensus thread, and each link thread runs one of its frontends.
 class Master : public consensus::Application {
@@ -59,6 +61,8 @@ class Master : public consensus::Application {
   using Unanswered = std::pair<LinkId, protocol::CheckIn>;
 
   void take(LinkId link, const protocol::ToMaster& message, Time now);
+  Absences absences_in(const protocol::MasterStatus& own,
+                       const consensus::Stoppage& stoppage) const;
   void pass_on_sightings();
   bool bears_out(const std::vector<Sighting>& by_group) const;
   Time next_round() const;

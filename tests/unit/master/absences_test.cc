@@ -10,7 +10,7 @@ using testing::HasSubstr;
 // The masters a and b have restarted, and a waits for c.
 class AbsencesTest : public testing::Test {
  protected:
-  Absences absences() const { return {own_, stoppage_, listed_, excused_}; }
+  Absences absences() const { return {own_, stoppage_, listed_, removed_, excused_}; }
 
   std::string refusal(const protocol::RecoveryOrder& order) const {
     const Result<> checked = absences().check(order);
@@ -31,6 +31,7 @@ class AbsencesTest : public testing::Test {
   consensus::Stoppage stoppage_{
       .waiting = 1, .awaited = {c_}, .linked = {a_, b_}, .unheard = {c_}, .to_give_up = {c_}};
   std::vector<protocol::MasterInfo> listed_;
+  std::vector<std::string> removed_;
   std::vector<MasterId> excused_;
 };
 
@@ -82,6 +83,16 @@ TEST_F(AbsencesTest, NorOverOneThatOnlyTheOwnersKnow) {
 TEST_F(AbsencesTest, NorOverADiskThatAnOwnerHears) {
   own_.witnesses.heard = {{a_, "o"}, {c_, "o"}};
   EXPECT_THAT(refusal({{"c"}, {"o"}}), HasSubstr("the owner o still hears c"));
+}
+
+TEST_F(AbsencesTest, ARemovedMasterOnTheCommandLineIsNamedInTheAdvice) {
+  listed_ = {{founder_id("d"), "d"}};
+  removed_ = {"d"};
+  expect_that_d_must_be_named();
+  EXPECT_EQ(absences().roll_call(), (protocol::RollCall{"a", {{"c", "d"}}, true}));
+
+  own_.hearsay.masters = {{d_, "d"}};  // It has been added again.
+  EXPECT_FALSE(absences().roll_call().can_be_excused);
 }
 
 TEST_F(AbsencesTest, NoOrderLeavesAMinority) {

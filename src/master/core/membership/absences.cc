@@ -34,7 +34,7 @@ std::vector<std::string> Absences::rivals() const {
   return names;
 }
 
-std::set<std::string> Absences::strangers() const {
+std::set<std::string> Absences::only_listed() const {
   std::set<std::string> names;
   for (const MasterInfo& master : listed_) {
     if (std::ranges::count(own_.masters, master.name, &MasterInfo::name) == 0 &&
@@ -42,6 +42,12 @@ std::set<std::string> Absences::strangers() const {
       names.insert(master.name);
     }
   }
+  return names;
+}
+
+std::set<std::string> Absences::strangers() const {
+  std::set<std::string> names = only_listed();
+  std::erase_if(names, [&](const auto& name) { return std::ranges::count(removed_, name) > 0; });
   for (const MasterInfo& master : own_.hearsay.masters) {
     if (std::ranges::count(own_.masters, master.id, &MasterInfo::id) == 0 &&
         !contains(stoppage_.linked, master.id)) {
@@ -52,7 +58,14 @@ std::set<std::string> Absences::strangers() const {
 }
 
 Result<> Absences::check(const protocol::RecoveryOrder& order) const {
-  if (Result<> known = check_names(order); !known || stoppage_.waiting + stoppage_.lost == 0) {
+  const bool has_stopped = stoppage_.waiting + stoppage_.lost > 0;
+  if (!has_stopped && !has_log()) {
+    return Error{ErrorCode::kRefused,
+                 own_.name +
+                     " has an empty disk, and catches up once the others have elected; give the "
+                     "order to those, as `poolkv recover --masters` prints it"};
+  }
+  if (Result<> known = check_names(order); !known || !has_stopped) {
     return known;
   }
   if (Result<> gone = check_masters_are_gone(order.masters); !gone) {
@@ -130,6 +143,7 @@ Result<> Absences::check_masters_are_gone(const std::vector<std::string>& names)
 
 std::set<std::string> Absences::silent_masters() const {
   std::set<std::string> names = strangers();
+  names.merge(only_listed());  // One that was removed may have been added again since.
   for (const std::vector<MasterId>* disks : {&stoppage_.awaited, &stoppage_.unheard}) {
     for (const MasterId disk : *disks) {
       names.insert(name_of(disk));
@@ -137,6 +151,12 @@ std::set<std::string> Absences::silent_masters() const {
   }
   std::erase_if(names, [&](const auto& name) { return has_name_of(excused_, id_called(name)); });
   return names;
+}
+
+bool Absences::has_log() const {
+  return std::ranges::any_of(own_.groups, [](const protocol::ReplicaStatus& replica) {
+    return replica.last.index != LogIndex{};
+  });
 }
 
 // A log may have a voter that the root has forgotten.

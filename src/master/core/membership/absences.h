@@ -13,10 +13,12 @@ namespace poolkv::master {
 // to all that it is made from.
 class Absences {
  public:
-  // `listed` is the master's command line. `excused` has an id of each name in earlier orders.
+  // `listed` is the master's command line, which may still have some of the `removed`. `excused`
+  // has an id of each name in earlier orders.
   Absences(const protocol::MasterStatus& own, const consensus::Stoppage& stoppage,
-           const std::vector<protocol::MasterInfo>& listed, const std::vector<MasterId>& excused)
-      : own_(own), stoppage_(stoppage), listed_(listed), excused_(excused) {}
+           const std::vector<protocol::MasterInfo>& listed, const std::vector<std::string>& removed,
+           const std::vector<MasterId>& excused)
+      : own_(own), stoppage_(stoppage), listed_(listed), removed_(removed), excused_(excused) {}
 
   protocol::RollCall roll_call() const;
   std::vector<std::string> rivals() const;
@@ -27,7 +29,9 @@ class Absences {
 
  private:
   std::string name_of(MasterId disk) const;
+  std::set<std::string> only_listed() const;
   std::set<std::string> silent_masters() const;
+  bool has_log() const;
   bool knows_master(const std::string& name) const;
   Result<> check_names(const protocol::RecoveryOrder& order) const;
   Result<> check_masters_are_gone(const std::vector<std::string>& names) const;
@@ -35,6 +39,7 @@ class Absences {
   const protocol::MasterStatus& own_;
   const consensus::Stoppage& stoppage_;
   const std::vector<protocol::MasterInfo>& listed_;
+  const std::vector<std::string>& removed_;
   const std::vector<MasterId>& excused_;
 };
 
