@@ -24,7 +24,7 @@ if(POOLKV_SABOTAGE)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()
-  foreach(safeguard witness-commits owners-witness suspect-disks outbid-backups
+  foreach(safeguard witness-commits owners-witness masters-witness suspect-disks outbid-backups
                     await-seen-entries keep-applied)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --backups --seeds 500)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage

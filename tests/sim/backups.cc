@@ -16,6 +16,16 @@ const World& Simulation::run_with_backups() {
   if (world_.chance(0.3)) {
     take_back_elections();
   }
+  world_.chance(0.2) ? excuse_the_witnesses() : go_on_and_back();
+  world_.run_for(1s);
+  set_traffic(false);
+  await([this] { return what_is_unhealed(); });
+  use_and_empty_the_store();
+  await([this] { return what_has_leaked(); });
+  return world_;
+}
+
+void Simulation::go_on_and_back() {
   const Disks backups = copy_disks(world_.chance(0.5));
   const bool grows = world_.chance(0.5);
   if (grows) {
@@ -35,13 +45,13 @@ const World& Simulation::run_with_backups() {
   set_traffic(true);
   world_.run_for(world_.between(0ms, 100ms));
   const Disks good = copy_disks(!grows || world_.chance(0.5));
-  forks ? fork(backups, good, listed_owners) : restore_under_witnesses(backups, good);
-  world_.run_for(1s);
-  set_traffic(false);
-  await([this] { return what_is_unhealed(); });
-  use_and_empty_the_store();
-  await([this] { return what_has_leaked(); });
-  return world_;
+  if (forks) {
+    fork(backups, good, listed_owners);
+  } else if (grows && backups.size() == 1 && world_.chance(0.4)) {
+    outlive_a_false_founder(backups);
+  } else {
+    restore_under_witnesses(backups, good);
+  }
 }
 
 // Copies of an idle fleet's disks elect in ever higher terms, and then the disks themselves go
@@ -194,6 +204,61 @@ void Simulation::run_apart(const Disks& backups, const std::vector<OwnerProcess*
                                      : require_no_leader_for(span, "every disk is a backup");
   }
   network_.heal();
+}
+
+// By a mistaken order, while they are cut off.
+void Simulation::elect_without_owners(const Disks& backups) {
+  world_.log("fault: the backups are restored, and their owners are excused");
+  const auto hosts = backups | std::views::keys;
+  nemesis_.isolate({hosts.begin(), hosts.end()});
+  put_in(backups, /*are_astray=*/true);
+  protocol::RecoveryOrder order;
+  std::ranges::transform(owners_, std::back_inserter(order.owners), &Process::name);
+  for (MasterProcess* master : hosts) {
+    master->recover(order);
+  }
+  await([&] {
+    return std::ranges::all_of(hosts, &MasterProcess::is_caught_up) ? "" : "the backups wait";
+  });
+}
+
+// The backups lack the writes of one shard only. The owners must save nothing in the others either.
+void Simulation::excuse_the_witnesses() {
+  world_.run_for(3s);
+  const Disks backups = copy_disks(/*stops_them=*/false);
+  for (Worker& worker : workers_) {
+    worker.erase({keys_.hot.front()}, 5s);
+    await_success(worker, "a delete");
+  }
+  world_.run_for(1s);
+  const Disks good = copy_disks(/*stops_them=*/false);
+  elect_without_owners(backups);
+  network_.heal();
+  set_traffic(true);
+  world_.run_for(world_.between(1s, 3s));
+  world_.log("the good disks are put back");
+  put_in(good);
+}
+
+// The only founder's backup elects itself, in ever later terms. Then the power fails, so that only
+// the other masters know which history is the true one.
+void Simulation::outlive_a_false_founder(const Disks& backups) {
+  MasterProcess& founder = masters_.front();
+  elect_without_owners(backups);
+  while (world_.chance(0.8)) {
+    elect_without_owners({{&founder, founder.disk()}});
+  }
+  world_.log("the power fails");
+  std::ranges::for_each(owners_, &Process::kill);
+  copy_disks(/*stops_them=*/true);
+  network_.heal();
+  for (OwnerProcess& owner : owners_) {
+    network_.cut_both_ways(founder, owner);
+    owner.start();
+  }
+  await([&] { return masters_.back().is_caught_up() ? "" : "the good disks wait"; });
+  network_.heal();
+  put_in(Disks{{&founder, {}}});
 }
 
 // Most of the owners that the backups list restart, and hear only those. To them all it is a power

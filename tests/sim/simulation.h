@@ -76,6 +76,7 @@ class Simulation {
 
   // backups.cc
   void take_back_elections();
+  void go_on_and_back();
   Reigns reigns() const;
   void work_for(Duration span);
   Disks copy_disks(bool stops_them);
@@ -83,6 +84,9 @@ class Simulation {
   void grow_to(size_t count);
   void restore_under_witnesses(const Disks& backups, Disks good);
   void run_apart(const Disks& backups, const std::vector<OwnerProcess*>& owners);
+  void excuse_the_witnesses();
+  void outlive_a_false_founder(const Disks& backups);
+  void elect_without_owners(const Disks& backups);
   void fork(const Disks& backups, Disks good, size_t listed_owners);
 
   World world_;
