@@ -13,9 +13,14 @@ SHARDS = 48
 
 
 @pytest.fixture
-def halted(start_cluster):
+def owner_flags():
+    return ()
+
+
+@pytest.fixture
+def halted(start_cluster, owner_flags):
     """A cluster that has lost some shards, with keys of the others, and one key of those."""
-    flags = ("--shard-replicas", 1, "--accept-loss-by-a-minority")
+    flags = ("--shard-replicas", 1, "--accept-loss-by-a-minority", *owner_flags)
     cluster = start_cluster(owners=2, replicas=1, pool_mib=64, flags=flags)
     store = cluster.connect(0)
     victim = next(one for one in cluster.status()["masters"] if not one["leads_root"])
@@ -47,7 +52,11 @@ def is_holding(owner, size: int):
     return lambda: metric(owner, "passing_bytes") == size
 
 
-@pytest.mark.parametrize("into_buffers", [False, True])
+@pytest.mark.parametrize(
+    ("into_buffers", "owner_flags"),
+    [(False, ()), (True, ()), (True, ("--owner-flags=--encrypt-data",))],
+    ids=["views", "directly", "through the pool"],
+)
 def test_a_cancelled_read_lets_go_of_its_blocks(halted, into_buffers):
     cluster, keys, stopped = halted
     owner, writer, batch = cluster.owners[0], cluster.connect(1), keys[:8]

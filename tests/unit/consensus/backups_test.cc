@@ -536,7 +536,7 @@ TEST_F(BackupsTest, ABackupCatchesUpPastManyEmptyEntries) {
 
 // The owners have seen nothing of it since the backups, but something of another group.
 TEST_F(BackupsTest, AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups) {
-  for (uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < 24 && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     back_up({1, 2, 3}, seed);
     for (uint64_t restarts = 1 + (seed % 3 * 7); restarts > 0; --restarts) {
