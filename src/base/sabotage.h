@@ -16,12 +16,17 @@ enum class Safeguard {
   kKeepUndecided,      // A copy stays until the shard has decided its put.
   kCheckIncarnation,   // A commit that names a fenced incarnation is refused.
   kCheckRoute,         // A source sends only the very value that was asked for.
-  kJudgeHints,         // A holder follows a hint only as it would allow a local hit.
   kHonourReadLeases,   // Leased bytes are not freed.
   kWithholdVote,       // A restarted master does not vote until it has caught up.
   kScrub,              // Every copy is checked against its checksum now and then.
   kDisown,             // A holder without a good copy comes off the record.
   kKeepFormerHolders,  // A former holder is told of the value's end, whatever it has given up.
+  // Direct reads.
+  kFreshFound,  // Without a grant, a read takes no record from a lookup that was sent before it.
+  kEndLoans,    // A worker believes no bytes after its loan's end,
+  kFenceLoans,  // nor once its owner has heard of another fence.
+  kLendWithinLease,  // A loan ends within the transfer's lease.
+  kJudgeHints,       // A holder follows a hint only as it would allow a local hit.
   // Writes that find a value.
   kAskHolders,      // One that leaves it is acknowledged only on the word of every holder,
   kVerifyBytes,     // who has read its copy again.

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/format.h"
+#include "base/sabotage.h"
 
 namespace poolkv::protocol {
 
@@ -55,11 +56,16 @@ struct LentLink {
 // Goes over the worker's socket, with a file for each link.
 struct Loan {
   Time asked;
-  // A piece counts only if it has come before then, and while the annex shows this many fences.
   Time until;
-  uint64_t fences = 0;
+  uint64_t fences = 0;  // As the annex showed them when it was made.
   std::vector<LentLink> links;
 };
+
+// A piece counts only if this still holds once its last byte is in the worker's memory.
+inline bool is_in_force(const Loan& loan, Time now, uint64_t fences) {
+  return (now < loan.until || !enforced(Safeguard::kEndLoans)) &&
+         (fences == loan.fences || !enforced(Safeguard::kFenceLoans));
+}
 
 inline constexpr size_t kMostLinksInALoan = 64;
 

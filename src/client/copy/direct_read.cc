@@ -15,10 +15,10 @@ using transfer::AskId;
 
 namespace {
 
-// A holder that has begun is left if it takes longer for so many bytes. It may only be sharing its
-// link, which the pool's path is better at telling.
+// Holders that have begun are left if all of them together take longer for so many bytes. No link
+// is judged alone, since they share this host's network, and seldom evenly.
 constexpr Duration kPatienceOnceBegun = 25ms;
-constexpr size_t kLeastProgress = 64 * kKiB;
+constexpr size_t kLeastProgress = 128 * kKiB;
 
 // The rest is asked for again only once all links have ended, so none gives up before the others.
 constexpr Duration kGraceAfterOthers = 500us;
@@ -130,8 +130,8 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
   }
   Receiver receiver(*this, link);
   LinkOutcome outcome = receiver.drops_some() ? LinkOutcome::kUnfinished : LinkOutcome::kDrained;
-  Time due = loan_.asked + lent.patience;
-  for (size_t owed = 1; !receiver.is_done();) {
+  bool has_begun = false;
+  while (!receiver.is_done()) {
     transfer::ReplyStream::Room room = replies.room(receiver);
     size_t count = 0;
     bool is_broken = false;
@@ -147,18 +147,17 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
       break;
     }
     if (is_broken) {
-      return;
+      outcome = LinkOutcome::kBroken;
+      break;
     }
-    if (count >= owed) {
-      const Time now = Clock::now();
-      last_progress_.store(now, std::memory_order_relaxed);
-      due = now + std::max(kPatienceOnceBegun, lent.patience);
-      owed = kLeastProgress;
-    } else if (owed -= count; count == 0 && !await_bytes(sockets_[link], due, permit)) {
+    if (count > 0) {
+      note_bytes(count, !std::exchange(has_begun, true));
+    } else if (!await_bytes(sockets_[link], due(lent, has_begun), permit)) {
       outcome = Clock::now() < permit.until() ? LinkOutcome::kSilent : LinkOutcome::kUnfinished;
       break;
     }
   }
+  flowing_links_ -= has_begun ? 1 : 0;
   returned.outcome = outcome;
   returned.replies = replies.position();
 }
@@ -195,7 +194,25 @@ DirectRead::Value& DirectRead::value_at(uint16_t position) {
 }
 
 bool DirectRead::may_believe() const {
-  return Clock::now() < loan_.until && owner_.annex().fences == loan_.fences;
+  return is_in_force(loan_, Clock::now(), owner_.annex().fences);
+}
+
+void DirectRead::note_bytes(size_t count, bool are_first) {
+  flowing_links_ += are_first ? 1 : 0;
+  const size_t before = bytes_.fetch_add(count, std::memory_order_relaxed);
+  if (are_first || before % kLeastProgress + count >= kLeastProgress) {
+    last_progress_.store(Clock::now(), std::memory_order_relaxed);
+  }
+}
+
+Time DirectRead::due(const protocol::LentLink& link, bool has_begun) const {
+  const Time last = last_progress_.load(std::memory_order_relaxed);
+  if (has_begun) {
+    // To give up drops a value's other stripes too, and they would take as long again.
+    return last + std::max({kPatienceOnceBegun, link.patience, last - loan_.asked});
+  }
+  const Time others_end = flowing_links_ > 0 ? Clock::now() : last;
+  return std::max(loan_.asked + link.patience, others_end + kGraceAfterOthers);
 }
 
 // False if it is time to give up.
@@ -206,9 +223,7 @@ bool DirectRead::await_bytes(const Fd& socket, Time due, CopyThreads::Permit& pe
   if (links() == 1 && budget.poll(is_ready, loan_.asked + PollBudget::kLongestPoll)) {
     return true;
   }
-  const Time until =
-      std::min(std::max(due, last_progress_.load() + kGraceAfterOthers), permit.until());
-  const Duration left = until - Clock::now();
+  const Duration left = std::min(due, permit.until()) - Clock::now();
   // This thread may have been stopped since it last looked.
   return await_ready({&input, 1}, std::clamp(left, Duration(), kLongestSleep)) || left > 0s;
 }

@@ -31,6 +31,8 @@ class DirectRead {
 
   Value& value_at(uint16_t position);
   bool may_believe() const;
+  void note_bytes(size_t count, bool are_first);
+  Time due(const protocol::LentLink& link, bool has_begun) const;  // When to give it up.
   bool await_bytes(const Fd& socket, Time due, CopyThreads::Permit& permit);
 
   Attachment& owner_;
@@ -40,7 +42,10 @@ class DirectRead {
   // These two have an entry for each link.
   protocol::Return return_;
   std::vector<std::vector<std::optional<uint32_t>>> checksums_;  // Of the pieces that have come.
-  std::atomic<Time> last_progress_{};                            // On any link.
+  // Of all links together.
+  std::atomic<size_t> bytes_ = 0;
+  std::atomic<Time> last_progress_{};
+  std::atomic<size_t> flowing_links_ = 0;  // They have begun, and not ended.
 };
 
 }  // namespace poolkv::client

@@ -1,5 +1,6 @@
 #include "owner/core/read/lender.h"
 
+#include "base/sabotage.h"
 #include "owner/core/read/attempts.h"
 
 namespace poolkv::owner {
@@ -12,9 +13,13 @@ namespace {
 constexpr size_t kMostLinksOfAWorker = 128;
 
 // For so long a stopped worker keeps blocks in place on other hosts. A read that is slower than
-// this, 20 MB/s on a link, keeps what it has, and asks again.
-constexpr Duration loan_time(uint64_t bytes) {
-  return 500ms + static_cast<int64_t>(bytes) * 50ns;
+// this, 10 MB/s on all its links together, keeps what it has, and asks again.
+Duration loan_time(std::span<const PlannedLink> links) {
+  Duration time = 500ms;
+  for (const PlannedLink& link : links) {
+    time += static_cast<int64_t>(link.bytes) * 100ns;
+  }
+  return time;
 }
 
 }  // namespace
@@ -23,8 +28,8 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
   const size_t attempt = *request.direct == protocol::Direct::kAgain ? 1 : 0;
   const size_t most_links =
       std::min(protocol::kMostLinksInALoan, kMostLinksOfAWorker - loans_[worker].size());
-  std::vector<PlannedLink> links =
-      plan_loan(context_, fleet_, raw(context_.self) + attempt, most_links, items);
+  std::vector<PlannedLink> links = plan_loan(context_.transport, fleet_, context_.self,
+                                             raw(context_.self) + attempt, most_links, items);
   // The worker's threads take them in this order, so the longest begin first.
   std::ranges::stable_sort(links, std::greater(), [](const PlannedLink& link) {
     return std::pair(link.bytes, link.items.size());
@@ -36,10 +41,11 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
     return;
   }
 
-  protocol::Lent lent{
-      request.id, {context_.now, context_.now + loan_time(links.front().bytes), fleet_.fences()}};
+  protocol::Lent lent{request.id, {context_.now, context_.now + loan_time(links), fleet_.fences()}};
   for (const PlannedLink& link : links) {
-    lent.loan.until = std::min(lent.loan.until, context_.now + link.spare.lease);
+    if (enforced(Safeguard::kLendWithinLease)) {
+      lent.loan.until = std::min(lent.loan.until, context_.now + link.spare.lease);
+    }
     lent.loan.links.push_back(link.spare.link);
     lent.loan.links.back().patience = std::max(
         kWaitsForASource.at(attempt), transfer::kRoundTripsToAnswer * link.spare.round_trip);

@@ -16,9 +16,11 @@ constexpr uint64_t kMostBytesOnALink = 96 * kMiB;
 
 class LoanPlanner {
  public:
-  LoanPlanner(Context& context, const Fleet& fleet, size_t turn, size_t most_links, uint64_t bytes)
-      : context_(context),
+  LoanPlanner(transfer::Transport& transport, const Fleet& fleet, Incarnation self, size_t turn,
+              size_t most_links, uint64_t bytes)
+      : transport_(transport),
         fleet_(fleet),
+        self_(self),
         turn_(turn),
         most_links_(most_links),
         urgency_(urgency_of_read(bytes)),
@@ -63,7 +65,7 @@ class LoanPlanner {
     absl::InlinedVector<std::tuple<bool, bool, uint64_t, size_t>, protocol::kMaxReplicas> ranks;
     for (size_t place = 0; place < named.size(); ++place) {
       const Incarnation owner = named[(turn_ + place) % named.size()];
-      if (owner != context_.self && fleet_.is_present(owner)) {
+      if (owner != self_ && fleet_.is_present(owner)) {
         const Holder& holder = holders_[owner];
         const bool has_room = !holder.links.empty() && holder.bytes < share_;
         ranks.emplace_back(fleet_.is_doubtful(owner), !has_room, holder.bytes, place);
@@ -90,7 +92,7 @@ class LoanPlanner {
       return;
     }
     const transfer::Peer peer{owner, fleet_.find(owner)->identity.address};
-    for (transfer::SpareLink& spare : context_.transport.set_aside(peer, urgency_, count)) {
+    for (transfer::SpareLink& spare : transport_.set_aside(peer, urgency_, count)) {
       holders_[owner].links.push_back(links_.size());
       links_.push_back({owner, std::move(spare)});
     }
@@ -122,8 +124,9 @@ class LoanPlanner {
     return true;
   }
 
-  Context& context_;
+  transfer::Transport& transport_;
   const Fleet& fleet_;
+  const Incarnation self_;
   const size_t turn_;
   const size_t most_links_;
   const transfer::Urgency urgency_;
@@ -134,13 +137,14 @@ class LoanPlanner {
 
 }  // namespace
 
-std::vector<PlannedLink> plan_loan(Context& context, const Fleet& fleet, size_t turn,
-                                   size_t most_links, std::span<DirectItem> items) {
+std::vector<PlannedLink> plan_loan(transfer::Transport& transport, const Fleet& fleet,
+                                   Incarnation self, size_t turn, size_t most_links,
+                                   std::span<DirectItem> items) {
   uint64_t bytes = 0;
   for (const DirectItem& item : items) {
     bytes += item.where.value.size;
   }
-  return LoanPlanner(context, fleet, turn, most_links, bytes).plan(items);
+  return LoanPlanner(transport, fleet, self, turn, most_links, bytes).plan(items);
 }
 
 }  // namespace poolkv::owner

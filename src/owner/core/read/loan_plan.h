@@ -27,7 +27,8 @@ struct PlannedLink {
 
 // Chooses a holder for each item, sets links aside, and deals the bytes out evenly, so that the
 // items arrive roughly in order. Readers with different `turn`s begin with different holders.
-std::vector<PlannedLink> plan_loan(Context& context, const Fleet& fleet, size_t turn,
-                                   size_t most_links, std::span<DirectItem> items);
+std::vector<PlannedLink> plan_loan(transfer::Transport& transport, const Fleet& fleet,
+                                   Incarnation self, size_t turn, size_t most_links,
+                                   std::span<DirectItem> items);
 
 }  // namespace poolkv::owner

@@ -174,7 +174,8 @@ void Lookups::deliver(const Digest& key, const Answer& answer) {
   forget_lookup(key, pending);
   // The answer may be older than those who came after the lookup was sent. A grant that holds now
   // shows that it is still true. Without one, they need a lookup of their own.
-  const bool is_still_true = answer.found != nullptr ? answer.found->granted && granted(key)
+  const bool is_still_true = answer.found != nullptr ? (answer.found->granted && granted(key)) ||
+                                                           !enforced(Safeguard::kFreshFound)
                                                      : !enforced(Safeguard::kFreshNotFound);
   const std::vector<Waiter> served =
       take(key, [&](const Waiter& waiter) { return waiter.is_covered || is_still_true; });
