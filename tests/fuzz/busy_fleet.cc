@@ -50,7 +50,12 @@ void BusyFleet::work() {
     default:
       owner(host).on_request(
           kHasty,
-          protocol::Read{.deadline = now() + kTimeout, .budget_bytes = kMiB, .keys = {key, other}},
+          protocol::Read{
+              .deadline = now() + kTimeout,
+              .mode = input_.make<bool>() ? protocol::ReadMode::kProbe : protocol::ReadMode::kEach,
+              .budget_bytes = kMiB,
+              .keys = {key, other},
+              .direct = input_.make<bool>() ? protocol::Direct::kIfCold : protocol::Direct::kNo},
           now());
   }
 }

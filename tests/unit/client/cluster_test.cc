@@ -100,6 +100,45 @@ TEST_F(WithCluster, ThreadsShareAClientThroughRestartsOfItsOwner) {
   EXPECT_TRUE(holds(client.get("held", kPatience), first));
 }
 
+// Each chain is read once, so it is cold, and the reader's owner holds about half of its blocks.
+TEST_F(WithCluster, ThreadsRestoreDirectlyWithAnyTimeoutThroughRestarts) {
+  Client writer = connect(0);
+  Client reader = connect(1);
+  std::atomic<int> chains = 0;
+  const auto work = [&](const std::stop_token& stop) {
+    for (Random random(entropy()); !stop.stop_requested();) {
+      const Chain chain(std::to_string(random.next()), 4, random.below(600 * kKiB));
+      std::ignore = writer.save(chain.keys, chain.blocks);
+      std::ignore = reader.match(std::span(chain.keys).first(random.below(5)));
+      std::vector<Bytes> pages(chain.keys.size(), Bytes(chain.values[0].size()));
+      std::vector<Scatter> buffers;
+      for (Bytes& page : pages) {
+        buffers.push_back({page});
+      }
+      const Duration timeout = 100us * (1 << random.below(14));
+      if (const auto sizes = reader.restore_into(chain.keys, buffers, timeout)) {
+        pages.resize(sizes->size());
+        EXPECT_TRUE(std::ranges::equal(pages, std::span(chain.values).first(pages.size())));
+        chains += pages.size() == chain.keys.size() ? 1 : 0;
+      }
+    }
+  };
+  const auto goes_on = [&] {
+    return eventually([&, goal = chains + 50] { return chains >= goal; });
+  };
+
+  std::vector<std::jthread> threads;
+  for (int thread = 0; thread < 4; ++thread) {
+    threads.emplace_back(work);
+  }
+  for (const size_t owner : {2, 1}) {
+    ASSERT_TRUE(goes_on());
+    ASSERT_THAT(local::kill_nodes({cluster_.owners[owner]}), IsOk());
+    ASSERT_THAT(local::start_node(cluster_.owners[owner], local::Lifetime::kWithCaller), IsOk());
+  }
+  EXPECT_TRUE(goes_on());
+}
+
 // Well-formed, and otherwise as wrong as can be.
 WorkerRequest nonsense(Random& random) {
   const std::array deadlines = {Time::min(), Time(), Clock::now() + 1s, Time::max()};

@@ -57,6 +57,10 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
       last_reply = reply;
     }
   }
+  bool lend_links(WorkerId /*worker*/, const protocol::Lent& lent) override {
+    rig.loans_.push_back(lent.loan);
+    return true;
+  }
   void start_move(const owner::Move& move) override {
     check_in_pool(move.from);
     check_in_pool(move.to);
@@ -94,7 +98,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   void set_serving_lease(GroupId shard, Epoch /*epoch*/, Time /*deadline*/) override {
     POOLKV_CHECK(raw(shard) <= kShards);
   }
-  void show_fences(uint64_t /*count*/) override {}
+  void show_fences(uint64_t count) override { fences = count; }
   void lend(WorkerId /*worker*/, SlotId slot) override { check_slot(slot); }
   bool is_leased(SlotId slot) const override {
     check_slot(slot);
@@ -124,11 +128,16 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void serve(transfer::ServeId id, Extent from) override {
     check_in_pool(from);
-    later([this, id] { core.on_served(id, rig.now_); });
+    if (!serving_workers.contains(id)) {
+      later([this, id] { core.on_served(id, rig.now_); });
+    }
     end_pull(id, transfer::PullResult::kComplete);
   }
   void withdraw_if_unheard(transfer::PullId /*id*/) override {}
-  void decline(transfer::ServeId id) override { end_pull(id, transfer::PullResult::kDeclined); }
+  void decline(transfer::ServeId id) override {
+    serving_workers.erase(id);
+    end_pull(id, transfer::PullResult::kDeclined);
+  }
   void post(const transfer::Peer& to, ByteSpan note) override {
     later([this, to = to.incarnation, bytes = Bytes(note.begin(), note.end())] {
       peer(to).core.on_note(self, bytes, rig.now_);
@@ -136,14 +145,40 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   }
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
   std::vector<transfer::SpareLink> set_aside(const transfer::Peer& /*source*/,
-                                             transfer::Urgency /*urgency*/,
-                                             size_t /*count*/) override {
-    return {};
+                                             transfer::Urgency /*urgency*/, size_t count) override {
+    std::vector<transfer::SpareLink> spares;
+    while (spares.size() < count && lent_links.size() < rig.spare_links_) {
+      last_loan = successor(last_loan);
+      lent_links[last_loan] = {};
+      spares.push_back({.link = {.loan = last_loan}, .lease = kTransferLease});
+    }
+    return spares;
   }
-  void ask(protocol::LoanId /*loan*/, std::vector<transfer::Part> /*parts*/) override {}
-  void take_back(const protocol::ReturnedLink& /*link*/) override {}
-  bool lend_links(WorkerId /*worker*/, const protocol::Lent& /*lent*/) override { return false; }
+  void ask(protocol::LoanId loan, std::vector<transfer::Part> parts) override {
+    POOLKV_CHECK(lent_links.at(loan).empty());
+    for (const transfer::Part& part : parts) {
+      POOLKV_CHECK(uint64_t{part.offset} + part.size <= part.route.size);
+      Node& source = peer(part.route.source);
+      const transfer::ServeId id = std::exchange(source.next_ask, successor(source.next_ask));
+      lent_links[loan].emplace_back(&source, id);
+      source.later([&source, id, route = part.route] {
+        source.serving_workers.insert(id);
+        source.core.on_asked(id, route, source.rig.now_);
+      });
+    }
+  }
+  void take_back(const protocol::ReturnedLink& returned) override {
+    for (const auto& [source, id] : lent_links.at(returned.loan)) {
+      source->later(std::bind_front(&Node::on_done, source, id));
+    }
+    lent_links.erase(returned.loan);
+  }
 
+  void on_done(transfer::ServeId id) {
+    if (serving_workers.erase(id) > 0) {
+      core.on_served(id, rig.now_);
+    }
+  }
   void ask(const transfer::Route& route) {
     core.on_asked(std::exchange(next_ask, successor(next_ask)), route, rig.now_);
   }
@@ -206,6 +241,11 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
   size_t misreads = 0;
   transfer::ServeId next_ask{1};
   std::map<transfer::ServeId, std::pair<Node*, transfer::PullId>> askers;
+  protocol::LoanId last_loan{};
+  // With the asks that each has carried.
+  std::map<protocol::LoanId, std::vector<std::pair<Node*, transfer::ServeId>>> lent_links;
+  std::set<transfer::ServeId> serving_workers;
+  uint64_t fences = 0;
   std::optional<protocol::WorkerReply> last_reply;
   owner::Owner core;
 };
@@ -242,6 +282,9 @@ void Rig::restart(size_t host) {
   while (!old.askers.empty()) {
     old.end_pull(old.askers.begin()->first, transfer::PullResult::kUnreachable);
   }
+  while (!old.lent_links.empty()) {
+    old.take_back({old.lent_links.begin()->first});
+  }
   frontend().on_link_down(old.link);
   ended_.push_back(std::move(nodes_[host]));
   start(host);
@@ -259,12 +302,32 @@ owner::Owner& Rig::owner(size_t host) {
   return nodes_.at(host)->core;
 }
 
+transfer::Transport& Rig::transport(size_t host) {
+  return *nodes_.at(host);
+}
+
 std::vector<SlotId>& Rig::hits(size_t host) {
   return nodes_.at(host)->hits;
 }
 
 std::set<SlotId>& Rig::leases(size_t host) {
   return nodes_.at(host)->leases;
+}
+
+size_t Rig::links_lent(size_t host) const {
+  return nodes_.at(host)->lent_links.size();
+}
+
+size_t Rig::pieces_kept_for_workers() const {
+  size_t count = 0;
+  for (const auto& node : nodes_) {
+    count += node->serving_workers.size();
+  }
+  return count;
+}
+
+uint64_t Rig::fences(size_t host) const {
+  return nodes_.at(host)->fences;
 }
 
 bool Rig::is_replaced(size_t host) const {

@@ -18,6 +18,7 @@ class Rig : private master::Host, private consensus::Groups {
   static constexpr size_t kOwners = 2;
   static constexpr uint64_t kPoolBytes = 4 * kMiB;
   static constexpr Time kStart{1s};
+  static constexpr Duration kTransferLease = 400ms;  // Shorter than a loan would be.
 
   static protocol::RunSecret secret_of(size_t host) { return {host + 1, 7}; }
 
@@ -32,7 +33,8 @@ class Rig : private master::Host, private consensus::Groups {
   consensus::Groups& groups() { return *this; }
   master::Frontend& frontend() { return master_.frontend(0); }
   consensus::StateMachine& machine(GroupId group) { return *machines_.at(raw(group)); }
-  owner::Owner& owner(size_t host);        // Its link to the master is LinkId{host + 1}.
+  owner::Owner& owner(size_t host);  // Its link to the master is LinkId{host + 1}.
+  transfer::Transport& transport(size_t host);
   std::vector<SlotId>& hits(size_t host);  // What its workers' lease tables report next.
   std::set<SlotId>& leases(size_t host);   // What they say that the workers hold.
 
@@ -53,6 +55,12 @@ class Rig : private master::Host, private consensus::Groups {
   uint64_t pulls() const { return pulls_.size(); }
   const std::vector<transfer::Pull>& pull_log() const { return pulls_; }
   void ask(size_t host, const transfer::Route& route);
+  // A link stays lent, and its holder keeps the pieces, until the core takes it back.
+  const std::vector<protocol::Loan>& loans() const { return loans_; }
+  size_t links_lent(size_t host) const;
+  size_t pieces_kept_for_workers() const;
+  void set_spare_links(size_t count) { spare_links_ = count; }  // Of each owner.
+  uint64_t fences(size_t host) const;                           // As its workers see them.
   // From a worker on the first owner. The reply is the latest since the latest request.
   void request(const protocol::WorkerRequest& request);
   const std::optional<protocol::WorkerReply>& reply() const;
@@ -114,6 +122,8 @@ class Rig : private master::Host, private consensus::Groups {
   uint32_t reach_ = 0;
   bool holds_next_pull_ = false;
   std::vector<transfer::Pull> pulls_;
+  std::vector<protocol::Loan> loans_;
+  size_t spare_links_ = SIZE_MAX;
   std::optional<transfer::PullResult> next_failure_;
   std::deque<std::function<void()>> under_way_;
   master::Master master_;

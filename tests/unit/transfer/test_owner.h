@@ -31,6 +31,7 @@ class TestOwner : private TransportEvents {
   ~TestOwner() override;
 
   const Peer& peer() const { return peer_; }
+  TcpTransport& transport() { return *transport_; }
   void set_format(Format format) { transport_->set_format(format); }
   TcpCounters counters() const { return transport_->counters(); }
   MutableByteSpan bytes(Extent extent) const;

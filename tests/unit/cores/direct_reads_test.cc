@@ -1,0 +1,249 @@
+// What an owner decides when it lends links, and what the holders do with its asks.
+#include <gmock/gmock.h>
+
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+class DirectReads : public testing::Test {
+ protected:
+  using Direct = protocol::Direct;
+  using Outcome = protocol::LinkOutcome;
+  using Status = protocol::ReadStatus;
+
+  static constexpr size_t kReader = 3;
+  static constexpr WorkerId kCaller{1};  // The rig's own.
+
+  // Of a new value that the reader has no copy of.
+  Digest remote_key(uint32_t size = 4) {
+    for (;;) {
+      const Digest key{++last_key_, 7};
+      rig_.commit(rig_.reserve(key, size).value());
+      rig_.pass(100ms);
+      if (!has_copy(kReader, key)) {
+        return key;
+      }
+      erase(key);
+    }
+  }
+
+  bool has_copy(size_t host, const Digest& key) {
+    return std::ranges::any_of(rig_.owner(host).copies().by_slot(),
+                               [&](const owner::Copy& copy) { return copy.value.key == key; });
+  }
+
+  bool is_anywhere(const Digest& key) {
+    return has_copy(0, key) || has_copy(1, key) || has_copy(2, key);
+  }
+
+  void erase(const Digest& key) { rig_.call(0, protocol::Erase{{}, rig_.now() + 5s, {key}}); }
+
+  protocol::Read request(std::vector<Digest> keys, Direct direct = Direct::kIfCold) const {
+    return {.deadline = rig_.now() + 5s,
+            .budget_bytes = Rig::kPoolBytes,
+            .keys = std::move(keys),
+            .direct = direct};
+  }
+
+  Status status_of(const protocol::Read& read) {
+    return std::get<protocol::ReadDone>(rig_.call(kReader, read).value()).results.at(0).status;
+  }
+
+  Status read(const Digest& key, Direct direct = Direct::kIfCold) {
+    return status_of(request({key}, direct));
+  }
+
+  void match(const Digest& key) {
+    protocol::Read probe = request({key}, Direct::kNo);
+    probe.mode = protocol::ReadMode::kProbePrefix;
+    EXPECT_EQ(status_of(probe), Status::kPresent);
+  }
+
+  void give_back(Outcome outcome, WorkerId worker = kCaller) {
+    protocol::Return all = untouched(rig_.loans().back());
+    for (protocol::ReturnedLink& link : all.links) {
+      link.outcome = outcome;
+    }
+    rig_.owner(kReader).on_request(worker, all, rig_.now());
+    rig_.pass(1ms);
+  }
+
+  const owner::DirectCounts& counts() { return rig_.owner(kReader).direct_counts(); }
+
+  Rig rig_{kReader + 1};
+  uint64_t last_key_ = 0;
+};
+
+TEST_F(DirectReads, TakeNoRoomAndLeaveNothingForTheNextRead) {
+  const Digest key = remote_key();
+  const size_t pulls = rig_.pulls();
+
+  EXPECT_EQ(read(key), Status::kLent);
+  EXPECT_FALSE(has_copy(kReader, key));
+  EXPECT_EQ(rig_.pulls(), pulls);
+
+  EXPECT_EQ(read(key), Status::kFetched) << "it is hot by now";
+  EXPECT_EQ(rig_.pulls(), pulls + 1);
+  EXPECT_EQ(read(key), Status::kLocal);
+}
+
+TEST_F(DirectReads, NoneTakesARecordFromALookupThatWasSentBeforeIt) {
+  const Digest key = remote_key();
+  protocol::Read probe = request({key}, Direct::kNo);
+  probe.mode = protocol::ReadMode::kProbe;
+  rig_.set_latency(kReader, 300ms);
+  rig_.owner(kReader).on_request(WorkerId{2}, probe, rig_.now());
+  rig_.pass(1ms);
+  erase(key);
+
+  EXPECT_EQ(read(key), Status::kMissing);
+}
+
+TEST_F(DirectReads, ALoanEndsWithinTheTransfersLease) {
+  ASSERT_EQ(read(remote_key()), Status::kLent);
+  const protocol::Loan loan = rig_.loans().back();
+
+  EXPECT_TRUE(is_in_force(loan, rig_.now(), rig_.fences(kReader)));
+  EXPECT_FALSE(is_in_force(loan, loan.asked + Rig::kTransferLease, rig_.fences(kReader)));
+}
+
+TEST_F(DirectReads, AFenceEndsALoan) {
+  ASSERT_EQ(read(remote_key()), Status::kLent);
+  const protocol::Loan loan = rig_.loans().back();
+  rig_.restart(1);
+  rig_.pass(2 * protocol::kRenewalInterval);
+
+  EXPECT_FALSE(is_in_force(loan, loan.asked, rig_.fences(kReader)));
+}
+
+TEST_F(DirectReads, AHolderKeepsADeletedValueUntilTheLoanEnds) {
+  const Digest key = remote_key();
+  ASSERT_EQ(read(key), Status::kLent);
+  erase(key);
+  give_back(Outcome::kDrained, WorkerId{2});  // They are not its links.
+
+  rig_.pass(rig_.loans().back().until - rig_.now() - 1ms);
+  EXPECT_TRUE(is_anywhere(key));
+
+  rig_.pass(100ms);
+  EXPECT_FALSE(is_anywhere(key));
+  EXPECT_EQ(rig_.links_lent(kReader), 0);
+  give_back(Outcome::kDrained);  // The worker wakes.
+  EXPECT_EQ(counts().links_cut_off, 1);
+  EXPECT_THAT(counts().returned_links, testing::Each(0));
+}
+
+TEST_F(DirectReads, AHolderLetsGoOnceTheLinkIsBackOrTheWorkerIsGone) {
+  ASSERT_EQ(read(remote_key()), Status::kLent);
+  EXPECT_EQ(rig_.pieces_kept_for_workers(), 1);
+  give_back(Outcome::kDrained);
+  EXPECT_EQ(rig_.pieces_kept_for_workers(), 0);
+
+  ASSERT_EQ(read(remote_key()), Status::kLent);
+  rig_.owner(kReader).on_worker_gone(kCaller, rig_.now());
+  rig_.pass(1ms);
+  EXPECT_EQ(rig_.pieces_kept_for_workers(), 0);
+}
+
+TEST_F(DirectReads, AHintNeedsNoMaster) {
+  const Digest key = remote_key();
+  match(key);
+  rig_.set_latency(kReader, 1h);
+
+  EXPECT_EQ(read(key), Status::kLent);
+  EXPECT_EQ(rig_.pieces_kept_for_workers(), 1);
+}
+
+TEST_F(DirectReads, AHintIsDeclinedForAValueThatHasEndedThoughItsBytesAreThere) {
+  const Digest key = remote_key();
+  ASSERT_EQ(read(key), Status::kLent);
+  match(key);
+  erase(key);
+  ASSERT_TRUE(is_anywhere(key));
+  rig_.pass(150ms);  // So that it is cold again.
+
+  EXPECT_EQ(read(key), Status::kLent);
+  EXPECT_EQ(rig_.pieces_kept_for_workers(), 1);
+  EXPECT_EQ(read(key, Direct::kAgain), Status::kMissing);
+}
+
+TEST_F(DirectReads, AHintIsDeclinedWithoutAServingLease) {
+  const Digest key = remote_key();
+  match(key);
+  for (size_t host = 0; host <= kReader; ++host) {
+    rig_.set_latency(host, 1h);
+  }
+  rig_.pass(protocol::kServingLease);
+
+  EXPECT_EQ(read(key), Status::kLent);
+  EXPECT_EQ(rig_.pieces_kept_for_workers(), 0);
+}
+
+TEST_F(DirectReads, WithoutALinkTheValueComesThroughThePool) {
+  rig_.set_spare_links(0);
+  EXPECT_EQ(read(remote_key()), Status::kFetched);
+  EXPECT_EQ(counts().without_link, 1);
+}
+
+TEST_F(DirectReads, AWorkerThatReturnsNoLinksGetsOnlySoMany) {
+  const Digest key = remote_key();
+  while (read(key, Direct::kAgain) == Status::kLent) {
+    ASSERT_LE(rig_.links_lent(kReader), 128);
+  }
+  EXPECT_EQ(counts().without_link, 1);
+}
+
+// The rig's pools are too small for values that are cut up, so the plan is given made-up ones.
+class LoanPlans : public DirectReads {
+ protected:
+  std::vector<owner::PlannedLink> plan(const std::vector<uint32_t>& sizes, size_t most_links) {
+    const auto incarnation = [&](size_t host) {
+      return rig_.owner(host).report(rig_.now()).incarnation;
+    };
+    for (const uint32_t size : sizes) {
+      items_.push_back({static_cast<uint16_t>(items_.size()),
+                        {{.size = size}, {incarnation(0), incarnation(1)}}});
+    }
+    return owner::plan_loan(rig_.transport(kReader), rig_.owner(kReader).fleet(),
+                            incarnation(kReader), 0, most_links, items_);
+  }
+
+  std::vector<owner::DirectItem> items_;
+};
+
+TEST_F(LoanPlans, CoverEachByteOnceAndEachValueFromOneHolder) {
+  const std::vector<uint32_t> sizes{0, 1, 64 * kMiB, 3 * kMiB + 1, 0, 4096, 17 * kMiB - 1};
+  const std::vector<owner::PlannedLink> links = plan(sizes, protocol::kMostLinksInALoan);
+
+  std::vector<std::multimap<uint32_t, uint32_t>> stretches(sizes.size());
+  std::vector<std::set<Incarnation>> holders(sizes.size());
+  for (const owner::PlannedLink& link : links) {
+    EXPECT_LT(link.bytes, 12 * kMiB);
+    for (const protocol::LentPiece& piece : link.spare.link.pieces) {
+      stretches[piece.position].emplace(piece.offset, piece.size);
+      holders[piece.position].insert(link.holder);
+    }
+  }
+  EXPECT_THAT(holders, testing::Each(testing::SizeIs(1)));
+  for (size_t position = 0; position < sizes.size(); ++position) {
+    uint32_t end = 0;
+    for (const auto& [offset, size] : stretches[position]) {
+      EXPECT_EQ(offset, std::exchange(end, offset + size));
+    }
+    EXPECT_EQ(end, sizes[position]);
+  }
+}
+
+TEST_F(LoanPlans, UseOneLinkForASmallRead) {
+  EXPECT_THAT(plan(std::vector<uint32_t>(16, 4096), 8), testing::SizeIs(1));
+}
+
+TEST_F(LoanPlans, LeaveTheEndOfALongReadForLater) {
+  EXPECT_THAT(plan(std::vector<uint32_t>(3, 64 * kMiB), 1), testing::SizeIs(1));
+  EXPECT_EQ(items_[1].fate, owner::DirectItem::Fate::kLent);
+  EXPECT_EQ(items_[2].fate, owner::DirectItem::Fate::kLater);
+}
+
+}  // namespace
+}  // namespace poolkv

@@ -1,0 +1,114 @@
+// Two owners' transports, with the test as the worker that is lent a link.
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "unit/transfer/buffer_receiver.h"
+#include "unit/transfer/fleet_credentials.h"
+#include "unit/transfer/test_owner.h"
+
+namespace poolkv::transfer {
+namespace {
+
+class LentLinksTest : public testing::Test {
+ protected:
+  using Outcome = protocol::LinkOutcome;
+
+  void SetUp() override {
+    std::vector<SpareLink> spares;
+    for (const Time deadline = Clock::now() + 60s; spares.empty(); std::this_thread::yield()) {
+      ASSERT_LT(Clock::now(), deadline);
+      spares = transport_.set_aside(source_.peer(), Urgency::kSmallRead, 1);
+      transport_.flush();
+    }
+    link_ = spares[0].link;
+    socket_ = Fd(dup(transport_.socket_of(link_.loan)));
+    const Route route{source_.peer().incarnation, value_.key, value_.id, value_.size};
+    transport_.ask(link_.loan, {{route, 0, value_.size}});
+    transport_.flush();
+    ASSERT_TRUE(source_.eventually([](const auto& state) { return state.leases == 1; }));
+  }
+
+  void TearDown() override {
+    EXPECT_TRUE(source_.eventually([](const auto& state) { return state.leases == 0; }));
+    EXPECT_EQ(source_.counters().protocol_errors + owner_.counters().protocol_errors, 0);
+  }
+
+  // Until it has so many bytes, or the whole value.
+  protocol::ReplyPosition receive(size_t bytes) {
+    ReplyStream replies(link_.reply_key);
+    EXPECT_TRUE(replies.seek(link_.replies));
+    worker_.expect(AskId{link_.first_ask}, value_.size);
+    pollfd input{socket_.get(), POLLIN, 0};
+    for (size_t got = 0; got < bytes && !worker_.is_done() && poll(&input, 1, 60'000) == 1;) {
+      ReplyStream::Room room = replies.room(worker_);
+      const ssize_t count =
+          readv(socket_.get(), room.parts().data(), static_cast<int>(room.parts().size()));
+      if (count <= 0 || !replies.received(room, count, worker_)) {
+        ADD_FAILURE() << "the link broke, or its owner has read from it";
+        break;
+      }
+      got += count;
+    }
+    return replies.position();
+  }
+
+  void give_back(Outcome outcome, const protocol::ReplyPosition& position = {}) {
+    transport_.take_back({link_.loan, outcome, position});
+    transport_.flush();
+  }
+
+  PullResult pull() { return owner_.result_of(owner_.pull(source_.peer(), source_.store(5000))); }
+
+  FleetCredentials fleet_;
+  TestOwner source_{{.credentials = &fleet_.owner}};
+  TestOwner owner_{{.credentials = &fleet_.owner}};
+  TcpTransport& transport_ = owner_.transport();
+  const protocol::Value value_ = source_.store(3 * kMiB);
+  protocol::LentLink link_;
+  Fd socket_;
+  BufferReceiver worker_;
+};
+
+TEST_F(LentLinksTest, AWorkerReadsTheValueAndTheOwnerGoesOnWithTheLink) {
+  const protocol::ReplyPosition position = receive(SIZE_MAX);
+  EXPECT_TRUE(worker_.text(AskId{link_.first_ask}) ==
+              as_text(source_.bytes(source_.state().values.at(value_.id))));
+  EXPECT_EQ(source_.state().leases, 1);
+
+  give_back(Outcome::kDrained, position);
+  EXPECT_EQ(pull(), PullResult::kComplete);
+  EXPECT_EQ(owner_.counters().connections_opened, 1);
+}
+
+TEST_F(LentLinksTest, TheOwnerDropsTheRestOfAChunk) {
+  const protocol::ReplyPosition position = receive(1000);
+  ASSERT_GT(position.chunk_left, 0);
+
+  give_back(Outcome::kUnfinished, position);
+  EXPECT_EQ(pull(), PullResult::kComplete);
+  EXPECT_EQ(owner_.counters().connections_opened, 1);
+}
+
+TEST_F(LentLinksTest, PullsDoNotWaitForAWorkerAndItsLinkCanBeCutOff) {
+  EXPECT_EQ(pull(), PullResult::kComplete);
+
+  give_back(Outcome::kBroken);
+  pollfd end{socket_.get(), POLLRDHUP, 0};
+  EXPECT_EQ(poll(&end, 1, 60'000), 1);
+}
+
+TEST(EncryptedLinks, AreNotLent) {
+  const FleetCredentials fleet;
+  TestOwner source({.credentials = &fleet.owner, .encrypt = true});
+  TestOwner owner({.credentials = &fleet.owner, .encrypt = true});
+  ASSERT_EQ(owner.result_of(owner.pull(source.peer(), source.store(1))), PullResult::kComplete);
+  ASSERT_TRUE(source.eventually([](const auto& state) { return state.leases == 0; }));
+
+  EXPECT_TRUE(owner.transport().set_aside(source.peer(), Urgency::kSmallRead, 1).empty());
+}
+
+}  // namespace
+}  // namespace poolkv::transfer
