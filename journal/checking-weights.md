@@ -1,0 +1,28 @@
+# A check of the weights that nobody waits for
+
+No block is saved before a check that began after its step has found the weights unchanged ([bug 26](bug-26-direct-writes-in-vllm.md)). That check was a blocking call from
+the scheduler. With a model of 135M on a CPU it took 180 ms, and a first token that hit nothing took 404 ms, against 187 without poolkv.
+
+## The speed of a check
+
+torch widened every word and wrote it out twice: 267 ms for that model, timed alone. One pass of NH under two secret keys, in C++ and without the GIL (9e869453), takes 24 ms,
+where a bare read on one core takes 15. It also misses a change less often, 2^-64 for 2^-33. A GPU keeps the sum in torch, since we could test no kernel.
+
+## Off the scheduler's thread
+
+Only the last option was built.
+
+| Option | |
+|---|---|
+| Sample the weights, or trust torch's count of writes | Weaker: a write through a bare pointer would go unseen. |
+| Save first, and delete if the check fails | Another server could load the block meanwhile. |
+| A slice of the weights between each two steps | The steps still pay for all of it. |
+| **A thread in each worker** | The scheduler orders a reading, and asks after it with later steps. |
+
+- A check releases only the saves of steps that had ended when it began. A later step may compute after its tensors were read.
+- Any call that may change or free the weights first waits for the check under way.
+- A blocking audit also kept requests from going on from old blocks. So a request with a hit still waits for one that is due, and no other does.
+- A step may rearrange the model, so the list of tensors is made between two steps, on the worker's own thread. That takes 3.5 ms for this model as Transformers builds it.
+
+The thread needs a core. With servers of two OpenMP threads each, their front ends and a whole fleet on three cores, a first token took three times a plain server's, as it did
+with LMCache. With one thread each, on the same cores, the medians of three rounds were 0.86, 1.11 and 1.05 times a plain server's.
