@@ -55,6 +55,9 @@ struct ReuseCounts {
   std::vector<Reused> reused;    // Values of the class were wanted again, even if too late.
 };
 
+// In lifetimes under LRU. Shards remember evicted keys for about as long.
+inline constexpr int kLongestRetention = 4;
+
 // How long a value of each class should be kept unread. Only the ratios matter for the order.
 struct RetentionPlan {
   Time clock;             // The root's. Owners share no other, and last uses are stamped with it.

@@ -178,6 +178,23 @@ TEST(EvictionPolicy, OwnersWithOtherClocksAgreeOnAnEvictedKeysPause) {
   EXPECT_EQ(holder.take_counts().reused.at(0).age_bucket, protocol::age_bucket(50s));
 }
 
+TEST(EvictionPolicy, AChainThatShardsHaveHalfForgottenReturnsInOneClass) {
+  const Time start{1h};
+  protocol::RetentionPlan plan{.clock = start, .lru_seconds = 10};
+  plan.seconds.fill(10);
+  const auto classes_after = [&](Duration pause) {
+    EvictionPolicy policy;
+    policy.follow(plan, start);
+    policy.add(SlotId{0}, kMiB, {0, 8}, protocol::LastUse::kUnknown, start);
+    policy.take_counts();
+    policy.add(SlotId{1}, kMiB, {0, 8}, policy.pack_last_use(SlotId{0}), start + pause);
+    policy.add(SlotId{2}, kMiB, {1, 8}, protocol::LastUse::kUnknown, start + pause);
+    return policy.take_counts().entered.size();
+  };
+  EXPECT_EQ(classes_after(39s), 2);
+  EXPECT_EQ(classes_after(41s), 1);
+}
+
 TEST(EvictionPolicy, NonsenseFromAnOwnerOrTheRootLeavesLru) {
   const Time start{1h};
   master::RetentionPlanner planner(start);

@@ -5,10 +5,9 @@ namespace {
 
 using protocol::age_bucket_start_seconds;
 using protocol::kAgeBuckets;
+using protocol::kLongestRetention;
 
-// In lifetimes. Shards remember evicted keys for about as long as the second.
-constexpr double kShortestRetention = 0.02;
-constexpr double kLongestRetention = 4;
+constexpr double kShortestRetention = 0.02;  // In lifetimes.
 
 // Retentions whose gains differ by less than this, in hits for each value, count as equally good.
 constexpr double kIndifference = 0.005;

@@ -18,9 +18,11 @@ void EvictionPolicy::add(SlotId slot, uint32_t size, protocol::ChainPosition pos
   Entry& entry = entries_[slot] = {.kib = static_cast<uint32_t>(size / kKiB + 1),
                                    .position = position,
                                    .reuse_class = class_of_new(position, size)};
-  if (const uint32_t before = raw(last_use) / kTicks - 1; before < protocol::kReuseClasses) {
+  const uint32_t before = raw(last_use) / kTicks - 1;
+  const Duration pause = (tick_at(now) - raw(last_use)) % kTicks * kTick;
+  if (before < protocol::kReuseClasses && (pause < longest_pause_ || position.length <= 1)) {
     entry.reuse_class = static_cast<ReuseClass>(before);
-    count_reuse(entry, (tick_at(now) - raw(last_use)) % kTicks * kTick);
+    count_reuse(entry, pause);
   }
   entered_kib_[entry.reuse_class] += entry.kib;
   restart_age(entry, now);
@@ -97,6 +99,7 @@ void EvictionPolicy::follow(const protocol::RetentionPlan& plan, Time now) {
   const auto is_sane = [](float seconds) { return seconds > 0 && seconds < 1e6; };
   if (is_sane(plan.lru_seconds) && std::ranges::all_of(plan.seconds, is_sane)) {
     lifetime_ = duration_cast<Duration>(plan.lru_seconds * 1s);
+    longest_pause_ = lifetime_ * protocol::kLongestRetention;
     std::ranges::copy(plan.seconds, retention_seconds_.begin());
   }
 }

@@ -56,6 +56,9 @@ class EvictionPolicy {
 
   std::array<double, protocol::kReuseClasses> retention_seconds_{};
   Duration lifetime_ = 2s;
+  // A chain that returns after this counts as new. By then the shards have forgotten some of its
+  // keys, and blocks in two classes would leave gaps in it.
+  Duration longest_pause_ = Duration::max();
   Duration clock_offset_{};  // From this owner's clock to the root's.
 
   absl::btree_map<ReuseClass, uint32_t> entered_kib_;
