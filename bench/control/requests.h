@@ -11,7 +11,7 @@ namespace poolkv::bench::control {
 
 // One prompt. Each round begins when the one before has its last answer, as an engine's calls do.
 struct Request {
-  enum class Round : uint8_t { kMatch, kRestore, kProbeForSave, kSave };
+  enum class Round : uint8_t { kMatch, kRestore, kSave };
 
   std::span<const uint64_t> prefix() const { return std::span(keys).first(saved); }
   std::span<const uint64_t> tail() const { return std::span(keys).subspan(saved); }

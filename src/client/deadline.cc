@@ -42,10 +42,6 @@ Deadline::Deadline(Time now, Timeout timeout)
       next_interrupt_check_(now + kInterruptInterval),
       stopwatch_(now) {}
 
-Deadline::Deadline(Deadline& whole, int parts) : Deadline(whole.left() / parts) {
-  whole_ = &whole;
-}
-
 Duration Deadline::left() const {
   return std::max(at_ - Clock::now(), Duration());
 }
@@ -68,12 +64,6 @@ bool Deadline::may_copy(size_t bytes) {
   }
   bytes_copied_late_ += now >= at_ ? bytes : 0;
   return bytes_copied_late_ <= kCopyStepBytes;
-}
-
-void Deadline::expire() {
-  for (Deadline* deadline = this; deadline != nullptr; deadline = deadline->whole_) {
-    deadline->at_ = Time();
-  }
 }
 
 bool Deadline::should_give_up() {

@@ -32,8 +32,6 @@ class WaitLimit {
 class Deadline {
  public:
   explicit Deadline(Timeout timeout);
-  // For one step of a call, which may take 1/`parts` of the time that is left.
-  Deadline(Deadline& whole, int parts);
 
   Time at() const { return at_; }
   Duration left() const;
@@ -81,11 +79,10 @@ class Deadline {
 
   Duration slice() const;
   bool may_copy(size_t bytes);
-  void expire();
+  void expire() { at_ = Time(); }
   bool should_give_up();
 
   Time at_;
-  Deadline* whole_ = nullptr;
   Duration next_pause_ = 200us;
   Time next_interrupt_check_;
   size_t bytes_copied_late_ = 0;

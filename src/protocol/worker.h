@@ -26,7 +26,7 @@ enum class ReadMode : uint8_t {
   kPrefix,       // Up to the first key that cannot be had. Those after it are kSkipped.
   kProbe,        // Only whether each is saved: no bytes and no lease.
   kProbePrefix,  // The same, up to the first key that is not.
-  kProbeCopies,  // As kProbe, but a value is kPresent only once its holders have verified it.
+  kProbeCopies,  // Format 10's UnlessSaved: kPresent for a verified value, or else kUnsettled.
 };
 
 constexpr bool is_probe(ReadMode mode) {
@@ -115,11 +115,20 @@ struct Lent {
   Loan loan;
 };
 
+// A save needs no room for a key whose value all its holders verify. That is kAlreadyThere.
+struct UnlessSaved {
+  std::vector<Digest> keys;  // One for each size.
+  Time search_until;         // Keys that are still in doubt then get their room.
+
+  bool operator==(const UnlessSaved&) const = default;
+};
+
 struct Reserve {
   RequestId id{};
   Time deadline;
   std::vector<uint32_t> sizes;
   bool unused = false;  // It keeps the message's length.
+  HintSince<Format::k11, UnlessSaved> unless_saved;
 };
 
 // With kApplied, the slot is the worker's until it commits it, abandons it or dies.

@@ -53,8 +53,8 @@ void Worker::make_random_call() {
   if (kind < (is_hot ? 0.2 : 0.5)) {
     const bool pin = is_hot && world_.chance(0.3);
     const bool if_absent = world_.chance(0.3);
-    if (if_absent && !pin && world_.chance(0.5)) {
-      save(draw_batch(keys, 0.1), timeout);
+    if (if_absent && !pin && world_.chance(0.2)) {
+      save_in_format_10(draw_batch(keys, 0.1), timeout);
     } else {
       put(draw_batch(keys, 0.1), pin, if_absent, timeout);
     }
@@ -229,8 +229,8 @@ void Worker::hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Ex
                });
 }
 
-// The client's shortcut: what a probe reports as present is acknowledged without a write.
-void Worker::save(const std::vector<Digest>& keys, Duration timeout) {
+// What a probe reports as present is acknowledged without a write.
+void Worker::save_in_format_10(const std::vector<Digest>& keys, Duration timeout) {
   show_good_copies(keys);
   const protocol::Read request{
       .deadline = owner_.clock() + timeout / 4, .mode = ReadMode::kProbeCopies, .keys = keys};
@@ -267,12 +267,19 @@ void Worker::put(const std::vector<Digest>& keys, bool pin, bool if_absent, Dura
     // A few sizes only, so that a recycled slot is likely to be refilled with one of the same size.
     request.sizes.push_back(world_.chance(0.5) ? 4096 : 8 + 1500 * world_.random.below(9));
   }
+  // A caller who fills slots says `if_absent` only at the commit.
+  if (if_absent && !pin && world_.chance(0.6)) {
+    request.unless_saved = protocol::UnlessSaved{keys, owner_.clock() + timeout / 4};
+  }
   call(request, [=, this, floors = floors_of(keys),
                  began = world_.now()](const WorkerReply& reply) {
     protocol::Commit filled{{}, request.deadline, pin, if_absent};
     std::vector<Attempt> attempts;
     for (size_t index = 0; index < keys.size(); ++index) {
       const protocol::Reservation slot = std::get<protocol::Reserved>(reply).reservations.at(index);
+      if (slot.outcome == WriteOutcome::kAlreadyThere) {
+        cluster_.oracle.saw_value_left(keys[index], floors[index], began, pin);
+      }
       if (slot.outcome != WriteOutcome::kApplied) {
         continue;
       }

@@ -51,7 +51,7 @@ class Worker {
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent,
                  uint32_t expected);
-  void save(const std::vector<Digest>& keys, Duration timeout);
+  void save_in_format_10(const std::vector<Digest>& keys, Duration timeout);
   void commit(const protocol::Commit& request, const std::vector<Attempt>& attempts,
               Duration began);
   void show_good_copies(const std::vector<Digest>& keys);

@@ -9,7 +9,6 @@ enum class Want {
   kEach,      // A view of every value.
   kPrefix,    // Views, up to the first key that cannot be had.
   kPresence,  // Whether each key has a value.
-  kCopies,    // The same, and whether all its holders have just found their copies good.
   // As kPresence, but a key that is unsettled is not waited for.
   kUsable,
   kUsablePrefix,  // Up to the first key that is not.

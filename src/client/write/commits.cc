@@ -105,7 +105,7 @@ std::vector<Result<>> commit_slots(std::span<Slot> slots, PutOptions options, De
     }
     std::vector<Slot> taken;
     for (uint64_t bytes = 0; may_go_on() && Attachment::of(slots[next]) == owner->get() &&
-                             has_room(taken.size(), bytes);
+                             has_room(taken.size(), bytes, (*owner)->limits());
          ++next) {
       bytes += slots[next].buffer().size();
       taken.push_back(Attachment::take_for_commit(slots[next]));

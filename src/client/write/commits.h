@@ -1,17 +1,17 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "client/attach/attachment.h"
 
 namespace poolkv::client {
 
-// A batch goes to the owner in windows of about this size, so that one window is replicated while
-// the next is being filled.
-inline constexpr uint64_t kWindowBytes = 4 * kMiB;
-
-constexpr bool has_room(size_t values_in_window, uint64_t bytes_in_window) {
-  return values_in_window < protocol::kMaxBatchKeys && bytes_in_window < kWindowBytes;
+// A batch goes to the owner in windows, so that one is replicated while the next is being filled.
+// Each costs a dozen wake-ups, so they are large, but not beyond the room that a pool keeps ready.
+inline bool has_room(size_t values_in_window, uint64_t bytes_in_window, const Limits& limits) {
+  const auto window_bytes = std::clamp<uint64_t>(limits.budget_bytes / 8, 4 * kMiB, 32 * kMiB);
+  return values_in_window < protocol::kMaxBatchKeys && bytes_in_window < window_bytes;
 }
 
 // A slot with its bytes in place.

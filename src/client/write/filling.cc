@@ -66,8 +66,8 @@ std::optional<std::vector<Room>> ask_for_room(Attachment& owner, protocol::Reser
       rooms.push_back({no_answer_error(ErrorCode::kRefused, /*connection_lost=*/false)});
     } else if (const auto& given = reply->reservations.at(i);
                given.outcome != WriteOutcome::kApplied) {
-      rooms.push_back({write_result(given.outcome, owner.limits()).error(),
-                       given.outcome == WriteOutcome::kOverBudget});
+      const Result<> result = write_result(given.outcome, owner.limits());
+      rooms.push_back({result ? Error{ErrorCode::kRefused} : result.error(), given.outcome});
     } else {
       rooms.push_back({owner.open_slot(given, keys[i])});
     }

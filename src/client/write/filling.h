@@ -9,7 +9,7 @@ using Pieces = std::span<const ByteSpan>;
 
 struct Room {
   Result<Slot> slot;
-  bool over_budget = false;
+  protocol::WriteOutcome why_none{};
 };
 
 // Empty if the owner has ended. For sizes that are valid, and fit one request.

@@ -15,17 +15,21 @@ using namespace client;
 
 // Asking which values are there already may take this share of the time. A shard that is silent
 // then leaves time to write to the others.
-constexpr int kProbeShare = 4;
+constexpr int kSearchShare = 4;
 
+// With `search_until`, values that are there already get no room.
 std::optional<std::vector<Room>> reserve_window(Attachment& owner, Keys keys,
                                                 std::span<const size_t> sizes,
-                                                std::span<const size_t> window,
-                                                Deadline& deadline) {
+                                                std::span<const size_t> window, Deadline& deadline,
+                                                std::optional<Time> search_until = {}) {
   protocol::Reserve request;
   std::vector<Digest> digests;
   for (const size_t index : window) {
     request.sizes.push_back(sizes[index]);
     digests.push_back(owner.digest(keys[index]));
+  }
+  if (search_until) {
+    request.unless_saved = protocol::UnlessSaved{digests, *search_until};
   }
   return ask_for_room(owner, std::move(request), digests, deadline);
 }
@@ -58,7 +62,6 @@ class PutBatch {
   std::vector<Result<>> run(PutOptions options, bool is_chain) &&;
 
  private:
-  void skip_those_present();
   std::vector<size_t> take_window(Attachment& owner, Commits& commits);
   void put_window(Attachment& owner, Commits& commits);
 
@@ -67,6 +70,7 @@ class PutBatch {
   const std::vector<Pieces> values_;
   std::vector<size_t> sizes_;
   Deadline deadline_;
+  std::optional<Time> search_until_;
   std::vector<Result<>> results_;  // Of a put that is still waiting: why it has not been made.
   std::deque<size_t> waiting_;
 };
@@ -86,7 +90,7 @@ PutBatch::PutBatch(Connection& connection, Keys keys, std::vector<Pieces> values
 std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
   // A pin must reach the shard even if the value is there.
   if (options.if_absent && !options.pin) {
-    skip_those_present();
+    search_until_ = Clock::now() + deadline_.left() / kSearchShare;
   }
   std::optional<Commits> commits(std::in_place, options, is_chain, deadline_, results_);
   while (!waiting_.empty() && !deadline_.has_passed()) {
@@ -103,22 +107,6 @@ std::vector<Result<>> PutBatch::run(PutOptions options, bool is_chain) && {
   return std::move(results_);
 }
 
-void PutBatch::skip_those_present() {
-  const std::vector<size_t> all(waiting_.begin(), waiting_.end());
-  waiting_.clear();
-  Deadline share(deadline_, kProbeShare);
-  auto index = all.begin();
-  for_each_finding(connection_, pick(keys_, all), Want::kCopies, share, [&](const Finding& found) {
-    if (found.status == protocol::ReadStatus::kPresent) {
-      results_[*index] = {};
-    } else {
-      waiting_.push_back(*index);
-    }
-    ++index;
-    return true;
-  });
-}
-
 // Leaves half of the budget to the worker's other threads, if it can.
 std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
   const uint64_t share = owner.limits().budget_bytes / 2;
@@ -128,7 +116,7 @@ std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
     window.push_back(waiting_.front());
     bytes += sizes_[window.back()];
     waiting_.pop_front();
-  } while (!waiting_.empty() && has_room(window.size(), bytes) &&
+  } while (!waiting_.empty() && has_room(window.size(), bytes, owner.limits()) &&
            bytes + sizes_[waiting_.front()] <= share);
   while ((commits.bytes_in_flight() + bytes > share || owner.channel().is_crowded()) &&
          commits.finish_oldest()) {
@@ -138,7 +126,7 @@ std::vector<size_t> PutBatch::take_window(Attachment& owner, Commits& commits) {
 
 void PutBatch::put_window(Attachment& owner, Commits& commits) {
   const std::vector<size_t> window = take_window(owner, commits);
-  auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_);
+  auto rooms = reserve_window(owner, keys_, sizes_, window, deadline_, search_until_);
   if (!rooms) {
     waiting_.insert(waiting_.begin(), window.begin(), window.end());
     return;
@@ -158,9 +146,11 @@ void PutBatch::put_window(Attachment& owner, Commits& commits) {
     const Result<uint32_t> checksum = room.slot ? *next_checksum++ : room.slot.error();
     if (checksum) {
       filled.push_back({window[i], *std::move(room.slot), *checksum});
+    } else if (room.why_none == protocol::WriteOutcome::kAlreadyThere) {
+      results_[window[i]] = {};
     } else {
       results_[window[i]] = checksum.error();
-      if (room.over_budget) {
+      if (room.why_none == protocol::WriteOutcome::kOverBudget) {
         unwritten.push_back(window[i]);
       }
     }

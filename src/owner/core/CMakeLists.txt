@@ -17,6 +17,7 @@ add_library(poolkv_owner_core STATIC
   cluster/prober.cc
   cluster/suspect_disks.cc
   owner.cc
+  write/existing_values.cc
   write/puts.cc
   read/quorum_tally.cc
   cluster/hedge_policy.cc

@@ -93,12 +93,13 @@ class Owner {
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
   Sender sender_{context_, copies_, lookups_, disowns_};
   Lender lender_{context_, fleet_};
-  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, auditor_, verifier_};
+  Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, auditor_};
+  ExistingValues existing_{context_, copies_, lookups_, verifier_};
   WriteWindow window_{context_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
-  Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_};
-  Puts puts_{context_,      fleet_,  placer_, copies_,  lookups_,
-             reservations_, window_, writes_, auditor_, verifier_};
+  Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_, existing_};
+  Puts puts_{context_,      fleet_,  placer_, copies_, existing_,
+             reservations_, window_, writes_, auditor_};
   Deletes deletes_{context_, writes_};
   Replicas replicas_{context_, fleet_, copies_, fetcher_, writes_};
   Repairs repairs_{context_, links_,    fleet_,   copies_,  fetcher_,

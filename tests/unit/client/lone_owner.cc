@@ -126,7 +126,7 @@ void LoneOwner::handle(WorkerId worker, const Read& read) {
       result.status = ReadStatus::kSkipped;
     } else if (value == values_.end()) {
       result.status = ReadStatus::kMissing;
-    } else if (read.mode == ReadMode::kProbe || read.mode == ReadMode::kProbeCopies) {
+    } else if (read.mode == ReadMode::kProbe) {
       result.status = ReadStatus::kPresent;
     } else if ((bytes += extent_of(value->second).size) > read.budget_bytes) {
       result.status = ReadStatus::kOverBudget;
@@ -147,7 +147,10 @@ void LoneOwner::handle(WorkerId worker, const Reserve& reserve) {
   Reserved reserved{reserve.id};
   for (const uint32_t size : reserve.sizes) {
     const std::optional<SlotId> slot = free_slot();
-    if (held + size > worker_budget(options_.pool_bytes)) {
+    const std::vector<Digest>& keys = reserve.unless_saved->keys;
+    if (!keys.empty() && values_.contains(keys.at(reserved.reservations.size()))) {
+      reserved.reservations.push_back({WriteOutcome::kAlreadyThere});
+    } else if (held + size > worker_budget(options_.pool_bytes)) {
       reserved.reservations.push_back({WriteOutcome::kOverBudget});
     } else if (!slot || size > options_.slot_bytes) {
       reserved.reservations.push_back({WriteOutcome::kPoolFull});

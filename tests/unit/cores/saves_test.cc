@@ -10,6 +10,8 @@ using protocol::ReadStatus;
 using protocol::WriteOutcome;
 
 constexpr Digest kKey{};  // The rig has saved it.
+constexpr Digest kNewKey{7, 7};
+constexpr Digest kOtherKey{2, 2};
 
 const owner::Copy* saved_copy(Rig& rig, size_t host) {
   const auto& copies = rig.owner(host).copies().by_slot();
@@ -33,6 +35,34 @@ class Saves : public testing::Test {
     return std::get<protocol::ReadDone>(rig.reply().value()).results.at(0).status;
   }
 
+  void start_save(const std::vector<Digest>& keys, Duration time_to_search = 1s) {
+    rig.request(
+        protocol::Reserve{.deadline = rig.now() + 5s,
+                          .sizes = std::vector<uint32_t>(keys.size(), 4),
+                          .unless_saved = protocol::UnlessSaved{keys, rig.now() + time_to_search}});
+    rig.pass(1ms);
+  }
+
+  protocol::Reservation reservation(size_t index = 0) {
+    return std::get<protocol::Reserved>(rig.reply().value()).reservations.at(index);
+  }
+
+  bool waits_for_master(const Digest& key = kNewKey) {
+    rig.set_latency(0, 300ms);
+    start_save({key});
+    const bool waits = !rig.reply();
+    rig.set_latency(0, 0ms);
+    rig.pass(1ms);
+    return waits;
+  }
+
+  void miss(const Digest& key) {
+    const auto reply =
+        rig.call(0, protocol::Read{{}, rig.now() + 5s, protocol::ReadMode::kProbe, 0, {key}});
+    ASSERT_EQ(std::get<protocol::ReadDone>(reply.value()).results.at(0).status,
+              ReadStatus::kMissing);
+  }
+
   WriteOutcome put_if_absent(bool pin) {
     protocol::Commit request = rig.reserve(kKey).value();
     request.if_absent = true;
@@ -48,11 +78,79 @@ class Saves : public testing::Test {
   const WriteId first = saved_copy(rig, 0)->value.id;
 };
 
-TEST_F(Saves, AProbeReadsBothCopies) {
+TEST_F(Saves, AValueIsThereAlreadyOnlyIfBothCopiesHaveJustBeenRead) {
+  for (const size_t host : {0, 1}) {
+    start_save({kNewKey, kKey});
+    EXPECT_EQ(reservation(0).outcome, WriteOutcome::kApplied);
+    EXPECT_EQ(reservation(1).outcome, WriteOutcome::kAlreadyThere);
+    rig.fail_checks(host, 1);
+    start_save({kKey});
+    EXPECT_EQ(reservation().outcome, WriteOutcome::kApplied);
+    EXPECT_EQ(damaged_copies(host), 1);
+    rig.pass(5s);
+  }
+}
+
+TEST_F(Saves, NoneCountsOnATwinThatIsUndecided) {
+  rig.hold_next_pull();
+  rig.start_put(kNewKey);
+  rig.pass(1ms);
+  start_save({kNewKey});
+  EXPECT_EQ(reservation().outcome, WriteOutcome::kApplied);
+}
+
+TEST_F(Saves, ASilentShardLeavesTimeToWrite) {
+  rig.set_latency(0, 500ms);
+  start_save({kKey}, 200ms);
+  EXPECT_FALSE(rig.reply());
+  rig.pass(250ms);
+  EXPECT_EQ(reservation().outcome, WriteOutcome::kApplied);
+}
+
+TEST_F(Saves, OnlyTheFirstAfterARecentMissAsksNoMaster) {
+  miss(kNewKey);
+  EXPECT_FALSE(waits_for_master());
+  EXPECT_TRUE(waits_for_master());
+  miss(kNewKey);
+  rig.pass(2 * owner::RecentMisses::kGeneration);
+  EXPECT_TRUE(waits_for_master());
+}
+
+TEST_F(Saves, OneThatTrustsAnOutdatedMissStillLeavesTheValueAndEndsThatTrust) {
+  miss(kOtherKey);
+  miss(kNewKey);
+  const auto room = rig.call(1, protocol::Reserve{{}, rig.now() + 5s, {4}});
+  const SlotId slot = std::get<protocol::Reserved>(room.value()).reservations.at(0).slot;
+  rig.call(1, protocol::Commit{.deadline = rig.now() + 5s, .slots = {{slot, kNewKey}}});
+
+  start_save({kNewKey});
+  ASSERT_EQ(reservation().outcome, WriteOutcome::kApplied);
+  const auto done = rig.call(0, protocol::Commit{.deadline = rig.now() + 5s,
+                                                 .if_absent = true,
+                                                 .slots = {{reservation().slot, kNewKey}}});
+  EXPECT_EQ(std::get<protocol::WriteDone>(done.value()).outcomes.at(0),
+            WriteOutcome::kAlreadyThere);
+  EXPECT_TRUE(waits_for_master(kOtherKey));
+}
+
+TEST_F(Saves, ARunIsCommittedTogetherUnlessABlockIsSlow) {
+  start_save({kNewKey, kOtherKey});
+  const uint64_t saved = rig.owner(0).report(rig.now()).saved_puts;
+  rig.hold_next_pull();
+  rig.request(protocol::Commit{
+      .deadline = rig.now() + 5s,
+      .slots = {{reservation(0).slot, kNewKey}, {reservation(1).slot, kOtherKey}}});
+  rig.pass(1ms);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).saved_puts, saved);
+  rig.pass(100ms);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).saved_puts, saved + 1);
+}
+
+TEST_F(Saves, AProbeOfFormat10ReadsBothCopies) {
   for (const size_t host : {0, 1}) {
     EXPECT_EQ(probe(), ReadStatus::kPresent);
     rig.fail_checks(host, 1);
-    EXPECT_EQ(probe(), ReadStatus::kDegraded);
+    EXPECT_EQ(probe(), ReadStatus::kUnsettled);
     EXPECT_EQ(damaged_copies(host), 1);
     rig.pass(5s);
   }

@@ -5,12 +5,11 @@
 
 namespace poolkv::owner {
 
-using protocol::ReadMode;
 using protocol::ReadStatus;
 
 namespace {
 
-// Of lookups' load, fetches and verifications. More would keep no master or link busier, and would
+// Of lookups' load and fetches. More would keep no master or link busier, and would
 // only lengthen the steps that a renewal may have to wait for.
 constexpr size_t kMostUnderWay = 16384;
 constexpr size_t kMostKeysBegunAtOnce = 4096;
@@ -71,8 +70,7 @@ void Reads::take_on_more() {
 }
 
 bool Reads::has_room() const {
-  return lookups_.load_on_leaders() + fetcher_.fetches_for_reads() + verifier_.under_way() <
-         kMostUnderWay;
+  return lookups_.load_on_leaders() + fetcher_.fetches_for_reads() < kMostUnderWay;
 }
 
 void Reads::begin(uint64_t id) {
@@ -259,9 +257,7 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
     if (answer.copy) {
       copies_.note_read(*answer.copy, false);
     }
-    if (read->request.mode == ReadMode::kProbeCopies && item.status == ReadStatus::kPresent) {
-      verify(ticket, item, answer.found->record);
-    } else if (item.status == ReadStatus::kPresent && !answer.copy) {
+    if (item.status == ReadStatus::kPresent && !answer.copy) {
       recent_.keep_hint(answer.found->record, context_.now);
     }
   } else if (item.may_go_direct && !is_here_or_coming(answer)) {
@@ -281,18 +277,6 @@ void Reads::on_answer(Ticket ticket, const Answer& answer) {
       auditor_.audit(*item.copy);
     }
   }
-}
-
-void Reads::verify(Ticket ticket, Item& item, const protocol::Record& record) {
-  item.stage = Stage::kAsking;
-  item.status = ReadStatus::kDegraded;
-  verifier_.verify(record, [this, ticket](bool has_all_copies) {
-    if (Read* read = touch_read(ticket.read)) {
-      Item& verified = read->items[ticket.item];
-      verified.stage = Stage::kDone;
-      verified.status = has_all_copies ? ReadStatus::kPresent : ReadStatus::kDegraded;
-    }
-  });
 }
 
 void Reads::on_fetched(Ticket ticket, FetchResult result) {

@@ -5,7 +5,6 @@
 #include "owner/core/read/lookups.h"
 #include "owner/core/read/read_line.h"
 #include "owner/core/repair/auditor.h"
-#include "owner/core/write/verifier.h"
 
 namespace poolkv::owner {
 
@@ -15,15 +14,14 @@ namespace poolkv::owner {
 class Reads {
  public:
   Reads(Context& context, const Fleet& fleet, Copies& copies, Lookups& lookups, Fetcher& fetcher,
-        Lender& lender, Auditor& auditor, Verifier& verifier)
+        Lender& lender, Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         copies_(copies),
         lookups_(lookups),
         fetcher_(fetcher),
         lender_(lender),
-        auditor_(auditor),
-        verifier_(verifier) {}
+        auditor_(auditor) {}
 
   void start(WorkerId worker, const protocol::Read& request);
   void locate(WorkerId worker, const protocol::Locate& request);
@@ -92,7 +90,6 @@ class Reads {
   bool take_hint(Read& read, size_t index);
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
-  void verify(Ticket ticket, Item& item, const protocol::Record& record);
   void on_fetched(Ticket ticket, FetchResult result);
   void retry_or_fail(Ticket ticket, Read& read, Item& item);
   // Null if the read is over.
@@ -120,7 +117,6 @@ class Reads {
   Fetcher& fetcher_;
   Lender& lender_;
   Auditor& auditor_;
-  Verifier& verifier_;
   std::map<uint64_t, Read> reads_;
   RecentKeys recent_;
   ReadLine line_;

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kFirstPatience = 300ms;  // Doubles, so that a busy fleet is not made busier.
 constexpr size_t kMostTargets = 16;
-constexpr Duration kLongestLook = 20ms;  // A silent shard must not keep the window full.
 constexpr Duration kLeastPauseBetweenLooks = 50ms;
 // Time enough for a failed holder to be called silent, and for its copy to be made again.
 constexpr Duration kLongestWaitForCopies = 10s;
@@ -46,11 +45,8 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
              .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
              .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
-    if (request.if_absent && window_.has_line() && !lookups_.is_full(filled.key)) {
-      look_first(put);
-    } else {
-      place(put);
-    }
+    existing_.on_written(filled.key);
+    place(put);
   }
 }
 
@@ -65,57 +61,21 @@ Puts::Put& Puts::add(Put fresh) {
   return put;
 }
 
-// Writers that are behind save much that others have saved meanwhile. To send it all the same would
-// put them further behind: see journal/overload.md.
-void Puts::look_first(Put& put) {
-  put.reminder = context_.alarms.set(context_.now + kLongestLook, [this, &put] { place(put); });
-  look(put);
-}
-
 void Puts::look(Put& put) {
-  const auto on_answer = [this, id = put.id()](const Answer& answer) {
-    if (answer.copy) {
-      copies_.note_read(*answer.copy, false);
-    }
-    if (Put* unplaced = find_unplaced(id)) {
-      on_looked(*unplaced, answer);
+  using Verdict = ExistingValues::Verdict;
+  const auto go_on = [this, &put](Verdict verdict, const protocol::Record& record) {
+    if (verdict == Verdict::kNone) {
+      place(put);
+    } else if (verdict == Verdict::kVerified) {
+      leave_in_place(put, record);
+    } else {
+      look_later(put);
     }
   };
-  put.looking = std::make_shared<bool>();
-  lookups_.ask({.key = put.commit.value.key, .is_use = true}, put.deadline.at, on_answer,
-               {.asker = put.looking});
+  put.search = existing_.search(put.commit.value.key, put.deadline.at, go_on);
 }
 
-void Puts::on_looked(Put& put, const Answer& answer) {
-  put.reminder = {};
-  const protocol::Found* found = answer.found;
-  if (answer.is_refused && put.found_value) {
-    look_later(put);
-    return;
-  }
-  if (found == nullptr || (found->degraded && !found->record.pinned)) {
-    place(put);  // The shard decides whether the value gives way.
-    return;
-  }
-  put.share = {};
-  put.found_value = put.found_value.value_or(context_.now);
-  if (found->degraded) {
-    look_later(put);  // Only a repair can give a pinned value its copies back.
-    return;
-  }
-  verifier_.verify(found->record,
-                   [this, id = put.id(), record = found->record](bool has_all_copies) {
-                     if (Put* unplaced = find_unplaced(id)) {
-                       on_verified(*unplaced, record, has_all_copies);
-                     }
-                   });
-}
-
-void Puts::on_verified(Put& put, const protocol::Record& record, bool has_all_copies) {
-  if (!has_all_copies) {
-    look_later(put);
-    return;
-  }
+void Puts::leave_in_place(Put& put, const protocol::Record& record) {
   if (!put.commit.pin || record.pinned) {
     give_up(put, WriteOutcome::kAlreadyThere);
     return;
@@ -165,11 +125,6 @@ void Puts::start_again(WriteId id) {
                   .found_value = found_value});
   puts_.erase(id);
   look(put);
-}
-
-Puts::Put* Puts::find_unplaced(WriteId id) {
-  const auto found = puts_.find(id);
-  return found != puts_.end() && found->second.targets.empty() ? &found->second : nullptr;
 }
 
 void Puts::place(Put& put) {
@@ -359,6 +314,7 @@ void Puts::submit(Put& put) {
   const protocol::Value& value = put.commit.value;
   writes_.submit(value.key, value.id, put.commit, [this, id = value.id](WriteOutcome outcome) {
     if (outcome == WriteOutcome::kKeyTaken) {
+      existing_.on_key_taken();
       start_again(id);
     } else {
       finish(id, outcome);

@@ -4,7 +4,6 @@
 #include "owner/core/repair/auditor.h"
 #include "owner/core/write/reservations.h"
 #include "owner/core/write/shard_writes.h"
-#include "owner/core/write/verifier.h"
 #include "owner/core/write/write_receipt.h"
 
 namespace poolkv::owner {
@@ -13,19 +12,17 @@ namespace poolkv::owner {
 // `if_absent` put that finds a value has that value's holders verify their copies instead.
 class Puts {
  public:
-  Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, Lookups& lookups,
-       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor,
-       Verifier& verifier)
+  Puts(Context& context, Fleet& fleet, Placer& placer, Copies& copies, ExistingValues& existing,
+       Reservations& reservations, WriteWindow& window, ShardWrites& writes, Auditor& auditor)
       : context_(context),
         fleet_(fleet),
         placer_(placer),
         copies_(copies),
-        lookups_(lookups),
+        existing_(existing),
         reservations_(reservations),
         window_(window),
         writes_(writes),
-        auditor_(auditor),
-        verifier_(verifier) {}
+        auditor_(auditor) {}
 
   void start(WorkerId worker, const protocol::Commit& request);
   void on_stored(const protocol::Stored& stored);
@@ -61,7 +58,7 @@ class Puts {
     std::vector<Target> targets;
     Duration patience{};
     Alarms::Handle reminder;
-    std::shared_ptr<void> looking;  // Its lookup is wanted while this lasts.
+    ExistingValues::Search search;
     Alarms::Handle timeout;
 
     WriteId id() const { return commit.value.id; }
@@ -76,15 +73,11 @@ class Puts {
 
   Put& add(Put fresh);
 
-  // An `if_absent` put goes round these until it has verified a value, or has made one.
-  void look_first(Put& put);
-  void look(Put& put);
-  void on_looked(Put& put, const Answer& answer);
-  void on_verified(Put& put, const protocol::Record& record, bool has_all_copies);
-  void look_later(Put& put);
+  // A put whose key was taken goes round these until it has verified a value, or has made one.
   void start_again(WriteId id);
-  // Null if the put has ended, or has begun to place its own copies.
-  Put* find_unplaced(WriteId id);
+  void look(Put& put);
+  void look_later(Put& put);
+  void leave_in_place(Put& put, const protocol::Record& record);
 
   void place(Put& put);
   void join(Run& run, Put& put);
@@ -109,12 +102,11 @@ class Puts {
   Fleet& fleet_;
   Placer& placer_;
   Copies& copies_;
-  Lookups& lookups_;
+  ExistingValues& existing_;
   Reservations& reservations_;
   WriteWindow& window_;
   ShardWrites& writes_;
   Auditor& auditor_;
-  Verifier& verifier_;
   std::map<WriteId, Put> puts_;
   std::map<WorkerId, Run> runs_;
 };

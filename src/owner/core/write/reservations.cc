@@ -8,60 +8,81 @@ namespace {
 
 // A worker that keeps a slot for longer no longer holds the other writers back.
 constexpr Duration kTimeToFill = 20ms;
+// Nor does a save that waits longer for a silent shard or holder.
+constexpr Duration kTimeToSift = 20ms;
 
 }  // namespace
 
 void Reservations::reserve(WorkerId worker, const protocol::Reserve& message) {
   workers_.try_emplace(worker);
   const uint32_t largest = message.sizes.empty() ? 0 : std::ranges::max(message.sizes);
-  window_.enter(deadline_of(worker, message), largest, [this, worker, message](bool in_time) {
-    if (!workers_.contains(worker)) {
-      return;
+  const auto request = std::make_shared<Request>(Request{worker, message, {message.id}});
+  window_.enter(deadline_of(worker, message), largest, [this, request](bool in_time) {
+    if (workers_.contains(request->worker)) {
+      in_time ? sift(request) : refuse(*request);
     }
-    if (in_time) {
-      probe_holders(message);
-      find_room(worker, message);
-      return;
-    }
-    const size_t count = message.sizes.size();
-    context_.counters.puts += count;
-    context_.counters.refused_puts += count;
-    context_.host.reply(worker,
-                        protocol::Reserved{message.id, {count, {WriteOutcome::kOverloaded}}});
   });
 }
 
-// The answers come while the worker fills its slots.
-void Reservations::probe_holders(const protocol::Reserve& message) {
-  uint64_t bytes = 0;
-  for (const uint32_t size : message.sizes) {
-    bytes += charge_for(size);
-  }
-  for (const Incarnation owner : placer_.probes_for(bytes, fleet_.live_owners(), context_.self)) {
-    fleet_.post(owner, protocol::Probe{context_.self});
-  }
+void Reservations::refuse(Request& request) {
+  const size_t count = request.message.sizes.size();
+  context_.counters.puts += count;
+  context_.counters.refused_puts += count;
+  request.reply.reservations.assign(count, {WriteOutcome::kOverloaded});
+  context_.host.reply(request.worker, request.reply);
 }
 
-void Reservations::find_room(WorkerId worker, const protocol::Reserve& message) {
-  Worker& account = workers_.at(worker);
-  const size_t count = message.sizes.size();
-  const auto request = std::make_shared<Request>(Request{worker, {message.id}, count + 1});
-  request->reply.reservations.resize(count);
-  for (size_t index = 0; index < count; ++index) {
+void Reservations::sift(const std::shared_ptr<Request>& request) {
+  const protocol::Reserve& message = request->message;
+  for (const uint32_t size : message.sizes) {
+    request->shares.push_back(window_.take(size));
+  }
+  request->sifting_is_slow = context_.alarms.set(context_.now + kTimeToSift,
+                                                 [&shares = request->shares] { shares.clear(); });
+  const Deadline deadline{std::min(message.unless_saved->search_until, message.deadline),
+                          request->worker, message.id};
+  existing_.sift(message.unless_saved->keys, deadline, [this, request](std::vector<bool> is_there) {
+    request->shares.clear();
+    request->sifting_is_slow = {};
+    is_there.resize(request->message.sizes.size());
+    if (workers_.contains(request->worker)) {
+      find_room(request, is_there);
+    }
+  });
+}
+
+void Reservations::find_room(const std::shared_ptr<Request>& request,
+                             const std::vector<bool>& is_there) {
+  Worker& account = workers_.at(request->worker);
+  const std::vector<uint32_t>& sizes = request->message.sizes;
+  request->reply.reservations.resize(sizes.size());
+  request->open = sizes.size() + 1;
+  uint64_t bytes = 0;
+  for (size_t index = 0; index < sizes.size(); ++index) {
     Hold copy;
     protocol::Reservation& reservation = request->reply.reservations[index];
-    reservation.outcome = admit(account, message.sizes[index], copy);
+    reservation.outcome =
+        is_there[index] ? WriteOutcome::kAlreadyThere : admit(account, sizes[index], copy);
     if (!copy) {
       close_one(*request);
       continue;
     }
+    bytes += charge_for(sizes[index]);
     reservation.slot = copy->slot;
-    allocations_.enter(copy, message.deadline,
+    allocations_.enter(copy, request->message.deadline,
                        [this, request, index, copy = &*copy](bool has_room) {
                          on_room(*request, index, has_room ? copy : nullptr);
                        });
   }
+  probe_holders(bytes);
   close_one(*request);
+}
+
+// The answers come while the worker fills its slots.
+void Reservations::probe_holders(uint64_t bytes) {
+  for (const Incarnation owner : placer_.probes_for(bytes, fleet_.live_owners(), context_.self)) {
+    fleet_.post(owner, protocol::Probe{context_.self});
+  }
 }
 
 Hold Reservations::take(WorkerId id, SlotId slot) {

@@ -20,7 +20,6 @@ class Verifier {
   // True only if every holder had a good copy at some moment between this call and `done`, which
   // may be called at once. False proves nothing: a holder may merely be slow.
   void verify(const protocol::Record& record, Done done);
-  size_t under_way() const { return verifications_.size(); }
 
   void on_verify(const protocol::Verify& request);
   void on_verified(const protocol::Verified& answer);

@@ -1,0 +1,84 @@
+#include "owner/core/write/existing_values.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+// Half of the lookups beyond which reads stand in line, so that saves alone never make them.
+constexpr size_t kMostKeysBeingSifted = 4096;
+
+}  // namespace
+
+ExistingValues::Search ExistingValues::search(const Digest& key, Time deadline, OnVerdict done) {
+  Search search = std::make_shared<OnVerdict>(std::move(done));
+  lookups_.ask({.key = key, .is_use = true}, deadline,
+               std::bind_front(&ExistingValues::on_answer, this, std::weak_ptr(search)),
+               {.takes_quorum = true, .asker = search});
+  return search;
+}
+
+void ExistingValues::on_answer(const std::weak_ptr<OnVerdict>& search, const Answer& answer) {
+  if (answer.copy) {
+    copies_.note_read(*answer.copy, false);
+  }
+  const protocol::Record record = answer.found ? answer.found->record : protocol::Record{};
+  const auto conclude = [search, record](Verdict verdict) {
+    if (const Search done = search.lock()) {
+      (*done)(verdict, record);
+    }
+  };
+  if (answer.found == nullptr) {
+    conclude(answer.is_refused ? Verdict::kInDoubt : Verdict::kNone);
+  } else if (answer.found->degraded) {
+    // Only a repair can give a pinned value its copies back.
+    conclude(record.pinned ? Verdict::kInDoubt : Verdict::kNone);
+  } else if (!search.expired()) {
+    verifier_.verify(record, [conclude](bool has_all_copies) {
+      conclude(has_all_copies ? Verdict::kVerified : Verdict::kInDoubt);
+    });
+  }
+}
+
+void ExistingValues::sift(std::span<const Digest> keys, const Deadline& deadline, Sifted done) {
+  const uint64_t id = ++last_id_;
+  Sifting& sifting = siftings_[id] = {std::vector<bool>(keys.size()), std::move(done)};
+  for (size_t index = 0; index < keys.size() && context_.now < deadline.at; ++index) {
+    if (misses_.take(keys[index], context_.now) || lookups_.is_full(keys[index]) ||
+        keys_being_sifted_ == kMostKeysBeingSifted) {
+      continue;
+    }
+    const auto note = [this, id, index, &sifting](Verdict verdict, const protocol::Record&) {
+      sifting.is_verified[index] = verdict == Verdict::kVerified;
+      if (++sifting.verdicts == sifting.searches.size()) {
+        finish(id);
+      }
+    };
+    sifting.searches.push_back(search(keys[index], deadline.at, note));
+    ++keys_being_sifted_;
+  }
+  if (sifting.searches.empty()) {
+    finish(id);
+  } else {
+    sifting.timeout = context_.alarms.set(deadline, [this, id] { finish(id); });
+  }
+}
+
+void ExistingValues::finish(uint64_t id) {
+  const auto entry = siftings_.extract(id);
+  keys_being_sifted_ -= entry.mapped().searches.size();
+  entry.mapped().done(entry.mapped().is_verified);
+}
+
+void ExistingValues::answer_probe(WorkerId worker, const protocol::Read& probe) {
+  const auto reply = [this, worker, id = probe.id](const std::vector<bool>& is_verified) {
+    using enum protocol::ReadStatus;
+    protocol::ReadDone done{.id = id, .answered = context_.now};
+    for (const bool is_there : is_verified) {
+      done.results.push_back({is_there ? kPresent : kUnsettled});
+    }
+    context_.host.reply(worker, done);
+  };
+  sift(probe.keys, deadline_of(worker, probe), reply);
+}
+
+}  // namespace poolkv::owner
