@@ -10,6 +10,8 @@ namespace {
 // A writer sends a store again while it wants it, so one that is dropped costs only time.
 constexpr size_t kMostEarlyStores = 4096;
 constexpr Duration kEarlyStoreLifetime = protocol::kSilentAfter;
+// On a slow link a run is answered in parts, long before its writer turns to other owners.
+constexpr Duration kLongestRun = 25ms;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ void Replicas::on_store(const protocol::Store& store) {
   const protocol::Member* writer = fleet_.find(id.writer);
   if (const Hold known = copies_.find(id)) {
     if (known->whole && waiting_.contains(id)) {
-      answer(store, true);  // The first answer may have been lost.
+      answer(id, true);  // The first answer may have been lost.
     }
     return;
   }
@@ -33,7 +35,7 @@ void Replicas::on_store(const protocol::Store& store) {
                         store.value.size <= context_.settings.max_value_bytes;
   const Hold copy = can_take ? copies_.find_or_add(store.value) : Hold{};
   if (!copy) {
-    answer(store, false);
+    answer(id, false);
     return;
   }
   copy->role = Role::kPending;
@@ -41,13 +43,51 @@ void Replicas::on_store(const protocol::Store& store) {
   waiting_[id] = {copy, Offer(copy),
                   context_.alarms.set(context_.now + protocol::kPlacementLease,
                                       [this, id] { on_lease_expired(id); })};
-  fetcher_.fetch_from(copy, {id.writer, writer->identity.address}, [=, this](FetchResult result) {
-    const bool ok = result == FetchResult::kWhole && !copy->ended;
-    if (!ok && !copy->ended) {
-      discard(id);  // The writer has not been told of it, so no commit can name it.
+  pulling_[id] = &*copy;
+  fetcher_.fetch_from(copy, {id.writer, writer->identity.address},
+                      [this, copy, id](FetchResult result) { on_pulled(*copy, id, result); });
+}
+
+void Replicas::on_pulled(const Copy& copy, WriteId value, FetchResult result) {
+  const Incarnation writer = value.writer;
+  const auto [entry, is_new] = runs_.try_emplace(writer, Run{value});
+  Run& run = entry->second;
+  if (is_new) {
+    for (auto pull = pulling_.lower_bound(value);
+         pull != pulling_.end() && pull->first.writer == writer; ++pull) {
+      run.last = pull->first;
     }
-    answer(store, ok);
-  });
+    run.overdue =
+        context_.alarms.set(context_.now + kLongestRun, [this, writer] { end_run(writer); });
+  }
+  pulling_.erase(value);
+  if (result == FetchResult::kWhole && !copy.ended) {
+    run.stored.push_back(value);
+  } else {
+    if (!copy.ended) {
+      discard(value);  // The writer has not been told of it, so no commit can name it.
+    }
+    answer(value, false);
+  }
+  if (!is_flowing(run)) {
+    end_run(writer);
+  }
+}
+
+// Nothing waits for a copy that lacks room, which may come only when the others are committed.
+bool Replicas::is_flowing(const Run& run) const {
+  const auto next = pulling_.lower_bound({run.last.writer, 0});
+  return next != pulling_.end() && next->first <= run.last && next->second->extent;
+}
+
+void Replicas::end_run(Incarnation writer) {
+  const auto run = runs_.extract(writer);
+  for (const WriteId value : run.mapped().stored) {
+    const Copy* copy = copies_.peek(value);  // It may have been found damaged meanwhile.
+    answer(value, copy != nullptr && copy->whole);
+  }
+  // It rides along, and saves the writer a probe.
+  fleet_.post(writer, protocol::Probe{context_.self, true, copies_.space().room(context_.now)});
 }
 
 // The put would be decided, and its value ended in time, without this owner hearing of either. The
@@ -99,8 +139,8 @@ void Replicas::discard(WriteId value) {
   }
 }
 
-void Replicas::answer(const protocol::Store& store, bool ok) {
-  fleet_.post(store.value.id.writer, protocol::Stored{store.value.id, ok, context_.self});
+void Replicas::answer(WriteId value, bool ok) {
+  fleet_.post(value.writer, protocol::Stored{value, ok, context_.self});
 }
 
 void Replicas::on_lease_expired(WriteId value) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 
 #include "owner/core/read/fetcher.h"
@@ -8,6 +10,9 @@
 namespace poolkv::owner {
 
 // Copies that this owner holds for other owners' puts, until each put is decided.
+//
+// The values that a writer sends together are a run. They are answered together, so that the writer
+// wakes once, and commits them in one frame to each master.
 class Replicas {
  public:
   Replicas(Context& context, Fleet& fleet, Copies& copies, Fetcher& fetcher, ShardWrites& writes)
@@ -33,10 +38,19 @@ class Replicas {
     Alarms::Handle expiry;
   };
 
+  struct Run {
+    WriteId last;  // It has that writer's pulls up to this one.
+    std::vector<WriteId> stored;
+    Alarms::Handle overdue;
+  };
+
   bool is_deaf_to(const protocol::Store& store) const;
   bool is_early(const protocol::Store& store) const;
   void keep_for_later(const protocol::Store& store);
-  void answer(const protocol::Store& store, bool ok);
+  void on_pulled(const Copy& copy, WriteId value, FetchResult result);
+  bool is_flowing(const Run& run) const;
+  void end_run(Incarnation writer);
+  void answer(WriteId value, bool ok);
   void on_lease_expired(WriteId value);
 
   Context& context_;
@@ -46,6 +60,8 @@ class Replicas {
   ShardWrites& writes_;
   absl::flat_hash_map<WriteId, Waiting> waiting_;
   std::map<WriteId, EarlyStore> early_stores_;
+  absl::btree_map<WriteId, const Copy*> pulling_;
+  std::map<Incarnation, Run> runs_;
 };
 
 }  // namespace poolkv::owner
