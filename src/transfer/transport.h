@@ -115,14 +115,14 @@ class TransportEvents {
  public:
   virtual ~TransportEvents() = default;
 
-  // `connecting` is how long the pull waited for a link to its source.
-  virtual void on_pulled(PullId id, PullResult result, Duration connecting) = 0;
   virtual void on_unreachable(Incarnation peer) = 0;  // Notes to it have probably been lost.
 
   // These come in runs, and `on_lull` ends each. What they call for can wait until then.
   virtual void on_asked(ServeId id, const Route& route) = 0;
   virtual void on_served(ServeId id) = 0;
   virtual void on_note(Incarnation sender, ByteSpan note) = 0;
+  // `connecting` is how long the pull waited for a link to its source.
+  virtual void on_pulled(PullId id, PullResult result, Duration connecting) = 0;
   virtual void on_lull() = 0;
 };
 

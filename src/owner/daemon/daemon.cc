@@ -436,7 +436,6 @@ void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result, Duratio
     ++pulls_.at(raw(result));
     core_.on_pulled(id, result, now, connecting);
   });
-  act();
 }
 
 void Daemon::on_asked(transfer::ServeId id, const transfer::Route& route) {

@@ -142,6 +142,12 @@ Link::Next Link::write_outbox(bool more_follows) {
   return Next::kAwaitInput;
 }
 
+void Link::end_run_of_events() {
+  if (std::exchange(owes_lull_, false)) {
+    context_.events.on_lull();
+  }
+}
+
 bool Link::begin_turn() {
   const std::lock_guard lock(turn_mutex_);
   wants_turn_ = in_turn_;

@@ -59,7 +59,10 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   Next reject();
   Next write_outbox(bool more_follows = false);
 
+  void end_run_of_events();
+
   Context& context_;
+  bool owes_lull_ = false;
   std::optional<Channel> channel_;
   Bytes outbox_;                         // Frames, which `write_outbox` signs.
   std::atomic<Time> due_ = Time::max();  // When it needs a turn even if nothing happens.

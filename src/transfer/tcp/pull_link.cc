@@ -121,6 +121,7 @@ bool PullLink::prepare() {
     }
   }
   take_abandoned();
+  end_run_of_events();
   const Time now = Clock::now();
   if (now >= due_.load()) {
     Time due = Time::max();
@@ -147,6 +148,7 @@ Link::Next PullLink::exchange() {
     return Next::kClose;
   }
   const Next after_reading = read_replies();
+  end_run_of_events();
   return std::max({after_writing, after_reading, can_ask() ? Next::kMoreToDo : Next::kAwaitInput});
 }
 
@@ -157,7 +159,9 @@ void PullLink::wind_up() {
   take_abandoned();
   for (const auto& [ask, receipt] : std::exchange(receipts_, {})) {
     listener_.on_piece_ended(*this, receipt.piece, PullResult::kUnreachable, 0);
+    owes_lull_ = true;
   }
+  end_run_of_events();
 }
 
 void PullLink::take_asks() {
@@ -273,6 +277,7 @@ void PullLink::end_piece(AskId ask, PullResult result) {
     }
   }
   listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum);
+  owes_lull_ = true;
 }
 
 }  // namespace poolkv::transfer

@@ -230,10 +230,4 @@ void ServeLink::release_if_unwanted(AskId ask) {
   }
 }
 
-void ServeLink::end_run_of_events() {
-  if (std::exchange(owes_lull_, false)) {
-    context_.events.on_lull();
-  }
-}
-
 }  // namespace poolkv::transfer

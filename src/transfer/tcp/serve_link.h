@@ -56,7 +56,6 @@ class ServeLink : public Link {
   bool is_sending() const { return chunk_ask_ != AskId{} || !send_queue_.empty(); }
   void start_chunk();
   void release_if_unwanted(AskId ask);
-  void end_run_of_events();
 
   Listener& listener_;
 
@@ -68,7 +67,6 @@ class ServeLink : public Link {
   RequestReader reader_;
   FrameWriter writer_;
   bool has_hello_ = false;
-  bool owes_lull_ = false;
   bool may_be_believed_ = true;  // Whether a receiver could still take bytes from the pool as good.
   absl::flat_hash_map<AskId, Service> services_;
   absl::flat_hash_map<ServeId, AskId> unanswered_;
