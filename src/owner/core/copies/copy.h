@@ -42,7 +42,8 @@ struct Copy {
   bool is_from_quorum = false;  // No leader knows of it yet, so it is in no fan-out tree.
 
   std::optional<protocol::ChainPosition> position;  // Known if it came with its put.
-  Time quiet_until;  // Its holders have recently been told of a read.
+  bool was_sifted = false;  // Its reservation has looked for an existing value.
+  Time quiet_until;         // Its holders have recently been told of a read.
 
   // Of its latest fetch: when it got its room, and how long it has waited for links since.
   Time fetch_had_room;

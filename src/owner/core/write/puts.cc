@@ -45,8 +45,12 @@ void Puts::start(WorkerId worker, const protocol::Commit& request) {
              .commit = {.value = copy->value, .pin = request.pin, .if_absent = request.if_absent},
              .deadline = deadline_of(worker, request)});
     runs_.try_emplace(worker);
+    if (request.if_absent && !request.pin && !copy->was_sifted && window_.has_line()) {
+      look_first(put);
+    } else {
+      place(put);
+    }
     existing_.on_written(filled.key);
-    place(put);
   }
 }
 
@@ -59,6 +63,17 @@ Puts::Put& Puts::add(Put fresh) {
     give_up(put, put.submitted ? WriteOutcome::kNoQuorum : unsent);
   });
   return put;
+}
+
+// A caller who fills slots says `if_absent` only now. Writers that are behind save much that others
+// have saved meanwhile, and to send it would put them further behind: see journal/overload.md.
+void Puts::look_first(Put& put) {
+  const Deadline soon{context_.now + ExistingValues::kUsualSearch};
+  existing_.sift({&put.commit.value.key, 1}, soon, [this, id = put.id()](const auto& is_there) {
+    if (const auto found = puts_.find(id); found != puts_.end()) {
+      is_there.front() ? give_up(found->second, WriteOutcome::kAlreadyThere) : place(found->second);
+    }
+  });
 }
 
 void Puts::look(Put& put) {

@@ -73,6 +73,7 @@ class Puts {
 
   Put& add(Put fresh);
 
+  void look_first(Put& put);
   // A put whose key was taken goes round these until it has verified a value, or has made one.
   void start_again(WriteId id);
   void look(Put& put);

@@ -8,8 +8,6 @@ namespace {
 
 // A worker that keeps a slot for longer no longer holds the other writers back.
 constexpr Duration kTimeToFill = 20ms;
-// Nor does a save that waits longer for a silent shard or holder.
-constexpr Duration kTimeToSift = 20ms;
 
 }  // namespace
 
@@ -37,7 +35,7 @@ void Reservations::sift(const std::shared_ptr<Request>& request) {
   for (const uint32_t size : message.sizes) {
     request->shares.push_back(window_.take(size));
   }
-  request->sifting_is_slow = context_.alarms.set(context_.now + kTimeToSift,
+  request->sifting_is_slow = context_.alarms.set(context_.now + ExistingValues::kUsualSearch,
                                                  [&shares = request->shares] { shares.clear(); });
   const Deadline deadline{std::min(message.unless_saved->search_until, message.deadline),
                           request->worker, message.id};
@@ -68,6 +66,7 @@ void Reservations::find_room(const std::shared_ptr<Request>& request,
       continue;
     }
     bytes += charge_for(sizes[index]);
+    copy->was_sifted = !request->message.unless_saved->keys.empty();
     reservation.slot = copy->slot;
     allocations_.enter(copy, request->message.deadline,
                        [this, request, index, copy = &*copy](bool has_room) {

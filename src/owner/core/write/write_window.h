@@ -46,6 +46,7 @@ class WriteWindow {
   // These never fail, so that a write of any size can pass.
   [[nodiscard]] Share take(uint32_t size);
   [[nodiscard]] Share take_while_waiting(uint32_t size);
+  bool has_line() const { return !line_.empty(); }
   void poll();
 
  private:
