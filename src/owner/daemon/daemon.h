@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "base/spinning_mutex.h"
 #include "net/links/links.h"
 #include "owner/core/owner.h"
 #include "owner/daemon/memory_trust.h"
@@ -118,7 +117,7 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
 
   std::unique_ptr<transfer::TcpTransport> transport_;
 
-  SpinningMutex mutex_;
+  std::mutex mutex_;
   Owner core_;
   uint64_t polls_ = 0;
   bool has_lent_ = false;  // Since the last poll.
