@@ -64,6 +64,7 @@ class Owner {
   const Allegiance& allegiance() const { return links_.allegiance(); }
   const DirectCounts& direct_counts() const { return context_.direct_counts; }
   const Copies& copies() const { return copies_; }
+  const Fleet& fleet() const { return fleet_; }
 
  private:
   void on_shard_reply(const protocol::ShardReply& reply);
