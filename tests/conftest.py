@@ -1,10 +1,29 @@
-from contextlib import ExitStack, closing
+import os
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 
 from harness import Cluster
 from hosts import Hosts
 from network import private_network
+
+# A test's few owners stand for many, so every master leads. With 32, any runs on one leader.
+os.environ.setdefault("POOLKV_SPREAD_FROM", "0")
+
+
+@contextmanager
+def default_leaders() -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.delenv("POOLKV_SPREAD_FROM")
+        yield
+
+
+@pytest.fixture
+def small_fleet() -> Iterator[None]:
+    """Masters that start meanwhile have their default, and so one of them leads all shards."""
+    with default_leaders():
+        yield
 
 
 @pytest.fixture
@@ -30,7 +49,9 @@ def hosts(own_network):
 @pytest.fixture(scope="module")
 def cluster():
     """Shared by the tests of a file, which leave it healthy and far from full."""
-    with closing(Cluster()) as shared:
+    with default_leaders():
+        shared = Cluster()
+    with closing(shared):
         yield shared
 
 

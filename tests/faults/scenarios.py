@@ -99,6 +99,13 @@ def strike_alone(rig: Rig, fault):
     wait_for(f"{fault.__name__} to strike", complaint)
 
 
+def one_leader(rig: Rig, seconds: float) -> None:
+    """Each fault of a leader, where it leads every shard."""
+    for _ in rounds(rig, seconds):
+        for fault in (fault for fault in TOLERATED if "leader" in fault.__name__):
+            strike_alone(rig, fault)
+
+
 def tour(module) -> Callable:
     """Each fault of that module, alone."""
 
@@ -501,6 +508,8 @@ SCENARIOS = {
     "storm": Scenario(storm),
     "storm-r3": Scenario(storm, FIVE_MASTERS),
     "master-storm": Scenario(master_storm, Shape(masters=5, shard_replicas=3)),
+    "one-leader": Scenario(one_leader, Shape(spread_from=32)),
+    "one-leader-storm": Scenario(storm, Shape(spread_from=32)),
     "owner-storm": Scenario(owner_storm, Shape(owners=4)),
     "large-storm": Scenario(
         owner_storm, Shape(pool="192MiB"), (Crew("large", threads=1, pause=0.05), Crew(threads=2))

@@ -19,7 +19,8 @@ struct Cluster {
   // Another host with the name of one of those. It runs only while one is replacing the other.
   MasterProcess* twin = nullptr;
   std::vector<OwnerProcess*> owners;
-  size_t founders = 0;   // The masters may include a spare besides.
+  size_t founders = 0;  // The masters may include a spare besides.
+  size_t spread_from = 0;
   uint64_t last_id = 0;  // Of links, workers and transfers.
 
   std::vector<MasterProcess*> master_hosts() const {

@@ -260,6 +260,7 @@ void MasterProcess::on_start() {
                                     .largest_inline_entry = 64 * world_.random.below(3)};
   master_.emplace(name(), id_, DigestSecret{world_.random.next(), 1}, *node_,
                   static_cast<master::Host&>(*this), threading, world_.random.next());
+  master_->set_spread_from(cluster_.spread_from);
   consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
   apply_thread_.emplace(*this, [](Time /*now*/) { return Time::max(); });
   threads_ = {&*consensus_thread_, &*apply_thread_};

@@ -72,7 +72,8 @@ void Operator::format(Format fleets) {
       master->disk().make_founder(name);
     }
   }
-  for (const auto& group : master::bootstrap_groups(cluster_.settings, founders)) {
+  const master::Leaders leaders = master::leaders_for(/*owners=*/0, cluster_.spread_from, {});
+  for (const auto& group : master::bootstrap_groups(cluster_.settings, founders, leaders)) {
     for (const MasterId voter : group.placement.voters) {
       consensus::bootstrap_group(master_named(name_of(voter)).disk(), group.group, group.placement,
                                  in_format<master::RootCommand>(fleets, group.first_entry));

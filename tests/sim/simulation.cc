@@ -53,6 +53,8 @@ Simulation::Simulation(uint64_t seed, bool verbose, bool is_for_backups, Format 
       oracle_(world_, settings_.replicas,
               [this](Incarnation owner) { return running_as(owner) == nullptr; }) {
   world_.verbose = verbose;
+  // Some of these fleets stay under one leader, and the others outgrow it as their owners join.
+  cluster_.spread_from = seed % 4 == 0 ? 4 + world_.random.below(3) : 0;
   if (is_for_backups) {
     found_masters(world_.chance(0.7) ? 1 : 3, founded_in);
   } else {

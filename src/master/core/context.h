@@ -34,6 +34,7 @@ struct Context {
   Outbox outbox;
   OwnerLinks owners{outbox};
   NodeFormats formats;
+  size_t spread_from = 0;  // With fewer owners, one master should lead all shards.
 
   // For any thread.
   const size_t largest_inline_entry;

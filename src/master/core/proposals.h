@@ -50,6 +50,7 @@ class Proposals {
 
   bool is_overloaded() const { return is_overloaded_; }
   bool empty() const { return entries_.empty(); }
+  bool are_all_applied() const { return empty() && unapplied_bytes_ == 0; }
   void on_applied(size_t entry_bytes) { unapplied_bytes_ -= entry_bytes; }
 
  private:

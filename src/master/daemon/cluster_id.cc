@@ -3,11 +3,10 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "consensus/storage/record_file.h"
-#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::master {
 
-ClusterId draw_cluster_id(const protocol::Settings& settings,
+ClusterId draw_cluster_id(const std::vector<BootstrapGroup>& groups,
                           const std::vector<protocol::MasterInfo>& founders,
                           const std::string& self) {
   std::vector<std::string> names;
@@ -16,7 +15,7 @@ ClusterId draw_cluster_id(const protocol::Settings& settings,
   }
   std::ranges::sort(names);
   ClusterId id;
-  for (const BootstrapGroup& group : bootstrap_groups(settings, founders)) {
+  for (const BootstrapGroup& group : groups) {
     id.charter = crc32c(group.first_entry, id.charter);
   }
   for (const std::string& name : names) {

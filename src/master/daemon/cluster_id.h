@@ -8,7 +8,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "protocol/fleet.h"
+#include "master/core/membership/bootstrap.h"
 
 namespace poolkv::master {
 
@@ -24,7 +24,7 @@ struct ClusterId {
   friend bool operator==(const ClusterId&, const ClusterId&) = default;
 };
 
-ClusterId draw_cluster_id(const protocol::Settings& settings,
+ClusterId draw_cluster_id(const std::vector<BootstrapGroup>& groups,
                           const std::vector<protocol::MasterInfo>& founders,
                           const std::string& self);
 

@@ -75,8 +75,9 @@ Result<> format_disk(const Options& options) {
         settings.shard_replicas, masters->size(), voters));
   }
   settings.max_value_bytes = static_cast<uint32_t>(options.max_value_bytes);
-  return write_disk(options, draw_cluster_id(settings, *masters, options.daemon.name),
-                    bootstrap_groups(settings, *masters));
+  const std::vector<BootstrapGroup> groups =
+      bootstrap_groups(settings, *masters, leaders_for(/*owners=*/0, options.spread_from, {}));
+  return write_disk(options, draw_cluster_id(groups, *masters, options.daemon.name), groups);
 }
 
 }  // namespace poolkv::master

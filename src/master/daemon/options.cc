@@ -14,6 +14,11 @@ void add_flags(service::Flags& flags, Options& options) {
             "threads that share the owners' links; by default, one for each 100 owners, up to "
             "three quarters of the cores",
             0, 64);
+  flags
+      .add("--spread-from", options.spread_from,
+           "with this many owners the masters share the lead of the shards; with fewer, one "
+           "leads them all, which is faster. Give every master the same")
+      .or_from("POOLKV_SPREAD_FROM");
   flags.add_size("--log-size", options.log_bytes,
                  "keep the log to about this size, or half that of the snapshots if that is more");
 

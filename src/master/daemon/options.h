@@ -10,6 +10,8 @@ struct Options {
   std::string data_dir;
   uint64_t log_bytes = 64 * kMiB;
   uint32_t link_threads = 0;  // Zero: as many as the links call for.
+  // So many owners at the full rate ask about as much as two cores can serve.
+  uint32_t spread_from = 32;
 
   // Founds a fleet, which nothing else does; there is no gain to measure. Off, since masters that
   // had lost their disks would found an empty fleet unasked. Give it once to each founder, before

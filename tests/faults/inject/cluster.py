@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import mmap
+import os
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -28,6 +29,7 @@ class Shape:
     relayed: bool = False  # Links to the masters go through a relay, which can delay them.
     spin: str = "0"
     encrypt_data: bool = False
+    spread_from: int = 0  # With fewer owners, one master leads all shards.
     released: bool = False  # The daemons begin as those of the last release.
 
 
@@ -63,6 +65,7 @@ class Owner(Daemon):
 class Cluster:
     def __init__(self, shape: Shape, programs: Path, record: Path, scratch: Path):
         self.shape = shape
+        os.environ["POOLKV_SPREAD_FROM"] = str(shape.spread_from)  # Release 0.1 lacks the flag.
         self.workers: list[Process] = []
         self.programs, self._record, self._scratch = programs, record, scratch
         self._spares: list[Daemon] = []  # They are not kept running, nor struck at random.

@@ -40,6 +40,45 @@ std::map<MasterId, Share> shares_of(const ShardMap& map) {
   return shares;
 }
 
+ShardMap gathered(const ShardMap& map, uint32_t count) {
+  return balance(map, kSettings, masters(count), Leaders::kGathered);
+}
+
+TEST(ShardMap, GatheredShardsHaveTheSameLeaderAndHeirsButNotThoseOfTheRoot) {
+  const ShardMap map = gathered({}, 3);
+  for (const consensus::GroupPlacement& shard : std::span(map).subspan(1)) {
+    EXPECT_EQ(shard.voters, map[1].voters);
+  }
+  EXPECT_NE(map[1].voters[0], map[0].voters[0]);
+  EXPECT_NE(map[1].voters[1], map[0].voters[0]);
+}
+
+TEST(ShardMap, AMasterThatJoinsTakesNoGatheredShard) {
+  const ShardMap before = gathered({}, 3);
+  EXPECT_TRUE(have_same_leaders(before, balance(before, {}, masters(4), Leaders::kGathered)));
+}
+
+// The root works the map out again after each of its entries, and so after each new map.
+TEST(ShardMap, LeadersComeToRestAtOnce) {
+  for (uint32_t count = 1; count <= 12; ++count) {
+    ShardMap map;
+    for (const Leaders leaders : {Leaders::kGathered, Leaders::kSpread, Leaders::kGathered}) {
+      map = balance(map, kSettings, masters(count), leaders);
+      EXPECT_TRUE(have_same_leaders(map, balance(map, kSettings, masters(count), leaders)))
+          << count;
+    }
+  }
+}
+
+TEST(ShardMap, AFleetWhoseSizeWaversKeepsItsLeaders) {
+  const ShardMap spread = balance({}, kSettings, masters(3));
+  EXPECT_EQ(leaders_for(31, 32, gathered({}, 3)), Leaders::kGathered);
+  EXPECT_EQ(leaders_for(32, 32, gathered({}, 3)), Leaders::kSpread);
+  EXPECT_EQ(leaders_for(24, 32, spread), Leaders::kSpread);
+  EXPECT_EQ(leaders_for(23, 32, spread), Leaders::kGathered);
+  EXPECT_EQ(leaders_for(0, 0, {}), Leaders::kSpread);
+}
+
 TEST(ShardMap, StaysEvenAsMastersJoinAndMovesOnlyTheNewcomersShare) {
   ShardMap map = balance({}, kSettings, masters(3));
   for (uint32_t count = 4; count <= 12; ++count) {

@@ -6,11 +6,12 @@
 namespace poolkv::master {
 
 std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
-                                             const std::vector<protocol::MasterInfo>& masters) {
+                                             const std::vector<protocol::MasterInfo>& masters,
+                                             Leaders leaders) {
   // The order in which an operator listed them must not matter.
   FoundFleet found{settings, masters};
   std::ranges::sort(found.masters, {}, &protocol::MasterInfo::name);
-  found.shard_map = balance({}, settings, found.masters);
+  found.shard_map = balance({}, settings, found.masters, leaders);
   std::vector<BootstrapGroup> groups;
   for (const consensus::GroupPlacement& placement : found.shard_map) {
     groups.push_back({static_cast<GroupId>(groups.size()), placement});

@@ -1,8 +1,7 @@
 // What a group starts from, when a disk is formatted. Every master gets the same answers.
 #pragma once
 
-#include "consensus/groups.h"
-#include "protocol/fleet.h"
+#include "master/core/membership/shard_map.h"
 
 namespace poolkv::master {
 
@@ -13,6 +12,7 @@ struct BootstrapGroup {
 };
 
 std::vector<BootstrapGroup> bootstrap_groups(const protocol::Settings& settings,
-                                             const std::vector<protocol::MasterInfo>& masters);
+                                             const std::vector<protocol::MasterInfo>& masters,
+                                             Leaders leaders = Leaders::kSpread);
 
 }  // namespace poolkv::master

@@ -183,6 +183,7 @@ void Root::poll(Time now) {
     leader_->listening_since = now;
   }
   if (leader_->reviews.due(now)) {
+    review_leaders();
     review_health(now);
     review_masters();
   }
@@ -191,8 +192,7 @@ void Root::poll(Time now) {
   }
   if (const FleetState::Facts& facts = context_.fleet.facts(); facts.map_is_due > leader_->mapped) {
     leader_->mapped = facts.map_is_due;
-    leader_->proposals.add(
-        SetShardMap{facts.map_is_due, balance(facts.shard_map, facts.settings, facts.masters)});
+    leader_->proposals.add(SetShardMap{facts.map_is_due, wanted_map()});
   }
   complete_upgrade();
   leader_->proposals.flush(now);
@@ -235,6 +235,26 @@ void Root::review_masters() {
       leader_->proposals.add(SucceedMaster{master.id, *successor});
     }
   }
+}
+
+// The map waits until all else is applied. It would otherwise undo a succession that is under way.
+void Root::review_leaders() {
+  const FleetState::Facts& facts = context_.fleet.facts();
+  if (!leader_->proposals.are_all_applied() || facts.map_is_due != LogIndex{} ||
+      std::exchange(leader_->sized, facts.version) == facts.version) {
+    return;
+  }
+  if (ShardMap map = wanted_map(); !have_same_leaders(map, facts.shard_map)) {
+    leader_->proposals.add(SetShardMap{.map = std::move(map)});
+  }
+}
+
+ShardMap Root::wanted_map() const {
+  const FleetState::Facts& facts = context_.fleet.facts();
+  const size_t owners = facts.members.size() -
+                        std::ranges::count(facts.members, OwnerState::kRemoved, &Member::state);
+  return balance(facts.shard_map, facts.settings, facts.masters,
+                 leaders_for(owners, context_.spread_from, facts.shard_map));
 }
 
 uint64_t Root::evictable_bytes() const {

@@ -55,6 +55,7 @@ class Root : public consensus::StateMachine {
     absl::btree_map<Incarnation, Watch> watches;
     absl::btree_map<uint64_t, LinkId> orders;  // By nonce.
     LogIndex mapped{};                         // The change of masters that it has answered.
+    LogIndex sized{};                          // The version at which it last counted the owners.
     Ticker reviews{50ms};
     Reign reign;
   };
@@ -62,6 +63,8 @@ class Root : public consensus::StateMachine {
   bool believes(const Bulletin& bulletin) const;
   void review_health(Time now);
   void review_masters();
+  void review_leaders();
+  ShardMap wanted_map() const;
   void complete_upgrade();
   uint64_t evictable_bytes() const;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -63,6 +64,22 @@ void spread_replicas(std::span<GroupPlacement> shards, size_t replicas, std::vec
 
 using Leads = std::map<MasterId, size_t>;
 
+MasterId leader_of(const GroupPlacement& group) {
+  return group.voters.front();
+}
+
+std::span<const GroupPlacement> shards_of(const ShardMap& map) {
+  return std::span(map).subspan(map.empty() ? 0 : 1);
+}
+
+Leads count_leads(std::span<const GroupPlacement> shards) {
+  Leads leads;
+  for (const GroupPlacement& shard : shards) {
+    ++leads[leader_of(shard)];
+  }
+  return leads;
+}
+
 // Passes one of `from`'s shards to a master that leads fewer than `limit`, if need be through a
 // chain of others that each take one and pass one on.
 bool pass_one_on(std::span<GroupPlacement> shards, Leads& leads, MasterId from, size_t limit,
@@ -88,10 +105,7 @@ bool pass_one_on(std::span<GroupPlacement> shards, Leads& leads, MasterId from, 
 // A change of leader costs every owner its grants, so a shard keeps its own unless that has too
 // many.
 void spread_leaders(std::span<GroupPlacement> shards) {
-  Leads leads;
-  for (const GroupPlacement& shard : shards) {
-    ++leads[shard.voters.front()];
-  }
+  Leads leads = count_leads(shards);
   for (bool moved = true; std::exchange(moved, false);) {
     for (const auto& [master, count] : leads) {
       std::set<MasterId> tried;
@@ -113,10 +127,45 @@ void spread_heirs(std::span<GroupPlacement> shards) {
   }
 }
 
+// All shards rank their voters alike, so they stay together through a failover. Whoever leads most
+// comes first. Ties go against the root's order, so that one failure does not take both leaders.
+void gather_leaders(std::span<GroupPlacement> shards, Leads leads,
+                    const std::vector<protocol::MasterInfo>& masters) {
+  const auto rank = [&](MasterId voter) {
+    return std::pair(leads.contains(voter) ? leads.at(voter) : 0,
+                     std::ranges::find(masters, voter, &protocol::MasterInfo::id));
+  };
+  // Where no master has every shard, the ranks themselves change, and may take a few turns to
+  // settle.
+  for (bool has_changed = true; has_changed;) {
+    for (GroupPlacement& shard : shards) {
+      std::ranges::sort(shard.voters, std::greater(), rank);
+    }
+    const Leads before = std::exchange(leads, count_leads(shards));
+    has_changed = leads != before;
+  }
+}
+
+bool are_gathered(std::span<const GroupPlacement> shards) {
+  return std::ranges::any_of(count_leads(shards) | std::views::values,
+                             [&](size_t count) { return 3 * count > 2 * shards.size(); });
+}
+
 }  // namespace
 
+Leaders leaders_for(size_t owners, size_t spread_from, const ShardMap& current) {
+  const bool is_spread = !current.empty() && !are_gathered(shards_of(current));
+  const size_t limit = spread_from - (is_spread ? spread_from / 4 : 0);
+  return owners >= limit ? Leaders::kSpread : Leaders::kGathered;
+}
+
+bool have_same_leaders(const ShardMap& one, const ShardMap& other) {
+  return std::ranges::equal(one, other, {}, leader_of, leader_of);
+}
+
 ShardMap balance(ShardMap map, const protocol::Settings& settings,
-                 const std::vector<protocol::MasterInfo>& masters) {
+                 const std::vector<protocol::MasterInfo>& masters, Leaders leaders) {
+  const Leads leads = count_leads(shards_of(map));
   map.resize(size_t{settings.shards} + 1);
   const size_t shard_voters = protocol::voters_of_a_shard(
       settings, std::ranges::count(masters, false, &protocol::MasterInfo::leaving));
@@ -133,8 +182,12 @@ ShardMap balance(ShardMap map, const protocol::Settings& settings,
   }
   const auto shards = std::span(map).subspan(1);
   spread_replicas(shards, shard_voters, loads);
-  spread_leaders(shards);
-  spread_heirs(shards);
+  if (leaders == Leaders::kGathered) {
+    gather_leaders(shards, leads, masters);
+  } else {
+    spread_leaders(shards);
+    spread_heirs(shards);
+  }
   return map;
 }
 
