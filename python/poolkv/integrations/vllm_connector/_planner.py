@@ -72,7 +72,8 @@ class SavePlanner:
                 self._save_chunks(saving, saving.request.num_computed_tokens + tokens)
         for request_id, offers in step.kv_connector_block_state.boundary_state_offloads.items():
             if saving := self._saving(request_id):
-                self._consider_offers(saving, offers, step.num_scheduled_tokens.get(request_id, 0))
+                for group, page_id, tokens in offers:
+                    self._consider(saving, group, page_id, tokens)
 
     def on_finished(self, request: Any) -> None:
         """vLLM caches a state from within the reply as it frees the pages, and tells nobody."""
@@ -128,14 +129,6 @@ class SavePlanner:
                     held += pages
         if values:
             self._saves.add(values, held)
-
-    def _consider_offers(self, saving: _Saving, offers: list[Any], scheduled_tokens: int) -> None:
-        start = saving.request.num_computed_tokens
-        for group, page_id, tokens in offers:
-            # A step from within a page to beyond it may leave its first state in that page.
-            page_start = tokens - self._chunking.groups[group].page_tokens
-            if not page_start < start < tokens < start + scheduled_tokens:
-                self._consider(saving, group, page_id, tokens)
 
     def _consider(self, saving: _Saving, group: int, page_id: int, tokens: int) -> None:
         chunks, rest = divmod(tokens, self._chunking.tokens)
