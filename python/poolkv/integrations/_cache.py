@@ -7,8 +7,9 @@ import json
 import logging
 import time
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 from itertools import islice
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import poolkv
 from poolkv.integrations._fork import renew_after_fork
@@ -46,6 +47,22 @@ def _seconds(setting: str, value: object) -> float:
     return min(value, _FOREVER)
 
 
+@dataclass
+class CacheSettings:
+    """Those that every engine's configuration takes: see docs/python.md."""
+
+    socket: str | None = None
+    namespace: str = ""
+    lookup_timeout: float = 0.5
+    timeout: float = 2.0
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.namespace, str):
+            raise ValueError(f"poolkv's `namespace` must be a string, not {self.namespace!r}")
+        self.lookup_timeout = _seconds("lookup_timeout", self.lookup_timeout)
+        self.timeout = _seconds("timeout", self.timeout)
+
+
 class Deadline:
     def __init__(self, seconds: float) -> None:
         self.was_in_vain = False
@@ -70,29 +87,22 @@ class Patience(Deadline):
 class BlockCache:
     """Thread-safe. No method raises for the store's sake, or outlasts its deadline.
 
-    The arguments are the settings that every engine's configuration takes: see docs/python.md.
+    The arguments are those of `CacheSettings`.
     """
 
-    def __init__(
-        self,
-        socket: str | None = None,
-        namespace: str = "",
-        lookup_timeout: float = 0.5,
-        timeout: float = 2.0,
-    ) -> None:
-        if not isinstance(namespace, str):
-            raise ValueError(f"poolkv's `namespace` must be a string, not {namespace!r}")
-        self.lookup_timeout = _seconds("lookup_timeout", lookup_timeout)
-        self.timeout = _seconds("timeout", timeout)
-        self.namespace = namespace
-        self._socket = socket
-        self._prefix = f"{namespace}\0".encode()
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        settings = CacheSettings(*args, **kwargs)
+        self.lookup_timeout = settings.lookup_timeout
+        self.timeout = settings.timeout
+        self.namespace = settings.namespace
+        self._socket = settings.socket
+        self._prefix = f"{self.namespace}\0".encode()
         self._client: poolkv.Client | None = None
         self._resting_until = dict.fromkeys(_RESTING_AFTER, 0.0)
         self._warned_at = -_REST_SECONDS
         renew_after_fork(self)
         try:
-            self._client = poolkv.connect(socket, self.timeout)
+            self._client = poolkv.connect(self._socket, self.timeout)
         except poolkv.InvalidArgument:
             raise  # The configuration is wrong, and time will not mend it.
         except poolkv.Error as error:

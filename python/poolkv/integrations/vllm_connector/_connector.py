@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from contextlib import suppress
-from dataclasses import fields
 from typing import Any
 
 import vllm.envs
@@ -24,18 +23,17 @@ from poolkv.integrations.vllm_connector._metrics import (
     Stats,
 )
 from poolkv.integrations.vllm_connector._refusals import require
-from poolkv.integrations.vllm_connector._scheduler import SchedulerSide, Settings
+from poolkv.integrations.vllm_connector._scheduler import SchedulerSide
+from poolkv.integrations.vllm_connector._settings import Settings
 from poolkv.integrations.vllm_connector._worker import WorkerSide
 
 
 class PoolKVConnector(KVConnectorBase_V1, SupportsHMA):
     def __init__(self, vllm_config: Any, role: Any, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
-        given = dict(self._kv_transfer_config.kv_connector_extra_config)
-        own = given.keys() & {each.name for each in fields(Settings)}
-        settings = Settings(**{name: given.pop(name) for name in own})
+        settings = Settings(**self._kv_transfer_config.kv_connector_extra_config)
         self._recorder = Recorder()
-        self._cache = MeteredCache(self._recorder, **given)
+        self._cache = MeteredCache(self._recorder, **settings.of_cache())
         if role == KVConnectorRole.SCHEDULER:
             self._scheduler = SchedulerSide(vllm_config, self._cache, self._recorder, settings)
         else:

@@ -23,35 +23,16 @@ from poolkv.integrations.vllm_connector._metrics import Outcome, Recorder
 from poolkv.integrations.vllm_connector._planner import SavePlanner
 from poolkv.integrations.vllm_connector._provenance import Provenance
 from poolkv.integrations.vllm_connector._recall import PageRecall
-from poolkv.integrations.vllm_connector._refusals import check_config, require
+from poolkv.integrations.vllm_connector._refusals import check_config
 from poolkv.integrations.vllm_connector._rules import Everything, rule_of
 from poolkv.integrations.vllm_connector._saves import Saves
+from poolkv.integrations.vllm_connector._settings import Settings
 from poolkv.integrations.vllm_connector._shards import holders_of
 from poolkv.integrations.vllm_connector._worker import share_saves, start_saves, wait_for_transfers
 from poolkv.integrations.vllm_weights.facts import plain
 from poolkv.integrations.vllm_weights.watcher import log_facts, watcher_of
 
 _log = logging.getLogger("vllm.poolkv")
-
-
-@dataclass(frozen=True)
-class Settings:
-    """Those beyond `BlockCache`'s."""
-
-    threads: int = 8
-    chunk_tokens: int | None = None
-    # Lets the next server find all that a request computed here. Off, since it delays each answer
-    # by a check of the weights and a save. Turn it on in a prefill server whose proxy does not ask
-    # for that with `do_remote_decode`. See journal/vllm-waits.md.
-    wait_for_saves: bool = False
-
-    def __post_init__(self) -> None:
-        tokens, waits = self.chunk_tokens, self.wait_for_saves
-        require(
-            tokens is None or (type(tokens) is int and tokens > 0),
-            f"chunk_tokens must be an integer above 0, not {tokens!r}",
-        )
-        require(type(waits) is bool, f"wait_for_saves must be true or false, not {waits!r}")
 
 
 @dataclass

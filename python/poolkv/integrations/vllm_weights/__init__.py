@@ -7,6 +7,7 @@ vLLM shows a connector or a tier neither the model nor the calls that can change
 from __future__ import annotations
 
 import functools
+import importlib
 from contextlib import ExitStack
 from typing import Any
 
@@ -45,7 +46,8 @@ def register() -> None:
         if _uses_poolkv(vllm_config):
             refuse_unseen_weights(vllm_config)
         if _uses_connector(vllm_config):
-            _connectors_refusals().check_config(vllm_config)
+            _of_connector("_refusals").check_config(vllm_config)
+            _of_connector("_settings").check_settings(vars(vllm_config.kv_transfer_config))
         # The layers are built from the configuration as it is now, and vLLM changes it later.
         facts = server_facts(vllm_config) if _uses_poolkv(vllm_config) else None
         start_executor(executor, vllm_config, *args, **kwargs)
@@ -101,7 +103,7 @@ def register() -> None:
             if uses_poolkv:
                 stack.enter_context(watch_packing())
             if _uses_connector(wrapper.vllm_config):
-                stack.enter_context(_connectors_refusals().checking_layers(wrapper.vllm_config))
+                stack.enter_context(_of_connector("_refusals").checking_layers(wrapper.vllm_config))
             wrapper.worker.load_model(*args, **kwargs)
         if uses_poolkv:
             note_choices(wrapper.worker)
@@ -128,11 +130,9 @@ def _take_first_step(worker: Any) -> None:
         worker.execute_dummy_batch()
 
 
-def _connectors_refusals() -> Any:
+def _of_connector(module: str) -> Any:
     """Imported only where it is used, since it brings the whole connector with it."""
-    from poolkv.integrations.vllm_connector import _refusals
-
-    return _refusals
+    return importlib.import_module(f"poolkv.integrations.vllm_connector.{module}")
 
 
 def _uses_connector(config: Any) -> bool:
