@@ -34,7 +34,7 @@ Four guards come from reading vLLM:
 - With speculation, a state within a reply is settled after sampling, which an early stage hears of later. Those are not saved.
 - vLLM caches a state beyond the prompt as it frees a request, even one that was aborted during a load that failed. So a hit ends within the prompt.
 - It does so too for a finished request whose pages another connector held through an update. Such a request gets hashes of its own.
-- In 0.32 a step from within a page to beyond it may leave an earlier state in that page. That page is not saved.
+- In 0.32 a step from within a page to beyond it may leave an earlier state in that page. That page [loses its hash](bug-197-a-state-left-within-a-page.md).
 
 ## Drafts and stages
 
@@ -83,10 +83,16 @@ The test's server has that turned off.
 Two results looked like our bugs and were not. A Qwen3.5 whose prompt of 1,500 tokens fitted one step hit only at its third use, and so it did in vLLM 0.32 alone.
 And in bfloat16 a hit on random tokens can answer otherwise than a cold run, as vLLM's own hit can. Hits of equal length gave equal tokens.
 
+A third came from pairs of real servers under aborts, handovers, resets, pauses and killed owners. Mamba gave 468 right answers of 468, and a pipeline 432 of 432. With EAGLE, 11 of 489
+greedy answers had a token that their own log-probabilities ranked low. So had 35 of 432 without poolkv, and none of 366 with it once the aborted requests were greedy too.
+vLLM 0.32's CPU build verifies guesses wrongly when greedy and sampled requests share a step.
+
 ## What is left
 
 - Nothing here has run on a GPU.
 - States with a draft, and a pipeline with a draft, run only on the stand-in. It cannot settle a state late, so its test checks only that none is saved.
+- vLLM 0.32's older runner skips the draft for a whole step if any request in it is too long for the draft. The draft's unwritten pages are saved with the model's, as they stay in
+  vLLM's own cache. To leave out such steps would cost every long prompt its hits, for the sake of guesses that the model checks anyway.
 - A hit ends at a whole chunk, where vLLM's own may end within a page (`--prefix-match-unit`).
 - DFlash and its kin, R-SWA, circular buffers, static sinks, cross-attention and context parallelism are refused.
 - Requests that arrive together each load their common prefix. 27b9de7's `_followers.py` has them wait for the first.

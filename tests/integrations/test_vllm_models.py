@@ -142,6 +142,24 @@ def test_a_drafts_weights_are_part_of_the_name_and_its_path_is_not(start, tmp_pa
     assert start(3, draft=write_model(tmp_path / "b", seed=1)).run(TOKENS) == ALL
 
 
+@pytest.mark.parametrize(
+    ("setting", "cached_tokens"),
+    [({"kv_cache_dtype": "fp8_e5m2"}, 0), ({"draft_sample_method": "probabilistic"}, ALL)],
+)
+def test_a_drafts_settings_part_engines_unless_they_change_no_page(
+    start, model, setting, cached_tokens
+):
+    """Bug 198. Pages of either kind of 8-bit number have the same type."""
+
+    def run(owner, **settings):
+        def change(config):
+            vars(config.speculative_config).update({"kv_cache_dtype": "fp8_e4m3"} | settings)
+
+        return start(owner, draft=model, change=change).run(TOKENS)
+
+    assert (run(0), run(3, **setting)) == (0, cached_tokens)
+
+
 @pytest.mark.parametrize("layers", [*HYBRIDS.values(), (recurrent(),)], ids=[*HYBRIDS, "only"])
 def test_the_next_turn_goes_on_from_the_state_at_the_end_of_a_prompt(start, layers):
     shape = {"layers": layers, "settings": BY_PAGES, "ranks": 2}
@@ -303,6 +321,20 @@ def test_a_configuration_is_refused_before_any_worker_starts(start):
         pytest.raises(ValueError, match="--use-replayssm"),
     ):
         UniProcExecutor(config)
+
+
+@pytest.mark.parametrize("name", ["timeout", "threads", "chunk_tokens", "wait_for_saves", "sokcet"])
+def test_a_bad_setting_is_refused_before_any_worker_starts(start, name):
+    config = start(0).executor.vllm_config
+    alone = documented_json("vllm")[0] | {"kv_connector_extra_config": {name: 0}}
+    multi = {"kv_connector": "MultiConnector", "kv_connector_module_path": None}
+    for transfer in (alone, alone | multi | {"kv_connector_extra_config": {"connectors": [alone]}}):
+        config.kv_transfer_config = KVTransferConfig(**transfer)
+        with (
+            mock.patch.object(UniProcExecutor, "_init_executor", side_effect=AssertionError),
+            pytest.raises((ValueError, TypeError), match=name),
+        ):
+            UniProcExecutor(config)
 
 
 @pytest.mark.parametrize(

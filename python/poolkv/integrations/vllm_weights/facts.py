@@ -56,6 +56,17 @@ _NOT_IN_KEYS = frozenset(
         "logprobs_mode",
         "return_sampling_mask",
         "use_fp64_gumbel",
+        # How many tokens a draft guesses, and which of them are kept.
+        "draft_sample_method",
+        "num_speculative_tokens",
+        "num_speculative_tokens_per_batch_size",
+        "prefill_skip_draft_verification",
+        "rejection_sample_method",
+        # A draft's links to other configurations, which have addresses and paths.
+        "draft_load_config",
+        "draft_parallel_config",
+        "target_model_config",
+        "target_parallel_config",
         # The size itself is in the key.
         "user_specified_block_size",
         # Already applied to hf_config, and possibly a function.
@@ -120,8 +131,8 @@ def server_facts(config: Any) -> dict[str, object]:
         facts["images"] = plain(config.model_config.hf_image_processor_config)
         facts["preprocessors"] = [transformers.__version__, vllm.envs.VLLM_VIDEO_LOADER_BACKEND]
     if (speculation := config.speculative_config) and speculation.method not in STATELESS_DRAFTS:
-        draft = plain(speculation.draft_model_config)
-        facts["draft"] = [speculation.method, draft, config.num_prefill_lookahead_tokens]
+        facts["draft"] = plain(speculation)
+        facts["lookahead"] = config.num_prefill_lookahead_tokens
     return facts
 
 
