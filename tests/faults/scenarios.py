@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from faults import relief
+from faults.direct import await_direct_reads
 from faults.inject import disk_faults as disk
 from faults.inject import late_faults as late
 from faults.inject import network_faults as network
@@ -17,7 +18,15 @@ from faults.inject.rig import Rig
 from faults.record import audit
 from faults.record.store import fresh_value
 from faults.record.tool import wait_for
-from faults.record.workloads import COLD, CONTESTED, LONG_CHAIN, LONG_CHAIN_BLOCKS, PREFIX
+from faults.record.workloads import (
+    COLD,
+    CONTESTED,
+    LONG_CHAIN,
+    LONG_CHAIN_BLOCKS,
+    PREFIX,
+    RESTORED_BLOCKS,
+    RESTORED_KEYS,
+)
 
 # While any one of these lasts, the rest of the cluster must go on serving every key.
 TOLERATED = [
@@ -349,6 +358,22 @@ def slides(rig: Rig, seconds: float):
             audit.check_pins_make_way(rig.stores[-1], rig.random)
 
 
+def direct_reads(rig: Rig, seconds: float) -> None:
+    faults = [process.stop_worker, process.kill_worker, process.stop_owner, process.kill_machine]
+    faults += [process.remove_living_owner, network.isolate_owner, process.stop_leader]
+    for key in COLD[:RESTORED_KEYS]:
+        size = rig.random.choices(RESTORED_BLOCKS, [20, 1])[0]
+        rig.random.choice(rig.stores).put([key], [fresh_value(size)])
+    for _ in rounds(rig, seconds):
+        for fault in faults:
+            with rig.inject(fault) as victims:
+                rig.pause(1.2, 2)  # Beyond a serving lease.
+                await_direct_reads(rig, avoiding=victims)
+            rig.await_recovery()
+        with rig.inject(network.flip_bytes):
+            rig.pause(1, 2)
+
+
 def long_streams(rig: Rig, seconds: float):
     """A chain passes through smaller pools: whole while all is well, and then under faults."""
     faults = [process.stop_owner, process.kill_leader, process.stop_worker, process.kill_machine]
@@ -463,6 +488,7 @@ RACERS = (
     Crew("overwriter", threads=6, pause=0.15),
     Crew(threads=1),
 )
+RESTORERS = (Crew("restorer", threads=3, pause=0.02),)
 SMALL_BUDGETS = Shape(owners=4, pool="48MiB")
 EVERY_CALL = (
     Crew("every-call", threads=2, pause=0.02),
@@ -526,6 +552,8 @@ SCENARIOS = {
     "long-streams": Scenario(
         long_streams, Shape(owners=6, pool="32MiB"), (Crew("streamer", threads=2, pause=0.2),)
     ),
+    "direct-reads": Scenario(direct_reads, crews=RESTORERS),
+    "direct-storm": Scenario(storm, crews=RESTORERS),
     "overload": Scenario(overload, SMALL_POOLS, (FLOOD, Crew("contested", threads=2))),
     "dead-holders": Scenario(dead_holders, crews=(Crew(), Crew("flood", threads=2, pause=0.05))),
     "trickles": Scenario(trickles),

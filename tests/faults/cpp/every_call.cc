@@ -304,8 +304,9 @@ void EveryCall::delete_and_save() {
 void EveryCall::slots() {
   const Batch keys = batch();
   std::vector<Bytes> values = values_for(keys);
+  const poolkv::ReserveOptions where{.in_place = chance(0.5)};
   auto reserved =
-      make([&](Timeout left) { return client_.reserve_many(keys, sizes_of(values), left); });
+      make([&](Timeout left) { return client_.reserve_many(keys, sizes_of(values), where, left); });
   Batch filled_keys;
   std::vector<Bytes> filled_values;
   std::vector<Slot> filled;
@@ -399,7 +400,9 @@ void EveryCall::fork() {
   const std::vector<Bytes> values = values_for({key});
   auto view = record(
       "get", {key}, {}, [&](Timeout left) { return client_.get(key, left); }, kOneWord);
-  auto slot = make([&](Timeout left) { return client_.reserve(key, values[0].size(), left); });
+  const poolkv::ReserveOptions where{.in_place = chance(0.5)};
+  auto slot =
+      make([&](Timeout left) { return client_.reserve(key, values[0].size(), where, left); });
   if (!slot) {
     return;
   }

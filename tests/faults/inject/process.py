@@ -95,7 +95,12 @@ class Daemon(Process):
             return None
 
     def metrics(self) -> dict[str, float]:
-        """Those without labels. It waits for an answer, so that silence never passes for zero."""
+        """Those without labels."""
+        series = re.findall(r"(?m)^(\w+) (\S+)$", self.metrics_page())
+        return {name: float(value) for name, value in series}
+
+    def metrics_page(self) -> str:
+        """It waits for an answer, so that silence never passes for zero."""
         page = None
 
         def complaint():
@@ -104,4 +109,4 @@ class Daemon(Process):
             return page is None and "no answer"
 
         wait_for(f"the metrics of {self.name}", complaint)
-        return {name: float(value) for name, value in re.findall(r"(?m)^(\w+) (\S+)$", page)}
+        return page

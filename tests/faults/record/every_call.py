@@ -41,6 +41,7 @@ class EveryCall(Resizer):
         earlier, self._reused = self._reused, []
         self.store.client, step = self.next_turn()
         self.store.timeout = self.size(1, 100) / 1e3 if self.chance(0.2) else 2
+        self.store.slot_options = {"in_place": self.chance(0.5)}
         step()
         for buffers in earlier:
             self.store.log.write("held", key="a reused buffer", was=0, now=buffers.strays())

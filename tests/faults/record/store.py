@@ -70,6 +70,7 @@ class RecordedStore:
         self.client = connect(socket)
         self.log = log
         self.timeout = timeout
+        self.slot_options: dict[str, bool] = {}  # The last release's client takes none.
         self._numbers = itertools.count()
 
     def for_child(self, client: poolkv.Client) -> "RecordedStore":
@@ -96,7 +97,7 @@ class RecordedStore:
         """Fills a slot, and commits it if `commits(slot)`, which may take its time, says so."""
         fields = {"values": [name_of(value)], "pin": pin}
         try:
-            slot = self.client.reserve(key, len(value), timeout=self.timeout)
+            slot = self.client.reserve(key, len(value), timeout=self.timeout, **self.slot_options)
         except (poolkv.Refused, poolkv.Retry):
             return
 
@@ -114,7 +115,9 @@ class RecordedStore:
     def put_in_slots(self, keys: list[str], values: list[bytes], chance, **options) -> None:
         """Aborts some slots, and scribbles on others through an array that outlives the commit."""
         try:
-            slots = self.client.reserve_many(keys, [*map(len, values)], timeout=self.timeout)
+            slots = self.client.reserve_many(
+                keys, [*map(len, values)], timeout=self.timeout, **self.slot_options
+            )
         except (poolkv.Refused, poolkv.Retry):
             return
         filled, arrays = [], []

@@ -27,6 +27,7 @@ WORKLOADS = {
     "contested": workloads.Contested,
     "large": workloads.Large,
     "engine": workloads.Engine,
+    "restorer": workloads.Restorer,
     "tile-reader": workloads.TileReader,
     "streamer": workloads.Streamer,
     "prefix-reader": workloads.PrefixReader,

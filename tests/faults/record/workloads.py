@@ -24,6 +24,8 @@ LOOSE = family("loose", 8)
 EITHER = family("either", 8)
 EMPTY = family("empty", 8)
 COLD = family("cold", 2000)
+RESTORED_KEYS = 1000  # Of COLD.
+RESTORED_BLOCKS = 16, 1000 * KIB
 CHAINS = [family(f"chain{index}", 6) for index in range(120)]
 CHAIN_BLOCKS = 64 * KIB, 3000 * KIB
 LARGE = [family(f"large{index}", 4) for index in range(6)]
@@ -280,6 +282,39 @@ class Engine(Workload):
         if missing := keys[sum(value is not None for _, value in results) :]:
             blocks = [fresh_value(self.size(*CHAIN_BLOCKS)) for _ in missing]
             self.store.gather("save_from", missing, blocks, Buffers.holding(blocks, self.random))
+
+
+class Restorer(Workload):
+    """Copies out cold values, which others and itself change between its match and its restore."""
+
+    def __init__(self, store: RecordedStore, seed: str) -> None:
+        super().__init__(copy.copy(store), seed)
+        self.store.slot_options = {"in_place": True}
+
+    def step(self) -> None:
+        self.store.timeout = self.size(200, 20_000) / 1e6 if self.chance(0.2) else 2
+        keys = self.random.choices(COLD[:RESTORED_KEYS], k=self.random.randint(1, 4))
+        if self.chance(0.6):
+            self.store.match(keys, exact=self.chance(0.5))
+            time.sleep(self.random.expovariate(100))
+        if self.chance(0.1):
+            self.change(self.random.choice(keys))
+        call = self.random.choice(["restore_into", "get_many_into"])
+        pages = Buffers([RESTORED_BLOCKS[1]] * len(keys), self.random)
+        results = self.store.scatter(call, keys, pages, cramped=False)
+        for key, (word, _) in zip(keys, results, strict=False):
+            if word == "absent":
+                self.write(key)
+
+    def change(self, key: str) -> None:
+        if self.chance(0.5):
+            self.store.delete([key])
+        else:
+            self.write(key)
+
+    def write(self, key: str) -> None:
+        value = fresh_value(self.size(*RESTORED_BLOCKS))
+        self.store.put_in_place(key, value, pin=False, commits=lambda _: True)
 
 
 class TileReader(Workload):
