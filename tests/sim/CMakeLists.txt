@@ -3,7 +3,8 @@ if(POOLKV_SANITIZE STREQUAL "thread")
   return()
 endif()
 
-add_executable(poolkv-sim backups.cc departures.cc main.cc master_process.cc nemesis.cc network.cc
+add_executable(poolkv-sim backups.cc departures.cc direct_reads.cc main.cc master_process.cc
+                          nemesis.cc network.cc
                           operator.cc oracle.cc overload.cc owner_process.cc power_cuts.cc
                           simulation.cc upgrade.cc worker.cc world.cc)
 target_link_libraries(poolkv-sim PRIVATE poolkv_consensus poolkv_master_core poolkv_memory_disk
@@ -19,7 +20,8 @@ if(POOLKV_SABOTAGE)
                     honour-read-leases withhold-vote scrub disown fence-old-runs count-empty-disks
                     retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
                     abstain-unapplied abstain-unsettled apply-first quorum-majority
-                    await-every-voter await-owners leave-on-current-records verify-before-leaving)
+                    await-every-voter await-owners leave-on-current-records verify-before-leaving
+                    fresh-found end-loans fence-loans lend-within-lease judge-hints)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

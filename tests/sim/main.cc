@@ -68,10 +68,13 @@ class Campaign {
                 " while one rejoined\n",
                 total_.quorum_reads, total_.quorum_reads_in_moves, total_.quorum_reads_in_rejoins);
     std::printf("%" PRIu64 " blocks were streamed\n", total_.streamed);
+    std::printf("%" PRIu64 " direct reads, %" PRIu64 " of them by a hint\n", total_.direct_reads,
+                total_.hinted_reads);
     if (finished_ >= kSeedsToCoverAll && failures_ == 0 && !options_.overload &&
         !options_.backups &&
         (total_.quorum_reads_in_moves == 0 || total_.quorum_reads_in_rejoins == 0 ||
-         total_.streamed == 0)) {
+         total_.streamed == 0 || total_.hinted_reads == 0 ||
+         total_.hinted_reads == total_.direct_reads)) {
       std::printf("so many seeds should have had some of each\n");
       return false;
     }

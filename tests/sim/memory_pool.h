@@ -17,16 +17,24 @@ class MemoryPool : public pool::SharedIndexWriter {
     return std::span(bytes_).subspan(extent.offset, extent.size);
   }
 
-  // A worker's local hit: leases the key's entry if it may be served now.
-  std::optional<pool::IndexEntry> hit(WorkerId worker, const Digest& key, Time now) {
+  // The key's entry, if it may be served now.
+  std::optional<pool::IndexEntry> find(const Digest& key, Time now) {
     const auto entry = index_.find(key);
     const auto [epoch, deadline] = serving_[shard_of(key, shards_)];
     if (entry == index_.end() || entry->second.epoch != epoch || now >= deadline) {
       return std::nullopt;
     }
-    lend(worker, entry->second.slot);
-    hits_.push_back(entry->second.slot);
     return entry->second;
+  }
+
+  // A worker's local hit, which leases that entry.
+  std::optional<pool::IndexEntry> hit(WorkerId worker, const Digest& key, Time now) {
+    const std::optional<pool::IndexEntry> entry = find(key, now);
+    if (entry) {
+      lend(worker, entry->slot);
+      hits_.push_back(entry->slot);
+    }
+    return entry;
   }
 
   void release(WorkerId worker, SlotId slot) { leases_.erase(leases_.find({slot, worker})); }
@@ -34,13 +42,14 @@ class MemoryPool : public pool::SharedIndexWriter {
     std::erase_if(leases_, [&](const auto& lease) { return lease.second == worker; });
   }
   bool is_empty() const { return index_.empty(); }
+  uint64_t fences() const { return fences_; }
 
   void publish(const pool::IndexEntry& entry) override { index_[entry.key] = entry; }
   void unpublish(const Digest& key) override { index_.erase(key); }
   void set_serving_lease(GroupId shard, Epoch epoch, Time deadline) override {
     serving_[shard] = {epoch, deadline};
   }
-  void show_fences(uint64_t /*count*/) override {}
+  void show_fences(uint64_t count) override { fences_ = count; }
   void lend(WorkerId worker, SlotId slot) override { leases_.emplace(slot, worker); }
   bool is_leased(SlotId slot) const override {
     const auto lease = leases_.lower_bound({slot, WorkerId{}});
@@ -58,6 +67,7 @@ class MemoryPool : public pool::SharedIndexWriter {
   std::map<GroupId, std::pair<Epoch, Time>> serving_;
   std::multiset<std::pair<SlotId, WorkerId>> leases_;
   std::vector<SlotId> hits_;
+  uint64_t fences_ = 0;
 };
 
 }  // namespace poolkv::sim

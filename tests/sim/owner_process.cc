@@ -1,5 +1,6 @@
 #include "sim/owner_process.h"
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "sim/master_process.h"
 
@@ -13,6 +14,7 @@ namespace {
 
 constexpr Duration kSocketLatency = 50us;
 constexpr Duration kTransferLease = 2s;
+constexpr Duration kLeaseOnLentLinks = 200ms;  // Shorter than a loan would be, so that it matters.
 
 }  // namespace
 
@@ -132,6 +134,7 @@ void OwnerProcess::on_kill() {
   core_.reset();
   member_ = {};
   workers_.clear();
+  lent_links_.clear();
   pulls_.clear();
   asks_.clear();
   lost_keys_.clear();
@@ -168,8 +171,21 @@ void OwnerProcess::send_to_master(LinkId id, ByteSpan batch) {
 
 void OwnerProcess::reply(WorkerId worker, const protocol::WorkerReply& reply) {
   if (const auto found = workers_.find(worker); found != workers_.end()) {
-    world_.after(kSocketLatency, [receive = found->second, reply] { receive(reply); });
+    world_.after(kSocketLatency, [receive = found->second.receive, reply] { receive(reply); });
   }
+}
+
+// Now and then the worker's socket is full.
+bool OwnerProcess::lend_links(WorkerId worker, const protocol::Lent& lent) {
+  const auto found = workers_.find(worker);
+  if (found == workers_.end() || world_.chance(0.02)) {
+    return false;
+  }
+  for (const protocol::LentLink& link : lent.loan.links) {
+    world_.after(kSocketLatency, std::bind_front(found->second.borrow, lent.loan, link,
+                                                 lent_links_.at(link.loan).socket));
+  }
+  return true;
 }
 
 void OwnerProcess::start_move(const owner::Move& move) {
@@ -233,9 +249,53 @@ void OwnerProcess::on_fleet_replaced(const protocol::Affiliation& successor) {
 void OwnerProcess::pull(const transfer::Pull& pull) {
   pulls_[pull.id] = pull;
   std::ranges::fill(pool_->bytes(pull.into), std::byte{0xdd});
-  OwnerProcess& source = at(pull.source.address);
-  const transfer::Route route = route_of(pull);
-  const Asked asked{this, run(), pull.id};
+  send_ask(at(pull.source.address), route_of(pull), {this, run(), pull.id});
+  after(pull.patience + 1ms, [this, id = pull.id] { end_pull(id, PullResult::kUnreachable); });
+}
+
+// Some of the links are busy, or not open yet.
+std::vector<transfer::SpareLink> OwnerProcess::set_aside(const transfer::Peer& source,
+                                                         transfer::Urgency /*urgency*/,
+                                                         size_t count) {
+  std::vector<transfer::SpareLink> spares;
+  while (spares.size() < count && world_.chance(0.85)) {
+    const protocol::LoanId loan{++cluster_.last_id};
+    lent_links_[loan] = {&at(source.address), std::make_shared<LentSocket>()};
+    spares.push_back({.link = {.loan = loan}, .round_trip = 500us, .lease = kLeaseOnLentLinks});
+  }
+  return spares;
+}
+
+void OwnerProcess::ask(protocol::LoanId loan, std::vector<transfer::Part> parts) {
+  const auto& [source, socket] = lent_links_.at(loan);
+  for (const transfer::Part& part : parts) {
+    socket->push_back(std::make_shared<LentAsk>(LentAsk{part.route}));
+    send_ask(*source, part.route, {.receiver = this, .lent = socket->back()});
+  }
+}
+
+void OwnerProcess::take_back(const protocol::ReturnedLink& link) {
+  const auto lent = lent_links_.extract(link.loan);
+  POOLKV_CHECK(!lent.empty());
+  for (const std::shared_ptr<LentAsk>& ask : *lent.mapped().socket) {
+    cluster_.network.send(*this, *lent.mapped().source, [ask] {
+      if (ask->on_done) {
+        ask->on_done();
+      }
+    });
+  }
+}
+
+// That takes only the reader's kernel, so its owner may be stopped or dead.
+void OwnerProcess::send_to_worker(const Asked& asked) {
+  Network& network = cluster_.network;
+  if (!network.is_cut(*this, *asked.receiver) && !network.loses()) {
+    world_.after(network.latency(), [ask = asked.lent] { ask->has_arrived = true; });
+  }
+}
+
+void OwnerProcess::send_ask(OwnerProcess& source, const transfer::Route& route,
+                            const Asked& asked) {
   cluster_.network.send(*this, source, [&source, route, asked, fleet = member_.fleet] {
     if (source.member_.fleet == fleet) {
       const ServeId id{++source.cluster_.last_id};
@@ -243,7 +303,6 @@ void OwnerProcess::pull(const transfer::Pull& pull) {
       source.core_->on_asked(id, route, source.clock());
     }
   });
-  after(pull.patience + 1ms, [this, id = pull.id] { end_pull(id, PullResult::kUnreachable); });
 }
 
 // A source that is only waiting for the bytes may have said so.
@@ -261,6 +320,21 @@ void OwnerProcess::serve(ServeId id, Extent from) {
       core_->on_served(id, clock());
     }
   };
+  if (asked.lent) {
+    if (*asked.lent->route.delivery == transfer::Delivery::kHinted) {
+      const auto entry = pool_->find(asked.lent->route.key, clock());
+      world_.require(entry && entry->extent.offset == from.offset,
+                     name() + " followed a hint to bytes that its own workers could not hit");
+    }
+    after(with_drift(kLeaseOnLentLinks), end_lease);
+    *asked.lent = {.route = asked.lent->route,
+                   .pool = pool_,
+                   .from = from,
+                   .is_leased = is_leased,
+                   .on_done = [=, this, run = run()] { deliver(run, end_lease); }};
+    send_to_worker(asked);
+    return;
+  }
   after(kTransferLease, end_lease);
   // As with sendfile, the bytes are read when they arrive, however long after this call.
   cluster_.network.send(*this, *asked.receiver, [=, this, pool = pool_, run = run()] {
@@ -273,6 +347,10 @@ void OwnerProcess::serve(ServeId id, Extent from) {
 
 void OwnerProcess::decline(ServeId id) {
   const Asked asked = asks_.extract(id).mapped();
+  if (asked.lent) {
+    send_to_worker(asked);
+    return;
+  }
   cluster_.network.send(*this, *asked.receiver, [asked] {
     if (asked.receiver->run() == asked.receiver_run) {
       asked.receiver->end_pull(asked.pull, PullResult::kDeclined);

@@ -6,10 +6,25 @@
 
 namespace poolkv::sim {
 
+// An ask on a lent link, and what has come of it. As with sendfile, the bytes stay in the holder's
+// pool until the worker reads them.
+struct LentAsk {
+  transfer::Route route;
+  bool has_arrived = false;
+  std::shared_ptr<MemoryPool> pool;  // Null unless it was served.
+  Extent from;
+  std::shared_ptr<const bool> is_leased;  // The holder has not let go of the bytes.
+  Action on_done;                         // At the holder.
+};
+
+using LentSocket = std::vector<std::shared_ptr<LentAsk>>;
+
 // The real owner core, with a simulated pool, transport and workers' socket.
 class OwnerProcess : public Process, private owner::Host, private transfer::Transport {
  public:
   using Receive = std::function<void(const protocol::WorkerReply&)>;
+  using Borrow = std::function<void(const protocol::Loan&, const protocol::LentLink&,
+                                    const std::shared_ptr<LentSocket>&)>;
 
   OwnerProcess(Cluster& cluster, const std::string& name, std::string machine, uint64_t pool_bytes);
 
@@ -40,15 +55,29 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void dial(MasterProcess& master);
 
   // A worker's socket. It must have been attached in this run.
-  void attach(WorkerId worker, Receive receive) { workers_[worker] = std::move(receive); }
+  void attach(WorkerId worker, Receive receive, Borrow borrow) {
+    workers_[worker] = {std::move(receive), std::move(borrow)};
+  }
   void request(WorkerId worker, protocol::WorkerRequest request);
   void on_worker_died(WorkerId worker);
+  bool has_lent_links() const { return !lent_links_.empty(); }
 
  private:
   struct Asked {
     OwnerProcess* receiver = nullptr;
     uint64_t receiver_run = 0;
     transfer::PullId pull{};
+    std::shared_ptr<LentAsk> lent;  // In place of a pull.
+  };
+
+  struct Attached {
+    Receive receive;
+    Borrow borrow;
+  };
+
+  struct LentLink {
+    OwnerProcess* source = nullptr;
+    std::shared_ptr<LentSocket> socket;
   };
 
   void on_start() override;
@@ -61,6 +90,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void send_to_master(LinkId link, ByteSpan batch) override;
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
+  bool lend_links(WorkerId worker, const protocol::Lent& lent) override;
   void start_move(const owner::Move& move) override;
   void slide(Extent from, Extent to) override;
   void start_checks(const std::vector<owner::Check>& checks) override;
@@ -75,14 +105,12 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void decline(transfer::ServeId id) override;
   void post(const transfer::Peer& to, ByteSpan note) override;
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
-  std::vector<transfer::SpareLink> set_aside(const transfer::Peer& /*source*/,
-                                             transfer::Urgency /*urgency*/,
-                                             size_t /*count*/) override {
-    return {};
-  }
-  void ask(protocol::LoanId /*loan*/, std::vector<transfer::Part> /*parts*/) override {}
-  void take_back(const protocol::ReturnedLink& /*link*/) override {}
-  bool lend_links(WorkerId /*worker*/, const protocol::Lent& /*lent*/) override { return false; }
+  std::vector<transfer::SpareLink> set_aside(const transfer::Peer& source,
+                                             transfer::Urgency urgency, size_t count) override;
+  void ask(protocol::LoanId loan, std::vector<transfer::Part> parts) override;
+  void take_back(const protocol::ReturnedLink& link) override;
+  void send_ask(OwnerProcess& source, const transfer::Route& route, const Asked& asked);
+  void send_to_worker(const Asked& asked);
   OwnerProcess& at(const std::string& address) const;
   void end_pull(transfer::PullId id, transfer::PullResult result);
   void receive(transfer::PullId id, ByteSpan bytes);
@@ -95,7 +123,8 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   protocol::Affiliation successor_;  // For the next run.
 
   std::map<LinkId, std::pair<MasterProcess*, std::shared_ptr<Link>>> links_;
-  std::map<WorkerId, Receive> workers_;
+  std::map<WorkerId, Attached> workers_;
+  std::map<protocol::LoanId, LentLink> lent_links_;
   std::map<transfer::PullId, transfer::Pull> pulls_;
   std::map<transfer::ServeId, Asked> asks_;
   std::set<Digest> lost_keys_;

@@ -28,7 +28,8 @@ std::vector<Digest> draw_keys(World& world, size_t count) {
 bool is_in_place(const MasterProcess* master) {
   const protocol::MasterStatus status = master->status();
   return std::ranges::all_of(status.groups, [&](const protocol::ReplicaStatus& replica) {
-    return std::ranges::is_permutation(replica.voters, status.shard_map.at(raw(replica.group)));
+    return !status.shard_map.empty() &&
+           std::ranges::is_permutation(replica.voters, status.shard_map.at(raw(replica.group)));
   });
 }
 
@@ -319,6 +320,9 @@ std::string Simulation::what_has_leaked() {
       return owner.name() + " is not empty after every key was deleted: it has " +
              std::to_string(report.saved_bytes) + " saved, " + std::to_string(report.cached_bytes) +
              " cached and " + std::to_string(report.passing_bytes) + " passing bytes";
+    }
+    if (owner.has_lent_links()) {
+      return owner.name() + " has not taken back every link that it set aside";
     }
   }
   return "";

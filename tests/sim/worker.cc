@@ -4,6 +4,7 @@
 
 namespace poolkv::sim {
 
+using protocol::Direct;
 using protocol::ReadMode;
 using protocol::ReadStatus;
 using protocol::WorkerReply;
@@ -50,7 +51,9 @@ void Worker::make_random_call() {
   const Duration timeout =
       world_.between(5ms, world_.chance(0.3) ? (world_.chance(0.3) ? 8s : 3s) : 300ms);
   const double kind = only_reads_ ? 0.5 : world_.random.fraction();
-  if (kind < (is_hot ? 0.2 : 0.5)) {
+  if (const Reading next = std::exchange(follow_up_, {}); !next.keys.empty()) {
+    read(next.keys, static_cast<ReadMode>(world_.random.below(2)), timeout, next.direct);
+  } else if (kind < (is_hot ? 0.2 : 0.5)) {
     const bool pin = is_hot && world_.chance(0.3);
     const bool if_absent = world_.chance(0.3);
     if (if_absent && !pin && world_.chance(0.2)) {
@@ -62,7 +65,11 @@ void Worker::make_random_call() {
     erase(draw_batch(keys, 0.1), timeout);
   } else {
     const auto mode = static_cast<ReadMode>(world_.random.below(world_.chance(0.3) ? 4 : 2));
-    read(draw_batch(keys, 0.4), mode, timeout);
+    const std::vector<Digest> batch = draw_batch(keys, 0.4);
+    if (is_probe(mode)) {
+      follow_up_ = {batch, Direct::kIfCold};
+    }
+    read(batch, mode, timeout, world_.chance(0.3) ? Direct::kIfCold : Direct::kNo);
   }
 }
 
@@ -90,11 +97,16 @@ void Worker::look_after_owner() {
   id_ = WorkerId{++cluster_.last_id};
   pool_ = owner_.pool();
   owner_run_ = owner_.run();
-  owner_.attach(id_, [this, id = id_](const WorkerReply& reply) {
+  const auto receive = [this, id = id_](const WorkerReply& reply) {
     if (id == id_) {
       world_.require(on_reply_ != nullptr, "a request was answered twice");
       const bool is_answer = !std::holds_alternative<protocol::Arrived>(reply);
       (is_answer ? std::exchange(on_reply_, nullptr) : on_reply_)(reply);
+    }
+  };
+  owner_.attach(id_, receive, [this, id = id_](const auto&... loan) {
+    if (id == id_) {
+      borrow(loan...);
     }
   });
 }
@@ -108,7 +120,7 @@ void Worker::call(protocol::WorkerRequest request, OnReply on_reply) {
   }
 }
 
-void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
+void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout, Direct direct) {
   const std::vector<Oracle::Version> floors = floors_of(keys);
   if (keys.size() == 1 && !is_probe(mode) && world_.chance(0.8)) {
     if (const auto entry = pool_->hit(id_, keys[0], owner_.clock())) {
@@ -125,11 +137,14 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
                                .budget_bytes = kGiB,
                                .keys = keys,
                                .is_exact = !mean_pause_ || world_.chance(0.7),
-                               .wants_arrivals = mean_pause_ && world_.chance(0.5)};
+                               .wants_arrivals = mean_pause_ && world_.chance(0.5),
+                               .direct = direct};
+  reading_ = {keys, direct, floors};
   call(request, [=, this](const WorkerReply& reply) {
     if (const auto* arrived = std::get_if<protocol::Arrived>(&reply)) {
-      world_.require(request.wants_arrivals && !is_probe(mode), "arrivals were not asked for");
       for (const size_t index : arrived->positions) {
+        world_.require((request.wants_arrivals || reading_.lent.contains(index)) && !is_probe(mode),
+                       "arrivals were not asked for");
         on_arrival(keys.at(index), floors.at(index));
       }
       return;
@@ -140,6 +155,8 @@ void Worker::read(std::vector<Digest> keys, ReadMode mode, Duration timeout) {
       // The client would pass that on as a not-found.
       world_.require(!request.is_exact || result.status != ReadStatus::kUnsettled,
                      "an exact read stopped at a key that was unsettled");
+      world_.require(result.status != ReadStatus::kLent || reading_.lent.contains(index),
+                     "an answer came ahead of its loan");
       on_read(keys[index], floors[index], result);
     }
   });

@@ -29,7 +29,8 @@ class Worker {
   // Whether the last call had a definite answer.
   bool succeeded() const { return succeeded_; }
 
-  void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout);
+  void read(std::vector<Digest> keys, protocol::ReadMode mode, Duration timeout,
+            protocol::Direct direct = protocol::Direct::kNo);
   // In rounds, each of which begins where the last one ended. It succeeds only with every block.
   void stream(std::vector<Digest> chain, Duration timeout);
   void put(const std::vector<Digest>& keys, bool pin, bool if_absent, Duration timeout);
@@ -42,6 +43,13 @@ class Worker {
     Oracle::Version floor = 0;
   };
 
+  struct Reading {
+    std::vector<Digest> keys;
+    protocol::Direct direct{};
+    std::vector<Oracle::Version> floors;
+    std::set<size_t> lent;  // The positions that its loans have named.
+  };
+
   void take_turn();
   void make_random_call();
   std::vector<Digest> draw_batch(const std::vector<Digest>& keys, double chance_of_many);
@@ -49,6 +57,10 @@ class Worker {
   void call(protocol::WorkerRequest request, OnReply on_reply);
   void on_arrival(const Digest& key, Oracle::Version floor);
   void on_read(const Digest& key, Oracle::Version floor, const protocol::ReadResult& result);
+  void borrow(const protocol::Loan& loan, const protocol::LentLink& link,
+              const std::shared_ptr<LentSocket>& socket);
+  protocol::ReturnedLink drain(const protocol::LentLink& link, const LentSocket& socket,
+                               const Reading& reading);
   void hold_view(const Digest& key, Oracle::Version floor, SlotId slot, Extent extent,
                  uint32_t expected);
   void save_in_format_10(const std::vector<Digest>& keys, Duration timeout);
@@ -71,7 +83,9 @@ class Worker {
   uint64_t owner_run_ = 0;
   OnReply on_reply_;
   bool succeeded_ = false;
-  size_t views_ = 0;
+  Reading reading_;    // The latest.
+  Reading follow_up_;  // What it has matched, or what a loan has not brought.
+  size_t views_ = 0;   // And lent links.
   uint64_t life_ = 0;
 };
 

@@ -24,6 +24,8 @@ struct Tally {
   uint64_t quorum_reads_in_moves = 0;    // While a master was being replaced.
   uint64_t quorum_reads_in_rejoins = 0;  // While one that had restarted was catching up.
   uint64_t streamed = 0;                 // Blocks taken from the index upon their arrival.
+  uint64_t direct_reads = 0;
+  uint64_t hinted_reads = 0;  // Among those.
   uint64_t faults = 0;
   uint64_t events = 0;
 
@@ -39,6 +41,8 @@ struct Tally {
     quorum_reads_in_moves += other.quorum_reads_in_moves;
     quorum_reads_in_rejoins += other.quorum_reads_in_rejoins;
     streamed += other.streamed;
+    direct_reads += other.direct_reads;
+    hinted_reads += other.hinted_reads;
     faults += other.faults;
     events += other.events;
   }
