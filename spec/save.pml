@@ -48,6 +48,11 @@ inline note(v, h) {
   copies[v].had[h] = copies[v].had[h] || (stage != Before && copies[v].state[h] == Good)
 }
 
+inline begin(first_stage) {
+  stage = first_stage;
+  note(FIRST, 0); note(FIRST, 1); note(LATER, 0); note(LATER, 1)
+}
+
 inline acknowledge(v) {
   assert(HAD_COPIES(v));
   stage = Done
@@ -56,9 +61,9 @@ inline acknowledge(v) {
 active proctype writer() {
 end:
   do
-  :: d_step { stage == Before ->
-       stage = Placing;
-       note(FIRST, 0); note(FIRST, 1); note(LATER, 0); note(LATER, 1) }
+  :: d_step { stage == Before -> begin(Placing) } /* its key was just missed, or is not sifted */
+  :: d_step { stage == Before -> begin(Looking) }
+  :: d_step { stage == Looking || stage == Verifying -> stage = Placing } /* sifting takes too long */
   :: d_step { stage == Placing && DEGRADED && (!pinned || !RULE(5)) -> /* an eviction */
        assert(!pinned);
        value = OURS;

@@ -8,9 +8,9 @@
 namespace poolkv::client {
 
 // A batch goes to the owner in windows, so that one is replicated while the next is being filled.
-// Each costs a dozen wake-ups, so they are large, but not beyond the room that a pool keeps ready.
+// Each costs a dozen wake-ups, so they are large, but not beyond the room kept ready for puts.
 inline bool has_room(size_t values_in_window, uint64_t bytes_in_window, const Limits& limits) {
-  const auto window_bytes = std::clamp<uint64_t>(limits.budget_bytes / 8, 4 * kMiB, 32 * kMiB);
+  const auto window_bytes = std::clamp<uint64_t>(limits.budget_bytes / 16, 4 * kMiB, 32 * kMiB);
   return values_in_window < protocol::kMaxBatchKeys && bytes_in_window < window_bytes;
 }
 

@@ -16,8 +16,11 @@ inline uint64_t link_share(uint64_t value_bytes, uint64_t bytes_under_way, Urgen
   const double cost_of_a_link = lane <= Urgency::kLargeRead ? 128 * kKiB : 2 * kMiB;
   constexpr uint64_t kLeastShare = 384 * kKiB;
   const auto best = static_cast<uint64_t>(std::sqrt(cost_of_a_link * bytes_under_way));
-  // A value in company has its parallel streams already.
-  const uint64_t company = std::min<uint64_t>(bytes_under_way - value_bytes, 2 * kMiB);
+  // A value in company has its parallel streams already. A save's run stays on one link, where it
+  // wakes each end once.
+  const uint64_t others = bytes_under_way - value_bytes;
+  const uint64_t company = lane == Urgency::kSave ? std::min<uint64_t>(2 * others, 24 * kMiB)
+                                                  : std::min<uint64_t>(others, 2 * kMiB);
   return std::max({best, kLeastShare, company, bytes_under_way / threads});
 }
 
