@@ -26,3 +26,14 @@ Only the last option was built.
 
 The thread needs a core. With servers of two OpenMP threads each, their front ends and a whole fleet on three cores, a first token took three times a plain server's, as it did
 with LMCache. With one thread each, on the same cores, the medians of three rounds were 0.86, 1.11 and 1.05 times a plain server's.
+
+## Not yet measured
+
+`make bench-vllm` has had only shortened trials, of two samples each, on three cores of a busy machine. There two plain servers differed by 7% and 15%, so these decide nothing about the aims.
+All 12 handovers hit in each.
+
+| Model, threads, worker | Another server's prompt, ms | With LMCache on Redis | No hits: first token | Throughput |
+|---|---|---|---|---|
+| SmolLM2, 2, in the scheduler's process | 135 | 648 | 110% | 82% |
+| SmolLM2, 2, in its own | 394 | 647 | 298% | 100% |
+| GPT-2 with prefixes of 768 tokens, 1, in its own | 138 | | 98% | 110% |

@@ -35,7 +35,6 @@ MODEL_FILES = ["*.json", "*.txt", "*.safetensors"]
 # A server's own cache holds about 6 of these prompts.
 FLAGS = ["--no-skip-tokenizer-init", "--dtype", "auto", "--kv-cache-memory-bytes", 256 * MIB]
 PREFIXES = 12
-PREFIX_TOKENS = 1792
 SUFFIX_TOKENS = 64
 OUTPUT_TOKENS = 8
 CLIENTS_PER_SERVER = 2
@@ -128,7 +127,7 @@ def balancer(servers: list[Server]) -> Iterator[int]:
             listener.close()
 
 
-def bench(model: Path, servers: list[Server], prompts: int, seed: int) -> dict:
+def bench(model: Path, servers: list[Server], prompts: int, prefix_tokens: int, seed: int) -> dict:
     def cached_tokens() -> float:
         return sum(server.metric("prompt_tokens_cached_total") for server in servers)
 
@@ -138,7 +137,7 @@ def bench(model: Path, servers: list[Server], prompts: int, seed: int) -> dict:
         command += ["--model", model, "--served-model-name", "model"]
         command += ["--dataset-name", "prefix_repetition", "--num-prompts", prompts]
         command += ["--prefix-repetition-num-prefixes", PREFIXES]
-        command += ["--prefix-repetition-prefix-len", PREFIX_TOKENS]
+        command += ["--prefix-repetition-prefix-len", prefix_tokens]
         command += ["--prefix-repetition-suffix-len", SUFFIX_TOKENS]
         command += ["--prefix-repetition-output-len", OUTPUT_TOKENS]
         command += ["--max-concurrency", CLIENTS_PER_SERVER * len(servers)]
@@ -154,8 +153,8 @@ def bench(model: Path, servers: list[Server], prompts: int, seed: int) -> dict:
     return result
 
 
-def waits(first: Server, second: Server, plain: Server) -> dict[str, float]:
-    length = PREFIX_TOKENS + SUFFIX_TOKENS
+def waits(first: Server, second: Server, plain: Server, prefix_tokens: int) -> dict[str, float]:
+    length = prefix_tokens + SUFFIX_TOKENS
     return {
         "anothers_prompt_ms": 1e3 * first_token_of_anothers_prompt(first, second, length),
         "no_hit_ttft_percent": 100 * first_token_without_hits(first, plain),
@@ -170,6 +169,8 @@ def describe(samples: list[float]) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--model", default=MODEL, help="its name on Hugging Face")
+    parser.add_argument("--prefix-tokens", type=int, default=1792)
     parser.add_argument("--servers", type=int, default=2)
     parser.add_argument("--threads", type=int, default=2, help="of each server")
     parser.add_argument("--prompts", type=int, default=72)
@@ -185,7 +186,7 @@ def main() -> None:
     if options.servers < 2:
         parser.error("--servers must be at least 2")
     del ENVIRONMENT["VLLM_ENABLE_V1_MULTIPROCESSING"]  # Only tests need to save a process.
-    model = Path(snapshot_download(MODEL, allow_patterns=MODEL_FILES))
+    model = Path(snapshot_download(options.model, allow_patterns=MODEL_FILES))
 
     print("| Cache |", " | ".join(COLUMNS), "|")
     print("|---" * (1 + len(COLUMNS)) + "|", flush=True)
@@ -196,9 +197,10 @@ def main() -> None:
                 flags = [FLAGS + each for each in CACHES[name](stack, options.servers)]
                 servers = stack.enter_context(serving(model, *flags, threads=options.threads))
                 for server in [*servers, plain]:
-                    server.complete([0] * PREFIX_TOKENS)
+                    server.complete([0] * options.prefix_tokens)
                 runs = [
-                    bench(model, servers, options.prompts, seed) | waits(*servers[:2], plain)
+                    bench(model, servers, options.prompts, options.prefix_tokens, seed)
+                    | waits(*servers[:2], plain, options.prefix_tokens)
                     for seed in range(options.runs)
                 ]
             references = references or [run["generated_texts"] for run in runs]
