@@ -1,6 +1,7 @@
 """Masters that restart at new addresses call the roll of owners that do not know where they are."""
 
 import pytest
+from changing_fleet import ChangingFleet
 
 from harness import put_eventually, read, wait_until
 from hosts import Hosts, master_address, masters_at
@@ -33,3 +34,20 @@ def test_the_status_says_so_and_its_advice_loses_nothing(
         assert done.returncode == 0, done.stderr
     hosts.await_health(after)
     assert read(hosts.connect(owners[1]), "key") == b"value"
+
+
+def test_one_that_alone_has_the_last_writes_needs_no_help(hosts: Hosts) -> None:
+    """Bug 184. The root cannot tell the owners its address before it is elected."""
+    fleet = ChangingFleet(hosts)
+    fleet.back_up("c")
+    fleet.kill("b")
+    wait_until(hosts.start_owner(2, fleet.listed).is_ready, "the root has written something too")
+    fleet.put("saved")
+    fleet.cut_power()
+    fleet.restore("c")
+
+    fleet.start("b", "c")
+    fleet.start_on_new_host("a")
+
+    fleet.announce("a")
+    fleet.assert_serves("saved")

@@ -57,10 +57,7 @@ def test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup(hosts,
     assert "have seen" in fleet.assert_waits("b", "c", saved="new")
     fleet.kill("a-empty")
     fleet.listed["a"] = master_address(9) if has_moved else former
-    fleet.start("a")
-    if has_moved:  # The power may have failed before the owners had heard where to find it.
-        excuse(fleet.masters("a"), "--without-owners", "o0,o1")
-    fleet.assert_serves("new")
+    assert_all_is_there_with(fleet, "a")
 
 
 def test_one_lost_volume_heals_by_itself_in_a_running_fleet(hosts):

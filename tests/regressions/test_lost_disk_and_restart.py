@@ -1,4 +1,4 @@
-"""Bugs 63 and 97: a fleet needs no order after one lost disk and one restart."""
+"""Bugs 63, 97 and 185: a fleet needs no order after one lost disk and one restart."""
 
 from changing_fleet import ChangingFleet
 
@@ -31,3 +31,18 @@ def test_three_masters_resume_by_themselves_after_a_lost_disk_and_a_restart(host
 
     wait_until(fleet.nodes["b"].is_ready, "b has caught up", patience=10)
     fleet.assert_serves("saved")
+
+
+def test_so_do_they_if_the_lost_disks_place_is_taken_by_the_one_that_it_succeeded(hosts):
+    fleet = ChangingFleet(hosts)
+    fleet.kill("a")
+    fleet.start("a2")
+    wait_until(fleet.nodes["a2"].is_ready, "it has the votes")
+    fleet.await_health()
+    fleet.put("saved")
+    fleet.cut_power()
+
+    fleet.start(*"abc")
+
+    fleet.assert_serves("saved")
+    assert fleet.nodes["a"].exit_status() == 3

@@ -86,18 +86,8 @@ void Operator::format(Format fleets) {
   }
 }
 
-// Unlike an empty disk, a retired one does not answer the roll call for its lost successor.
 void Operator::look_after_retired_disks() {
   wipe_retired_disk();
-  protocol::Awaited gone;
-  for (const MasterProcess* master : cluster_.masters) {
-    if (answers_the_tool(master) && cluster_.oracle.was_retired(master->id())) {
-      gone.masters.push_back(master->name());
-    }
-  }
-  if (!gone.masters.empty() && (cluster_.twin == nullptr || !cluster_.twin->is_running())) {
-    recover_without(gone);
-  }
   world_.after(world_.between(500ms, 2s), [this] { look_after_retired_disks(); });
 }
 

@@ -35,6 +35,7 @@ struct Census {
   EntryId last;
   Lineage lineage;
   std::vector<MasterId> voters;  // Those of the best log. Empty if no master knows of any.
+  std::vector<MasterId> next_voters;
   // The voters that have not answered, and are not gone. Each could change the verdict.
   std::vector<MasterId> awaited;
   // No majority of the voters can vouch for its log, so a committed entry may be on none of them.

@@ -34,8 +34,8 @@ std::span<const std::string> RollCall::awaited_owners() const {
   return are_enough ? std::span<const std::string>() : absent_;
 }
 
-bool RollCall::allows_floor() const {
-  return awaited_owners().empty() &&
+bool RollCall::allows_floor(bool most_voters_have_floors) const {
+  return (awaited_owners().empty() || most_voters_have_floors) &&
          (!lacks_seen_entries_ || !enforced(Safeguard::kAwaitSeenEntries));
 }
 

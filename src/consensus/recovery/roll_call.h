@@ -4,7 +4,8 @@
 // - Disks. Every voter has answered, on its own disk or on another at its address, and most are
 //   intact. That is the census itself: see census.h.
 // - Owners. Of those that this master's root lists, more have checked in than live ones are
-// missing.
+//   missing. Or else most of the group's voters have floors already, and so need nobody's consent.
+//   They may still need this replica's log, and owners cannot find a master that has just moved.
 // - Entries. No linked owner has seen an entry beyond the best log heard, in any group of this
 //   master that lacks a floor. One group that has gone back in time shows that the disk has.
 //
@@ -38,7 +39,7 @@ class RollCall {
 
   // Those whose check-ins would help. Empty once enough have come.
   std::span<const std::string> awaited_owners() const;
-  bool allows_floor() const;
+  bool allows_floor(bool most_voters_have_floors = false) const;
 
  private:
   void drop_the_excused();

@@ -698,7 +698,7 @@ TEST(RejoinTest, AnswersFromBeforeAChangeDoNotMakeAGroupLost) {
   Rejoin rejoin(self, LifeId{1});
   Witness witness;
   const auto is_lost = [&] {
-    rejoin.tally(log, true, {}, witness, [](MasterId) { return std::nullopt; });
+    rejoin.tally(log, true, {}, {}, witness, [](MasterId) { return std::nullopt; });
     return rejoin.is_lost();
   };
 
