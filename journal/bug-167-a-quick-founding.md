@@ -19,4 +19,4 @@ a get succeeded there after the new fleet had overwritten the key, in three runs
 `test_quick_founding.py` and `NewFleet.OutwaitsTheLeasesOfOneThatItReplaces` hold it.
 
 **It had propped up a test.** With the fix, 500 seeds of `--backups` no longer catch the sabotage `suspect-disks`. Without it, 3 of the first 66 did, each by a stale read
-half a second after a formatting: that is, by this bug. `cores_without_suspect-disks` catches the sabotage itself.
+half a second after a formatting: that is, by this bug. `cores_without_suspect-disks` catches the sabotage itself, and so does [a new scene](recovery-tests.md#a-second-reading).

@@ -16,6 +16,7 @@ These replacements are not as strict, since the design gives something up.
 | An empty disk never answers for a voter (bug 15). | It does. An unmounted disk beside a backup is two failures of three, and only the owners' word stops that. | `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup` |
 | A good disk overwrites backups that have elected, with no help. | Both sides stop and keep their state. A person wipes one. | test_forks.py |
 | No `recover` is taken while no owner reaches the master. | A local order may excuse them all, since they may never return under their names. | `test_owners_under_new_names_answer_for_nobody_until_the_old_ones_are_excused` |
+| Every new value is checked again soon after its put. | Only one that was written in place. A later change to any other is found by a verified read, a pull or the scrub. | `test_a_write_after_a_commit_in_place_is_found_without_waiting_for_a_lap` |
 | A stopping owner has a deadline without masters. | Only if it holds no value (bug 108). | `test_sigterm_waits_for_masters_only_while_the_owner_holds_values` |
 
 The tests of bugs 17 and 93 gave an order that named every unheard owner. Over the network that now does nothing. Given on the masters' own hosts it would be obeyed: that is
@@ -74,7 +75,7 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | `test_an_order_to_recover_is_for_one_incident`, `test_a_fleet_recovers_without_a_master_whose_successor_waits_at_a_new_address`, `test_a_predecessor_can_be_given_up_while_its_successor_runs`, `test_recover_works_while_a_host_runs_that_has_missed_its_replacement` | The order is given with `--data-dir`, and must work at the first try. |
 | `test_a_master_that_was_down_for_a_change_does_not_recover_without_the_newcomer`, `test_the_owners_speak_for_a_newcomer_that_no_list_of_masters_has`, `test_no_order_is_taken_while_the_owners_that_could_tell_of_a_newcomer_are_unheard`, `test_an_owner_that_reaches_only_an_empty_disk_does_not_count_as_heard`, `test_no_master_gives_up_a_voter_that_an_owner_hears`, `test_nor_does_one_that_no_owner_reaches` | The local order must fail at each master, and both must elect nobody. The last two are in test_giving_masters_up.py. The last no longer names the owners, since an order may now excuse them all. |
 | `test_a_fleet_recovers_without_an_owner_that_is_named_as_down` | It is the first half of `test_an_order_excuses_only_whom_it_names_and_only_for_that_run`. |
-| `test_an_empty_disk_at_a_masters_address_does_not_give_that_master_up` | `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup` has the same scene, and the masters wait for the owners instead. A master that had just moved needs its owners excused in the end, since they may not know its address. |
+| `test_an_empty_disk_at_a_masters_address_does_not_give_that_master_up` | `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup` has the same scene, and the masters wait for the owners instead. |
 | `test_owners_take_nothing_from_the_leaders_of_another_fleet` | The stranger's own owners are dead, so the set-up excuses them. |
 | `test_a_second_process_cannot_take_the_name_of_a_running_master` | It also knows the log's new words for waiting. |
 
@@ -100,7 +101,7 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | The simulator's `reset_too_late` and `reset_one_that_is_cut_off`, the late resets in `put_disks_back`, and `test_the_simulator_forges_no_reset_for_a_master_whose_fellows_have_just_died` | They have no order to give. The operator formats anew, and the oracle knows no reset. |
 | The fuzzer `orders` also forged `Reset` and `Recover`. | Only the orders that masters still read |
 | The switches `await-order`, `hear-whom-tool-heard`, `hear-every-owner`, `ask-owners`, `hear-all-that-run`, `heed-orphans`, `reset-as-seen`, `confirm-reset`, `drop-false-floor` and `overrule-backups` | Their code has gone. The roll call has `await-every-voter`, `await-owners`, `await-seen-entries` and `keep-applied`. |
-| `sim_without_masters-witness` | The roll call covers for that switch in the first 900 seeds, so only `consensus_without_masters-witness` catches it. `replace-false-log` and `refute-false-past` are caught by other unit tests than before. |
+| The switches `replace-false-log`, `refute-false-past` and `new-disk-new-id` | Other unit tests catch them than before. |
 
 ## Unit tests
 
@@ -114,7 +115,6 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | `NodeTest.ABackupAloneDoesNotGiveUpAVoterForADiskAtItsAddress`, `MembersTest.AnEmptyDiskAtAVotersAddressDoesNotGiveThatVoterUp` | An empty disk answers. | `ABackupBesideAnEmptyDiskElectsNobodyWhileAnOwnerKnowsBetter`, `AnUnmountedDiskBesideABackupLosesNothingThatAnOwnerHasSeen` |
 | `MembersTest.NoVoterIsGivenUpWithoutHearingEveryMasterThatTheOperatorHeard` | Renamed | `NoVoterIsGivenUpWithoutHearingEveryMasterThatWasHeardThen` |
 | `BackupsTest`'s `AFloorFromTheFormerMembersHelpsElectNobody`, `MostGoodDisksGoOnThoughTheLastBackupHasALaterTerm`, `MostGoodDisksGoOnThoughOneOfThemLags`, `ABackupCatchesUpThoughItDiffersFromTheLeaderOnlyInEmptyEntries` and `AnIdleRightDiskCatchesUpWithBackupsOfAnyLength` | The backups elect nobody. | `ABackupTakesNoFloorFromTheFormerMembersAndSoHelpsElectNobody`, `MostGoodDisksGoOnBesideABackup`, `MostGoodDisksGoOnThoughOneHasMissedAllThatTheBackupLacks`, `ABackupCatchesUpPastManyEmptyEntries`, `BackupsCatchUpWithAnIdleRightDiskOfAnyLength` |
-| `BackupsTest.AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups` had 24 seeds. | Its halves differed in how often the backups had elected. | It has the first 12. |
 | `BackupsTest`'s `OneGoodDiskThatIsPutBackReplacesWhatTheOtherBackupsHaveCommitted` and `AFalseRootRetiresNoGoodDiskEvenAfterItHasBeenReplaced`; `CensusTest.OnlyAMajorityWithOneLogThatNoOwnerDoubtsOverrulesAnother` | Histories never merge. | `NoSideOfAForkGivesUpWhatItHasAppliedWhateverTheOwnersSay`, `OneGoodDiskThatIsPutBackBringsTheBackupsUpToDate`, `AFalseRootRetiresNoGoodDisk`, `NoOwnersWordLowersTheFloor`. `WhatItHasCommittedByItselfNeverPassesForTheLeadersEntries` and `TheGoodDisksWinWheneverTheyReturn` wipe a backup that has elected. |
 
 ## For other reasons
@@ -125,6 +125,22 @@ A master drops a `Reset` or a `Recover` unread, whatever it holds. So there is n
 | test_bad_copies.py | Its owners trust their memory. Otherwise a view would find each bad copy before the scrub or the transfer under test. |
 | The engines' tests that hid a write behind `.data` | That is counted now, so they write through NumPy, which nothing counts. |
 | `Greeting.OfAnotherVersionNamesBoth` | `Greeting.OfALaterReleaseIsUnderstood`, since [formats roll](rolling-formats.md) |
+
+## A second reading
+
+This file was then held against the diff, apart from the work that it describes. These had become weaker, and were mended:
+
+| Weaker | Now |
+|---|---|
+| `test_an_empty_disk_at_a_masters_address_loses_nothing_beside_a_backup` excused a moved master's owners. | That hid [bug 184](bugs-183-185-the-roll-call-waits.md). It gives no order. |
+| The simulator's operator gave `recover` when a retired disk answered for a lost successor. | That hid bug 185. It gives none there. |
+| `sim_without_masters-witness` was dropped. 1,500 seeds did not catch it. | In `outlive_a_false_founder` a backup elects itself, and then every owner forgets. Six ranges of seeds each caught it within 54. |
+| `sim_without_suspect-disks` had only been catching [bug 167](bug-167-a-quick-founding.md). | In `excuse_the_witnesses` backups lack one shard's writes, and elect. Four of the first 34 seeds lose a save in another shard. |
+| No cancelled read into buffers went through the pool any more. | A third case does, on encrypted links. |
+| `AnIdleGroupGoesOnWhicheverOfItsDisksAreBackups` had lost 12 of its 24 seeds. | It has them all. |
+| Nothing tested the new switch `judge-hints`. | test_stale_hints.py fails without that safeguard, as tried by hand. A first version passed without it: the holder must also miss the delete. |
+
+The change to test_read_times.py is as strict, and those to test_stray_writes.py are stricter. The seeds in test_simulated_seeds.py have shifted, so they need not reach the scenes that they are named for.
 
 ## What the new tests found
 

@@ -45,7 +45,7 @@ Most waited for such an election too, or gave an order that had gone.
 - **A new format did not wait as a reset had.** An owner of the former fleet could still serve a value that the new fleet had already called absent. One of 10,000 fresh seeds found that (705379, at 6625ceff). It is bug 167.
 - **Orders that could not help were reported as taken:** on a lost group whose master had not restarted, and on a copy of a running master's disk. Both are refused now.
 - **Three sabotage tests had gone blind**, since the new rules cover for the old ones. `replace-false-log` now matters only for entries that were never applied, and has a test of just that.
-  `refute-false-past` moved to a test that catches it. The simulator needed 900 seeds for `masters-witness`, which is left to its unit test.
+  `refute-false-past` moved to a test that catches it. The simulator needed 900 seeds for `masters-witness`, and now has [a scene for it](recovery-tests.md#a-second-reading).
 
 ## What went
 
