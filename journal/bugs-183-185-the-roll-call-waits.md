@@ -31,5 +31,6 @@ The clauses on disks and entries still hold. `recover.pml` does not have this ru
 A master's disk was replaced by a backup of the one that it had succeeded, and the others restarted. They waited for the lost successor, and the retired disk would not exit before they had elected
 (`old-hosts`, seed 81004; `disks-4`, seed 82001). The simulator had met this too, and its operator had been taught to give the order.
 
-One function said both who may succeed a voter and who answers for it. A retired disk must never succeed, but it shows as well as an empty one that the voter's disk has left that address. It now answers.
+One function said both who may succeed a voter and who answers for it. A retired disk must never succeed, but it shows as well as an empty one that the voter's disk has left that address. It now answers,
+unless the group would then be lost. A first version lacked that exception, and two unit tests showed that it no longer named the missing disks.
 The cost is that of the empty disk: it counts as that master's failure, even if the right disk is only unmounted. To wipe it, as the master advises, had that effect already.
