@@ -16,11 +16,12 @@ namespace poolkv::protocol {
 
 enum class LoanId : uint64_t {};  // One link, lent once.
 
+inline constexpr size_t kMostStreams = 16;
+
 // Over how many links, and threads, to spread a read. With n the work takes bytes / n, and each
 // costs wake-ups at both ends, so the best n grows as the square root of the bytes.
 inline size_t streams_for(uint64_t bytes) {
   constexpr double kCostOfAStream = 384 * kKiB;
-  constexpr size_t kMostStreams = 16;
   const double best = std::sqrt(static_cast<double>(bytes) / kCostOfAStream);
   return std::clamp<size_t>(static_cast<size_t>(best), 1, kMostStreams);
 }

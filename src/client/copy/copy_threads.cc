@@ -4,7 +4,6 @@
 #include "base/scheduling.h"
 #include "client/copy/checked_copy.h"
 #include "client/threads.h"
-#include "protocol/loan.h"
 
 namespace poolkv::client {
 namespace {
@@ -64,6 +63,7 @@ void CopyThreads::Job::work(Deadline* deadline) {
 CopyThreads::~CopyThreads() {
   std::unique_lock lock(mutex_);
   closing_ = true;
+  helper_left_.wait(lock, [this] { return starting_ == 0; });
   lock.unlock();
   invited_.notify_all();
   std::ranges::for_each(threads_, &std::thread::join);
@@ -105,26 +105,34 @@ void CopyThreads::call_helpers(std::unique_lock<std::mutex> lock) {
   for (const Job* job : jobs_) {
     vacancies += job->vacancies;
   }
-  size_t to_wake = 0;
-  for (size_t calls = 0; calls < kCalledByEach && called_ < vacancies; ++calls, ++called_) {
-    if (asleep_ > 0) {
-      --asleep_;
-      ++to_wake;
-      continue;
-    }
-    Result<std::thread> thread = Error{};
-    if (threads_.size() < kMostHelpers) {
-      thread = start_thread("poolkv-copy", [this] { serve(); });
-    }
-    if (!thread) {
-      break;  // The job only takes longer.
-    }
-    threads_.push_back(*std::move(thread));
+  const size_t to_call = std::min(kCalledByEach, vacancies - std::min(vacancies, called_));
+  while (asleep_ < to_call && add_thread(lock)) {
   }
+  const size_t to_wake = std::min(to_call, asleep_);
+  asleep_ -= to_wake;
+  called_ += to_wake;
   lock.unlock();
-  for (; to_wake > 0; --to_wake) {
+  for (size_t woken = 0; woken < to_wake; ++woken) {
     invited_.notify_one();
   }
+}
+
+// Lets go of the lock meanwhile. Without the thread, jobs only take longer.
+bool CopyThreads::add_thread(std::unique_lock<std::mutex>& lock) {
+  if (closing_ || threads_.size() + starting_ >= kMostHelpers) {
+    return false;
+  }
+  ++starting_;
+  lock.unlock();
+  Result<std::thread> thread = start_thread("poolkv-copy", [this] { serve(); });
+  lock.lock();
+  --starting_;
+  if (thread) {
+    threads_.push_back(*std::move(thread));
+    ++asleep_;
+  }
+  helper_left_.notify_all();
+  return static_cast<bool>(thread);
 }
 
 bool CopyThreads::await_helpers(Job& job, Duration longest) {
@@ -163,6 +171,9 @@ void CopyThreads::serve() {
     lock = std::unique_lock(mutex_);
     if (--job.helpers == 0) {
       helper_left_.notify_all();
+      // While nobody waits, rather than in the midst of the first large read.
+      while (threads_.size() + starting_ + 1 < usual_threads_ && add_thread(lock)) {
+      }
     }
   }
 }

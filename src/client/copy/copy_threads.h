@@ -6,7 +6,9 @@
 #include <thread>
 #include <vector>
 
+#include "base/system.h"
 #include "client/deadline.h"
+#include "protocol/loan.h"
 
 namespace poolkv::client {
 
@@ -84,15 +86,19 @@ class CopyThreads {
 
   void invite(Job& job);
   void call_helpers(std::unique_lock<std::mutex> lock);
+  bool add_thread(std::unique_lock<std::mutex>& lock);
   bool await_helpers(Job& job, Duration longest);
   void dismiss(Job& job);
   void serve();
+
+  const size_t usual_threads_ = std::min<size_t>(usable_cores(), protocol::kMostStreams);
 
   std::mutex mutex_;
   std::condition_variable invited_;
   std::condition_variable helper_left_;
   std::vector<Job*> jobs_;  // Those with vacancies.
   std::vector<std::thread> threads_;
+  size_t starting_ = 0;
   size_t asleep_ = 0;  // And not yet called.
   size_t called_ = 0;  // And not yet here.
   bool closing_ = false;

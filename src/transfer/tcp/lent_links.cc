@@ -24,7 +24,8 @@ std::vector<SpareLink> LentLinks::set_aside(const Peer& peer, Urgency lane, size
     link = links.erase(link);
     ++source->links_lent;
   }
-  sources_.restock(*source, lane, count - spares.size(), to_flush);
+  source->links_lacking = count - spares.size();
+  sources_.restock(*source, lane, to_flush);
   return spares;
 }
 
@@ -40,6 +41,7 @@ void LentLinks::ask(protocol::LoanId id, std::span<const Part> parts, PullLinks&
   }
   loan.source->bytes_asked_lately += loan.bytes;
   to_flush.push_back(loan.link);
+  sources_.restock(*loan.source, loan.lane, to_flush);  // For a long read's next round.
 }
 
 std::shared_ptr<PullLink> LentLinks::take_back(const protocol::ReturnedLink& returned) {

@@ -36,7 +36,8 @@ class Source {
   // Wakes the links with a deadline past, and retires those that are clogged or long idle.
   void sweep(Time now);
 
-  size_t links_lent = 0;  // They are in no lane meanwhile.
+  size_t links_lent = 0;     // They are in no lane meanwhile.
+  size_t links_lacking = 0;  // When some were last set aside.
   Time last_note{};
   uint64_t bytes_asked_lately = 0;  // Each sweep forgets a part.
 

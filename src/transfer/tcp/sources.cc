@@ -50,13 +50,13 @@ std::shared_ptr<PullLink> Sources::choose_link(Source& source, Urgency lane, uin
   return chosen;
 }
 
-void Sources::restock(Source& source, Urgency lane, size_t lacking, PullLinks& to_flush) {
+void Sources::restock(Source& source, Urgency lane, PullLinks& to_flush) {
   const PullLinks& links = source.lane(lane);
   if (std::ranges::any_of(links, &PullLink::is_encrypted)) {
     return;  // No more could be lent than these.
   }
-  const size_t wanted =
-      std::min<size_t>(lacking + kSpareLinks, source.bytes_asked_lately / kBytesWorthAStripe);
+  const size_t wanted = std::min<size_t>(source.links_lacking + kSpareLinks,
+                                         source.bytes_asked_lately / kBytesWorthAStripe);
   for (size_t idle = std::ranges::count(links, 0U, &PullLink::bytes_awaited);
        idle < wanted && stripes_ < kMaxStripes && source.stripes() < kMaxStripesOfASource; ++idle) {
     to_flush.push_back(add_link(source, lane));

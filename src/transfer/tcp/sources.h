@@ -17,9 +17,9 @@ class Sources {
   // `to_flush`.
   std::shared_ptr<PullLink> choose_link(Source& source, Urgency lane, uint64_t full,
                                         PullLinks& to_flush);
-  // After links were taken from the lane, and `lacking` more would have been: opens those, and a
-  // few to spare, so that the next read need not do without.
-  void restock(Source& source, Urgency lane, size_t lacking, PullLinks& to_flush);
+  // Opens the links that were lacking, and a few to spare, as far as the source's use is worth
+  // them.
+  void restock(Source& source, Urgency lane, PullLinks& to_flush);
   void sweep(Time now);
 
  private:

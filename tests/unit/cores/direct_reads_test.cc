@@ -83,9 +83,21 @@ TEST_F(DirectReads, TakeNoRoomAndLeaveNothingForTheNextRead) {
   EXPECT_FALSE(has_copy(kReader, key));
   EXPECT_EQ(rig_.pulls(), pulls);
 
-  EXPECT_EQ(read(key), Status::kFetched) << "it is hot by now";
+  EXPECT_EQ(read(key), Status::kFetched) << "the first read is still under way";
   EXPECT_EQ(rig_.pulls(), pulls + 1);
   EXPECT_EQ(read(key), Status::kLocal);
+}
+
+TEST_F(DirectReads, AHotChainIsCachedBitByBitFromItsStart) {
+  std::vector<Digest> chain(12);
+  std::ranges::generate(chain, [&] { return remote_key(); });
+  for (const size_t cached : {0, 8, 12}) {
+    status_of(request(chain));
+    give_back(Outcome::kDrained);
+    for (size_t index = 0; index < chain.size(); ++index) {
+      EXPECT_EQ(has_copy(kReader, chain[index]), index < cached) << index << " of " << cached;
+    }
+  }
 }
 
 TEST_F(DirectReads, NoneTakesARecordFromALookupThatWasSentBeforeIt) {
@@ -161,9 +173,8 @@ TEST_F(DirectReads, AHintIsDeclinedForAValueThatHasEndedThoughItsBytesAreThere) 
   match(key);
   erase(key);
   ASSERT_TRUE(is_anywhere(key));
-  rig_.pass(150ms);  // So that it is cold again.
 
-  EXPECT_EQ(read(key), Status::kLent);
+  EXPECT_EQ(read(key, Direct::kAgain), Status::kLent);
   EXPECT_EQ(rig_.pieces_kept_for_workers(), 1);
   EXPECT_EQ(read(key, Direct::kAgain), Status::kMissing);
 }

@@ -71,7 +71,7 @@ void Lender::on_return(WorkerId worker, const protocol::Return& returned) {
     if (const auto loan = loans_[worker].extract(link.loan)) {
       ++counts[raw(link.outcome)];
       judge_holder(loan.mapped(), link);
-      context_.transport.take_back(link);
+      end_loan(loan.mapped(), link);
     }
   }
 }
@@ -100,6 +100,7 @@ void Lender::ask(WorkerId worker, const PlannedLink& link, Time until) {
         .delivery = is_hint ? transfer::Delivery::kHinted : transfer::Delivery::kDirect};
     parts.push_back({route, piece.offset, piece.size});
     loan.values.emplace_back(piece.position, value);
+    ++pieces_under_way_[value.key];
   }
   context_.transport.ask(id, std::move(parts));
 }
@@ -110,8 +111,16 @@ void Lender::take_back_unused(const protocol::LentLink& link) {
 
 void Lender::cut_off(WorkerId worker, protocol::LoanId id) {
   ++context_.direct_counts.links_cut_off;
-  loans_[worker].erase(id);
-  context_.transport.take_back({id, LinkOutcome::kBroken});
+  end_loan(loans_[worker].extract(id).mapped(), {id, LinkOutcome::kBroken});
+}
+
+void Lender::end_loan(const Loan& loan, const protocol::ReturnedLink& link) {
+  for (const auto& [position, value] : loan.values) {
+    if (const auto pieces = pieces_under_way_.find(value.key); --pieces->second == 0) {
+      pieces_under_way_.erase(pieces);
+    }
+  }
+  context_.transport.take_back(link);
 }
 
 void Lender::judge_holder(const Loan& loan, const protocol::ReturnedLink& link) {

@@ -14,6 +14,10 @@ namespace {
 constexpr size_t kMostUnderWay = 16384;
 constexpr size_t kMostKeysBegunAtOnce = 4096;
 
+// A fetch to the pool may wait for evictions, so no read makes many by choice. A hot prefix is
+// cached bit by bit, from its start, which most reads share.
+constexpr size_t kMostKeysToCache = 8;
+
 // One loan spreads a read better than several, but a late shard must not hold up the other keys.
 constexpr Duration kLongestWaitToLend = 5ms;
 constexpr Duration kRetryPause = 20ms;
@@ -90,7 +94,7 @@ void Reads::begin(uint64_t id) {
       copies_.note_read(*item.copy, true);
       continue;
     }
-    item.may_go_direct = may_go_direct && is_cold(read, index);
+    item.may_go_direct = may_go_direct && !is_shared(read, index) && !is_worth_caching(read, index);
     context_.direct_counts.hot += may_go_direct && !item.may_go_direct ? 1 : 0;
     if (item.may_go_direct && take_hint(read, index)) {
       read.lend_by = context_.now;
@@ -210,9 +214,16 @@ bool Reads::is_out_of_reach(WriteId value, const protocol::Holders& holders) con
   return here == nullptr || !here->whole;
 }
 
-bool Reads::is_cold(const Read& read, size_t index) const {
-  return *read.request.direct == protocol::Direct::kAgain ||
-         !recent_.is_hot(read.request.keys[index], context_.now);
+// Another worker is receiving it. However many more want it, they share one fetch.
+bool Reads::is_shared(const Read& read, size_t index) const {
+  return *read.request.direct != protocol::Direct::kAgain &&
+         lender_.is_under_way(read.request.keys[index]);
+}
+
+bool Reads::is_worth_caching(Read& read, size_t index) const {
+  return *read.request.direct != protocol::Direct::kAgain &&
+         recent_.is_hot(read.request.keys[index], context_.now) &&
+         read.keys_to_cache++ < kMostKeysToCache;
 }
 
 // A hint serves only the read that takes it, which began before the holder is asked.
@@ -378,8 +389,8 @@ void Reads::lend(uint64_t id, Read& read, std::span<const uint16_t> positions) {
   const bool is_repeated = *read.request.direct == protocol::Direct::kAgain;
   std::vector<DirectItem> wanted;
   for (const uint16_t position : positions) {
-    // Of the reads that began together, only the first finds it so.
-    if (is_cold(read, position)) {
+    // Of the reads that began together, only the first goes directly.
+    if (!is_shared(read, position)) {
       wanted.push_back({position, *read.items[position].where});
     } else {
       ++counts.hot;

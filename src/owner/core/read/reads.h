@@ -73,6 +73,7 @@ class Reads {
     std::optional<Time> lend_by;  // Until then a loan waits for the other lookups.
     Alarms::Handle lending;
     Time began;
+    size_t keys_to_cache = 0;  // Of those that could have gone directly.
     size_t last_fetched = 0;
     std::vector<uint16_t> arrived;  // Since the worker was last told, if it wants to be.
   };
@@ -86,7 +87,8 @@ class Reads {
   bool has_room() const;
   void begin(uint64_t id);
   bool is_out_of_reach(WriteId value, const protocol::Holders& holders) const;
-  bool is_cold(const Read& read, size_t index) const;
+  bool is_shared(const Read& read, size_t index) const;
+  bool is_worth_caching(Read& read, size_t index) const;
   bool take_hint(Read& read, size_t index);
   void ask(Ticket ticket);
   void on_answer(Ticket ticket, const Answer& answer);
