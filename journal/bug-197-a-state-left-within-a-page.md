@@ -12,5 +12,5 @@ request computed from it would have been saved under true names. It is the class
 **The fix.** `PlannedPages` takes that page's hash back once the plan is final. The connector saves a state only while vLLM has it cached, so its own guard is gone.
 
 **The tests.** The CPU build cannot take a state from within a step, so serving/test_states.py runs 0.32's scheduler with no model. Without the fix its fourth request
-goes on from a wrong state. We also ran random prompts through that scheduler and held every cached state against its hash. Before the fix, 11 of 32 configurations had
+goes on from a wrong state. We also ran random prompts through that scheduler and held every cached state against its hash. Before the fix, 12 of 32 configurations had
 false ones, all with hits within pages. After it none of 96 had, which added drafts, replies and a small cache.

@@ -30,11 +30,12 @@ from engines import documented_config, lmcache_server
 from harness import MIB, Cluster, accepts_connections, free_port, running, wait_until
 from vllm_servers import ENVIRONMENT, PROGRAMS, Server, on_lmcache, on_poolkv, serving
 
-MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
+MODEL = "distilbert/distilgpt2"
 MODEL_FILES = ["*.json", "*.txt", "*.safetensors"]
-# A server's own cache holds about 6 of these prompts.
 FLAGS = ["--no-skip-tokenizer-init", "--dtype", "auto", "--kv-cache-memory-bytes", 256 * MIB]
 PREFIXES = 12
+PROMPTS_IN_OWN_CACHE = 6
+PAGE_TOKENS = 128
 SUFFIX_TOKENS = 64
 OUTPUT_TOKENS = 8
 CLIENTS_PER_SERVER = 2
@@ -170,7 +171,7 @@ def describe(samples: list[float]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", default=MODEL, help="its name on Hugging Face")
-    parser.add_argument("--prefix-tokens", type=int, default=1792)
+    parser.add_argument("--prefix-tokens", type=int, default=768)
     parser.add_argument("--servers", type=int, default=2)
     parser.add_argument("--threads", type=int, default=2, help="of each server")
     parser.add_argument("--prompts", type=int, default=72)
@@ -187,14 +188,16 @@ def main() -> None:
         parser.error("--servers must be at least 2")
     del ENVIRONMENT["VLLM_ENABLE_V1_MULTIPROCESSING"]  # Only tests need to save a process.
     model = Path(snapshot_download(options.model, allow_patterns=MODEL_FILES))
+    pages = PROMPTS_IN_OWN_CACHE * (options.prefix_tokens + SUFFIX_TOKENS) // PAGE_TOKENS
+    common = [*FLAGS, "--block-size", PAGE_TOKENS, "--num-gpu-blocks-override", pages]
 
     print("| Cache |", " | ".join(COLUMNS), "|")
     print("|---" * (1 + len(COLUMNS)) + "|", flush=True)
     references = []
-    with serving(model, FLAGS, threads=options.threads) as (plain,):
+    with serving(model, common, threads=options.threads) as (plain,):
         for name in options.caches:
             with ExitStack() as stack:
-                flags = [FLAGS + each for each in CACHES[name](stack, options.servers)]
+                flags = [common + each for each in CACHES[name](stack, options.servers)]
                 servers = stack.enter_context(serving(model, *flags, threads=options.threads))
                 for server in [*servers, plain]:
                     server.complete([0] * options.prefix_tokens)

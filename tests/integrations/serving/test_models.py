@@ -16,7 +16,7 @@ from vllm_servers import FORKING, RECORDING, on_poolkv, serving
 
 pytestmark = pytest.mark.timeout(1800)
 
-PRETRAINED = "HuggingFaceTB/SmolLM2-135M-Instruct"
+PRETRAINED = "distilbert/distilgpt2"
 BFLOAT16 = ["--dtype", "bfloat16"]  # The CPU build has linear attention in no other type.
 BY_PAGES = {"chunk_tokens": 128}  # So that a hit ends where vLLM's own does, as one of states does.
 
