@@ -63,3 +63,22 @@ A chain that has a gap is saved again from there, and most of the rest is still 
 | Look, except after a recent miss | 0.973 | 0.506 | 19.2 / 120 |
 | And [a chain is new after four lifetimes](window.md) (5c042784) | 0.994 | 0.507 | 18.5 / 122 |
 | The same, with windows of 4 MiB | 1.010 | 0.491 | 14.6 / 95 |
+
+## Where it stands
+
+Three runs each, in turns, on the same kind of machine. b5b6797b also has one master lead all shards of a small fleet, which the trials above did not.
+
+| | Baseline | b5b6797b | memcached | Aim |
+|---|---|---|---|---|
+| GB a core-second: `chat` | 0.65 to 0.67 | 0.92 to 0.96 | 0.96 to 1.07 | 1.25 times memcached's: missed |
+| `agents-fast` | 0.32 to 0.33 | 0.54 to 0.59 | 0.58 to 0.62 | 1.25 times: missed |
+| `conversations-fast` | 0.079 to 0.087 | 0.119 to 0.128 | 0.152 to 0.162 | as many: missed |
+| Save, p50 / p99 in ms: `chat` | 6.1 to 6.2 / 18 to 20 | 6.8 to 7.3 / 24 to 25 | 1.3 to 1.5 / 9 to 12 | half the baseline's: missed |
+| `agents-fast` | 25 to 26 / 172 to 185 | 21 to 22 / 141 to 158 | 3.5 to 5.1 / 42 to 44 | missed |
+| `conversations-fast` | 16 to 17 / 61 to 68 | 17 to 18 / 67 to 72 | 2.7 / 19 to 20 | missed |
+| Hits, of LRU's: `chat` | 0.994 to 0.995 | 0.997 to 0.998 | 0.98 to 0.99 | 0.97: met |
+| `agents-fast` | 0.91 to 0.93 | 0.99 | 0.80 to 0.90 | 0.97: met |
+| `conversations-fast` | 1.14 to 1.17 | 1.13 to 1.15 | 1.03 to 1.05 | 1.15: met in one run |
+
+Saves on `chat` are slower than at the baseline, though they took 4.9 / 16 ms in the trial. The likely cause, not tested, is that the gap between rounds is for each master,
+so that one leader may propose a third as many entries as three did.
