@@ -74,4 +74,7 @@ reads never meet it, so the holder needed a limit anyway.
   Refusing loans while that is in force would send every large restore through the pool for a minute, after four late small reads.
   Not measured.
 - A read whose holder is silent asks again only once its other links have ended.
+- In a stampede of 16 hosts with three workers each, the tree forms, but the busiest sender sent up to 58 MiB, against 32 through the pool alone.
+  The direct readers are no relays.
+- A loan of 1,024 tiny values on one link often takes its holder over 2 ms to begin, so those are asked for twice.
 - Encrypted links gain nothing.
