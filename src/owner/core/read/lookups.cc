@@ -1,5 +1,7 @@
 #include "owner/core/read/lookups.h"
 
+#include <ranges>
+
 #include "base/sabotage.h"
 
 namespace poolkv::owner {
@@ -25,7 +27,7 @@ Hold Lookups::granted(const Digest& key) const {
 }
 
 void Lookups::ask(const protocol::Lookup& lookup, Time deadline, Done done, Options options) {
-  Pending& pending = shards_[context_.shard_of(lookup.key)].pending[lookup.key];
+  Pending& pending = shard(context_.shard_of(lookup.key)).pending[lookup.key];
   pending.waiters.push_back({lookup, options, deadline, std::move(done), quorum_.next_id()});
   add_load(lookup.key, 1);
   send(lookup.key, pending);
@@ -37,22 +39,18 @@ void Lookups::ask(const protocol::Lookup& lookup, Time deadline, Done done, Opti
 }
 
 bool Lookups::is_pending(const Digest& key) const {
-  const auto shard = shards_.find(context_.shard_of(key));
-  return shard != shards_.end() && shard->second.pending.contains(key);
+  return shard(context_.shard_of(key)).pending.contains(key);
 }
 
 bool Lookups::is_full(const Digest& key) const {
-  if (load_ < kMostLoad) {
-    return false;
-  }
-  const auto shard = shards_.find(context_.shard_of(key));
-  return shard != shards_.end() && shard->second.load >= kMostLoad / context_.settings.shards;
+  return load_ >= kMostLoad &&
+         shard(context_.shard_of(key)).load >= kMostLoad / context_.settings.shards;
 }
 
 size_t Lookups::load_on_leaders() const {
   size_t load = 0;
-  for (const auto& [id, shard] : shards_) {
-    load += shard.load > 0 && links_.can_ask(id) ? shard.load : 0;
+  for (GroupId id{}; raw(id) < shards_.size(); id = successor(id)) {
+    load += shard(id).load > 0 && links_.can_ask(id) ? shard(id).load : 0;
   }
   return load;
 }
@@ -91,8 +89,9 @@ void Lookups::schedule_stop(const Digest& key, Pending& pending) {
   });
 }
 
-void Lookups::on_cut_off(GroupId shard) {
-  for (auto& [key, pending] : shards_[shard].pending) {
+void Lookups::on_cut_off(GroupId id) {
+  for (const Digest& key : shard(id).keys_in_order()) {
+    Pending& pending = *find(key);
     forget_lookup(key, pending);
     if (wants_quorum(pending)) {
       quorum_.watch(key);
@@ -100,9 +99,9 @@ void Lookups::on_cut_off(GroupId shard) {
   }
 }
 
-void Lookups::on_serving(GroupId shard) {
-  for (auto& [key, pending] : shards_[shard].pending) {
-    send(key, pending);
+void Lookups::on_serving(GroupId id) {
+  for (const Digest& key : shard(id).keys_in_order()) {
+    send(key, *find(key));
   }
 }
 
@@ -111,9 +110,9 @@ void Lookups::drop_expired() {
     const auto& asker = waiter.options.asker;
     return context_.now >= waiter.deadline || (asker && asker->expired());
   };
-  for (auto& [id, shard] : shards_) {
-    for (auto entry = shard.pending.begin(); entry != shard.pending.end();) {
-      auto& [key, pending] = *entry++;
+  for (GroupId id{}; raw(id) < shards_.size(); id = successor(id)) {
+    for (const Digest& key : shard(id).keys_in_order()) {
+      Pending& pending = *find(key);
       // A leader that has failed since would keep the key from a quorum for as long as its link
       // lasts.
       if (pending.withheld_from && !links_.can_ask(id)) {
@@ -124,20 +123,37 @@ void Lookups::drop_expired() {
       }
       if ((pending.waiters.empty() && !pending.sent) ||
           std::ranges::any_of(pending.waiters, has_expired)) {
-        take(Digest(key), has_expired);
+        take(key, has_expired);
       }
     }
   }
 }
 
+std::vector<Digest> Lookups::Shard::keys_in_order() const {
+  const auto all = std::views::keys(pending);
+  std::vector<Digest> keys(all.begin(), all.end());
+  std::ranges::sort(keys);
+  return keys;
+}
+
+Lookups::Shard& Lookups::shard(GroupId id) {
+  shards_.resize(std::max<size_t>(shards_.size(), raw(id) + 1));
+  return shards_[raw(id)];
+}
+
+const Lookups::Shard& Lookups::shard(GroupId id) const {
+  static const Shard kUnasked;
+  return raw(id) < shards_.size() ? shards_[raw(id)] : kUnasked;
+}
+
 Lookups::Pending* Lookups::find(const Digest& key) {
-  auto& pending = shards_[context_.shard_of(key)].pending;
+  auto& pending = shard(context_.shard_of(key)).pending;
   const auto found = pending.find(key);
   return found != pending.end() ? &found->second : nullptr;
 }
 
 void Lookups::add_load(const Digest& key, ptrdiff_t change) {
-  shards_[context_.shard_of(key)].load += change;
+  shard(context_.shard_of(key)).load += change;
   load_ += change;
 }
 
@@ -159,7 +175,9 @@ void Lookups::send(const Digest& key, Pending& pending) {
 
 void Lookups::forget_lookup(const Digest& key, Pending& pending) {
   add_load(key, pending.sent ? -1 : 0);
-  pending = {.waiters = std::move(pending.waiters)};
+  pending.sent.reset();
+  pending.withheld_from.reset();
+  pending.stop = {};
 }
 
 void Lookups::deliver(const Digest& key, const Answer& answer) {
@@ -177,7 +195,7 @@ void Lookups::deliver(const Digest& key, const Answer& answer) {
   const bool is_still_true = answer.found != nullptr ? (answer.found->granted && granted(key)) ||
                                                            !enforced(Safeguard::kFreshFound)
                                                      : !enforced(Safeguard::kFreshNotFound);
-  const std::vector<Waiter> served =
+  const Waiters served =
       take(key, [&](const Waiter& waiter) { return waiter.is_covered || is_still_true; });
   if (Pending* const later = find(key)) {
     send(key, *later);
@@ -194,7 +212,7 @@ void Lookups::deliver(const Digest& key, const Answer& answer) {
 void Lookups::on_verdict(const Digest& key, protocol::QuorumReadId id,
                          const protocol::Vote& verdict) {
   const bool is_ending = std::holds_alternative<protocol::Ending>(verdict);
-  const std::vector<Waiter> served = take(key, [&](const Waiter& waiter) {
+  const Waiters served = take(key, [&](const Waiter& waiter) {
     const bool is_fresh = waiter.first_quorum_read <= id || !enforced(Safeguard::kFreshQuorum);
     return waiter.options.takes_quorum && (is_ending ? waiter.options.takes_unsettled : is_fresh);
   });
@@ -230,26 +248,25 @@ Hold Lookups::copy_for_quorum(const protocol::Present& present) {
   return copy;
 }
 
-std::vector<Lookups::Waiter> Lookups::take(const Digest& key,
-                                           const std::function<bool(const Waiter&)>& is_served) {
+Lookups::Waiters Lookups::take(const Digest& key,
+                               absl::FunctionRef<bool(const Waiter&)> is_served) {
   Pending* const found = find(key);
   if (found == nullptr) {
     return {};
   }
   Pending& pending = *found;
-  std::vector<Waiter> served;
-  if (std::ranges::all_of(pending.waiters, is_served)) {
-    served.swap(pending.waiters);
+  Waiters served;
+  Waiters others;
+  for (Waiter& waiter : pending.waiters) {
+    (is_served(waiter) ? served : others).push_back(std::move(waiter));
   }
-  for (Waiter& waiter : std::exchange(pending.waiters, {})) {
-    (is_served(waiter) ? served : pending.waiters).push_back(std::move(waiter));
-  }
+  pending.waiters = std::move(others);
   add_load(key, -std::ssize(served));
   if (!wants_quorum(pending)) {
     quorum_.unwatch(key);
   }
   if (pending.waiters.empty() && !pending.sent) {
-    shards_[context_.shard_of(key)].pending.erase(key);
+    shard(context_.shard_of(key)).pending.erase(key);
   }
   return served;
 }

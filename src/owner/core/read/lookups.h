@@ -1,6 +1,8 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/copies.h"
@@ -50,8 +52,8 @@ class Lookups {
   void on_missing(const Digest& key) { deliver(key, {}); }
   void on_busy(const Digest& key) { deliver(key, {.is_refused = true}); }
   void on_unsettled(const protocol::Unsettled& unsettled);
-  void on_cut_off(GroupId shard);
-  void on_serving(GroupId shard);
+  void on_cut_off(GroupId id);
+  void on_serving(GroupId id);
   // Keeps an outage from piling up questions that nobody waits for.
   void drop_expired();
 
@@ -68,8 +70,10 @@ class Lookups {
     bool is_covered = false;                     // It came before the lookup in flight.
   };
 
+  using Waiters = absl::InlinedVector<Waiter, 1>;
+
   struct Pending {
-    std::vector<Waiter> waiters;
+    Waiters waiters;
     std::optional<Time> sent;  // Of the lookup in flight.
     // The leader has that lookup, and holds it back. Those who take that as an answer get it
     // from then on.
@@ -78,10 +82,14 @@ class Lookups {
   };
 
   struct Shard {
-    std::map<Digest, Pending> pending;
+    absl::flat_hash_map<Digest, Pending> pending;
     size_t load = 0;
+
+    std::vector<Digest> keys_in_order() const;
   };
 
+  Shard& shard(GroupId id);
+  const Shard& shard(GroupId id) const;
   Pending* find(const Digest& key);
   void add_load(const Digest& key, ptrdiff_t change);
   void send(const Digest& key, Pending& pending);
@@ -91,7 +99,7 @@ class Lookups {
   Hold copy_for_quorum(const protocol::Present& present);
   void schedule_stop(const Digest& key, Pending& pending);
   // Removes the waiters that `is_served` chooses.
-  std::vector<Waiter> take(const Digest& key, const std::function<bool(const Waiter&)>& is_served);
+  Waiters take(const Digest& key, absl::FunctionRef<bool(const Waiter&)> is_served);
   static bool wants_quorum(const Pending& pending);
 
   Context& context_;
@@ -99,7 +107,7 @@ class Lookups {
   const Fleet& fleet_;
   Copies& copies_;
   QuorumReads quorum_;
-  std::map<GroupId, Shard> shards_;
+  std::vector<Shard> shards_;  // By GroupId.
   size_t load_ = 0;
 };
 
