@@ -29,6 +29,8 @@ class ControlCommand final : public Command {
               "Mean lengths of chains, each for an equal part of the keys; a fifth is missing");
     flags.add("--share", &share_,
               "The part of each request's keys to send; 0.2 is what one master of five gets");
+    flags.add("--through-pool", &through_pool_,
+ "The part of the restores that ask for grants, as for views and hot values");
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");
@@ -87,6 +89,9 @@ class ControlCommand final : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--owners must be at least 8, and twice those that restart or are lost"};
     }
+    if (!(through_pool_ >= 0 && through_pool_ <= 1)) {
+      return Error{ErrorCode::kInvalidArgument, "--through-pool must be from 0 to 1"};
+    }
     if (!(share_ > 0 && share_ <= 1)) {
       return Error{ErrorCode::kInvalidArgument, "--share must be above 0, and at most 1"};
     }
@@ -124,7 +129,7 @@ class ControlCommand final : public Command {
           .owners = part(owners_),
           .keys = part(keys_),
           .loads = loads_,
-          .mix = RequestMix(mean_chains_, share_),
+          .mix = RequestMix(mean_chains_, share_, through_pool_),
           .restarting = part(restarting_),
           .lost = part(lost_),
           .burst = part(burst_)});
@@ -336,6 +341,7 @@ class ControlCommand final : public Command {
   std::vector<double> loads_{1};
   std::vector<double> mean_chains_{24, 155};  // Those of traces of chat, and of coding agents.
   double share_ = 1;
+  double through_pool_ = 0.1;
   uint64_t keys_ = 2'000'000;
   uint32_t calm_seconds_ = 20;
   uint32_t threads_ = std::max(1U, usable_cores() * 13 / 32);

@@ -17,8 +17,8 @@ uint64_t draw_geometric(double mean, Random& random) {
 
 }  // namespace
 
-RequestMix::RequestMix(std::vector<double> mean_chains, double share)
-    : mean_chains_(std::move(mean_chains)), share_(share) {
+RequestMix::RequestMix(std::vector<double> mean_chains, double share, double through_pool)
+    : mean_chains_(std::move(mean_chains)), share_(share), through_pool_(through_pool) {
   for (const double mean : mean_chains_) {
     per_host_second_ += rate_of(mean);
   }
@@ -32,6 +32,7 @@ std::unique_ptr<Request> RequestMix::draw(const KeyLedger& ledger, Random& rando
   }
   const double mean_missing = *mean * kPutsPerHostSecond / kKeysPerHostSecond;
   auto request = std::make_unique<Request>();
+  request->takes_grants = random.fraction() < through_pool_;
   request->saved = draw_share_of(draw_geometric(*mean - mean_missing, random), random);
   const uint64_t missing = draw_share_of(1 + draw_geometric(mean_missing - 1, random), random);
   request->keys.resize(request->saved + missing);

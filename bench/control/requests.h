@@ -21,6 +21,7 @@ struct Request {
   Round round = Round::kMatch;
   std::vector<uint64_t> keys;
   size_t saved = 0;  // So many of the keys had values when it was made.
+  bool takes_grants = false;  // Otherwise the restore goes by the match's hints, and asks nothing.
 };
 
 class RequestMix {
@@ -28,8 +29,8 @@ class RequestMix {
   static constexpr double kShortestMeanChain = 5;  // One of its keys is then missing.
 
   // Each of the mean lengths gets an equal part of all keys. Only `share` of each request's keys
-  // are kept.
-  RequestMix(std::vector<double> mean_chains, double share);
+  // are kept. A part `through_pool` of the restores takes grants.
+  RequestMix(std::vector<double> mean_chains, double share, double through_pool);
 
   double per_host_second() const { return per_host_second_; }
   std::unique_ptr<Request> draw(const KeyLedger& ledger, Random& random) const;
@@ -40,6 +41,7 @@ class RequestMix {
 
   std::vector<double> mean_chains_;
   double share_;
+  double through_pool_;
   double per_host_second_ = 0;
 };
 

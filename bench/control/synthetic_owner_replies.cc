@@ -148,7 +148,7 @@ void SyntheticOwner::end_wait(const Digest& digest, Asked& asked, bool is_refuse
   }
   if (!chain->is_refused) {
     record(kLookup, chain->is_affected, chain->due);
-    if (chain->request->round == Request::Round::kRestore) {
+    if (chain->request->round == Request::Round::kRestore || !chain->request->takes_grants) {
       commons_.step->match_and_restore.record(Clock::now() - chain->request->due);
     }
   }

@@ -52,24 +52,27 @@ class Prompts:
         for store in self._stores * 40:
             self._save(store, 8)
 
-    def serve(self, requests: int) -> None:
+    def serve(self, requests: int, takes_views: bool) -> None:
         prefixes, tails = self._lengths(PREFIX, requests), self._lengths(TAIL - 1, requests)
         for prefix, tail in zip(prefixes, tails, strict=True):
-            self._serve_one(prefix, 1 + tail)
+            self._serve_one(prefix, 1 + tail, takes_views)
 
     def _lengths(self, mean: int, count: int) -> list[int]:
         """The quantiles of an exponential distribution, so that their mean is no matter of luck."""
         quantiles = [round(-mean * math.log((rank + 0.5) / count)) for rank in range(count)]
         return self._random.sample(quantiles, count)
 
-    def _serve_one(self, prefix: int, tail: int) -> None:
+    def _serve_one(self, prefix: int, tail: int, takes_views: bool) -> None:
         store = self._random.choice(self._stores)
         recent = range(self._saved - 1500, self._saved)
         keys = [str(key) for key in self._random.sample(recent, prefix)]
         store.match(keys + self._next_keys(tail), timeout=PATIENCE)
-        for view in store.restore(keys, timeout=PATIENCE):
-            self.local_hits += view.was_local
-            view.release()
+        if takes_views:
+            for view in store.restore(keys, timeout=PATIENCE):
+                self.local_hits += view.was_local
+                view.release()
+        else:
+            store.restore_into(keys, [bytearray(len(BLOCK)) for _ in keys], timeout=PATIENCE)
         self._save(store, tail)
 
 
@@ -88,18 +91,24 @@ def control(folder: Path, *flags: object) -> dict:
     return json.loads(path.read_text())
 
 
-def test_a_request_costs_what_a_real_owners_does(prompts: Prompts, tmp_path: Path) -> None:
+@pytest.mark.parametrize("takes_views", [True, False], ids=["views", "copies"])
+def test_a_request_costs_what_a_real_owners_does(
+    prompts: Prompts, tmp_path: Path, takes_views: bool
+) -> None:
     before = sent_by(prompts.cluster)
-    prompts.serve(REQUESTS)
+    prompts.serve(REQUESTS, takes_views)
     sent = sent_by(prompts.cluster) - before
     # A host of this small fleet has a sixth of all blocks. One of 600 must ask for those too.
     sent.update(probe=prompts.local_hits, read=prompts.local_hits)
 
     load = ["--keys", 20_000, "--chain-keys", PREFIX + TAIL, "--load", 0.15, "--duration", 4]
+    load += ["--through-pool", 1] * takes_views
     synthetic = control(tmp_path, *load)["step_1"]["per_request"]
     kinds = ["probe", "read", "put", "eviction", "call_frames"]
     real = {kind: sent[kind] / REQUESTS for kind in kinds}
-    assert {kind: synthetic[kind] for kind in kinds} == pytest.approx(real, rel=0.25)
+    if not takes_views:  # How many values are hot, and so need grants, depends on the pace.
+        assert synthetic["read"] == pytest.approx(real.pop("read"), abs=0.25 * PREFIX)
+    assert {kind: synthetic[kind] for kind in real} == pytest.approx(real, rel=0.25)
 
 
 def test_a_failover_has_as_many_copies_looked_up_again(prompts: Prompts, tmp_path: Path) -> None:
