@@ -30,7 +30,7 @@ class ControlCommand final : public Command {
     flags.add("--share", &share_,
               "The part of each request's keys to send; 0.2 is what one master of five gets");
     flags.add("--through-pool", &through_pool_,
- "The part of the restores that ask for grants, as for views and hot values");
+              "The part of the restores that ask for grants, as for views and hot values");
     flags.add("--keys", &keys_, "Live keys");
     flags.add("--duration", &calm_seconds_, "Seconds to measure each load for, before any fault");
     flags.add("--threads", &threads_, "Threads that run the owners");

@@ -20,7 +20,7 @@ struct Request {
   Time due;
   Round round = Round::kMatch;
   std::vector<uint64_t> keys;
-  size_t saved = 0;  // So many of the keys had values when it was made.
+  size_t saved = 0;           // So many of the keys had values when it was made.
   bool takes_grants = false;  // Otherwise the restore goes by the match's hints, and asks nothing.
 };
 

@@ -96,7 +96,7 @@ class Owner {
   Lender lender_{context_, fleet_};
   Reads reads_{context_, fleet_, copies_, lookups_, fetcher_, lender_, auditor_};
   ExistingValues existing_{context_, copies_, lookups_, verifier_};
-  WriteWindow window_{context_};
+  WriteWindow window_{context_, links_};
   Placer placer_{context_.identity.pool_bytes, context_.random};
   Reservations reservations_{context_, fleet_, placer_, copies_, allocations_, window_, existing_};
   Puts puts_{context_,      fleet_,  placer_, copies_, existing_,

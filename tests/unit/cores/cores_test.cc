@@ -25,6 +25,37 @@ TEST(WriteWindow, ABurstOfWritesWaitsOutsideThePool) {
   EXPECT_GT(rig.owner(0).report(rig.now()).refused_puts, 90);
 }
 
+TEST(WriteWindow, NoWriteTakesRoomWhileAllShardsFailOver) {
+  Rig rig;
+  rig.set_latency(0, 1h);
+  rig.owner(0).on_link_down(LinkId{1}, rig.now());
+  const auto reply = rig.call(0, protocol::Reserve{{}, rig.now() + 100ms, {kBlock}});
+  EXPECT_EQ(std::get<protocol::Reserved>(reply.value()).reservations.at(0).outcome,
+            protocol::WriteOutcome::kNoQuorum);
+
+  reserve_in_a_burst(rig, 1, 10s);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, 0);
+  rig.pass(1s);
+  EXPECT_EQ(rig.owner(0).report(rig.now()).passing_bytes, kBlock) << "that is no mere failover";
+}
+
+TEST(WriteWindow, ASaveThatHadPassedItLeavesTheHeadroomToReads) {
+  Rig rig;
+  for (uint64_t key = 1; key <= Rig::kPoolBytes / kBlock; ++key) {
+    rig.commit(rig.reserve({key, key}, kBlock).value());
+    rig.pass(50ms);
+  }
+  rig.set_latency(0, 1h);
+  protocol::Reserve save{{}, rig.now() + 10s, std::vector<uint32_t>(64, 4 * kKiB)};
+  save.unless_saved->keys.assign(64, {500, 500});
+  save.unless_saved->search_until = rig.now() + 100ms;
+  rig.request(save);
+  rig.pass(500ms);
+  const uint64_t taken = rig.owner(0).report(rig.now()).passing_bytes;
+  rig.pass(2s);
+  EXPECT_GT(rig.owner(0).report(rig.now()).passing_bytes, taken) << "there was room for more";
+}
+
 TEST(WriteWindow, TinyValuesCountForTheRoomThatTheyTake) {
   Rig rig;
   const size_t slots_before = rig.owner(0).copies().slot_count();

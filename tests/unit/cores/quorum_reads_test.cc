@@ -230,6 +230,13 @@ TEST_F(QuorumReadsTest, AfterABurstOnlyOneLateLookupInAHundredGoesToAQuorum) {
   EXPECT_EQ(rounds_for(5000), 50);
 }
 
+TEST_F(QuorumReadsTest, ASmallFleetsOwnersHaveALargerBurst) {
+  reads_.set_fleet_size(8);
+  EXPECT_EQ(rounds_for(5000), kBurst);
+  reads_.set_fleet_size(600);
+  EXPECT_EQ(rounds_for(99), 0) << "what is spent stays spent";
+}
+
 TEST_F(QuorumReadsTest, ReadsThatShareALookupFillTheBudgetOnce) {
   rounds_for(5000);
   for (int read = 0; read < 5000; ++read) {

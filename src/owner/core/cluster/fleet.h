@@ -45,6 +45,7 @@ class Fleet {
   size_t live_machines() const { return live_machines_; }
   // In order of incarnation.
   std::span<const Incarnation> live_owners() const { return live_owners_; }
+  size_t size() const { return members_.size(); }
 
   // An owner that has just failed to answer is tried last, well before the root calls it silent.
   void suspect(Incarnation owner,

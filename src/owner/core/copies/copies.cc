@@ -91,6 +91,11 @@ bool Copies::has_current_record(const Copy& copy, Time since) const {
 }
 
 bool Copies::allocate(Copy& copy) {
+  // Such a write had passed its window before that was shut.
+  if (copy.role != Role::kCached && links_.are_all_failing_over() &&
+      space_.room(context_.now).surplus_bytes < copy.value.size) {
+    return false;
+  }
   // A cached copy that is dropped now would take the news of its hits with it.
   if (std::exchange(allocated_at_, context_.now) != context_.now) {
     collect_hits();

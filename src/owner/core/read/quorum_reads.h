@@ -30,6 +30,8 @@ class QuorumReads {
         decided_(std::move(decided)),
         hedge_policy_(links.hedge_policy()) {}
 
+  void set_fleet_size(size_t owners);
+
   // A read waits for the key, whose leader has been asked if it can be.
   void watch(const Digest& key);
   // For a read that the verdict Ending did not serve, since to ask at once would only repeat it.

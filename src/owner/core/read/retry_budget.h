@@ -19,6 +19,11 @@ class RetryBudget {
   explicit RetryBudget(Limits limits)
       : price_(limits.attempts_per_retry), capacity_(limits.burst * price_) {}
 
+  // What has been spent stays spent.
+  void set_burst(int burst) {
+    tokens_ = std::max(tokens_ + burst * price_ - capacity_, 0);
+    capacity_ = burst * price_;
+  }
   void on_first_attempt() { tokens_ = std::min(tokens_ + 1, capacity_); }
   // For an owner with few first attempts, whose waiting calls would otherwise never be retried.
   void on_time(Time now) {
@@ -36,7 +41,7 @@ class RetryBudget {
   static constexpr Duration kTimePerRetry = 100ms;
 
   const int price_;
-  const int capacity_;
+  int capacity_;
   int tokens_ = capacity_;
   Time earned_until_;
 };

@@ -26,7 +26,8 @@ void Reservations::refuse(Request& request) {
   const size_t count = request.message.sizes.size();
   context_.counters.puts += count;
   context_.counters.refused_puts += count;
-  request.reply.reservations.assign(count, {WriteOutcome::kOverloaded});
+  request.reply.reservations.assign(
+      count, {window_.is_shut() ? WriteOutcome::kNoQuorum : WriteOutcome::kOverloaded});
   context_.host.reply(request.worker, request.reply);
 }
 

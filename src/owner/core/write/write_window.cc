@@ -62,7 +62,7 @@ void WriteWindow::poll() {
 uint64_t WriteWindow::least_held_back() const {
   const uint64_t limit = std::min(context_.identity.pool_bytes / kPoolShare, kLargestWindow);
   uint64_t ahead = taken_;
-  if (ahead > limit) {
+  if (ahead > limit || is_shut()) {
     return 0;
   }
   for (const auto& [charge, bytes] : waiting_for_room_) {

@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
 
 namespace poolkv::owner {
@@ -38,7 +39,7 @@ class WriteWindow {
 
   using Done = std::function<void(bool in_time)>;
 
-  explicit WriteWindow(Context& context) : context_(context) {}
+  WriteWindow(Context& context, const MasterLinks& links) : context_(context), links_(links) {}
 
   // Calls `done` once the window is not full for blocks up to this size, which may be at once.
   // First come, first served.
@@ -47,6 +48,8 @@ class WriteWindow {
   [[nodiscard]] Share take(uint32_t size);
   [[nodiscard]] Share take_while_waiting(uint32_t size);
   bool has_line() const { return !line_.empty(); }
+  // While nothing can be committed or evicted, writes would only take the room that reads need.
+  bool is_shut() const { return links_.are_all_failing_over(); }
   void poll();
 
  private:
@@ -61,6 +64,7 @@ class WriteWindow {
   uint64_t least_held_back() const;
 
   Context& context_;
+  const MasterLinks& links_;
   uint64_t taken_ = 0;
   std::map<uint64_t, uint64_t> waiting_for_room_;  // The bytes of the blocks with each charge.
   std::list<Waiter> line_;
