@@ -16,6 +16,10 @@ constexpr Duration kNoSavesFrom = 100ms;
 // Whoever comes first may use this much of a lap. The links have equal shares of the rest.
 constexpr Duration kAllReadsUpTo = 150ms;
 
+// Refusals take time too, and at many times what a thread can serve they are much of its lap. So
+// reads stop earlier by as much as laps have overrun, up to this.
+constexpr Duration kMostOverrun = 125ms;
+
 // In a frame with fewer, the frame itself costs more than they do.
 constexpr int kReadsThatShowTheirCost = 16;
 
@@ -30,7 +34,7 @@ void LoadShedder::begin_visit(uint64_t& last_lap, size_t links, Time now) {
   }
   last_lap = lap_;
   visits_ = std::min(visits_ + 1, links);
-  reads_until_ = kAllReadsUpTo + (kLongestLap - kAllReadsUpTo) * visits_ / links;
+  reads_until_ = kAllReadsUpTo + (kLongestLap - kAllReadsUpTo) * visits_ / links - overrun_;
 }
 
 void LoadShedder::begin_frame(Time now, size_t bytes) {
@@ -51,6 +55,7 @@ void LoadShedder::end_round(Time now) {
 
 // The median lap counts, since one long lap is no overload. But no save is worth a refused read.
 void LoadShedder::end_lap() {
+  overrun_ = std::clamp<Duration>(overrun_ + length_ - kLongestLap, 0s, kMostOverrun);
   last_lengths_[lap_++ % last_lengths_.size()] = std::exchange(length_, 0s);
   visits_ = 0;
   std::array lengths = last_lengths_;

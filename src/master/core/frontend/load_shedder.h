@@ -47,6 +47,7 @@ class LoadShedder {
   int reads_in_frame_ = 0;
   std::array<Duration, 3> last_read_costs_{};
   Duration reads_until_{};  // A length, for this visit.
+  Duration overrun_{};
   std::array<Duration, 3> last_lengths_{};
   Percent admitted_saves_ = kAll;
 };
