@@ -412,11 +412,12 @@ bool Leader::is_unreached(Time now) const {
   return poor_reach_since_ && now >= *poor_reach_since_ + kPoorReachFor;
 }
 
-// A starved master answers its callers late, and they then count as out of its reach. But it may
-// really be cut off as well, and nothing else would ever take its groups away.
+// A starved or overworked master answers its callers late, and they then count as out of its reach.
+// But it may really be cut off as well, and nothing else would ever take its groups away.
 bool Leader::must_go(Time now) const {
-  const bool may_be_late = is_unreached(now) && context_.fitness.was_starved_lately(now) &&
-                           now < *poor_reach_since_ + kLongestExcuse;
+  const bool is_slow = context_.fitness.was_starved_lately(now) || context_.keeps_callers_waiting;
+  const bool may_be_late =
+      is_unreached(now) && is_slow && now < *poor_reach_since_ + kLongestExcuse;
   return !context_.would_lead || (is_unreached(now) && !may_be_late);
 }
 

@@ -358,7 +358,7 @@ void Fleet::step(Machine& machine) {
     const GroupId group{static_cast<uint16_t>(random_.below(placements_.size()))};
     std::ignore = machine.node->propose(group, encode(random_.next()));
   }
-  machine.node->set_reach(machine.reach);
+  machine.node->set_reach(machine.reach, machine.keeps_callers_waiting);
   machine.node->poll(now);
 }
 

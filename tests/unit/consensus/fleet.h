@@ -25,6 +25,7 @@ class Fleet {
     std::unique_ptr<Node> node;  // Null while it is down.
     double clock_rate = 1;
     uint32_t reach = 0;
+    bool keeps_callers_waiting = false;
     Duration cpu_time{};
     Duration lag{};        // Of all that it hears.
     Duration sync_time{};  // At least.

@@ -296,6 +296,21 @@ TEST_F(NodeTest, MastersThatStarveAlikeKeepTheirGroupsThoughCallersFindThemLate)
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
+// Their ticks are on time, and only the threads that serve callers are behind.
+TEST_F(NodeTest, OverworkedMastersDoNotPassTheirGroupsRound) {
+  fleet_->set_writing(false);
+  const uint64_t before = fleet_->total(&Counters::handovers);
+  for (int period = 0; period < 50; ++period) {
+    for (int master = 0; master < 3; ++master) {
+      const bool is_late = period < 10 ? master != 0 : fleet_->status(master).leads > 0;
+      machine(master).reach = is_late ? 100 : 300;
+      machine(master).keeps_callers_waiting = is_late;
+    }
+    fleet_->run(500ms);
+  }
+  EXPECT_LE(fleet_->total(&Counters::handovers) - before, 4 * fleet_->status(0).replicas);
+}
+
 TEST_F(NodeTest, StarvationDoesNotExcuseACutOffLeaderForEver) {
   for (const bool is_cut_from_root : {false, true}) {
     begin(3, 3);

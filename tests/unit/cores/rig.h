@@ -92,7 +92,7 @@ class Rig : private master::Host, private consensus::Groups {
   Format format() const override { return kNewestFormat; }
   bool is_disk_stalled() const override { return false; }
   void place(GroupId /*group*/, const consensus::GroupPlacement& /*placement*/) override {}
-  void set_reach(uint32_t callers) override { reach_ = callers; }
+  void set_reach(uint32_t callers, bool /*keeps_them_waiting*/) override { reach_ = callers; }
   Lineage lineage(GroupId /*group*/) const override { return {}; }
   bool believes(GroupId /*group*/, const Lineage& /*lineage*/,
                 const Chronicle& /*chronicle*/) const override {

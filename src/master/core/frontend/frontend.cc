@@ -10,6 +10,11 @@ namespace {
 // answer on any link is never far off. Renewals alone do not come near it.
 constexpr size_t kCrowd = 48;
 
+// For want of a core, or behind its own work. Owners take a few seconds to say what they made of
+// it.
+constexpr Duration kLatePoll = 150ms;
+constexpr Duration kLatenessLasts = 5s;
+
 // So many of a frame's requests are sorted by shard.
 constexpr size_t kMostAdmitted = 256;
 
@@ -81,6 +86,9 @@ void Frontend::on_link_down(LinkId link) {
 }
 
 Time Frontend::poll(Time now) {
+  if (now - kLatePoll > next_poll_) {
+    late_until_ = now + kLatenessLasts;
+  }
   flush(std::exchange(last_read_, LinkId{}));
   shared_.wake_consensus_thread();
   shedder_.end_round(now);
@@ -94,7 +102,7 @@ Time Frontend::poll(Time now) {
     flush(id);
   }
   due_.clear();
-  return links_.empty() ? Time::max() : lazy_turn_.next();
+  return next_poll_ = links_.empty() ? Time::max() : lazy_turn_.next();
 }
 
 void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now) {

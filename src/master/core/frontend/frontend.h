@@ -27,6 +27,7 @@ class Frontend {
   bool is_crowded() const { return is_crowded_; }
   // For any thread.
   uint64_t refused_reads() const { return refused_reads_; }
+  bool was_late_lately(Time now) const { return now < late_until_.load(); }
 
  private:
   struct Link {
@@ -52,6 +53,8 @@ class Frontend {
   LoadShedder shedder_;
   std::atomic<uint64_t> refused_reads_ = 0;
   Ticker lazy_turn_{20ms};
+  Time next_poll_ = Time::max();
+  std::atomic<Time> late_until_;
   bool is_crowded_ = false;
 
   // These are empty between calls, and kept for their memory.
