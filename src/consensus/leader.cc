@@ -432,7 +432,9 @@ bool Leader::is_worse_than_most(Time now) const {
       steady += is_news && follower.is_steady && follower.gets_its_cores ? 1 : 0;
     }
   }
-  return (context_.fitness.is_starved() || is_unreached(now)) && 2 * steady > answering;
+  // Mere overwork would follow the groups to their next leader.
+  const bool is_cut_off = is_unreached(now) && !context_.keeps_callers_waiting;
+  return (context_.fitness.is_starved() || is_cut_off) && 2 * steady > answering;
 }
 
 bool Leader::has_laggard_beyond(const std::vector<MasterId>& laggards,
