@@ -296,19 +296,19 @@ TEST_F(NodeTest, MastersThatStarveAlikeKeepTheirGroupsThoughCallersFindThemLate)
   EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
 }
 
-// Their ticks are on time, and only the threads that serve callers are behind.
-TEST_F(NodeTest, OverworkedMastersDoNotPassTheirGroupsRound) {
+// Its ticks are on time, and only the threads that serve callers are behind.
+TEST_F(NodeTest, AnOverworkedLeaderKeepsItsGroupsThoughNotForEver) {
   fleet_->set_writing(false);
-  const uint64_t before = fleet_->total(&Counters::handovers);
-  for (int period = 0; period < 50; ++period) {
-    for (int master = 0; master < 3; ++master) {
-      const bool is_late = period < 10 ? master != 0 : fleet_->status(master).leads > 0;
-      machine(master).reach = is_late ? 100 : 300;
-      machine(master).keeps_callers_waiting = is_late;
-    }
-    fleet_->run(500ms);
+  const uint64_t terms = fleet_->total(&Counters::terms_led);
+  const int leader = fleet_->sure_leader(kShard).value();
+  for (int master = 0; master < 3; ++master) {
+    machine(master).reach = master == leader ? 100 : 300;
+    machine(master).keeps_callers_waiting = master == leader;
   }
-  EXPECT_LE(fleet_->total(&Counters::handovers) - before, 4 * fleet_->status(0).replicas);
+  fleet_->run(25s);
+  EXPECT_EQ(fleet_->total(&Counters::terms_led), terms);
+  fleet_->run(10s);
+  EXPECT_NE(fleet_->sure_leader(kShard).value_or(leader), leader);
 }
 
 TEST_F(NodeTest, StarvationDoesNotExcuseACutOffLeaderForEver) {

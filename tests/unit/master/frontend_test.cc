@@ -11,16 +11,16 @@ class LoadShedderTest : public testing::Test {
  protected:
   static constexpr size_t kLinks = 100;
 
-  // Each link has ten frames of reads, which take `work` in all to serve and no time to refuse.
+  // Each link has ten frames of reads, which take `work` in all to serve and `refusing` to refuse.
   // Returns how many frames were served on each.
-  std::vector<int> lap(Duration work) {
+  std::vector<int> lap(Duration work, Duration refusing = 0s) {
     std::vector<int> served(kLinks);
     for (size_t link = 0; link < kLinks; ++link) {
       shedder_.begin_visit(last_laps_[link], kLinks, now_);
       for (int frame = 0; frame < 10; ++frame) {
         shedder_.begin_frame(now_);
         served[link] += shedder_.admits_reads() ? 1 : 0;
-        now_ += shedder_.admits_reads() ? work / (10 * int{kLinks}) : 0s;
+        now_ += (shedder_.admits_reads() ? work : refusing) / (10 * int{kLinks});
       }
     }
     shedder_.end_round(now_);
@@ -51,6 +51,16 @@ TEST_F(LoadShedderTest, NoLapIsLongAndEveryLinkHasAShareOfIt) {
   const Time start = now_;
   EXPECT_GT(std::ranges::min(lap(1s)), 0);
   EXPECT_LE(now_ - start, LoadShedder::kLongestLap + 1ms);
+}
+
+TEST_F(LoadShedderTest, ALapLeavesTimeForItsRefusals) {
+  for (int count = 0; count < 5; ++count) {
+    lap(4s, 200ms);
+  }
+  const Time start = now_;
+  lap(4s, 200ms);
+  EXPECT_LE(now_ - start, LoadShedder::kLongestLap + 10ms);
+  EXPECT_TRUE(serves_every_read(10ms));
 }
 
 TEST_F(LoadShedderTest, ReadsRecoverAtOnceAndSavesAfterAFewShortLaps) {
