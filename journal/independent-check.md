@@ -255,3 +255,29 @@ they showed bugs 2, 4, 6, 7, 9, 13, 29, 32 and 33. Its 42 scenarios and our stor
 
 Both harnesses' operators give `recover --without` only where the status asks for it. Ours also has to do so before it deletes its ballast, as `disaster`
 showed with seed 2. And it gives a stopping owner the second signal only if that says that it stays, while another fault is in force.
+
+## After the roll call
+
+The second checker's operator learned to give `recover` on each master's host, and to add the removed masters that the printed command names. No rule changed. Each run had 120 s of faults,
+and most shared 13 cores with six or seven others. `storm`, `storm-5`, `disks`, `old-hosts`, `procedures` and `stops` had seeds 81001 to 81010, in the first three rows. In the last row all 36 scenarios
+had seed 84001. No run was repeated.
+
+| Commit | Runs | Operations | Faults | Broken |
+|---|---|---|---|---|
+| fc5a9c4b | 44 | 14,745,710 | 2,139 | `old-hosts` 81001: *resumes*; `procedures` 81003: *resumes*; `procedures` 81004: *resumes*; `old-hosts` 81004: *unaided*; `disks-4` 82001: *unaided* |
+| e5a6be12, nearly | 16 | 5,502,930 | 803 | `old-hosts` 81007: *unaided* |
+| the same, with the first fixes of 184 and 185 | 33 | 10,131,795 | 1,282 | none |
+| deddea71 | 38 | 16,018,811 | 1,391 | `overload` 84001: *load*; `overload-5` 84001: *load*; `overload` 85001: *load* |
+
+**No answer was wrong, and no value was lost without cause.** The first six breaks are [bugs 183 to 185](bugs-183-185-the-roll-call-waits.md), which are fixed.
+
+**Bug 186: load moves all shards of a small fleet.** At deddea71 one master leads them all. When the masters share a busy core, it is the busiest, and hands all 48 to an idle peer, which then fares the same.
+Owners lose their leases each time. Two more runs of 80 s, side by side on six cores each, are in the last row:
+
+| `overload`, six floods | Floods that changed leaders | That cost leases | Of those, with no stalled master |
+|---|---|---|---|
+| One leader (seed 85001) | 4 | 5 | 2 |
+| `--spread-from 0` (seed 85003) | 0 | 2 | 0 |
+
+**A status that may be false.** On a starved machine, `test_another_host_may_fall_silent_while_a_slow_master_is_replaced` once saw the status call a shard lost, though no master logged that. The retired host had just begun
+to lead one group, and the tool did not have its address. That is a guess at the cause.
