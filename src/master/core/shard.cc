@@ -14,31 +14,26 @@ constexpr size_t kMostCommittedBytes = 256 * kKiB;
 
 }  // namespace
 
-void Shard::prefetch(Requests requests, int step) const {
-  absl::InlinedVector<MemoryRange, RecordTable::kPrefetchKeys> ranges;
-  std::unique_lock lock(mutex_, std::defer_lock);
-  for (const protocol::ShardRequest* request : requests) {
-    const Digest* key = key_of(request->body);
-    const bool reads_record = !std::holds_alternative<protocol::Forget>(request->body);
-    if (key == nullptr || std::holds_alternative<protocol::Put>(request->body) ||
-        (step > 0 && !reads_record)) {
-      continue;
-    }
-    if ((!lock && !lock.try_lock()) || !leader_) {
-      return;  // It is not worth waiting for.
-    }
-    if (step == 0) {
-      leader_->prefetch(*key);
-    }
-    if (reads_record) {
-      ranges.push_back(state_.records().to_prefetch(*key, step));
-    }
+void Shard::prefetch(const protocol::ShardRequest& request, int step) const {
+  const Digest* key = key_of(request.body);
+  if (key == nullptr || std::holds_alternative<protocol::Put>(request.body)) {
+    return;
   }
+  const bool reads_record = !std::holds_alternative<protocol::Forget>(request.body);
+  if (step > 0 && !reads_record) {
+    return;
+  }
+  std::unique_lock lock(mutex_, std::try_to_lock);  // It is not worth waiting for.
+  if (!lock || !leader_) {
+    return;
+  }
+  if (step == 0) {
+    leader_->prefetch(*key);
+  }
+  const MemoryRange range = reads_record ? state_.records().to_prefetch(*key, step) : MemoryRange{};
   // A prefetch itself waits for the page tables. It does no harm if the memory is freed meanwhile.
-  lock = {};
-  for (const MemoryRange range : ranges) {
-    poolkv::prefetch(range);
-  }
+  lock.unlock();
+  poolkv::prefetch(range);
 }
 
 void Shard::prefetch(const protocol::QuorumLookup& lookup, int step) const {
@@ -49,13 +44,11 @@ void Shard::prefetch(const protocol::QuorumLookup& lookup, int step) const {
   }
 }
 
-void Shard::serve(const std::shared_ptr<LinkQueue>& link, Requests requests, Percent admitted_saves,
-                  Time now) {
+void Shard::serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+                  Percent admitted_saves, Time now) {
   const std::lock_guard lock(mutex_);
   if (leader_) {
-    for (const protocol::ShardRequest* request : requests) {
-      leader_->on_request(link, *request, admitted_saves, advance_to(now));
-    }
+    leader_->on_request(link, request, admitted_saves, advance_to(now));
   }
 }
 

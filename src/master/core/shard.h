@@ -18,13 +18,10 @@ class Shard : public consensus::StateMachine {
 
   // For link threads.
 
-  // A few that came in one frame, and that share each hold of the lock.
-  using Requests = std::span<const protocol::ShardRequest* const>;
-
-  void prefetch(Requests requests, int step) const;
+  void prefetch(const protocol::ShardRequest& request, int step) const;
   void prefetch(const protocol::QuorumLookup& lookup, int step) const;
-  void serve(const std::shared_ptr<LinkQueue>& link, Requests requests, Percent admitted_saves,
-             Time now);
+  void serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+             Percent admitted_saves, Time now);
   // This replica's part in a quorum read, but for the master's id. It asks nothing of consensus.
   protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup) const;
   // Instead, in an overload. It still counts as heard, so the owner does not wait to ask again.

@@ -10,35 +10,18 @@ namespace {
 // answer on any link is never far off. Renewals alone do not come near it.
 constexpr size_t kCrowd = 48;
 
-// For want of a core, or behind its own work. Owners take a few seconds to say what they made of
-// it.
+// For want of a core, or behind its own work. Owners take a few seconds to report it.
 constexpr Duration kLatePoll = 150ms;
 constexpr Duration kLatenessLasts = 5s;
 
-// So many of a frame's requests are sorted by shard.
-constexpr size_t kMostAdmitted = 256;
-
-// They wait for memory together, and not one after another under their shards' locks.
-void prefetch_for(std::span<const protocol::QuorumLookup> lookups, Shared& shared) {
+// The requests wait for memory together, and not one after another under their shards' locks.
+void prefetch_for(const auto& requests, Shared& shared) {
   for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
-    for (const protocol::QuorumLookup& lookup : lookups) {
-      if (const Shard* shard = shared.shard(lookup.shard)) {
-        shard->prefetch(lookup, step);
+    for (const auto& request : requests) {
+      if (const Shard* shard = shared.shard(request.shard)) {
+        shard->prefetch(request, step);
       }
     }
-  }
-}
-
-// Calls `visit(shard, run)` for each run of requests to one shard.
-void for_each_run(Shard::Requests rest, Shared& shared, auto visit) {
-  while (!rest.empty()) {
-    const GroupId id = rest.front()->shard;
-    const auto end =
-        std::ranges::find_if(rest, [&](auto* request) { return request->shard != id; });
-    if (Shard* shard = shared.shard(id)) {
-      visit(*shard, Shard::Requests(rest.begin(), end));
-    }
-    rest = {end, rest.end()};
   }
 }
 
@@ -135,29 +118,18 @@ void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now
     link.queue->send(
         protocol::ShardReply{request.shard, request.epoch, protocol::Busy{lookup->key}});
   }
-  if (admitted_.size() == kMostAdmitted) {
+  if (admitted_.size() == RecordTable::kPrefetchKeys) {
     serve_admitted(link, now);
   }
 }
 
-// Each shard gets its own requests in the order in which they were sent. No rule spans two shards.
 void Frontend::serve_admitted(Link& link, Time now) {
+  prefetch_for(admitted_, shared_);
   for (const protocol::ShardRequest& request : admitted_) {
-    by_shard_.push_back(&request);
-  }
-  std::ranges::sort(by_shard_, {},
-                    [](auto* request) { return std::pair(request->shard, request); });
-  for (Shard::Requests rest(by_shard_); !rest.empty();) {
-    const Shard::Requests few = rest.first(std::min(rest.size(), RecordTable::kPrefetchKeys));
-    for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
-      for_each_run(few, shared_, [&](Shard& shard, auto run) { shard.prefetch(run, step); });
+    if (Shard* shard = shared_.shard(request.shard)) {
+      shard->serve(link.queue, request, shedder_.admitted_saves(), now);
     }
-    for_each_run(few, shared_, [&](Shard& shard, auto run) {
-      shard.serve(link.queue, run, shedder_.admitted_saves(), now);
-    });
-    rest = rest.subspan(few.size());
   }
-  by_shard_.clear();
   admitted_.clear();
 }
 

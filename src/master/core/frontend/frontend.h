@@ -59,7 +59,6 @@ class Frontend {
 
   // These are empty between calls, and kept for their memory.
   std::vector<protocol::ShardRequest> admitted_;
-  std::vector<const protocol::ShardRequest*> by_shard_;
   std::vector<protocol::QuorumLookup> quorum_lookups_;
   std::vector<LinkId> due_;
   protocol::Batches batches_;
