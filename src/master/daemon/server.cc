@@ -9,6 +9,8 @@
 #include "base/system.h"
 #include "master/daemon/introduction.h"
 
+#include "base/trial.h"
+
 namespace poolkv::master {
 namespace {
 
@@ -27,7 +29,8 @@ Threading threading_for(const Options& options) {
   const unsigned cores = usable_cores();
   return {.link_threads =
               options.link_threads > 0 ? options.link_threads : std::clamp(cores * 3 / 4, 1U, 24U),
-          .apply_threads = std::clamp(cores / 4, 1U, 4U)};
+          .apply_threads = std::clamp(cores / 4, 1U, 4U),
+          .largest_inline_entry = size_t(KNOB("INLINE", 1024))};
 }
 
 consensus::Options node_options(const Options& options, MasterId self) {
@@ -242,6 +245,7 @@ void Server::on_link_down(LinkId link) {
 }
 
 void Server::send(size_t link_thread, LinkId link, ByteSpan batch) {
+  trial::sending();
   link_threads_[link_thread].send(link, batch);
 }
 

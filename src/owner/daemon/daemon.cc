@@ -8,6 +8,8 @@
 #include "base/scheduling.h"
 #include "service/units.h"
 
+#include "base/trial.h"
+
 namespace poolkv::owner {
 namespace {
 
@@ -80,6 +82,7 @@ void Daemon::act() {
   const bool has_lent = std::exchange(has_lent_, false);
   lock.unlock();
 
+  if (KNOB("FIRST", 0)) { trial::sending(); outbox_.flush(); }
   if (has_lent) {
     transport_->flush();  // First, since a worker that is woken may take this thread's core.
   }
@@ -87,7 +90,7 @@ void Daemon::act() {
     parts_.gateway->reply(worker, reply);
   }
   transport_->flush();
-  outbox_.flush();
+  if (!KNOB("FIRST", 0)) { trial::sending(); outbox_.flush(); }
   core_timer_.ring_at(next, poll);
 }
 
@@ -100,7 +103,7 @@ Daemon::Ending Daemon::run() {
     act();
     loop_.poll_until(awaits_lookup_ ? last_read_ + PollBudget::kLongestPoll : Time{});
   });
-  set_time_slice(kBriefSlice);
+  set_time_slice(KNOB("OSLICE", 200) * 1us);
   loop_.run();
   return ending_;
 }
