@@ -5,8 +5,6 @@
 
 #include <filesystem>
 
-#include "base/trial.h"
-
 namespace poolkv::local {
 namespace {
 
@@ -80,7 +78,7 @@ Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports) {
 Node plan_format(const Node& master, const protocol::Settings& settings) {
   Node format = master;
   append(format.argv, {"--format", "--replicas", std::to_string(settings.replicas)});
-  append(format.argv, {"--shards", std::to_string(trial::knob("SHARDS", settings.shards))});
+  append(format.argv, {"--shards", std::to_string(settings.shards)});
   append(format.argv, {"--shard-replicas", std::to_string(settings.shard_replicas)});
   append(format.argv, {"--max-value", std::to_string(settings.max_value_bytes)});
   if (settings.accepts_loss_by_a_minority) {

@@ -11,8 +11,6 @@
 #include "master/daemon/order_reader.h"
 #include "net/io/socket.h"
 
-#include "base/trial.h"
-
 namespace poolkv::master {
 namespace {
 
@@ -72,7 +70,7 @@ void end_if_misconfigured(const Options& options, const protocol::Settings* of_f
     server.node().leave();
     exit_by = exit_by ? Clock::now() : Clock::now() + kHandoverDeadline;
   });
-  set_time_slice(KNOB("CSLICE", 200) * 1us, KNOB("TURN", 0) ? Waking::kInTurn : Waking::kAtOnce);
+  set_time_slice(kBriefSlice);
   while (!exit_by || (Clock::now() < *exit_by && server.node().can_hand_over(Clock::now()))) {
     loop.run_once(server.poll());
     vitals.update(server, Clock::now());

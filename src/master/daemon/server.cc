@@ -9,8 +9,6 @@
 #include "base/system.h"
 #include "master/daemon/introduction.h"
 
-#include "base/trial.h"
-
 namespace poolkv::master {
 namespace {
 
@@ -29,8 +27,7 @@ Threading threading_for(const Options& options) {
   const unsigned cores = usable_cores();
   return {.link_threads =
               options.link_threads > 0 ? options.link_threads : std::clamp(cores * 3 / 4, 1U, 24U),
-          .apply_threads = std::clamp(cores / 4, 1U, 4U),
-          .largest_inline_entry = size_t(KNOB("INLINE", 1024))};
+          .apply_threads = std::clamp(cores / 4, 1U, 4U)};
 }
 
 consensus::Options node_options(const Options& options, MasterId self) {
@@ -245,7 +242,6 @@ void Server::on_link_down(LinkId link) {
 }
 
 void Server::send(size_t link_thread, LinkId link, ByteSpan batch) {
-  trial::sending();
   link_threads_[link_thread].send(link, batch);
 }
 

@@ -8,8 +8,6 @@
 #include "base/scheduling.h"
 #include "service/units.h"
 
-#include "base/trial.h"
-
 namespace poolkv::owner {
 namespace {
 
@@ -82,7 +80,6 @@ void Daemon::act() {
   const bool has_lent = std::exchange(has_lent_, false);
   lock.unlock();
 
-  if (KNOB("FIRST", 0)) { trial::sending(); outbox_.flush(); }
   if (has_lent) {
     transport_->flush();  // First, since a worker that is woken may take this thread's core.
   }
@@ -90,7 +87,7 @@ void Daemon::act() {
     parts_.gateway->reply(worker, reply);
   }
   transport_->flush();
-  if (!KNOB("FIRST", 0)) { trial::sending(); outbox_.flush(); }
+  outbox_.flush();
   core_timer_.ring_at(next, poll);
 }
 
@@ -103,7 +100,7 @@ Daemon::Ending Daemon::run() {
     act();
     loop_.poll_until(awaits_lookup_ ? last_read_ + PollBudget::kLongestPoll : Time{});
   });
-  set_time_slice(KNOB("OSLICE", 200) * 1us);
+  set_time_slice(kBriefSlice);
   loop_.run();
   return ending_;
 }

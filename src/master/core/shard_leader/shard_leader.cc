@@ -4,8 +4,6 @@
 #include "base/sabotage.h"
 #include "master/core/prefetch.h"
 
-#include "base/trial.h"
-
 namespace poolkv::master {
 
 using protocol::named;
@@ -291,8 +289,6 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
   if (!leases_.is_open(question.asker, question.epoch)) {
     return;
   }
-  trial::stamp(question.key.low, raw(question.asker), 2, now);
-  trial::stamp(question.key.low, raw(question.asker), 3);
   const Record* record = state_.records().find(question.key);
   if (record == nullptr) {
     leases_.send(question.asker, protocol::Missing{question.key});

@@ -4,8 +4,6 @@
 
 #include "base/sabotage.h"
 
-#include "base/trial.h"
-
 namespace poolkv::owner {
 namespace {
 
@@ -171,7 +169,6 @@ void Lookups::send(const Digest& key, Pending& pending) {
     waiter.is_covered = true;
   }
   pending.sent = context_.now;
-  trial::stamp(key.low, raw(context_.self), 0, context_.now);
   add_load(key, 1);
   links_.send(shard, lookup);
 }
@@ -190,7 +187,6 @@ void Lookups::deliver(const Digest& key, const Answer& answer) {
   }
   Pending& pending = *found;
   if (!pending.withheld_from) {
-    trial::stamp(key.low, raw(context_.self), 5);
     quorum_.on_leader_replied(context_.shard_of(key), *pending.sent);
   }
   forget_lookup(key, pending);
