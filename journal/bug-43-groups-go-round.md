@@ -37,6 +37,11 @@ In the unit tests' fleet, 100 minutes of five such loads had 69 handovers before
 `AFewLuckyTicksDoNotMakeAStarvedMasterAnHeir` failed before. On real processes we could not make it happen again, in 20 floods without the fix or in 20 with it, so we cannot say that this was the cause of what the check saw.
 The cost is that a starved leader stays for up to 2 s longer after a peer's late tick.
 
-**What is left.** A starved leader still hands over if most of its peers have had two good seconds, and so does one that owners find late before it counts as starved. A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
+**The fourth fix.** Under the benchmark's heavier load the real case had 161 handovers once, and 132 after hints had lightened that load again. Logged reasons showed leaders that did not count as starved at all: their consensus
+threads ticked on time, and only their link threads were behind. A link thread now says when it has been 150 ms late. Keeping such a leader from heirs that are held down left 23 and 99 handovers.
+Keeping it from any heir unless it is starved too, and not counting such a peer as well, left 16, 24 and none. `AnOverworkedLeaderKeepsItsGroupsThoughNotForEver` tests it.
+The cost is that an overworked leader stays for up to 30 s, even if it is cut off too, or its peers have more cores.
+
+**What is left.** A starved leader still hands over if most of its peers have had two good seconds, and so does one that owners find late before it counts as starved or overworked. A master that is not run for longer than its peers' patience cannot be told from a dead one, and is replaced. Owners also lose leases with no change of leader, whenever
 a starved master takes over a second to answer a renewal. Only a longer lease would mend that, and every overwrite during a failure would wait for it, so we did not try one.
 Nothing was tried against the leases that are lost at the full rate ([scaling](../docs/scaling.md)).

@@ -87,3 +87,8 @@ about 450 wake-ups a second, for heartbeats, renewals and timers. To reach 1% wo
 is lost, no term changes, saves are shed, and all is served again two seconds later. Carried back to 832a25f, it failed on each of the 13 seeds that
 ran. Its first version put half of the load on one link, and made a refusal cost a tenth of a lookup. Reading alone then filled a thread, which no
 shedding at the master can cure, so it was made milder.
+
+## Refusals take time too
+
+With [one leader](one-leader.md), that load falls on one master. A lap served reads for its 250 ms and then went on refusing, and 3 of 100 such seeds lost a lease.
+Reads now stop earlier by as much as laps have overrun, and none of the 100 did. Where reading alone fills a thread, that still cannot help.
