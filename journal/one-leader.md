@@ -57,8 +57,9 @@ the p99 and p99.9 after the fault over the calm p99. The pools hold as many seco
 | One | 22, 39 | | |
 | And the write window shuts while no shard answers | 0.9, 1.5 | 21, 42 | 1.5, 17 |
 | And writes that had passed it take no room | | 9.8, 34 and 2.0, 21 | 1.4, 3.8 |
+| **Kept:** they take none of the headroom, so that an empty pool refuses nothing | | | 2.4, 42 |
 
-The last rule was then narrowed to the headroom, so that an empty pool refuses nothing. **It is not enough for small pools.** A stopped leader is noticed only after
+With the last row's pools, a killed leader gave 2.1 and 4.3 times a calm p99 of 3 ms. **So the aim of 1.5 and 5 is missed,** and where the leader hangs, a few restores wait 200 ms. A stopped leader is noticed only after
 30 ms, by when saves have had half of the headroom. A restore that needs more than the rest probably waits for that, though we did not trace one. Direct reads need no room.
 
 All of an owner's keys now need quorum reads until the election, and not a fifth. So a small fleet's budget for them is five times as large.
