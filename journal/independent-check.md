@@ -272,7 +272,7 @@ had seed 84001. No run was repeated.
 **No answer was wrong, and no value was lost without cause.** The first six breaks are [bugs 183 to 185](bugs-183-185-the-roll-call-waits.md), which are fixed.
 
 **Bug 186: load moves all shards of a small fleet.** At deddea71 one master leads them all. When the masters share a busy core, it is the busiest, and hands all 48 to an idle peer, which then fares the same.
-Owners lose their leases each time. Two more runs of 80 s, side by side on six cores each, are in the last row:
+Owners lose their leases each time, so that is [no longer the default](one-leader.md#why-it-is-not-the-default). Two more runs of 80 s, side by side on six cores each, are in the last row:
 
 | `overload`, six floods | Floods that changed leaders | That cost leases | Of those, with no stalled master |
 |---|---|---|---|

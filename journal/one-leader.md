@@ -89,3 +89,9 @@ Nothing here was run at 600 hosts' rate. These are not built:
 - One message for a chain, and one `Hurry` for a shard.
 - A failover after which owners do not look up all their copies.
 - Fewer shards for new fleets, and the masters' cores in the chart.
+
+## Why it is not the default
+
+It was, from `8f3f8f3c` on. Then [the independent check](independent-check.md) found that floods moved all 48 shards, in three runs of three (bug 186).
+With the changes for overworked leaders, at `2da56d0c`, two runs broke no rule. But in each, floods still moved all shards, and all five owners lost their leases.
+So the masters share the lead again, unless `--spread-from` says otherwise.

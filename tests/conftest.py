@@ -1,6 +1,4 @@
-import os
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing
 
 import pytest
 
@@ -8,22 +6,11 @@ from harness import Cluster
 from hosts import Hosts
 from network import private_network
 
-# A test's few owners stand for many, so every master leads. With 32, any runs on one leader.
-os.environ.setdefault("POOLKV_SPREAD_FROM", "0")
-
-
-@contextmanager
-def default_leaders() -> Iterator[None]:
-    with pytest.MonkeyPatch.context() as patch:
-        patch.delenv("POOLKV_SPREAD_FROM")
-        yield
-
 
 @pytest.fixture
-def small_fleet() -> Iterator[None]:
-    """Masters that start meanwhile have their default, and so one of them leads all shards."""
-    with default_leaders():
-        yield
+def one_leader(monkeypatch) -> None:
+    """Of the masters that start meanwhile, one leads all shards."""
+    monkeypatch.setenv("POOLKV_SPREAD_FROM", "32")
 
 
 @pytest.fixture
@@ -49,9 +36,7 @@ def hosts(own_network):
 @pytest.fixture(scope="module")
 def cluster():
     """Shared by the tests of a file, which leave it healthy and far from full."""
-    with default_leaders():
-        shared = Cluster()
-    with closing(shared):
+    with closing(Cluster()) as shared:
         yield shared
 
 

@@ -1,4 +1,4 @@
-"""In a small fleet one master leads all shards."""
+"""With --spread-from, one master leads all shards of a small fleet."""
 
 import pytest
 
@@ -22,7 +22,7 @@ def overwrite_and_read(cluster: Cluster, value: bytes) -> None:
             assert bytes(view) == value
 
 
-@pytest.mark.usefixtures("small_fleet")
+@pytest.mark.usefixtures("one_leader")
 def test_the_shards_stay_together_through_a_failover(start_cluster) -> None:
     cluster = start_cluster()
     await_leads(cluster, 0, 0, 48)

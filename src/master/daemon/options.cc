@@ -17,7 +17,7 @@ void add_flags(service::Flags& flags, Options& options) {
   flags
       .add("--spread-from", options.spread_from,
            "with this many owners the masters share the lead of the shards; with fewer, one "
-           "leads them all, which is faster. Give every master the same")
+           "leads them all, which is faster but less steady. Give every master the same")
       .or_from("POOLKV_SPREAD_FROM");
   flags.add_size("--log-size", options.log_bytes,
                  "keep the log to about this size, or half that of the snapshots if that is more");

@@ -10,8 +10,10 @@ struct Options {
   std::string data_dir;
   uint64_t log_bytes = 64 * kMiB;
   uint32_t link_threads = 0;  // Zero: as many as the links call for.
-  // So many owners at the full rate ask about as much as two cores can serve.
-  uint32_t spread_from = 32;
+  // With fewer owners one master leads all shards, which takes over a third off the masters' cores.
+  // Off, since a flood may then move all shards at once, and every owner loses its leases. Set it,
+  // to 32 at most, where masters have cores to spare. See journal/one-leader.md.
+  uint32_t spread_from = 0;
 
   // Founds a fleet, which nothing else does; there is no gain to measure. Off, since masters that
   // had lost their disks would found an empty fleet unasked. Give it once to each founder, before
