@@ -104,6 +104,16 @@ constexpr bool is_versioned() {
 template <class T>
 concept Unversioned = !is_versioned<T>();
 
+// A later field that names a format is the fleet's, in which its reader would go on to write.
+template <class T>
+bool is_usable(const T& later_field) {
+  if constexpr (std::is_same_v<T, Format>) {
+    return is_spoken(later_field);
+  } else {
+    return true;
+  }
+}
+
 // Calls `emit(data, size)` for each piece of a value's encoding, in order.
 template <class Emit>
 struct Walker {
@@ -218,7 +228,7 @@ class Decoder {
   bool read_part(T& value) {
     if constexpr (codec::LaterField<T>) {
       value = T();
-      return format_ < T::kSince || read_part(*value);
+      return format_ < T::kSince || (read_part(*value) && codec::is_usable(*value));
     } else if constexpr (codec::GrownEnum<T>) {
       return take(&value, sizeof value) && codec::value_in(format_, value) == value;
     } else if constexpr (std::is_same_v<T, bool>) {

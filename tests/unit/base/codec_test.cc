@@ -113,6 +113,13 @@ TEST(Formats, DecodingIsStrict) {
   EXPECT_FALSE(decode<After>(encode(Before{.colour = raw(Colour::kBlue)}), Format::k10));
 }
 
+TEST(Formats, NoFieldNamesOneThatIsNotSpoken) {
+  using Field = Since<Format::k11, Format>;
+  EXPECT_TRUE(decode<Field>(encode(kNewestFormat), Format::k11));
+  EXPECT_FALSE(decode<Field>(encode(successor(kNewestFormat)), Format::k11));
+  EXPECT_FALSE(decode<Field>(encode(Format{}), Format::k11));
+}
+
 TEST(Formats, MarkedBytesNameTheirOwn) {
   EXPECT_EQ(encode_marked(After{7}, Format::k10), encode(Before{7}));
   EXPECT_EQ(*decode_marked<After>(encode_marked(After{.backlog = 9}, Format::k11)).value().backlog,
