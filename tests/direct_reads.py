@@ -25,14 +25,16 @@ class RemoteReader:
 
     def save_elsewhere(self, sizes: list[int]) -> dict[str, bytes]:
         values: dict[str, bytes] = {}
+        misplaced = []  # They stay for now, or the same room would attract each next one.
         while len(values) < len(sizes):
             key = f"remote/{next(_numbers)}"
             value = payload(key, sizes[len(values)])
             self.writer.put(key, value, timeout=PATIENCE)
             if self.owner.name in self.writer.where(key, timeout=PATIENCE).owners:
-                self.writer.delete(key, timeout=PATIENCE)
+                misplaced.append(key)
             else:
                 values[key] = value
+        assert not any(self.writer.delete_many(misplaced, timeout=PATIENCE))
         return values
 
     def restore(self, values: dict[str, bytes]) -> dict[str, bytes]:
