@@ -127,12 +127,13 @@ bool CopyThreads::add_thread(std::unique_lock<std::mutex>& lock) {
   Result<std::thread> thread = start_thread("poolkv-copy", [this] { serve(); });
   lock.lock();
   --starting_;
-  if (thread) {
-    threads_.push_back(*std::move(thread));
-    ++asleep_;
-  }
   helper_left_.notify_all();
-  return static_cast<bool>(thread);
+  if (!thread) {
+    return false;
+  }
+  threads_.push_back(*std::move(thread));
+  ++asleep_;
+  return true;
 }
 
 bool CopyThreads::await_helpers(Job& job, Duration longest) {
