@@ -29,3 +29,12 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | `test_alerts_and_dashboard_use_metrics_that_promtool_accepts` | A master that leads nothing lacks some metrics. | It waits until that master leads. |
 | The simulator's seed 2950 | The check | [A late drain is ended first.](bug-late-drain-in-the-simulator.md) |
 | The rolling restart, `test_masters_are_added_replaced_and_removed`, and *refounding* | Five runnable threads for each core | None: they need their cores. See [bug 43](bug-43-groups-go-round.md). |
+
+## Found by the first run of the shorter cycle
+
+| Test | Cause | Cure |
+|---|---|---|
+| `MorePullsThanASourceTakesAtOnceFailNoLink`, under ThreadSanitizer | Since `026faa97`, a link counted as within a chunk while its listener ran. One that brought tiny values slowly then looked clogged. | It leaves the chunk first. The test failed in three runs of three, and then passed. |
+| `snapshot_file_fuzzer` | A snapshot could name any format as the fleet's, and the next write then stopped the master. | The codec refuses such a field. |
+| `test_slow_readers.py` | Its set-up deleted each value that was placed on the reader. That restored the tie, so the reader was chosen for ever. | Those values stay until the set-up has its own. |
+| `trickles` | One reader's gets still failed after 11 s. That did not recur in eight more runs. We believe that its lanes had several spoiled links, each found out by itself. | A clogged link takes the idle stripes behind it along. Eight runs passed, which proves nothing. |

@@ -94,14 +94,12 @@ void PullLink::retire() {
   wake();
 }
 
-void PullLink::retire_if_clogged() {
+bool PullLink::is_clogged() {
   // An idle owner has thousands of links, and should not ask the kernel about each.
   const bool may_have_requests = Clock::now() - last_used() < context_.options.lease;
   const bool is_mute = is_connecting() && ++sweeps_connecting_ > kMostSweepsToConnect;
-  if (is_mute || clogs_.is_clogged(is_within_chunk(), bytes_received_,
-                                   may_have_requests ? send_progress() : std::nullopt)) {
-    retire();
-  }
+  return is_mute || clogs_.is_clogged(is_within_chunk(), bytes_received_,
+                                      may_have_requests ? send_progress() : std::nullopt);
 }
 
 void PullLink::flush() {
@@ -261,6 +259,7 @@ void PullLink::on_bytes(AskId ask, ByteSpan bytes) {
   receipt.checksum = crc32c(bytes, receipt.checksum);
   receipt.unfilled = receipt.unfilled.subspan(bytes.size());
   if (receipt.unfilled.empty()) {
+    is_within_chunk_ = false;  // The time that the listener takes is not the link's.
     const bool in_time = last_heard_.load() < receipt.deadline;
     end_piece(ask, in_time ? PullResult::kComplete : PullResult::kUnreachable);
   }
