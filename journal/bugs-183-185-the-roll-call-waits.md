@@ -24,7 +24,7 @@ the root's leader. The fleet stayed stopped (`procedures`, seeds 81003 and 81004
 | **Skip the owners once most of the group's voters have floors** | Chosen. Each query already says whether its sender has one. |
 
 Those voters have passed their own roll calls, or never restarted, and would elect without this replica if its log were shorter. So the first majority of floors is as hard to get as before.
-The clauses on disks and entries still hold. `recover.pml` does not have this rule; the simulator runs it. If most masters move while all are down, the owners must still be told.
+The clauses on disks and entries still hold. That argument had [a hole](bugs-187-188-a-floor-outlives-its-log.md). If most masters move while all are down, the owners must still be told.
 
 ## 185: a retired disk does not answer for its successor
 

@@ -11,6 +11,9 @@
  * Nor does it take one in another group, which has been idle, while witnesses stop this one. With one
  * bad disk it needs no order, if it hears every master and most of the live owners.
  *
+ * A second part has three voters and enough witnesses. The voters restart, are restored, and take or
+ * replace floors in any order. One that the owners cannot find goes by the others' floors.
+ *
  * The history is one line, so a log is only its length. rejoin.pml covers what follows from a floor.
  * In a group that has grown from one voter, one bad disk is too many: see witness.pml.
  *
@@ -32,6 +35,11 @@
  *   BREAK=12  and no owner hears a master that is not linked
  *   BREAK=13  it counts only in a census that includes every linked master
  *   BREAK=14  it excuses no owner that objects
+ * Others' floors
+ *   BREAK=15  a replica skips the owners once other voters have floors
+ *   BREAK=16  if those are most of the voters
+ *   BREAK=17  and the best log reaches their floors
+ *   BREAK=18  no floor is replaced while an owner objects
  */
 #ifndef BREAK
 #define BREAK 0
@@ -161,10 +169,41 @@ inline call_owner() {
 #define IDLE_GROUP_TAKES_FLOOR (HAS_OWNERS && (!objects || !RULE(10)))
 #define ARE_ENOUGH_WITNESSES (listed > 0 && (2 * witnesses >= listed || remembering == listed))
 
+/* Only entry 1 matters here, and the voters' first floors are older. By the first part, a master that
+ * has enough owners hears one that objects to a log without it. */
+#define NO_FLOOR 2
+#define VOUCHES(n) (n != m && floors[n] != NO_FLOOR && (floors[n] <= best || !RULE(17)))
+#define SKIPS_OWNERS (VOUCHES(0) + VOUCHES(1) + VOUCHES(2) > RULE(16) && RULE(15))
+#define HEEDS_OWNERS (floors[m] == NO_FLOOR || RULE(18))
+
+byte floors[3];
+
+inline pass_floors_on() {
+  log[0] = 1; log[1] = 1; EITHER(log[2]);
+  do
+  :: atomic {
+       select(m : 0 .. 2);
+       best = log[0] | log[1] | log[2];
+       if
+       :: floors[m] = NO_FLOOR; restore(m)
+       :: floors[m] > log[m] ->
+            EITHER(is_linked);
+            if
+            :: (is_linked -> best == 1 || !HEEDS_OWNERS : SKIPS_OWNERS) ->
+                 assert(best == 1);
+                 floors[m] = best
+            :: else -> assert(best == 0 || floors[(m + 1) % 3] > 1 || floors[(m + 2) % 3] > 1)
+            fi
+       fi
+     }
+  od
+}
+
 active proctype fleet() {
   mtype state;
   bool has_restarted, is_linked, is_named;
 
+  if :: pass_floors_on() :: true fi;
   do
   :: atomic { committed < LAST -> commit() }
   :: break

@@ -95,6 +95,7 @@ struct Answer {
   LifeId life{};
   uint64_t round = 0;
   LogSummary summary;
+  HintSince<Format::k11, EntryId> floor;  // Where the sender's is. Zero if it has none.
 };
 
 // From the leader: the asker is no member.

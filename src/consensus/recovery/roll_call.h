@@ -4,10 +4,11 @@
 // - Disks. Every voter has answered, on its own disk or on another at its address, and most are
 //   intact. That is the census itself: see census.h.
 // - Owners. Of those that this master's root lists, more have checked in than live ones are
-//   missing. Or else most of the group's voters have floors already, and so need nobody's consent.
+//   missing. Or else most of the group's voters have floors already, which the best log reaches.
 //   They may still need this replica's log, and owners cannot find a master that has just moved.
 // - Entries. No linked owner has seen an entry beyond the best log heard, in any group of this
 //   master that lacks a floor. One group that has gone back in time shows that the disk has.
+//   Nor is a floor replaced against an owner's word.
 //
 // HDFS's safe mode is the model. See journal/roll-call.md.
 #pragma once

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/format_mark.h"
 #include "unit/consensus/fleet.h"
 
 namespace poolkv::consensus {
@@ -126,6 +127,57 @@ TEST_F(RollCallTest, NoGroupElectsWhileOneLacksWhatAnOwnerHasSeenEvenIfThatIsExc
   start_on({right[0]}, {1});
   fleet_.check_in(seen);
   EXPECT_TRUE(settles());
+}
+
+// Masters 0 and 1 are on backups. They have floors from the log of 2, which no owner can find.
+class OneGoodDiskTest : public RollCallTest {
+ protected:
+  void SetUp() override {
+    RollCallTest::SetUp();
+    backups_ = cut_power();
+    start_on(backups_);
+    ASSERT_TRUE(settles());
+    Node& leader = *fleet_[fleet_.sure_leader(kShard).value()].node;
+    Bytes entry = encode_marked(true, Format::k11);  // Earlier answers tell no floors.
+    entry.resize(sizeof(uint64_t));
+    ASSERT_TRUE(leader.propose(kShard, entry));
+    fleet_.run(1s);
+    const std::vector<Sighting> seen = fleet_.sightings();
+    const MemoryDisk good = cut_power()[2];
+    start_on({backups_[0], backups_[1]}, {1});
+    fleet_.check_in(seen);
+    start_unfound_on(good);
+    fleet_.run(500ms);
+    ASSERT_FALSE(fleet_.sure_leader(kShard));
+  }
+
+  void start_unfound_on(const MemoryDisk& disk) {
+    fleet_.crash(2);
+    fleet_[2].disk = disk;
+    fleet_.start(2);
+    fleet_[2].node->take_attendance({.missing = {"a"}});
+  }
+
+  std::vector<MemoryDisk> backups_;
+};
+
+TEST_F(OneGoodDiskTest, ItNeedsNoOwner) {
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(OneGoodDiskTest, TheOthersFloorsDoNotVouchForItsBackup) {
+  start_unfound_on(backups_[2]);
+  EXPECT_FALSE(fleet_.run_until([&] { return fleet_.sure_leader(kShard).has_value(); }, 5s));
+}
+
+TEST_F(OneGoodDiskTest, NoFloorIsLoweredWhileAnOwnerObjects) {
+  start_unfound_on(backups_[2]);
+  fleet_.run(3s);
+  on_every_node([](Node& node) {
+    node.witness(kShard, {});
+    node.take_attendance({.missing = {"a"}});
+  });
+  EXPECT_FALSE(fleet_.run_until([&] { return fleet_.sure_leader(kShard).has_value(); }, 5s));
 }
 
 // It has passed one roll call, and crashes before it has recorded a commit. So its disk has applied
