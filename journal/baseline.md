@@ -16,4 +16,4 @@ On a quiet machine with 32 cores, with 8 owners and 24 workers each:
 | `chat` | 14 | 2.8 ms | 18.2 ms | 73.2% (80.0%) | 0.57 |
 | The conversation trace | 90 | 1.0 ms | 15.0 ms | 15.4% (17.6%) | 0.09 |
 
-[docs/performance.md](../docs/performance.md) has the commands, and the later figures.
+[The earlier figures](earlier-figures.md) have the commands, and what came next.

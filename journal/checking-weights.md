@@ -37,3 +37,6 @@ All 12 handovers hit in each.
 | SmolLM2, 2, in the scheduler's process | 135 | 648 | 110% | 82% |
 | SmolLM2, 2, in its own | 394 | 647 | 298% | 100% |
 | GPT-2 with prefixes of 768 tokens, 1, in its own | 138 | | 98% | 110% |
+
+Three runs at 42721a13 on a quiet VM with 32 Zen 3 cores gave no figure. With GPT-2, four threads and 24 prompts, neither poolkv's half nor LMCache's
+ended within the 190 s that we allowed. Eight or nine cores were busy on average, so they were probably just slow: that processor has no instructions for bfloat16.

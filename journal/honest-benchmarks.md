@@ -71,7 +71,29 @@ TCP moves 256 KiB in 141 to 145 µs on one stream, and 32 MiB in 2.7 to 3.1 ms o
 memcached's knees, from one `sweep` each, are at load 11.8 on `chat` (it fell behind at 14), and with blocks of 1 MiB at 25.4 on the agents (30) and 169 on
 the conversations (200). `chat` has its own block sizes. The cases that end in `-knee` run at 70% of these. The last knee is generous: memcached's p99 there was 879 ms.
 
-Not yet measured at the baseline: Valkey and Mooncake, and the cases `agents`, `*-knee`, `full-rate`, `prefix`, `python`, `local`, `fanout`, `flood` and `control`.
+Not measured at the baseline: the cases `agents`, `*-knee`, `full-rate`, `prefix`, `python`, `local`, `fanout`, `flood` and `control`.
+
+## Beside all three peers
+
+The same baseline on another such VM, in turns with the peers. Valkey ran only in the third round. [The main job](main-job.md) has what was gained since.
+
+| Case | Store | Restore p99, ms | Save p50, ms | Save p99, ms | Hits, of an ideal LRU's | GB a core-second | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| `chat` | baseline | 13.1, 11.8, 11.5 | 6.8, 6.4, 6.0 | 21.2, 19.7, 18.4 | 0.994, 0.993, 0.992 | 0.613, 0.640, 0.665 | 1.5, 0.1, 0.1 |
+| | memcached | 17.1, 15.7, 15.4 | 1.7, 1.5, 1.5 | 11.2, 10.5, 10.3 | 0.991, 0.988, 0.987 | 0.897, 0.984, 0.986 | 0.5, 0.0, 0.0 |
+| | Mooncake | 234, 74.2, 73.1 | 21.8, 10.6, 11.1 | 220, 61.2, 66.5 | 0.911, 0.952, 0.947 | 0.193, 0.277, 0.267 | 18.6, 0.2, 1.2 |
+| | Valkey | 24.1 | 3.4 | 22.0 | 0.989 | 0.406 | 0.1 |
+| `agents-fast` | baseline | 82.6, 71.6, 75.2 | 28.0, 25.5, 26.7 | 217, 162, 166 | 0.915, 0.901, 0.908 | 0.309, 0.322, 0.320 | 3.5, 0.3, 0.4 |
+| | memcached | 32.3, 32.3, 29.8 | 4.2, 3.7, 3.7 | 47.6, 45.7, 43.1 | 0.899, 0.895, 0.890 | 0.588, 0.602, 0.629 | 0.1, 0.0, 0.0 |
+| | Mooncake | 99.4, 83.1, 70.5 | 15.8, 14.8, 14.1 | 177, 153, 137 | 1.071, 1.060, 1.044 | 0.223, 0.234, 0.250 | 9.7, 2.0, 0.2 |
+| | Valkey | 41.3 | 5.1 | 57.3 | 0.979 | 0.336 | 0.0 |
+| `conversations-fast` | baseline | 10.2, 9.7, 9.4 | 17.5, 16.8, 16.7 | 65.9, 65.9, 63.6 | 1.137, 1.140, 1.154 | 0.078, 0.081, 0.083 | 2.3, 0.3, 0.2 |
+| | memcached | 7.3, 7.5, 6.7 | 2.8, 2.7, 2.6 | 21.4, 20.6, 19.3 | 1.059, 1.041, 1.042 | 0.141, 0.136, 0.172 | 0.0, 0.0, 0.0 |
+| | Mooncake | 43.6, 35.0, 29.8 | 14.5, 12.9, 12.4 | 85.2, 81.0, 76.8 | 1.066, 1.093, 1.085 | 0.036, 0.037, 0.038 | 1.3, 1.7, 1.6 |
+| | Valkey | 9.1 | 3.5 | 21.8 | 1.009 | 0.138 | 0.0 |
+
+No answer was wrong, and poolkv refused nothing. Mooncake refused 2% of its saves on `chat` and 7 to 12% on the traces, and failed 19 requests in its first run.
+memcached refused under 0.03%.
 
 ## A benchmark that never ended
 

@@ -1,0 +1,78 @@
+# The main job, against its aims
+
+debe0950 with default settings took turns with [the baseline](honest-benchmarks.md), 615c8e64 with the later benchmarks laid over it, and with memcached.
+The cases are those of `bench/main_job.py --stores poolkv-copies,memcached`, on a VM with 32 Zen 3 cores and loopback.
+No run that ended had a wrong answer, and poolkv failed no request and refused no save.
+
+**One of poolkv's three runs of `agents-knee` did not end** within its limit of 35 s, where about 21 were expected. It left no log, so we cannot tell a hang from a slow start.
+It was that VM's first case with pools of 2 GiB, and a VM's first `chat` also took 8 s more than its later ones.
+
+## The aims
+
+Ratios are of medians. Three figures in a row are for `chat`, `agents-fast` and `conversations-fast`.
+
+| Aim | Result | |
+|---|---|---|
+| A restore's p99 is at most 0.4 of the best peer's, or 0.5 on the conversations | 0.44, 0.49, 0.87 of memcached's | **missed** |
+| The same at 70% of memcached's knee | `chat` 0.45 | **missed** |
+| | the conversations 0.42; the agents 0.20 and 0.17, in the two runs that ended | met, against memcached alone |
+| Hits are 0.97 of an ideal LRU's | at least 0.985 | met |
+| And 1.15 on the conversations | 1.10 to 1.13, **down** from the baseline's 1.13 to 1.17 on `conversations-fast` | **missed** |
+| 1.25 times memcached's bytes for a core-second, or 1.0 on the conversations | 0.94, 0.85, 0.64; at the knees 0.93, 1.01 to 1.21, 0.95 | **missed** |
+| A save takes half the baseline's time | p50 0.69, 0.65, 0.98; p99 0.67, 0.56, 1.00 | **missed** |
+| A cold 256 KiB takes 3.5 times a bare copy | 4.31, in one run | **missed** |
+| And 2.5 times after a `match` | 2.35, in one run | met |
+| 32 MiB take 1.2 times | 1.73, or 1.37 after a `match`, in one run | **missed** |
+| A p99 of 1 ms up to 1 MiB, at a host's full rate | 1.6 and 2.0 ms, in one run | **missed** |
+| The same from Python | | not measured |
+| A prefix of 9 GB comes at 80% of the bare rate | 55% of the best, in one run | **missed** |
+| And evicts nothing | nothing, in that run | met |
+| `local`, `fanout`, `flood` and `under_faults.py` are no worse | | not measured |
+
+Time also ran out before `agents` and `conversations`, and before Valkey, Mooncake and the baseline at the knees. memcached was
+[the best peer](honest-benchmarks.md#beside-all-three-peers) on the three cases in which all were tried.
+
+## Every run
+
+| Case | Store | Restore p99, ms | Save p50, ms | Save p99, ms | Hits, of an ideal LRU's | GB a core-second | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| `chat` | poolkv | 9.4, 8.1, 8.7 | 6.3, 5.2, 5.4 | 23.4, 17.2, 19.5 | 0.998, 0.998, 0.997 | 0.725, 0.802, 0.766 | 2.9, 0.1, 0.1 |
+| | baseline | 22.9, 17.0, 14.8 | 8.6, 7.8, 6.7 | 49.2, 29.0, 24.7 | 0.992, 0.992, 0.993 | 0.572, 0.523, 0.597 | 13.2, 0.2, 0.2 |
+| | memcached | 19.9, 15.8, 22.0 | 1.9, 1.5, 1.8 | 13.5, 9.6, 13.7 | 0.986, 0.993, 0.991 | 0.797, 0.970, 0.818 | 2.1, 0.1, 0.1 |
+| `agents-fast` | poolkv | 17.2, 14.5, 19.1 | 19.3, 17.5, 20.0 | 138, 125, 147 | 1.013, 0.985, 1.005 | 0.462, 0.493, 0.455 | 3.3, 0.3, 0.1 |
+| | baseline | 149, 57.3, 96.2 | 81.5, 23.4, 29.6 | 870, 155, 246 | 0.824, 0.920, 0.903 | 0.239, 0.335, 0.294 | 41.6, 0.4, 0.5 |
+| | memcached | 35.0, 31.9, 43.9 | 4.5, 3.8, 4.5 | 46.3, 44.2, 63.6 | 0.884, 0.893, 0.915 | 0.545, 0.601, 0.511 | 0.1, 0.2, 0.1 |
+| `conversations-fast` | poolkv | 6.8, 5.8, 6.6 | 17.2, 15.8, 16.7 | 67.4, 60.7, 66.2 | 1.119, 1.109, 1.107 | 0.092, 0.102, 0.095 | 1.3, 0.2, 0.4 |
+| | baseline | 12.8, 9.5, 10.0 | 18.8, 16.4, 17.1 | 84.1, 63.6, 66.2 | 1.134, 1.159, 1.165 | 0.073, 0.085, 0.080 | 11.3, 0.5, 0.3 |
+| | memcached | 7.6, 7.4, 8.2 | 3.0, 2.8, 3.0 | 20.6, 20.8, 23.3 | 1.016, 1.040, 1.064 | 0.140, 0.155, 0.149 | 0.1, 0.1, 0.1 |
+| `chat-knee` | poolkv | 9.8, 9.5, 10.4 | 6.6, 6.2, 6.9 | 23.3, 23.5, 25.4 | 0.995, 0.994, 0.994 | 0.716, 0.751, 0.679 | 0.7, 0.3, 0.8 |
+| | memcached | 20.8, 21.8, 28.0 | 2.1, 1.9, 2.4 | 15.2, 14.3, 17.6 | 0.982, 0.989, 0.980 | 0.769, 0.826, 0.685 | 0.3, 0.1, 0.4 |
+| `agents-knee` | poolkv | none, 24.1, 31.4 | none, 10.9, 11.6 | none, 170, 220 | none, 1.002, 1.005 | none, 0.744, 0.640 | none, 0.0, 0.5 |
+| | memcached | 127, 122, 180 | 5.3, 5.1, 6.6 | 208, 204, 280 | 0.947, 0.987, 0.991 | 0.668, 0.734, 0.527 | 0.1, 0.0, 1.6 |
+| `conversations-knee` | poolkv | 16.3, 16.0, 21.2 | 25.5, 25.0, 32.2 | 133, 135, 171 | 1.100, 1.123, 1.129 | 0.132, 0.134, 0.114 | 7.6, 1.1, 7.5 |
+| | memcached | 37.6, 38.7, 44.2 | 11.2, 11.1, 12.3 | 111, 115, 122 | 1.043, 1.036, 1.021 | 0.143, 0.139, 0.126 | 2.8, 0.6, 2.3 |
+
+The baseline ran worse here than [on other VMs](honest-benchmarks.md#the-baselines-figures), which flatters the gains over it. Against its runs beside all three peers,
+a restore's p99 is 0.74, 0.23 and 0.68 of the baseline's, and a save's p50 0.84, 0.72 and 0.99.
+
+These cases do not report stolen time. The VM's cores waited 43, 6 and 25 s in the rounds of about 200 s that held `copies`, `full-rate` and `prefix`.
+
+| p50 / p99, µs | Cold | Times bare | After a `match` | Times bare | At the full rate | A save at that rate |
+|---|---|---|---|---|---|---|
+| 256 KiB | 513 / 924 | 4.31 | 246 / 378 | 2.35 | 547 / 1,561 | 2,367 / 4,039 |
+| 1 MiB | 899 / 1,356 | 2.39 | 468 / 752 | 1.42 | 928 / 2,003 | 3,580 / 6,144 |
+| 8 MiB | 2,036 / 2,381 | 2.25 | 1,430 / 2,153 | 1.74 | | |
+| 32 × 1 MiB | 4,121 / 6,308 | 1.73 | 3,269 / 5,161 | 1.37 | | |
+
+So without a `match` a lone block is no faster than at the baseline. The prefix came at 12.7 GB/s. Bare TCP moved 12.3 on 4 streams, 16.9 on 8 and 23.1 on 16.
+
+## With one leader
+
+At f133d2ee [one master led every shard](one-leader.md) of a small fleet, which is now an option. It took turns with
+[the baseline and three peers](honest-benchmarks.md#beside-all-three-peers) on another such VM. Its p99 was 0.51, 0.43 and 0.82 of memcached's, and its bytes for a core-second 0.86, 0.98 and 0.85.
+
+| Case | Store | Restore p99, ms | Save p50, ms | Save p99, ms | Hits, of an ideal LRU's | GB a core-second | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| `chat` | one leader | 8.4, 8.0, 7.9 | 5.7, 5.2, 5.5 | 19.7, 22.0, 21.0 | 0.997, 0.998, 0.997 | 0.818, 0.864, 0.843 | 0.4, 0.1, 0.1 |
+| `agents-fast` | one leader | 14.3, 13.8, 13.3 | 23.3, 20.3, 20.9 | 148, 132, 139 | 1.005, 1.010, 0.996 | 0.559, 0.607, 0.592 | 0.5, 0.1, 0.0 |
+| `conversations-fast` | one leader | 6.3, 6.0, 5.8 | 18.8, 17.9, 17.5 | 75.8, 67.4, 68.4 | 1.156, 1.133, 1.148 | 0.115, 0.120, 0.123 | 0.1, 0.1, 0.0 |
