@@ -37,4 +37,4 @@ Each was traced to its cause. None was cured by a longer limit, except Chaos's w
 | `MorePullsThanASourceTakesAtOnceFailNoLink`, under ThreadSanitizer | Since `026faa97`, a link counted as within a chunk while its listener ran. One that brought tiny values slowly then looked clogged. | It leaves the chunk first. The test failed in three runs of three, and then passed. |
 | `snapshot_file_fuzzer` | A snapshot could name any format as the fleet's, and the next write then stopped the master. | The codec refuses such a field. |
 | `test_slow_readers.py` | Its set-up deleted each value that was placed on the reader. That restored the tie, so the reader was chosen for ever. | Those values stay until the set-up has its own. |
-| `trickles` | One reader's gets still failed after 11 s. That did not recur in eight more runs. We believe that its lanes had several spoiled links, each found out by itself. | A clogged link takes the idle stripes behind it along. Eight runs passed, which proves nothing. |
+| `trickles` | Requests went at 64 bytes for each 200 ms, and came up to 3 s late. Late answers kept the source from counting as silent. We first blamed spoiled stripes (`6ebc615e`), but it failed again. | A link whose window stays under 1 KiB for two sweeps is replaced. With the fault made longer, no get failed in nine runs; before, some did in four of six. |

@@ -111,7 +111,7 @@ SendProgress send_progress(int socket) {
       ioctl(socket, SIOCOUTQ, &waiting) != 0) {
     return {};  // Some sandboxes do not count.
   }
-  return {info.tcpi_bytes_acked, info.tcpi_bytes_acked + waiting};
+  return {info.tcpi_bytes_acked, info.tcpi_bytes_acked + waiting, info.tcpi_snd_wnd};
 }
 
 Address local_address(int socket) {

@@ -32,6 +32,7 @@ void choose_congestion_control(int socket, std::string_view name);
 struct SendProgress {
   uint64_t delivered = 0;
   uint64_t accepted = 0;  // By the kernel, delivered or not.
+  uint32_t window = 0;    // The peer's, as this end reads it. Zero before Linux 5.4.
 };
 
 SendProgress send_progress(int socket);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "net/io/socket.h"
@@ -29,13 +30,20 @@ class ClogDetector {
       calls_since_delivered_ = 0;
     }
     return std::max(calls_since_received_, calls_since_delivered_) > kMostCalls ||
-           keeps_failing(received);
+           keeps_failing(received) || (sent && stays_narrow(sent->window));
   }
 
  private:
   static constexpr int kMostCalls = 6;
   static constexpr int kMostFailures = 2;
   static constexpr uint64_t kLeastBytes = 768 * kKiB;
+
+  // No receiver offers such a window for long, so its scale has been lost. A few requests then come
+  // seconds late, but steadily, and no pull is given up.
+  bool stays_narrow(uint32_t window) {
+    const bool is_narrow = window > 0 && window < kKiB;
+    return std::exchange(was_narrow_, is_narrow) && is_narrow;
+  }
 
   // Under a light load nothing piles up, and still every pull may be too late.
   bool keeps_failing(uint64_t received) {
@@ -53,6 +61,7 @@ class ClogDetector {
   int calls_since_delivered_ = 0;
   std::atomic<bool> has_given_up_ = false;
   uint64_t received_when_well_ = 0;
+  bool was_narrow_ = false;
   int failures_ = 0;  // Calls before which some pull was given up.
 };
 

@@ -94,12 +94,14 @@ void PullLink::retire() {
   wake();
 }
 
-bool PullLink::is_clogged() {
+void PullLink::retire_if_clogged() {
   // An idle owner has thousands of links, and should not ask the kernel about each.
   const bool may_have_requests = Clock::now() - last_used() < context_.options.lease;
   const bool is_mute = is_connecting() && ++sweeps_connecting_ > kMostSweepsToConnect;
-  return is_mute || clogs_.is_clogged(is_within_chunk(), bytes_received_,
-                                      may_have_requests ? send_progress() : std::nullopt);
+  if (is_mute || clogs_.is_clogged(is_within_chunk(), bytes_received_,
+                                   may_have_requests ? send_progress() : std::nullopt)) {
+    retire();
+  }
 }
 
 void PullLink::flush() {

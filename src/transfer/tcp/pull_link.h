@@ -52,7 +52,7 @@ class PullLink : public Link, private ReplyStream::Receiver {
   void take_back(std::optional<protocol::ReplyPosition> position, uint64_t asks);
 
   void retire();
-  bool is_clogged();  // Ask once at each sweep.
+  void retire_if_clogged();  // At each sweep.
 
   const Peer& peer() const { return peer_; }
   bool is_connecting() const { return last_heard() == Time(); }

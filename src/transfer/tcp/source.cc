@@ -16,18 +16,6 @@ constexpr int kPartBeforePing = 5;
 // A source that needs a pull's whole patience to send this much is as good as silent.
 constexpr uint64_t kLeastPace = 256 * kKiB;
 
-// A lane gains stripes just when its first link is slow, so they often have the same fault. Each
-// would take its turn, and seconds to be found out. To replace an idle one costs only a handshake.
-void retire_clogged(const PullLinks& lane) {
-  bool is_behind_clog = false;
-  for (const auto& link : lane) {
-    if (link->is_clogged() || (is_behind_clog && link->bytes_awaited() == 0)) {
-      link->retire();
-      is_behind_clog = true;
-    }
-  }
-}
-
 }  // namespace
 
 void Source::remove(const PullLink& link) {
@@ -76,8 +64,8 @@ void Source::sweep(Time now) {
   for (PullLinks& links : lanes_) {
     for (const auto& link : links) {
       link->wake_if_due(now);
+      link->retire_if_clogged();
     }
-    retire_clogged(links);
     while (!links.empty() && links.back()->bytes_awaited() == 0 &&
            now - links.back()->last_used() > (links.size() > 1 ? kKeepStripes : kKeepFirstLinks)) {
       links.back()->retire();
