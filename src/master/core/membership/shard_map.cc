@@ -65,7 +65,7 @@ void spread_replicas(std::span<GroupPlacement> shards, size_t replicas, std::vec
 using Leads = std::map<MasterId, size_t>;
 
 MasterId leader_of(const GroupPlacement& group) {
-  return group.voters.front();
+  return group.voters.empty() ? MasterId{} : group.voters.front();
 }
 
 std::span<const GroupPlacement> shards_of(const ShardMap& map) {
@@ -118,7 +118,7 @@ void spread_leaders(std::span<GroupPlacement> shards) {
 void spread_heirs(std::span<GroupPlacement> shards) {
   Leads seen;
   for (GroupPlacement& shard : shards) {
-    const auto heirs = std::span(shard.voters).subspan(1);
+    const auto heirs = std::span(shard.voters).subspan(shard.voters.empty() ? 0 : 1);
     if (!heirs.empty()) {
       std::ranges::sort(heirs);
       const size_t turn = seen[shard.voters.front()]++ % heirs.size();

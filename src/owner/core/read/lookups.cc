@@ -49,8 +49,8 @@ bool Lookups::is_full(const Digest& key) const {
 
 size_t Lookups::load_on_leaders() const {
   size_t load = 0;
-  for (GroupId id{}; raw(id) < shards_.size(); id = successor(id)) {
-    load += shard(id).load > 0 && links_.can_ask(id) ? shard(id).load : 0;
+  for (const auto& [id, asked] : shards_) {
+    load += asked.load > 0 && links_.can_ask(id) ? asked.load : 0;
   }
   return load;
 }
@@ -110,8 +110,8 @@ void Lookups::drop_expired() {
     const auto& asker = waiter.options.asker;
     return context_.now >= waiter.deadline || (asker && asker->expired());
   };
-  for (GroupId id{}; raw(id) < shards_.size(); id = successor(id)) {
-    for (const Digest& key : shard(id).keys_in_order()) {
+  for (const auto& [id, asked] : shards_) {
+    for (const Digest& key : asked.keys_in_order()) {
       Pending& pending = *find(key);
       // A leader that has failed since would keep the key from a quorum for as long as its link
       // lasts.
@@ -137,13 +137,13 @@ std::vector<Digest> Lookups::Shard::keys_in_order() const {
 }
 
 Lookups::Shard& Lookups::shard(GroupId id) {
-  shards_.resize(std::max<size_t>(shards_.size(), raw(id) + 1));
-  return shards_[raw(id)];
+  return shards_[id];
 }
 
 const Lookups::Shard& Lookups::shard(GroupId id) const {
   static const Shard kUnasked;
-  return raw(id) < shards_.size() ? shards_[raw(id)] : kUnasked;
+  const auto found = shards_.find(id);
+  return found != shards_.end() ? found->second : kUnasked;
 }
 
 Lookups::Pending* Lookups::find(const Digest& key) {

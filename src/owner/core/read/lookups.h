@@ -4,6 +4,8 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
+
 #include "owner/core/cluster/fleet.h"
 #include "owner/core/copies/copies.h"
 #include "owner/core/read/quorum_reads.h"
@@ -107,7 +109,7 @@ class Lookups {
   const Fleet& fleet_;
   Copies& copies_;
   QuorumReads quorum_;
-  std::vector<Shard> shards_;  // By GroupId.
+  std::map<GroupId, Shard> shards_;
   size_t load_ = 0;
 };
 
