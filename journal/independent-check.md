@@ -281,3 +281,21 @@ Owners lose their leases each time, so that is [no longer the default](one-leade
 
 **A status that may be false.** On a starved machine, `test_another_host_may_fall_silent_while_a_slow_master_is_replaced` once saw the status call a shard lost, though no master logged that. The retired host had just begun
 to lead one group, and the tool did not have its address. That is a guess at the cause.
+
+## After the last fixes
+
+A checker that wrote none of them read the fixes of bugs 183 to 185, and found [two losses](bugs-187-188-a-floor-outlives-its-log.md) that no run had shown. It fixed those itself, and nobody else has read that fix.
+Then `storm`, `storm-5`, `disks`, `old-hosts`, `procedures` and `stops` ran for 120 s on fresh seeds, up to 15 at once on 28 cores. No rule changed, and no run was repeated.
+
+| Commit | Seeds | Runs | Operations | Faults | Broken |
+|---|---|---|---|---|---|
+| e29e636b, without the four commits before it | 87001 to 87010 | 60 | 21,757,602 | 2,976 | `stops` 87007: *timeouts* |
+| e29e636b | 87011 | 6 | 2,101,457 | 316 | none |
+
+**No answer was wrong, no value was lost without cause, and *unaided* held.** The one break was the checker's own. Its worker did not end at SIGTERM, because the handler set a `threading.Event` whose lock
+the same thread held. The stacks show that, and the record shows that the worker's calls went on returning.
+
+The tests that changed with bugs 183 to 185 are as strict as before, or stricter. `AnOverworkedLeaderKeepsItsGroupsThoughNotForEver` allows no handover for 25 s, where the test that it replaced allowed several.
+But it no longer lets the overwork follow the groups to their next leader.
+
+On the code of the first row, 10,000 fresh seeds of the simulator passed, from 8700000, and so did 2,000 with `--backups`.
