@@ -1,4 +1,4 @@
-"""Draws the README's chart from the reports in docs/results, whose README.md has the commands."""
+"""Draws the chart from the reports in docs/results, whose README.md has the commands."""
 
 import argparse
 import re

@@ -14,7 +14,8 @@ void run(Input& input) {
   consensus::FrameHeader header;
   consensus::Message message;
   for (bool ok = decoder.read(header); ok && decoder.read(message);) {
-    POOLKV_CHECK(decode<consensus::Message>(encode(message)).has_value());
+    POOLKV_CHECK(
+        decode<consensus::Message>(encode(message, kNewestFormat), kNewestFormat).has_value());
     if (const auto* raft = std::get_if<consensus::RaftMessage>(&message.body)) {
       consensus::is_well_formed(*raft);
     }
