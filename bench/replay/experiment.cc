@@ -152,6 +152,7 @@ void Experiment::declare(Flags& flags) {
   flags.add("--owners", &store_options.hosts, "In the benchmark's own cluster");
   flags.add_size("--pool", &store_options.pool_bytes, "Of each of those owners");
   flags.add("--replicas", &store_options.replicas, "Copies of each value there");
+  flags.add("--zones", &store_options.zones, "That poolkv's nodes take in turn there; 0 for none");
   flags.add("--server-flags", &server_flags, "For each host's server, or Mooncake's master");
   flags.add("--programs", &store_options.programs, "A folder with other builds of the daemons");
   flags.add("--peers", &store_options.peers, "Where `make peers` put them, if not in this build");

@@ -99,6 +99,7 @@ struct StoreOptions {
   uint32_t hosts = 4;
   uint64_t pool_bytes = 256 * kMiB;  // On each host.
   uint32_t replicas = 2;
+  uint32_t zones = 0;
   std::vector<std::string> server_flags;  // For each host's server, or Mooncake's master.
   std::string python = "python3";         // The interpreter that has Mooncake's wheel.
   std::string programs;  // The folder with poolkv's daemons, if not this program's.

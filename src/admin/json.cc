@@ -13,11 +13,16 @@ std::string text_of(const Json& json, int indent) {
 }
 
 Json describe(const MasterSummary& master) {
-  return {{"name", master.info.name},           {"state", name_of(master.state)},
-          {"address", master.info.address},     {"leads", master.leads},
-          {"leads_root", master.leads_root},    {"replicas", master.replicas},
-          {"leaving", master.info.leaving},     {"owners_reached", master.reach},
-          {"disk_stalled", master.disk_stalled}};
+  return {{"name", master.info.name},
+          {"state", name_of(master.state)},
+          {"address", master.info.address},
+          {"leads", master.leads},
+          {"leads_root", master.leads_root},
+          {"replicas", master.replicas},
+          {"leaving", master.info.leaving},
+          {"owners_reached", master.reach},
+          {"disk_stalled", master.disk_stalled},
+          {"zone", master.zone}};
 }
 
 Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
@@ -27,6 +32,7 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"state", state},
           {"incarnation", raw(owner.member.incarnation)},
           {"machine", identity.machine},
+          {"zone", *identity.zone},
           {"address", identity.address},
           {"pool_bytes", identity.pool_bytes},
           {"saved_bytes", report.saved_bytes},
@@ -109,8 +115,10 @@ std::string to_json(const FleetStatus& status) {
       {"fleet", status.fleet != protocol::FleetId{} ? Json(name_of(status.fleet)) : Json()},
       {"healthy", problems.empty()},
       {"problems", problems},
+      {"warnings", status.warnings()},
       {"values", status.values},
       {"under_replicated", status.under_replicated},
+      {"in_one_zone", status.in_one_zone},
       {"replicas", status.settings.replicas},
       {"shards", status.settings.shards},
       {"leaderless_shards", status.leaderless_shards},

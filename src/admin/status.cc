@@ -84,7 +84,8 @@ MasterSummary summarize(const protocol::MasterInfo& info,
           .reach = answer->reach,
           .outdated = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_outdated)),
           .behind = static_cast<uint32_t>(std::ranges::count_if(answer->groups, is_behind)),
-          .objectors = answer->objectors};
+          .objectors = answer->objectors,
+          .zone = *answer->zone};
 }
 
 void sum_copies(const std::vector<MasterStatus>& answers,
@@ -400,6 +401,7 @@ FleetStatus combine(std::vector<MasterStatus> answers, std::set<std::string> str
   for (const auto& [id, led] : shards) {
     status.values += led.first.values;
     status.under_replicated += led.first.under_replicated;
+    status.in_one_zone += *led.first.in_one_zone;
     status.latest_events[id] = led.first.events;
     status.lagging_shards += led.first.roster_version < newest.version ? 1 : 0;
     ++leads[led.second];

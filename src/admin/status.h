@@ -33,6 +33,7 @@ struct MasterSummary {
   uint32_t outdated = 0;       // Groups in which it has no leader, and lacks a change of members.
   uint32_t behind = 0;         // Likewise, but it lacks only writes that owners have seen.
   std::vector<std::string> objectors;  // See MasterStatus.
+  std::string zone;                    // Known only while it answers.
 };
 
 struct FleetStatus {
@@ -52,8 +53,9 @@ struct FleetStatus {
   Fork fork;
   protocol::FleetId fleet{};       // Zero until the root has first had a leader.
   bool has_doubted_group = false;  // In which every log that answers lacks what has been seen.
-  uint64_t values = 0;             // These three leave the leaderless shards out.
+  uint64_t values = 0;             // These four leave the leaderless shards out.
   uint64_t under_replicated = 0;
+  uint64_t in_one_zone = 0;
   std::map<GroupId, uint64_t> latest_events;  // Each group's sequence number.
   // No incarnation that was fenced by this version of the root can still serve any key.
   LogIndex fences_hold_through{};
@@ -74,6 +76,8 @@ struct FleetStatus {
   // What an operator should look into, in sentences. None means healthy. Each owner must have
   // given proof of life, over a link that still stands, and no longer ago than `proof_within`.
   std::vector<std::string> problems(Duration proof_within = 1h) const;
+  // Risks that may last, or be meant. The fleet is healthy despite them, so nothing waits for them.
+  std::vector<std::string> warnings() const;
 };
 
 std::string_view name_of(MasterState state);

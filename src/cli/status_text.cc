@@ -39,10 +39,25 @@ std::string lay_out(const Table& table) {
   return text;
 }
 
+std::string listed(std::string_view heading, const std::vector<std::string>& lines) {
+  return lines.empty() ? "" : fmt::format("{}:\n  {}\n", heading, fmt::join(lines, "\n  "));
+}
+
+// After all other columns, and only if some node has one.
+Table with_zones(Table table, const std::vector<std::string>& zones) {
+  if (!std::ranges::all_of(zones, &std::string::empty)) {
+    table.front().emplace_back("ZONE");
+    for (size_t row = 0; row < zones.size(); ++row) {
+      table[row + 1].push_back(zones[row].empty() ? "-" : zones[row]);
+    }
+  }
+  return table;
+}
+
 std::string verdict(const admin::FleetStatus& status) {
   const std::vector<std::string> problems = status.problems();
-  return problems.empty() ? "Healthy.\n"
-                          : fmt::format("Needs attention:\n  {}\n", fmt::join(problems, "\n  "));
+  return (problems.empty() ? "Healthy.\n" : listed("Needs attention", problems)) +
+         listed("At risk", status.warnings());
 }
 
 std::string tolerance(const admin::FleetStatus& status) {
@@ -90,18 +105,22 @@ std::string totals(const admin::FleetStatus& status) {
 
 std::string masters(const admin::FleetStatus& status) {
   Table table = {{"MASTER", "STATE", "ADDRESS", "OWNERS", "LEADS"}};
+  std::vector<std::string> zones;
   for (const admin::MasterSummary& master : status.masters) {
+    zones.push_back(master.zone);
     table.push_back(
         {master.info.name, std::string(admin::name_of(master.state)), master.info.address,
          std::to_string(master.reach),
          fmt::format("{} shards{}", master.leads, master.leads_root ? " and the root" : "")});
   }
-  return lay_out(table);
+  return lay_out(with_zones(table, zones));
 }
 
 std::string owners(const admin::FleetStatus& status) {
   Table table = {{"OWNER", "STATE", "POOL", "FULL", "COPIES", "HITS", "WORKERS", "OLDEST LEASE"}};
+  std::vector<std::string> zones;
   for (const auto& [member, report, copies, since_proof_of_life] : status.owners) {
+    zones.push_back(*member.identity.zone);
     const uint64_t pool_bytes = member.identity.pool_bytes;
     const std::string oldest_lease =
         fmt::format("{} s, by pid {}", report.oldest_lease_seconds, report.oldest_lease_pid);
@@ -111,7 +130,7 @@ std::string owners(const admin::FleetStatus& status) {
                      std::to_string(copies), hit_ratio(report), std::to_string(report.workers),
                      report.oldest_lease_pid == 0 ? "-" : oldest_lease});
   }
-  return lay_out(table);
+  return lay_out(with_zones(table, zones));
 }
 
 }  // namespace

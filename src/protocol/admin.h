@@ -62,6 +62,7 @@ struct ShardStatus {
   // No incarnation that was fenced by this version of the root can still serve its keys.
   LogIndex fences_hold_through{};
   HintSince<Format::k11, Format> format;  // The fleet's, as far as it has reached this shard's log.
+  HintSince<Format::k11, uint64_t> in_one_zone;  // Values with several copies, all in one zone.
 };
 
 struct OwnerStatus {
@@ -133,6 +134,7 @@ struct MasterStatus {
   HintSince<Format::k11, RollCall> roll_call;
   // The linked masters that have another history of some group.
   HintSince<Format::k11, std::vector<std::string>> rivals;
+  HintSince<Format::k11, std::string> zone;
 };
 
 enum class EventKind : uint8_t { kEviction, kLoss, kFence, kRepair, kBadCopy, kReset };

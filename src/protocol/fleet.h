@@ -76,6 +76,7 @@ struct OwnerIdentity {
   std::string address;  // Where other owners reach it.
   uint64_t pool_bytes = 0;
   uint64_t nonce = 0;  // Tells this run of the process from any other: see `nonce_of`.
+  HintSince<Format::k11, std::string> zone;  // See zones.h. It may be empty.
 };
 
 // The latest incarnation of one owner. All its earlier ones are fenced.
@@ -137,7 +138,7 @@ struct Heartbeat {
 };
 
 // Takes effect only if `replaces` is still the name's latest incarnation, so a late message from a
-// dead process cannot fence its successor.
+// dead process cannot fence its successor. From that incarnation's own run, it only tells the zone.
 struct Register {
   OwnerIdentity identity;
   Incarnation replaces{};

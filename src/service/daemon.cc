@@ -22,9 +22,9 @@ Error invalid(std::string message) {
   return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
-Result<> check_name(const std::string& name) {
+Result<> check_name(const char* what, const std::string& name) {
   if (!is_plain_name(name)) {
-    return invalid(fmt::format("the name '{}' must be 1 to {} letters, digits, '-', '_' or '.'",
+    return invalid(fmt::format("the {} '{}' must be 1 to {} letters, digits, '-', '_' or '.'", what,
                                name, kMaxNameLength));
   }
   return {};
@@ -88,6 +88,8 @@ Result<Endpoints> open_endpoints(const DaemonOptions& options) {
 void add_daemon_flags(Flags& flags, DaemonOptions& options) {
   flags.allow_config_file(options.config);
   flags.add("--name", options.name, "this node's name, unique in the fleet").required();
+  flags.add("--zone", options.zone, "what it may fail together with, such as its rack")
+      .or_from("POOLKV_ZONE");
   flags.add("--listen", options.listen, "HOST:PORT for the rest of the fleet");
   flags.add("--http", options.http, "HOST:PORT for /metrics, /healthz and /readyz");
   flags.add("--masters", options.masters, "the masters, each as NAME=HOST:PORT").required();
@@ -151,7 +153,10 @@ Result<Endpoints> start_daemon(const DaemonOptions& options) {
   block_stop_signals();
   std::signal(SIGPIPE, SIG_IGN);
   allow_many_descriptors();
-  if (auto done = check_name(options.name); !done) {
+  if (auto done = check_name("name", options.name); !done) {
+    return done.error();
+  }
+  if (auto done = check_name("zone", options.zone); !done && !options.zone.empty()) {
     return done.error();
   }
   if (auto done = start_logging(options); !done) {

@@ -12,6 +12,7 @@ namespace poolkv::service {
 struct DaemonOptions {
   std::string config;  // The file that the others may have come from.
   std::string name;
+  std::string zone;
   std::string listen;
   std::string http;
   std::vector<std::string> masters;

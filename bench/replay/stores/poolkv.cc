@@ -113,6 +113,7 @@ Result<std::unique_ptr<Store>> launch_store(const StoreOptions& options, Reads r
       .dir = options.scratch,
       .masters = options.masters,
       .owners = options.hosts,
+      .zones = options.zones,
       .pools = {options.pool_bytes},
       .settings = {.replicas = static_cast<uint8_t>(options.replicas)},
       .owner_flags = options.server_flags,

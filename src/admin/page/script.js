@@ -166,10 +166,11 @@ function showNodes(status) {
   );
 }
 
-function showVerdict(text, problems) {
+function showVerdict(text, problems, warnings = []) {
   byId("verdict").textContent = text;
   byId("verdict").className = problems.length === 0 ? "good" : "bad";
-  byId("problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
+  const lines = [...problems, ...warnings];
+  byId("problems").replaceChildren(...lines.map((line) => element("li", "", line)));
 }
 
 function show(status) {
@@ -179,7 +180,7 @@ function show(status) {
   } else if (recent.push(status) > RATE_SAMPLES) {
     recent.shift();
   }
-  showVerdict(status.healthy ? "Healthy" : "Needs attention", status.problems);
+  showVerdict(status.healthy ? "Healthy" : "Needs attention", status.problems, status.warnings);
   byId("shape").textContent =
     `${status.owners.length} owners · ${status.masters.length} masters, ` +
     `${status.spare_masters || "none"} to spare · ` +

@@ -128,6 +128,12 @@ Result<Cluster> launch(LaunchOptions options) {
                              "raise --owners from {}, or lower --replicas",
                              options.settings.replicas, options.owners)};
   }
+  if (options.zones > options.owners) {
+    return Error{
+        ErrorCode::kInvalidArgument,
+        fmt::format("{} zones need as many owners; raise --owners from {}, or lower --zones",
+                    options.zones, options.owners)};
+  }
   umask(umask(0) | S_IWGRP | S_IWOTH);  // Nothing that the cluster makes is for others to change.
   const Result<Fd> lock = prepare_folder(options.dir);
   if (!lock) {

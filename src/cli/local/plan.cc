@@ -27,8 +27,8 @@ std::vector<Node> plan_nodes(char letter, unsigned subnet, unsigned count, const
   return nodes;
 }
 
-std::vector<std::string> common_argv(const Node& node, net::Role role, const Cluster& cluster,
-                                     const LaunchOptions& options) {
+std::vector<std::string> common_argv(const Node& node, size_t number, net::Role role,
+                                     const Cluster& cluster, const LaunchOptions& options) {
   std::vector<std::string> masters;
   for (const Node& master : cluster.masters) {
     masters.push_back(master.name + "=" + master.address);
@@ -39,6 +39,9 @@ std::vector<std::string> common_argv(const Node& node, net::Role role, const Clu
   std::vector<std::string> argv = {fmt::format("{}/poolkv-{}", programs, name_of(role))};
   append(argv, {"--name", node.name, "--listen", node.address, "--http", node.http});
   append(argv, {"--masters", fmt::to_string(fmt::join(masters, ","))});
+  if (options.zones > 0) {
+    append(argv, {"--zone", fmt::format("z{}", number % options.zones)});
+  }
   if (options.tls) {
     append(argv, {"--credentials", fmt::format("{}/credentials/{}", cluster.dir, name_of(role))});
   }
@@ -58,16 +61,17 @@ Cluster plan_cluster(const LaunchOptions& options, PortPicker& ports) {
                   .credentials = options.tls ? options.dir + "/credentials/operator" : "",
                   .masters = plan_nodes('m', 1, options.masters, options.dir, ports),
                   .owners = plan_nodes('o', 2, options.owners, options.dir, ports)};
-  for (Node& master : cluster.masters) {
+  for (size_t i = 0; i < cluster.masters.size(); ++i) {
+    Node& master = cluster.masters[i];
     master.data_dir = options.dir + "/" + master.name;
-    master.argv = common_argv(master, net::Role::kMaster, cluster, options);
+    master.argv = common_argv(master, i, net::Role::kMaster, cluster, options);
     append(master.argv, {"--data-dir", master.data_dir});
     append(master.argv, options.master_flags);
   }
   for (size_t i = 0; i < cluster.owners.size(); ++i) {
     Node& owner = cluster.owners[i];
     owner.socket = socket_path(options.dir, owner.name);
-    owner.argv = common_argv(owner, net::Role::kOwner, cluster, options);
+    owner.argv = common_argv(owner, i, net::Role::kOwner, cluster, options);
     append(owner.argv, {"--machine", owner.name, "--socket", owner.socket});
     append(owner.argv, {"--pool", std::to_string(options.pools[i % options.pools.size()])});
     append(owner.argv, options.owner_flags);

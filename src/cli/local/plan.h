@@ -9,6 +9,7 @@ struct LaunchOptions {
   std::string dir;
   unsigned masters = 3;
   unsigned owners = 4;
+  unsigned zones = 0;                          // Masters and owners take them in turn.
   std::vector<uint64_t> pools = {256 * kMiB};  // The owners take these sizes in turn.
   protocol::Settings settings;
   bool tls = true;

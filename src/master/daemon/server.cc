@@ -59,6 +59,7 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
   for (size_t thread = 0; thread < threading_for(options).link_threads; ++thread) {
     link_threads_.emplace_back(options, endpoints.credentials, master_.frontend(thread));
   }
+  master_.set_zone(options.daemon.zone);
   master_.set_spread_from(options.spread_from);
   master_.set_listed(listed_);
   node_.start(master_, Clock::now());

@@ -63,7 +63,8 @@ Result<protocol::OwnerIdentity> identity_of(const Options& options, const net::A
   return protocol::OwnerIdentity{.name = options.daemon.name,
                                  .machine = options.machine,
                                  .address = resolved->text(),
-                                 .pool_bytes = options.pool_bytes};
+                                 .pool_bytes = options.pool_bytes,
+                                 .zone = options.daemon.zone};
 }
 
 Result<GatewayOptions> gateway_options(const Options& options) {

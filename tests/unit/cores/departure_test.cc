@@ -205,7 +205,13 @@ class DeparturesAfterAMove : public Departures {
     ASSERT_NE(saved_copy(third_), nullptr);
   }
 
-  const size_t partner_ = saved_copy(1) != nullptr ? 1 : 2;
+  // It is drawn by lot, and hears only with other traffic that its copy is saved.
+  size_t find_partner() {
+    rig_.pass(protocol::kRenewalInterval);
+    return saved_copy(1) != nullptr ? 1 : 2;
+  }
+
+  const size_t partner_ = find_partner();
   const size_t third_ = 3 - partner_;
 };
 

@@ -21,10 +21,12 @@ constexpr size_t kRememberedAddresses = 256;
 // Of the facts, or of a bulletin.
 Roster roster_of(const auto& root) {
   Roster roster{.version = root.version, .newest = root.newest, .format = root.format};
+  roster.oversized_zone = protocol::oversized_zone(root.members);
   for (const Member& member : root.members) {
     if (member.state != OwnerState::kRemoved) {
-      roster.entries.push_back(
-          {member.incarnation, member.state, crc32c(as_bytes(member.identity.machine))});
+      roster.entries.push_back({member.incarnation, member.state,
+                                crc32c(as_bytes(member.identity.machine)),
+                                zone_of(member.identity)});
     }
   }
   std::ranges::sort(roster.entries, {}, &Roster::Entry::incarnation);
@@ -133,6 +135,12 @@ void FleetState::carry_out(const SetSecret& set, RootEffect& effect) {
 void FleetState::carry_out(const protocol::Register& request, RootEffect& effect) {
   Member* member = member_named(request.identity.name);
   if (request.replaces != (member != nullptr ? member->incarnation : Incarnation{})) {
+    return;
+  }
+  if (member != nullptr && member->identity.nonce == request.identity.nonce &&
+      !request.identity.zone->empty()) {
+    member->identity.zone = request.identity.zone;
+    member->changed_at = facts_.version;
     return;
   }
   if (member == nullptr) {

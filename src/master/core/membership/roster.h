@@ -5,6 +5,7 @@
 
 #include "protocol/fleet.h"
 #include "protocol/value.h"
+#include "protocol/zones.h"
 
 namespace poolkv::master {
 
@@ -15,6 +16,7 @@ struct Roster {
     Incarnation incarnation{};
     protocol::OwnerState state{};
     uint32_t machine = 0;  // A hash of its name.
+    Since<Format::k11, protocol::ZoneId> zone;
   };
 
   LogIndex version{};          // In the root's log.
@@ -22,6 +24,7 @@ struct Roster {
   std::vector<Entry> entries;  // Those that are not fenced, in order.
   // The fleet's. The entry that brings a later one is the shard's first in that format.
   Since<Format::k11, Format> format;
+  Since<Format::k11, protocol::ZoneId> oversized_zone;
 
   // Of two rosters of one version, the one that leaves out fewer newcomers is the later.
   using Rank = std::pair<LogIndex, Incarnation>;

@@ -1,5 +1,6 @@
 #include "owner/core/cluster/fleet.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/format_mark.h"
@@ -137,6 +138,7 @@ void Fleet::list_live_owners() {
     machines.insert(member.identity.machine);
   }
   live_machines_ = machines.size();
+  oversized_zone_ = protocol::oversized_zone(members_ | std::views::values);
 }
 
 void Fleet::follow_masters() {
@@ -154,6 +156,9 @@ void Fleet::check_own_place() {
     fenced_ = !is_this_run;
     if (fenced_) {
       context_.host.on_fenced();
+    } else if (member->identity.zone != context_.identity.zone && context_.format >= Format::k11) {
+      // It has registered before the upgrade was finished.
+      links_.send_to_root(protocol::Register{context_.identity, latest});
     }
   } else if (is_this_run) {
     context_.self = latest;

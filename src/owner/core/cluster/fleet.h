@@ -8,6 +8,7 @@
 #include "owner/core/context.h"
 #include "protocol/peer.h"
 #include "protocol/timing.h"
+#include "protocol/zones.h"
 
 namespace poolkv::owner {
 
@@ -43,6 +44,7 @@ class Fleet {
   // Whether each is known to be silent or fenced.
   bool are_all_away(const protocol::Holders& holders) const;
   size_t live_machines() const { return live_machines_; }
+  protocol::ZoneId oversized_zone() const { return oversized_zone_; }
   // In order of incarnation.
   std::span<const Incarnation> live_owners() const { return live_owners_; }
   size_t size() const { return members_.size(); }
@@ -77,6 +79,7 @@ class Fleet {
   absl::flat_hash_map<std::string, Incarnation> latest_;  // By name, removed ones too.
   std::vector<Incarnation> live_owners_;
   size_t live_machines_ = 0;
+  protocol::ZoneId oversized_zone_{};
   absl::flat_hash_map<Incarnation, Time> suspects_;
   LinkWarmer warmer_;
 };

@@ -14,6 +14,12 @@ constexpr Duration kLeastPauseBetweenLooks = 50ms;
 // Time enough for a failed holder to be called silent, and for its copy to be made again.
 constexpr Duration kLongestWaitForCopies = 10s;
 
+// What counts against an owner as a put's next target. A copy joins another in its zone only after
+// two owners of each other zone have failed the put or are in doubt, or six have refused it.
+constexpr unsigned kDrawbackOfSharedZone = 6;
+constexpr unsigned kDrawbackOfDoubt = 4;
+constexpr unsigned kDrawbackOfRefusal = 1;
+
 }  // namespace
 
 size_t Puts::Put::count(Standing standing) const {
@@ -163,16 +169,17 @@ void Puts::place(Put& put) {
 
 void Puts::join(Run& run, Put& put) {
   const auto needs_more = [&] { return put.targets.size() < context_.settings.replicas; };
-  for (const Incarnation holder : run.holders) {
+  for (const auto& [holder, accepted] : run.holders) {
     if (needs_more() && can_hold(put, holder) && fleet_.is_live(holder) &&
-        !fleet_.is_doubtful(holder)) {
+        drawback(put, holder) <= accepted) {
       ask(put, holder);
     }
   }
   while (needs_more() && ask_another(put)) {
-    // A doubtful holder may be chosen again for want of another, by each of thousands of puts.
-    if (std::ranges::count(run.holders, put.targets.back().owner) == 0) {
-      run.holders.push_back(put.targets.back().owner);
+    const Incarnation holder = put.targets.back().owner;
+    std::erase_if(run.holders, [&](const auto& earlier) { return earlier.first == holder; });
+    if (!fleet_.is_doubtful(holder)) {
+      run.holders.emplace_back(holder, drawback(put, holder));
     }
   }
 }
@@ -247,38 +254,52 @@ bool Puts::can_hold(const Put& put, Incarnation owner) const {
          });
 }
 
+unsigned Puts::drawback(const Put& put, Incarnation owner) const {
+  const protocol::ZoneId zone = zone_of(fleet_.find(owner)->identity);
+  unsigned sum = fleet_.is_doubtful(owner) ? kDrawbackOfDoubt : 0;
+  for (const Target& target : put.targets) {
+    if (target.owner == owner || !clash(target.zone, zone, fleet_.oversized_zone())) {
+      continue;
+    }
+    if (target.standing == Standing::kOut) {
+      sum += kDrawbackOfRefusal;
+    } else {
+      sum += target.standing == Standing::kSlow ? kDrawbackOfDoubt : kDrawbackOfSharedZone;
+    }
+  }
+  return sum;
+}
+
 bool Puts::hold_locally(Put& put) {
   if (fleet_.is_leaving() || !can_hold(put, context_.self)) {
     return false;
   }
-  put.targets.push_back({context_.self, context_.identity.machine, Standing::kStored});
+  put.targets.push_back(
+      {context_.self, context_.identity.machine, zone_of(context_.identity), Standing::kStored});
   return true;
 }
 
+// False also if this owner itself is a better holder than any other.
 bool Puts::ask_another(Put& put) {
-  const auto choose = [&](bool even_if_doubtful) {
-    const auto allowed = [&](Incarnation owner) {
-      return owner != context_.self && can_hold(put, owner) &&
-             (even_if_doubtful || !fleet_.is_doubtful(owner));
-    };
-    return placer_.choose(fleet_.live_owners(), allowed);
-  };
   if (put.targets.size() >= kMostTargets) {
     return false;
   }
-  std::optional<Incarnation> chosen = choose(false);
-  // This owner itself is a better holder than a doubtful one.
-  if (!chosen && (fleet_.is_leaving() || !can_hold(put, context_.self))) {
-    chosen = choose(true);
+  const auto allowed = [&](Incarnation owner) {
+    return owner != context_.self && can_hold(put, owner);
+  };
+  const auto drawback_of = [&](Incarnation owner) { return drawback(put, owner); };
+  const auto chosen = placer_.choose(fleet_.live_owners(), allowed, drawback_of);
+  if (!chosen || (!fleet_.is_leaving() && can_hold(put, context_.self) &&
+                  drawback_of(context_.self) < drawback_of(*chosen))) {
+    return false;
   }
-  if (chosen) {
-    ask(put, *chosen);
-  }
-  return chosen.has_value();
+  ask(put, *chosen);
+  return true;
 }
 
 void Puts::ask(Put& put, Incarnation owner) {
-  put.targets.push_back({owner, fleet_.find(owner)->identity.machine, Standing::kAsked});
+  const protocol::OwnerIdentity& identity = fleet_.find(owner)->identity;
+  put.targets.push_back({owner, identity.machine, zone_of(identity), Standing::kAsked});
   placer_.note_sent(owner, charge_for(put.commit.value.size));
   send_store(put, owner);
 }

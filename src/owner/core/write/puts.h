@@ -42,6 +42,7 @@ class Puts {
   struct Target {
     Incarnation owner{};
     std::string machine;
+    protocol::ZoneId zone{};
     Standing standing{};
   };
 
@@ -67,7 +68,7 @@ class Puts {
 
   // Puts of one save that are offered to the same owners. It may come in several requests.
   struct Run {
-    std::vector<Incarnation> holders;
+    std::vector<std::pair<Incarnation, unsigned>> holders;  // With the drawback of each one then.
     uint64_t bytes = 0;
   };
 
@@ -86,6 +87,7 @@ class Puts {
   void advance(Put& put);
   protocol::WriteOutcome why_too_few_copies(const Put& put) const;
   bool can_hold(const Put& put, Incarnation owner) const;
+  unsigned drawback(const Put& put, Incarnation owner) const;
   bool hold_locally(Put& put);
   bool ask_another(Put& put);
   void ask(Put& put, Incarnation owner);

@@ -1,8 +1,11 @@
 #include "owner/space/placement/placer.h"
 
 #include <algorithm>
+#include <climits>
 #include <cmath>
+#include <limits>
 
+#include "base/scattered.h"
 #include "owner/space/tuning.h"
 
 namespace poolkv::owner {
@@ -48,24 +51,33 @@ bool Placer::should_hold_locally(uint64_t own_bytes, protocol::Room own_room) co
 }
 
 std::optional<Incarnation> Placer::choose(std::span<const Incarnation> live,
-                                          const std::function<bool(Incarnation)>& allowed) {
-  const Probed* best = nullptr;
+                                          const std::function<bool(Incarnation)>& allowed,
+                                          const std::function<unsigned(Incarnation)>& drawback) {
+  std::optional<Incarnation> best;
+  std::pair<unsigned, double> least{UINT_MAX, 0};  // Its drawback, and its lack of appetite.
+  const auto consider = [&](Incarnation owner, double appetite) {
+    if (!allowed(owner)) {
+      return;
+    }
+    if (const std::pair rank(drawback(owner), -appetite); rank < least) {
+      best = owner;
+      least = rank;
+    }
+  };
   for (const Probed& probed : probed_) {
-    if (probed.appetite && (best == nullptr || probed.appetite > best->appetite) &&
-        std::ranges::binary_search(live, probed.owner) && allowed(probed.owner)) {
-      best = &probed;
+    if (probed.appetite && std::ranges::binary_search(live, probed.owner)) {
+      consider(probed.owner, *probed.appetite);
     }
   }
-  if (best != nullptr) {
-    return best->owner;
-  }
-  const size_t first = random_.next();
-  for (size_t step = 0; step < live.size(); ++step) {
-    if (const Incarnation owner = live[(first + step) % live.size()]; allowed(owner)) {
-      return owner;
+  if (least.first > 0) {
+    for (const size_t index : scattered(live.size(), random_.next())) {
+      consider(live[index], -std::numeric_limits<double>::infinity());
+      if (least.first == 0) {
+        break;
+      }
     }
   }
-  return std::nullopt;
+  return best;
 }
 
 void Placer::note_sent(Incarnation owner, uint64_t bytes) {

@@ -29,9 +29,11 @@ class Placer {
 
   // Whether this owner should be a holder of its workers' next put, which saves a transfer.
   bool should_hold_locally(uint64_t own_bytes, protocol::Room own_room) const;
-  // `allowed` rules out those that cannot take the copy.
-  std::optional<Incarnation> choose(std::span<const Incarnation> live,
-                                    const std::function<bool(Incarnation)>& allowed);
+  // `allowed` rules out those that cannot take the copy. Room decides only among the others that
+  // have the least `drawback`.
+  std::optional<Incarnation> choose(
+      std::span<const Incarnation> live, const std::function<bool(Incarnation)>& allowed,
+      const std::function<unsigned(Incarnation)>& drawback = [](Incarnation) { return 0U; });
   void note_sent(Incarnation owner, uint64_t bytes);
 
   // How much of one save should go to the same holders.
