@@ -12,6 +12,7 @@ add_library(poolkv_master_core STATIC
   frontend/link_gate.cc
   frontend/load_shedder.cc
   master.cc
+  shard_state/frozen_table.cc
   shard_state/record_page.cc
   shard_state/record_table.cc
   shard_leader/repairer.cc

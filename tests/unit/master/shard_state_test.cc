@@ -188,6 +188,18 @@ TEST_F(ShardStateTest, OnlyAValueWhoseHoldersAreAllFencedIsLost) {
   EXPECT_EQ(apply(Lose{kKey}).event, protocol::EventKind::kLoss);
 }
 
+TEST_F(ShardStateTest, NamesTheStripesThatCommandsWillChange) {
+  const auto stripes = [&](ShardCommand command) {
+    return state_.stripes_changed_by({&command, 1});
+  };
+  apply(put(1));
+  EXPECT_TRUE(stripes(put(2)).test(stripe_of(kKey)));
+  EXPECT_TRUE(stripes(Settle{index_}).none());
+  apply(put(2));
+  EXPECT_EQ(stripes(Settle{index_}), Stripes().set(stripe_of(kKey)));
+  EXPECT_TRUE(stripes(Roster{}).all());
+}
+
 TEST_F(ShardStateTest, ASnapshotKeepsRecordsTombstonesFencesAndDecisions) {
   apply(put(1));
   apply(put(2));

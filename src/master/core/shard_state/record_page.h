@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "protocol/value.h"
 
@@ -20,41 +21,45 @@ class RecordPage {
   };
 
   // It has room for a few more than these.
-  static std::shared_ptr<RecordPage> make(std::span<const protocol::Record> records,
-                                          const Ghosts& ghosts, uint64_t generation);
+  static std::unique_ptr<RecordPage> make(std::span<const protocol::Record> records,
+                                          const Ghosts& ghosts);
+  static void* operator new(size_t bytes, uint32_t capacity);
+  static void operator delete(void* page) { ::operator delete(page); }
   RecordPage(const RecordPage&) = delete;
   RecordPage& operator=(const RecordPage&) = delete;
 
-  uint64_t generation() const { return generation_; }
   Ghosts& ghosts() { return ghosts_; }
   const Ghosts& ghosts() const { return ghosts_; }
   std::span<const protocol::Record> records() const { return {slots(), size_}; }
   bool is_full() const { return size_ == capacity_; }
+  bool is_oversized() const;
+  // An erased record stays in its slot until another is put there.
+  const protocol::Record& at(size_t slot) const { return slots()[slot]; }
 
   const protocol::Record* find(const Digest& key) const;
+  size_t slot_of(const Digest& key) const;  // The first free one, if the key is not here.
   // Where `find` will look first. It reads only the tags.
   const protocol::Record* guess(const Digest& key) const;
   // Where the tags begin. It reads nothing.
   const void* front() const { return &size_; }
 
-  // It must not be full. True if the key is new.
-  bool put(const protocol::Record& record);
-  bool erase(const Digest& key);
+  // Each overwrites only that slot, which must be the key's.
+  void put(size_t slot, const protocol::Record& record);
+  void erase(size_t slot);
 
  private:
-  RecordPage(const Ghosts& ghosts, uint64_t generation, uint32_t capacity)
-      : ghosts_(ghosts), generation_(generation), capacity_(capacity) {}
+  RecordPage(const Ghosts& ghosts, uint32_t capacity) : ghosts_(ghosts), capacity_(capacity) {}
 
   // The tags follow this object, and the records follow them.
   uint16_t* tags() const;
   protocol::Record* slots() const;
   size_t find_tag(const Digest& key, size_t from) const;
-  size_t position_of(const Digest& key) const;
 
   Ghosts ghosts_;
-  uint64_t generation_;
   uint32_t size_ = 0;
   uint32_t capacity_;
 };
+
+using RecordPages = std::vector<std::unique_ptr<RecordPage>>;
 
 }  // namespace poolkv::master

@@ -29,34 +29,69 @@ uint16_t ghost_tag(const Digest& key) {
 
 RecordTable RecordTable::blank() {
   RecordTable table;
-  table.pages_.clear();
+  table.pages_->clear();
   return table;
 }
 
 const Record* RecordTable::find(const Digest& key) const {
-  return pages_[page_of(key)]->find(key);
+  return page_at(page_of(key)).find(key);
 }
 
 bool RecordTable::has_room_for(const Digest& key) const {
-  return pages_[page_of(key)]->records().size() < kMostRecordsPerPage;
+  return page_at(page_of(key)).records().size() < kMostRecordsPerPage;
+}
+
+template <class Keep>
+void RecordTable::tell_frozen(Keep keep) {
+  std::erase_if(frozen_, [](const auto& table) { return table.expired(); });
+  for (const std::weak_ptr<FrozenTable>& table : frozen_) {
+    if (const std::shared_ptr<FrozenTable> frozen = table.lock()) {
+      keep(*frozen);
+    }
+  }
 }
 
 void RecordTable::put(const Record& record) {
   const size_t index = page_of(record.value.key);
-  if (std::shared_ptr<RecordPage>& page = pages_[index]; page->is_full()) {
-    page = RecordPage::make(page->records(), page->ghosts(), generation_);
+  if (page_at(index).is_full()) {
+    replace_page(index, page(index));
   }
-  if (writable(index).put(record) && ++size_ > pages_.size() * kMeanRecordsPerPage) {
+  const size_t slot = page_at(index).slot_of(record.value.key);
+  size_ += slot == page(index).size() ? 1 : 0;
+  tell_frozen([&](FrozenTable& frozen) { frozen.keep_slot(index, slot); });
+  page_at(index).put(slot, record);
+  if (may_grow_by_a_page(0)) {
     split_next_page();
   }
 }
 
 void RecordTable::erase(const Digest& key) {
-  size_ -= writable(page_of(key)).erase(key) ? 1 : 0;
+  const size_t index = page_of(key);
+  const size_t slot = page_at(index).slot_of(key);
+  if (slot == page(index).size()) {
+    return;
+  }
+  --size_;
+  tell_frozen([&](FrozenTable& frozen) { frozen.keep_slot(index, slot); });
+  page_at(index).erase(slot);
+  if (page_at(index).is_oversized()) {
+    replace_page(index, page(index));
+  }
+}
+
+void RecordTable::add_stripes(const Digest& key, Stripes& stripes) const {
+  const size_t step = std::min(std::bit_floor(page_count()), kStripes);
+  for (size_t stripe = key.low & (step - 1); stripe < kStripes; stripe += step) {
+    stripes.set(stripe);
+  }
+}
+
+bool RecordTable::may_grow_by_a_page(size_t new_keys) const {
+  return size_ + new_keys > page_count() * kMeanRecordsPerPage;
 }
 
 MemoryRange RecordTable::to_prefetch(const Digest& key, int step) const {
-  const RecordPage& page = *pages_[page_of(key)];
+  const RecordPage& page = page_at(page_of(key));
   if (step == 0) {
     return {page.front(), kUsualTagBytes};
   }
@@ -66,7 +101,7 @@ MemoryRange RecordTable::to_prefetch(const Digest& key, int step) const {
 
 void RecordTable::prefetch_for_change(const Digest& key, int step) const {
   prefetch(to_prefetch(key, step));
-  const RecordPage& page = *pages_[page_of(key)];
+  const RecordPage& page = page_at(page_of(key));
   if (step == 0) {
     __builtin_prefetch(&page.ghosts().tags[ghost_index(key)]);
     __builtin_prefetch(&page.ghosts().last_uses[ghost_index(key)]);
@@ -82,13 +117,15 @@ void RecordTable::remember_evicted(const Digest& key, protocol::LastUse last_use
     std::shift_right(queue.begin(), queue.end(), 1);
     queue.front() = newest;
   };
-  Ghosts& ghosts = writable(page_of(key)).ghosts();
+  const size_t index = page_of(key);
+  tell_frozen([&](FrozenTable& frozen) { frozen.keep_ghosts(index); });
+  Ghosts& ghosts = page_at(index).ghosts();
   push(ghosts.tags, ghost_tag(key));
   push(ghosts.last_uses, last_use);
 }
 
 protocol::LastUse RecordTable::last_use_of_evicted(const Digest& key) const {
-  const Ghosts& ghosts = pages_[page_of(key)]->ghosts();
+  const Ghosts& ghosts = page_at(page_of(key)).ghosts();
   for (size_t index = ghost_index(key); index < ghost_index(key) + kGhostsPerQueue; ++index) {
     if (ghosts.tags[index] == ghost_tag(key)) {
       return ghosts.last_uses[index];
@@ -97,41 +134,41 @@ protocol::LastUse RecordTable::last_use_of_evicted(const Digest& key) const {
   return protocol::LastUse::kUnknown;
 }
 
-std::vector<std::shared_ptr<const RecordPage>> RecordTable::freeze() {
-  ++generation_;
-  return {pages_.begin(), pages_.end()};
+std::shared_ptr<FrozenTable> RecordTable::freeze() {
+  std::erase_if(frozen_, [](const auto& table) { return table.expired(); });
+  auto frozen = std::make_shared<FrozenTable>(pages_);
+  frozen_.push_back(frozen);
+  return frozen;
 }
 
 void RecordTable::append_page(std::span<const Record> records, const Ghosts& ghosts) {
   size_ += records.size();
-  pages_.push_back(RecordPage::make(records, ghosts, generation_));
+  pages_->push_back(RecordPage::make(records, ghosts));
 }
 
 size_t RecordTable::page_of(const Digest& key) const {
-  const size_t mask = std::bit_ceil(pages_.size()) - 1;
+  const size_t mask = std::bit_ceil(page_count()) - 1;
   const size_t index = key.low & mask;
-  return index < pages_.size() ? index : index & (mask >> 1);
+  return index < page_count() ? index : index & (mask >> 1);
 }
 
-RecordPage& RecordTable::writable(size_t index) {
-  std::shared_ptr<RecordPage>& page = pages_[index];
-  if (page->generation() != generation_) {
-    page = RecordPage::make(page->records(), page->ghosts(), generation_);
-  }
-  return *page;
+void RecordTable::replace_page(size_t index, std::span<const Record> records) {
+  std::unique_ptr<RecordPage>& page = (*pages_)[index];
+  const std::shared_ptr<const RecordPage> old =
+      std::exchange(page, RecordPage::make(records, page->ghosts()));
+  tell_frozen([&](FrozenTable& frozen) { frozen.keep_page(index, old); });
 }
 
 void RecordTable::split_next_page() {
-  const size_t bit = std::bit_floor(pages_.size());
-  const size_t index = pages_.size() - bit;
-  const std::shared_ptr<const RecordPage> old = pages_[index];
+  const size_t bit = std::bit_floor(page_count());
+  const size_t index = page_count() - bit;
   std::vector<Record> staying;
   std::vector<Record> moving;
-  for (const Record& record : old->records()) {
+  for (const Record& record : page(index)) {
     ((record.value.key.low & bit) != 0 ? moving : staying).push_back(record);
   }
-  pages_[index] = RecordPage::make(staying, old->ghosts(), generation_);
-  pages_.push_back(RecordPage::make(moving, old->ghosts(), generation_));
+  replace_page(index, staying);
+  pages_->push_back(RecordPage::make(moving, page_at(index).ghosts()));
 }
 
 }  // namespace poolkv::master

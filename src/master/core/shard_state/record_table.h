@@ -5,17 +5,22 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "master/core/shard_state/record_page.h"
+#include "master/core/shard_state/frozen_table.h"
+#include "master/core/shard_state/stripes.h"
 
 namespace poolkv::master {
 
 // One shard's records, in small pages, so that nothing ever touches all of them in one step. It
-// grows by linear hashing, one page at a time, and a snapshot shares the pages until they change.
+// grows by linear hashing, one page at a time.
+//
+// One thread changes it. Others may meanwhile look for keys outside the stripes of that change.
 class RecordTable {
  public:
   using Ghosts = RecordPage::Ghosts;
 
   RecordTable() { append_page({}, {}); }
+  RecordTable(RecordTable&&) = default;
+  RecordTable& operator=(RecordTable&&) = default;
   // With no pages, for a restoration to append them.
   static RecordTable blank();
 
@@ -28,6 +33,10 @@ class RecordTable {
   bool has_room_for(const Digest& key) const;
   void put(const protocol::Record& record);
   void erase(const Digest& key);
+  // Adds those of all keys that share this one's page.
+  void add_stripes(const Digest& key, Stripes& stripes) const;
+  // If so, the change concerns every stripe.
+  bool may_grow_by_a_page(size_t new_keys) const;
 
   // Finding a record takes two cache misses in a row: its page's tags, and then itself. Prefetching
   // each step for several keys before the next lets their misses overlap.
@@ -41,21 +50,23 @@ class RecordTable {
   protocol::LastUse last_use_of_evicted(const Digest& key) const;
 
   // Growth moves records only to a later page, so a walk in order misses none.
-  size_t page_count() const { return pages_.size(); }
-  std::span<const protocol::Record> page(size_t index) const { return pages_[index]->records(); }
+  size_t page_count() const { return pages_->size(); }
+  std::span<const protocol::Record> page(size_t index) const { return page_at(index).records(); }
 
-  // The pages as they are now, which will never change again.
-  std::vector<std::shared_ptr<const RecordPage>> freeze();
+  std::shared_ptr<FrozenTable> freeze();
   void append_page(std::span<const protocol::Record> records, const Ghosts& ghosts);
 
  private:
   size_t page_of(const Digest& key) const;
-  RecordPage& writable(size_t index);
+  RecordPage& page_at(size_t index) const { return *(*pages_)[index]; }
+  template <class Keep>
+  void tell_frozen(Keep keep);
+  void replace_page(size_t index, std::span<const protocol::Record> records);
   void split_next_page();
 
-  std::vector<std::shared_ptr<RecordPage>> pages_;
-  uint64_t generation_ = 0;  // A page from before the last `freeze` is copied to be changed.
-  size_t size_ = 0;
+  std::shared_ptr<RecordPages> pages_ = std::make_shared<RecordPages>();
+  alignas(64) size_t size_ = 0;  // Apart from what readers need.
+  std::vector<std::weak_ptr<FrozenTable>> frozen_;
 };
 
 }  // namespace poolkv::master

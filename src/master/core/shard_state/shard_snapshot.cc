@@ -20,14 +20,14 @@ void append_piece(const Piece& piece, Format format, Bytes& chunk) {
 }  // namespace
 
 ShardSnapshot::ShardSnapshot(ShardState& state)
-    : format_(*state.roster_.format), chunks_(1), pages_(state.records_.freeze()) {
+    : format_(*state.roster_.format), chunks_(1), records_(state.records_.freeze()) {
   const auto add = [&](const Piece& piece) {
     if (chunks_.back().size() >= kShardChunkBytes) {
       chunks_.emplace_back();
     }
     append_piece(piece, format_, chunks_.back());
   };
-  add(Summary{state.roster_, state.unsettled_fence_, state.events_, pages_.size()});
+  add(Summary{state.roster_, state.unsettled_fence_, state.events_, records_->page_count()});
   const auto& accounts = state.dedup_.accounts();
   for (const Incarnation writer : owners_in_order(accounts, [](auto&&...) { return true; })) {
     add(SavedAccount{writer, accounts.at(writer)});
@@ -44,11 +44,12 @@ bool ShardSnapshot::next(Bytes& chunk) {
     return true;
   }
   chunk.clear();
-  while (next_page_ < pages_.size() && chunk.size() < kShardChunkBytes) {
-    // Let go of each page once it is written: the table may have replaced it with a copy.
-    const auto page = std::move(pages_[next_page_++]);
-    const std::span<const protocol::Record> records = page->records();
-    append_piece(SavedPage{{records.begin(), records.end()}, page->ghosts()}, format_, chunk);
+  while (chunk.size() < kShardChunkBytes) {
+    std::optional<SavedPage> page = records_->next_page();
+    if (!page) {
+      break;
+    }
+    append_piece(std::move(*page), format_, chunk);
   }
   return !chunk.empty();
 }

@@ -7,6 +7,7 @@
 
 namespace poolkv::master {
 
+// The thread that changes the state makes it. Any one thread may then read it.
 class ShardSnapshot : public consensus::Snapshot {
  public:
   explicit ShardSnapshot(ShardState& state);
@@ -17,8 +18,7 @@ class ShardSnapshot : public consensus::Snapshot {
   Format format_;
   // All but the records, encoded at once: it is as large as the traffic in flight, not the shard.
   std::deque<Bytes> chunks_;
-  std::vector<std::shared_ptr<const RecordPage>> pages_;
-  size_t next_page_ = 0;
+  std::shared_ptr<FrozenTable> records_;
 };
 
 class ShardRestoration : public consensus::Restoration {

@@ -1,5 +1,7 @@
 #include "master/core/shard_state/shard_state.h"
 
+#include <ranges>
+
 #include "base/sabotage.h"
 #include "master/core/prefetch.h"
 
@@ -9,6 +11,25 @@ using protocol::EventKind;
 using protocol::named;
 using protocol::Record;
 using protocol::WriteOutcome;
+
+Stripes ShardState::stripes_changed_by(std::span<const ShardCommand> commands) const {
+  Stripes stripes;
+  size_t puts = 0;
+  for (const ShardCommand& command : commands) {
+    puts += std::holds_alternative<protocol::Put>(command) ? 1 : 0;
+    if (const Digest* key = key_of(command)) {
+      records_.add_stripes(*key, stripes);
+    } else if (const auto* settle = std::get_if<Settle>(&command)) {
+      const auto is_due = [&](const Tombstone& one) { return one.index <= settle->tombstones; };
+      for (const Tombstone& tombstone : std::views::take_while(tombstones_, is_due)) {
+        stripes.set(stripe_of(tombstone.key));
+      }
+    } else {
+      stripes.set();
+    }
+  }
+  return records_.may_grow_by_a_page(puts) ? stripes.set() : stripes;
+}
 
 Effect ShardState::apply(LogIndex index, const ShardCommand& command) {
   Effect effect;
@@ -39,7 +60,7 @@ void ShardState::prefetch(const ShardCommand& command, int step) const {
       prefetch_copies(put->holders);
     }
   } else if (step == 0) {
-    last_tombstone_.prefetch(*key);
+    last_tombstones_[stripe_of(*key)].prefetch(*key);
   } else if (const Record* record = step + 1 == kPrefetchSteps ? records_.find(*key) : nullptr) {
     prefetch_copies(record->holders);
   }
@@ -217,9 +238,11 @@ void ShardState::carry_out(const Roster& roster, Effect& effect) {
 
 void ShardState::carry_out(const Settle& settle, Effect& /*effect*/) {
   while (!tombstones_.empty() && tombstones_.front().index <= settle.tombstones) {
-    const auto last = last_tombstone_.find(tombstones_.front().key);
-    if (last != last_tombstone_.end() && last->second <= settle.tombstones) {
-      last_tombstone_.erase(last);
+    const Digest& key = tombstones_.front().key;
+    auto& stripe = last_tombstones_[stripe_of(key)];
+    const auto last = stripe.find(key);
+    if (last != stripe.end() && last->second <= settle.tombstones) {
+      stripe.erase(last);
     }
     tombstones_.pop_front();
   }
@@ -252,7 +275,7 @@ void ShardState::end_value(const Record& record, Effect& effect) {
 
 void ShardState::add_tombstone(const Tombstone& tombstone) {
   tombstones_.push_back(tombstone);
-  last_tombstone_[tombstone.key] = tombstone.index;
+  last_tombstones_[stripe_of(tombstone.key)][tombstone.key] = tombstone.index;
 }
 
 void ShardState::count_copies(const protocol::Holders& holders, int change) {

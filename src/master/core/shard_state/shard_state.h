@@ -52,8 +52,12 @@ struct Tombstone {
   Digest key;
 };
 
+// One thread applies commands. Others may meanwhile read the roster, and any key's record and
+// tombstone, outside the stripes that those commands change.
 class ShardState {
  public:
+  // If they are the next to be applied.
+  Stripes stripes_changed_by(std::span<const ShardCommand> commands) const;
   Effect apply(LogIndex index, const ShardCommand& command);
   static constexpr int kPrefetchSteps = RecordTable::kPrefetchSteps + 1;
   void prefetch(const ShardCommand& command, int step) const;
@@ -62,7 +66,9 @@ class ShardState {
   const Roster& roster() const { return roster_; }
   // Keys whose old value may still be served somewhere, oldest first.
   const std::deque<Tombstone>& tombstones() const { return tombstones_; }
-  bool has_tombstone(const Digest& key) const { return last_tombstone_.contains(key); }
+  bool has_tombstone(const Digest& key) const {
+    return last_tombstones_[stripe_of(key)].contains(key);
+  }
   // The latest fence, until it is settled; then zero.
   LogIndex unsettled_fence() const { return unsettled_fence_; }
 
@@ -101,10 +107,10 @@ class ShardState {
   void count_copies(const protocol::Holders& holders, int change);
 
   RecordTable records_;
-  Roster roster_;
-  DedupTable dedup_;
+  alignas(64) Roster roster_;
+  std::vector<absl::flat_hash_map<Digest, LogIndex>> last_tombstones_{kStripes};
+  alignas(64) DedupTable dedup_;
   std::deque<Tombstone> tombstones_;
-  absl::flat_hash_map<Digest, LogIndex> last_tombstone_;
   LogIndex unsettled_fence_{};
   uint64_t events_ = 0;
   ByOwner<uint64_t> copies_;

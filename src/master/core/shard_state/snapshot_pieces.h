@@ -17,11 +17,6 @@ struct SavedAccount {
   DedupTable::Account account;
 };
 
-struct SavedPage {
-  std::vector<protocol::Record> records;
-  RecordTable::Ghosts ghosts{};
-};
-
 // A chunk is the mark of its format, and a batch of these.
 using Piece = std::variant<Summary, SavedAccount, Tombstone, SavedPage>;
 

@@ -1,0 +1,76 @@
+#include "master/core/shard_state/frozen_table.h"
+
+#include <algorithm>
+
+namespace poolkv::master {
+
+FrozenTable::FrozenTable(std::shared_ptr<const RecordPages> live)
+    : live_(std::move(live)), pages_(live_->size()) {
+  for (size_t index = 0; index < pages_.size(); ++index) {
+    pages_[index].shared = (*live_)[index].get();
+  }
+}
+
+// The writer may be in the midst of a change to this page, but only of what it has kept.
+std::optional<SavedPage> FrozenTable::next_page() {
+  if (next_ == pages_.size()) {
+    return std::nullopt;
+  }
+  Page& page = pages_[next_++];
+  const std::lock_guard lock(page.mutex);
+  const RecordPage& shared = *std::exchange(page.shared, nullptr);
+  const std::unique_ptr<Kept> kept = std::move(page.kept);
+  if (!kept) {
+    return SavedPage{{shared.records().begin(), shared.records().end()}, shared.ghosts()};
+  }
+  SavedPage saved{.ghosts = kept->ghosts ? *kept->ghosts : shared.ghosts()};
+  saved.records.reserve(kept->size);
+  for (size_t slot = 0; slot < kept->size; ++slot) {
+    const protocol::Record* old = kept->find(slot);
+    saved.records.push_back(old != nullptr ? *old : shared.at(slot));
+  }
+  return saved;
+}
+
+template <class Keep>
+void FrozenTable::before_change(size_t index, Keep keep) {
+  if (index >= pages_.size()) {
+    return;
+  }
+  Page& page = pages_[index];
+  const std::lock_guard lock(page.mutex);
+  if (page.shared == nullptr || (page.kept && page.kept->retired)) {
+    return;
+  }
+  if (!page.kept) {
+    page.kept = std::make_unique<Kept>(page.shared->records().size());
+  }
+  keep(*page.shared, *page.kept);
+}
+
+void FrozenTable::keep_slot(size_t index, size_t slot) {
+  before_change(index, [&](const RecordPage& page, Kept& kept) {
+    if (slot < kept.size && kept.find(slot) == nullptr) {
+      kept.records.push_back({slot, page.at(slot)});
+    }
+  });
+}
+
+void FrozenTable::keep_ghosts(size_t index) {
+  before_change(index, [](const RecordPage& page, Kept& kept) {
+    if (!kept.ghosts) {
+      kept.ghosts = std::make_unique<RecordPage::Ghosts>(page.ghosts());
+    }
+  });
+}
+
+void FrozenTable::keep_page(size_t index, std::shared_ptr<const RecordPage> retired) {
+  before_change(index, [&](const RecordPage&, Kept& kept) { kept.retired = std::move(retired); });
+}
+
+const protocol::Record* FrozenTable::Kept::find(size_t slot) const {
+  const auto* old = std::ranges::find(records, slot, &OldRecord::slot);
+  return old != records.end() ? &old->record : nullptr;
+}
+
+}  // namespace poolkv::master
