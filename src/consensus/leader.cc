@@ -46,7 +46,7 @@ Leader::Leader(Context& context, GroupId group, StateMachine& machine, ReplicaSt
       elected_(now),
       give_up_at_(now + kLongestPause),
       could_commit_(now),
-      applied_at_last_beat_(state.applied().index),
+      applied_at_last_beat_(state.finished()),
       voters_(state.membership().voters),
       former_voters_(voters_) {
   ++context_.counters.terms_led;
@@ -259,7 +259,7 @@ void Leader::beat(Time now) {
   }
   last_beat_ = now;
   const Beat beat{term_, is_deaf ? Time{} : now,
-                  std::exchange(applied_at_last_beat_, state_.applied().index)};
+                  std::exchange(applied_at_last_beat_, state_.finished())};
   if (phase_ == Phase::kHandingOver) {
     if (heir_) {
       context_.peers.send(*heir_, {group_, Bequest{term_}});
@@ -326,6 +326,7 @@ void Leader::on_chunk_taken(MasterId from, const ChunkTaken& taken, Time now) {
 
 void Leader::send_snapshot(MasterId master, Follower& follower, Time now) {
   if (follower.sender) {
+    follower.sender->fill_window(now);
     if (follower.sender->is_done() || follower.sender->has_failed(follower.promised, now)) {
       follower.sender.reset();
       follower.snapshot_sent = now;

@@ -9,6 +9,11 @@ namespace poolkv::consensus {
 ReplicaState::ReplicaState(GroupId group, StateMachine& machine, Log& log)
     : group_(group), machine_(machine), log_(log) {}
 
+LogIndex ReplicaState::finished() const {
+  const std::optional<LogIndex> first = machine_.first_unfinished();
+  return first ? LogIndex{raw(*first) - 1} : applied_.index;
+}
+
 bool ReplicaState::is_changing_members() const {
   return !unapplied_stamps_.empty();
 }

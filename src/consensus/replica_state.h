@@ -23,6 +23,7 @@ class ReplicaState {
 
   Term term() const { return term_; }
   EntryId applied() const { return applied_; }
+  LogIndex finished() const;  // As much of that as the state machine has carried out.
   EntryId last() const { return unapplied_.empty() ? applied_ : unapplied_.back().id; }
   const Membership& membership() const { return membership_; }
   const Lineage& applied_lineage() const { return lineage_; }

@@ -71,7 +71,9 @@ class MasterProcess::Witness : public consensus::StateMachine {
     oracle.on_applied(group_, index, entry);
     real().apply(index, entry, now);
   }
+  std::optional<LogIndex> first_unfinished() const override { return real().first_unfinished(); }
   void finish_applying() override { real().finish_applying(); }
+  bool is_backed_up() const override { return real().is_backed_up(); }
   void lead(Term term, Time now) override {
     process_.world_.log(process_.name() + " leads group " + std::to_string(raw(group_)) +
                         " in term " + std::to_string(raw(term)));
@@ -85,7 +87,7 @@ class MasterProcess::Witness : public consensus::StateMachine {
   std::unique_ptr<consensus::Restoration> restore() override { return real().restore(); }
 
  private:
-  StateMachine& real() {
+  StateMachine& real() const {
     process_.interleave();
     return real_;
   }

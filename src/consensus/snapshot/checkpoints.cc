@@ -13,11 +13,28 @@ void Checkpoints::save_farewell(GroupId group, const LogSummary& farewell) {
                               .membership = {.voters = farewell.voters},
                               .is_farewell = true,
                               .lineage = farewell.lineage};
-  disk_.save(group, with_header(header, context_.log.format(), nullptr));
-  saving_.push_back({.group = group});
+  add({.group = group, .snapshot = with_header(header, context_.log.format(), nullptr)});
+}
+
+void Checkpoints::add(Save save) {
+  saving_.push_back(std::move(save));
+  give_to_disk();
+}
+
+// In order, or an older snapshot could replace a newer one.
+void Checkpoints::give_to_disk() {
+  for (Save& save : saving_) {
+    if (save.snapshot && !save.snapshot->is_ready()) {
+      return;
+    }
+    if (save.snapshot) {
+      disk_.save(save.group, std::move(save.snapshot));
+    }
+  }
 }
 
 void Checkpoints::tick(Time now) {
+  give_to_disk();
   // A snapshot frees the log only together with the entries that were written again for it.
   while (!saving_.empty() && saving_.front().checkpoint.written <= context_.log.durable()) {
     const auto result = disk_.take_save_result();
@@ -34,8 +51,7 @@ void Checkpoints::tick(Time now) {
     return;
   }
   const auto save = [&](GroupId group, Replica& replica) {
-    saving_.push_back({group, replica.rejoin().life(), replica.state().checkpoint()});
-    disk_.save(group, replica.state().snapshot());
+    add({group, replica.rejoin().life(), replica.state().checkpoint(), replica.state().snapshot()});
   };
   for (const auto& [group, replica] : replicas_) {
     if (replica->awaits_save()) {

@@ -28,8 +28,11 @@ class Checkpoints {
     GroupId group{};
     std::optional<LifeId> life;  // Empty for a farewell.
     ReplicaState::Checkpoint checkpoint;
+    std::unique_ptr<Snapshot> snapshot;  // Until the disk has it.
   };
 
+  void add(Save save);
+  void give_to_disk();
   void on_result(const Save& save, const SaveResult& result, Time now);
   std::optional<GroupId> next_due() const;
   std::optional<GroupId> holding_back_the_log() const;

@@ -10,6 +10,8 @@ class SnapshotWithHeader final : public Snapshot {
   SnapshotWithHeader(Bytes header, std::unique_ptr<Snapshot> state)
       : header_(std::move(header)), state_(std::move(state)) {}
 
+  bool is_ready() const override { return !state_ || state_->is_ready(); }
+
   bool next(Bytes& chunk) override {
     if (!header_.empty()) {
       chunk = std::exchange(header_, {});

@@ -21,17 +21,16 @@ SnapshotSender::SnapshotSender(Context& context, GroupId group, Term term, Maste
       group_(group),
       to_(to),
       snapshot_(std::move(snapshot)),
-      next_{.term = term, .stream = context.random.next()},
-      last_headway_(now) {
+      next_{.term = term, .stream = context.random.next()} {
   ++context_.snapshot_streams;
-  fill_window();
+  fill_window(now);
 }
 
 void SnapshotSender::on_taken(const ChunkTaken& taken, Time now) {
   if (taken.stream == next_.stream && taken.number >= taken_ && taken.number < next_.number) {
     taken_ = taken.number + 1;
     last_headway_ = now;
-    fill_window();
+    fill_window(now);
   }
 }
 
@@ -45,8 +44,11 @@ bool SnapshotSender::has_failed(Time answered, Time now) const {
          now - last_headway_ > kLongestSilence;
 }
 
-void SnapshotSender::fill_window() {
-  while (snapshot_ && next_.number - taken_ < kChunksInFlight) {
+void SnapshotSender::fill_window(Time now) {
+  if (next_.number == 0) {
+    last_headway_ = now;  // The wait for the state machine is not the follower's fault.
+  }
+  while (snapshot_ && snapshot_->is_ready() && next_.number - taken_ < kChunksInFlight) {
     Chunk chunk = next_;
     ++next_.number;
     if (!snapshot_->next(chunk.bytes)) {

@@ -17,6 +17,7 @@ class SnapshotSender {
   SnapshotSender& operator=(const SnapshotSender&) = delete;
   ~SnapshotSender() { --context_.snapshot_streams; }
 
+  void fill_window(Time now);
   void on_taken(const ChunkTaken& taken, Time now);
 
   bool is_done() const { return !snapshot_ && taken_ == next_.number; }
@@ -24,8 +25,6 @@ class SnapshotSender {
   bool has_failed(Time answered, Time now) const;
 
  private:
-  void fill_window();
-
   Context& context_;
   GroupId group_;
   MasterId to_;

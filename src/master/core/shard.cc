@@ -170,10 +170,18 @@ void Shard::finish_applying() {
   std::unique_lock lock(committed_mutex_);
   const std::vector<Committed> entries = std::exchange(committed_, {});
   committed_bytes_ = 0;
+  first_taken_ = entries.empty() ? std::nullopt : std::optional(entries.front().index);
   lock.unlock();
   for (const Committed& committed : entries) {
     apply_entry(committed);
   }
+  lock.lock();
+  first_taken_.reset();
+}
+
+std::optional<LogIndex> Shard::first_unfinished() const {
+  const std::lock_guard lock(committed_mutex_);
+  return first_taken_ || committed_.empty() ? first_taken_ : committed_.front().index;
 }
 
 void Shard::apply_entry(const Committed& committed) {

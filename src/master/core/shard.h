@@ -42,6 +42,7 @@ class Shard : public consensus::StateMachine {
 
   void appended(LogIndex index, ByteSpan entry) override;
   void truncated(LogIndex index) override;
+  std::optional<LogIndex> first_unfinished() const override;
   void seated(const consensus::Seat& seat) override;
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
@@ -65,8 +66,9 @@ class Shard : public consensus::StateMachine {
   const GroupId id_;
   Context& context_;
 
-  SpinningMutex committed_mutex_;
-  std::vector<Committed> committed_;  // And not yet taken to be applied.
+  mutable SpinningMutex committed_mutex_;
+  std::optional<LogIndex> first_taken_;  // Of those that are being applied.
+  std::vector<Committed> committed_;     // And not yet taken to be applied.
   size_t committed_bytes_ = 0;
 
   SpinningMutex apply_mutex_;           // Taken before either of the others.

@@ -53,6 +53,23 @@ void ListMachine::apply(LogIndex index, ByteSpan entry, Time /*now*/) {
   }
   list_.push_back({index, decode<uint64_t>(entry).value()});
   check(list_.size() - 1);
+  unfinished_ += is_behind_ ? 1 : 0;
+}
+
+void ListMachine::catch_up() {
+  is_behind_ = false;
+  finish_applying();
+}
+
+std::optional<LogIndex> ListMachine::first_unfinished() const {
+  return unfinished_ > 0 ? std::optional(list_[list_.size() - unfinished_].index) : std::nullopt;
+}
+
+void ListMachine::finish_applying() {
+  unfinished_ = 0;
+  for (auto& [promise, snapshot] : std::exchange(owed_, {})) {
+    promise.set_value(std::move(snapshot));
+  }
 }
 
 void ListMachine::lead(Term /*term*/, Time /*now*/) {
@@ -64,7 +81,12 @@ void ListMachine::follow() {
 }
 
 std::unique_ptr<Snapshot> ListMachine::snapshot() {
-  return std::make_unique<ListSnapshot>(list_);
+  auto snapshot = std::make_unique<ListSnapshot>(list_);
+  if (!is_behind_) {
+    return snapshot;
+  }
+  owed_.emplace_back(DeferredSnapshot::Promise(), std::move(snapshot));
+  return std::make_unique<DeferredSnapshot>(owed_.back().first);
 }
 
 std::unique_ptr<Restoration> ListMachine::restore() {

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "consensus/groups.h"
+#include "consensus/snapshot/deferred_snapshot.h"
 
 namespace poolkv::consensus {
 
@@ -33,6 +33,13 @@ class ListMachine final : public StateMachine {
   size_t size() const { return list_.size(); }
   const Seat& seat() const { return seat_; }
 
+  // From now on it says that it has yet to carry out what it is given, until `catch_up`.
+  void fall_behind() { is_behind_ = true; }
+  void catch_up();
+
+  std::optional<LogIndex> first_unfinished() const override;
+  void finish_applying() override;
+  bool is_backed_up() const override { return unfinished_ >= kMostUnfinished; }
   void seated(const Seat& seat) override { seat_ = seat; }
   void apply(LogIndex index, ByteSpan entry, Time now) override;
   void lead(Term term, Time now) override;
@@ -41,6 +48,8 @@ class ListMachine final : public StateMachine {
   std::unique_ptr<Restoration> restore() override;
 
  private:
+  static constexpr size_t kMostUnfinished = 50;
+
   void check(size_t position);
 
   History& history_;
@@ -48,6 +57,9 @@ class ListMachine final : public StateMachine {
   std::vector<Applied> list_;
   Seat seat_;
   bool leads_ = false;
+  bool is_behind_ = false;
+  size_t unfinished_ = 0;
+  std::vector<std::pair<DeferredSnapshot::Promise, std::unique_ptr<Snapshot>>> owed_;
 };
 
 class Lists final : public Application {
@@ -55,6 +67,7 @@ class Lists final : public Application {
   explicit Lists(History& history) : history_(history) {}
 
   const ListMachine* find(GroupId group) const;
+  ListMachine& at(GroupId group) { return machines_.at(group); }
 
   StateMachine& open(GroupId group) override;
   void close(GroupId group) override { machines_.erase(group); }
