@@ -105,16 +105,35 @@ def describe_flood(report: Report) -> str:
     )
 
 
-def describe_control(report: Report) -> str:
-    step = report["step_1"]
-    rates = {name: f"{rate / 1e3:.0f}k" for name, rate in step["per_second"].items()}
+def describe_load(step: Report) -> str:
+    rates = {name: f"{rate / 1e3:.4g}k" for name, rate in step["per_second"].items()}
+    served = "lookups {lookups} refused {refused_lookups}, puts {puts} refused {refused_writes}"
+    cores = step["cores"]
+    busiest, share = max(cores["busiest_thread"].items(), key=lambda thread: thread[1])
     return (
-        "lookups {lookups} refused {refused_lookups}, puts {puts} refused {refused_writes},".format(
-            **rates
-        )
-        + f" round {waits(step['calm']['lookup_us'])}ms {step['p99_over_bare']['lookup']:.0f}x,"
-        f" leases lost {step['leases_lost']}, elections heard {step['elections_heard']}"
+        f"x{step['load']:g} {served.format(**rates)}, round {waits(step['calm']['lookup_us'])}ms"
+        f" {step['p99_over_bare']['lookup']:.1f}x bare, cores {cores['masters']:.1f}"
+        f" ({busiest} {share:.2f}) owners {cores['owners']:.1f} stolen {cores['stolen']:.1f}"
     )
+
+
+def describe_control(report: Report) -> str:
+    steps = [step for name, step in report.items() if name.startswith("step_")]
+    memory = (steps[-1]["masters"][f"memory_bytes{when}"] for when in ("_at_first", "_halfway", ""))
+    lines = [
+        *map(describe_load, steps),
+        "leases lost {leases_lost}, elections heard {elections_heard}, GB ".format(
+            **report["all_loads"]
+        )
+        + " ".join(f"{size / 1e9:.2f}" for size in memory),
+    ]
+    if after := report.get("after_fault"):
+        line = "refused {refused_lookups} lookups and {refused_writes} writes".format(**after)
+        lines.append(f"fault: round {waits(after['lookup_us'])}ms, {line}")
+    if burst := report.get("burst"):
+        line = "{undecided_at_once} at once, {committed} committed, {aborted} aborted"
+        lines.append(f"burst: {line.format(**burst)} in {burst['seconds']:.1f}s")
+    return "\n".join(lines)
 
 
 def describe_limits(report: Report) -> str:
@@ -128,6 +147,21 @@ def describe_limits(report: Report) -> str:
     )
 
 
+FLEET = "control --owners 600 --masters 5 --keys 17000000"
+# Each load is measured from two seconds after the one before it has ended.
+CONTROL = {
+    "control": f"{FLEET} --duration 8",
+    "control-long": f"{FLEET} --duration 300",
+    "control-spin": f"{FLEET} --duration 8 --master-flag=--spin=20ms",
+    "control-overload": f"{FLEET} --duration 4 --load 1 1.5 2 1",
+    "control-half-cores": f"{FLEET} --duration 4 --master-cores 5 --load 0.25 0.5 1 2 0.25",
+    "control-stalls": f"{FLEET} --duration 8 --load 1 1 1 --stall-ms 0 100 0",
+    "control-failover": f"{FLEET} --duration 4 --fault kill --burst 2000000 --fault-duration 10",
+    "control-wide": "control --owners 2000 --masters 5 --keys 17000000 --duration 8 --load 0.3",
+    # The last load is 4 million lookups and a million puts a second.
+    "control-ceiling": "control --owners 2000 --masters 1 --duration 4 --load 0.4 0.6 0.8 1",
+}
+
 # Of poolkv alone. "2.50x100" is a p50 of 2.5 times a bare copy's, which took 100 microseconds.
 OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
     "limits": ("limits --duration 0.2", describe_limits),
@@ -138,7 +172,7 @@ OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
     "local": ("local --seconds 0.5", describe_local),
     "fanout": ("fanout --hosts 8 32 --rounds 5", describe_fanout),
     "flood": ("flood", describe_flood),
-    "control": ("control --owners 600 --masters 5 --duration 8", describe_control),
+    **{name: (flags, describe_control) for name, flags in CONTROL.items()},
 }
 FROM_PYTHON = "env PYTHONPATH=tests .venv/bin/python bench/python/remote_restore.py"
 
@@ -169,7 +203,7 @@ def run_case(case: str, options: argparse.Namespace) -> Iterator[tuple[int, str]
             yield status, f"{store} {text}"
     elif name in OTHERS:
         flags, describe = OTHERS[name]
-        yield measure([options.bench, *flags.split()], describe)
+        yield measure([options.bench, *flags.split(), *options.flags.split()], describe)
     else:
         ran = subprocess.run(FROM_PYTHON.split(), capture_output=True, text=True, check=False)
         yield broke_off(ran) if ran.returncode else (0, "; ".join(ran.stdout.splitlines()))
@@ -182,6 +216,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--stores", default="poolkv-copies,memcached,valkey,mooncake")
     parser.add_argument("--traces", default=".", help=f"the folder of {AGENTS} and {CONVERSATIONS}")
     parser.add_argument("--bench", default="build/bin/poolkv-bench")
+    parser.add_argument("--flags", default="", help="more of them, for cases that are no replays")
     options = parser.parse_args()
     if not Path(options.bench).is_file():
         parser.error(f"{options.bench} is missing; run `make`, or see --bench")

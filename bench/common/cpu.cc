@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <string>
 
@@ -87,6 +88,20 @@ double CpuMeter::seconds_of(pid_t process) {
   Readings& readings = processes_[process];
   readings.last = std::max(readings.last, process_seconds(process));
   return readings.last - readings.first;
+}
+
+std::vector<ThreadTime> thread_times(pid_t process) {
+  std::vector<ThreadTime> threads;
+  std::error_code gone;
+  for (const auto& entry :
+       std::filesystem::directory_iterator("/proc/" + std::to_string(process) + "/task", gone)) {
+    ThreadTime& thread = threads.emplace_back(std::stoi(entry.path().filename()));
+    int64_t nanoseconds = 0;
+    std::ifstream(entry.path() / "comm") >> thread.name;
+    std::ifstream(entry.path() / "schedstat") >> nanoseconds;
+    thread.used = Duration(nanoseconds);
+  }
+  return threads;
 }
 
 std::vector<unsigned> list_cores() {

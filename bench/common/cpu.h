@@ -4,8 +4,10 @@
 
 #include <map>
 #include <span>
+#include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/system.h"
 
 namespace poolkv::bench {
@@ -42,6 +44,15 @@ class CpuMeter {
   std::map<pid_t, Readings> processes_;
   CpuUse machine_at_start_;
 };
+
+struct ThreadTime {
+  pid_t id = 0;
+  std::string name;
+  Duration used{};
+};
+
+// Empty if the process is gone.
+std::vector<ThreadTime> thread_times(pid_t process);
 
 // Those that this thread may run on.
 std::vector<unsigned> list_cores();

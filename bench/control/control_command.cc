@@ -1,4 +1,6 @@
 // poolkv-bench control: real masters under synthetic owners that leave out only the bytes.
+#include <future>
+
 #include "admin/status.h"
 #include "base/system.h"
 #include "bench/common/command.h"
@@ -7,6 +9,7 @@
 #include "bench/control/control_report.h"
 #include "bench/control/masters.h"
 #include "bench/control/pod.h"
+#include "bench/control/thread_stalls.h"
 #include "bench/replay/stores/node_faults.h"
 
 namespace poolkv::bench::control {
@@ -25,6 +28,8 @@ class ControlCommand final : public Command {
     flags.add("--owners", &owners_, "Synthetic owners");
     flags.add("--load", &loads_,
               "Times 2,000 gets and 500 puts a second on each; several are run in turn");
+    flags.add("--stall-ms", &stall_ms_,
+              "For each load: stall the masters' threads at random, for up to so long");
     flags.add("--chain-keys", &mean_chains_,
               "Mean lengths of chains, each for an equal part of the keys; a fifth is missing");
     flags.add("--share", &share_,
@@ -108,6 +113,10 @@ class ControlCommand final : public Command {
       return Error{ErrorCode::kInvalidArgument,
                    "--fault needs masters of its own; with --connect, give --fault-duration and "
                    "strike from outside"};
+    }
+    if (!stall_ms_.empty() && (stall_ms_.size() != loads_.size() || !addresses_.empty())) {
+      return Error{ErrorCode::kInvalidArgument,
+                   "--stall-ms needs masters of its own, and one number for each --load"};
     }
     allow_many_descriptors();
     if (addresses_.empty()) {
@@ -223,11 +232,12 @@ class ControlCommand final : public Command {
   Result<> measure_calm(Report& report) {
     cue_ = {Phase::kWarming, static_cast<uint8_t>(costs_.size() - 1)};
     std::this_thread::sleep_for(kWarming);
-    const auto before = masters_ ? masters_->seconds_by_thread() : std::map<std::string, double>();
+    const auto before = masters_ ? masters_->threads() : std::map<pid_t, ThreadTime>();
     CpuMeter driver({getpid()});
     const Time start = Clock::now();
     const Duration span = std::chrono::seconds(calm_seconds_);
     enter(Phase::kCalm);
+    auto stalls = start_stalls(start + span);
     Yardsticks& yardsticks = yardsticks_.emplace_back();
     for (int sample = 1; sample <= kMemorySamples; ++sample) {
       const Time end = start + span * sample / kMemorySamples;
@@ -245,14 +255,36 @@ class ControlCommand final : public Command {
     if (masters_) {
       report_masters(before, report);
     }
+    uint64_t stalled = 0;
+    for (auto& of_master : stalls) {
+      const Result<uint64_t> count = of_master.get();
+      if (!count) {
+        return count.error();
+      }
+      report.set("stalls", stalled += *count);
+    }
     return {};
   }
 
-  void report_masters(std::map<std::string, double> seconds_before, Report& report) {
+  std::vector<std::future<Result<uint64_t>>> start_stalls(Time end) {
+    std::vector<std::future<Result<uint64_t>>> stalls;
+    if (!stall_ms_.empty()) {
+      const std::chrono::milliseconds longest(stall_ms_[cue_.load().step]);
+      for (const local::Node& master : masters_->cluster().masters) {
+        stalls.push_back(std::async(std::launch::async, stall_threads, master.pid, longest, end));
+      }
+    }
+    return stalls;
+  }
+
+  void report_masters(std::map<pid_t, ThreadTime> before, Report& report) {
     double cores = 0;
-    for (const auto& [thread, seconds] : masters_->seconds_by_thread()) {
-      const double used = (seconds - seconds_before[thread]) / calm_seconds_;
-      report.set("cores.masters_by_thread." + thread, used);
+    for (const auto& [id, thread] : masters_->threads()) {
+      const double used = in_seconds(thread.used - before[id].used) / calm_seconds_;
+      const std::string all = "cores.masters_by_thread." + thread.name;
+      const std::string busiest = "cores.busiest_thread." + thread.name;
+      report.set(all, report.number(all) + used);
+      report.set(busiest, std::max(report.number(busiest), used));
       cores += used;
     }
     report.set("cores.masters", cores);
@@ -321,6 +353,7 @@ class ControlCommand final : public Command {
       report_calm(tally->steps[step], yardsticks_[step], calm_seconds_, costs_[step]);
       report.set("step_" + std::to_string(step + 1), costs_[step]);
     }
+    report_totals(*tally, report);
     if (has_fault()) {
       report_fault(*tally, fault_began_, report);
     }
@@ -339,6 +372,7 @@ class ControlCommand final : public Command {
 
   uint32_t owners_ = 60;
   std::vector<double> loads_{1};
+  std::vector<uint32_t> stall_ms_;
   std::vector<double> mean_chains_{24, 155};  // Those of traces of chat, and of coding agents.
   double share_ = 1;
   double through_pool_ = 0.1;

@@ -1,6 +1,7 @@
 #include "bench/control/control_report.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace poolkv::bench::control {
 namespace {
@@ -54,14 +55,16 @@ void Tally::merge(const Tally& other) {
   for (size_t step = 0; step < steps.size(); ++step) {
     steps[step].merge(other.steps[step]);
   }
+  warming.merge(other.warming);
+  after_fault.merge(other.after_fault);
   for (size_t kind = 0; kind < kKinds; ++kind) {
     affected[kind].merge(other.affected[kind]);
     others[kind].merge(other.others[kind]);
   }
   for (const auto count :
-       {&Tally::wrong_answers, &Tally::checked_answers, &Tally::fault_refusals, &Tally::asked_again,
-        &Tally::audits, &Tally::repairs, &Tally::burst_undecided, &Tally::burst_committed,
-        &Tally::burst_aborted, &Tally::saved_keys, &Tally::doubtful_keys}) {
+       {&Tally::wrong_answers, &Tally::checked_answers, &Tally::asked_again, &Tally::audits,
+        &Tally::repairs, &Tally::burst_undecided, &Tally::burst_committed, &Tally::burst_aborted,
+        &Tally::saved_keys, &Tally::doubtful_keys}) {
     this->*count += other.*count;
   }
   for (const auto& [shard, times] : other.saves) {
@@ -106,14 +109,23 @@ void report_calm(const Step& step, const Yardsticks& yardsticks, double seconds,
                                            round_trip + yardsticks.fdatasync.percentile_us(0.99)));
 }
 
+void report_totals(const Tally& tally, Report& report) {
+  Step all = tally.warming;
+  std::ranges::for_each(tally.steps, std::bind_front(&Step::merge, &all));
+  report.set("all_loads.leases_lost", all.leases_lost);
+  report.set("all_loads.elections_heard", all.elections);
+}
+
 void report_fault(const Tally& tally, Time began, Report& report) {
+  report_waits("after_fault", tally.after_fault.waits, report);
+  report.set("after_fault.refused_lookups", tally.after_fault.refused_lookups);
+  report.set("after_fault.refused_writes", tally.after_fault.refused_writes);
   report_waits("affected_shards", tally.affected, report);
   report_waits("other_shards", tally.others, report);
   report.set("other_shards.lookup_p99_over_calm",
              ratio(tally.others[kLookup].percentile_us(0.99),
                    tally.steps.back().waits[kLookup].percentile_us(0.99)));
   report.set("longest_without_a_save_seconds", in_seconds(longest_without_a_save(tally, began)));
-  report.set("refused_after_fault", tally.fault_refusals);
   report.set("asked_again", tally.asked_again);
   report.set("audits", tally.audits);
   report.set("repairs", tally.repairs);

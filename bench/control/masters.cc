@@ -9,7 +9,6 @@
 
 #include "admin/order.h"
 #include "admin/status.h"
-#include "bench/common/cpu.h"
 
 namespace poolkv::bench::control {
 namespace {
@@ -82,20 +81,14 @@ Masters::Footprint Masters::footprint() const {
   return footprint;
 }
 
-std::map<std::string, double> Masters::seconds_by_thread() const {
-  std::map<std::string, double> seconds;
+std::map<pid_t, ThreadTime> Masters::threads() const {
+  std::map<pid_t, ThreadTime> threads;
   for (const local::Node& master : cluster_.masters) {
-    std::error_code gone;
-    for (const auto& thread :
-         fs::directory_iterator("/proc/" + std::to_string(master.pid) + "/task", gone)) {
-      std::string name;
-      int64_t nanoseconds = 0;
-      std::ifstream(thread.path() / "comm") >> name;
-      std::ifstream(thread.path() / "schedstat") >> nanoseconds;
-      seconds[name] += in_seconds(Duration(nanoseconds));
+    for (const ThreadTime& thread : thread_times(master.pid)) {
+      threads[thread.id] = thread;
     }
   }
-  return seconds;
+  return threads;
 }
 
 Result<> Masters::check_running() const {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "bench/common/cpu.h"
 #include "bench/common/scratch_cluster.h"
 
 namespace poolkv::bench::control {
@@ -19,8 +20,7 @@ class Masters {
 
   local::Cluster& cluster() { return cluster_; }
   Footprint footprint() const;
-  // The CPU time that they have used so far, by the name of the thread.
-  std::map<std::string, double> seconds_by_thread() const;
+  std::map<pid_t, ThreadTime> threads() const;
 
   // An error if one has stopped by itself, as it does at a broken invariant.
   Result<> check_running() const;

@@ -42,6 +42,7 @@ class Pod {
   SyntheticOwner* draw_owner();
   size_t unanswered() const;
 
+  Step& step_for(Cue cue);
   void enter(Cue cue);
   bool work(Time now);
   bool fill();

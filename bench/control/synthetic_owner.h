@@ -24,7 +24,7 @@ struct Commons {
   Time read_through;  // All the frames that had come by then have been read.
   uint64_t frames_read = 0;
   Step unmeasured;
-  Step* step = &unmeasured;                           // One of the tally's while calm.
+  Step* step = &unmeasured;                           // One of the tally's under load.
   std::vector<SyntheticOwner*> busy;                  // They have something to send.
   std::set<std::pair<Time, SyntheticOwner*>> alarms;  // When each wants to be woken.
   std::vector<std::unique_ptr<Request>> answered;     // Their next rounds can begin.
@@ -111,7 +111,6 @@ class SyntheticOwner : private net::LinkEvents {
   void send_lookup(const Digest& digest, Asked& asked);
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
-  void count_refusal(uint64_t Step::*kind);
   void note_save(GroupId shard);
   bool is_affected(const Digest& digest) const;
   void record(Kind kind, bool is_affected, Time due);

@@ -156,7 +156,7 @@ void SyntheticOwner::end_wait(const Digest& digest, Asked& asked, bool is_refuse
 }
 
 void SyntheticOwner::on_busy(const Digest& digest) {
-  count_refusal(&Step::refused_lookups);
+  ++commons_.step->refused_lookups;
   if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
     inspect(entry.mapped().key);
   } else if (entry) {

@@ -37,7 +37,7 @@ inline constexpr std::array<const char*, kKinds> kKindNames{"lookup", "put", "ev
 // chain of keys, up to its last answer.
 using Waits = std::array<Histogram, kKinds>;
 
-// While calm, at one load.
+// What happened during one part of the run.
 struct Step {
   Waits waits;
   Histogram match_and_restore;
@@ -62,15 +62,16 @@ struct Step {
 };
 
 struct Tally {
-  std::vector<Step> steps;
+  std::vector<Step> steps;  // While calm, at each load.
+  Step warming;             // Before and between them.
+  Step after_fault;
   Waits affected;  // After the fault, of what went to a shard whose leader changed.
   Waits others;    // After the fault, on the rest.
   std::map<GroupId, std::vector<Time>> saves;  // When each shard saved puts then, to 10 ms.
 
   uint64_t wrong_answers = 0;
   uint64_t checked_answers = 0;  // Those for which only one answer was right.
-  uint64_t fault_refusals = 0;
-  uint64_t asked_again = 0;  // Lookups and evictions that had to be repeated in a new epoch.
+  uint64_t asked_again = 0;      // Lookups and evictions that had to be repeated in a new epoch.
   uint64_t audits = 0;
   uint64_t repairs = 0;
 

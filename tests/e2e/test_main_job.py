@@ -33,6 +33,18 @@ def test_remote_restores_are_checked_and_described(
     assert expected in describe(report)
 
 
+def test_stalls_and_a_failover_of_masters_are_checked_and_described(tmp_path: Path) -> None:
+    path = tmp_path / "report.json"
+    fleet = ["--owners", 8, "--threads", 1, "--keys", 2000, "--shards", 4]
+    loads = ["--duration", 1, "--load", 0.1, 0.1, "--stall-ms", 20, 0]
+    fault = ["--fault", "kill", "--burst", 100, "--fault-duration", 1]
+    output_of("poolkv-bench", "control", *fleet, *loads, *fault, "--json", path)
+    report = json.loads(path.read_text())
+    assert (report["wrong_answers"], report["step_2"]["stalls"]) == (0, 0)
+    _, describe = runpy.run_path(str(MAIN_JOB))["OTHERS"]["control"]
+    assert describe(report).count("x0.1 lookups") == 2
+
+
 @pytest.mark.parametrize(
     ("case", "error"), [("chats", "chats is not a case"), ("agents@5", "is missing; see --traces")]
 )
