@@ -38,7 +38,7 @@ class ParserFlags final : public Flags {
 
   template <class T>
   void add_option(const std::string& name, T& value, const std::string& help) {
-    parser_.add_option(name, value, help)->capture_default_str();
+    parser_.add_option(name, value, help)->take_last()->capture_default_str();
   }
 
   template <class T>

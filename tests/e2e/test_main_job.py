@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN, ROOT, output_of
+from harness import BIN, ROOT, free_port, output_of
 
 MAIN_JOB = ROOT / "bench/main_job.py"
 
@@ -43,6 +43,25 @@ def test_stalls_and_a_failover_of_masters_are_checked_and_described(tmp_path: Pa
     assert (report["wrong_answers"], report["step_2"]["stalls"]) == (0, 0)
     _, describe = runpy.run_path(str(MAIN_JOB))["OTHERS"]["control"]
     assert describe(report).count("x0.1 lookups") == 2
+
+
+def test_masters_and_owners_run_apart_and_are_summed_up(tmp_path: Path) -> None:
+    script = [sys.executable, ROOT / "bench/control_apart.py"]
+    output_of("poolkv", "credentials", tmp_path / "fleet")
+    fleet = [f"--masters=127.0.0.1:{free_port()}", f"--credentials={tmp_path}/fleet"]
+    fleet += [f"--programs={BIN}"]
+    load = ["--owners=8", "--threads=1", "--keys=1000", "--load=0.1", "--duration=1"]
+    reports = [tmp_path / f"{index}.json" for index in range(2)]
+    own = ["--host=127.0.0.1", f"--dir={tmp_path}/disk", "--shards=4"]
+    with subprocess.Popen([*script, "master", "0", *fleet, *own]) as master:
+        try:
+            for index, report in enumerate(reports):
+                owners = [*script, "owners", str(index), *fleet, *load, f"--json={report}"]
+                subprocess.run(owners, check=True)
+        finally:
+            master.terminate()
+    summary = subprocess.check_output([*script, "summary", *reports], text=True)
+    assert "wrong answers 0, machines 2" in summary
 
 
 @pytest.mark.parametrize(
