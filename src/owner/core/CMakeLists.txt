@@ -3,6 +3,8 @@ add_library(poolkv_owner_core STATIC
   read/attempts.cc
   repair/auditor.cc
   copies/copies.cc
+  copies/copy_table.cc
+  copies/inheritance.cc
   write/deletes.cc
   copies/evictor.cc
   read/fetcher.cc

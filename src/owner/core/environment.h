@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "owner/core/copies/copy_table.h"
 #include "owner/space/space.h"
 #include "pool/shared_index_writer.h"
 #include "protocol/control.h"
@@ -44,6 +45,8 @@ class Host {
   virtual void start_checks(const std::vector<Check>& checks) = 0;
   // For the operator's log.
   virtual void on_bad_copy(const protocol::Value& value, BadCopy what) = 0;
+  // For that too: the values of a kept pool are given up.
+  virtual void on_pool_dropped(std::string_view /*reason*/) {}
 
   // Once, before anything is published. Workers and peers may be let in from now on.
   virtual void on_registered(Incarnation incarnation, const protocol::Settings& settings) = 0;
@@ -61,6 +64,12 @@ struct Environment {
   Host& host;
   pool::SharedIndexWriter& shared_index;
   transfer::Transport& transport;
+
+  // For a pool that outlives its owner.
+  CopyTable table;
+  std::vector<WorkerId> former_workers;  // Each may write the pool until Owner::on_worker_gone.
+  Time former_hits_end;                  // When the predecessor's index gives no more.
+  Time former_transfers_end;             // When no receiver believes its bytes any more.
 };
 
 }  // namespace poolkv::owner

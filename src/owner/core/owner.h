@@ -4,6 +4,7 @@
 #include "owner/core/cluster/departure.h"
 #include "owner/core/cluster/prober.h"
 #include "owner/core/copies/evictor.h"
+#include "owner/core/copies/inheritance.h"
 #include "owner/core/read/reads.h"
 #include "owner/core/read/sender.h"
 #include "owner/core/repair/repairs.h"
@@ -21,6 +22,7 @@ class Owner {
  public:
   Owner(protocol::OwnerIdentity identity, protocol::RunSecret secret, Allegiance allegiance,
         Environment environment, uint64_t seed);
+  ~Owner() { context_.table.close(); }
 
   void on_link_up(LinkId link, DialledMaster master, Format format, Time now);
   void on_link_down(LinkId link, Time now);
@@ -82,6 +84,7 @@ class Owner {
   Fleet fleet_{context_, links_};
   Prober prober_{context_, fleet_};
   Copies copies_{context_, links_};
+  Inheritance inheritance_{context_, copies_};
   AllocationQueue allocations_{context_, copies_};
   Evictor evictor_{context_, links_, copies_};
   Lookups lookups_{context_, links_, fleet_, copies_};

@@ -48,6 +48,12 @@ std::optional<Extent> Space::allocate(SlotId slot, uint32_t size, BlockState sta
   return std::nullopt;
 }
 
+void Space::restore(SlotId slot, Extent extent, uint64_t next, BlockState state) {
+  const uint64_t limit = std::min(next, blocks_.layout().segment_at(extent.offset).end);
+  const uint32_t room = std::min<uint64_t>(footprint(extent.size), limit - extent.offset);
+  blocks_.add(slot, {extent.offset, Time{}, extent.size, room, state});
+}
+
 // The tightest fit. Cached copies are spared while there is plenty of empty space.
 std::optional<uint64_t> Space::choose_place(uint64_t size, BlockState state) const {
   const RangeSet& holes = blocks_.layout().holes();
@@ -98,9 +104,11 @@ void Space::release(SlotId slot) {
 
 // ---- States and queues.
 
-void Space::save(SlotId slot, const Origin& origin, Time now) {
+void Space::save(SlotId slot, const Origin& origin, Time now, const Age& age) {
   policy_.unlist(slot);
-  if (!origin.is_pinned) {
+  if (!origin.is_pinned && age.is_plausible(now)) {
+    policy_.resume(slot, blocks_[slot].size, age);
+  } else if (!origin.is_pinned) {
     policy_.add(slot, blocks_[slot].size, origin.position, origin.last_use, now);
   }
   if (origin.is_own) {

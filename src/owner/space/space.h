@@ -46,13 +46,16 @@ class Space {
   uint32_t footprint(uint32_t size) const { return blocks_.layout().footprint(size); }
   // For a kCached or kPending block. May drop cached ones. Empty if there is no room now.
   std::optional<Extent> allocate(SlotId slot, uint32_t size, BlockState state, Time now);
+  // Puts a predecessor's block where it lay. `next` is where the following one begins, which is
+  // sooner than its footprint says if the pool has grown.
+  void restore(SlotId slot, Extent extent, uint64_t next, BlockState state);
   // For how long, in all, an allocation that has failed is worth trying again.
   Duration longest_wait(uint32_t size) const;
   void set_demand(Demand demand);
   void release(SlotId slot);
 
-  // The block has become one of its value's saved copies.
-  void save(SlotId slot, const Origin& origin, Time now);
+  // The block has become one of its value's saved copies. A kept one has an age already.
+  void save(SlotId slot, const Origin& origin, Time now, const Age& age = {});
   void set_state(SlotId slot, BlockState state, Time now);
   // The value was read, on this host or any other.
   void touch(SlotId slot, Time now);

@@ -1,5 +1,7 @@
 #include "owner/core/copies/copies.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/sabotage.h"
 #include "protocol/timing.h"
@@ -72,6 +74,45 @@ Hold Copies::add_reservation(uint32_t size) {
   return copy;
 }
 
+std::vector<Hold> Copies::restore(std::span<const CopyTable::Entry> entries) {
+  POOLKV_CHECK(copies_.empty());
+  std::vector<Hold> restored;
+  restored.reserve(entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const auto& [slot, row, age] = entries[index];
+    while (copies_.size() <= raw(slot)) {
+      copies_.push_back({.slot = static_cast<SlotId>(copies_.size())});
+    }
+    Copy& copy = copies_[raw(slot)];
+    copy.in_use = true;
+    copy.value = {row.key, row.value, row.size, row.checksum};
+    copy.role = Role::kPending;
+    copy.extent = {row.offset, row.size};
+    copy.ended = row.value == WriteId{};
+    copy.pinned = row.is_pinned;
+    copy.filler = row.filler;
+    copy.kept = age;
+    copy.block_state = state_of(copy);
+    const uint64_t next = index + 1 < entries.size() ? entries[index + 1].row.offset : UINT64_MAX;
+    space_.restore(slot, *copy.extent, next, copy.block_state);
+    restored.emplace_back(copy, review_);
+  }
+  for (const Copy& copy : std::views::reverse(copies_)) {
+    if (!copy.in_use) {
+      free_slots_.push_back(copy.slot);
+    }
+  }
+  return restored;
+}
+
+bool Copies::adopt(Copy& copy) {
+  if (copy.ended || !by_value_.try_emplace(copy.value.id, copy.slot).second) {
+    return false;
+  }
+  copy.whole = true;
+  return true;
+}
+
 Hold Copies::granted(const Digest& key) {
   const auto found = by_key_.find(key);
   if (found == by_key_.end() || !links_.has_lease(context_.shard_of(key), context_.now)) {
@@ -110,13 +151,16 @@ void Copies::seal(Copy& copy, const protocol::Value& value) {
   erase_if_names(by_value_, copy.value.id, copy.slot);
   copy.value = value;
   copy.whole = true;
+  copy.filler = {};
   by_value_[value.id] = copy.slot;
+  write_row(copy);
 }
 
 void Copies::refresh(Copy& copy) {
   if (!copy.extent) {
     return;
   }
+  write_row(copy);
   if (copy.is_vouched_for && is_given_up(copy)) {
     copy.is_vouched_for = false;
     ++withdrawals_;
@@ -165,7 +209,8 @@ void Copies::save(Copy& copy, const protocol::Record& record) {
     origin.last_use = record.last_use;
   }
   copy.block_state = record.pinned ? BlockState::kPinned : BlockState::kSaved;
-  space_.save(copy.slot, origin, context_.now);
+  space_.save(copy.slot, origin, context_.now, std::exchange(copy.kept, {}).value_or(Age{}));
+  context_.table.set_age(copy.slot, space_.policy().age(copy.slot));
 }
 
 void Copies::end(Copy& copy) {
@@ -201,6 +246,9 @@ bool Copies::vouch_for(WriteId value, Incarnation asker) {
 void Copies::note_read(Copy& copy, bool tell_holders) {
   if (copy.extent && !copy.ended) {
     space_.touch(copy.slot, context_.now);
+    if (copy.block_state == BlockState::kSaved) {
+      context_.table.set_age(copy.slot, space_.policy().age(copy.slot));
+    }
   }
   if (tell_holders && context_.now >= copy.quiet_until && has_current_grant(copy)) {
     copy.quiet_until = context_.now + space_.touch_interval();
@@ -284,10 +332,12 @@ bool Copies::try_slide(SlotId slot, Extent to) {
   unpublish(copy);  // First, or a worker could take a lease on bytes that are about to change.
   const bool is_idle = !is_busy(slot);
   if (is_idle) {
+    context_.table.set_row(slot, std::nullopt);  // For a moment the bytes are in neither place.
     context_.host.slide(*std::exchange(copy.extent, to), to);
     context_.counters.moved_bytes += to.size;
   }
   refresh(copy);
+  context_.table.set_age(slot, space_.policy().age(slot));
   return is_idle;
 }
 
@@ -307,6 +357,21 @@ Hold Copies::add() {
 
 bool Copies::is_leased(SlotId slot) const {
   return context_.shared_index.is_leased(slot) && enforced(Safeguard::kHonourReadLeases);
+}
+
+void Copies::write_row(const Copy& copy) {
+  Row row{.offset = copy.extent->offset,
+          .filler = copy.filler,
+          .size = copy.extent->size,
+          .is_being_sent = copy.sends > 0};
+  const bool has_ended = copy.ended;
+  if ((copy.whole || copy.kept) && copy.role != Role::kCached && !has_ended) {
+    row.key = copy.value.key;
+    row.value = copy.value.id;
+    row.checksum = copy.value.checksum;
+    row.is_pinned = copy.pinned;
+  }
+  context_.table.set_row(copy.slot, row);
 }
 
 void Copies::unpublish(Copy& copy) {
@@ -329,6 +394,7 @@ void Copies::give_up_grant(const Copy& copy) {
 }
 
 void Copies::recycle(Copy& copy) {
+  context_.table.set_row(copy.slot, std::nullopt);
   free_slots_.push_back(copy.slot);
   copy = {.slot = copy.slot, .in_review = copy.in_review};
 }

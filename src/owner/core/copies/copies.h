@@ -10,8 +10,8 @@
 
 namespace poolkv::owner {
 
-// Every copy on this owner. It keeps the shared index and the allocator in step with them, and is
-// the only code that frees bytes.
+// Every copy on this owner. It keeps the shared index, the table and the allocator in step with
+// them, and is the only code that frees bytes.
 class Copies : private BlockUsage {
  public:
   Copies(Context& context, MasterLinks& links);
@@ -29,6 +29,10 @@ class Copies : private BlockUsage {
   Hold find(WriteId value);
   Hold find_or_add(const protocol::Value& value);
   Hold add_reservation(uint32_t size);
+  // Gives a predecessor's rows their slots and their room, before any other copy is added.
+  std::vector<Hold> restore(std::span<const CopyTable::Entry> entries);
+  // A kept copy has been checked, and may be found. False if this run has another of its value.
+  [[nodiscard]] bool adopt(Copy& copy);
   // The key's copy, whole or on its way, if it may be served now.
   Hold granted(const Digest& key);
 
@@ -74,6 +78,7 @@ class Copies : private BlockUsage {
 
   Hold add();
   void save(Copy& copy, const protocol::Record& record);
+  void write_row(const Copy& copy);
   void unpublish(Copy& copy);
   void unlist(Copy& copy);
   void recycle(Copy& copy);

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "owner/core/copies/copy_table.h"
 #include "owner/space/space.h"
 
 namespace poolkv::owner {
@@ -49,7 +50,11 @@ struct Copy {
   Time fetch_had_room;
   Duration fetch_connecting{};
 
+  WorkerId filler{};        // Of a reservation.
+  std::optional<Age> kept;  // It is the predecessor's, and no record names this run yet.
+
   uint8_t offers = 0;  // Kept by Offer.
+  uint32_t sends = 0;  // Kept by Sending.
 
   // Kept by Copies.
   uint32_t holds = 0;
@@ -112,6 +117,33 @@ class Offer {
 
  private:
   Hold copy_;
+};
+
+// A transfer's lease on its source. The table shows it, since the kernel goes on sending from the
+// pool after the owner has ended.
+class Sending {
+ public:
+  Sending() = default;
+  Sending(Hold copy, CopyTable& table) : copy_(std::move(copy)), table_(&table) {
+    if (copy_->sends++ == 0) {
+      table_->set_being_sent(copy_->slot, true);
+    }
+  }
+  Sending(Sending&& other) noexcept = default;
+  Sending& operator=(Sending other) noexcept {
+    std::swap(copy_, other.copy_);
+    std::swap(table_, other.table_);
+    return *this;
+  }
+  ~Sending() {
+    if (copy_ && --copy_->sends == 0) {
+      table_->set_being_sent(copy_->slot, false);
+    }
+  }
+
+ private:
+  Hold copy_;
+  CopyTable* table_ = nullptr;
 };
 
 }  // namespace poolkv::owner

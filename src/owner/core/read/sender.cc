@@ -44,7 +44,7 @@ bool Sender::answer(const Ask& ask) {
       enforced(Safeguard::kCheckRoute) ? copies_.find(route.value) : copies_.granted(route.key);
   const bool is_for_us = route.source == context_.self;
   if (can_serve(copy, route)) {
-    serving_[ask.id] = {copy};
+    serving_[ask.id] = {Sending(copy, context_.table)};
     context_.transport.serve(ask.id, *copy->extent);
     return true;
   }
@@ -85,7 +85,7 @@ void Sender::answer_direct(transfer::ServeId id, const transfer::Route& route) {
   if (is_hinted) {
     copies_.note_read(*copy, /*tell_holders=*/false);  // The match has told them.
   }
-  serving_[id] = {copy, route.value, /*is_direct=*/true};
+  serving_[id] = {Sending(copy, context_.table), route.value, /*is_direct=*/true};
   context_.transport.serve(id, *copy->extent);
 }
 

@@ -24,7 +24,7 @@ class Sender {
   };
 
   struct Serving {
-    Hold copy;  // The transfer's lease on its source.
+    Sending copy;
     WriteId value;
     bool is_direct = false;
   };

@@ -67,6 +67,7 @@ void Reservations::find_room(const std::shared_ptr<Request>& request,
       continue;
     }
     bytes += charge_for(sizes[index]);
+    copy->filler = request->worker;
     copy->was_sifted = !request->message.unless_saved->keys.empty();
     reservation.slot = copy->slot;
     allocations_.enter(copy, request->message.deadline,

@@ -10,14 +10,17 @@ namespace {
 constexpr Duration kTick = 16ms;
 constexpr uint32_t kTicks = 1 << 24;
 
+uint32_t kib_of(uint32_t size) {
+  return static_cast<uint32_t>(size / kKiB + 1);
+}
+
 }  // namespace
 
 void EvictionPolicy::add(SlotId slot, uint32_t size, protocol::ChainPosition position,
                          protocol::LastUse last_use, Time now) {
   POOLKV_CHECK(!entries_[slot].is_listed);
-  Entry& entry = entries_[slot] = {.kib = static_cast<uint32_t>(size / kKiB + 1),
-                                   .position = position,
-                                   .reuse_class = class_of_new(position, size)};
+  Entry& entry = entries_[slot] = {
+      .kib = kib_of(size), .position = position, .reuse_class = class_of_new(position, size)};
   const uint32_t before = raw(last_use) / kTicks - 1;
   const Duration pause = (tick_at(now) - raw(last_use)) % kTicks * kTick;
   if (before < protocol::kReuseClasses && (pause < longest_pause_ || position.length <= 1)) {
@@ -26,6 +29,17 @@ void EvictionPolicy::add(SlotId slot, uint32_t size, protocol::ChainPosition pos
   }
   entered_kib_[entry.reuse_class] += entry.kib;
   restart_age(entry, now);
+}
+
+void EvictionPolicy::resume(SlotId slot, uint32_t size, const Age& age) {
+  Entry& entry = entries_[slot] = {
+      .kib = kib_of(size), .position = age.position, .reuse_class = age.reuse_class};
+  restart_age(entry, age.used);
+}
+
+Age EvictionPolicy::age(SlotId slot) {
+  const Entry& entry = entries_[slot];
+  return {entry.used, entry.position, entry.reuse_class};
 }
 
 void EvictionPolicy::touch(SlotId slot, Time now) {

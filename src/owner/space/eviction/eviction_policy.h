@@ -10,6 +10,17 @@
 
 namespace poolkv::owner {
 
+// All that the policy has learnt of one value.
+struct Age {
+  Time used;
+  protocol::ChainPosition position;
+  ReuseClass reuse_class = 0;
+
+  bool is_plausible(Time now) const {
+    return used > Time{} && used <= now && reuse_class < protocol::kReuseClasses;
+  }
+};
+
 // Says which saved value should go next. It is LRU within each class of values, and among the
 // classes it takes the value that has used up the most of its class's retention. Without a plan
 // from the root it is plain LRU. It also counts the uses from which the root makes that plan.
@@ -20,6 +31,9 @@ class EvictionPolicy {
   // A value has been saved here. `last_use` is of the key's previous value, if that was evicted.
   void add(SlotId slot, uint32_t size, protocol::ChainPosition position, protocol::LastUse last_use,
            Time now);
+  // It was saved with the owner's predecessor.
+  void resume(SlotId slot, uint32_t size, const Age& age);
+  Age age(SlotId slot);
   void touch(SlotId slot, Time now);
   Time last_used(SlotId slot) const { return entries_[slot].used; }
   protocol::LastUse pack_last_use(SlotId slot) const;

@@ -1,0 +1,32 @@
+#include "owner/core/copies/inheritance.h"
+
+namespace poolkv::owner {
+
+Inheritance::Inheritance(Context& context, Copies& copies) : context_(context) {
+  const std::vector<CopyTable::Entry>& entries = context.table.found();
+  if (entries.empty()) {
+    return;
+  }
+  std::vector<Hold> restored = copies.restore(entries);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    guard(restored[index], entries[index].row);
+    if (!restored[index]->ended) {
+      kept_.push_back(restored[index]);
+    }
+  }
+  context.table.forget_found();
+  shown_ = std::move(restored);
+  hits_end_ = context.alarms.set(context.former_hits_end, [this] { shown_ = {}; });
+  transfers_end_ = context.alarms.set(context.former_transfers_end, [this] { sent_.clear(); });
+}
+
+void Inheritance::guard(const Hold& copy, const Row& row) {
+  if (row.is_being_sent) {
+    sent_.emplace_back(copy, context_.table);
+  }
+  if (std::ranges::count(context_.former_workers, row.filler) > 0) {
+    reserved_[row.filler].push_back(copy);
+  }
+}
+
+}  // namespace poolkv::owner
