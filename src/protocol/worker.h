@@ -70,7 +70,7 @@ enum class ReadStatus : uint8_t {
   kOverloaded,
   kPoolFull,
   kOverBudget,
-  kNextRound,  // The read was answered early, to give up its room. Ask again at once.
+  kNextRound,  // The read gave up its room, or the copy proved bad. Ask again at once.
   // No "retry": it was found, and asked for on a lent link. Only the worker knows if it has come.
   kLent,
 };

@@ -173,6 +173,19 @@ TEST_F(Saves, OneThatFindsAPinnedCopyBadWaitsForItsRepair) {
   EXPECT_EQ(saved_copy(rig, 1)->value.id, first);
 }
 
+TEST_F(Saves, AReadIsToAskAgainForACopyThatProvesBadWhileItWaits) {
+  const SlotId slot = saved_copy(rig, 0)->slot;
+  rig.set_latency(0, 300ms);
+  rig.request(protocol::Read{{}, rig.now() + 5s, protocol::ReadMode::kEach, kMiB, {kNewKey, kKey}});
+  rig.pass(1ms);
+  rig.fail_checks(0, 1);
+  rig.request(protocol::Damaged{.slot = slot});
+  rig.pass(400ms);
+  ASSERT_EQ(damaged_copies(0), 1);
+  EXPECT_EQ(std::get<protocol::ReadDone>(rig.reply().value()).results.at(1).status,
+            ReadStatus::kNextRound);
+}
+
 TEST_F(Saves, TheirChecksWaitBehindARecheck) {
   ASSERT_TRUE(rig.put_and_get({1, 1}));
   const Incarnation asker = first.writer;

@@ -501,7 +501,7 @@ protocol::ReadResult Reads::hand_over(WorkerId worker, const Item& item) {
     return {item.status};
   }
   if (item.copy->integrity == Integrity::kDamaged) {
-    return {ReadStatus::kNoSource};  // Found out while the read waited for its other keys.
+    return {ReadStatus::kNextRound};  // Found out while the read waited for its other keys.
   }
   ++(item.status == ReadStatus::kLocal ? counters.local_hits : counters.remote_hits);
   copies_.note_read(*item.copy, !item.asked);
