@@ -37,7 +37,10 @@ run_stage() {
   printf '%-8s%s, from %d to %d s\n' "$verdict" "$name" "$began" "$SECONDS"
   case $verdict in
     ok) grep -hE '^[0-9]+ (passed|xfailed|deselected)|tests passed,|^ok {6}' "$logs/$name.log" ;;
-    FAILED) tail -n 200 "$logs/$name.log" ;;
+    FAILED)
+      tail -n 200 "$logs/$name.log"
+      grep -hE '^(FAILED|ERROR) |\(Failed\)$' "$logs/$name.log" | cut -c -200 | sort -u
+      ;;
   esac
   echo "$verdict" >"$logs/$name.verdict"
 }
