@@ -27,9 +27,9 @@ Only the last option was built.
 The thread needs a core. With servers of two OpenMP threads each, their front ends and a whole fleet on three cores, a first token took three times a plain server's, as it did
 with LMCache. With one thread each, on the same cores, the medians of three rounds were 0.86, 1.11 and 1.05 times a plain server's.
 
-## Not yet measured
+## Measuring it
 
-`make bench-vllm` has had only shortened trials, of two samples each, on three cores of a busy machine. There two plain servers differed by 7% and 15%, so these decide nothing about the aims.
+`make bench-vllm` first had only shortened trials, of two samples each, on three cores of a busy machine. There two plain servers differed by 7% and 15%, so these decide nothing about the aims.
 All 12 handovers hit in each.
 
 | Model, threads, worker | Another server's prompt, ms | With LMCache on Redis | No hits: first token | Throughput |
@@ -40,3 +40,6 @@ All 12 handovers hit in each.
 
 Three runs at 42721a13 on a quiet VM with 32 Zen 3 cores gave no figure. With GPT-2, four threads and 24 prompts, neither poolkv's half nor LMCache's
 ended within the 190 s that we allowed. Eight or nine cores were busy on average, so they were probably just slow: that processor has no instructions for bfloat16.
+
+In float32, which is now the benchmark's default, DistilGPT2 gave [the figures in the guide](../docs/vllm.md#the-benchmark) at 58c6b336. Both aims for a request that hits nothing are missed.
+We suspect the list of tensors, which is made between two steps, but have no profile.

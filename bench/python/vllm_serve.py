@@ -32,7 +32,7 @@ from vllm_servers import ENVIRONMENT, PROGRAMS, Server, on_lmcache, on_poolkv, s
 
 MODEL = "distilbert/distilgpt2"
 MODEL_FILES = ["*.json", "*.txt", "*.safetensors"]
-FLAGS = ["--no-skip-tokenizer-init", "--dtype", "auto", "--kv-cache-memory-bytes", 256 * MIB]
+FLAGS = ["--no-skip-tokenizer-init", "--kv-cache-memory-bytes", 256 * MIB]
 PREFIXES = 12
 PROMPTS_IN_OWN_CACHE = 6
 PAGE_TOKENS = 128
@@ -171,6 +171,7 @@ def describe(samples: list[float]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", default=MODEL, help="its name on Hugging Face")
+    parser.add_argument("--dtype", default="float32", help="few processors are quick in bfloat16")
     parser.add_argument("--prefix-tokens", type=int, default=768)
     parser.add_argument("--servers", type=int, default=2)
     parser.add_argument("--threads", type=int, default=2, help="of each server")
@@ -190,6 +191,7 @@ def main() -> None:
     model = Path(snapshot_download(options.model, allow_patterns=MODEL_FILES))
     pages = PROMPTS_IN_OWN_CACHE * (options.prefix_tokens + SUFFIX_TOKENS) // PAGE_TOKENS
     common = [*FLAGS, "--block-size", PAGE_TOKENS, "--num-gpu-blocks-override", pages]
+    common += ["--dtype", options.dtype]
 
     print("| Cache |", " | ".join(COLUMNS), "|")
     print("|---" * (1 + len(COLUMNS)) + "|", flush=True)
