@@ -91,3 +91,8 @@ def throttled_toward(address: str, rate: str) -> Iterator[None]:
         yield
     finally:
         _configure("tc", "qdisc", "del", "dev", "lo", "root")
+
+
+def add_address(host: str) -> None:
+    _require_private_network()
+    _configure("ip", "address", "add", host, "dev", "lo")

@@ -40,6 +40,13 @@ bool bind_source(const Fd& fd, const Address& destination) {
   return bind(fd.get(), source->get(), source->size) == 0;
 }
 
+Error connect_error() {
+  const bool has_no_way = errno == ENETUNREACH || errno == EHOSTUNREACH;
+  Error error = errno_error("cannot connect");
+  error.message += has_no_way ? advice_on_source() : "";
+  return error;
+}
+
 }  // namespace
 
 Result<Fd> listen_on(const Address& address) {
@@ -59,7 +66,7 @@ Result<Fd> start_connect(const Address& address) {
   Fd fd = open_socket(address);
   if (!fd || !bind_source(fd, address) ||
       (connect(fd.get(), address.get(), address.size) != 0 && errno != EINPROGRESS)) {
-    return errno_error("cannot connect");
+    return connect_error();
   }
   return fd;
 }
@@ -70,13 +77,23 @@ Result<> connect_result(int socket) {
   getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
   if (error != 0) {
     errno = error;
-    return errno_error("cannot connect");
+    return connect_error();
   }
   return {};
 }
 
 void connect_from(const Address& address) {
   source = address.with_port(0);
+}
+
+std::string advice_on_source() {
+  if (!source || source->is_wildcard() || source->is_loopback()) {
+    return "";
+  }
+  const std::string text = source->text();
+  return "; it is dialled from " + text.substr(0, text.rfind(':')) +
+         ", the host of --listen. If that network has no way there and back, listen on every "
+         "address, and give an owner this one as --advertise";
 }
 
 void set_urgent(int socket, bool urgent) {

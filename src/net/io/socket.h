@@ -16,6 +16,8 @@ Result<> connect_result(int socket);
 // Makes this process's connections leave from the host of `address`, so that routes and firewalls
 // know a node by one address in both directions. Call it before any thread starts.
 void connect_from(const Address& address);
+// What to add to the news that a connection could not be made, if `connect_from` may be the cause.
+std::string advice_on_source();
 
 // An urgent socket's packets go first in this machine's queues, and are marked (DSCP AF41) so that
 // switches can do the same. Dialled sockets start so: a lookup must not wait behind values.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/io/socket.h"
+
 namespace poolkv::net {
 namespace {
 
@@ -266,7 +268,7 @@ void Links::tick() {
     entry.silent_ticks = link.take_heard() ? 0 : entry.silent_ticks + 1;
     ++entry.ticks_without_frame;
     if (link.is_connecting() && entry.silent_ticks >= kTicksToConnect) {
-      link.fail(trouble("cannot connect: no answer"));
+      link.fail(trouble("cannot connect: no answer" + advice_on_source()));
     } else if (!entry.up && entry.ticks_without_frame >= kTicksToGreet) {
       link.fail(trouble("it did not greet in time"));
     } else if (entry.up && entry.silent_ticks >= kTicksOfSilence) {

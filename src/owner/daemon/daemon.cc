@@ -107,7 +107,7 @@ Daemon::Ending Daemon::run() {
 
 bool Daemon::is_ready() {
   const std::lock_guard lock(mutex_);
-  return core_.is_ready(Clock::now());
+  return parts_.gateway->is_reachable() && core_.is_ready(Clock::now());
 }
 
 void Daemon::collect(service::Metrics& metrics) {

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <atomic>
 #include <deque>
 #include <map>
 
 #include "base/codec.h"
+#include "base/private_path.h"
 #include "net/io/timer.h"
 #include "owner/ipc/unix_listener.h"
 #include "owner/ipc/worker.h"
@@ -31,8 +33,11 @@ class SocketGateway final : public Gateway {
   void reply(WorkerId worker, const protocol::WorkerReply& reply) override;
   bool lend(WorkerId worker, const protocol::Lent& lent, std::span<const int> sockets) override;
   WorkerFacts facts() const override;
+  bool is_reachable() const override { return is_reachable_; }
 
  private:
+  void watch_listener();
+  void replace_listener();
   void accept_worker();
   bool is_full() const;
   Result<> attach(Fd& socket);
@@ -50,6 +55,7 @@ class SocketGateway final : public Gateway {
 
   const GatewayOptions options_;
   std::unique_ptr<UnixListener> listener_;
+  std::atomic<bool> is_reachable_ = true;
   net::EventLoop* loop_ = nullptr;
   pool::Pool* pool_ = nullptr;
   GatewayEvents* events_ = nullptr;
@@ -83,8 +89,28 @@ void SocketGateway::admit(net::EventLoop& loop, pool::Pool& pool,
   events_ = &events;
   settings_ = settings;
   memory_.emplace(pool.size());
-  loop_->watch(listener_->socket().get(), EPOLLIN, [this](uint32_t) { accept_worker(); });
+  watch_listener();
   surveys_.emplace(loop, kSurveyInterval, [this] { survey(); });
+}
+
+void SocketGateway::watch_listener() {
+  loop_->watch(listener_->socket().get(), EPOLLIN, [this](uint32_t) { accept_worker(); });
+}
+
+// Cleaners of temporary files delete sockets, and their folders too.
+void SocketGateway::replace_listener() {
+  const std::filesystem::path path = options_.socket_path;
+  const Result<> folder = make_private_folder(path.parent_path() / ".");
+  auto door = folder ? UnixListener::open(path, options_.group) : folder.error();
+  const bool is_news = is_reachable_.exchange(static_cast<bool>(door));
+  if (door) {
+    loop_->unwatch(listener_->socket().get());
+    listener_ = *std::move(door);
+    watch_listener();
+    spdlog::warn("made the socket {} again, since it had been deleted", path.string());
+  } else if (is_news) {
+    spdlog::error("not ready, since the socket has been deleted: {}", door.error().message);
+  }
 }
 
 void SocketGateway::accept_worker() {
@@ -273,6 +299,11 @@ void SocketGateway::remove_those_departed() {
 }
 
 void SocketGateway::survey() {
+  if (listener_->is_in_place()) {
+    is_reachable_ = true;
+  } else {
+    replace_listener();
+  }
   loop_->rewatch(listener_->socket().get(), EPOLLIN);
   WorkerFacts facts;
   const Time now = Clock::now();

@@ -56,6 +56,8 @@ class Gateway {
   [[nodiscard]] virtual bool lend(WorkerId worker, const protocol::Lent& lent,
                                   std::span<const int> sockets) = 0;
   virtual WorkerFacts facts() const = 0;
+  // Whether new workers can find the socket. One that has been deleted is soon made again.
+  virtual bool is_reachable() const = 0;
 };
 
 }  // namespace poolkv::owner

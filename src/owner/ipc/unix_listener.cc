@@ -87,11 +87,20 @@ Result<std::unique_ptr<UnixListener>> UnixListener::open(const std::string& path
   return door;
 }
 
+UnixListener::FileId UnixListener::file_at(const std::string& path) {
+  struct stat status {};
+  return lstat(path.c_str(), &status) == 0 ? FileId({status.st_dev, status.st_ino}) : std::nullopt;
+}
+
+bool UnixListener::is_in_place() const {
+  return socket_ && file_ && file_at(path_) == file_;
+}
+
 void UnixListener::stop() {
-  if (socket_) {
+  if (is_in_place()) {
     unlink(path_.c_str());
-    close(std::move(socket_));  // Those who wait to be accepted can have sent files too.
   }
+  close(std::move(socket_));  // Those who wait to be accepted can have sent files too.
 }
 
 std::optional<ByteSpan> UnixListener::receive(const Fd& socket, MutableByteSpan buffer) const {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/system.h"
@@ -27,6 +28,8 @@ class UnixListener {
   void stop();
 
   const Fd& socket() const { return socket_; }
+  // False once its file has been deleted or replaced, so that nobody can connect.
+  bool is_in_place() const;
 
   // For the sockets that were accepted here. Neither blocks.
   std::optional<ByteSpan> receive(const Fd& socket, MutableByteSpan buffer) const;
@@ -35,10 +38,15 @@ class UnixListener {
   bool is_backed_up() const;
 
  private:
+  using FileId = std::optional<std::pair<dev_t, ino_t>>;
+
+  static FileId file_at(const std::string& path);
+
   UnixListener(std::string path, Fd socket, bool refuses_files)
       : path_(std::move(path)), socket_(std::move(socket)), refuses_files_(refuses_files) {}
 
   std::string path_;
+  FileId file_ = file_at(path_);  // The socket keeps its inode from being used again.
   Fd socket_;
   bool refuses_files_;
   std::shared_ptr<std::atomic<size_t>> closing_ = std::make_shared<std::atomic<size_t>>(0);
