@@ -15,16 +15,19 @@ struct Unit {
 
 constexpr Unit kBinarySizes[] = {
     {"TiB", 0x1p40}, {"GiB", 0x1p30}, {"MiB", 0x1p20}, {"KiB", 0x1p10}, {"B", 1}};
+constexpr Unit kKubernetesSizes[] = {
+    {"Ti", 0x1p40}, {"Gi", 0x1p30}, {"Mi", 0x1p20}, {"Ki", 0x1p10}};
 constexpr Unit kDecimalSizes[] = {{"TB", 1e12}, {"GB", 1e9}, {"MB", 1e6}, {"KB", 1e3}, {"", 1}};
 constexpr Unit kDurations[] = {{"h", 3600e9}, {"m", 60e9}, {"s", 1e9}, {"ms", 1e6}, {"", 1e9}};
 
 std::optional<uint64_t> parse_in(std::span<const Unit> units, std::string_view text) {
   double number = 0;
   const auto [rest, error] = std::from_chars(text.begin(), text.end(), number);
+  std::string_view suffix(rest, text.end());
+  suffix.remove_prefix(suffix.size() > 1 && suffix.starts_with(' ') ? 1 : 0);
   for (const Unit& unit : units) {
     const double scaled = number * unit.factor;
-    if (error == std::errc() && std::string_view(rest, text.end()) == unit.suffix && scaled >= 0 &&
-        scaled < 0x1p61) {
+    if (error == std::errc() && suffix == unit.suffix && scaled >= 0 && scaled < 0x1p61) {
       return static_cast<uint64_t>(scaled);
     }
   }
@@ -47,11 +50,11 @@ std::optional<uint64_t> parse_number(std::string_view text) {
 }
 
 Result<uint64_t> parse_size(std::string_view text) {
-  if (const auto bytes = parse_in(kBinarySizes, text)) {
-    return *bytes;
-  }
-  if (const auto bytes = parse_in(kDecimalSizes, text)) {
-    return *bytes;
+  using Units = std::span<const Unit>;
+  for (const Units units : {Units(kBinarySizes), Units(kKubernetesSizes), Units(kDecimalSizes)}) {
+    if (const auto bytes = parse_in(units, text)) {
+      return *bytes;
+    }
   }
   return Error{ErrorCode::kInvalidArgument,
                fmt::format("'{}' is not a size; write one like 256MiB or 64GB", text)};

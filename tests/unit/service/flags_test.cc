@@ -74,8 +74,11 @@ TEST_F(FlagsTest, EveryMistakeIsNamed) {
 TEST(Units, TakeOnlyWhatMakesSense) {
   EXPECT_EQ(*parse_size("64GB"), 64'000'000'000);
   EXPECT_EQ(*parse_size("4096"), 4096);
+  for (const char* text : {"16MiB", "16 MiB", "16Mi"}) {
+    EXPECT_EQ(*parse_size(text), 16 * kMiB) << text;
+  }
   EXPECT_EQ(*parse_duration("1.5s"), 1500ms);
-  for (const char* text : {"", "MiB", "-1", "nan", "inf", "1e30", "1 MiB", "1MiBs"}) {
+  for (const char* text : {"", "MiB", "-1", "nan", "inf", "1e30", "1 ", "1 2MiB", "1M", "1MiBs"}) {
     EXPECT_FALSE(parse_size(text)) << text;
   }
   EXPECT_EQ(format_size(256 * kMiB), "256MiB");
