@@ -40,8 +40,11 @@ Identity make_identity(const std::string& name, int days, const Identity* author
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), entropy() >> 1);
   X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatedDays, 0, nullptr);
   X509_time_adj_ex(X509_getm_notAfter(certificate), days, 0, nullptr);
-  X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_ASC,
+  const OpenSslPointer<X509_NAME> subject(X509_NAME_new(), X509_NAME_free);
+  POOLKV_CHECK(subject);
+  X509_NAME_add_entry_by_NID(subject.get(), NID_commonName, MBSTRING_ASC,
                              reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0);
+  X509_set_subject_name(certificate, subject.get());
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer));
   X509_set_pubkey(certificate, identity.key.get());
   add_extension(certificate, issuer, NID_subject_key_identifier, "hash");
