@@ -2,8 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(poolkv VERSION 0.2.0 LANGUAGES C CXX)
 
 # Spares a build Go and the daemons' libraries; the time saved was not measured. Off, since the
-# tests need the daemons. Turn it on to build a worker alone, as pip does. See
-# journal/installing.md.
+# tests need the daemons. Turn it on to build a worker alone. See journal/installing.md.
 option(POOLKV_CLIENT_ONLY "Build only the client library, which needs no Go" OFF)
 # Shows that the tests can fail; there is no gain to measure. Off, since one variable can then make
 # a daemon give wrong answers. Turn it on only for those tests. See journal/simulator.md.
@@ -41,6 +40,10 @@ add_subdirectory(src/owner)
 add_subdirectory(src/master)
 add_subdirectory(src/cli)
 add_subdirectory(bench)
+
+if(SKBUILD)
+  return()
+endif()
 
 # All that a user needs, without the tests.
 add_custom_target(programs)

@@ -8,12 +8,17 @@ nanobind_add_module(_core STABLE_ABI NOMINSIZE NB_SUPPRESS_WARNINGS
   binding/errors.cc binding/keyed_sums.cc binding/memory.cc binding/memoryviews.cc binding/module.cc
   binding/queue.cc binding/slot.cc binding/stream.cc binding/waiting.cc binding/window.cc)
 target_include_directories(_core PRIVATE . ${PROJECT_SOURCE_DIR}/src)
+target_compile_definitions(_core PRIVATE POOLKV_VERSION="${PROJECT_VERSION}")
 target_link_libraries(_core PRIVATE poolkv_client_static)
 target_link_options(_core PRIVATE LINKER:--exclude-libs,ALL)
 
 install(TARGETS _core LIBRARY DESTINATION poolkv COMPONENT python)
 
-# `make wheel` adds the programs of a full build.
+# The programs are built here, or `make wheel` gives those of a full build.
+if(NOT POOLKV_CLIENT_ONLY)
+  add_dependencies(_core ${programs})
+  set(POOLKV_WHEEL_PROGRAMS ${CMAKE_BINARY_DIR}/bin)
+endif()
 if(POOLKV_WHEEL_PROGRAMS)
   foreach(program IN LISTS programs)
     install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY COMMAND install -D --strip
@@ -22,6 +27,8 @@ if(POOLKV_WHEEL_PROGRAMS)
     install(PROGRAMS launcher.py DESTINATION ${SKBUILD_SCRIPTS_DIR} RENAME ${program}
             COMPONENT python)
   endforeach()
+endif()
+if(POOLKV_WHEEL_LICENSES)
   install(DIRECTORY ${POOLKV_WHEEL_LICENSES}/ DESTINATION ${SKBUILD_METADATA_DIR}/licenses/bundled
           COMPONENT python)
 endif()

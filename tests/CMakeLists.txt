@@ -1,3 +1,5 @@
+find_package(GTest REQUIRED)
+
 # poolkv_test(NAME SOURCES files... LIBRARIES targets...) adds one GoogleTest program.
 function(poolkv_test name)
   cmake_parse_arguments(ARG "" "" "SOURCES;LIBRARIES" ${ARGN})

@@ -68,17 +68,27 @@ Release each view when you are done with it. The timeout is for the whole stream
   module.def("connect", &connect, "socket_path"_a = nb::none(), timeout_argument(),
              "Connects to the owner at `socket_path`, or else at $POOLKV_SOCKET.");
 
+  module.attr("__version__") = POOLKV_VERSION;
+
   nb::class_<Placement>(module, "Placement", "Where a value is saved.")
       .def_ro("digest", &Placement::digest, "The key's name in events, as hex.")
       .def_ro("size", &Placement::size)
       .def_ro("pinned", &Placement::pinned)
-      .def_ro("owners", &Placement::owners, "The names of the owners that hold its copies.");
+      .def_ro("owners", &Placement::owners, "The names of the owners that hold its copies.")
+      .def("__repr__", [](const Placement& self) {
+        return nb::str("Placement(digest={!r}, size={}, pinned={}, owners={})")
+            .format(self.digest, self.size, self.pinned, self.owners);
+      });
 
   nb::class_<Limits>(module, "Limits", "Sizes, in bytes.")
       .def_ro("max_value_bytes", &Limits::max_value_bytes)
       .def_ro("pool_bytes", &Limits::pool_bytes)
       .def_ro("budget_bytes", &Limits::budget_bytes,
-              "What one client may hold in views, and again in slots.");
+              "What one client may hold in views, and again in slots.")
+      .def("__repr__", [](const Limits& self) {
+        return nb::str("Limits(max_value_bytes={}, pool_bytes={}, budget_bytes={})")
+            .format(self.max_value_bytes, self.pool_bytes, self.budget_bytes);
+      });
 }
 
 }  // namespace poolkv::python

@@ -10,7 +10,18 @@ DLPack, or a list of such pieces. Timeouts are in seconds. Batches give a result
 which an Error is returned and not raised.
 """
 
-from poolkv._core import Client, Limits, Pending, Placement, Queue, Slot, Stream, View, connect
+from poolkv._core import (
+    Client,
+    Limits,
+    Pending,
+    Placement,
+    Queue,
+    Slot,
+    Stream,
+    View,
+    __version__,
+    connect,
+)
 from poolkv.errors import Error, InvalidArgument, OutcomeUnknown, Refused, Retry, SystemFailure
 
 __all__ = [
@@ -28,5 +39,6 @@ __all__ = [
     "Stream",
     "SystemFailure",
     "View",
+    "__version__",
     "connect",
 ]

@@ -67,6 +67,8 @@ class Placement:
     @property
     def owners(self) -> list[str]: ...
 
+__version__: str
+
 class Limits:
     @property
     def max_value_bytes(self) -> int: ...

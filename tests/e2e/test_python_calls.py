@@ -1,5 +1,7 @@
 """Each operation of the Python client."""
 
+from importlib.metadata import version
+
 import numpy as np
 import pytest
 
@@ -90,3 +92,13 @@ def test_the_socket_may_come_from_the_environment(cluster, key, monkeypatch):
     assert bytes(view) == b"value"
     with pytest.raises(poolkv.InvalidArgument, match="closed"):
         store.get(key)
+
+
+def test_the_package_and_its_records_say_what_they_are(store, key):
+    store.put(key, b"value", pin=True)
+    placed, limits = store.where(key), store.limits()
+    assert repr(placed) == (
+        f"Placement(digest='{placed.digest}', size=5, pinned=True, owners={placed.owners})"
+    )
+    assert f"pool_bytes={limits.pool_bytes}," in repr(limits)
+    assert poolkv.__version__ == version("poolkv")
