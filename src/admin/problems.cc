@@ -172,15 +172,23 @@ void check_masters(const FleetStatus& status, Problems& found) {
 
 void check_members(const FleetStatus& status, Problems& found) {
   std::vector<std::string> silent;
+  std::vector<std::string> restarting;
+  std::vector<std::string> reclaiming;
   std::set<std::string> machines;
   for (const OwnerStatus& owner : status.owners) {
     if (owner.member.state == OwnerState::kSilent) {
-      silent.push_back(owner.member.identity.name);
+      (owner.member.pool->is_restarting ? restarting : silent)
+          .push_back(owner.member.identity.name);
     } else if (owner.member.state == OwnerState::kLive) {
       machines.insert(owner.member.identity.machine);
     }
+    if (is_present(owner) && !owner.member.pool->awaited.empty()) {
+      reclaiming.push_back(owner.member.identity.name);
+    }
   }
   name_some("silent owners", silent, found);
+  name_some("owners that are awaited back from a restart", restarting, found);
+  name_some("owners that are awaited while they reclaim their pools", reclaiming, found);
   name_some("owners of another fleet", status.foreign_owners, found);
   name_some("owners that have not managed to join", status.joining_owners, found);
   if (machines.size() < status.settings.replicas) {

@@ -77,6 +77,16 @@ enum class Safeguard {
   // A stopping owner counts on another holder
   kLeaveOnCurrentRecords,  // only while it would hear of that holder's dismissal,
   kVerifyBeforeLeaving,    // and only once that one has read its copy.
+  // Kept pools.
+  kReclaimOwnValue,      // A claim counts only for the very value that the record names,
+  kReclaimOwnPlace,      // and only for the place of an awaited predecessor.
+  kCheckBeforeReclaim,   // An heir reads a copy before it claims it.
+  kAwaitHeirs,           // A value is not lost while one of its holders is awaited,
+  kAwaitLastClaim,       // which lasts until the heir has heard the answer to its last claim.
+  kInheritOwnPool,       // Only a run with its predecessor's pool is an heir,
+  kDisinheritRemoved,    // and not if that owner was removed.
+  kKeepSightings,        // An heir is a witness of all that its predecessors have seen.
+  kVoidBeforeResigning,  // An owner gives up a lease only when its workers cannot use it.
   // Quorum reads.
   kAbstainUnapplied,   // A replica abstains while an entry that it has not applied names the key,
   kAbstainUnsettled,   // while the key has a tombstone,

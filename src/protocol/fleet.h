@@ -12,6 +12,7 @@
 #include "base/digest.h"
 #include "base/format.h"
 #include "base/ids.h"
+#include "protocol/reclaim.h"
 #include "protocol/reuse.h"
 
 namespace poolkv::protocol {
@@ -86,6 +87,7 @@ struct Member {
   OwnerState state = OwnerState::kLive;
   bool leaving = false;  // Asked to drain; remembered through a silence.
   LogIndex changed_at{};
+  HintSince<Format::k11, KeptPool> pool;
 };
 
 struct MasterInfo {
@@ -126,6 +128,9 @@ struct OwnerReport {
   std::vector<GroupId> unleased_shards;         // Its workers can neither get nor put their keys.
   std::vector<Incarnation> unreachable_peers;   // Of the few that it probes.
   HintSince<Format::k11, Format> fleet_format;  // As far as it has heard.
+  HintSince<Format::k11, PoolReport> pool;
+  HintSince<Format::k11, uint64_t> reclaimed_copies;
+  HintSince<Format::k11, uint64_t> unreclaimed_copies;  // Inherited, and yet to be decided.
 };
 
 // Owner to the root's leader, at every renewal. Answered with a FleetUpdate, though in a large
@@ -142,6 +147,7 @@ struct Heartbeat {
 struct Register {
   OwnerIdentity identity;
   Incarnation replaces{};
+  HintSince<Format::k11, PoolId> pool;
 };
 
 struct FleetUpdate {

@@ -70,6 +70,8 @@ inline bool acts_for_its_owner(const ShardRequest& request) {
       [&](const Forget&) { return owner; },
       [&](const Touch&) { return owner; },
       [&](const Hurry&) { return owner; },
+      [&](const Reclaim&) { return owner; },
+      [&](const Resign&) { return owner; },
   };
   return std::visit(actor, request.body) == owner;
 }

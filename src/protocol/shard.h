@@ -7,6 +7,7 @@
 #include "base/chronicle.h"
 #include "base/clock.h"
 #include "base/percent.h"
+#include "protocol/reclaim.h"
 #include "protocol/value.h"
 
 namespace poolkv::protocol {
@@ -112,7 +113,7 @@ struct ShardRequest {
   Incarnation owner{};
   Epoch epoch{};
   std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch,
-               Hurry, Disown, Pin>
+               Hurry, Disown, Pin, Reclaim, Resign>
       body;
 };
 

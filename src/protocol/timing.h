@@ -29,6 +29,10 @@ inline constexpr Duration kSilentAfter = 1500ms;
 
 // Its values are repaired once it has been silent for this much longer.
 inline constexpr Duration kRepairAfter = 2s;
+// Or this much, if its pool outlives it: its supervisor may be about to start it again.
+inline constexpr Duration kRepairAfterCrash = 5s;
+// Or this much, if it has announced a restart, or while its heir is reclaiming.
+inline constexpr Duration kRepairAfterRestart = 60s;
 
 // How long a copy waits to hear of its put before it asks the shard to decide against it.
 inline constexpr Duration kPlacementLease = 8s;

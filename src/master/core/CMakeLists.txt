@@ -2,6 +2,7 @@ add_library(poolkv_master_core STATIC
   event_feed.cc
   membership/absences.cc
   membership/fleet_state.cc
+  membership/heirs.cc
   membership/bootstrap.cc
   membership/bulletin.cc
   membership/node_formats.cc

@@ -1,11 +1,16 @@
 poolkv_test(master_test
-  SOURCES absences_test.cc drain_line_test.cc fleet_state_test.cc frontend_test.cc grants_test.cc record_table_test.cc shard_map_test.cc
+  SOURCES absences_test.cc drain_line_test.cc fleet_state_test.cc frontend_test.cc grants_test.cc heirs_test.cc record_table_test.cc shard_map_test.cc
           shard_state_test.cc unapplied_test.cc
   LIBRARIES poolkv_master_core)
 
 if(POOLKV_SABOTAGE)
   foreach(safeguard hear-every-master ask-owners-to-recover)
     add_test(NAME master_without_${safeguard} COMMAND master_test --gtest_filter=AbsencesTest.*)
+    set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
+                         ENVIRONMENT POOLKV_WITHOUT=${safeguard})
+  endforeach()
+  foreach(safeguard reclaim-own-value reclaim-own-place await-heirs inherit-own-pool disinherit-removed)
+    add_test(NAME master_without_${safeguard} COMMAND master_test --gtest_filter=HeirsTest.*)
     set_tests_properties(master_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})
   endforeach()

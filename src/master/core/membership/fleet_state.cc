@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/master_id.h"
 #include "base/sabotage.h"
+#include "master/core/membership/heirs.h"
 
 namespace poolkv::master {
 
@@ -25,11 +26,15 @@ Roster roster_of(const auto& root) {
   for (const Member& member : root.members) {
     if (member.state != OwnerState::kRemoved) {
       roster.entries.push_back({member.incarnation, member.state,
-                                crc32c(as_bytes(member.identity.machine)),
-                                zone_of(member.identity)});
+                                crc32c(as_bytes(member.identity.machine)), zone_of(member.identity),
+                                pool_in_roster(member)});
+      for (const Incarnation predecessor : member.pool->awaited) {
+        roster.awaited->push_back({predecessor, member.incarnation});
+      }
     }
   }
   std::ranges::sort(roster.entries, {}, &Roster::Entry::incarnation);
+  std::ranges::sort(*roster.awaited, {}, &Roster::Awaited::incarnation);
   return roster;
 }
 
@@ -149,13 +154,23 @@ void FleetState::carry_out(const protocol::Register& request, RootEffect& effect
     effect.fenced = *member;
   }
   facts_.newest = successor(facts_.newest);
-  *member = {
-      .identity = request.identity, .incarnation = facts_.newest, .changed_at = facts_.version};
+  *member = {.identity = request.identity,
+             .incarnation = facts_.newest,
+             .changed_at = facts_.version,
+             .pool = pool_of_successor(*member, *request.pool)};
 }
 
 void FleetState::carry_out(const SetHealth& health, RootEffect& /*effect*/) {
   if (const auto found = positions_.find(health.owner); found != positions_.end()) {
     set_health(facts_.members[found->second], health.silent, health.leaving);
+  }
+}
+
+void FleetState::carry_out(const SetPool& set, RootEffect& /*effect*/) {
+  if (const auto found = positions_.find(set.owner); found != positions_.end()) {
+    Member& member = facts_.members[found->second];
+    take_report(set.report, *member.pool);
+    set_health(member, member.state == OwnerState::kSilent, false);
   }
 }
 
@@ -278,7 +293,7 @@ Member* FleetState::member_named(const std::string& name) {
 
 void FleetState::set_health(Member& member, bool silent, bool leaving) const {
   member.leaving = member.leaving || leaving;
-  if (silent) {
+  if (silent || member.pool->is_restarting) {
     member.state = OwnerState::kSilent;
   } else {
     member.state = member.leaving ? OwnerState::kDraining : OwnerState::kLive;

@@ -53,9 +53,16 @@ struct SetHealth {
 // masters that restart must know every owner, since an order for them needs each one's word.
 struct Seal {};
 
+struct SetPool {
+  static constexpr Format kSince = Format::k11;
+
+  Incarnation owner{};
+  protocol::PoolReport report;
+};
+
 // A log entry is a batch of these.
 using RootCommand = std::variant<FoundFleet, SetShardMap, SetSecret, protocol::Register, SetHealth,
-                                 protocol::Order, SucceedMaster, Seal>;
+                                 protocol::Order, SucceedMaster, Seal, SetPool>;
 
 struct RootEffect {
   std::optional<protocol::Member> fenced;
@@ -121,6 +128,7 @@ class FleetState {
   void carry_out(const SetSecret& set, RootEffect& effect);
   void carry_out(const protocol::Register& request, RootEffect& effect);
   void carry_out(const SetHealth& health, RootEffect& effect);
+  void carry_out(const SetPool& set, RootEffect& effect);
   void carry_out(const protocol::Order& order, RootEffect& effect);
   void carry_out(const SucceedMaster& succession, RootEffect& effect);
   void carry_out(const Seal& /*seal*/, RootEffect& /*effect*/) {}

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/sabotage.h"
+#include "master/core/membership/heirs.h"
 #include "master/core/membership/order_checks.h"
 #include "protocol/upgrade.h"
 
@@ -219,12 +220,23 @@ void Root::review_health(Time now) {
     const bool was_silent = member.state == OwnerState::kSilent;
     const bool heard = watch.last_heard && now - *watch.last_heard < protocol::kSilentAfter;
     const bool silent =
-        !heard && (was_silent || now - leader_->listening_since >= protocol::kSilentAfter);
+        member.pool->is_restarting ||
+        (!heard && (was_silent || now - leader_->listening_since >= protocol::kSilentAfter));
     const bool asks_to_leave = watch.heartbeat.report.leaving && !member.leaving;
     if ((silent != was_silent || asks_to_leave) && now >= watch.proposed_until) {
       watch.proposed_until = now + protocol::kRenewalInterval;
       leader_->proposals.add(SetHealth{member.incarnation, silent, asks_to_leave});
     }
+    review_pool(member, watch, now);
+  }
+}
+
+void Root::review_pool(const Member& member, Watch& watch, Time now) {
+  const protocol::OwnerReport& report = watch.heartbeat.report;
+  if (report.incarnation == member.incarnation && is_news(*report.pool, *member.pool) &&
+      leader_->proposals.format() >= SetPool::kSince && now >= watch.pool_proposed_until) {
+    watch.pool_proposed_until = now + protocol::kRenewalInterval;
+    leader_->proposals.add(SetPool{member.incarnation, *report.pool});
   }
 }
 

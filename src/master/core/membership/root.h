@@ -45,6 +45,7 @@ class Root : public consensus::StateMachine {
     Time stamp;  // The one that the owner has yet to echo.
     std::optional<Time> ran_after;
     Time proposed_until;  // Its health has just been proposed; give that time to apply.
+    Time pool_proposed_until;
   };
 
   struct Leader {
@@ -62,6 +63,7 @@ class Root : public consensus::StateMachine {
 
   bool believes(const Bulletin& bulletin) const;
   void review_health(Time now);
+  void review_pool(const protocol::Member& member, Watch& watch, Time now);
   void review_masters();
   void review_leaders();
   ShardMap wanted_map() const;

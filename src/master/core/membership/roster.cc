@@ -1,5 +1,8 @@
 #include "master/core/membership/roster.h"
 
+#include "base/sabotage.h"
+#include "protocol/timing.h"
+
 namespace poolkv::master {
 
 using protocol::Holders;
@@ -41,6 +44,31 @@ bool Roster::is_away(Incarnation owner) const {
   return entry != nullptr ? entry->state == protocol::OwnerState::kSilent : is_fenced(owner);
 }
 
+bool Roster::is_gone(Incarnation owner) const {
+  return is_fenced(owner) && (!heir_of(owner) || !enforced(Safeguard::kAwaitHeirs));
+}
+
+std::optional<Incarnation> Roster::heir_of(Incarnation owner) const {
+  const auto found = std::ranges::lower_bound(*awaited, owner, {}, &Awaited::incarnation);
+  return found != awaited->end() && found->incarnation == owner ? std::optional(found->heir)
+                                                                : std::nullopt;
+}
+
+const Roster::Entry* Roster::keeper_of(Incarnation holder) const {
+  return find(heir_of(holder).value_or(holder));
+}
+
+Duration Roster::patience_with(Incarnation holder) const {
+  const Entry* keeper = keeper_of(holder);
+  if (keeper == nullptr) {
+    return {};
+  }
+  if (keeper->state != protocol::OwnerState::kSilent || *keeper->pool == Pool::kAwaitsSuccessor) {
+    return protocol::kRepairAfterRestart;
+  }
+  return *keeper->pool == Pool::kKept ? protocol::kRepairAfterCrash : protocol::kRepairAfter;
+}
+
 void Roster::hide_fenced(std::span<Incarnation> owners) const {
   std::ranges::replace_if(
       owners, [&](Incarnation owner) { return owner != Incarnation{} && is_fenced(owner); },
@@ -52,7 +80,7 @@ bool Roster::is_degraded(const Holders& holders) const {
 }
 
 bool Roster::is_lost(const Holders& holders) const {
-  return std::ranges::all_of(named(holders), [&](Incarnation owner) { return is_fenced(owner); });
+  return std::ranges::all_of(named(holders), [&](Incarnation owner) { return is_gone(owner); });
 }
 
 bool Roster::can_replace(const Holders& holders, Incarnation replaces, Incarnation owner) const {
@@ -61,12 +89,24 @@ bool Roster::can_replace(const Holders& holders, Incarnation replaces, Incarnati
     return false;
   }
   return std::ranges::all_of(named(holders), [&](Incarnation holder) {
-    if (holder == replaces || is_fenced(holder)) {
+    if (holder == replaces || is_gone(holder)) {
       return true;
     }
-    const Entry* staying = find(holder);
+    const Entry* staying = keeper_of(holder);
     return staying != nullptr && staying->machine != newcomer->machine;
   });
+}
+
+// The pool may have a new machine's name, which another of the holders has too.
+std::optional<Incarnation> Roster::place_of_heir(const Holders& holders, Incarnation heir) const {
+  for (const Incarnation holder : named(holders)) {
+    const bool is_own =
+        enforced(Safeguard::kReclaimOwnPlace) ? heir_of(holder) == heir : is_fenced(holder);
+    if (is_own && can_replace(holders, holder, heir)) {
+      return holder;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace poolkv::master

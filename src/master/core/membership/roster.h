@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -12,11 +13,22 @@ namespace poolkv::master {
 // The root's members as one shard sees them. Each shard copies it into its own log, so that every
 // replica checks a commit against the same fences.
 struct Roster {
+  enum class Pool : uint8_t { kNotKept, kKept, kAwaitsSuccessor };
+
   struct Entry {
     Incarnation incarnation{};
     protocol::OwnerState state{};
     uint32_t machine = 0;  // A hash of its name.
     Since<Format::k11, protocol::ZoneId> zone;
+    Since<Format::k11, Pool> pool;
+  };
+
+  // A fenced incarnation whose copies its heir may yet reclaim.
+  struct Awaited {
+    Incarnation incarnation{};
+    Incarnation heir{};
+
+    friend bool operator==(const Awaited&, const Awaited&) = default;
   };
 
   LogIndex version{};          // In the root's log.
@@ -25,6 +37,7 @@ struct Roster {
   // The fleet's. The entry that brings a later one is the shard's first in that format.
   Since<Format::k11, Format> format;
   Since<Format::k11, protocol::ZoneId> oversized_zone;
+  Since<Format::k11, std::vector<Awaited>> awaited;  // In order.
 
   // Of two rosters of one version, the one that leaves out fewer newcomers is the later.
   using Rank = std::pair<LogIndex, Incarnation>;
@@ -35,14 +48,23 @@ struct Roster {
   void prefetch(Incarnation owner) const;
   bool is_fenced(Incarnation owner) const;  // So is a vacancy.
   bool is_away(Incarnation owner) const;    // Fenced or silent.
+  bool is_gone(Incarnation owner) const;    // Fenced, and not awaited.
+  std::optional<Incarnation> heir_of(Incarnation owner) const;
+  // The owner whose pool has the holder's copies: itself, or its heir. Null if there is none.
+  const Entry* keeper_of(Incarnation holder) const;
+  // For how long a holder may be away before its copies are made again elsewhere.
+  Duration patience_with(Incarnation holder) const;
 
   // A reader that is cut off from the root may not know of a fence, so it is told of a vacancy.
   void hide_fenced(std::span<Incarnation> owners) const;
 
   bool is_degraded(const protocol::Holders& holders) const;  // Some holder is away.
-  bool is_lost(const protocol::Holders& holders) const;      // Every holder is fenced.
+  bool is_lost(const protocol::Holders& holders) const;      // Every holder is gone.
   // Whether `owner` in the place of `replaces` would leave the holders on distinct machines.
   bool can_replace(const protocol::Holders& holders, Incarnation replaces, Incarnation owner) const;
+  // The holder whose place `heir` may take.
+  std::optional<Incarnation> place_of_heir(const protocol::Holders& holders,
+                                           Incarnation heir) const;
 };
 
 }  // namespace poolkv::master

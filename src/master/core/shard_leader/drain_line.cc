@@ -37,7 +37,7 @@ void DrainLine::review(const Roster& roster, Time now) {
 
 std::vector<DrainLine::Drain> DrainLine::drains_in_order(const Roster& roster) const {
   std::vector<Drain> drains;
-  for (const auto& [owner, state, machine, zone] : roster.entries) {
+  for (const auto& [owner, state, machine, zone, pool] : roster.entries) {
     if (const protocol::Fill fill = leases_.fill_of(owner);
         state == OwnerState::kDraining && fill.saved > 0) {
       drains.push_back({part_of_pool(owner, fill.pinned), part_of_pool(owner, fill.saved), owner});
@@ -49,7 +49,7 @@ std::vector<DrainLine::Drain> DrainLine::drains_in_order(const Roster& roster) c
 
 uint64_t DrainLine::room_for_pins(const Roster& roster) const {
   uint64_t room = 0;
-  for (const auto& [owner, state, machine, zone] : roster.entries) {
+  for (const auto& [owner, state, machine, zone, pool] : roster.entries) {
     if (state == OwnerState::kLive && leases_.is_open(owner)) {
       room += part_of_pool(owner, kAll - leases_.fill_of(owner).pinned);
     }

@@ -55,18 +55,18 @@ void Repairer::set_active(Walk& walk, bool is_active) {
 
 void Repairer::find_going_owners(Time now) {
   const Roster& roster = state_.roster();
-  absl::erase_if(silent_since_, [&](const auto& silent) {
-    return !roster.is_away(silent.first) || roster.is_fenced(silent.first);
+  absl::erase_if(away_since_, [&](const auto& away) {
+    return !roster.is_away(away.first) || !state_.copies().contains(away.first);
   });
   drain_line_.review(roster, now);
   const std::vector<Incarnation> before = std::exchange(going_, {});
   for (const auto& [owner, count] : state_.copies()) {
     const Roster::Entry* entry = roster.find(owner);
-    if (entry != nullptr && entry->state == OwnerState::kSilent) {
-      if (now - silent_since_.try_emplace(owner, now).first->second >= protocol::kRepairAfter) {
+    if (roster.is_away(owner)) {
+      if (now - away_since_.try_emplace(owner, now).first->second >= roster.patience_with(owner)) {
         going_.push_back(owner);
       }
-    } else if (entry != nullptr ? entry->state == OwnerState::kDraining : roster.is_fenced(owner)) {
+    } else if (entry != nullptr && entry->state == OwnerState::kDraining) {
       going_.push_back(owner);
     }
   }

@@ -69,7 +69,7 @@ class Repairer {
   Proposals<ShardCommand>& proposals_;
 
   DrainLine drain_line_{context_.fleet, leases_};
-  absl::btree_map<Incarnation, Time> silent_since_;
+  absl::btree_map<Incarnation, Time> away_since_;
   std::vector<Incarnation> going_;    // Sorted. Only those that some record still names.
   std::vector<Incarnation> crowded_;  // Likewise. These stay, and only some of their pins go.
 

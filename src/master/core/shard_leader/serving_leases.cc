@@ -29,6 +29,14 @@ void ServingLeases::note_fill(Incarnation owner, protocol::Fill fill) {
   }
 }
 
+void ServingLeases::close(Incarnation owner, std::vector<Digest>& cleared) {
+  if (Lease* lease = find_open(owner)) {
+    clear(*lease, lease->owed.size(), cleared);
+    lease->open = false;
+    lease->link.reset();
+  }
+}
+
 void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
   const auto is_in_force = [&](const Revocation& owed) { return now >= owed.in_force_by; };
   const auto is_due = [&](Incarnation /*owner*/, const Lease& lease) {
@@ -39,8 +47,7 @@ void ServingLeases::expire(Time now, std::vector<Digest>& cleared) {
     clear(lease, std::ranges::count_if(lease.owed, is_in_force), cleared);
     if (now >= lease.expires) {
       send(owner, protocol::Lapsed{});
-      lease.open = false;
-      lease.link.reset();
+      close(owner, cleared);
     }
   }
 }

@@ -22,6 +22,7 @@ class ServingLeases {
             std::vector<Digest>& cleared);
   void extend(Incarnation owner, Time now);
   void note_fill(Incarnation owner, protocol::Fill fill);
+  void close(Incarnation owner, std::vector<Digest>& cleared);  // It has voided its epoch.
   void expire(Time now, std::vector<Digest>& cleared);
 
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }

@@ -67,6 +67,11 @@ void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const Shard
         }
       },
       [&](const protocol::Hurry&) { context_.needs_round.raise(); },
+      [&](const protocol::Reclaim& body) { reclaim(owner, body); },
+      [&](const protocol::Resign&) {
+        leases_.close(owner, cleared_);
+        clear_debts(now);
+      },
       [&](const auto& write) { propose_now(write); },
   };
   std::visit(handle, request.body);
@@ -129,6 +134,15 @@ void ShardLeader::evict(Incarnation owner, const protocol::Evict& evict, Time no
   }
 }
 
+// Nobody is an heir in a format that lacks them.
+void ShardLeader::reclaim(Incarnation heir, const protocol::Reclaim& reclaim) {
+  if (proposals_.format() >= Inherit::kSince && reclaim.claims.size() <= protocol::kMostClaims) {
+    for (const protocol::Claim& claim : reclaim.claims) {
+      propose_now(Inherit{claim.key, claim.value, heir});
+    }
+  }
+}
+
 // If it is inlined, GCC 12 warns of a roster that the command does not hold.
 [[gnu::noinline]] void ShardLeader::propose_now(const ShardCommand& command) {
   proposals_.add(command);
@@ -141,7 +155,9 @@ void ShardLeader::pass_on_touch(const Record& record, Incarnation reader, Time n
   }
   for (const Incarnation holder : named(record.holders)) {
     if (holder != reader) {
-      leases_.send_lazily(holder, protocol::Touch{record.value.key});
+      // An heir reclaims first what is being read.
+      leases_.send_lazily(state_.roster().heir_of(holder).value_or(holder),
+                          protocol::Touch{record.value.key});
     }
   }
 }
@@ -166,6 +182,9 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
       grants_.grant(record, effect.dismissed);
     }
     leases_.send(effect.dismissed, protocol::Released{key, record.value.id});
+  }
+  if (effect.refused) {
+    leases_.send_soon(effect.refused->heir, protocol::Released{key, effect.refused->value});
   }
   if (effect.asker != Incarnation{}) {
     ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
@@ -328,7 +347,9 @@ void ShardLeader::tell_decision(const Question& question, const protocol::Decide
       }
     }
   }
-  leases_.send_soon(question.asker, protocol::Decided{decided.id, decided.outcome, reign_});
+  if (decided.id != WriteId{}) {
+    leases_.send_soon(question.asker, protocol::Decided{decided.id, decided.outcome, reign_});
+  }
 }
 
 }  // namespace poolkv::master

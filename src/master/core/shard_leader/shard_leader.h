@@ -51,6 +51,7 @@ class ShardLeader {
   bool answer_renewal(Incarnation owner, const protocol::Renewed& answer, Time now);
   void answer_postponed_renewals(Time now);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
+  void reclaim(Incarnation heir, const protocol::Reclaim& reclaim);
   void propose_now(const ShardCommand& command);
   void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 

@@ -188,7 +188,7 @@ void ShardState::carry_out(const protocol::Disown& disown, Effect& effect) {
         !protocol::names(record->holders, holder)) {
       return WriteOutcome::kTimedOut;
     }
-    const auto has_none = [&](Incarnation one) { return one == holder || roster_.is_fenced(one); };
+    const auto has_none = [&](Incarnation one) { return one == holder || roster_.is_gone(one); };
     if (std::ranges::all_of(named(record->holders), has_none)) {
       end_value(*record, effect);
       effect.event = EventKind::kLoss;
@@ -214,6 +214,22 @@ void ShardState::carry_out(const protocol::Evict& evict, Effect& effect) {
   records_.remember_evicted(evict.key, evict.last_use);
   effect.evictor = evict.asker;
   effect.event = EventKind::kEviction;
+}
+
+void ShardState::carry_out(const Inherit& claim, Effect& effect) {
+  effect.key = claim.key;
+  const Record* record = records_.find(claim.key);
+  const bool is_current = record != nullptr && (record->value.id == claim.value ||
+                                                !enforced(Safeguard::kReclaimOwnValue));
+  if (is_current && protocol::names(record->holders, claim.heir)) {
+    effect.asker = claim.heir;
+  } else if (const auto place =
+                 is_current ? roster_.place_of_heir(record->holders, claim.heir) : std::nullopt) {
+    replace_holder(*record, *place, claim.heir, effect);
+    effect.asker = claim.heir;
+  } else {
+    effect.refused = claim;
+  }
 }
 
 void ShardState::carry_out(const Lose& lose, Effect& effect) {

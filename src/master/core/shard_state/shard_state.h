@@ -29,10 +29,19 @@ struct Settle {
 // The first entry of a shard that an operator has restarted empty.
 struct StartEmpty {};
 
+// One claim of a protocol::Reclaim. A second one finds no predecessor, so it needs no write id.
+struct Inherit {
+  static constexpr Format kSince = Format::k11;
+
+  Digest key;
+  WriteId value;
+  Incarnation heir{};
+};
+
 // A log entry is a batch of these.
 using ShardCommand =
     std::variant<protocol::Put, protocol::Delete, protocol::Adopt, protocol::Abort, protocol::Evict,
-                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin>;
+                 Lose, Roster, Settle, protocol::Disown, StartEmpty, protocol::Pin, Inherit>;
 
 // What applying one command did, for the leader to act on.
 struct Effect {
@@ -40,7 +49,8 @@ struct Effect {
   std::optional<protocol::Record> ended;
   bool record_changed = false;  // Its holders should be told.
   Incarnation dismissed{};      // A holder that the record names no longer.
-  Incarnation asker{};          // Who is waiting for `decided`, if anyone.
+  std::optional<Inherit> refused;
+  Incarnation asker{};  // Who is waiting for `decided`, if anyone.
   protocol::Decided decided;
   Incarnation evictor{};
   std::optional<protocol::EventKind> event;
@@ -89,6 +99,7 @@ class ShardState {
   void carry_out(const protocol::Pin& pin, Effect& effect);
   void carry_out(const protocol::Abort& abort, Effect& effect);
   void carry_out(const protocol::Evict& evict, Effect& effect);
+  void carry_out(const Inherit& claim, Effect& effect);
   void carry_out(const Lose& lose, Effect& effect);
   void carry_out(const Roster& roster, Effect& effect);
   void carry_out(const Settle& settle, Effect& effect);

@@ -1,0 +1,49 @@
+#include "master/core/membership/heirs.h"
+
+#include "base/sabotage.h"
+
+namespace poolkv::master {
+
+using protocol::KeptPool;
+using protocol::PoolId;
+using protocol::PoolReport;
+
+KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
+  const bool has_same_pool =
+      pool != PoolId{} && (pool == predecessor.pool->id || !enforced(Safeguard::kInheritOwnPool));
+  const bool was_removed = predecessor.state == protocol::OwnerState::kRemoved &&
+                           enforced(Safeguard::kDisinheritRemoved);
+  if (!has_same_pool || was_removed || predecessor.incarnation == Incarnation{}) {
+    return {pool};
+  }
+  std::vector<Incarnation> awaited = predecessor.pool->awaited;
+  // The first has all that was never reclaimed, and the latest have what was reclaimed first.
+  if (awaited.size() == kMostAwaitedRuns) {
+    awaited.erase(awaited.begin() + 1);
+  }
+  awaited.push_back(predecessor.incarnation);
+  return {.id = pool, .awaited = std::move(awaited)};
+}
+
+bool is_news(const PoolReport& report, const KeptPool& pool) {
+  return report.id != pool.id || (report.is_restarting && !pool.is_restarting) ||
+         (report.has_reclaimed && !pool.awaited.empty());
+}
+
+void take_report(const PoolReport& report, KeptPool& pool) {
+  pool.id = report.id;
+  pool.is_restarting |= report.is_restarting;
+  if (report.has_reclaimed) {
+    pool.awaited.clear();
+  }
+}
+
+// Nobody waits for an owner that was to go for good.
+Roster::Pool pool_in_roster(const protocol::Member& member) {
+  if (member.pool->id == PoolId{} || member.leaving) {
+    return Roster::Pool::kNotKept;
+  }
+  return member.pool->is_restarting ? Roster::Pool::kAwaitsSuccessor : Roster::Pool::kKept;
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,51 @@
+// A pool can outlive its owner's process. The next incarnation is then the heir of those before,
+// and takes their places in the records: see docs/protocol.md.
+#pragma once
+
+#include <vector>
+
+#include "base/digest.h"
+#include "base/format.h"
+#include "base/ids.h"
+
+namespace poolkv::protocol {
+
+// Drawn when a pool is made. Zero for one that ends with its process.
+enum class PoolId : uint64_t {};
+
+// What an owner reports of its pool, until the root has committed it.
+struct PoolReport {
+  PoolId id{};
+  bool is_restarting = false;
+  bool has_reclaimed = false;  // Every copy that it inherited is its own now, or given up.
+};
+
+// What the root has committed of a member's pool.
+struct KeptPool {
+  PoolId id{};
+  bool is_restarting = false;  // The member has announced a restart, and counts as silent.
+  // The fenced incarnations whose copies the member may yet reclaim, oldest first.
+  std::vector<Incarnation> awaited;
+};
+
+struct Claim {
+  Digest key;
+  WriteId value;
+};
+
+inline constexpr size_t kMostClaims = 256;  // In one Reclaim.
+
+// The sender has a good copy of each value, and takes its predecessor's place wherever the record
+// still names that. Each claim is answered with Saved, Released or Revoke, and may be repeated.
+struct Reclaim {
+  static constexpr Format kSince = Format::k11;
+
+  std::vector<Claim> claims;
+};
+
+// The owner has voided this epoch, and is about to exit. No change need wait for its lease.
+struct Resign {
+  static constexpr Format kSince = Format::k11;
+};
+
+}  // namespace poolkv::protocol
