@@ -5,15 +5,9 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/scramble.h"
 
 namespace poolkv::bench {
-
-// Scatters the bits of a number, one to one.
-constexpr uint64_t scramble(uint64_t number) {
-  number = (number ^ (number >> 30)) * 0xbf58476d1ce4e5b9;
-  number = (number ^ (number >> 27)) * 0x94d049bb133111eb;
-  return number ^ (number >> 31);
-}
 
 // Both run at the speed of memory.
 void fill_payload(MutableByteSpan value, uint64_t stamp);

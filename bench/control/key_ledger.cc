@@ -1,26 +1,21 @@
 #include "bench/control/key_ledger.h"
 
+#include "base/scramble.h"
+
 namespace poolkv::bench::control {
 namespace {
-
-// SplitMix64's finaliser: a bijection, so two keys of one pod never collide.
-uint64_t mix(uint64_t x) {
-  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
-  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
-  return x ^ (x >> 31);
-}
 
 constexpr uint64_t kNeverPut = uint64_t{1} << 62;
 
 }  // namespace
 
 Digest KeyLedger::digest(uint64_t key) const {
-  const uint64_t high = mix(salt_ + key);
-  return {high, mix(high ^ salt_)};
+  const uint64_t high = scramble(salt_ + key);
+  return {high, scramble(high ^ salt_)};
 }
 
 uint32_t KeyLedger::checksum(const Digest& key, WriteId value) {
-  return static_cast<uint32_t>(mix(key.low + mix(value.sequence) + raw(value.writer)));
+  return static_cast<uint32_t>(scramble(key.low + scramble(value.sequence) + raw(value.writer)));
 }
 
 KeyLedger::Entry KeyLedger::entry(uint64_t key) const {
@@ -32,11 +27,6 @@ KeyLedger::Entry KeyLedger::entry(uint64_t key) const {
     entry.state = State::kDoubtful;
   }
   return entry;
-}
-
-bool KeyLedger::is_held_by(uint64_t key, Incarnation owner) const {
-  const Entry& entry = entries_[key - first_];
-  return (entry.holders[0] == owner || entry.holders[1] == owner) && entry.state == State::kSaved;
 }
 
 void KeyLedger::prefetch(uint64_t key) const {

@@ -36,7 +36,6 @@ class KeyLedger {
   uint64_t end() const { return first_ + entries_.size(); }
   uint64_t count(State state) const { return counts_[static_cast<size_t>(state)]; }
   Entry entry(uint64_t key) const;
-  bool is_held_by(uint64_t key, Incarnation owner) const;
   void prefetch(uint64_t key) const;
 
   uint64_t add();  // As kChanging.

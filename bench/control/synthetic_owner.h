@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include "bench/control/audit_lap.h"
+#include "bench/control/copy_list.h"
 #include "bench/control/key_ledger.h"
 #include "bench/control/requests.h"
 #include "bench/control/tally.h"
@@ -28,6 +28,8 @@ struct Commons {
   std::vector<SyntheticOwner*> busy;                  // They have something to send.
   std::set<std::pair<Time, SyntheticOwner*>> alarms;  // When each wants to be woken.
   std::vector<std::unique_ptr<Request>> answered;     // Their next rounds can begin.
+  // Here, since a writer gives the other holder its copy.
+  absl::flat_hash_map<std::pair<Incarnation, GroupId>, CopyList> copies;
 };
 
 // An owner with no pool and no workers. Its links, leases, quorum reads and writes are the real
@@ -72,7 +74,7 @@ class SyntheticOwner : private net::LinkEvents {
   };
 
   struct Cached {
-    uint64_t key = 0;
+    Digest key;
     WriteId value;
   };
 
@@ -80,6 +82,7 @@ class SyntheticOwner : private net::LinkEvents {
     uint64_t key = 0;
     Time due;
     KeyLedger::Entry then;
+    WriteId audited;  // If it is to confirm or end that copy.
     bool wants_grant = false;
     bool is_use = false;
     bool is_sent = false;
@@ -107,7 +110,10 @@ class SyntheticOwner : private net::LinkEvents {
   void on_serving(GroupId shard);
 
   void ask(uint64_t key, bool wants_grant, const std::shared_ptr<Chain>& chain);
-  void audit_some();
+  CopyList& copies_in(GroupId shard) { return commons_.copies[{state_.self, shard}]; }
+  owner::AuditPlan::Hooks audit_hooks();
+  bool audit(GroupId shard, WriteId value);
+  void update_copies(const Digest& digest, const Asked& asked, const protocol::Found* found);
   void send_lookup(const Digest& digest, Asked& asked);
   void send_eviction(Asked& asked);
   bool refuses_write(uint64_t key, KeyLedger::State back_to);
@@ -139,8 +145,8 @@ class SyntheticOwner : private net::LinkEvents {
   absl::flat_hash_map<WriteId, Asked> evictions_;
   absl::flat_hash_set<uint64_t> writing_;
   std::deque<Cached> cache_;
-  AuditLap audit_lap_{ledger_, state_};
-  absl::flat_hash_map<GroupId, Epoch> served_epochs_;
+  owner::AuditPlan audits_{state_, masters_, audit_hooks()};
+  std::set<Incarnation> fleet_;
   owner::MasterTraffic counted_;
 };
 

@@ -21,6 +21,10 @@ void SyntheticOwner::on_affiliation(LinkId link, const protocol::Affiliation& af
 
 void SyntheticOwner::on_update(const protocol::FleetUpdate& update) {
   fleet_version_ = std::max(fleet_version_, update.version);
+  state_.format = std::max(state_.format, *update.format);
+  for (const protocol::Member& member : update.changed) {
+    fleet_.insert(member.incarnation);
+  }
   if (state_.self != Incarnation{}) {
     return;
   }
@@ -52,11 +56,17 @@ void SyntheticOwner::on_reply(const protocol::ShardReply& reply) {
       [&](const protocol::Missing& missing) { on_answer(missing.key, nullptr); },
       [&](const protocol::Unsettled& unsettled) { on_unsettled(unsettled.key); },
       [&](const protocol::Busy& busy) { on_busy(busy.key); },
+      [&](const protocol::Saved& saved) {
+        copies_in(shard).grant(saved.record, state_.self, reply.epoch);
+      },
+      [&](const protocol::Holdings& holdings) { audits_.on_holdings(shard, holdings); },
       [&](const protocol::Released& released) {
+        copies_in(shard).erase(released.value);
         // Either the value has ended, or a repair has given this copy to another owner.
         on_evicted(released.value, State::kDoubtful);
       },
       [&](const protocol::Revoke& revoke) {
+        copies_in(shard).erase(revoke.value);
         on_evicted(revoke.value, State::kAbsent);
         masters_.confirm_revocation(shard);
       },
@@ -88,14 +98,31 @@ void SyntheticOwner::on_answer(const Digest& digest, const protocol::Found* foun
   check(digest, asked, found != nullptr ? &found->record.value : nullptr);
   end_wait(digest, asked);
   commons_.step->keys_found += found != nullptr && asked.is_use ? 1 : 0;
-  if (found == nullptr || !found->granted || !asked.is_use) {
+  if (asked.wants_grant) {
+    update_copies(digest, asked, found);
+  }
+}
+
+void SyntheticOwner::update_copies(const Digest& digest, const Asked& asked,
+                                   const protocol::Found* found) {
+  const GroupId shard = state_.shard_of(digest);
+  CopyList& copies = copies_in(shard);
+  if (const auto* audited = copies.find(asked.audited);
+      audited != nullptr && audited->kind != CopyList::Kind::kUndecided) {
+    copies.erase(asked.audited);  // Unless it is granted now.
+  }
+  if (found == nullptr) {
     return;
   }
-  cache_.push_back({asked.key, found->record.value.id});
+  copies.grant(found->record, state_.self, masters_.epoch(shard));
+  if (asked.is_use && !protocol::names(found->record.holders, state_.self)) {
+    cache_.push_back({digest, found->record.value.id});
+  }
   if (cache_.size() > cached_copies_) {
-    const Digest oldest = ledger_.digest(cache_.front().key);
-    masters_.send_lazily(state_.shard_of(oldest), protocol::Forget{oldest, cache_.front().value});
+    const auto [key, value] = cache_.front();
     cache_.pop_front();
+    copies_in(state_.shard_of(key)).erase(value);
+    masters_.send_lazily(state_.shard_of(key), protocol::Forget{key, value});
   }
 }
 
@@ -159,6 +186,8 @@ void SyntheticOwner::on_busy(const Digest& digest) {
   ++commons_.step->refused_lookups;
   if (auto entry = lookups_.extract(digest); entry && commons_.phase == Phase::kSweeping) {
     inspect(entry.mapped().key);
+  } else if (entry && entry.mapped().audited != WriteId{}) {
+    audits_.on_refused(state_.shard_of(digest), entry.mapped().audited);
   } else if (entry) {
     end_wait(digest, entry.mapped(), /*is_refused=*/true);
   }

@@ -31,6 +31,8 @@ Safeguard named(std::string_view name) {
       {"scrub", Safeguard::kScrub},
       {"disown", Safeguard::kDisown},
       {"keep-former-holders", Safeguard::kKeepFormerHolders},
+      {"compare-holdings", Safeguard::kCompareHoldings},
+      {"await-in-doubt", Safeguard::kAwaitInDoubt},
       {"ask-holders", Safeguard::kAskHolders},
       {"verify-bytes", Safeguard::kVerifyBytes},
       {"keep-pinned", Safeguard::kKeepPinned},

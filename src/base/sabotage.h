@@ -21,6 +21,8 @@ enum class Safeguard {
   kScrub,              // Every copy is checked against its checksum now and then.
   kDisown,             // A holder without a good copy comes off the record.
   kKeepFormerHolders,  // A former holder is told of the value's end, whatever it has given up.
+  kCompareHoldings,    // A saved copy gets its grant back only if the leader's sums bear it out,
+  kAwaitInDoubt,       // and its revocation is awaited even while the new leader doubts the key.
   // Direct reads.
   kFreshFound,  // Without a grant, a read takes no record from a lookup that was sent before it.
   kEndLoans,    // A worker believes no bytes after its loan's end,

@@ -72,6 +72,7 @@ inline bool acts_for_its_owner(const ShardRequest& request) {
       [&](const Hurry&) { return owner; },
       [&](const Reclaim&) { return owner; },
       [&](const Resign&) { return owner; },
+      [&](const AskHoldings&) { return owner; },
   };
   return std::visit(actor, request.body) == owner;
 }

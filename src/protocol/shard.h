@@ -108,12 +108,17 @@ struct Touch {
 // owner's confirmations, or its evictions.
 struct Hurry {};
 
+// Answered with Holdings.
+struct AskHoldings {
+  static constexpr Format kSince = Format::k11;
+};
+
 struct ShardRequest {
   GroupId shard{};
   Incarnation owner{};
   Epoch epoch{};
   std::variant<Renew, Lookup, Put, Delete, Adopt, Decline, Abort, Evict, Confirm, Forget, Touch,
-               Hurry, Disown, Pin, Reclaim, Resign>
+               Hurry, Disown, Pin, Reclaim, Resign, AskHoldings>
       body;
 };
 
@@ -191,11 +196,19 @@ struct Repair {
   Percent most_pinned = kAll;
 };
 
+// The HoldingSums of the records that name this owner. It is also a grant on each of those that the
+// owner has as saved.
+struct Holdings {
+  static constexpr Format kSince = Format::k11;
+
+  std::vector<uint64_t> sums;  // An array would make every reply four times as large in memory.
+};
+
 struct ShardReply {
   GroupId shard{};
   Epoch epoch{};
   std::variant<Renewed, Lapsed, Found, Missing, Busy, Saved, Released, Revoke, Hurry, Decided,
-               Repair, Touch, Spared, Unsettled>
+               Repair, Touch, Spared, Unsettled, Holdings>
       body;
 };
 

@@ -4,7 +4,6 @@ import json
 import math
 import random
 import re
-import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
@@ -13,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import poolkv
-from harness import KIB, PATIENCE, Cluster, metric, output_of, wait_until
+from harness import KIB, PATIENCE, Cluster, metric, output_of
 
 OWNERS, MASTERS = 12, 5
 PREFIX, TAIL = 20, 5
@@ -111,32 +110,9 @@ def test_a_request_costs_what_a_real_owners_does(
     assert {kind: synthetic[kind] for kind in real} == pytest.approx(real, rel=0.25)
 
 
-def test_a_failover_has_as_many_copies_looked_up_again(prompts: Prompts, tmp_path: Path) -> None:
-    """A busy machine adds elections, and each adds audits. So this sets only a lower bound."""
-    cluster = prompts.cluster
-    status = cluster.status()
-    busiest = max(status["masters"], key=lambda master: master["leads"])
-    others = [master for master in cluster.masters if master.name != busiest["name"]]
-
-    def counts() -> Counter[str]:
-        pages = "".join(master.fetch("/metrics") for master in others)
-        elections = sum(map(int, re.findall(r"_terms_led_total (\d+)", pages)))
-        return Counter(elections=elections, audits=sent_by(cluster)["audit"])
-
-    def audits_have_ended() -> bool:
-        seen = counts() - before
-        time.sleep(1)
-        began = seen["elections"] >= busiest["leads"] and seen["audits"] > 0
-        return began and seen == counts() - before
-
-    before = counts()
-    next(master for master in cluster.masters if master not in others).kill()
-    wait_until(audits_have_ended, "the owners have looked their copies up again")
-    real = counts() - before
-    groups = sum(master["leads"] for master in status["masters"])
-    moved_values = status["values"] * real["elections"] / groups
-
-    keys = 10_000
+def test_a_failover_has_few_copies_looked_up_again(tmp_path: Path) -> None:
+    """Real owners audit by the same code, which `Audits.*` holds to exact counts."""
+    keys = 50_000
     load = ["--keys", keys, "--load", 0.001, "--duration", 1]
-    synthetic = control(tmp_path, *load, "--fault", "kill", "--fault-duration", 4)
-    assert synthetic["audits"] / (keys / MASTERS) >= 0.7 * real["audits"] / moved_values
+    report = control(tmp_path, *load, "--fault", "kill", "--fault-duration", 4)
+    assert report["audits"] < 0.1 * 2 * keys / MASTERS

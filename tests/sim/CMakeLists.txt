@@ -21,7 +21,8 @@ if(POOLKV_SABOTAGE)
                     retire-for-good ask-holders verify-bytes keep-pinned evict-to-replace
                     abstain-unapplied abstain-unsettled apply-first quorum-majority
                     await-every-voter await-owners leave-on-current-records verify-before-leaving
-                    end-loans fence-loans lend-within-lease judge-hints)
+                    end-loans fence-loans lend-within-lease judge-hints compare-holdings
+                    await-in-doubt)
     add_test(NAME sim_without_${safeguard} COMMAND poolkv-sim --seeds 5000)
     set_tests_properties(sim_without_${safeguard} PROPERTIES LABELS sabotage
                          ENVIRONMENT POOLKV_WITHOUT=${safeguard})

@@ -3,7 +3,7 @@ target_include_directories(poolkv_rig PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(poolkv_rig PUBLIC poolkv_master_core poolkv_owner_core)
 
 poolkv_test(cores_test SOURCES allegiance_test.cc attempts_test.cc quorum_reads_test.cc gate_test.cc
-  departure_test.cc direct_reads_test.cc recent_keys_test.cc
+  audits_test.cc departure_test.cc direct_reads_test.cc recent_keys_test.cc
   fenced_sources_test.cc founding_test.cc hearsay_test.cc suspect_disks_test.cc
   cores_test.cc backlog_test.cc saves_test.cc threads_test.cc witness_test.cc LIBRARIES poolkv_rig)
 
@@ -42,6 +42,8 @@ if(POOLKV_SABOTAGE)
   list(APPEND safeguards fresh-found end-loans fence-loans lend-within-lease judge-hints)
   list(APPEND tests DirectReads.NoneTakes* DirectReads.ALoanEnds* DirectReads.AFence*
                     DirectReads.ALoanEnds* DirectReads.AHintIsDeclined*)
+  list(APPEND safeguards compare-holdings await-in-doubt)
+  list(APPEND tests Audits.OnlyEnded* AuditsInDoubt.*)
   foreach(safeguard test IN ZIP_LISTS safeguards tests)
     add_test(NAME cores_without_${safeguard} COMMAND cores_test --gtest_filter=${test})
     set_tests_properties(cores_without_${safeguard} PROPERTIES LABELS sabotage WILL_FAIL ON

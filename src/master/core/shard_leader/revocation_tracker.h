@@ -24,8 +24,8 @@ class RevocationTracker {
   // A new leader knows no grants, so it inherits a doubt about every key that has a tombstone.
   RevocationTracker(const ShardState& state, Time now);
 
-  // The key's value has ended. False if the key was unsettled already: then that value was never
-  // granted, and its revocations need not be awaited.
+  // The key's value has ended. False if the key was unsettled already: then no lookup has granted
+  // that value.
   [[nodiscard]] bool begin(const Digest& key, LogIndex index);
   // `begin` and each `await` are undone by one `clear`.
   void await(const Digest& key, Incarnation debtor);
@@ -37,6 +37,7 @@ class RevocationTracker {
   void prefetch(const Digest& key) const { unsettled_.prefetch(key); }
   void on_renewed(Incarnation owner) { unheard_.erase(owner); }
   void on_fence(Time now);
+  bool is_in_doubt() const { return in_doubt_; }
   void end_inherited_doubt(Time now, std::vector<Question>& freed);
 
   // The shard is new, and the owners of one that it replaces may still serve that one's values.

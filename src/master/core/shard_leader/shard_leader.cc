@@ -72,6 +72,10 @@ void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const Shard
         leases_.close(owner, cleared_);
         clear_debts(now);
       },
+      [&](const protocol::AskHoldings&) {
+        const protocol::HoldingSums sums = state_.holdings().of(owner);
+        leases_.send(owner, protocol::Holdings{{sums.begin(), sums.end()}});
+      },
       [&](const auto& write) { propose_now(write); },
   };
   std::visit(handle, request.body);
@@ -199,7 +203,10 @@ void ShardLeader::revoke_everywhere(const Record& record, LogIndex index, Incarn
                                     Time now) {
   const Digest& key = record.value.key;
   const bool was_settled = revocations_.begin(key, index);
-  const bool awaited = was_settled && enforced(Safeguard::kAwaitRevocations);
+  // Holdings grant a value that an earlier leader had settled, though this one doubts its key.
+  const bool may_be_granted =
+      was_settled || (revocations_.is_in_doubt() && enforced(Safeguard::kAwaitInDoubt));
+  const bool awaited = may_be_granted && enforced(Safeguard::kAwaitRevocations);
   Grants::Owners owners = grants_.take(key);
   for (const Incarnation holder : named(record.holders)) {
     owners.push_back(holder);

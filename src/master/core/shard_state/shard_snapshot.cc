@@ -70,7 +70,7 @@ bool ShardRestoration::add(ByteSpan chunk) {
       [&](Tombstone& tombstone) { state_.add_tombstone(tombstone); },
       [&](SavedPage& page) {
         for (const protocol::Record& record : page.records) {
-          state_.count_copies(record.holders, +1);
+          state_.count_copies(record, +1);
         }
         state_.records_.append_page(page.records, page.ghosts);
       },

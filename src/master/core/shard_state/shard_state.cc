@@ -57,19 +57,20 @@ void ShardState::prefetch(const ShardCommand& command, int step) const {
   if (const auto* put = std::get_if<protocol::Put>(&command)) {
     dedup_.prefetch(put->value.id.writer, step);
     if (step == 0) {
-      prefetch_copies(put->holders);
+      prefetch_copies(*key, put->holders);
     }
   } else if (step == 0) {
     last_tombstones_[stripe_of(*key)].prefetch(*key);
   } else if (const Record* record = step + 1 == kPrefetchSteps ? records_.find(*key) : nullptr) {
-    prefetch_copies(record->holders);
+    prefetch_copies(*key, record->holders);
   }
 }
 
-void ShardState::prefetch_copies(const protocol::Holders& holders) const {
+void ShardState::prefetch_copies(const Digest& key, const protocol::Holders& holders) const {
   for (const Incarnation holder : named(holders)) {
     copies_.prefetch(holder);
     roster_.prefetch(holder);
+    holdings_.prefetch(holder, key);
   }
 }
 
@@ -123,7 +124,7 @@ WriteOutcome ShardState::save(const protocol::Put& put, Effect& effect) {
     record.last_use = records_.last_use_of_evicted(put.value.key);
   }
   records_.put(record);
-  count_copies(record.holders, +1);
+  count_copies(record, +1);
   effect.record_changed = true;
   return WriteOutcome::kApplied;
 }
@@ -152,6 +153,8 @@ void ShardState::carry_out(const protocol::Pin& pin, Effect& effect) {
     }
     Record pinned = *record;
     pinned.pinned = true;
+    holdings_.toggle(*record);
+    holdings_.toggle(pinned);
     records_.put(pinned);
     effect.record_changed = true;
     return WriteOutcome::kApplied;
@@ -274,9 +277,9 @@ void ShardState::carry_out(const StartEmpty& /*start*/, Effect& effect) {
 }
 
 void ShardState::replace_holder(Record record, Incarnation from, Incarnation to, Effect& effect) {
-  count_copies(record.holders, -1);
+  count_copies(record, -1);
   *std::ranges::find(record.holders, from) = to;
-  count_copies(record.holders, +1);
+  count_copies(record, +1);
   records_.put(record);
   effect.record_changed = true;  // A holder that is draining waits to hear who else has a copy.
   effect.dismissed = from != protocol::kVacancy ? from : Incarnation{};
@@ -285,7 +288,7 @@ void ShardState::replace_holder(Record record, Incarnation from, Incarnation to,
 void ShardState::end_value(const Record& record, Effect& effect) {
   effect.key = record.value.key;
   effect.ended = record;
-  count_copies(record.holders, -1);
+  count_copies(record, -1);
   records_.erase(*effect.key);
 }
 
@@ -294,10 +297,12 @@ void ShardState::add_tombstone(const Tombstone& tombstone) {
   last_tombstones_[stripe_of(tombstone.key)][tombstone.key] = tombstone.index;
 }
 
-void ShardState::count_copies(const protocol::Holders& holders, int change) {
-  for (const Incarnation holder : named(holders)) {
+void ShardState::count_copies(const Record& record, int change) {
+  holdings_.toggle(record);
+  for (const Incarnation holder : named(record.holders)) {
     if ((copies_[holder] += change) == 0) {
       copies_.erase(holder);
+      holdings_.erase(holder);
     }
   }
 }

@@ -8,6 +8,7 @@
 
 #include "master/core/membership/roster.h"
 #include "master/core/shard_state/dedup_table.h"
+#include "master/core/shard_state/holdings_table.h"
 #include "master/core/shard_state/record_table.h"
 #include "protocol/admin.h"
 #include "protocol/shard.h"
@@ -86,6 +87,7 @@ class ShardState {
   const ByOwner<uint64_t>& copies() const { return copies_; }
   // How many of those copies are with owners that are fenced or silent.
   uint64_t missing_copies() const;
+  const HoldingsTable& holdings() const { return holdings_; }
   uint64_t events() const { return events_; }
 
  private:
@@ -114,8 +116,8 @@ class ShardState {
   void replace_holder(protocol::Record record, Incarnation from, Incarnation to, Effect& effect);
   void end_value(const protocol::Record& record, Effect& effect);
   void add_tombstone(const Tombstone& tombstone);
-  void prefetch_copies(const protocol::Holders& holders) const;
-  void count_copies(const protocol::Holders& holders, int change);
+  void prefetch_copies(const Digest& key, const protocol::Holders& holders) const;
+  void count_copies(const protocol::Record& record, int change);
 
   RecordTable records_;
   alignas(64) Roster roster_;
@@ -125,6 +127,7 @@ class ShardState {
   LogIndex unsettled_fence_{};
   uint64_t events_ = 0;
   ByOwner<uint64_t> copies_;
+  HoldingsTable holdings_;
 };
 
 }  // namespace poolkv::master

@@ -44,6 +44,11 @@ const Copy* Copies::peek(WriteId value) const {
   return found != by_value_.end() ? &copies_[raw(found->second)] : nullptr;
 }
 
+std::span<const SlotId> Copies::in_shard(GroupId shard) const {
+  const auto found = by_shard_.find(shard);
+  return found != by_shard_.end() ? found->second : std::span<const SlotId>();
+}
+
 Hold Copies::at(SlotId slot) {
   if (raw(slot) >= copies_.size() || !copies_[raw(slot)].in_use) {
     return {};
@@ -61,6 +66,7 @@ Hold Copies::find_or_add(const protocol::Value& value) {
   if (!copy && (copy = add())) {
     copy->value = value;
     by_value_[value.id] = copy->slot;
+    list_in(context_.shard_of(value.key), *copy);
   }
   return copy;
 }
@@ -109,6 +115,7 @@ bool Copies::adopt(Copy& copy) {
   if (copy.ended || !by_value_.try_emplace(copy.value.id, copy.slot).second) {
     return false;
   }
+  list_in(context_.shard_of(copy.value.key), copy);
   copy.whole = true;
   return true;
 }
@@ -154,6 +161,7 @@ void Copies::seal(Copy& copy, const protocol::Value& value) {
   copy.filler = {};
   by_value_[value.id] = copy.slot;
   write_row(copy);
+  list_in(context_.shard_of(value.key), copy);
 }
 
 void Copies::refresh(Copy& copy) {
@@ -374,6 +382,21 @@ void Copies::write_row(const Copy& copy) {
   context_.table.set_row(copy.slot, row);
 }
 
+// In none, if the shard is zero.
+void Copies::list_in(GroupId shard, Copy& copy) {
+  if (const GroupId former = std::exchange(copy.listed_in, shard); former != GroupId{}) {
+    std::vector<SlotId>& slots = by_shard_[former];
+    slots[copy.place_in_list] = slots.back();
+    copies_[raw(slots.back())].place_in_list = copy.place_in_list;
+    slots.pop_back();
+  }
+  if (shard != GroupId{}) {
+    std::vector<SlotId>& slots = by_shard_[shard];
+    copy.place_in_list = slots.size();
+    slots.push_back(copy.slot);
+  }
+}
+
 void Copies::unpublish(Copy& copy) {
   if (std::exchange(copy.published, false)) {
     context_.shared_index.unpublish(copy.value.key);
@@ -395,6 +418,7 @@ void Copies::give_up_grant(const Copy& copy) {
 
 void Copies::recycle(Copy& copy) {
   context_.table.set_row(copy.slot, std::nullopt);
+  list_in(GroupId{}, copy);
   free_slots_.push_back(copy.slot);
   copy = {.slot = copy.slot, .in_review = copy.in_review};
 }

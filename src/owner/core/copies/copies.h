@@ -23,6 +23,7 @@ class Copies : private BlockUsage {
   // For inspection only. Null if there is no such copy.
   const Copy* peek(WriteId value) const;
   const std::deque<Copy>& by_slot() const { return copies_; }
+  std::span<const SlotId> in_shard(GroupId shard) const;
 
   // Each of these gives an empty Hold if there is no such copy, or no slot for a new one.
   Hold at(SlotId slot);
@@ -79,6 +80,7 @@ class Copies : private BlockUsage {
   Hold add();
   void save(Copy& copy, const protocol::Record& record);
   void write_row(const Copy& copy);
+  void list_in(GroupId shard, Copy& copy);
   void unpublish(Copy& copy);
   void unlist(Copy& copy);
   void recycle(Copy& copy);
@@ -91,6 +93,7 @@ class Copies : private BlockUsage {
   std::vector<SlotId> free_slots_;
   absl::flat_hash_map<WriteId, SlotId> by_value_;
   absl::flat_hash_map<Digest, SlotId> by_key_;  // The copy that was last granted.
+  absl::flat_hash_map<GroupId, std::vector<SlotId>> by_shard_;
 
   std::vector<SlotId> review_;
   std::vector<SlotId> leased_;

@@ -58,6 +58,8 @@ struct Copy {
 
   // Kept by Copies.
   uint32_t holds = 0;
+  GroupId listed_in{};  // Zero until it has a key.
+  uint32_t place_in_list = 0;
   BlockState block_state = BlockState::kCached;
   bool published = false;
   bool is_vouched_for = false;  // An owner that is stopping has been told that it is held here.

@@ -4,30 +4,56 @@ namespace poolkv::owner {
 
 namespace {
 
-constexpr size_t kSlotsPerStep = 2048;
-constexpr size_t kFewestLookupsPerStep = 32;
-constexpr size_t kMostStepsPerLap = 2048;  // A pool of small values is audited faster.
+// One that is still on its way without a current grant would otherwise stay, unheard of, for ever.
+bool is_here_or_due(const Copy& copy) {
+  return !copy.ended && (copy.whole || copy.grant != Epoch{} || copy.is_from_quorum);
+}
 
-bool is_coming(const Copy& copy) {
-  return copy.grant != Epoch{} || copy.is_from_quorum;
+AuditPlan::Kind kind_of(const Copy& copy) {
+  using enum AuditPlan::Kind;
+  if (!copy.whole) {
+    return kArriving;
+  }
+  return copy.role == Role::kSaved ? kSaved : copy.role == Role::kPending ? kUndecided : kCached;
+}
+
+protocol::Record record_of(const Copy& copy) {
+  return {copy.value, copy.holders, copy.pinned};
 }
 
 }  // namespace
 
-void Auditor::step() {
-  if (slots_left_ == 0 && std::exchange(is_lap_owed_, false)) {
-    slots_left_ = copies_.slot_count();
+Auditor::Auditor(Context& context, MasterLinks& links, Copies& copies, Lookups& lookups)
+    : context_(context),
+      links_(links),
+      copies_(copies),
+      lookups_(lookups),
+      plan_(context, links,
+            {.list = std::bind_front(&Auditor::list, this),
+             .grant_again = std::bind_front(&Auditor::grant_again, this),
+             .look_up = std::bind_front(&Auditor::look_up, this)}) {}
+
+std::vector<AuditPlan::Item> Auditor::list(GroupId shard) const {
+  std::vector<AuditPlan::Item> items;
+  for (const SlotId slot : copies_.in_shard(shard)) {
+    if (const Copy& copy = copies_.by_slot()[raw(slot)]; is_here_or_due(copy)) {
+      items.push_back({copy.value.id, kind_of(copy), copies_.has_current_grant(copy),
+                       protocol::bucket_of(copy.value.key), fingerprint_of(record_of(copy))});
+    }
   }
-  const size_t slots = copies_.slot_count();
-  size_t lookups = std::max(kFewestLookupsPerStep, slots / kMostStepsPerLap);
-  for (size_t seen = 0; seen < kSlotsPerStep && lookups > 0 && slots_left_ > 0; ++seen) {
-    // Downwards, so that slots added meanwhile cannot make the lap end short of the old ones.
-    --slots_left_;
-    const Hold copy = copies_.at(static_cast<SlotId>(slots_left_));
-    // One that is still arriving under an old epoch's grant may have missed its revocation.
-    is_lap_owed_ |= copy && !copy->whole && is_coming(*copy) && !copies_.has_current_grant(*copy);
-    lookups -= copy && audit(*copy) ? 1 : 0;
+  return items;
+}
+
+// The leader has told of every change to the record since its sums, as it does to any holder.
+void Auditor::grant_again(GroupId /*shard*/, WriteId value) {
+  if (const Hold copy = copies_.find(value); copy && copy->role == Role::kSaved) {
+    copies_.apply_record(*copy, record_of(*copy), /*granted=*/true);
   }
+}
+
+bool Auditor::look_up(GroupId /*shard*/, WriteId value) {
+  const Copy* copy = copies_.peek(value);
+  return copy != nullptr && audit(*copy);
 }
 
 void Auditor::keep_as_cache(Copy& copy, Role former) {
@@ -41,18 +67,16 @@ void Auditor::keep_as_cache(Copy& copy, Role former) {
 }
 
 bool Auditor::audit(const Copy& copy) {
-  // One that is still on its way without a current grant would otherwise stay, unheard of, for
-  // ever.
-  if (!(copy.whole || is_coming(copy)) || copy.ended || copies_.has_current_grant(copy) ||
-      !links_.can_ask(context_.shard_of(copy.value.key))) {
+  const GroupId shard = context_.shard_of(copy.value.key);
+  if (!is_here_or_due(copy) || copies_.has_current_grant(copy) || !links_.can_ask(shard)) {
     return false;
   }
   // A pending copy's put may not have happened yet, so a lookup can confirm it but not refute it.
   const bool was_committed = copy.role != Role::kPending;
   lookups_.ask({.key = copy.value.key, .wants_grant = true}, Time::max(),
-               [this, was_committed, id = copy.value.id](const Answer& answer) {
+               [this, shard, was_committed, id = copy.value.id](const Answer& answer) {
                  if (answer.is_refused) {
-                   is_lap_owed_ = true;
+                   plan_.on_refused(shard, id);
                    return;
                  }
                  const bool is_current = answer.found && answer.found->record.value.id == id;
