@@ -70,8 +70,10 @@ void Nemesis::strike() {
     const bool has_twin = cluster_.twin != nullptr && cluster_.twin->is_running() &&
                           cluster_.twin->name() == master->name();
     // One that is going has caught up as soon as the map leaves it out, but may still have votes.
+    // One that hung may not have heard that its disk was retired meanwhile.
     if (master->is_caught_up() && !operator_.is_going(*master) && !has_twin &&
-        !given_up_.contains(master->name()) && !has_voting_predecessor(*master)) {
+        !cluster_.oracle.was_retired(master->id()) && !given_up_.contains(master->name()) &&
+        !has_voting_predecessor(*master)) {
       spoiled_.erase(master->name());
     }
   }
