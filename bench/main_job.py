@@ -87,6 +87,10 @@ def describe_prefix(report: Report) -> str:
     return f"{prefix['gb_per_second']:.1f} GB/s evicted={prefix['evictions']} bare {bare} streams"
 
 
+def describe_match(report: Report) -> str:
+    return "{keys} keys {p50_us:.0f}/{p99_us:.0f}us".format(**report["match"])
+
+
 def describe_local(report: Report) -> str:
     verified = report["without_trust"]["worst_p99_us"]
     return f"worst p99 {report['worst_p99_us']:.2f}us, verified {verified:.0f}"
@@ -169,6 +173,7 @@ OTHERS: dict[str, tuple[str, Callable[[Report], str]]] = {
     "copies": ("remote --only copies --samples 200", describe_copies),
     "full-rate": ("remote --only full-rate", describe_full_rate),
     "prefix": ("remote --only prefix", describe_prefix),
+    "match": ("remote --only match --samples 100", describe_match),
     "local": ("local --seconds 0.5", describe_local),
     "fanout": ("fanout --hosts 8 32 --rounds 5", describe_fanout),
     "flood": ("flood", describe_flood),

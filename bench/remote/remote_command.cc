@@ -10,8 +10,8 @@ class RemoteCommand : public Command {
   void declare(Flags& flags) override {
     flags.add_choice(
         "--only", &only_,
-        {"all", "wire", "copies", "overlap", "crowd", "bad-source", "full-rate", "prefix"},
-        "which part to run; full-rate and prefix fill the pools, so they run only alone");
+        {"all", "wire", "copies", "overlap", "crowd", "bad-source", "full-rate", "prefix", "match"},
+        "which part to run; the last three run only alone");
     flags.add("--prefix-blocks", &prefix_blocks_,
               "of 3 MB each; the run takes seven times their memory");
     flags.add("--samples", &samples_, "gets for each figure; a quarter as many of the largest");
@@ -79,6 +79,9 @@ class RemoteCommand : public Command {
     }
     if (only_ == "prefix") {
       done = measure_long_prefix(testbed, bare, prefix_blocks_, report);
+    }
+    if (only_ == "match") {
+      done = measure_long_match(testbed, samples_, report);
     }
     if (done && runs("overlap")) {
       done = measure_overlap(testbed, samples_, report);

@@ -31,6 +31,9 @@ uint64_t full_rate_stock_bytes(uint32_t samples);
 inline constexpr uint64_t kLongPrefixBlockBytes = 3'000'000;
 Result<> measure_long_prefix(Testbed& testbed, BareTcp& bare, uint32_t blocks, Report& report);
 
+// Matches of a million tokens' keys on an idle fleet. None has a copy on the reader's host.
+Result<> measure_long_match(Testbed& testbed, uint32_t samples, Report& report);
+
 // Restores into buffers beside their fetch alone and their copy alone, and streams.
 Result<> measure_overlap(Testbed& testbed, uint32_t samples, Report& report);
 

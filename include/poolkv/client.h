@@ -39,7 +39,8 @@ class POOLKV_API Client {
   std::optional<View> get_if_local(Key key);
   Result<> delete_(Key key, Timeout timeout = kDefaultTimeout);
 
-  // The length of the longest saved prefix. Moves no bytes.
+  // The length of the longest saved prefix. Moves no bytes. Unless it is exact, it gives as much
+  // as it has found in time.
   Result<size_t> match(Keys keys, Timeout timeout = kDefaultTimeout, LookupOptions options = {});
   // That prefix, or as much of it as came in time and fits the budget. It ends at a block that is
   // being evicted or replaced.

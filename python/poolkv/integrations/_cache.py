@@ -121,19 +121,23 @@ class BlockCache:
 
         def look_up(store: poolkv.Client) -> int:
             length, rest = 0, iter(names)
-            while keys := self._keys(islice(rest, LOOKUP_KEYS)):
+            keys = self._keys(islice(rest, LOOKUP_KEYS))
+            while keys:
+                allowed = deadline.left()
                 try:
-                    found = store.match(keys, deadline.left(), exact=False)
+                    found = store.match(keys, allowed, exact=False)
                 except poolkv.Retry as error:
                     if length == 0:
                         raise
                     self._warn(error)  # The store does answer, so other requests may still ask.
                     deadline.was_in_vain = True
                     break
+                may_be_cut_short = found > 0 and deadline.left() <= allowed / 2
                 deadline.on_answer()
                 length += found
-                if found < len(keys):
+                if found < len(keys) and not may_be_cut_short:
                     break
+                keys = keys[found:] or self._keys(islice(rest, LOOKUP_KEYS))
             return length
 
         return self._ask("lookup", look_up, deadline, 0)

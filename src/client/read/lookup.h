@@ -77,6 +77,13 @@ struct ViewTaker {
   Inquiry::Options options;  // With arrivals, also while the owner works on the rest.
 };
 
+// Open, but for those of invalid keys.
+std::vector<Finding> open_findings(Keys keys);
+void fail_open_findings(std::span<Finding> findings, const Error& error);
+// `look_up`, for the findings that are still open.
+void settle_findings(Connection& connection, Keys keys, Want want, Deadline& deadline,
+                     const ViewTaker& taker, std::span<Finding> findings);
+
 // For at most protocol::kMaxBatchKeys. Starts again with the next owner if this one ends.
 std::vector<Finding> look_up(Connection& connection, Keys keys, Want want, Deadline& deadline,
                              const ViewTaker& taker = {});

@@ -6,6 +6,7 @@
 
 #include "client/copy/copier.h"
 #include "client/errors.h"
+#include "client/read/probes.h"
 
 namespace poolkv {
 namespace {
@@ -41,7 +42,7 @@ std::vector<Result<bool>> Client::contains_many(Keys keys, Timeout timeout, Look
   const Want want = options.exact ? Want::kPresence : Want::kUsable;
   Deadline deadline(timeout);
   std::vector<Result<bool>> results;
-  for_each_finding(*connection_, keys, want, deadline, [&](const Finding& finding) {
+  for_each_probe(*connection_, keys, want, deadline, [&](const Finding& finding) {
     results.push_back(finding.error ? Result<bool>(*finding.error) : finding.is_present());
     return true;
   });
@@ -55,8 +56,8 @@ Result<size_t> Client::match(Keys keys, Timeout timeout, LookupOptions options) 
   Deadline deadline(timeout);
   const Want want = options.exact ? Want::kPresence : Want::kUsablePrefix;
   Result<size_t> length = size_t{0};
-  for_each_finding(*connection_, keys, want, deadline, [&](const Finding& finding) {
-    if (finding.error) {
+  for_each_probe(*connection_, keys, want, deadline, [&](const Finding& finding) {
+    if (finding.error && (options.exact || *length == 0)) {
       length = *finding.error;
     } else if (finding.is_present()) {
       ++*length;

@@ -129,6 +129,33 @@ TEST_F(Calls, CopiesBeginBeforeTheOwnerHasAnsweredForEveryKey) {
   EXPECT_TRUE(std::ranges::equal(std::span(copies).first(3), std::span(chain.values).first(3)));
 }
 
+TEST_F(Calls, OnlyAnInexactMatchGivesWhatItHasFoundInTime) {
+  const Chain chain("block", 4, 10);
+  ASSERT_THAT(
+      client_.save(std::span(chain.keys).first(3), std::span(chain.blocks).first(3), kPatience),
+      Each(IsOk()));
+  owner_->stall();
+  EXPECT_EQ(*client_.match(chain.keys, 10ms, {.exact = false}), 3);
+  EXPECT_FALSE(client_.match(chain.keys, 10ms));
+  EXPECT_FALSE(client_.match(std::span(chain.keys).last(1), 10ms, {.exact = false}));
+}
+
+TEST_F(Calls, ALongMatchEndsAtItsFirstGap) {
+  owner_.emplace(socket_, LoneOwner::Options{.pool_bytes = 96 * kMiB, .slot_bytes = 8 * kKiB});
+  const Chain chain("block", 8000, 10);
+  ASSERT_THAT(client_.save(chain.keys, chain.blocks, kPatience), Each(IsOk()));
+  ASSERT_THAT(client_.delete_(chain.keys[3000], kPatience), IsOk());
+  owner_->lose_serving_lease();
+  // Each leaves some batches unread.
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_EQ(*client_.match(chain.keys, kPatience), 3000);
+  }
+  const auto present = client_.contains_many(chain.keys, kPatience);
+  for (size_t i = 0; i < chain.keys.size(); ++i) {
+    ASSERT_EQ(*present.at(i), i != 3000);
+  }
+}
+
 TEST_F(Calls, BatchesMayBeLongerThanARequest) {
   owner_.emplace(socket_, LoneOwner::Options{.pool_bytes = 32 * kMiB, .slot_bytes = 8 * kKiB});
   const Chain chain("block", 2500, 10);

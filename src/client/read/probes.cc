@@ -1,0 +1,52 @@
+#include "client/read/probes.h"
+
+#include <list>
+
+namespace poolkv::client {
+namespace {
+
+// Those behind the end of a prefix are asked for in vain, so it begins with few, and adds one for
+// each that was taken.
+constexpr size_t kFewestBatchesUnderWay = 2;
+constexpr size_t kMostBatchesUnderWay = 6;
+
+struct ProbedBatch {
+  Keys keys;
+  std::vector<Finding> findings = open_findings(keys);
+  std::optional<Inquiry> inquiry;
+};
+
+}  // namespace
+
+void for_each_probe(Connection& connection, Keys keys, Want want, Deadline& deadline,
+                    const std::function<bool(const Finding&)>& take) {
+  std::list<ProbedBatch> batches;
+  const auto may_go_ahead = [&] {
+    const std::optional<Inquiry>& last = batches.back().inquiry;
+    return last && !last->owner().channel().is_crowded();
+  };
+  for (size_t most = kFewestBatchesUnderWay; !keys.empty() || !batches.empty();
+       most = std::min(most + 1, kMostBatchesUnderWay)) {
+    while (!keys.empty() && batches.size() < most && (batches.empty() || may_go_ahead())) {
+      ProbedBatch& batch = batches.emplace_back(batch_at(keys, 0));
+      keys = keys.subspan(batch.keys.size());
+      if (Result<AttachmentGuard> owner = connection.acquire(deadline)) {
+        batch.inquiry.emplace(*std::move(owner), batch.keys, want, Inquiry::Options{}, deadline,
+                              batch.findings);
+      } else {
+        fail_open_findings(batch.findings, owner.error());
+      }
+    }
+    ProbedBatch& first = batches.front();
+    if (first.inquiry && !first.inquiry->finish()) {
+      first.inquiry.reset();
+      settle_findings(connection, first.keys, want, deadline, {}, first.findings);
+    }
+    if (!std::ranges::all_of(first.findings, take)) {
+      return;
+    }
+    batches.pop_front();
+  }
+}
+
+}  // namespace poolkv::client
