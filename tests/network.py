@@ -75,15 +75,15 @@ def throttled(rate: str) -> Iterator[None]:
 
 
 @contextmanager
-def throttled_toward(address: str, rate: str) -> Iterator[None]:
-    """What goes to this host shares the rate, and waits in a short queue, as at a switch."""
+def throttled_toward(address: str, rate: str, end: str = "dst") -> Iterator[None]:
+    """What goes to this host, or comes from it if it is the `src`, shares a short queue's rate."""
     _require_private_network()
     host = address.partition(":")[0]
     script = f"""
         qdisc add dev lo root handle 1: htb
         class add dev lo parent 1: classid 1:1 htb rate {rate} quantum 1500
         qdisc add dev lo parent 1:1 bfifo limit 128k
-        filter add dev lo parent 1: protocol ip u32 match ip dst {host} flowid 1:1
+        filter add dev lo parent 1: protocol ip u32 match ip {end} {host} flowid 1:1
     """
     _configure("ip", "link", "set", "lo", "mtu", "1500")
     _configure("tc", "-batch", "-", script=script)

@@ -54,6 +54,7 @@ Json describe(const protocol::OwnerStatus& owner, std::string_view state) {
           {"evictions", report.evictions},
           {"unleased_shards", report.unleased_shards},
           {"unreachable_peers", report.unreachable_peers},
+          {"backlog_us", *report.backlog / 1us},
           {"workers", report.workers},
           {"oldest_lease_pid", report.oldest_lease_pid},
           {"oldest_lease_seconds", report.oldest_lease_seconds}};

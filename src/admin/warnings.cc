@@ -1,10 +1,11 @@
-// What works now, but would not outlive the loss of a zone.
+// What works now, but is slow, or would not outlive the loss of a zone.
 #include <fmt/format.h>
 
 #include <ranges>
 
 #include "admin/roll_call_text.h"
 #include "admin/status.h"
+#include "protocol/backlog.h"
 #include "protocol/zones.h"
 
 namespace poolkv::admin {
@@ -59,10 +60,35 @@ void check_masters_zones(const FleetStatus& status, Warnings& found) {
   }
 }
 
+void check_backlogs(const FleetStatus& status, Warnings& found) {
+  auto present = status.owners | std::views::filter([](const protocol::OwnerStatus& owner) {
+                   return owner.member.state == protocol::OwnerState::kLive ||
+                          owner.member.state == protocol::OwnerState::kDraining;
+                 });
+  std::vector<Duration> all;
+  for (const protocol::OwnerStatus& owner : present) {
+    all.push_back(*owner.report.backlog);
+  }
+  const Duration usual = protocol::usual_backlog(std::move(all));
+  std::vector<std::string> slow;
+  for (const protocol::OwnerStatus& owner : present) {
+    if (const Duration backlog = *owner.report.backlog; protocol::is_slow(backlog, usual)) {
+      slow.push_back(
+          fmt::format("{} ({} times as long)", owner.member.identity.name, backlog / usual));
+    }
+  }
+  if (!slow.empty()) {
+    found.push_back(fmt::format(
+        "slow owners, which reads and new copies avoid (check their links and cores): {}",
+        some_of(slow)));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> FleetStatus::warnings() const {
   Warnings found;
+  check_backlogs(*this, found);
   if (settings.replicas > 1) {
     check_owners_zones(*this, found);
   }

@@ -125,8 +125,9 @@ struct OwnerReport {
   uint32_t oldest_lease_seconds = 0;
   bool leaving = false;   // It takes no new copies, by its own wish or because it has been told.
   bool is_spent = false;  // It is leaving, and no record names it, nor any write that is undecided.
-  std::vector<GroupId> unleased_shards;         // Its workers can neither get nor put their keys.
-  std::vector<Incarnation> unreachable_peers;   // Of the few that it probes.
+  std::vector<GroupId> unleased_shards;        // Its workers can neither get nor put their keys.
+  std::vector<Incarnation> unreachable_peers;  // Of the few that it probes.
+  HintSince<Format::k11, Duration> backlog;
   HintSince<Format::k11, Format> fleet_format;  // As far as it has heard.
   HintSince<Format::k11, PoolReport> pool;
   HintSince<Format::k11, uint64_t> reclaimed_copies;

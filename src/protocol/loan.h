@@ -16,7 +16,7 @@ namespace poolkv::protocol {
 
 enum class LoanId : uint64_t {};  // One link, lent once.
 
-inline constexpr size_t kMostStreams = 16;
+inline constexpr size_t kMostStreams = 24;
 
 // Over how many links, and threads, to spread a read. With n the work takes bytes / n, and each
 // costs wake-ups at both ends, so the best n grows as the square root of the bytes.
@@ -82,6 +82,10 @@ struct ReturnedLink {
   LinkOutcome outcome{};
   ReplyPosition replies;
   std::vector<uint16_t> corrupt;  // Positions of values that did not match their checksums.
+  // Of values, and how long the worker spent on them.
+  uint64_t bytes = 0;
+  Duration took{};
+  Duration backlog{};  // The holder's, by its latest reply.
 };
 
 // From the worker. Has no answer.

@@ -39,6 +39,7 @@ struct Probe {
   bool is_answer = false;
   Room room;      // In an answer.
   Bytes ballast;  // So that it is lost wherever a value would be. Its answer has some too.
+  HintSince<Format::k11, Duration> backlog;  // In an answer.
 };
 
 // From an owner whose pull failed: your bytes did not match their checksum, or you declined a value

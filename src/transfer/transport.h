@@ -45,6 +45,11 @@ enum class PullResult : uint8_t {
   kWithdrawn,
 };
 
+struct PullTimes {
+  Duration connecting{};  // How long the pull waited for a link to its source.
+  Duration backlog{};     // The source's, by its latest reply.
+};
+
 enum class Delivery : uint8_t {
   kToPool,
   kDirect,  // To a worker, so the reader's host will not pass it on.
@@ -108,6 +113,9 @@ class Transport {
 
   // A hint: pulls of this urgency may come within minutes, and should not have to connect first.
   virtual void warm(const Peer& source, Urgency urgency) = 0;
+
+  // This owner's: see protocol/backlog.h.
+  virtual Duration backlog() const = 0;
 };
 
 // Called on any of the transport's threads.
@@ -121,8 +129,7 @@ class TransportEvents {
   virtual void on_asked(ServeId id, const Route& route) = 0;
   virtual void on_served(ServeId id) = 0;
   virtual void on_note(Incarnation sender, ByteSpan note) = 0;
-  // `connecting` is how long the pull waited for a link to its source.
-  virtual void on_pulled(PullId id, PullResult result, Duration connecting) = 0;
+  virtual void on_pulled(PullId id, PullResult result, PullTimes times) = 0;
   virtual void on_lull() = 0;
 };
 

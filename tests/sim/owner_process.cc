@@ -378,9 +378,15 @@ OwnerProcess& OwnerProcess::at(const std::string& address) const {
 }
 
 void OwnerProcess::end_pull(PullId id, PullResult result) {
-  if (pulls_.erase(id) > 0) {
-    core_->on_pulled(id, result, clock());
+  if (const auto pull = pulls_.extract(id)) {
+    core_->on_pulled(id, result, clock(), {.backlog = at(pull.mapped().source.address).backlog()});
   }
+}
+
+// Each owner in turn is slow for a while.
+Duration OwnerProcess::backlog() const {
+  const int64_t turn = clock().time_since_epoch() / 3s + raw(member_.incarnation);
+  return turn % 6 == 0 ? 50ms : 1ms;
 }
 
 void OwnerProcess::receive(PullId id, ByteSpan bytes) {

@@ -105,6 +105,7 @@ class OwnerProcess : public Process, private owner::Host, private transfer::Tran
   void decline(transfer::ServeId id) override;
   void post(const transfer::Peer& to, ByteSpan note) override;
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
+  Duration backlog() const override;
   std::vector<transfer::SpareLink> set_aside(const transfer::Peer& source,
                                              transfer::Urgency urgency, size_t count) override;
   void ask(protocol::LoanId loan, std::vector<transfer::Part> parts) override;

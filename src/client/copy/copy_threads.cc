@@ -8,7 +8,7 @@
 namespace poolkv::client {
 namespace {
 
-constexpr size_t kMostHelpers = 23;
+constexpr size_t kMostHelpers = protocol::kMostStreams - 1;
 constexpr Duration kLongestChunk = 100us;
 // Each thread wakes so many more, so that the caller pays for few wake-ups and all come soon.
 constexpr size_t kCalledByEach = 2;

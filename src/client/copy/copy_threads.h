@@ -91,7 +91,7 @@ class CopyThreads {
   void dismiss(Job& job);
   void serve();
 
-  const size_t usual_threads_ = std::min<size_t>(usable_cores(), protocol::kMostStreams);
+  const size_t usual_threads_ = std::min<size_t>(usable_cores(), protocol::streams_for(100 * kMiB));
 
   std::mutex mutex_;
   std::condition_variable invited_;

@@ -131,6 +131,7 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
   Receiver receiver(*this, link);
   LinkOutcome outcome = receiver.drops_some() ? LinkOutcome::kUnfinished : LinkOutcome::kDrained;
   bool has_begun = false;
+  const Time began = Clock::now();  // A wait for this thread is not the holder's fault.
   while (!receiver.is_done()) {
     transfer::ReplyStream::Room room = replies.room(receiver);
     size_t count = 0;
@@ -151,6 +152,7 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
       break;
     }
     if (count > 0) {
+      returned.bytes += std::min(count, room.bytes_of_values());
       note_bytes(count, !std::exchange(has_begun, true));
     } else if (!await_bytes(sockets_[link], due(lent, has_begun), permit)) {
       outcome = Clock::now() < permit.until() ? LinkOutcome::kSilent : LinkOutcome::kUnfinished;
@@ -160,6 +162,8 @@ void DirectRead::drain(size_t link, CopyThreads::Permit& permit) {
   flowing_links_ -= has_begun ? 1 : 0;
   returned.outcome = outcome;
   returned.replies = replies.position();
+  returned.took = Clock::now() - began;
+  returned.backlog = replies.backlog();
 }
 
 void DirectRead::judge() {

@@ -10,6 +10,7 @@ add_library(poolkv_owner_core STATIC
   copies/evictor.cc
   read/fetcher.cc
   cluster/allegiance.cc
+  cluster/backlogs.cc
   cluster/departure.cc
   cluster/fleet.cc
   cluster/link_warmer.cc

@@ -34,7 +34,7 @@ class Owner {
   void on_worker_gone(WorkerId worker, Time now);
 
   void on_pulled(transfer::PullId id, transfer::PullResult result, Time now,
-                 Duration connecting = {});
+                 transfer::PullTimes times = {});
   void on_asked(transfer::ServeId id, const transfer::Route& route, Time now);
   void on_served(transfer::ServeId id, Time now);
   void on_note(Incarnation sender, ByteSpan note, Time now);

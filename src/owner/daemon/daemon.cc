@@ -431,10 +431,11 @@ void Daemon::on_worker_gone(WorkerId worker) {
   tell([&](Time now) { core_.on_worker_gone(worker, now); });
 }
 
-void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result, Duration connecting) {
+void Daemon::on_pulled(transfer::PullId id, transfer::PullResult result,
+                       transfer::PullTimes times) {
   tell([&](Time now) {
     ++pulls_.at(raw(result));
-    core_.on_pulled(id, result, now, connecting);
+    core_.on_pulled(id, result, now, times);
   });
 }
 

@@ -82,7 +82,8 @@ class Daemon final : Host, net::LinkEvents, GatewayEvents, transfer::TransportEv
   void on_request(WorkerId worker, const protocol::WorkerRequest& request) override;
   void on_worker_gone(WorkerId worker) override;
 
-  void on_pulled(transfer::PullId id, transfer::PullResult result, Duration connecting) override;
+  void on_pulled(transfer::PullId id, transfer::PullResult result,
+                 transfer::PullTimes times) override;
   void on_asked(transfer::ServeId id, const transfer::Route& route) override;
   void on_served(transfer::ServeId id) override;
   void on_note(Incarnation sender, ByteSpan note) override;

@@ -115,6 +115,8 @@ void add_metrics(const protocol::OwnerReport& report, service::Metrics& out) {
             report.unleased_shards.size());
   out.gauge("owner_unreachable_peers", "Owners that do not answer its probes of their data ports.",
             report.unreachable_peers.size());
+  out.gauge("owner_backlog_seconds", "How long one more MiB takes on its link. Zero is unknown.",
+            in_seconds(*report.backlog));
   out.gauge("owner_workers", "Workers that are attached.", report.workers);
   out.gauge("owner_oldest_lease_seconds", "The age of the oldest read lease.",
             report.oldest_lease_seconds);

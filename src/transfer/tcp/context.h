@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "transfer/policy/backlog_meter.h"
 #include "transfer/tcp/io_thread_pool.h"
 #include "transfer/tcp/tcp_transport.h"
 
@@ -31,10 +32,16 @@ class Context {
   IoThreadPool& threads(Urgency lane);
   void stop_crews();
 
+  Duration backlog() const { return std::max(sending.backlog(), storing.backlog()); }
+
   TransportEvents& events;
   const TcpOptions options;
   Identity self;                               // Set before there is any link.
   std::atomic<Format> format = kOldestFormat;  // The fleet's.
+
+  BacklogMeter sending;
+  // Of others' saves. Its own reads are left out, since a long one is meant to fill the link.
+  BacklogMeter storing;
 
   std::atomic<uint64_t> connections = 0;
   std::atomic<uint64_t> connections_opened = 0;

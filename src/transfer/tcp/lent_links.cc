@@ -53,6 +53,10 @@ std::shared_ptr<PullLink> LentLinks::take_back(const protocol::ReturnedLink& ret
   for (uint64_t ask = loan.first_ask; ask < loan.first_ask + loan.asks; ++ask) {
     loan.link->send(Done{AskId{ask}});
   }
+  if (const Timing timing{std::min(returned.bytes, loan.bytes), returned.took};
+      is_worth_telling(timing, context_.format)) {
+    loan.link->send(timing);
+  }
   // One that is not drained has bytes coming that nobody wants.
   PullLinks& links = loan.source->lane(loan.lane);
   links.insert(returned.outcome == kDrained ? links.begin() : links.end(), loan.link);

@@ -50,6 +50,7 @@ class Link : public Task, public std::enable_shared_from_this<Link> {
   }
 
   // The rest are for the thread whose turn it is.
+  Urgency lane() const { return lane_; }
   bool is_lent() const { return is_lent_; }
   void set_lent(bool lent);  // Input gives a lent link no turn.
   void open(Channel channel);

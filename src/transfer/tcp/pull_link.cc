@@ -10,6 +10,9 @@ namespace {
 // Sweeps are counted, and not time, so that a pause of our own proves nothing.
 constexpr int kMostSweepsToConnect = 16;
 
+// A link that is never idle is timed all the same.
+constexpr Duration kLongestTiming = 50ms;
+
 }  // namespace
 
 PullLink::PullLink(Context& context, Listener& listener, Peer peer, Urgency lane)
@@ -167,6 +170,10 @@ void PullLink::wind_up() {
 void PullLink::take_asks() {
   std::unique_lock lock(inbox_mutex_);
   take_handback();
+  if (receipts_.empty() && !new_pieces_.empty()) {
+    timed_since_ = Clock::now();
+    bytes_untimed_ = bytes_received_;
+  }
   for (const Piece& piece : new_pieces_) {
     const auto size = static_cast<uint32_t>(piece.into.size());
     const Time deadline = Clock::now() + transfer_lease(context_.options.lease, size);
@@ -277,8 +284,25 @@ void PullLink::end_piece(AskId ask, PullResult result) {
       append(Done{ask});
     }
   }
+  if (receipts_.empty() || last_heard() - timed_since_ > kLongestTiming) {
+    tell_timing();
+  }
   listener_.on_piece_ended(*this, receipt.piece, result, receipt.checksum);
   owes_lull_ = true;
+}
+
+void PullLink::tell_timing() {
+  const Time now = Clock::now();
+  const Timing timing{
+      bytes_received_ - std::exchange(bytes_untimed_, bytes_received_),
+      now - std::max(std::exchange(timed_since_, now), std::min(first_heard_, now))};
+  if (!is_worth_telling(timing, context_.format)) {
+    return;
+  }
+  append(timing);
+  if (lane() == Urgency::kSave) {
+    context_.storing.note(peer_.incarnation, timing.bytes, timing.took, now);
+  }
 }
 
 }  // namespace poolkv::transfer

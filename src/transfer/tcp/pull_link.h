@@ -20,6 +20,10 @@ struct Piece {
   InflightLimiter::Portion portion;
 };
 
+inline bool is_worth_telling(const Timing& timing, Format format) {
+  return format >= Timing::kSince && timing.bytes >= BacklogMeter::kLeastBytes;
+}
+
 class PullLink : public Link, private ReplyStream::Receiver {
  public:
   // Called in the link's turns, with no lock held.
@@ -57,6 +61,7 @@ class PullLink : public Link, private ReplyStream::Receiver {
   const Peer& peer() const { return peer_; }
   bool is_connecting() const { return last_heard() == Time(); }
   Time first_heard() const { return first_heard_; }  // Only for the Listener.
+  Duration backlog() const { return replies_ ? replies_->backlog() : 0s; }  // Likewise.
   Time last_heard() const { return last_heard_; }
   Time last_used() const { return last_used_; }
   bool is_within_chunk() const { return is_within_chunk_; }
@@ -94,6 +99,7 @@ class PullLink : public Link, private ReplyStream::Receiver {
   void take_abandoned();
   Next read_replies();
   void end_piece(AskId ask, PullResult result);
+  void tell_timing();
 
   Listener& listener_;
   const Peer peer_;
@@ -125,6 +131,9 @@ class PullLink : public Link, private ReplyStream::Receiver {
   FrameWriter writer_;
   std::optional<ReplyStream> replies_;  // Once the handshake has given its key.
   Duration least_round_trip_{};
+  // When the bytes that the next Timing tells of were asked for, and the count before them.
+  Time timed_since_;
+  uint64_t bytes_untimed_ = 0;
 };
 
 }  // namespace poolkv::transfer

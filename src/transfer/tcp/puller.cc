@@ -149,14 +149,14 @@ void Puller::on_piece_ended(PullLink& link, const Piece& piece, PullResult resul
   }
   const bool is_corrupt = progress.result == PullResult::kComplete && progress.mismatch != 0;
   const PullResult outcome = is_corrupt ? PullResult::kCorrupt : progress.result;
-  const Duration connecting = progress.connecting;
+  const PullTimes times{progress.connecting, link.backlog()};
   pulls_.erase(piece.pull);
   unlock_and_flush(std::move(lock));
   // `poolkv-bench fanout` rebuilds the relay trees from these lines.
   spdlog::debug("{} {} bytes of value {}:{} from incarnation {}",
                 outcome == PullResult::kComplete ? "pulled" : "failed to pull", piece.route.size,
                 raw(piece.route.value.writer), piece.route.value.sequence, raw(piece.route.source));
-  context_.events.on_pulled(piece.pull, outcome, connecting);
+  context_.events.on_pulled(piece.pull, outcome, times);
 }
 
 void Puller::on_closed(PullLink& link) {

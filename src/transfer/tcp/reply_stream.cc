@@ -84,6 +84,7 @@ bool ReplyStream::received(Room& room, size_t count, Receiver& receiver) {
 
 bool ReplyStream::start_reply(const Reply& reply, Receiver& receiver) {
   const std::optional<uint32_t> awaited = receiver.awaited(reply.ask);
+  backlog_ = *reply.backlog;
   switch (reply.kind) {
     case ReplyKind::kPong:
       return true;

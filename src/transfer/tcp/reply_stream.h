@@ -49,6 +49,8 @@ class ReplyStream {
   // The first `count` bytes of the room have been filled. False for garbage.
   [[nodiscard]] bool received(Room& room, size_t count, Receiver& receiver);
   bool is_within_chunk() const { return chunk_left_ > 0; }
+  uint32_t rest_of_chunk() const { return chunk_left_; }
+  Duration backlog() const { return backlog_; }  // By the latest reply.
 
  private:
   bool start_reply(const Reply& reply, Receiver& receiver);
@@ -57,6 +59,7 @@ class ReplyStream {
   ReplyReader reader_;
   AskId chunk_ask_{};
   uint32_t chunk_left_ = 0;
+  Duration backlog_{};
 };
 
 }  // namespace poolkv::transfer

@@ -50,6 +50,7 @@ Link::Next ServeLink::exchange() {
   take_answers();
   if (was_asked && !unanswered_.empty()) {
     handle(Ping{});  // A relay that still waits for the bytes is not to be taken for stopped.
+    has_relayed_ = true;
   }
   set_busy(is_sending());
   const Next next =
@@ -150,6 +151,18 @@ bool ServeLink::handle(const Note& note) {
   context_.events.on_note(channel_->peer(), note.text);
   owes_lull_ = true;
   return true;
+}
+
+bool ServeLink::handle(const Timing& timing) {
+  if (!std::exchange(has_relayed_, !unanswered_.empty() && has_relayed_)) {
+    context_.sending.note(channel_->peer(), timing.bytes, timing.took, Clock::now());
+  }
+  return true;
+}
+
+void ServeLink::append_reply(Reply reply, Bytes& out) {
+  reply.backlog = context_.backlog();
+  writer_.append(reply, reader_.format(), out);
 }
 
 void ServeLink::take_answers() {

@@ -48,9 +48,8 @@ class ServeLink : public Link {
   bool handle(const Done& done);
   bool handle(const Ping& ping);
   bool handle(const Note& note);
-  void append_reply(const Reply& reply, Bytes& out) {
-    writer_.append(reply, reader_.format(), out);
-  }
+  bool handle(const Timing& timing);
+  void append_reply(Reply reply, Bytes& out);
   void take_answers();
   Next write_chunks();
   bool is_sending() const { return chunk_ask_ != AskId{} || !send_queue_.empty(); }
@@ -67,6 +66,7 @@ class ServeLink : public Link {
   RequestReader reader_;
   FrameWriter writer_;
   bool has_hello_ = false;
+  bool has_relayed_ = false;     // Some ask had to wait for its bytes, since the last Timing.
   bool may_be_believed_ = true;  // Whether a receiver could still take bytes from the pool as good.
   absl::flat_hash_map<AskId, Service> services_;
   absl::flat_hash_map<ServeId, AskId> unanswered_;

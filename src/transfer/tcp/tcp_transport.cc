@@ -51,6 +51,8 @@ class Tcp : public TcpTransport {
 
   void warm(const Peer& source, Urgency urgency) override { puller_.order(Warm{source, urgency}); }
 
+  Duration backlog() const override { return context_.backlog(); }
+
   void set_identity(Identity self) override { context_.self = self; }
   void set_format(Format format) override { context_.format = format; }
   void accept_from(Fd listener) override { server_->accept_from(std::move(listener)); }
@@ -104,6 +106,8 @@ class Tcp : public TcpTransport {
       if (now >= next_sweep) {
         puller_.sweep(now);
         server_->sweep(now);
+        context_.sending.forget_old(now);
+        context_.storing.forget_old(now);
         next_sweep = now + kSweepInterval;
       }
       lock.lock();

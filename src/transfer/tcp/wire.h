@@ -53,7 +53,16 @@ struct Note {
   Bytes text;
 };
 
-using Request = std::variant<Hello, Ask, Done, Ping, Note>;
+// How long the latest bytes on this link took, from when they were asked for. The source cannot
+// tell that itself, since they may lie in any queue on the way.
+struct Timing {
+  static constexpr Format kSince = Format::k11;
+
+  uint64_t bytes = 0;
+  Duration took{};
+};
+
+using Request = std::variant<Hello, Ask, Done, Ping, Note, Timing>;
 
 // Each request and reply is a frame: a tag, the size of the body, and the body.
 inline constexpr size_t kFrameHeaderBytes = sizeof(uint64_t) + sizeof(uint32_t);
@@ -112,6 +121,7 @@ struct Reply {
   AskId ask{};
   ReplyKind kind{};
   uint32_t size = 0;  // A chunk is followed by this many bytes: the next of its ask's.
+  HintSince<Format::k11, Duration> backlog;  // The source's.
 };
 
 // Reads one link's replies.

@@ -33,6 +33,13 @@ TEST(AttemptsTest, ASourceThatWasPassedOverGetsALastChance) {
   EXPECT_EQ(course_of({2, 1, 1, 2}), "2:2 1:8 2:32 1:400 2:1000 ");
 }
 
+TEST(AttemptsTest, ASlowSourceIsTurnedToOnlyAfterAsLongAsItWouldTake) {
+  Attempts attempts;
+  attempts.add({Incarnation{1}}, /*is_relay=*/false);
+  attempts.add({Incarnation{2}}, /*is_relay=*/false, 15ms);
+  EXPECT_EQ(attempts.hedge(), 15ms);
+}
+
 TEST(AttemptsTest, TwoSilentRelaysAreAskedAgainBeforeTheHolders) {
   EXPECT_EQ(course_of({3, 4, 1, 2}), "3:25 4:25 3:32 4:400 3:400 1:400 2:1000 ");
 }

@@ -88,6 +88,13 @@ TEST_F(DirectReads, TakeNoRoomAndLeaveNothingForTheNextRead) {
   EXPECT_EQ(read(key), Status::kLocal);
 }
 
+TEST_F(DirectReads, AreNotCutShortByTheBudgetForViews) {
+  protocol::Read read = request({remote_key(64 * kKiB), remote_key(64 * kKiB)});
+  read.budget_bytes = 64 * kKiB;
+  const auto done = std::get<protocol::ReadDone>(rig_.call(kReader, read).value());
+  EXPECT_EQ(done.results.at(1).status, Status::kLent);
+}
+
 TEST_F(DirectReads, AHotChainIsCachedBitByBitFromItsStart) {
   std::vector<Digest> chain(12);
   std::ranges::generate(chain, [&] { return remote_key(); });

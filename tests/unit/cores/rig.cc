@@ -144,6 +144,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     });
   }
   void warm(const transfer::Peer& /*source*/, transfer::Urgency /*urgency*/) override {}
+  Duration backlog() const override { return own_backlog; }
   std::vector<transfer::SpareLink> set_aside(const transfer::Peer& /*source*/,
                                              transfer::Urgency /*urgency*/, size_t count) override {
     std::vector<transfer::SpareLink> spares;
@@ -186,7 +187,8 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
     if (const auto asked = askers.extract(id)) {
       Node* reader = asked.mapped().first;
       const transfer::PullId pull = asked.mapped().second;
-      reader->later([=, this] { reader->core.on_pulled(pull, result, rig.now_); });
+      reader->later(
+          [=, this] { reader->core.on_pulled(pull, result, rig.now_, {.backlog = own_backlog}); });
     }
   }
 
@@ -230,6 +232,7 @@ struct Rig::Node : owner::Host, pool::SharedIndexWriter, transfer::Transport {
 
   Rig& rig;
   const LinkId link;
+  Duration own_backlog{};
   bool is_replaced = false;
   bool has_ended = false;
   Incarnation self{};
@@ -336,6 +339,10 @@ bool Rig::is_replaced(size_t host) const {
 
 void Rig::set_latency(size_t host, Duration latency) {
   nodes_.at(host)->latency = latency;
+}
+
+void Rig::set_backlog(size_t host, Duration backlog) {
+  nodes_.at(host)->own_backlog = backlog;
 }
 
 void Rig::fail_checks(size_t host, size_t count) {

@@ -47,6 +47,7 @@ class Rig : private master::Host, private consensus::Groups {
     clock_lag_ = lag;
   }                                                 // Of the time that entries are applied with.
   void set_latency(size_t host, Duration latency);  // Of what the master sends it.
+  void set_backlog(size_t host, Duration backlog);  // As its transport measures it.
   bool is_replaced(size_t host) const;              // Whether that owner wants to start afresh.
   void fail_checks(size_t host, size_t count);      // Its next checksums do not match.
   void fail_next_pull(std::optional<transfer::PullResult> result) { next_failure_ = result; }

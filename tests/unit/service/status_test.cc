@@ -186,6 +186,19 @@ TEST(FleetStatus, NeverAdvisesWipingARetiredDiskWithoutWhichAGroupHasNoMajority)
   EXPECT_THAT(advice(3, 3), wipe);
 }
 
+TEST(FleetStatus, NamesAnOwnerThatIsFarSlowerThanTheOthers) {
+  const auto with_backlogs = [](Duration first, Duration second) {
+    auto answers = sound_fleet(3);
+    answers[0].owners[0].report.backlog = first;
+    answers[0].owners[1].report.backlog = second;
+    return combine(answers);
+  };
+  EXPECT_THAT(with_backlogs(30ms, 1ms).warnings(), ElementsAre(HasSubstr(": o10 (30 times")));
+  EXPECT_THAT(with_backlogs(30ms, 1ms).problems(), ElementsAre());
+  EXPECT_THAT(with_backlogs(30ms, 20ms).warnings(), ElementsAre());
+  EXPECT_THAT(with_backlogs(30ms, 0ms).warnings(), ElementsAre());
+}
+
 TEST(FleetStatus, IsNotHealthyWhileAnOwnerCannotServe) {
   const auto problems_if = [](auto change) {
     auto answers = sound_fleet(3);

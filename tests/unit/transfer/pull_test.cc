@@ -53,6 +53,20 @@ TEST_P(PullTest, ABusyLinkTakesUpTheFleetsFormat) {
   EXPECT_EQ(receiver_.counters().connections_opened, 1);
 }
 
+TEST_P(PullTest, ASourceLearnsItsBacklogFromItsReadersAndTellsIt) {
+  TestOwner other(options());
+  const protocol::Value value = source_.store(256 * kKiB);
+  for (TestOwner* reader : {&receiver_, &other}) {
+    reader->set_format(kNewestFormat);
+  }
+  for (int round = 0; receiver_.state().last_backlog == 0s; ++round) {
+    ASSERT_LT(round, 20);
+    for (TestOwner* reader : {&other, &receiver_}) {
+      ASSERT_EQ(reader->result_of(reader->pull(source_.peer(), value)), PullResult::kComplete);
+    }
+  }
+}
+
 TEST_P(PullTest, BringsEverySizeOnEveryLane) {
   for (const uint32_t size : {0U, 1U, 4097U, 262144U, 524289U, 1048576U, 3000001U}) {
     const protocol::Value value = source_.store(size);

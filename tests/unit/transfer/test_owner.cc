@@ -128,10 +128,11 @@ TestOwner::State TestOwner::state() {
   return state_;
 }
 
-void TestOwner::on_pulled(PullId id, PullResult result, Duration connecting) {
+void TestOwner::on_pulled(PullId id, PullResult result, PullTimes times) {
   locked([&] {
     POOLKV_CHECK(state_.results.emplace(id, result).second);
-    state_.last_connecting = connecting;
+    state_.last_connecting = times.connecting;
+    state_.last_backlog = times.backlog;
   });
 }
 

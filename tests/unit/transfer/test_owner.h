@@ -17,6 +17,7 @@ class TestOwner : private TransportEvents {
     std::map<WriteId, Extent> values;
     std::map<PullId, PullResult> results;
     Duration last_connecting{};
+    Duration last_backlog{};
     std::map<ServeId, Route> held;  // Asks for the values in `late`.
     std::vector<WriteId> late;
     std::vector<Bytes> notes;
@@ -54,7 +55,7 @@ class TestOwner : private TransportEvents {
   State state();
 
  private:
-  void on_pulled(PullId id, PullResult result, Duration connecting) override;
+  void on_pulled(PullId id, PullResult result, PullTimes times) override;
   void on_asked(ServeId id, const Route& route) override;
   void on_served(ServeId id) override;
   void on_note(Incarnation sender, ByteSpan note) override;

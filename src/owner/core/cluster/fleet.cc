@@ -94,11 +94,23 @@ void Fleet::suspect(Incarnation owner, Duration span) {
   }
 }
 
-bool Fleet::is_doubtful(Incarnation owner) const {
+bool Fleet::is_suspected(Incarnation owner) const {
   const Member* member = find(owner);
   const auto suspected = suspects_.find(owner);
   return member == nullptr || member->state == OwnerState::kSilent ||
          (suspected != suspects_.end() && context_.now < suspected->second);
+}
+
+void Fleet::hear_backlog(Incarnation owner, Duration backlog) {
+  if (find(owner) != nullptr) {
+    backlogs_.hear(owner, backlog, context_.now);
+  }
+}
+
+void Fleet::refresh_backlogs() {
+  for (const Incarnation owner : backlogs_.refresh(context_.now)) {
+    post(owner, protocol::Probe{.sender = context_.self});
+  }
 }
 
 void Fleet::post(Incarnation to, const protocol::PeerNote& note) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "owner/core/cluster/backlogs.h"
 #include "owner/core/cluster/link_warmer.h"
 #include "owner/core/cluster/master_links.h"
 #include "owner/core/context.h"
@@ -53,7 +54,15 @@ class Fleet {
   void suspect(Incarnation owner,
                Duration span = protocol::kSilentAfter + 2 * protocol::kRenewalInterval);
   void trust(Incarnation owner) { suspects_.erase(owner); }
-  bool is_doubtful(Incarnation owner) const;
+  bool is_suspected(Incarnation owner) const;
+  // Whether it is suspected or slow, and so a last resort for new copies.
+  bool is_doubtful(Incarnation owner) const {
+    return is_suspected(owner) || backlogs_.is_slow(owner);
+  }
+
+  const Backlogs& backlogs() const { return backlogs_; }
+  void hear_backlog(Incarnation owner, Duration backlog);
+  void refresh_backlogs();
 
   void post(Incarnation to, const protocol::PeerNote& note);
   void warm_links();
@@ -81,6 +90,7 @@ class Fleet {
   size_t live_machines_ = 0;
   protocol::ZoneId oversized_zone_{};
   absl::flat_hash_map<Incarnation, Time> suspects_;
+  Backlogs backlogs_;
   LinkWarmer warmer_;
 };
 

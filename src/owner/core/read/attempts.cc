@@ -13,12 +13,12 @@ constexpr Duration kLeastPatience = 25ms;
 
 }  // namespace
 
-void Attempts::add(transfer::Peer source, bool is_relay) {
+void Attempts::add(transfer::Peer source, bool is_relay, Duration delay) {
   const auto is_same = [&](const Source& known) {
     return known.peer.incarnation == source.incarnation;
   };
   if (std::ranges::none_of(sources_, is_same)) {
-    sources_.push_back({std::move(source), is_relay});
+    sources_.push_back({std::move(source), is_relay, delay});
   }
 }
 
@@ -50,7 +50,8 @@ void Attempts::on_silence() {
 }
 
 Duration Attempts::wait() const {
-  return sources_.size() > 1 ? kWaitsForASource.at(silences_) : kWaitAtLastResort;
+  return sources_.size() > 1 ? wait_for_a_source(silences_, sources_[1].delay - sources_[0].delay)
+                             : kWaitAtLastResort;
 }
 
 }  // namespace poolkv::owner

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -17,6 +18,11 @@ namespace poolkv::owner {
 // too, if every reader turned to them sooner.
 inline constexpr std::array<Duration, 4> kWaitsForASource{2ms, 8ms, 32ms, 400ms};
 
+// To turn to a source that would take `delay` longer gains nothing before that much has gone by.
+constexpr Duration wait_for_a_source(size_t silences, Duration delay) {
+  return std::max(kWaitsForASource.at(silences), std::min(delay, kWaitsForASource[2]));
+}
+
 // It may only have been waiting for a core. If not, the leaders name it last before this is over.
 inline constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
 
@@ -25,8 +31,9 @@ inline constexpr Duration kDoubtAfterHedge = protocol::kRenewalOverdue + 50ms;
 // journal/slow-sources.md.
 class Attempts {
  public:
-  // In the order in which to try them. A relay is a source that is not a holder.
-  void add(transfer::Peer source, bool is_relay);
+  // In the order in which to try them. A relay is a source that is not a holder. `delay` is how
+  // much longer a slow one would take.
+  void add(transfer::Peer source, bool is_relay, Duration delay = {});
 
   bool are_over() const { return sources_.empty(); }
   const transfer::Peer& source() const { return sources_.front().peer; }
@@ -46,6 +53,7 @@ class Attempts {
   struct Source {
     transfer::Peer peer;
     bool is_relay = false;
+    Duration delay{};
   };
 
   Duration wait() const;

@@ -1,5 +1,9 @@
 #include "owner/core/read/fetcher.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include "owner/core/read/source_delay.h"
+
 namespace poolkv::owner {
 
 using transfer::Peer;
@@ -49,10 +53,10 @@ void Fetcher::fetch_from(const Hold& copy, Peer source, Done done) {
   }
 }
 
-void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connecting) {
+void Fetcher::on_pulled(transfer::PullId id, PullResult result, transfer::PullTimes times) {
   const SlotId slot = pulls_.extract(id).mapped();
   Fetch& fetch = fetches_.at(slot);
-  fetch.copy->fetch_connecting += connecting;
+  fetch.copy->fetch_connecting += times.connecting;
   const Incarnation source = fetch.attempts.source().incarnation;
   if (is_fenced_off(fetch)) {
     fetch.attempts = plan(*fetch.copy);  // The others were given up before this get came.
@@ -61,6 +65,7 @@ void Fetcher::on_pulled(transfer::PullId id, PullResult result, Duration connect
   }
   if (result == PullResult::kComplete) {
     fleet_.trust(source);
+    fleet_.hear_backlog(source, times.backlog);
     fetch.copy->whole = true;
     copies_.refresh(*fetch.copy);
     finish(slot, FetchResult::kWhole);
@@ -107,13 +112,18 @@ Fetcher::Fetch* Fetcher::join(const Hold& copy, Urgency urgency, Done done,
 Attempts Fetcher::plan(const Copy& copy) const {
   Attempts attempts;
   const auto add = [&](std::span<const Incarnation> owners, bool are_named) {
-    for (const bool doubtful : {false, true}) {
-      for (const Incarnation owner : owners) {
-        const protocol::Member* member = fleet_.find(owner);
-        if (member != nullptr && owner != context_.self && fleet_.is_doubtful(owner) == doubtful &&
-            !(are_named && member->state == protocol::OwnerState::kSilent)) {
-          attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner));
-        }
+    absl::InlinedVector<std::pair<Duration, size_t>, protocol::kMaxReplicas> ranks;
+    for (const Incarnation owner : owners) {
+      ranks.emplace_back(delay_at(fleet_, owner, copy.value.size, copy.value.size), ranks.size());
+    }
+    std::ranges::sort(ranks);
+    for (const auto& [delay, place] : ranks) {
+      const Incarnation owner = owners[place];
+      const protocol::Member* member = fleet_.find(owner);
+      if (member != nullptr && owner != context_.self &&
+          !(are_named && member->state == protocol::OwnerState::kSilent)) {
+        attempts.add({owner, member->identity.address}, !protocol::names(copy.holders, owner),
+                     fleet_.backlogs().delay(owner, copy.value.size, copy.value.size));
       }
     }
   };

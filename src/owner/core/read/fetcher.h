@@ -31,7 +31,7 @@ class Fetcher {
   // From this peer alone, which the fleet may not have heard of yet.
   void fetch_from(const Hold& copy, transfer::Peer source, Done done);
 
-  void on_pulled(transfer::PullId id, transfer::PullResult result, Duration connecting);
+  void on_pulled(transfer::PullId id, transfer::PullResult result, transfer::PullTimes times);
 
   // Whether the budget allows a fetch that has failed to be started again soon.
   bool allows_retry() const { return budget_.allows_retry(); }

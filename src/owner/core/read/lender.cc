@@ -12,6 +12,15 @@ namespace {
 // Each takes one of the worker's descriptors, of which a process often has only 1,024.
 constexpr size_t kMostLinksOfAWorker = 128;
 
+// Each ask is planned, signed and judged before the first byte leaves its holder.
+constexpr Duration kTimeOfAnAsk = 5us;
+
+Duration patience_for(const PlannedLink& link, size_t attempt) {
+  return std::max(wait_for_a_source(attempt, link.others_delay),
+                  transfer::kRoundTripsToAnswer * link.spare.round_trip) +
+         static_cast<int64_t>(link.items.size()) * kTimeOfAnAsk;
+}
+
 // For so long a stopped worker keeps blocks in place on other hosts. A read that is slower than
 // this, 10 MB/s on all its links together, keeps what it has, and asks again.
 Duration loan_time(std::span<const PlannedLink> links) {
@@ -28,8 +37,8 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
   const size_t attempt = *request.direct == protocol::Direct::kAgain ? 1 : 0;
   const size_t most_links =
       std::min(protocol::kMostLinksInALoan, kMostLinksOfAWorker - loans_[worker].size());
-  std::vector<PlannedLink> links = plan_loan(context_.transport, fleet_, context_.self,
-                                             raw(context_.self) + attempt, most_links, items);
+  std::vector<PlannedLink> links =
+      plan_loan(context_.transport, fleet_, context_.self, attempt, most_links, items);
   // The worker's threads take them in this order, so the longest begin first.
   std::ranges::stable_sort(links, std::greater(), [](const PlannedLink& link) {
     return std::pair(link.bytes, link.items.size());
@@ -47,8 +56,7 @@ void Lender::lend(WorkerId worker, const protocol::Read& request, std::span<Dire
       lent.loan.until = std::min(lent.loan.until, context_.now + link.spare.lease);
     }
     lent.loan.links.push_back(link.spare.link);
-    lent.loan.links.back().patience = std::max(
-        kWaitsForASource.at(attempt), transfer::kRoundTripsToAnswer * link.spare.round_trip);
+    lent.loan.links.back().patience = patience_for(link, attempt);
   }
   if (context_.host.lend_links(worker, lent)) {
     for (const PlannedLink& link : links) {
@@ -124,6 +132,9 @@ void Lender::end_loan(const Loan& loan, const protocol::ReturnedLink& link) {
 }
 
 void Lender::judge_holder(const Loan& loan, const protocol::ReturnedLink& link) {
+  if (link.bytes > 0) {
+    fleet_.hear_backlog(loan.holder, link.backlog);
+  }
   if (link.outcome == LinkOutcome::kDrained) {
     fleet_.trust(loan.holder);
   } else if (link.outcome == LinkOutcome::kSilent) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "owner/core/read/source_delay.h"
 #include "owner/core/read/urgency.h"
 #include "transfer/policy/striping.h"
 
@@ -16,12 +17,13 @@ constexpr uint64_t kMostBytesOnALink = 96 * kMiB;
 
 class LoanPlanner {
  public:
-  LoanPlanner(transfer::Transport& transport, const Fleet& fleet, Incarnation self, size_t turn,
+  LoanPlanner(transfer::Transport& transport, const Fleet& fleet, Incarnation self, size_t attempt,
               size_t most_links, uint64_t bytes)
       : transport_(transport),
         fleet_(fleet),
         self_(self),
-        turn_(turn),
+        turn_(raw(self) + attempt),
+        cost_of_suspicion_(attempt == 0 ? kWaitsForASource[1] : kWaitsForASource.back()),
         most_links_(most_links),
         urgency_(urgency_of_read(bytes)),
         share_(std::max<uint64_t>(bytes / protocol::streams_for(bytes), 1)) {}
@@ -57,29 +59,53 @@ class LoanPlanner {
     uint64_t bytes = 0;
     std::vector<size_t> links;
     bool was_tried = false;
+    Duration others_delay{};
   };
 
-  // A holder that is in use gets its share before another costs a link.
-  Holder* choose_holder(const Whereabouts& where) {
+  // The least is the best. A holder that is in use gets its share before another costs a link.
+  struct Rank {
+    Duration delay{};
+    bool needs_a_link = false;
+    Duration finish{};
+    size_t place = 0;
+    Incarnation owner{};
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  absl::InlinedVector<Rank, protocol::kMaxReplicas> rank_holders(const Whereabouts& where) {
     const auto named = protocol::named(where.holders);
-    absl::InlinedVector<std::tuple<bool, bool, uint64_t, size_t>, protocol::kMaxReplicas> ranks;
+    absl::InlinedVector<Rank, protocol::kMaxReplicas> ranks;
     for (size_t place = 0; place < named.size(); ++place) {
       const Incarnation owner = named[(turn_ + place) % named.size()];
       if (owner != self_ && fleet_.is_present(owner)) {
         const Holder& holder = holders_[owner];
-        const bool has_room = !holder.links.empty() && holder.bytes < share_;
-        ranks.emplace_back(fleet_.is_doubtful(owner), !has_room, holder.bytes, place);
+        const uint64_t bytes = holder.bytes + where.value.size;
+        ranks.push_back({delay_at(fleet_, owner, bytes, share_, cost_of_suspicion_),
+                         holder.links.empty() || holder.bytes >= share_,
+                         fleet_.backlogs().time_for(owner, bytes), place, owner});
       }
     }
     std::ranges::sort(ranks);
-    for (const auto& rank : ranks) {
-      const Incarnation owner = named[(turn_ + std::get<3>(rank)) % named.size()];
-      Holder& holder = holders_[owner];
+    return ranks;
+  }
+
+  Holder* choose_holder(const Whereabouts& where) {
+    const auto ranks = rank_holders(where);
+    for (size_t next = 0; const Rank& rank : ranks) {
+      Holder& holder = holders_[rank.owner];
+      // The pool's way has links of its own to the better holder.
+      if (next++ > 0 && fleet_.backlogs().is_slow(rank.owner)) {
+        break;
+      }
       if (!std::exchange(holder.was_tried, true)) {
-        add_links(owner, 1);
+        add_links(rank.owner, 1);
       }
       if (!holder.links.empty()) {
         holder.bytes += where.value.size;
+        if (next < ranks.size()) {
+          holder.others_delay += fleet_.backlogs().delay(ranks[next].owner, where.value.size, 0);
+        }
         return &holder;
       }
     }
@@ -118,6 +144,7 @@ class LoanPlanner {
       link.spare.link.pieces.push_back({item.position, value.size, value.checksum, offset, size});
       link.items.push_back(&item);
       link.bytes += size;
+      link.others_delay = holder.others_delay;
       offset += size;
     } while (offset < value.size);
     item.fate = DirectItem::Fate::kLent;
@@ -127,7 +154,8 @@ class LoanPlanner {
   transfer::Transport& transport_;
   const Fleet& fleet_;
   const Incarnation self_;
-  const size_t turn_;
+  const size_t turn_;  // Readers begin with different holders.
+  const Duration cost_of_suspicion_;
   const size_t most_links_;
   const transfer::Urgency urgency_;
   const uint64_t share_;  // What one link should carry.
@@ -138,13 +166,13 @@ class LoanPlanner {
 }  // namespace
 
 std::vector<PlannedLink> plan_loan(transfer::Transport& transport, const Fleet& fleet,
-                                   Incarnation self, size_t turn, size_t most_links,
+                                   Incarnation self, size_t attempt, size_t most_links,
                                    std::span<DirectItem> items) {
   uint64_t bytes = 0;
   for (const DirectItem& item : items) {
     bytes += item.where.value.size;
   }
-  return LoanPlanner(transport, fleet, self, turn, most_links, bytes).plan(items);
+  return LoanPlanner(transport, fleet, self, attempt, most_links, bytes).plan(items);
 }
 
 }  // namespace poolkv::owner

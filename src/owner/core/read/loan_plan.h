@@ -23,12 +23,13 @@ struct PlannedLink {
   transfer::SpareLink spare;             // With its pieces. It may have got none.
   std::vector<const DirectItem*> items;  // For each piece.
   uint64_t bytes = 0;
+  Duration others_delay{};  // How much longer its values' other holders would take.
 };
 
-// Chooses a holder for each item, sets links aside, and deals the bytes out evenly, so that the
-// items arrive roughly in order. Readers with different `turn`s begin with different holders.
+// Chooses a holder for each item by when it would finish, sets links aside, and deals the bytes out
+// evenly, so that the items arrive roughly in order. `attempt` counts from zero.
 std::vector<PlannedLink> plan_loan(transfer::Transport& transport, const Fleet& fleet,
-                                   Incarnation self, size_t turn, size_t most_links,
+                                   Incarnation self, size_t attempt, size_t most_links,
                                    std::span<DirectItem> items);
 
 }  // namespace poolkv::owner

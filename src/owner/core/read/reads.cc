@@ -419,9 +419,7 @@ void Reads::lend(uint64_t id, Read& read, std::span<const uint16_t> positions) {
 
 // That takes a grant, and so a new lookup.
 void Reads::turn_to_pool(Ticket ticket, Read& read) {
-  Item& item = read.items[ticket.item];
-  read.charged_bytes -= item.charged_bytes;
-  item = {};
+  read.items[ticket.item] = {};
   ask(ticket);
 }
 
@@ -434,12 +432,12 @@ void Reads::start_fetch(Ticket ticket, Read& read, Item& item) {
     let_go(read, std::span(read.items).subspan(ticket.item, count), ReadStatus::kOverBudget);
     return;
   }
-  item.charged_bytes = charge;
-  read.charged_bytes += charge;
   if (item.where) {
-    item.stage = Stage::kToLend;
+    item.stage = Stage::kToLend;  // It takes no room, so it leaves the budget to the others.
     return;
   }
+  item.charged_bytes = charge;
+  read.charged_bytes += charge;
   if (item.copy->whole) {
     item.status = ReadStatus::kLocal;
     return;

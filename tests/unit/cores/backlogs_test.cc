@@ -1,0 +1,103 @@
+// What an owner makes of its peers' backlogs.
+#include <gmock/gmock.h>
+
+#include "owner/core/read/loan_plan.h"
+#include "unit/cores/rig.h"
+
+namespace poolkv {
+namespace {
+
+class PeersBacklogs : public testing::Test {
+ protected:
+  static constexpr size_t kSelf = 0;
+  static constexpr size_t kSlow = 1;
+  static constexpr size_t kQuick = 2;
+
+  PeersBacklogs() {
+    for (size_t host = 0; host < 4; ++host) {
+      rig_.set_backlog(host, host == kSlow ? 50ms : 1ms);
+    }
+    save(20);  // A writer probes the others.
+    rig_.pass(protocol::kRenewalInterval);
+  }
+
+  Incarnation id(size_t host) { return rig_.owner(host).report(rig_.now()).incarnation; }
+  const owner::Fleet& fleet() { return rig_.owner(kSelf).fleet(); }
+
+  void save(size_t values) {
+    for (size_t value = 0; value < values; ++value) {
+      rig_.commit(rig_.reserve({++last_key_, 7}, 16 * kKiB).value());
+      rig_.pass(1ms);
+    }
+  }
+
+  // For a chain whose blocks are each on the slow owner and on `other`.
+  std::map<Incarnation, uint64_t> bytes_by_holder(size_t blocks, size_t other) {
+    std::vector<owner::DirectItem> items;
+    while (items.size() < blocks) {
+      items.push_back(
+          {static_cast<uint16_t>(items.size()), {{.size = kMiB}, {id(kSlow), id(other)}}});
+    }
+    links_ = owner::plan_loan(rig_.transport(kSelf), fleet(), id(kSelf), 0, 64, items);
+    std::map<Incarnation, uint64_t> bytes;
+    for (const owner::PlannedLink& link : links_) {
+      bytes[link.holder] += link.bytes;
+    }
+    return bytes;
+  }
+
+  Rig rig_{4};
+  uint64_t last_key_ = 0;
+  std::vector<owner::PlannedLink> links_;
+};
+
+TEST_F(PeersBacklogs, AChainAvoidsASlowHolderAndIsInNoHurryToTurnToIt) {
+  EXPECT_THAT(bytes_by_holder(32, kQuick), testing::ElementsAre(std::pair(id(kQuick), 32 * kMiB)));
+  EXPECT_GE(links_.at(0).others_delay, 50ms);
+}
+
+TEST_F(PeersBacklogs, ASlowHolderServesWhatNoOtherHas) {
+  EXPECT_THAT(bytes_by_holder(4, kSelf), testing::ElementsAre(std::pair(id(kSlow), 4 * kMiB)));
+}
+
+TEST_F(PeersBacklogs, AChainIsSplitSoThatItsHoldersFinishTogether) {
+  rig_.set_backlog(kSlow, 1ms);
+  rig_.pass(2s);
+  rig_.set_backlog(kSlow, 3ms);
+  save(20);
+  rig_.pass(protocol::kRenewalInterval);
+  const auto bytes = bytes_by_holder(400, kQuick);
+  EXPECT_NEAR(static_cast<double>(bytes.at(id(kQuick))) / bytes.at(id(kSlow)), 3, 0.2);
+}
+
+TEST_F(PeersBacklogs, ASlowOwnerGetsNoCopiesForAllItsRoom) {
+  const auto copies = [&] { return rig_.owner(kSlow).report(rig_.now()).saved_bytes; };
+  const uint64_t before = copies();
+  save(60);
+  EXPECT_EQ(copies(), before);
+}
+
+TEST_F(PeersBacklogs, AnOwnerThatIsAvoidedIsAskedUntilItHasRecovered) {
+  rig_.set_backlog(kSlow, 3ms);  // Its queue has gone.
+  for (int round = 0; round < 10; ++round) {
+    rig_.pass(1s);
+    EXPECT_TRUE(fleet().is_doubtful(id(kSlow))) << round;
+  }
+  rig_.set_backlog(kSlow, 1ms);
+  rig_.pass(2s);
+  EXPECT_FALSE(fleet().is_doubtful(id(kSlow)));
+}
+
+TEST_F(PeersBacklogs, AnEvenOverloadMakesNoOwnerSlow) {
+  for (size_t host = 0; host < 4; ++host) {
+    rig_.set_backlog(host, 50ms);
+  }
+  save(20);
+  rig_.pass(protocol::kRenewalInterval);
+  for (size_t host = 0; host < 4; ++host) {
+    EXPECT_FALSE(fleet().is_doubtful(id(host)));
+  }
+}
+
+}  // namespace
+}  // namespace poolkv
