@@ -23,6 +23,13 @@ enum class Safeguard {
   kKeepFormerHolders,  // A former holder is told of the value's end, whatever it has given up.
   kCompareHoldings,    // A saved copy gets its grant back only if the leader's sums bear it out,
   kAwaitInDoubt,       // and its revocation is awaited even while the new leader doubts the key.
+  // Lanes.
+  kSpareNamedStripes,        // A link thread reads no stripe that the writer has named.
+  kEmptyLanesFirst,          // The writer enters every grant before it changes a stripe.
+  kLeaveTombstonesToWriter,  // Only it answers for a key that has a tombstone.
+  kReadNoticesFirst,         // A link thread reads its notices before it answers.
+  kKeepOrderInLanes,         // No Forget passes a later grant.
+  kTimePostedRevocations,    // A revocation or a fence is timed from when it was posted.
   // Direct reads.
   kFreshFound,  // Without a grant, a read takes no record from a lookup that was sent before it.
   kEndLoans,    // A worker believes no bytes after its loan's end,

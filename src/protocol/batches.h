@@ -14,13 +14,20 @@ class Batches {
   // A link can be older than a message only in the moment after an upgrade is finished. No message
   // may go missing from a link that stays up, so its peer is then made to hang up.
   template <class Message>
+  static void encode_for_link(const Message& message, Format format, Bytes& bytes) {
+    if (!try_encode(message, format, bytes)) {
+      bytes.push_back(kNoMessagesTag);
+    }
+  }
+
+  template <class Message>
   void add(const Message& message, Format format) {
-    if (bytes_.size() - (cuts_.empty() ? 0 : cuts_.back()) >= kBatchBytes) {
-      cuts_.push_back(bytes_.size());
-    }
-    if (!try_encode(message, format, bytes_)) {
-      bytes_.push_back(kNoMessagesTag);
-    }
+    cut_if_full();
+    encode_for_link(message, format, bytes_);
+  }
+  void add_encoded(ByteSpan message) {
+    cut_if_full();
+    bytes_.insert(bytes_.end(), message.begin(), message.end());
   }
 
   // Calls `transmit(batch)` until none is left.
@@ -41,6 +48,12 @@ class Batches {
   // A batch is cut after the message that passes this, to keep it far below a frame's limit.
   static constexpr size_t kBatchBytes = 128 * kKiB;
   static constexpr std::byte kNoMessagesTag{0xff};
+
+  void cut_if_full() {
+    if (bytes_.size() - (cuts_.empty() ? 0 : cuts_.back()) >= kBatchBytes) {
+      cuts_.push_back(bytes_.size());
+    }
+  }
 
   Bytes bytes_;
   std::vector<size_t> cuts_;

@@ -26,7 +26,8 @@ class Masters::Process : master::Host, consensus::Network {
 
   void poll(Time now) {
     node.poll(now);
-    core.apply_waiting();
+    while (core.write(0, now)) {
+    }
     core.poll(now);
     node.poll(now);
     core.frontend(0).poll(now);
@@ -38,7 +39,7 @@ class Masters::Process : master::Host, consensus::Network {
 
  private:
   void send(size_t /*link_thread*/, LinkId /*link*/, ByteSpan /*batch*/) override {}
-  void wake_apply_thread() override {}
+  void wake_writer(size_t /*writer*/) override {}
   void wake_consensus_thread() override {}
   void wake_link_thread(size_t /*link_thread*/) override {}
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}

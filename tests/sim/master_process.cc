@@ -43,8 +43,8 @@ constexpr Duration kBriefStall = 2ms;
 
 }  // namespace
 
-// Shows the oracle each entry on its way to the real state machine. Each call takes the shard's
-// lock anew, so the other threads may get in ahead of it.
+// Shows the oracle each entry on its way to the real state machine. The other threads may get in
+// ahead of each call.
 class MasterProcess::Witness : public consensus::StateMachine {
  public:
   Witness(MasterProcess& process, GroupId group, StateMachine& real)
@@ -236,8 +236,15 @@ void MasterProcess::on_link_down(LinkId link) {
            [=, this](Time /*now*/) { master_->frontend(thread_of(link)).on_link_down(link); });
 }
 
-void MasterProcess::wake_apply_thread() {
-  add_step(*apply_thread_, [this](Time /*now*/) { master_->apply_waiting(); });
+// It may lose its core between any two turns, which may end between any two steps.
+Time MasterProcess::write(size_t writer, Time now) {
+  while (master_->write(writer, now)) {
+    if (world_.chance(0.05)) {
+      writers_[writer].stall(world_.between(0us, kBriefStall));
+      return now;
+    }
+  }
+  return Time::max();
 }
 
 void MasterProcess::add_step(Thread& thread, Thread::Step step) {
@@ -257,15 +264,18 @@ void MasterProcess::on_start() {
       .disk_log_bytes = 8 * kKiB << world_.random.below(6),
       .memory_log_bytes = kKiB << world_.random.below(6)};
   node_.emplace(options, static_cast<consensus::Network&>(*this), disk_);
-  // Entries are small here, and most would never reach the apply thread.
   const master::Threading threading{.link_threads = 1 + world_.random.below(3),
-                                    .largest_inline_entry = 64 * world_.random.below(3)};
+                                    .writers = 1 + world_.random.below(2),
+                                    .steps_per_turn = world_.chance(0.75) ? 1U : 100U};
   master_.emplace(name(), id_, DigestSecret{world_.random.next(), 1}, *node_,
                   static_cast<master::Host&>(*this), threading, world_.random.next());
   master_->set_spread_from(cluster_.spread_from);
   consensus_thread_.emplace(*this, [this](Time now) { return poll_consensus(now); });
-  apply_thread_.emplace(*this, [](Time /*now*/) { return Time::max(); });
-  threads_ = {&*consensus_thread_, &*apply_thread_};
+  threads_ = {&*consensus_thread_};
+  for (size_t writer = 0; writer < threading.writers; ++writer) {
+    writers_.emplace_back(*this, std::bind_front(&MasterProcess::write, this, writer));
+    threads_.push_back(&writers_.back());
+  }
   for (size_t thread = 0; thread < threading.link_threads; ++thread) {
     link_threads_.emplace_back(
         *this, [this, thread](Time now) { return master_->frontend(thread).poll(now); });
@@ -281,7 +291,7 @@ void MasterProcess::on_kill() {
   unread_.clear();
   threads_.clear();
   consensus_thread_.reset();
-  apply_thread_.reset();
+  writers_.clear();
   link_threads_.clear();
   node_.reset();
   witnesses_.clear();

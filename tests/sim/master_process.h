@@ -59,6 +59,7 @@ class MasterProcess : public Process,
   Time poll() override;
 
   Time poll_consensus(Time now);
+  Time write(size_t writer, Time now);
   void interleave();
   void add_step(Thread& thread, Thread::Step step);
   size_t thread_of(LinkId link) const { return raw(link) % link_threads_.size(); }
@@ -68,7 +69,7 @@ class MasterProcess : public Process,
   void on_link_down(LinkId link);
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
-  void wake_apply_thread() override;
+  void wake_writer(size_t writer) override { writers_[writer].wake(); }
   void wake_consensus_thread() override { consensus_thread_->wake(); }
   void wake_link_thread(size_t link_thread) override { link_threads_[link_thread].wake(); }
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
@@ -90,7 +91,7 @@ class MasterProcess : public Process,
   std::optional<consensus::Node> node_;
   std::optional<master::Master> master_;
   std::optional<Thread> consensus_thread_;
-  std::optional<Thread> apply_thread_;
+  std::deque<Thread> writers_;
   std::deque<Thread> link_threads_;
   std::vector<Thread*> threads_;  // All of them, the consensus thread first.
   std::map<GroupId, std::unique_ptr<consensus::StateMachine>> witnesses_;

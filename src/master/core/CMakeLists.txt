@@ -12,6 +12,10 @@ add_library(poolkv_master_core STATIC
   frontend/link_queue.cc
   frontend/link_gate.cc
   frontend/load_shedder.cc
+  lanes/lane_reader.cc
+  lanes/lanes.cc
+  lanes/notices.cc
+  lanes/outlook.cc
   master.cc
   shard_state/frozen_table.cc
   shard_state/record_page.cc
@@ -34,6 +38,10 @@ add_library(poolkv_master_core STATIC
   shard_state/shard_state.cc
   shard_state/dedup_table.cc
   shard_state/unapplied.cc
+  shard_leader/tenure.cc
+  writer/backlog.cc
+  writer/shard_writer.cc
+  writer/voter.cc
 )
 target_link_libraries(poolkv_master_core PUBLIC poolkv_protocol absl::btree absl::flat_hash_map
                                                 absl::inlined_vector)

@@ -11,7 +11,7 @@ constexpr size_t kKeptEvents = 65'536;
 void EventFeed::publish(const protocol::Event& event) {
   const std::lock_guard lock(mutex_);
   for (const auto& [link, queue] : subscribers_) {
-    queue->send_lazily(event);
+    queue->send(event, Urgency::kLazy);
   }
   if (latest_.size() < kKeptEvents) {
     latest_.push_back(event);

@@ -22,14 +22,17 @@ class Master : public consensus::Application {
 
   Frontend& frontend(size_t link_thread) { return frontends_.at(link_thread); }
 
-  // For an apply thread that has been woken.
-  void apply_waiting();
+  // For a writer thread that has been woken. It gives one shard a turn. Call it until it is false.
+  bool write(size_t writer, Time now);
 
   // Reads the inbox, runs timers, and proposes. Call it after each round of events, and at the time
   // that it returns.
   Time poll(Time now);
-  // Has the link threads send what this thread has queued. Call it last, before each wait.
-  void flush() { shared_.wake_link_threads(); }
+  // Wakes the threads for which this one has queued something. Call it last, before each wait.
+  void flush() {
+    shared_.wake_writers();
+    shared_.wake_link_threads();
+  }
 
   // A master of another fleet has dialled this one's address, and was turned away.
   void on_claim(const std::string& master, Time now);
@@ -65,6 +68,7 @@ class Master : public consensus::Application {
   void take(LinkId link, const protocol::ToMaster& message, Time now);
   Absences absences_in(const protocol::MasterStatus& own,
                        const consensus::Stoppage& stoppage) const;
+  void answer_status_requests(Time now);
   void pass_on_sightings();
   bool bears_out(const std::vector<Sighting>& by_group) const;
   Time next_round() const;
@@ -89,9 +93,13 @@ class Master : public consensus::Application {
   absl::flat_hash_map<LinkId, std::string> link_names_;
   std::map<std::string, Time> claims_;  // When each ends.
   std::vector<Unanswered> unanswered_;
+  std::set<LinkId> asking_status_;
+  std::set<LinkId> awaiting_reports_;  // Those that had asked when the writers were.
+  std::vector<Ticker> wakes_;          // Of other threads, by each writer.
   std::vector<protocol::MasterInfo> listed_;
   std::vector<MasterId> excused_;
   std::string ignored_order_;
+  Ticker shard_ticks_{20ms};
   Ticker reach_reports_{100ms};
   Time last_round_;
   Time last_entry_;

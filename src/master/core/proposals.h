@@ -3,13 +3,14 @@
 #include <deque>
 
 #include "base/format_mark.h"
+#include "base/spinning_mutex.h"
 #include "base/ticker.h"
 #include "consensus/groups.h"
 
 namespace poolkv::master {
 
 // Commands on their way into a group's log, many to an entry. It is bounded because each owner
-// keeps only so many writes in flight.
+// keeps only so many writes in flight. Only the consensus thread may flush, and any do the rest.
 template <class Command>
 class Proposals {
  public:
@@ -18,9 +19,13 @@ class Proposals {
 
   // Of the commands that are added from now on.
   Format format() const { return format_; }
-  void raise_format(Format format) { format_ = std::max(format_, format); }
+  void raise_format(Format format) {
+    const std::lock_guard lock(mutex_);
+    format_ = std::max(format_.load(), format);
+  }
 
   void add(const Command& command) {
+    const std::lock_guard lock(mutex_);
     if (entries_.empty() || entries_.back().bytes.size() >= kEntryBytes ||
         entries_.back().format != format_) {
       entries_.push_back({format_});
@@ -31,6 +36,7 @@ class Proposals {
 
   // Returns how many entries it has proposed.
   size_t flush(Time now) {
+    const std::lock_guard lock(mutex_);
     if (fittings_.due(now)) {
       fit_window(now);
     }
@@ -49,7 +55,10 @@ class Proposals {
   }
 
   bool is_overloaded() const { return is_overloaded_; }
-  bool empty() const { return entries_.empty(); }
+  bool empty() const {
+    const std::lock_guard lock(mutex_);
+    return entries_.empty();
+  }
   bool are_all_applied() const { return empty() && unapplied_bytes_ == 0; }
   void on_applied(size_t entry_bytes) { unapplied_bytes_ -= entry_bytes; }
 
@@ -78,12 +87,13 @@ class Proposals {
 
   consensus::Groups& groups_;
   GroupId group_;
-  Format format_;
+  mutable SpinningMutex mutex_;
+  std::atomic<Format> format_;
   std::deque<Entry> entries_;
-  size_t unapplied_bytes_ = 0;
+  std::atomic<size_t> unapplied_bytes_ = 0;
   size_t window_bytes_ = kLargestWindow / 2;
   Ticker fittings_{50ms};
-  bool is_overloaded_ = false;
+  std::atomic<bool> is_overloaded_ = false;
 };
 
 }  // namespace poolkv::master

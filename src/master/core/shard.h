@@ -1,85 +1,93 @@
 #pragma once
 
-#include "master/core/shard_leader/shard_leader.h"
-#include "master/core/shard_state/unapplied.h"
+#include "master/core/lanes/recent_readers.h"
+#include "master/core/writer/shard_writer.h"
 
 namespace poolkv::master {
 
-// One replica of a shard: its replicated state, and its leader for as long as it leads. This is
-// where a master's threads meet, under the shard's lock.
+// What came of giving each of a master's leaders a turn.
+struct Round {
+  size_t entries = 0;          // Proposed.
+  bool is_unfinished = false;  // Some leader waits for consensus to make headway.
+};
+
+// One replica of a shard. This is where a master's threads meet: link threads read it through their
+// lanes, the consensus thread adds to its backlog, and its writer alone changes it.
 //
-// The lock is held for a few commands at a time, and never across Raft, a disk, or anything as
-// large as the shard. Only a thread that is applying changes the replicated state, so that thread
-// may read it without the lock. So may the consensus thread after `finish_applying`, since only it
-// brings more entries. It alone changes which leader there is.
+// The consensus thread takes the writer's place only to begin leading, to change the group's
+// members, to replace the whole state, and to read its log at the start.
 class Shard : public consensus::StateMachine {
  public:
-  Shard(GroupId id, Context& context) : id_(id), context_(context) {}
+  Shard(GroupId id, Context& context) : id_(id), context_(context), lanes_(id, context.crew) {}
 
   // For link threads.
 
-  void prefetch(const protocol::ShardRequest& request, int step) const;
-  void prefetch(const protocol::QuorumLookup& lookup, int step) const;
-  void serve(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
-             Percent admitted_saves, Time now);
-  // This replica's part in a quorum read, but for the master's id. It asks nothing of consensus.
-  protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup) const;
-  // Instead, in an overload. It still counts as heard, so the owner does not wait to ask again.
-  protocol::QuorumAnswer abstain(protocol::QuorumReadId id) const;
+  Lane& lane(size_t link_thread) { return lanes_.of(link_thread); }
+  // Under a lane's lock, and outside the stripes that are named there.
+  const ShardState& shared_state() const { return writer_.state(); }
+  bool is_sure(Time now) const { return now < sure_until_.load(); }
+  RecentReaders& recent_readers() { return recent_readers_; }
+  void call_writer();
+  // Takes a turn in the writer's place if it has next to nothing else to do, or else calls it.
+  void stand_in_for_writer(Time now);
+  // For a thread whose lane is full. It returns when that has been emptied.
+  void empty_lanes();
 
-  // For apply threads and the consensus thread.
+  // For writer threads.
 
-  void finish_applying() override;
+  void take_turn(Time now);
 
   // For the consensus thread.
 
-  const ShardState& state();
   std::optional<Term> leading_term() const;
-  protocol::ShardStatus status(Time now);  // Only while it leads.
   void poll(Round& round, Time now);
+  // Gives the writer a turn for its chores, and for what was not worth waking it.
+  void tick();
+  // Only while it leads. It is a moment old, unless it has been asked for and has come.
+  std::shared_ptr<const ShardReport> report() const { return writer_.report(); }
+  void ask_for_report();
+  bool has_reported() const { return writer_.reports_asked_and_made() == reports_asked_; }
+  uint64_t events() const { return writer_.events(); }
   // Makes it as new. It is never destroyed instead, since a link thread may have just found it.
   void clear();
 
   void appended(LogIndex index, ByteSpan entry) override;
   void truncated(LogIndex index) override;
-  std::optional<LogIndex> first_unfinished() const override;
   void seated(const consensus::Seat& seat) override;
   void apply(LogIndex index, ByteSpan entry, Time now) override;
+  std::optional<LogIndex> first_unfinished() const override { return backlog_.first_unfinished(); }
+  void finish_applying() override;
+  bool is_backed_up() const override;
   void lead(Term term, Time now) override;
   void follow() override;
   std::unique_ptr<consensus::Snapshot> snapshot() override;
   std::unique_ptr<consensus::Restoration> restore() override;
 
- private:
-  struct Committed {
-    LogIndex index{};
-    Bytes entry;
-    Time at;
-  };
+  // For tests, which have only one thread.
 
-  protocol::Vote vote(const protocol::QuorumLookup& lookup) const;
-  void apply_entry(const Committed& committed);
-  void apply_few(LogIndex index, std::span<const ShardCommand> commands, Time now);
-  Time advance_to(Time now);
-  void publish_event(LogIndex index, const Effect& effect);
+  const ShardState& state();
+  protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup);
+
+ private:
+  void replace_state(ShardState& state);
 
   const GroupId id_;
   Context& context_;
+  Lanes lanes_;
+  // A copy of the leader's lease, which can only be too short: it is cleared before any handover.
+  std::atomic<Time> sure_until_;
+  alignas(64) RecentReaders recent_readers_;
 
-  mutable SpinningMutex committed_mutex_;
-  std::optional<LogIndex> first_taken_;  // Of those that are being applied.
-  std::vector<Committed> committed_;     // And not yet taken to be applied.
-  size_t committed_bytes_ = 0;
+  // The consensus thread's own.
+  std::shared_ptr<Tenure> tenure_;
+  Lineage lineage_;
+  uint64_t reports_asked_ = 0;
+  Ticker reminders_{1ms};  // Of a writer that waits.
 
-  SpinningMutex apply_mutex_;           // Taken before either of the others.
-  std::vector<ShardCommand> commands_;  // Of the entry being applied.
-
-  alignas(64) mutable SpinningMutex mutex_;  // The shard's lock, for all that follows.
-  Time latest_;
-  alignas(64) ShardState state_;
-  Unapplied unapplied_;
-  consensus::Seat seat_;
-  std::unique_ptr<ShardLeader> leader_;
+  alignas(64) Backlog backlog_;
+  alignas(64) std::atomic<bool> is_called_ = false;  // It stands in its writer's queue.
+  SpinningMutex turn_mutex_;                         // Whoever holds it is the writer.
+  ShardWriter writer_{id_, context_, lanes_, backlog_};
 };
 
 }  // namespace poolkv::master

@@ -3,6 +3,7 @@
 #include <deque>
 #include <limits>
 
+#include "master/core/crew.h"
 #include "master/core/frontend/inbox.h"
 #include "master/core/membership/fleet_state.h"
 
@@ -19,23 +20,22 @@ class Host {
   virtual void send(size_t link_thread, LinkId link, ByteSpan batch) = 0;
   // On the consensus thread.
   virtual void set_masters(const std::vector<protocol::MasterInfo>& masters) = 0;
-  // On the consensus thread. One more apply thread must soon call Master::apply_waiting.
-  virtual void wake_apply_thread() = 0;
 
   // On any thread. The one that is woken must soon call its core's `poll`.
   virtual void wake_consensus_thread() = 0;
   virtual void wake_link_thread(size_t link_thread) = 0;
+  virtual void wake_writer(size_t writer) = 0;  // For Master::write.
 };
 
 // All that a master's threads have in common. Each part is safe for any of them.
 struct Shared {
-  Shared(Host& host, MasterId self, const FleetState& fleet, Signal& needs_round,
-         size_t link_threads)
+  Shared(Host& host, MasterId self, const FleetState& fleet, Signal& needs_round, Crew& crew)
       : host(host),
         self(self),
         fleet(fleet),
         needs_round(needs_round),
-        urgent_links(link_threads) {}
+        crew(crew),
+        urgent_links(crew.threading.link_threads) {}
 
   // Null if this master has never had a replica of it.
   Shard* shard(GroupId id) const { return shards[raw(id)]; }
@@ -47,9 +47,17 @@ struct Shared {
     }
   }
   void wake_link_threads() {
-    for (size_t thread = 0; thread < urgent_links.size(); ++thread) {
-      if (urgent_links[thread].signal().claim_wake()) {
+    for (size_t thread = 0; thread < crew.link_threads_in_use(); ++thread) {
+      const bool has_notices = crew.doorbell(thread).signal().claim_wake();
+      if (urgent_links[thread].signal().claim_wake() || has_notices) {
         host.wake_link_thread(thread);
+      }
+    }
+  }
+  void wake_writers() {
+    for (size_t writer = 0; writer < crew.threading.writers; ++writer) {
+      if (crew.writer(writer).signal().claim_wake()) {
+        host.wake_writer(writer);
       }
     }
   }
@@ -58,6 +66,7 @@ struct Shared {
   const MasterId self;
   const FleetState& fleet;  // Only its calls for any thread.
   Signal& needs_round;
+  Crew& crew;
   // One for every possible id, so that finding a shard takes no lock. Each is set once.
   std::vector<std::atomic<Shard*>> shards{size_t{std::numeric_limits<uint16_t>::max()} + 1};
   std::deque<UrgentLinks> urgent_links;  // By link thread.

@@ -27,7 +27,7 @@ Threading threading_for(const Options& options) {
   const unsigned cores = usable_cores();
   return {.link_threads =
               options.link_threads > 0 ? options.link_threads : std::clamp(cores * 3 / 4, 1U, 24U),
-          .apply_threads = std::clamp(cores / 4, 1U, 4U)};
+          .writers = std::clamp(cores / 3, 1U, 8U)};
 }
 
 consensus::Options node_options(const Options& options, MasterId self) {
@@ -54,8 +54,10 @@ Server::Server(const Options& options, const std::vector<protocol::MasterInfo>& 
       node_(node_options(options, self_), *this, disk),
       master_(name_, self_, {entropy(), entropy()}, node_, *this, threading_for(options),
               entropy()),
-      apply_threads_(master_, threading_for(options).apply_threads),
       links_per_thread_(options.link_threads > 0 ? 1 : kLinksPerThread) {
+  for (size_t writer = 0; writer < threading_for(options).writers; ++writer) {
+    writers_.emplace_back(master_, writer);
+  }
   for (size_t thread = 0; thread < threading_for(options).link_threads; ++thread) {
     link_threads_.emplace_back(options, endpoints.credentials, master_.frontend(thread));
   }

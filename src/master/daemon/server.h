@@ -6,10 +6,10 @@
 #include "consensus/node.h"
 #include "consensus/storage/file_disk.h"
 #include "master/core/master.h"
-#include "master/daemon/apply_threads.h"
 #include "master/daemon/cluster_id.h"
 #include "master/daemon/link_thread.h"
 #include "master/daemon/reception.h"
+#include "master/daemon/writer_thread.h"
 
 namespace poolkv::master {
 
@@ -42,7 +42,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   void wake_consensus_thread() override {
     loop_.post([] {});
   }
-  void wake_apply_thread() override { apply_threads_.wake_one(); }
+  void wake_writer(size_t writer) override { writers_[writer].wake(); }
   void wake_link_thread(size_t link_thread) override { link_threads_[link_thread].wake(); }
   void set_masters(const std::vector<protocol::MasterInfo>& masters) override;
 
@@ -83,7 +83,7 @@ class Server final : net::LinkEvents, consensus::Network, Host {
   std::map<LinkId, RaftLink> raft_links_;
   consensus::Node node_;
   Master master_;
-  ApplyThreads apply_threads_;
+  std::deque<WriterThread> writers_;
   std::deque<LinkThread> link_threads_;
   const size_t links_per_thread_;  // Before another thread is brought in.
   std::optional<Reception> reception_;

@@ -367,6 +367,7 @@ void Rig::settle() {
       event();
     }
     master_.poll(now_);
+    master_.flush();
     frontend().poll(now_);
     for (const auto& node : nodes_) {
       node->receive();

@@ -80,10 +80,15 @@ class Rig : private master::Host, private consensus::Groups {
   void settle();
 
   void send(size_t link_thread, LinkId link, ByteSpan batch) override;
-  void wake_apply_thread() override {
-    under_way_.emplace_back([this] { master_.apply_waiting(); });
+  void wake_writer(size_t writer) override {
+    under_way_.emplace_back([=, this] {
+      while (master_.write(writer, now_ - clock_lag_)) {
+      }
+    });
   }
-  void wake_consensus_thread() override {}
+  void wake_consensus_thread() override {
+    under_way_.emplace_back([] {});
+  }
   void wake_link_thread(size_t /*link_thread*/) override {}
   void set_masters(const std::vector<protocol::MasterInfo>& /*masters*/) override {}
   bool propose(GroupId group, ByteSpan entry) override;

@@ -16,7 +16,7 @@ TEST(DrainLine, AnOwnerKeepsItsTurnUntilItsUnpinnedValuesHaveMovedToo) {
                 protocol::Register{{.name = name, .machine = name, .pool_bytes = kGiB}});
     const Incarnation owner = fleet.facts().newest;
     roster.entries.push_back({owner, state});
-    leases.open(owner, Epoch{1}, nullptr, Time{}, cleared);
+    leases.open(owner, Epoch{1}, {}, Time{}, cleared);
     leases.note_fill(owner, fill);
     return owner;
   };

@@ -143,7 +143,7 @@ class LinkQueueTest : public testing::Test {
 };
 
 TEST_F(LinkQueueTest, ALazyMessageRidesAheadOfAnUrgentOneWhichWakesTheThreadOnce) {
-  queue_.send_lazily(message(1));
+  queue_.send(message(1), Urgency::kLazy);
   EXPECT_FALSE(home_.signal().claim_wake());
   queue_.send(message(2));
   EXPECT_TRUE(home_.signal().claim_wake());
@@ -153,10 +153,10 @@ TEST_F(LinkQueueTest, ALazyMessageRidesAheadOfAnUrgentOneWhichWakesTheThreadOnce
 }
 
 TEST_F(LinkQueueTest, ADecisionWaitsOnlyOnACrowdedThreadAndThenForOneWholeTurn) {
-  queue_.send_soon(message(1));
+  queue_.send(message(1), Urgency::kSoon);
   EXPECT_EQ(sent(), std::vector<uint64_t>{1});
   queue_.end_lazy_turn(true);
-  queue_.send_soon(message(2));
+  queue_.send(message(2), Urgency::kSoon);
   queue_.end_lazy_turn(true);
   EXPECT_TRUE(sent().empty());
   queue_.end_lazy_turn(true);

@@ -1,7 +1,7 @@
 #include "master/core/frontend/frontend.h"
 
-#include "master/core/prefetch.h"
-#include "master/core/shard.h"
+#include "master/core/admission.h"
+#include "master/core/shard_state/record_table.h"
 
 namespace poolkv::master {
 namespace {
@@ -14,31 +14,21 @@ constexpr size_t kCrowd = 48;
 constexpr Duration kLatePoll = 150ms;
 constexpr Duration kLatenessLasts = 5s;
 
-// The requests wait for memory together, and not one after another under their shards' locks.
-void prefetch_for(const auto& requests, Shared& shared) {
-  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
-    for (const auto& request : requests) {
-      if (const Shard* shard = shared.shard(request.shard)) {
-        shard->prefetch(request, step);
-      }
-    }
-  }
-}
-
 }  // namespace
 
 void Frontend::on_link_up(LinkId link, protocol::Party party, std::string name, Format format) {
   const auto queue = std::make_shared<LinkQueue>(link, format, shared_.urgent_links[thread_]);
-  links_.emplace(link, Link{LinkGate(party, name), queue});
+  links_.emplace(link, Link{LinkGate(party, name), reader_.open(link, queue)});
   shared_.inbox.add({link, Inbox::LinkUp{std::move(name), queue}});
 }
 
 bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
   Link& link = links_.at(id);
   link.has_spoken = true;
-  if (const LinkId last = std::exchange(last_read_, id); last != id) {
-    flush(last);
-    link.queue->attend();
+  if (last_read_ != id) {
+    end_visit(now);
+    last_read_ = id;
+    link.client.queue->attend();
     shedder_.begin_visit(link.last_lap, links_.size(), now);
   }
   shedder_.begin_frame(now, batch.size());
@@ -56,15 +46,15 @@ bool Frontend::on_batch(LinkId id, ByteSpan batch, Time now) {
     }
   };
   const bool is_sound =
-      decode_each<protocol::ToMaster>(batch, link.queue->format(), check_and_take);
+      decode_each<protocol::ToMaster>(batch, link.client.queue->format(), check_and_take);
   serve_admitted(link, now);
-  answer_quorum_lookups(link);
   return is_sound && verdict != LinkGate::Verdict::kClose;
 }
 
 // Its leases run on: a dead owner's workers can hit its index until the deadline.
 void Frontend::on_link_down(LinkId link) {
-  links_.extract(link).mapped().queue->close();
+  links_.extract(link).mapped().client.queue->close();
+  reader_.close(link);
   shared_.inbox.add({link, Inbox::LinkDown{}});
 }
 
@@ -72,7 +62,7 @@ Time Frontend::poll(Time now) {
   if (now - kLatePoll > next_poll_) {
     late_until_ = now + kLatenessLasts;
   }
-  flush(std::exchange(last_read_, LinkId{}));
+  end_visit(now);
   shared_.wake_consensus_thread();
   shedder_.end_round(now);
   if (lazy_turn_.due(now)) {
@@ -85,19 +75,22 @@ Time Frontend::poll(Time now) {
     flush(id);
   }
   due_.clear();
-  return next_poll_ = links_.empty() ? Time::max() : lazy_turn_.next();
+  next_poll_ = links_.empty() ? Time::max() : lazy_turn_.next();
+  return std::min(next_poll_, reader_.next_hand_over());
 }
 
 void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now) {
   // Two fleets give out the same incarnations and terms, and each lacks all the other's keys.
   const bool is_served = link.fleet != protocol::FleetId{} && link.fleet == shared_.fleet.id();
-  if (const auto* request = std::get_if<protocol::ShardRequest>(&message)) {
+  if (auto* request = std::get_if<protocol::ShardRequest>(&message)) {
     if (is_served) {
       admit(link, *request, now);
     }
   } else if (const auto* lookup = std::get_if<protocol::QuorumLookup>(&message)) {
     if (is_served) {
-      quorum_lookups_.push_back(*lookup);
+      const bool is_admitted = shedder_.admits_reads();
+      shedder_.count_reads(is_admitted ? 1 : 0);
+      reader_.ask_voter(link.client, *lookup, is_admitted, now);
     }
   } else {
     if (const auto* check_in = std::get_if<protocol::CheckIn>(&message)) {
@@ -107,53 +100,29 @@ void Frontend::take(LinkId id, Link& link, protocol::ToMaster& message, Time now
   }
 }
 
-void Frontend::admit(Link& link, const protocol::ShardRequest& request, Time now) {
-  const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
-  const bool is_read = lookup != nullptr || std::holds_alternative<protocol::Touch>(request.body);
-  if (!is_read || shedder_.admits_reads()) {
-    admitted_.push_back(request);
-    shedder_.count_reads(is_read ? 1 : 0);
-  } else if (lookup != nullptr) {
-    ++refused_reads_;
-    link.queue->send(
-        protocol::ShardReply{request.shard, request.epoch, protocol::Busy{lookup->key}});
+void Frontend::admit(Link& link, protocol::ShardRequest& request, Time now) {
+  if (is_read(request) && !shedder_.admits_reads()) {
+    reader_.refuse(link.client, request);
+    return;
   }
+  shedder_.count_reads(is_read(request) ? 1 : 0);
+  admitted_.push_back(std::move(request));
   if (admitted_.size() == RecordTable::kPrefetchKeys) {
     serve_admitted(link, now);
   }
 }
 
 void Frontend::serve_admitted(Link& link, Time now) {
-  prefetch_for(admitted_, shared_);
-  for (const protocol::ShardRequest& request : admitted_) {
-    if (Shard* shard = shared_.shard(request.shard)) {
-      shard->serve(link.queue, request, shedder_.admitted_saves(), now);
-    }
-  }
+  reader_.serve(link.client, admitted_, shedder_.admitted_saves(), now);
   admitted_.clear();
 }
 
-void Frontend::answer_quorum_lookups(Link& link) {
-  for (std::span rest(quorum_lookups_); !rest.empty();) {
-    const std::span few = rest.first(std::min(rest.size(), RecordTable::kPrefetchKeys));
-    if (shedder_.admits_reads()) {
-      prefetch_for(few, shared_);
-    } else {
-      refused_reads_ += few.size();
-    }
-    for (const protocol::QuorumLookup& lookup : few) {
-      const Shard* shard = shared_.shard(lookup.shard);
-      protocol::QuorumAnswer answer{.id = lookup.id};
-      if (shard != nullptr) {
-        answer = shedder_.admits_reads() ? shard->answer(lookup) : shard->abstain(lookup.id);
-      }
-      answer.master = shared_.self;
-      link.queue->send(std::move(answer));
-    }
-    shedder_.count_reads(shedder_.admits_reads() ? few.size() : 0);
-    rest = rest.subspan(few.size());
-  }
-  quorum_lookups_.clear();
+// Whatever the writers have for the link rides with its answers.
+void Frontend::end_visit(Time now) {
+  reader_.hand_over(is_crowded_, now);
+  reader_.collect_notices();
+  flush(std::exchange(last_read_, LinkId{}));
+  shared_.wake_writers();
 }
 
 void Frontend::end_lazy_turn() {
@@ -162,14 +131,15 @@ void Frontend::end_lazy_turn() {
     speakers += std::exchange(link.has_spoken, false) ? 1 : 0;
   }
   is_crowded_ = speakers >= kCrowd;
+  shared_.crew.doorbell(thread_).set_crowded(is_crowded_);
   for (const auto& [id, link] : links_) {
-    link.queue->end_lazy_turn(is_crowded_);
+    link.client.queue->end_lazy_turn(is_crowded_);
   }
 }
 
 void Frontend::flush(LinkId link) {
   if (const auto found = links_.find(link); found != links_.end()) {
-    found->second.queue->take(batches_);
+    found->second.client.queue->take(batches_);
     batches_.drain([&](ByteSpan batch) { shared_.host.send(thread_, link, batch); });
   }
 }

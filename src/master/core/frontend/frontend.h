@@ -5,15 +5,16 @@
 #include "base/ticker.h"
 #include "master/core/frontend/link_gate.h"
 #include "master/core/frontend/load_shedder.h"
-#include "master/core/shared.h"
+#include "master/core/lanes/lane_reader.h"
 
 namespace poolkv::master {
 
-// The core of one link thread, which has a share of the links from owners and operators. It takes
-// each request to its shard as it reads it, so a lookup changes no thread and waits for no round.
+// The core of one link thread, which has a share of the links from owners and operators. It
+// answers a lookup or a renewal as it reads it, so those change no thread and wait for no round.
 class Frontend {
  public:
-  Frontend(Shared& shared, size_t thread) : shared_(shared), thread_(thread) {}
+  Frontend(Shared& shared, size_t thread)
+      : shared_(shared), thread_(thread), reader_(shared, thread) {}
 
   // `name` is the peer's own word.
   void on_link_up(LinkId link, protocol::Party party, std::string name, Format format);
@@ -26,32 +27,32 @@ class Frontend {
   // Whether so many owners are speaking that the next frame is never far off.
   bool is_crowded() const { return is_crowded_; }
   // For any thread.
-  uint64_t refused_reads() const { return refused_reads_; }
+  uint64_t refused_reads() const { return reader_.refused_reads(); }
   bool was_late_lately(Time now) const { return now < late_until_.load(); }
 
  private:
   struct Link {
     LinkGate gate;
-    std::shared_ptr<LinkQueue> queue;
+    LaneReader::Client& client;
     protocol::FleetId fleet{};  // By its last check-in.
     uint64_t last_lap = 0;
     bool has_spoken = false;  // In this lazy turn.
   };
 
   void take(LinkId id, Link& link, protocol::ToMaster& message, Time now);
-  void admit(Link& link, const protocol::ShardRequest& request, Time now);
+  void admit(Link& link, protocol::ShardRequest& request, Time now);
   void serve_admitted(Link& link, Time now);
-  void answer_quorum_lookups(Link& link);
+  void end_visit(Time now);
   void end_lazy_turn();
   void flush(LinkId link);
 
   Shared& shared_;
   const size_t thread_;
+  LaneReader reader_;
   absl::flat_hash_map<LinkId, Link> links_;
   LinkId last_read_{};  // It is answered when the thread moves on, so frames that came together go
                         // as one.
   LoadShedder shedder_;
-  std::atomic<uint64_t> refused_reads_ = 0;
   Ticker lazy_turn_{20ms};
   Time next_poll_ = Time::max();
   std::atomic<Time> late_until_;
@@ -59,7 +60,6 @@ class Frontend {
 
   // These are empty between calls, and kept for their memory.
   std::vector<protocol::ShardRequest> admitted_;
-  std::vector<protocol::QuorumLookup> quorum_lookups_;
   std::vector<LinkId> due_;
   protocol::Batches batches_;
 };

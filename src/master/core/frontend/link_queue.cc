@@ -15,28 +15,19 @@ void UrgentLinks::take(std::vector<LinkId>& links) {
   }
 }
 
-void LinkQueue::send(const protocol::FromMaster& message) {
+void LinkQueue::send(const protocol::FromMaster& message, Urgency urgency) {
   const std::lock_guard lock(mutex_);
   if (is_open_) {
     batches_.add(message, format_);
-    make_urgent();
+    heed(urgency);
   }
 }
 
-void LinkQueue::send_soon(const protocol::FromMaster& message) {
+void LinkQueue::send_encoded(ByteSpan message, Urgency urgency) {
   const std::lock_guard lock(mutex_);
   if (is_open_) {
-    batches_.add(message, format_);
-    if (!is_crowded_) {
-      make_urgent();
-    }
-  }
-}
-
-void LinkQueue::send_lazily(const protocol::FromMaster& message) {
-  const std::lock_guard lock(mutex_);
-  if (is_open_) {
-    batches_.add(message, format_);
+    batches_.add_encoded(message);
+    heed(urgency);
   }
 }
 
@@ -66,6 +57,12 @@ void LinkQueue::close() {
   const std::lock_guard lock(mutex_);
   is_open_ = false;
   batches_ = {};
+}
+
+void LinkQueue::heed(Urgency urgency) {
+  if (urgency == Urgency::kNow || (urgency == Urgency::kSoon && !is_crowded_)) {
+    make_urgent();
+  }
 }
 
 void LinkQueue::make_urgent() {

@@ -7,6 +7,14 @@
 
 namespace poolkv::master {
 
+enum class Urgency : uint8_t {
+  // For what nobody is waiting for. It rides with the next urgent message, and costs a send of its
+  // own only if the link stays quiet for a whole turn.
+  kLazy,
+  kSoon,  // For what no read is waiting for. It is lazy while the link's thread is crowded.
+  kNow,
+};
+
 // Those of one link thread's links that have something urgent to send.
 class UrgentLinks {
  public:
@@ -22,7 +30,6 @@ class UrgentLinks {
 };
 
 // What waits to be sent on one link. Any thread adds to it, and only the link's own thread sends.
-// A shard adds under its lock, so its messages arrive in the order in which it decided them.
 class alignas(64) LinkQueue {
  public:
   LinkQueue(LinkId link, Format format, UrgentLinks& home)
@@ -30,12 +37,8 @@ class alignas(64) LinkQueue {
 
   Format format() const { return format_; }
 
-  void send(const protocol::FromMaster& message);
-  // For what no read is waiting for. Like `send`, but lazy while the link's thread is crowded.
-  void send_soon(const protocol::FromMaster& message);
-  // For what nobody is waiting for. It rides with the next urgent message, and costs a send of its
-  // own only if the link stays quiet for a whole turn.
-  void send_lazily(const protocol::FromMaster& message);
+  void send(const protocol::FromMaster& message, Urgency urgency = Urgency::kNow);
+  void send_encoded(ByteSpan message, Urgency urgency);
 
   // The rest is for the link's thread.
 
@@ -49,6 +52,7 @@ class alignas(64) LinkQueue {
   void close();
 
  private:
+  void heed(Urgency urgency);
   void make_urgent();
 
   SpinningMutex mutex_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "master/core/admission.h"
 
 namespace poolkv::master {
 namespace {
@@ -61,9 +62,8 @@ void LoadShedder::end_lap() {
   std::array lengths = last_lengths_;
   std::ranges::sort(lengths);
   const auto [shortest, median, longest] = lengths;
-  const Duration lap =
-      longest > kAllReadsUpTo ? kNoSavesFrom : std::clamp(median, kAllSavesUpTo, kNoSavesFrom);
-  admitted_saves_ = kAll * (kNoSavesFrom - lap) / (kNoSavesFrom - kAllSavesUpTo);
+  admitted_saves_ =
+      longest > kAllReadsUpTo ? Percent{0} : admitted_after(median, kAllSavesUpTo, kNoSavesFrom);
 }
 
 }  // namespace poolkv::master

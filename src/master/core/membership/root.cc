@@ -321,7 +321,7 @@ void Root::seated(const consensus::Seat& seat) {
 
 void Root::lead(Term term, Time now) {
   const Format format = *context_.fleet.facts().format;
-  leader_ = std::make_unique<Leader>(Leader{term, {context_.groups, kRootGroup, format}, now});
+  leader_ = std::make_unique<Leader>(term, context_.groups, format, now);
   leader_->reign = context_.groups.chronicle(kRootGroup).newest();
   if (!context_.fleet.has_secret()) {
     // This process may have founded the fleet before, whose owners must see that it is gone.

@@ -49,6 +49,9 @@ class Root : public consensus::StateMachine {
   };
 
   struct Leader {
+    Leader(Term term, consensus::Groups& groups, Format format, Time now)
+        : term(term), proposals(groups, kRootGroup, format), listening_since(now) {}
+
     Term term{};
     Proposals<RootCommand> proposals;
     Time listening_since;  // An outage of the masters is not the owners' silence.

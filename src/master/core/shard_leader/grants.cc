@@ -8,20 +8,26 @@ protocol::Sources Grants::grant(const protocol::Record& record, Incarnation owne
   if (protocol::names(record.holders, owner)) {
     return {};
   }
-  auto& [value, caches] = table_of(record.value.key)[record.value.key];
-  value = record.value.id;
-  const size_t place = std::ranges::find(caches, owner) - caches.begin();
-  if (place == caches.size()) {
-    caches.push_back(owner);
-  }
+  const size_t place = add(record.value.key, record.value.id, owner);
   const auto holders = protocol::named(record.holders);
   const size_t roots = holders.size();
   if (place < roots) {
     return protocol::holders_in_turn(record.holders, record.value.id, place);
   }
+  const Owners& caches = table_of(record.value.key).at(record.value.key).caches;
   const size_t parent = (place - roots) / 2;
   const size_t sibling = parent < roots ? (parent + 1) % roots : roots + ((parent - roots) ^ 1);
   return {caches[parent], sibling != parent ? caches[sibling] : holders[0]};
+}
+
+size_t Grants::add(const Digest& key, WriteId value, Incarnation owner) {
+  Entry& entry = table_of(key)[key];
+  entry.value = value;
+  const size_t place = std::ranges::find(entry.caches, owner) - entry.caches.begin();
+  if (place == entry.caches.size()) {
+    entry.caches.push_back(owner);
+  }
+  return place;
 }
 
 void Grants::keep_former_holder(const Digest& key, Incarnation owner) {

@@ -16,6 +16,8 @@ class Grants {
   // Says where `owner` should fetch the value from, so that a hot one spreads as a tree: see
   // journal/fan-out.md. No owner is named to more than four others.
   protocol::Sources grant(const protocol::Record& record, Incarnation owner);
+  // For one whose sources a link thread has chosen. Returns its place.
+  size_t add(const Digest& key, WriteId value, Incarnation owner);
   // `Saved` is a grant that nobody asked for, so one may still be on its way to a former holder,
   // and cross its Forget. That owner therefore counts as a cache until the value ends.
   void keep_former_holder(const Digest& key, Incarnation owner);

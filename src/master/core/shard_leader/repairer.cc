@@ -206,7 +206,7 @@ std::optional<Incarnation> Repairer::choose_target(const Record& record, Incarna
   std::optional<Incarnation> chosen;
   double total_weight = 0;
   for (int candidates = 0; !untried.empty() && candidates < kEnoughCandidates; untried.pop_back()) {
-    std::swap(untried[context_.random.below(untried.size())], untried.back());
+    std::swap(untried[random_.below(untried.size())], untried.back());
     const Roster::Entry& entry = untried.back();
     if (!can_take_copies(entry) ||
         !roster.can_replace(record.holders, replaces, entry.incarnation)) {
@@ -221,7 +221,7 @@ std::optional<Incarnation> Repairer::choose_target(const Record& record, Incarna
     const double weight =
         weight_of({entry.incarnation, purpose_for(replaces)}, identity->pool_bytes);
     total_weight += weight;
-    if (context_.random.fraction() * total_weight <= weight) {
+    if (random_.fraction() * total_weight <= weight) {
       chosen = entry.incarnation;
     }
   }

@@ -67,6 +67,7 @@ class Repairer {
   Context& context_;
   ServingLeases& leases_;
   Proposals<ShardCommand>& proposals_;
+  Random random_{context_.random.next()};  // The context's is for the consensus thread.
 
   DrainLine drain_line_{context_.fleet, leases_};
   absl::btree_map<Incarnation, Time> away_since_;

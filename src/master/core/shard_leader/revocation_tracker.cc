@@ -63,7 +63,7 @@ std::optional<Grants::Owners> RevocationTracker::withhold(const Question& questi
 }
 
 void RevocationTracker::on_fence(Time now) {
-  fenced_leases_end_ = now + with_drift(protocol::kServingLease);
+  fenced_leases_end_ = std::max(fenced_leases_end_, now + with_drift(protocol::kServingLease));
 }
 
 void RevocationTracker::end_inherited_doubt(Time now, std::vector<Question>& freed) {

@@ -40,12 +40,6 @@ class RevocationTracker {
   bool is_in_doubt() const { return in_doubt_; }
   void end_inherited_doubt(Time now, std::vector<Question>& freed);
 
-  // The shard is new, and the owners of one that it replaces may still serve that one's values.
-  // Until it has a roster, it answers nobody.
-  bool awaits_former_leases(Time now) const {
-    return state_.roster().version == LogIndex{} && now < old_leases_end_;
-  }
-
   // No incarnation that the root had fenced by this version can still have a lease on the shard.
   LogIndex fences_hold_through() const;
 

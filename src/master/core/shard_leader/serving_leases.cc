@@ -1,5 +1,8 @@
 #include "master/core/shard_leader/serving_leases.h"
 
+#include <ranges>
+
+#include "base/sabotage.h"
 #include "protocol/timing.h"
 
 namespace poolkv::master {
@@ -7,18 +10,39 @@ namespace poolkv::master {
 using protocol::kServingLease;
 using protocol::ShardReply;
 
-void ServingLeases::open(Incarnation owner, Epoch epoch, const std::shared_ptr<LinkQueue>& link,
-                         Time now, std::vector<Digest>& cleared) {
+void ServingLeases::open(Incarnation owner, Epoch epoch, const Route& route, Time now,
+                         std::vector<Digest>& cleared) {
   Lease& lease = leases_[owner];
   if (epoch > lease.epoch) {
     clear(lease, lease.owed.size(), cleared);
-    lease = {epoch, link, now + with_drift(kServingLease), true};
+    lease = {epoch, route, now + with_drift(kServingLease), true};
   }
 }
 
 void ServingLeases::extend(Incarnation owner, Time now) {
   if (Lease* lease = find_open(owner)) {
-    lease->expires = now + with_drift(kServingLease);
+    lease->expires = std::max(lease->expires, now + with_drift(kServingLease));
+  }
+}
+
+void ServingLeases::delegate(Incarnation owner, Term term) {
+  if (const Lease* lease = find_open(owner)) {
+    lease->route.notices->add(lease->route.link, Session{term, lease->epoch, lease->expires});
+  }
+}
+
+// That renewal has gone ahead of the revocations that were not posted yet.
+void ServingLeases::on_extended_in_lane(Incarnation owner, Time at) {
+  extend(owner, at);
+  Lease* lease = find_open(owner);
+  if (lease == nullptr || !enforced(Safeguard::kTimePostedRevocations)) {
+    return;
+  }
+  for (Revocation& owed : std::views::reverse(lease->owed)) {
+    if (owed.posted_in < passes_) {
+      break;
+    }
+    owed.in_force_by = lease->expires;
   }
 }
 
@@ -33,7 +57,6 @@ void ServingLeases::close(Incarnation owner, std::vector<Digest>& cleared) {
   if (Lease* lease = find_open(owner)) {
     clear(*lease, lease->owed.size(), cleared);
     lease->open = false;
-    lease->link.reset();
   }
 }
 
@@ -62,10 +85,10 @@ bool ServingLeases::is_open(Incarnation owner, Epoch epoch) const {
   return found != leases_.end() && found->second.open && found->second.epoch == epoch;
 }
 
-bool ServingLeases::is_overdue(Incarnation owner, Time now) const {
-  const auto found = leases_.find(owner);
-  return found != leases_.end() &&
-         now > found->second.expires - with_drift(kServingLease) + protocol::kRenewalOverdue;
+std::vector<Incarnation> ServingLeases::overdue(Time now) const {
+  return owners_in_order(leases_, [&](Incarnation /*owner*/, const Lease& lease) {
+    return now > lease.expires - with_drift(kServingLease) + protocol::kRenewalOverdue;
+  });
 }
 
 protocol::Fill ServingLeases::fill_of(Incarnation owner) const {
@@ -73,21 +96,9 @@ protocol::Fill ServingLeases::fill_of(Incarnation owner) const {
   return found != leases_.end() ? found->second.fill : protocol::Fill{};
 }
 
-void ServingLeases::send(Incarnation owner, const Body& body) {
+void ServingLeases::send(Incarnation owner, const Body& body, Urgency urgency) {
   if (const Lease* lease = find_open(owner)) {
-    lease->link->send(ShardReply{shard_, lease->epoch, body});
-  }
-}
-
-void ServingLeases::send_soon(Incarnation owner, const Body& body) {
-  if (const Lease* lease = find_open(owner)) {
-    lease->link->send_soon(ShardReply{shard_, lease->epoch, body});
-  }
-}
-
-void ServingLeases::send_lazily(Incarnation owner, const Body& body) {
-  if (const Lease* lease = find_open(owner)) {
-    lease->link->send_lazily(ShardReply{shard_, lease->epoch, body});
+    lease->route.send(ShardReply{shard_, lease->epoch, body}, urgency);
   }
 }
 
@@ -97,13 +108,10 @@ bool ServingLeases::revoke(Incarnation owner, const protocol::Value& value, bool
   if (lease == nullptr) {
     return false;
   }
-  const ShardReply revocation{shard_, lease->epoch, protocol::Revoke{value.id}};
-  if (urgent) {
-    lease->link->send_soon(revocation);
-  } else {
-    lease->link->send_lazily(revocation);
-  }
-  lease->owed.push_back({awaited ? std::optional(value.key) : std::nullopt, lease->expires});
+  lease->route.send(ShardReply{shard_, lease->epoch, protocol::Revoke{value.id}},
+                    urgent ? Urgency::kSoon : Urgency::kLazy);
+  lease->owed.push_back(
+      {awaited ? std::optional(value.key) : std::nullopt, lease->expires, passes_ + 1});
   return true;
 }
 

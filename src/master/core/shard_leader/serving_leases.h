@@ -1,11 +1,10 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <vector>
 
 #include "master/core/by_owner.h"
-#include "master/core/frontend/link_queue.h"
+#include "master/core/lanes/notices.h"
 
 namespace poolkv::master {
 
@@ -18,24 +17,29 @@ class ServingLeases {
   explicit ServingLeases(GroupId shard) : shard_(shard) {}
 
   // A later epoch proves that the owner has voided all its earlier grants.
-  void open(Incarnation owner, Epoch epoch, const std::shared_ptr<LinkQueue>& link, Time now,
+  void open(Incarnation owner, Epoch epoch, const Route& route, Time now,
             std::vector<Digest>& cleared);
   void extend(Incarnation owner, Time now);
+  // From now on its link's thread may answer the owner, and extend the lease.
+  void delegate(Incarnation owner, Term term);
+  // The writer has passed the lanes. What it took there came before all that it posted.
+  void on_passed() { ++passes_; }
+  void on_extended_in_lane(Incarnation owner, Time at);
   void note_fill(Incarnation owner, protocol::Fill fill);
   void close(Incarnation owner, std::vector<Digest>& cleared);  // It has voided its epoch.
+  // Only by a time that the lanes have been told, after all that they held has been entered.
   void expire(Time now, std::vector<Digest>& cleared);
 
   void prefetch(Incarnation owner) const { leases_.prefetch(owner); }
   bool is_open(Incarnation owner) const;
   bool is_open(Incarnation owner, Epoch epoch) const;
-  // It has missed a renewal: a sign of failure long before the root calls it silent.
-  bool is_overdue(Incarnation owner, Time now) const;
-  protocol::Fill fill_of(Incarnation owner) const;  // By its latest renewal.
+  std::vector<Incarnation> overdue(Time now) const;  // They have missed a renewal. Sorted.
+  protocol::Fill fill_of(Incarnation owner) const;   // By its latest renewal.
 
   // These do nothing unless the owner's lease is open. The owner audits its copies in the next.
-  void send(Incarnation owner, const Body& body);
-  void send_soon(Incarnation owner, const Body& body);
-  void send_lazily(Incarnation owner, const Body& body);
+  void send(Incarnation owner, const Body& body) { send(owner, body, Urgency::kNow); }
+  void send_soon(Incarnation owner, const Body& body) { send(owner, body, Urgency::kSoon); }
+  void send_lazily(Incarnation owner, const Body& body) { send(owner, body, Urgency::kLazy); }
   // True if the owner now owes a confirmation. With `awaited`, that will clear the value's key.
   bool revoke(Incarnation owner, const protocol::Value& value, bool awaited, bool urgent);
   void confirm(Incarnation owner, uint64_t revocations, std::vector<Digest>& cleared);
@@ -46,11 +50,12 @@ class ServingLeases {
     // The end of the lease as it stood when this was sent. Any later renewal reaches the owner
     // behind it, so by then the owner has either obeyed or stopped serving.
     Time in_force_by;
+    uint64_t posted_in = 0;  // That pass.
   };
 
   struct Lease {
     Epoch epoch{};
-    std::shared_ptr<LinkQueue> link;
+    Route route;
     Time expires;
     bool open = false;  // Once closed, an epoch stays closed: its revocations were skipped.
     protocol::Fill fill;
@@ -59,10 +64,12 @@ class ServingLeases {
   };
 
   Lease* find_open(Incarnation owner);
+  void send(Incarnation owner, const Body& body, Urgency urgency);
   static void clear(Lease& lease, size_t count, std::vector<Digest>& cleared);
 
   GroupId shard_;
   ByOwner<Lease> leases_;
+  uint64_t passes_ = 0;
 };
 
 }  // namespace poolkv::master

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "base/sabotage.h"
+#include "master/core/admission.h"
 #include "master/core/prefetch.h"
 
 namespace poolkv::master {
@@ -11,18 +12,47 @@ using protocol::names;
 using protocol::Record;
 using protocol::ShardRequest;
 
-ShardLeader::ShardLeader(GroupId shard, Term term, const ShardState& state, Context& context,
-                         Time now)
+ShardLeader::ShardLeader(GroupId shard, const std::shared_ptr<Tenure>& tenure,
+                         const ShardState& state, Context& context, Time now)
     : shard_(shard),
-      term_(term),
-      reign_(context.groups.chronicle(shard).newest()),
+      term_(tenure->term()),
+      reign_(tenure->first_reign()),
       state_(state),
       context_(context),
-      sure_until_(context.groups.sure_until(shard)),
-      proposals_(context.groups, shard, *state.roster().format),
+      tenure_(tenure),
+      proposals_(tenure->proposals()),
       leases_(shard),
       revocations_(state, now),
-      repairer_(state, context, leases_, proposals_) {}
+      repairer_(state, context, leases_, proposals_) {
+  show({});
+}
+
+void ShardLeader::show(std::vector<Incarnation> overdue) {
+  outlook_ = std::make_shared<Outlook>(Outlook{term_, state_.roster(), std::move(overdue)});
+}
+
+protocol::Renewed ShardLeader::renewal() const {
+  return {.admitted_saves = proposals_.is_overloaded() ? Percent{0} : admitted_behind(lag_),
+          .is_whole = shortfall_.is_none(),
+          .reign = reign_,
+          .roster = state_.roster().version};
+}
+
+void ShardLeader::prefetch(const Errand& errand, int step) {
+  if (const auto* granted = std::get_if<Granted>(&errand); granted != nullptr && step == 0) {
+    grants_.prefetch(granted->key);
+  }
+  const auto* asked = std::get_if<Forwarded<ShardRequest>>(&errand);
+  const Digest* key = asked != nullptr ? key_of(asked->message.body) : nullptr;
+  if (key == nullptr || std::holds_alternative<protocol::Put>(asked->message.body)) {
+    return;
+  }
+  if (!std::holds_alternative<protocol::Forget>(asked->message.body)) {
+    poolkv::prefetch(state_.records().to_prefetch(*key, step));
+  } else if (step == 0) {
+    grants_.prefetch(*key);
+  }
+}
 
 void ShardLeader::prefetch(const ShardCommand& command) {
   const Digest* key = key_of(command);
@@ -42,7 +72,7 @@ void ShardLeader::prefetch(const ShardCommand& command) {
   }
 }
 
-void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const ShardRequest& request,
+void ShardLeader::on_request(const Route& route, const ShardRequest& request,
                              Percent admitted_saves, Time now) {
   const Incarnation owner = request.owner;
   if (!std::holds_alternative<protocol::Renew>(request.body) &&
@@ -50,7 +80,7 @@ void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const Shard
     return;  // The owner's next renewal will tell it so, and it will ask again.
   }
   const Overloaded handle{
-      [&](const protocol::Renew& body) { renew(link, request, body, admitted_saves, now); },
+      [&](const protocol::Renew& body) { renew(route, request, body, admitted_saves, now); },
       [&](const protocol::Lookup& lookup) {
         ask({.key = lookup.key, .asker = owner, .epoch = request.epoch, .about = lookup}, now);
       },
@@ -63,7 +93,7 @@ void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const Shard
       [&](const protocol::Forget& forget) { grants_.forget(forget.key, forget.value, owner); },
       [&](const protocol::Touch& touch) {
         if (const Record* record = state_.records().find(touch.key)) {
-          pass_on_touch(*record, owner, now);
+          on_used({touch.key, record->holders, owner}, now);
         }
       },
       [&](const protocol::Hurry&) { context_.needs_round.raise(); },
@@ -81,7 +111,22 @@ void ShardLeader::on_request(const std::shared_ptr<LinkQueue>& link, const Shard
   std::visit(handle, request.body);
 }
 
-void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardRequest& request,
+void ShardLeader::on_done_in_lane(const Granted& granted) {
+  grants_.add(granted.key, granted.value, granted.owner);
+}
+
+void ShardLeader::on_done_in_lane(const Extended& extended) {
+  if (leases_.is_open(extended.owner, extended.epoch)) {
+    leases_.on_extended_in_lane(extended.owner, extended.at);
+    leases_.note_fill(extended.owner, extended.fill);
+  }
+  // Its link thread had not been shown the fence yet.
+  if (state_.roster().is_fenced(extended.owner) && enforced(Safeguard::kTimePostedRevocations)) {
+    revocations_.on_fence(extended.at);
+  }
+}
+
+void ShardLeader::renew(const Route& route, const ShardRequest& request,
                         const protocol::Renew& renew, Percent admitted_saves, Time now) {
   const Incarnation owner = request.owner;
   // Only an owner in the replicated roster gets a lease, so that a successor knows whom to wait
@@ -89,15 +134,13 @@ void ShardLeader::renew(const std::shared_ptr<LinkQueue>& link, const ShardReque
   if (renew.term != term_ || state_.roster().find(owner) == nullptr) {
     return;
   }
-  leases_.open(owner, request.epoch, link, now, cleared_);
+  leases_.open(owner, request.epoch, route, now, cleared_);
   leases_.note_fill(owner, renew.fill);
   revocations_.on_renewed(owner);
   clear_debts(now);
-  const protocol::Renewed answer{renew.sent,
-                                 proposals_.is_overloaded() ? Percent{0} : admitted_saves,
-                                 shortfall_.is_none(), reign_, state_.roster().version};
+  const protocol::Renewed answer = answer_to(renew, renewal(), admitted_saves);
   if (!leases_.is_open(owner, request.epoch)) {
-    link->send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
+    route.send(protocol::ShardReply{shard_, request.epoch, protocol::Lapsed{}});
   } else if (!answer_renewal(owner, answer, now)) {
     postponed_[owner] = {request.epoch, answer};
   }
@@ -110,6 +153,7 @@ bool ShardLeader::answer_renewal(Incarnation owner, const protocol::Renewed& ans
     return false;
   }
   leases_.send(owner, answer);
+  leases_.delegate(owner, term_);
   return true;
 }
 
@@ -153,15 +197,15 @@ void ShardLeader::reclaim(Incarnation heir, const protocol::Reclaim& reclaim) {
   context_.needs_round.raise();
 }
 
-void ShardLeader::pass_on_touch(const Record& record, Incarnation reader, Time now) {
-  if (!touches_.is_news(record.value.key, now)) {
+void ShardLeader::on_used(const Used& used, Time now) {
+  if (!touches_.is_news(used.key, now)) {
     return;
   }
-  for (const Incarnation holder : named(record.holders)) {
-    if (holder != reader) {
+  for (const Incarnation holder : named(used.holders)) {
+    if (holder != used.reader) {
       // An heir reclaims first what is being read.
       leases_.send_lazily(state_.roster().heir_of(holder).value_or(holder),
-                          protocol::Touch{record.value.key});
+                          protocol::Touch{used.key});
     }
   }
 }
@@ -171,6 +215,9 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
     revocations_.on_fence(now);
   }
   if (!effect.key) {
+    if (state_.roster().rank() != outlook_->roster.rank()) {
+      show(outlook_->overdue);
+    }
     return;
   }
   const Digest& key = *effect.key;
@@ -232,48 +279,24 @@ void ShardLeader::clear_debts(Time now) {
   ask_all(std::move(freed), now);
 }
 
-void ShardLeader::poll(Round& round, Time now) {
-  sure_until_ = context_.groups.sure_until(shard_);
+void ShardLeader::poll(Time passed, Time now) {
   if (!until_sure_.empty() && is_sure(now)) {
     ask_all(std::exchange(until_sure_, {}), now);
   }
-  follow_roster(now);
   if (chores_.due(now)) {
-    do_chores(now);
+    do_chores(passed, now);
   }
   repairer_.step(now);
-  round.entries += proposals_.flush(now);
-  round.is_unfinished |= !until_sure_.empty() || repairer_.is_active() || !proposals_.empty();
 }
 
-void ShardLeader::follow_roster(Time now) {
-  const FleetState& fleet = context_.fleet;
-  const Roster::Rank had = std::max(state_.roster().rank(), proposed_roster_);
-  if (fleet.roster().rank() <= had || revocations_.awaits_former_leases(now)) {
-    return;
-  }
-  // That of a false root may claim any version, and would fence owners that hold values.
-  if (fleet.bulletin() == nullptr && context_.groups.is_in_doubt(kRootGroup) &&
-      enforced(Safeguard::kDoubtFalseRoot)) {
-    return;
-  }
-  Roster roster = fleet.roster();
-  if (!fleet.may_admit_newcomers(shard_, context_.groups.voters(shard_))) {
-    roster.leave_out_after(std::max(had.second, fleet.facts().newest));
-  }
-  if (roster.rank() > had) {
-    proposed_roster_ = roster.rank();
-    proposals_.raise_format(*roster.format);
-    roster.format = proposals_.format();  // It never falls, even if the root is a backup's.
-    proposals_.add(roster);
-  }
-}
-
-void ShardLeader::do_chores(Time now) {
+void ShardLeader::do_chores(Time passed, Time now) {
   if (is_sure(now)) {
     answer_postponed_renewals(now);
   }
-  leases_.expire(now, cleared_);
+  leases_.expire(passed, cleared_);
+  if (std::vector<Incarnation> overdue = leases_.overdue(now); overdue != outlook_->overdue) {
+    show(std::move(overdue));
+  }
   clear_debts(now);
   if (settling_.due(now)) {
     repairer_.review_owners(now);
@@ -327,21 +350,11 @@ void ShardLeader::answer_lookup(const Question& question, const protocol::Lookup
     until_lost_[question.key].push_back(question);
     return;
   }
-  protocol::Found found{*record, lookup.wants_grant, roster.is_degraded(record->holders)};
-  if (lookup.wants_grant) {
-    found.sources = grants_.grant(*record, question.asker);
-    auto& [first, second] = found.sources;
-    if (leases_.is_overdue(first, now) && !leases_.is_overdue(second, now)) {
-      std::swap(first, second);
-    }
-  }
-  if (!roster.is_fenced(question.asker)) {  // Or it would drop a copy that the record names.
-    roster.hide_fenced(found.record.holders);
-    roster.hide_fenced(found.sources);
-  }
-  leases_.send(question.asker, found);
+  const auto sources =
+      lookup.wants_grant ? std::optional(grants_.grant(*record, question.asker)) : std::nullopt;
+  leases_.send(question.asker, outlook_->found(*record, question.asker, sources));
   if (lookup.is_use) {
-    pass_on_touch(*record, question.asker, now);
+    on_used({question.key, record->holders, question.asker}, now);
   }
 }
 

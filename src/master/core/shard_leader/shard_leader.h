@@ -1,41 +1,49 @@
 #pragma once
 
 #include "base/ticker.h"
+#include "master/core/lanes/errands.h"
+#include "master/core/lanes/outlook.h"
 #include "master/core/shard_leader/grants.h"
 #include "master/core/shard_leader/recent_touches.h"
 #include "master/core/shard_leader/repairer.h"
 #include "master/core/shard_leader/revocation_tracker.h"
 #include "master/core/shard_leader/shortfall.h"
+#include "master/core/shard_leader/tenure.h"
 
 namespace poolkv::master {
 
-// What came of giving each of a master's leaders a turn.
-struct Round {
-  size_t entries = 0;          // Proposed.
-  bool is_unfinished = false;  // Some leader waits for consensus to make headway.
-};
-
 // One shard's leader for one term: commit, revoke, then tell. All its state is soft, and ends with
-// the term. docs/protocol.md has the rules. Every call needs the shard's lock.
+// the term. docs/protocol.md has the rules. Only the shard's writer calls it.
 class ShardLeader {
  public:
-  ShardLeader(GroupId shard, Term term, const ShardState& state, Context& context, Time now);
+  ShardLeader(GroupId shard, const std::shared_ptr<Tenure>& tenure, const ShardState& state,
+              Context& context, Time now);
 
   Term term() const { return term_; }
 
-  // For link threads, so these touch nothing of the context but its signal.
-  void on_request(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
-                  Percent admitted_saves, Time now);
-  void prefetch(const Digest& key) { grants_.prefetch(key); }
+  // What the link threads answer by.
+  const std::shared_ptr<const Outlook>& outlook() const { return outlook_; }
+  protocol::Renewed renewal() const;
 
-  // For a thread that is applying, and so likewise.
+  // What comes through the lanes.
+  void on_passed() { leases_.on_passed(); }
+  void prefetch(const Errand& errand, int step);
+  void on_request(const Route& route, const protocol::ShardRequest& request, Percent admitted_saves,
+                  Time now);
+  void on_done_in_lane(const Granted& granted);
+  void on_done_in_lane(const Extended& extended);
+  void on_used(const Used& used, Time now);
+
+  // What comes through the log.
   void prefetch(const ShardCommand& command);
   void on_entry(LogIndex index, ByteSpan entry) { reign_.go_on(term_, index, entry); }
   void on_applied(LogIndex index, const Effect& effect, Time now);
+  void set_lag(Duration lag) { lag_ = lag; }  // The age of the oldest entry that is not applied.
   void on_entry_applied(size_t bytes) { proposals_.on_applied(bytes); }
 
-  // For the consensus thread.
-  void poll(Round& round, Time now);
+  // Between entries, just after the lanes have been passed at that time.
+  void poll(Time passed, Time now);
+  bool is_waiting() const { return !until_sure_.empty() || repairer_.is_active(); }
   uint64_t under_replicated() const { return shortfall_.values(); }
   LogIndex fences_hold_through() const { return revocations_.fences_hold_through(); }
 
@@ -45,21 +53,20 @@ class ShardLeader {
     protocol::Renewed answer;
   };
 
-  bool is_sure(Time now) const { return now < sure_until_; }
-  void renew(const std::shared_ptr<LinkQueue>& link, const protocol::ShardRequest& request,
+  bool is_sure(Time now) const { return tenure_->is_sure(now); }
+  void renew(const Route& route, const protocol::ShardRequest& request,
              const protocol::Renew& renew, Percent admitted_saves, Time now);
   bool answer_renewal(Incarnation owner, const protocol::Renewed& answer, Time now);
   void answer_postponed_renewals(Time now);
   void evict(Incarnation owner, const protocol::Evict& evict, Time now);
   void reclaim(Incarnation heir, const protocol::Reclaim& reclaim);
   void propose_now(const ShardCommand& command);
-  void pass_on_touch(const protocol::Record& record, Incarnation reader, Time now);
 
   void revoke_everywhere(const protocol::Record& record, LogIndex index, Incarnation evictor,
                          Time now);
   void clear_debts(Time now);
-  void follow_roster(Time now);
-  void do_chores(Time now);
+  void do_chores(Time passed, Time now);
+  void show(std::vector<Incarnation> overdue);
 
   // Answers now if that is safe, and otherwise once it is.
   void ask(const Question& question, Time now);
@@ -72,9 +79,10 @@ class ShardLeader {
   Reign reign_;
   const ShardState& state_;
   Context& context_;
-  Time sure_until_;  // As of the last round, since no link thread may ask consensus.
+  const std::shared_ptr<Tenure> tenure_;
+  std::shared_ptr<const Outlook> outlook_;
 
-  Proposals<ShardCommand> proposals_;
+  Proposals<ShardCommand>& proposals_;
   ServingLeases leases_;
   Grants grants_;
   RevocationTracker revocations_;
@@ -86,8 +94,8 @@ class ShardLeader {
   ByOwner<Renewal> postponed_;
   std::vector<Question> until_sure_;
   absl::flat_hash_map<Digest, std::vector<Question>> until_lost_;
-  Roster::Rank proposed_roster_;
-  Ticker chores_{25ms};
+  Duration lag_{};
+  Ticker chores_{20ms};
   Ticker settling_{100ms};
 };
 

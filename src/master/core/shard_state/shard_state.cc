@@ -66,6 +66,16 @@ void ShardState::prefetch(const ShardCommand& command, int step) const {
   }
 }
 
+void ShardState::prefetch_for_reading(const Digest& key, int step) const {
+  poolkv::prefetch(records_.to_prefetch(key, step));
+  const auto& tombstones = last_tombstones_[stripe_of(key)];
+  if (step == 0) {
+    __builtin_prefetch(&tombstones);
+  } else {
+    tombstones.prefetch(key);
+  }
+}
+
 void ShardState::prefetch_copies(const Digest& key, const protocol::Holders& holders) const {
   for (const Incarnation holder : named(holders)) {
     copies_.prefetch(holder);

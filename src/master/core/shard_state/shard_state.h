@@ -72,6 +72,7 @@ class ShardState {
   Effect apply(LogIndex index, const ShardCommand& command);
   static constexpr int kPrefetchSteps = RecordTable::kPrefetchSteps + 1;
   void prefetch(const ShardCommand& command, int step) const;
+  void prefetch_for_reading(const Digest& key, int step) const;  // With its tombstone.
 
   const RecordTable& records() const { return records_; }
   const Roster& roster() const { return roster_; }

@@ -1,0 +1,51 @@
+// What a link thread leaves in its lane for the shard's writer.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/quorum.h"
+#include "protocol/shard.h"
+
+namespace poolkv::master {
+
+// The link thread has not answered it.
+template <class Message>
+struct Forwarded {
+  LinkId link{};
+  Format format{};
+  Percent admitted_saves = kAll;  // By that thread.
+  Message message;
+};
+
+struct Granted {
+  Digest key;
+  WriteId value;
+  Incarnation owner{};
+};
+
+struct Extended {
+  Incarnation owner{};
+  Epoch epoch{};
+  Time at;
+  protocol::Fill fill;
+};
+
+// A worker has read the key. The holders come along, so that the writer need not look for them.
+struct Used {
+  Digest key;
+  protocol::Holders holders{};
+  Incarnation reader{};
+};
+
+using Errand = std::variant<Forwarded<protocol::ShardRequest>, Forwarded<protocol::QuorumLookup>,
+                            Granted, Extended>;
+
+struct Errands {
+  std::vector<Errand> in_order;
+  std::vector<Used> uses;  // They are the most, they are small, and their order does not matter.
+
+  size_t size() const { return in_order.size() + uses.size(); }
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,270 @@
+#include "master/core/lanes/lane_reader.h"
+
+#include "base/sabotage.h"
+#include "master/core/admission.h"
+#include "master/core/shard.h"
+#include "protocol/timing.h"
+
+namespace poolkv::master {
+
+using protocol::ShardReply;
+using protocol::ShardRequest;
+
+namespace {
+
+// Fewer errands than this show no backlog, however long the writer has been away.
+constexpr size_t kErrandsOfABacklog = 1024;
+// From here on, a read that the writer would have to answer is refused, and no use is passed on.
+constexpr size_t kErrandsOfAFullLane = 32 * 1024;
+// The other requests must not be lost. So here the thread reads no more until the lane is empty.
+constexpr size_t kMostErrands = 4 * kErrandsOfAFullLane;
+
+bool is_full(const Lane& lane) {
+  return lane.errands.size() >= kErrandsOfAFullLane;
+}
+
+bool may_read(const Lane& lane, const Digest& key) {
+  return lane.view.outlook &&
+         (!lane.named[stripe_of(key)] || !enforced(Safeguard::kSpareNamedStripes));
+}
+
+}  // namespace
+
+LaneReader::Client& LaneReader::open(LinkId link, std::shared_ptr<LinkQueue> queue) {
+  shared_.crew.bring_in(thread_);
+  return *(clients_[link] = std::make_unique<Client>(Client{link, std::move(queue)}));
+}
+
+void LaneReader::serve(Client& client, std::span<const ShardRequest> requests,
+                       Percent admitted_saves, Time now) {
+  absl::InlinedVector<Visit, RecordTable::kPrefetchKeys> visits;
+  for (const ShardRequest& request : requests) {
+    visits.push_back(visit(request.shard, now));
+  }
+  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+    for (size_t at = 0; at < requests.size(); ++at) {
+      prefetch(visits[at], requests[at], step);
+    }
+  }
+  for (size_t at = 0; at < requests.size(); ++at) {
+    if (visits[at].lane != nullptr) {
+      serve_one(visits[at], client, requests[at], admitted_saves);
+    }
+  }
+  end_visits();
+}
+
+// An abstention still counts as heard, so the owner does not wait to ask again.
+void LaneReader::ask_voter(Client& client, const protocol::QuorumLookup& lookup, bool is_admitted,
+                           Time now) {
+  protocol::QuorumAnswer abstention{.id = lookup.id, .master = shared_.self};
+  Lane* lane = visit(lookup.shard, now).lane;
+  if (lane == nullptr) {
+    client.queue->send(std::move(abstention));
+  } else if (!is_admitted || is_full(*lane)) {
+    ++refused_reads_;
+    abstention.term = lane->view.seat->applied_term;
+    abstention.voters = lane->view.seat->voters;
+    client.queue->send(std::move(abstention));
+  } else {
+    lane->errands.in_order.emplace_back(
+        Forwarded<protocol::QuorumLookup>{client.link, client.queue->format(), kAll, lookup});
+    note_left(lookup.shard, true);
+  }
+  end_visits();
+}
+
+void LaneReader::refuse(Client& client, const ShardRequest& request) {
+  if (const auto* lookup = std::get_if<protocol::Lookup>(&request.body)) {
+    ++refused_reads_;
+    client.queue->send(ShardReply{request.shard, request.epoch, protocol::Busy{lookup->key}});
+  }
+}
+
+// A writer holds one lane at a time, so this thread may hold any number.
+LaneReader::Visit LaneReader::visit(GroupId id, Time now) {
+  if (const auto known = std::ranges::find(visits_, id, &Visit::id); known != visits_.end()) {
+    return *known;
+  }
+  Shard* shard = shared_.shard(id);
+  if (shard == nullptr) {
+    return {};
+  }
+  Lane& lane = shard->lane(thread_);
+  lane.mutex.lock();
+  lane.latest = std::max(lane.latest, now);
+  if (!lane.notices.empty() && enforced(Safeguard::kReadNoticesFirst)) {
+    deliver(id, lane.notices);
+  }
+  return visits_.emplace_back(Visit{id, shard, &lane});
+}
+
+void LaneReader::end_visits() {
+  absl::InlinedVector<Shard*, 1> overflowing;
+  for (const Visit& visit : visits_) {
+    if (visit.lane->errands.size() >= kMostErrands) {
+      overflowing.push_back(visit.shard);
+    }
+    visit.lane->mutex.unlock();
+  }
+  visits_.clear();
+  for (Shard* shard : overflowing) {
+    shard->empty_lanes();
+  }
+}
+
+void LaneReader::prefetch(const Visit& visit, const ShardRequest& request, int step) {
+  const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
+  if (lookup != nullptr && visit.lane != nullptr && may_read(*visit.lane, lookup->key)) {
+    visit.shard->shared_state().prefetch_for_reading(lookup->key, step);
+  }
+}
+
+void LaneReader::serve_one(const Visit& visit, Client& client, const ShardRequest& request,
+                           Percent admitted_saves) {
+  Lane& lane = *visit.lane;
+  const auto* lookup = std::get_if<protocol::Lookup>(&request.body);
+  const bool is_renewal = std::holds_alternative<protocol::Renew>(request.body);
+  if (is_renewal && lane.errands.size() >= kErrandsOfABacklog) {
+    admitted_saves = std::min(admitted_saves, admitted_behind(lane.latest - lane.passed));
+  }
+  Session* session = lookup != nullptr || is_renewal ? live_session(visit, client) : nullptr;
+  if (session != nullptr && session->epoch == request.epoch) {
+    if (std::optional<Answer> answer = is_renewal ? renew(visit, *session, request, admitted_saves)
+                                                  : look_up(visit, request.owner, *lookup)) {
+      client.queue->send(ShardReply{request.shard, request.epoch, *std::move(answer)});
+      if (lookup != nullptr && lookup->is_use) {
+        note_left(request.shard, false);
+      }
+      return;
+    }
+  }
+  if (is_full(lane) && is_read(request)) {
+    refuse(client, request);
+    return;
+  }
+  lane.errands.in_order.emplace_back(
+      Forwarded<ShardRequest>{client.link, client.queue->format(), admitted_saves, request});
+  note_left(request.shard, lookup != nullptr || is_renewal);
+}
+
+// Null unless this thread may answer that link by itself.
+Session* LaneReader::live_session(const Visit& visit, Client& client) {
+  const Lane& lane = *visit.lane;
+  if (!lane.view.outlook || raw(visit.id) >= client.sessions.size()) {
+    return nullptr;
+  }
+  Session& session = client.sessions[raw(visit.id)];
+  const bool is_live = session.term == lane.view.outlook->term && lane.latest < session.expires;
+  return is_live && visit.shard->is_sure(lane.latest) ? &session : nullptr;
+}
+
+std::optional<LaneReader::Answer> LaneReader::look_up(const Visit& visit, Incarnation asker,
+                                                      const protocol::Lookup& lookup) {
+  Lane& lane = *visit.lane;
+  const ShardState& state = visit.shard->shared_state();
+  if (!may_read(lane, lookup.key) ||
+      (state.has_tombstone(lookup.key) && enforced(Safeguard::kLeaveTombstonesToWriter))) {
+    return std::nullopt;
+  }
+  const protocol::Record* record = state.records().find(lookup.key);
+  if (record == nullptr) {
+    return protocol::Missing{lookup.key};
+  }
+  const Outlook& outlook = *lane.view.outlook;
+  if (outlook.roster.is_lost(record->holders)) {
+    return std::nullopt;
+  }
+  std::optional<protocol::Sources> sources;
+  if (lookup.wants_grant && protocol::names(record->holders, asker)) {
+    sources.emplace();
+  } else if (lookup.wants_grant) {
+    // Only the writer knows the earlier readers, from whom the later ones should fetch.
+    const size_t turn = visit.shard->recent_readers().add(record->value);
+    if (turn >= protocol::named(record->holders).size() || is_full(lane)) {
+      return std::nullopt;
+    }
+    sources = protocol::holders_in_turn(record->holders, record->value.id, turn);
+    lane.errands.in_order.emplace_back(Granted{lookup.key, record->value.id, asker});
+  }
+  if (lookup.is_use && !is_full(lane)) {
+    lane.errands.uses.push_back({lookup.key, record->holders, asker});
+  }
+  return outlook.found(*record, asker, sources);
+}
+
+std::optional<LaneReader::Answer> LaneReader::renew(const Visit& visit, Session& session,
+                                                    const ShardRequest& request,
+                                                    Percent admitted_saves) {
+  Lane& lane = *visit.lane;
+  const auto& renew = std::get<protocol::Renew>(request.body);
+  if (renew.term != session.term || lane.view.outlook->roster.find(request.owner) == nullptr) {
+    return std::nullopt;
+  }
+  session.expires = lane.latest + with_drift(protocol::kServingLease);
+  lane.errands.in_order.emplace_back(
+      Extended{request.owner, request.epoch, lane.latest, renew.fill});
+  return answer_to(renew, lane.view.renewal, admitted_saves);
+}
+
+void LaneReader::note_left(GroupId id, bool is_awaited) {
+  if (!is_left_[raw(id)]) {
+    is_left_[raw(id)] = true;
+    left_.push_back(id);
+  }
+  if (is_awaited && (awaited_.empty() || awaited_.back() != id)) {
+    awaited_.push_back(id);
+  }
+}
+
+// In a small fleet a wake-up costs more than the turn, so this thread takes that itself.
+void LaneReader::hand_over(bool is_crowded, Time now) {
+  if (is_crowded && (left_.empty() || !hand_overs_.due(now))) {
+    for (const GroupId id : awaited_) {
+      shared_.shard(id)->call_writer();
+    }
+    awaited_.clear();
+    return;
+  }
+  const bool is_small_fleet = !is_crowded && shared_.crew.link_threads_in_use() == 1;
+  for (const GroupId id : left_) {
+    is_left_[raw(id)] = false;
+    if (is_small_fleet) {
+      shared_.shard(id)->stand_in_for_writer(now);
+    } else {
+      shared_.shard(id)->call_writer();
+    }
+  }
+  left_.clear();
+  awaited_.clear();
+}
+
+void LaneReader::collect_notices() {
+  shared_.crew.doorbell(thread_).take(rung_);
+  for (const GroupId id : rung_) {
+    Lane& lane = shared_.shard(id)->lane(thread_);
+    std::unique_lock lock(lane.mutex);
+    lane.notices.move_to(collected_);
+    lock.unlock();
+    deliver(id, collected_);
+  }
+  rung_.clear();
+}
+
+void LaneReader::deliver(GroupId id, Notices& notices) {
+  const auto on_message = [&](LinkId link, ByteSpan message, Urgency urgency) {
+    if (const auto client = clients_.find(link); client != clients_.end()) {
+      client->second->queue->send_encoded(message, urgency);
+    }
+  };
+  const auto on_session = [&](LinkId link, const Session& session) {
+    if (const auto client = clients_.find(link); client != clients_.end()) {
+      std::vector<Session>& sessions = client->second->sessions;
+      sessions.resize(std::max<size_t>(sessions.size(), raw(id) + 1U));
+      sessions[raw(id)] = session;
+    }
+  };
+  notices.drain(on_message, on_session);
+}
+
+}  // namespace poolkv::master

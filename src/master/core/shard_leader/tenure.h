@@ -1,0 +1,39 @@
+#pragma once
+
+#include "master/core/context.h"
+#include "master/core/proposals.h"
+#include "master/core/shard_state/shard_state.h"
+
+namespace poolkv::master {
+
+// The consensus thread's part in leading a shard for one term: all that needs the log or the root.
+class Tenure {
+ public:
+  Tenure(GroupId shard, Term term, const Roster& roster, std::atomic<Time>& sure_until,
+         Context& context, Time now);
+
+  // For any thread.
+  Term term() const { return term_; }
+  const Reign& first_reign() const { return first_reign_; }
+  bool is_sure(Time now) const { return now < sure_until_.load(); }
+  Proposals<ShardCommand>& proposals() { return proposals_; }
+
+  // For the consensus thread. Returns how many entries it has proposed.
+  size_t poll(Time now);
+
+ private:
+  void follow_roster(Time now);
+
+  const GroupId shard_;
+  const Term term_;
+  Context& context_;
+  const Reign first_reign_;
+  std::atomic<Time>& sure_until_;
+  // If the shard is new, the owners of one that it replaces may still serve that one's values.
+  // Until it has a roster, it answers nobody.
+  const Time first_roster_at_;
+  Roster::Rank roster_;  // The latest that is applied or proposed.
+  Proposals<ShardCommand> proposals_;
+};
+
+}  // namespace poolkv::master

@@ -1,0 +1,290 @@
+#include "master/core/writer/shard_writer.h"
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "base/sabotage.h"
+#include "master/core/prefetch.h"
+#include "master/core/shard_state/shard_snapshot.h"
+
+namespace poolkv::master {
+namespace {
+
+// More would spare passes, but send more of the lookups round by the writer.
+constexpr size_t kCommandsPerPass = 32;
+
+std::span<const Errand> first_few(std::span<const Errand> errands) {
+  return errands.first(std::min(errands.size(), RecordTable::kPrefetchKeys));
+}
+
+}  // namespace
+
+bool ShardWriter::take_turn(Chores chores, Time now) {
+  now_ = std::max(now_, now);
+  for (size_t steps = 0; steps < context_.crew.threading.steps_per_turn; ++steps) {
+    if (!step(chores)) {
+      return !jobs_.empty();
+    }
+  }
+  return true;
+}
+
+void ShardWriter::catch_up() {
+  take_backlog();
+  while (take_turn(Chores::kLeave, now_)) {
+  }
+}
+
+// False if the turn is over.
+bool ShardWriter::step(Chores chores) {
+  if (!std::exchange(is_in_turn_, true)) {
+    begin_turn();
+  }
+  if (!named_.empty()) {
+    apply_named();
+  } else if (!unnamed_.empty()) {
+    name_next_commands();
+  } else {
+    end_turn(chores);
+  }
+  return is_in_turn_;
+}
+
+void ShardWriter::take_backlog() {
+  backlog_.take(notes_, jobs_);
+  for (Backlog::Note& note : notes_) {
+    voter_.heed(std::move(note));
+  }
+  notes_.clear();
+}
+
+void ShardWriter::begin_turn() {
+  if (jobs_.empty()) {
+    take_backlog();
+  }
+  const Overloaded do_job{
+      [&](Backlog::Committed& committed) { begin_entry(std::move(committed)); },
+      [&](Backlog::Follow) { leader_.reset(); },
+      [&](Backlog::Report) {
+        make_report();
+        ++reports_made_;
+        context_.needs_round.raise();
+      },
+      [&](Backlog::Freeze& freeze) { freeze.set_value(std::make_unique<ShardSnapshot>(state_)); },
+  };
+  for (; !jobs_.empty() && unnamed_.empty(); jobs_.pop_front()) {
+    std::visit(do_job, jobs_.front());
+  }
+}
+
+void ShardWriter::begin_entry(Backlog::Committed committed) {
+  entry_ = std::move(committed);
+  now_ = std::max(now_, entry_.at);
+  commands_.clear();
+  const auto keep = [&](ShardCommand& command) { commands_.push_back(std::move(command)); };
+  // A replica that skipped what its peers applied would give wrong answers.
+  POOLKV_CHECK(decode_each_marked<ShardCommand>(entry_.entry, keep));
+  if (leader_) {
+    leader_->on_entry(entry_.index, entry_.entry);
+    leader_->set_lag(now_ - entry_.at);
+  }
+  unnamed_ = commands_;
+  if (unnamed_.empty()) {
+    end_entry();
+  }
+}
+
+// The waiting for memory comes first, while the stripes can still be read.
+void ShardWriter::name_next_commands() {
+  named_ = unnamed_.first(std::min(unnamed_.size(), kCommandsPerPass));
+  unnamed_ = unnamed_.subspan(named_.size());
+  for (int step = 0; step < ShardState::kPrefetchSteps; ++step) {
+    for (const ShardCommand& command : named_) {
+      state_.prefetch(command, step);
+    }
+  }
+  if (!leader_) {
+    pass({});
+    return;
+  }
+  for (const ShardCommand& command : named_) {
+    leader_->prefetch(command);
+  }
+  pass(state_.stripes_changed_by(named_));
+}
+
+void ShardWriter::apply_named() {
+  for (const ShardCommand& command : std::exchange(named_, {})) {
+    const Effect effect = state_.apply(entry_.index, command);
+    if (effect.event) {
+      publish_event(effect);
+    }
+    if (leader_) {
+      leader_->on_applied(entry_.index, effect, now_);
+    }
+  }
+  if (unnamed_.empty()) {
+    end_entry();
+  }
+}
+
+void ShardWriter::end_entry() {
+  voter_.on_applied(entry_.index);
+  if (leader_) {
+    leader_->on_entry_applied(entry_.entry.size());
+  }
+  backlog_.finish(entry_);
+}
+
+// Chores wait for this. In the midst of an entry they could settle tombstones that are yet to come.
+void ShardWriter::end_turn(Chores chores) {
+  if (leader_ && !backlog_.first_unfinished()) {
+    leader_->set_lag({});
+  }
+  pass({});
+  if (leader_ && chores == Chores::kIfDue) {
+    leader_->poll(passed_, now_);
+    if (reports_.due(now_)) {
+      make_report();
+    }
+  }
+  if (jobs_.empty() && !questions_.empty()) {
+    answer_quorum_questions();
+  }
+  lanes_.post();
+  if (const bool is_waiting = leader_ && leader_->is_waiting(); is_waiting != is_waiting_) {
+    is_waiting_ = is_waiting;
+  }
+  is_in_turn_ = false;
+}
+
+void ShardWriter::pass(const Stripes& named) {
+  passed_ = now_;
+  const View view{leader_ ? leader_->outlook() : nullptr, voter_.seat(),
+                  leader_ ? leader_->renewal() : protocol::Renewed{}};
+  now_ = lanes_.pass(named, view, passed_);
+  if (leader_) {
+    leader_->on_passed();
+  }
+  // An eviction must know of the reads that have come with it.
+  for (Lanes::End& end : lanes_.ends()) {
+    for (const Used& used : leader_ ? end.taken.uses : std::span<const Used>()) {
+      leader_->on_used(used, now_);
+    }
+    end.taken.uses.clear();
+  }
+  for (Lanes::End& end : lanes_.ends()) {
+    enter(end);
+  }
+}
+
+void ShardWriter::enter(Lanes::End& end) {
+  std::vector<Errand>& errands = end.taken.in_order;
+  if (!enforced(Safeguard::kKeepOrderInLanes)) {
+    std::ranges::stable_partition(
+        errands, [](const Errand& errand) { return std::holds_alternative<Granted>(errand); });
+  }
+  const Overloaded handle{
+      [&](const Forwarded<protocol::QuorumLookup>& asked) {
+        questions_.push_back({{&end.unposted, asked.link, asked.format}, asked.message});
+      },
+      [&](const Forwarded<protocol::ShardRequest>& asked) {
+        if (leader_) {
+          leader_->on_request({&end.unposted, asked.link, asked.format}, asked.message,
+                              asked.admitted_saves, now_);
+        }
+      },
+      [&](const auto& done) {
+        if (leader_) {
+          leader_->on_done_in_lane(done);
+        }
+      },
+  };
+  for (std::span<const Errand> rest = errands; !rest.empty();) {
+    const std::span<const Errand> few = first_few(rest);
+    prefetch(few);
+    for (const Errand& errand : few) {
+      std::visit(handle, errand);
+    }
+    rest = rest.subspan(few.size());
+  }
+  errands.clear();
+}
+
+void ShardWriter::prefetch(std::span<const Errand> errands) const {
+  for (int step = 0; step < RecordTable::kPrefetchSteps; ++step) {
+    for (const Errand& errand : errands) {
+      if (const auto* asked = std::get_if<Forwarded<protocol::QuorumLookup>>(&errand)) {
+        poolkv::prefetch(state_.records().to_prefetch(asked->message.key, step));
+      } else if (leader_) {
+        leader_->prefetch(errand, step);
+      }
+    }
+  }
+}
+
+// The backlog is taken after the questions, so it has every entry that was acknowledged before
+// them.
+void ShardWriter::answer_quorum_questions() {
+  take_backlog();
+  for (const auto& [route, lookup] : questions_) {
+    protocol::QuorumAnswer answer = voter_.answer(lookup);
+    answer.master = context_.self;
+    route.send(std::move(answer));
+  }
+  questions_.clear();
+}
+
+protocol::QuorumAnswer ShardWriter::answer(const protocol::QuorumLookup& lookup) {
+  take_backlog();
+  return voter_.answer(lookup);
+}
+
+void ShardWriter::lead(const std::shared_ptr<Tenure>& tenure, Time now) {
+  now_ = std::max(now_, now);
+  leader_ = std::make_unique<ShardLeader>(id_, tenure, state_, context_, now);
+  make_report();
+}
+
+void ShardWriter::swap_state(ShardState& state) {
+  POOLKV_CHECK(!leader_);
+  std::swap(state_, state);
+  voter_.forget_log();
+  events_ = state_.events();
+}
+
+void ShardWriter::publish_event(const Effect& effect) {
+  events_.store(state_.events(), std::memory_order_release);
+  protocol::Event event{id_, entry_.index, state_.events(), *effect.event, {}, effect.asker};
+  if (effect.key) {
+    event.value = (effect.ended ? *effect.ended : *state_.records().find(*effect.key)).value;
+  }
+  if (effect.asker != Incarnation{}) {
+    event.owner = context_.fleet.identity_of(effect.asker).value_or(protocol::OwnerIdentity()).name;
+  }
+  context_.publish(event);
+}
+
+void ShardWriter::make_report() {
+  if (!leader_) {
+    return;
+  }
+  std::shared_ptr<const ShardReport> report = std::make_shared<ShardReport>(
+      ShardReport{{.shard = id_,
+                   .term = leader_->term(),
+                   .values = state_.records().size(),
+                   .under_replicated = leader_->under_replicated(),
+                   .roster_version = state_.roster().version,
+                   .events = state_.events(),
+                   .fences_hold_through = leader_->fences_hold_through(),
+                   .format = *state_.roster().format},
+                  {state_.copies().begin(), state_.copies().end()}});
+  const std::lock_guard lock(report_mutex_);
+  report_.swap(report);
+}
+
+std::shared_ptr<const ShardReport> ShardWriter::report() const {
+  const std::lock_guard lock(report_mutex_);
+  return report_;
+}
+
+}  // namespace poolkv::master

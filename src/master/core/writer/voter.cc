@@ -1,0 +1,70 @@
+#include "master/core/writer/voter.h"
+
+#include "base/overloaded.h"
+#include "base/sabotage.h"
+
+namespace poolkv::master {
+
+void Voter::heed(Backlog::Note note) {
+  const Overloaded handle{
+      [&](Backlog::Appended& appended) { undecoded_.push_back(std::move(appended)); },
+      [&](Backlog::Truncated truncated) {
+        unapplied_.drop_from(truncated.index);
+        while (!undecoded_.empty() && undecoded_.back().index >= truncated.index) {
+          undecoded_.pop_back();
+        }
+      },
+      [&](consensus::Seat& seat) { seat_ = std::make_shared<consensus::Seat>(std::move(seat)); },
+  };
+  std::visit(handle, note);
+}
+
+void Voter::on_applied(LogIndex index) {
+  unapplied_.drop_through(index);
+  while (!undecoded_.empty() && undecoded_.front().index <= index) {
+    undecoded_.pop_front();
+  }
+}
+
+void Voter::forget_log() {
+  unapplied_ = {};
+  undecoded_.clear();
+}
+
+protocol::QuorumAnswer Voter::answer(const protocol::QuorumLookup& lookup) {
+  if (!seat_->lineage.has(lookup.stamp)) {
+    return {.id = lookup.id};
+  }
+  for (; !undecoded_.empty(); undecoded_.pop_front()) {
+    unapplied_.append(undecoded_.front().index, undecoded_.front().entry);
+  }
+  return {.id = lookup.id,
+          .term = seat_->applied_term,
+          .voters = seat_->voters,
+          .runs = seat_->runs,
+          .vote = vote(lookup)};
+}
+
+protocol::Vote Voter::vote(const protocol::QuorumLookup& lookup) const {
+  const Roster& roster = unapplied_.newest_roster(state_.roster());
+  // As with a lease, only for an owner in the roster.
+  if (seat_->voters.empty() || roster.find(lookup.owner) == nullptr ||
+      (unapplied_.names(lookup.key) && enforced(Safeguard::kAbstainUnapplied))) {
+    return protocol::Abstains{};
+  }
+  const bool is_settled =
+      !state_.has_tombstone(lookup.key) || !enforced(Safeguard::kAbstainUnsettled);
+  const protocol::Record* record = state_.records().find(lookup.key);
+  if (record == nullptr) {
+    return is_settled ? protocol::Vote(protocol::Absent{}) : protocol::Ending{};
+  }
+  // A value that nobody holds is not there to be had, and only a leader can commit its loss.
+  if (!is_settled || roster.is_lost(record->holders)) {
+    return protocol::Abstains{};
+  }
+  protocol::Present present{record->value, record->holders, roster.is_degraded(record->holders)};
+  roster.hide_fenced(present.holders);
+  return present;
+}
+
+}  // namespace poolkv::master

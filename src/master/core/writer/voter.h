@@ -1,0 +1,34 @@
+#pragma once
+
+#include "master/core/shard_state/unapplied.h"
+#include "master/core/writer/backlog.h"
+#include "protocol/quorum.h"
+
+namespace poolkv::master {
+
+// One replica's part in quorum reads. docs/protocol.md has the rules.
+class Voter {
+ public:
+  explicit Voter(const ShardState& state) : state_(state) {}
+
+  void heed(Backlog::Note note);
+  void on_applied(LogIndex index);
+  // The state has been replaced. A roster from before a reset would have this replica vote while
+  // former leases may still be running.
+  void forget_log();
+
+  const std::shared_ptr<const consensus::Seat>& seat() const { return seat_; }
+  // But for the master's id.
+  protocol::QuorumAnswer answer(const protocol::QuorumLookup& lookup);
+
+ private:
+  protocol::Vote vote(const protocol::QuorumLookup& lookup) const;
+
+  const ShardState& state_;
+  std::shared_ptr<const consensus::Seat> seat_ = std::make_shared<consensus::Seat>();
+  Unapplied unapplied_;
+  // These follow those. Most are applied before any question comes, and so are decoded only once.
+  std::deque<Backlog::Appended> undecoded_;
+};
+
+}  // namespace poolkv::master
