@@ -5,6 +5,8 @@
  * when the get began. The other owners appear only as those who are told. To keep the
  * search small, the owner is a holder, and drops copies, only for the first value in its first epoch.
  *
+ * The leader is a writer, and a link thread that answers by itself and leaves word in its lane.
+ *
  *   BREAK=1   nothing is told until every grant on an ended value is confirmed or has run out
  *   BREAK=2   a new leader waits for the leases of its predecessors
  *   BREAK=3   the tombstone is in the log, so that it outlives its leader
@@ -22,8 +24,14 @@
  *   BREAK=15  a fence does not end a lease: the dead owner's workers go on reading
  *   BREAK=16  a clearing covers a fence only once that owner's leases have run out
  *   BREAK=17  a leader renews only owners that are in the roster in its log
- *   BREAK=18  a renewal reaches the owner behind the revocations that were sent before it
+ *   BREAK=18  a renewal reaches the owner behind the revocations that were sent before it,
+ *             since a link thread reads its notices before it answers
  *   BREAK=19  a former holder cannot give up its grant, since a Saved may still be on its way
+ *   BREAK=20  a link thread does not read a stripe that the writer has named
+ *   BREAK=21  the writer enters a lane's grants before it changes their stripe
+ *   BREAK=22  only the writer answers for a key that has a tombstone
+ *   BREAK=23  a lane keeps its order, so no Forget passes a later grant
+ *   BREAK=24  a revocation is timed from when it was posted, and not from when its value ended
  */
 #ifndef BREAK
 #define BREAK 0
@@ -61,6 +69,11 @@ bool revoking;
 bool was_holder;
 byte deposed_version; /* what the last leader knew; kept only where rule 6 is left out */
 
+/* The lane. */
+bool named;               /* the writer is about to change the key's stripe */
+bool lane_forget;         /* the owner has given up its grant on the first value, */
+byte lane_grant = NONE;   /* and then been given one on this version */
+
 /* The renewal under way. It may overtake anything but a revocation. */
 mtype = { Idle, Asked, Renewed };
 mtype renewal = Idle;
@@ -95,6 +108,33 @@ inline forget_grants() {
   was_holder = false
 }
 
+inline empty_lane() {
+  if
+  :: lane_grant != NONE && !RULE(23) -> granted = lane_grant; lane_grant = NONE
+  :: else
+  fi;
+  if
+  :: lane_forget && version == 1 && granted == 1 && !holds && (!was_holder || !RULE(19)) ->
+       forget_grants()
+  :: else
+  fi;
+  granted = (lane_grant == version -> version : granted); /* an ended value is revoked only once */
+  lane_forget = false;
+  lane_grant = NONE
+}
+
+/* What the lane holds of an epoch or a term that is over counts for nothing. */
+inline forget_session() {
+  forget_grants();
+  lane_forget = false;
+  lane_grant = NONE
+}
+
+inline time_revocation(is_now) {
+  renewal_is_later = renewal_is_later && !is_now;
+  lease_is_later = lease_is_later && !is_now
+}
+
 /* Time passes, until every lease already given in a term below `bound` has run out. */
 inline outlive_leases(bound) {
   leased = leased && lease_term >= bound;
@@ -125,14 +165,23 @@ inline start_epoch() {
 active proctype shard_log() {
 end:
   do
-  :: d_step { version < LAST_VERSION ->
+  :: d_step { !named && (version < LAST_VERSION || holds) ->
+       named = true;
+       if
+       :: RULE(21) -> empty_lane()
+       :: else
+       fi }
+  :: d_step { named && version < LAST_VERSION ->
+       named = false;
        version++;
+       time_revocation((!RULE(24)));
        holds = (version == 1 && epoch == 1);
        if
        :: HAS_VALUE((version - 1)) -> tombstone = version
        :: else -> tombstone = (RULE(5) -> tombstone : 0)
        fi }
-  :: d_step { holds -> /* a drain, a repair or a Disown */
+  :: d_step { named && holds -> /* a drain, a repair or a Disown */
+       named = false;
        holds = false;
        was_holder = (granted == version) }
   :: d_step { !enrolled -> enrolled = true }
@@ -152,7 +201,7 @@ end:
        inherited = enrolled && !fence_cleared;
        session = 0;
        session_leased = false;
-       forget_grants();
+       forget_session();
        tombstone = (RULE(3) -> tombstone : 0);
        deposed_version = (RULE(6) -> 0 : version) }
   od
@@ -163,8 +212,15 @@ inline leader_receives(link) {
   :: atomic { to_leader[link] ? [Lookup, eval(session), _] && session_leased && SETTLED &&
               nfull(to_owner[link]) ->
        to_leader[link] ? _, _, _;
+       empty_lane();
        told = version;
        granted = (HAS_VALUE(version) -> version : granted);
+       to_owner[link] ! Answer, session, version }
+  :: atomic { to_leader[link] ? [Lookup, eval(session), _] && session_leased && /* in the lane */
+              (!named || !RULE(20)) && (tombstone == 0 || !RULE(22)) && nfull(to_owner[link]) ->
+       to_leader[link] ? _, _, _;
+       told = version;
+       lane_grant = (HAS_VALUE(version) -> version : lane_grant);
        to_owner[link] ! Answer, session, version }
   :: atomic { to_leader[link] ? [Confirm, _, _] ->
        to_leader[link] ? _, its_epoch, its_version;
@@ -177,8 +233,7 @@ inline leader_receives(link) {
   :: atomic { to_leader[link] ? [Forget, _, _] ->
        to_leader[link] ? _, its_epoch, its_version;
        if
-       :: its_epoch == session && its_version == version && granted == version && !holds &&
-          (!was_holder || !RULE(19)) -> forget_grants()
+       :: its_epoch == session -> empty_lane(); lane_forget = true
        :: else
        fi;
        its_epoch = 0;
@@ -193,8 +248,7 @@ end:
   :: d_step { SETTLED -> told = version } /* acknowledges a write, or answers another owner */
   :: d_step { GRANT_ENDED && !revoking && nfull(to_owner[session % 2]) ->
        revoking = true;
-       renewal_is_later = false;
-       lease_is_later = false;
+       time_revocation(RULE(24));
        to_owner[session % 2] ! Revoke, session, granted }
   :: d_step { holds && session_leased && empty(to_owner[session % 2]) -> /* an unasked grant */
        granted = version;
@@ -202,20 +256,21 @@ end:
   :: d_step { clearing == NONE && SETTLED && (tombstone != 0 || (fenced && !fence_cleared)) ->
        clearing = tombstone;
        clearing_fence = fenced && (!MAY_HOLD_LEASE || !RULE(16)) }
+  :: d_step { lane_forget || lane_grant != NONE -> empty_lane() }
   :: leader_receives(0)
   :: leader_receives(1)
   :: d_step { renewal == Asked && renewal_term == term && (enrolled || !RULE(17)) && !fenced &&
               (renewal_epoch > session ||
                (renewal_epoch == session && (session_leased || !RULE(10)))) ->
        if
-       :: renewal_epoch > session -> forget_grants()
+       :: renewal_epoch > session -> forget_session()
        :: else
        fi;
        session = renewal_epoch;
        session_leased = true;
        inherited = false;
        renewal = Renewed;
-       renewal_is_later = revoking || REVOKE_UNDER_WAY(session) }
+       renewal_is_later = revoking || REVOKE_UNDER_WAY(session) || (GRANT_ENDED && !RULE(24)) }
   :: d_step { revoking -> /* the lease runs out as it stood when the revocation was sent */
        leased = leased && lease_is_later;
        if
@@ -226,7 +281,7 @@ end:
   :: d_step { session_leased -> /* the lease lapses */
        outlive_leases(term + 1);
        session_leased = false;
-       forget_grants() }
+       forget_session() }
   :: d_step { inherited -> /* a whole lease has passed since the failover */
        outlive_leases(term);
        inherited = false }
