@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "bench/workload/ideal_lru.h"
+#include "protocol/timing.h"
 
 namespace poolkv::bench {
 namespace {
 
+constexpr Duration kStartOfRepair = 2s;  // Of a silent owner's copies.
 constexpr Duration kAftermath = 10s;
 constexpr int kTimelineSteps = 40;
 constexpr size_t kSlowestListed = 40;
@@ -232,15 +234,22 @@ void add_faults(const Sample& restores, const Recording& recording, Report& repo
   report.set("calm_byte_hit_ratio", byte_hit_ratio(calm));
   for (const auto& [fault, node, host, error] : recording.faults) {
     const Sample others =
-        restores.due(fault.due, fault.due + kAftermath).where([host = host](auto& request, auto&) {
-          return request.host != host;
-        });
+        restores.due(fault.due, fault.due + kAftermath)
+            .where([&, due = fault.due](auto& request, auto&) {
+              return std::ranges::none_of(recording.faults, [&](const auto& struck) {
+                return struck.fault.due == due && struck.host == request.host;
+              });
+            });
+    const Duration repairs_begin = fault.due + protocol::kSilentAfter + protocol::kRepairAfter;
     Report row;
     row.set("at_s", in_seconds(fault.due));
     row.set("what", kMishapNames[static_cast<size_t>(fault.what)]);
     row.set("role", kRoleNames[static_cast<size_t>(fault.role)]);
     row.set("node", node);
     row.set("other_hosts_restore_us", others.waits(&Outcome::read));
+    row.set("other_hosts_in_repair_us",
+            others.due(repairs_begin - protocol::kRenewalInterval, repairs_begin + kStartOfRepair)
+                .waits(&Outcome::read));
     row.set("other_hosts_lookup_us", lookups_of(others));
     row.set("other_hosts_byte_hit_ratio", byte_hit_ratio(others));
     row.set("error", error);

@@ -26,11 +26,14 @@ FAULTS = {
     "two-killed": "10 kill master_leader,10 kill master_leader",
     "owner-killed": "10 kill owner 2",
     "owner-stopped": "10 pause owner 2",
+    "zone-killed": "10 kill owner 3,10 kill owner 7",
+    "zone-stopped": "10 pause owner 3,10 pause owner 7",
 }
 MOST_P99, MOST_P999, LEAST_HITS = 1.5, 5.0, 0.95
+MOST_P99_WITHOUT_A_ZONE, MOST_P99_IN_REPAIR = 3.0, 2.0
 
 
-def waits(report: dict[str, Any], what: str) -> tuple[str, bool]:
+def waits(report: dict[str, Any], what: str, is_zone: bool) -> tuple[str, bool]:
     calm = report.get(f"calm_{what}_us")
     if not calm or not calm["count"]:
         return f"{what} not timed", True
@@ -40,7 +43,15 @@ def waits(report: dict[str, Any], what: str) -> tuple[str, bool]:
         f"{what} calm {calm['p99'] / 1e3:.2f}, {after['p99'] / 1e3:.2f} ({p99:.2f}x),"
         f" {after['p999'] / 1e3:.1f} ({p999:.1f}x)"
     )
-    return text, p99 <= MOST_P99 and p999 <= MOST_P999
+    return (
+        text,
+        p99 <= MOST_P99_WITHOUT_A_ZONE if is_zone else p99 <= MOST_P99 and p999 <= MOST_P999,
+    )
+
+
+def in_repair(report: dict[str, Any]) -> tuple[str, bool]:
+    p99 = report["faults"][0]["other_hosts_in_repair_us"]["p99"] / report["calm_restore_us"]["p99"]
+    return f"in repair {p99:.2f}x", p99 <= MOST_P99_IN_REPAIR
 
 
 def hits(report: dict[str, Any]) -> tuple[str, bool]:
@@ -51,6 +62,7 @@ def hits(report: dict[str, Any]) -> tuple[str, bool]:
 
 
 def run(bench: str, name: str, more_flags: list[str]) -> bool:
+    is_zone = name.startswith("zone")
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "report.json")
         command = [
@@ -58,6 +70,7 @@ def run(bench: str, name: str, more_flags: list[str]) -> bool:
             *REPLAY.split(),
             "--faults",
             FAULTS[name],
+            *["--zones", "4"] * is_zone,
             "--json",
             str(path),
             *more_flags,
@@ -70,7 +83,9 @@ def run(bench: str, name: str, more_flags: list[str]) -> bool:
     errors = [fault["error"] for fault in report["faults"] if fault["error"]]
     if report["wrong_answers"]:
         errors.append(f"{report['wrong_answers']} WRONG ANSWERS")
-    figures = [waits(report, "restore"), waits(report, "lookup"), hits(report)]
+    figures = [waits(report, "restore", is_zone), waits(report, "lookup", is_zone), hits(report)]
+    if is_zone or name.startswith("owner"):
+        figures.append(in_repair(report))
     is_met = not errors and all(met for _, met in figures)
     texts = [text for text, _ in figures] + errors
     print(f"{name}: {'; '.join(texts)}; {'met' if is_met else 'MISSED'}", flush=True)

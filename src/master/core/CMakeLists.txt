@@ -20,6 +20,7 @@ add_library(poolkv_master_core STATIC
   shard_state/frozen_table.cc
   shard_state/record_page.cc
   shard_state/record_table.cc
+  shard_leader/repair_targets.cc
   shard_leader/repairer.cc
   membership/order_checks.cc
   membership/owner_links.cc
@@ -33,6 +34,7 @@ add_library(poolkv_master_core STATIC
   shard.cc
   shard_leader/shard_leader.cc
   shard_leader/shortfall.cc
+  shard_leader/zone_spread.cc
   membership/shard_map.cc
   shard_state/shard_snapshot.cc
   shard_state/shard_state.cc

@@ -152,9 +152,11 @@ void HealthReporter::collect(service::Metrics& metrics) {
   const std::lock_guard lock(mutex_);
   uint64_t values = 0;
   uint64_t under_replicated = 0;
+  uint64_t in_one_zone = 0;
   for (const protocol::ShardStatus& shard : status_.shards) {
     values += shard.values;
     under_replicated += shard.under_replicated;
+    in_one_zone += *shard.in_one_zone;
   }
   const auto gauge = [&](const char* name, const char* help, uint64_t value) {
     metrics.gauge(std::string("master_") + name, help, static_cast<double>(value));
@@ -164,6 +166,7 @@ void HealthReporter::collect(service::Metrics& metrics) {
   };
   gauge("values", "Values in the shards that it leads", values);
   gauge("under_replicated", "Those of them that are short of copies", under_replicated);
+  gauge("in_one_zone", "Those of them that have all their copies in one zone", in_one_zone);
   gauge("shards", "Shards in the fleet", status_.settings.shards);
   gauge("shards_led", "Shards that it leads, sure of its place", status_.shards.size());
   gauge("groups", "Groups that it has a replica of", node_.replicas);

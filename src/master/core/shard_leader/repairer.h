@@ -2,86 +2,88 @@
 
 #include <absl/container/btree_map.h>
 
+#include <queue>
+
 #include "master/core/context.h"
 #include "master/core/proposals.h"
 #include "master/core/shard_leader/drain_line.h"
-#include "master/core/shard_state/shard_state.h"
+#include "master/core/shard_leader/last_uses.h"
+#include "master/core/shard_leader/repair_targets.h"
+#include "master/core/shard_leader/shortfall.h"
 
 namespace poolkv::master {
 
-// Walks a shard's records a few pages at a time, pinned values first, and has the copies of owners
-// that are fenced, draining or long silent made again elsewhere. It fills vacancies likewise.
-// Once it has tried all of that, it also relieves owners that have far more pins than others.
+// Has the copies of owners that are fenced, draining or long silent made again elsewhere, and fills
+// vacancies likewise. Once it has tried all of that, it also relieves owners that have far more
+// pins than others, and moves apart copies that share a zone.
+//
+// One walk over the records fills a line for each purpose: pinned values first, and then the others
+// by their last use. The lines take turns, so that none waits for the end of another.
 class Repairer {
  public:
   Repairer(const ShardState& state, Context& context, ServingLeases& leases,
-           Proposals<ShardCommand>& proposals)
-      : state_(state), context_(context), leases_(leases), proposals_(proposals) {}
+           Proposals<ShardCommand>& proposals, const Shortfall& shortfall)
+      : state_(state),
+        context_(context),
+        leases_(leases),
+        proposals_(proposals),
+        shortfall_(shortfall) {}
 
   // Finds out whose copies must go. Cheap, but not for every round.
   void review_owners(Time now);
   void step(Time now);
-  bool is_active() const { return missing_.is_active || moving_.is_active; }
-  void stop_waiting(const Digest& key) { under_way_.erase(key); }
-  void on_declined(const Digest& key, Time now);
+  bool is_active() const { return !std::ranges::all_of(lines_, &Line::is_idle); }
+
+  void note_use(const Digest& key, Time now) { last_uses_.note(key, now); }
+  void on_applied(const Digest& key, const Effect& effect, Time now);
+  void on_declined(const Digest& key, Time now) { targets_.on_failed(key, now); }
 
  private:
-  enum class Purpose : uint8_t { kRepair, kDrain, kRelief };
-  using Errand = std::pair<Incarnation, Purpose>;  // A target, and what it is wanted for.
-
-  struct Order {
-    Errand errand;
-    Time expires;
-  };
-
-  // Laps over the records. Missing copies have a walk of their own, so that they never wait for
-  // the end of a long lap of drains: a new owner keeps its room only for as long as they come.
-  struct Walk {
-    bool is_for_missing = false;
-    bool is_active = false;
-    bool has_tried_all = false;  // A lap has ended since another owner was last found to be going.
-    size_t next_page = 0;
-    bool pinned_lap = true;
+  struct Line {
+    bool is_wanted = false;
+    bool has_tried_all = false;  // Since another owner was last found to be going.
+    bool has_ordered = false;    // In this lap.
+    size_t pages_left = 0;       // Of this lap.
     Time rest_until;
-    std::vector<Digest> found;
+    uint64_t seed = 0;  // Of this lap's choices of targets.
+    std::priority_queue<std::pair<Time, Digest>> keys;
+
+    bool is_idle() const { return pages_left == 0 && keys.empty(); }
   };
 
-  bool must_go(Incarnation holder) const { return std::ranges::binary_search(going_, holder); }
-  bool is_crowded(Incarnation holder) const { return std::ranges::binary_search(crowded_, holder); }
-  Purpose purpose_for(Incarnation holder) const;
-  bool is_due(const protocol::Record& record, Incarnation holder) const;
-  bool can_take_copies(const Roster::Entry& entry) const;
+  static constexpr std::array kPurposes{Purpose::kRepair, Purpose::kDrain, Purpose::kRelief,
+                                        Purpose::kSpread};
+
+  Line& line_for(Purpose purpose) { return lines_[raw(purpose)]; }
+  void want(Purpose purpose, bool is_wanted);
   void find_going_owners(Time now);
   void find_crowded_owners();
-  Percent most_pinned(Incarnation target, Incarnation replaces) const;
-  bool is_relief(Incarnation target, uint64_t pool_bytes, uint32_t size,
-                 Incarnation replaces) const;
-  static void set_active(Walk& walk, bool is_active);
-  void scan(Walk& walk, Time now);
-  void scan_next_page(Walk& walk, Time now);
-  void repair(const Digest& key, Time now);
-  std::optional<Incarnation> choose_target(const protocol::Record& record, Incarnation replaces);
-  double weight_of(Errand errand, uint64_t pool_bytes) const;
+  bool is_due(const protocol::Record& record, Incarnation holder, Purpose purpose) const;
+
+  void walk(Time now);
+  void scan(const protocol::Record& record, Time now);
+  bool serve(Purpose purpose, Time now);
+  RepairTargets::Ordered repair(const Digest& key, uint64_t seed, Time now);
+  void rest(Purpose purpose, Time now);
 
   const ShardState& state_;
   Context& context_;
   ServingLeases& leases_;
   Proposals<ShardCommand>& proposals_;
+  const Shortfall& shortfall_;
   Random random_{context_.random.next()};  // The context's is for the consensus thread.
 
   DrainLine drain_line_{context_.fleet, leases_};
+  RepairTargets targets_{state_.roster(), shortfall_.zones(), context_.fleet, leases_};
+  LastUses last_uses_;
   absl::btree_map<Incarnation, Time> away_since_;
   std::vector<Incarnation> going_;    // Sorted. Only those that some record still names.
   std::vector<Incarnation> crowded_;  // Likewise. These stay, and only some of their pins go.
 
-  Walk missing_{.is_for_missing = true};
-  Walk moving_;
-  bool was_missing_last_ = false;  // The walks take turns.
-  absl::btree_map<Digest, Order> under_way_;
-  // Owners that have failed an order are seldom chosen for a while. Otherwise one that is empty,
-  // because it can fetch nothing, would draw every order. One that declines a drain or a relief
-  // may still be the best for a missing copy.
-  absl::btree_map<Errand, Time> doubted_until_;
+  std::array<Line, kPurposes.size()> lines_;
+  size_t turn_ = 0;
+  size_t next_page_ = 0;
+  Time next_walk_;
 };
 
 }  // namespace poolkv::master

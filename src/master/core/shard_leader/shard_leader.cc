@@ -23,7 +23,7 @@ ShardLeader::ShardLeader(GroupId shard, const std::shared_ptr<Tenure>& tenure,
       proposals_(tenure->proposals()),
       leases_(shard),
       revocations_(state, now),
-      repairer_(state, context, leases_, proposals_) {
+      repairer_(state, context, leases_, proposals_, shortfall_) {
   show({});
 }
 
@@ -201,6 +201,7 @@ void ShardLeader::on_used(const Used& used, Time now) {
   if (!touches_.is_news(used.key, now)) {
     return;
   }
+  repairer_.note_use(used.key, now);
   for (const Incarnation holder : named(used.holders)) {
     if (holder != used.reader) {
       // An heir reclaims first what is being read.
@@ -240,7 +241,10 @@ void ShardLeader::on_applied(LogIndex index, const Effect& effect, Time now) {
   if (effect.asker != Incarnation{}) {
     ask({key, effect.asker, Epoch{}, effect.record_changed, effect.decided}, now);
   }
-  repairer_.stop_waiting(key);
+  repairer_.on_applied(key, effect, now);
+  if (effect.record_changed) {
+    shortfall_.on_record_changed(key);
+  }
   if (auto waiting = until_lost_.extract(key)) {
     ask_all(std::move(waiting.mapped()), now);
   }
@@ -299,8 +303,8 @@ void ShardLeader::do_chores(Time passed, Time now) {
   }
   clear_debts(now);
   if (settling_.due(now)) {
-    repairer_.review_owners(now);
     shortfall_.step();
+    repairer_.review_owners(now);
     if (const std::optional<Settle> settle = revocations_.progress(now)) {
       proposals_.add(*settle);
     }

@@ -45,6 +45,7 @@ class ShardLeader {
   void poll(Time passed, Time now);
   bool is_waiting() const { return !until_sure_.empty() || repairer_.is_active(); }
   uint64_t under_replicated() const { return shortfall_.values(); }
+  uint64_t in_one_zone() const { return shortfall_.in_one_zone(); }
   LogIndex fences_hold_through() const { return revocations_.fences_hold_through(); }
 
  private:
@@ -86,8 +87,8 @@ class ShardLeader {
   ServingLeases leases_;
   Grants grants_;
   RevocationTracker revocations_;
-  Repairer repairer_;
   Shortfall shortfall_{state_};
+  Repairer repairer_;
   RecentTouches touches_;
 
   std::vector<Digest> cleared_;  // Debts that are paid, and not yet passed to the settlement.

@@ -1,28 +1,47 @@
 #pragma once
 
+#include "master/core/shard_leader/zone_spread.h"
 #include "master/core/shard_state/shard_state.h"
 
 namespace poolkv::master {
 
-// How many of a shard's values are short of copies. The state counts only each owner's copies, and
-// a value may lack several. So while any are missing, this walks the records in paced laps.
+// How many of a shard's values are short of copies, or of zones. The state counts only each owner's
+// copies, and a value may lack several. So while any may lack one, this walks the records in paced
+// laps.
 class Shortfall {
  public:
-  explicit Shortfall(const ShardState& state) : state_(state) {}
+  explicit Shortfall(const ShardState& state) : state_(state), zones_(state.roster()) {}
 
   void step();
+  void on_record_changed(const Digest& key);
 
   // Zero exactly when no copy is missing. Otherwise it may be a lap behind.
   uint64_t values() const;
   // Whether the last step found no copy missing, under the roster that is in force now.
   bool is_none() const { return whole_under_ == state_.roster().version; }
 
+  // These two are as of the last lap.
+  uint64_t in_one_zone() const;
+  bool could_any_be_wider() const { return last_lap_.could_be_wider > 0; }
+  const ZoneSpread& zones() const { return zones_; }
+
  private:
+  struct Counts {
+    uint64_t degraded = 0;
+    uint64_t in_one_zone = 0;
+    uint64_t could_be_wider = 0;
+  };
+
+  bool may_lack_zones() const;
+  void count(const protocol::Holders& holders);
+
   const ShardState& state_;
+  ZoneSpread zones_;
   std::optional<LogIndex> whole_under_;
+  bool is_lap_owed_ = false;  // Copies may have come to share a zone since this one began.
   size_t next_page_ = 0;
-  uint64_t in_this_lap_ = 0;
-  uint64_t in_last_lap_ = 0;
+  Counts this_lap_;
+  Counts last_lap_;
 };
 
 }  // namespace poolkv::master

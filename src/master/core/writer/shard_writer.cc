@@ -276,7 +276,8 @@ void ShardWriter::make_report() {
                    .roster_version = state_.roster().version,
                    .events = state_.events(),
                    .fences_hold_through = leader_->fences_hold_through(),
-                   .format = *state_.roster().format},
+                   .format = *state_.roster().format,
+                   .in_one_zone = leader_->in_one_zone()},
                   {state_.copies().begin(), state_.copies().end()}});
   const std::lock_guard lock(report_mutex_);
   report_.swap(report);

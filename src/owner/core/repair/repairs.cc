@@ -5,9 +5,21 @@ namespace poolkv::owner {
 namespace {
 
 constexpr size_t kMostOrders = 1024;
-constexpr Duration kOrderLifetime = 2s;    // The leader will give the order again, to someone.
-constexpr Duration kWaitForMissing = 10s;  // Then those that are left may be beyond repair.
+constexpr Duration kOrderLifetime = 2500ms;  // The leader will give the order again, to someone.
+constexpr Duration kWaitForMissing = 10s;    // Then those that are left may be beyond repair.
 constexpr uint64_t kFetchingBytes = 8 * kMiB;
+
+// See journal/repair.md.
+constexpr uint64_t kBatchBytes = 512 * kKiB;
+constexpr uint64_t kLeastCharge = 512;
+constexpr int kRestPerWork = 16;
+constexpr Duration kLongestTurn = 50ms;  // A batch, and the rest after it.
+constexpr Duration kLongestLine = 1500ms;
+constexpr Duration kQuietAfter = 1s;  // With no traffic for so long, it does not rest.
+
+uint64_t charge_of(const protocol::Value& value) {
+  return std::max<uint64_t>(value.size, kLeastCharge);
+}
 
 }  // namespace
 
@@ -27,12 +39,49 @@ void Repairs::on_repair(const protocol::Repair& repair) {
 }
 
 void Repairs::poll() {
-  while (!orders_.empty() && fetching_bytes_ < kFetchingBytes) {
+  if (orders_.empty() || is_resting()) {
+    return;
+  }
+  const bool is_paced =
+      context_.now < last_traffic_ + kQuietAfter && !is_drain(orders_.front().repair);
+  const uint64_t before = fetching_bytes_;
+  const uint64_t most = is_paced ? std::min(before + kBatchBytes, kFetchingBytes) : kFetchingBytes;
+  while (!orders_.empty() && fetching_bytes_ < most) {
     const Order order = orders_.front();
     orders_.pop_front();
     if (context_.now < order.expires) {
       start(order.repair);
     }
+  }
+  if (is_paced && fetching_bytes_ > before) {
+    batch_began_ = context_.now;
+    rest_until(context_.now + longest_turn(fetching_bytes_ - before));
+  }
+}
+
+// However slow a batch is, the line must move before its orders expire.
+Duration Repairs::longest_turn(uint64_t batch_bytes) const {
+  uint64_t all_bytes = batch_bytes;
+  for (const Order& order : orders_) {
+    all_bytes += charge_of(order.repair.record.value);
+  }
+  return std::min(kLongestTurn, kLongestLine / static_cast<int64_t>(all_bytes / batch_bytes));
+}
+
+void Repairs::rest_until(Time time) {
+  rests_until_ = time;
+  wake_up_ = context_.alarms.set(time, [] {});
+}
+
+// A drain has a deadline.
+bool Repairs::is_drain(const protocol::Repair& repair) const {
+  return !repair.is_missing && !fleet_.is_live(repair.replaces);
+}
+
+void Repairs::on_fetched(uint64_t charge) {
+  fetching_bytes_ -= charge;
+  if (fetching_bytes_ == 0 && is_resting()) {
+    rest_until(std::min(rests_until_, context_.now + kRestPerWork * (context_.now - batch_began_)));
   }
 }
 
@@ -55,9 +104,9 @@ void Repairs::start(const protocol::Repair& repair) {
     copies_.refresh(*copy);
   }
   copy->holders = repair.record.holders;
-  fetching_bytes_ += value.size;
+  fetching_bytes_ += charge_of(value);
   const auto go_on = [this, copy, replaces = repair.replaces] {
-    fetching_bytes_ -= copy->value.size;
+    on_fetched(charge_of(copy->value));
     if (copy->whole && !copy->ended && !fleet_.is_leaving()) {
       adopt(copy, replaces);
     } else {

@@ -6,7 +6,9 @@
 
 namespace poolkv::owner {
 
-// Takes over the copies of owners that are gone or going, and fills vacancies, a few at a time.
+// Takes over the copies of owners that are gone or going, and fills vacancies. It fetches them in
+// batches, and while the fleet is in use it rests after each for many times as long as that took.
+// So repair has a small share of whatever is scarce, be that cores or links.
 class Repairs {
  public:
   Repairs(Context& context, MasterLinks& links, const Fleet& fleet, Copies& copies,
@@ -24,6 +26,7 @@ class Repairs {
         scrubber_(scrubber) {}
 
   void on_repair(const protocol::Repair& repair);
+  void on_traffic() { last_traffic_ = context_.now; }  // A worker's request, or another's save.
   void poll();
 
  private:
@@ -32,6 +35,11 @@ class Repairs {
     Time expires;
   };
 
+  bool is_resting() const { return context_.now < rests_until_; }
+  Duration longest_turn(uint64_t batch_bytes) const;
+  void rest_until(Time time);
+  bool is_drain(const protocol::Repair& repair) const;
+  void on_fetched(uint64_t charge);
   void start(const protocol::Repair& repair);
   bool must_keep_room(const protocol::Repair& repair) const;
   bool would_be_crowded(const protocol::Repair& repair) const;
@@ -52,6 +60,10 @@ class Repairs {
   std::deque<Order> orders_;
   std::map<WriteId, Offer> under_way_;  // Each is empty until its Adopt is submitted.
   uint64_t fetching_bytes_ = 0;
+  Time last_traffic_;
+  Time batch_began_;
+  Time rests_until_;
+  Alarms::Handle wake_up_;
   Time expects_missing_until_;
 };
 

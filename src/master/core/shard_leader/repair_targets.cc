@@ -1,0 +1,187 @@
+#include "master/core/shard_leader/repair_targets.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <numeric>
+
+#include "base/scattered.h"
+
+namespace poolkv::master {
+
+namespace {
+
+// For one owner, from one shard. With the usual 48, these keep it supplied and fit in its line.
+constexpr size_t kMostValuesOrdered = 16;
+constexpr uint64_t kEnoughBytesOrdered = 256 * kKiB;
+constexpr Duration kRepairTimeout = 3s;
+
+constexpr size_t kEnoughCandidates = 8;
+constexpr Duration kDoubtLasts = 10s;
+constexpr Duration kFailingAfter = 2s;   // Then even an owner in the wrong zone is better.
+constexpr Percent kRoomOfAFullPool = 5;  // Less than this comes and goes with every eviction.
+constexpr Percent kRoomOfADoubtedOwner = 2;
+
+}  // namespace
+
+bool RepairTargets::can_take_copies(const Roster::Entry& entry) const {
+  return entry.state == protocol::OwnerState::kLive && leases_.is_open(entry.incarnation);
+}
+
+void RepairTargets::list() {
+  targets_.clear();
+  for (const Roster::Entry& entry : roster_.entries) {
+    if (const auto identity = fleet_.identity_of(entry.incarnation)) {
+      targets_.push_back({entry.incarnation, *entry.zone, identity->pool_bytes});
+    }
+  }
+}
+
+void RepairTargets::expire(Time now) {
+  absl::erase_if(doubts_,
+                 [&](const auto& doubt) { return now >= doubt.second.last + kDoubtLasts; });
+  std::vector<Digest> overdue;
+  for (const auto& [key, order] : orders_) {
+    if (now >= order.expires || !leases_.is_open(order.role.first)) {
+      overdue.push_back(key);
+    }
+  }
+  for (const Digest& key : overdue) {
+    on_failed(key, now);
+  }
+}
+
+RepairTargets::Ordered RepairTargets::order(const Errand& errand, uint64_t seed, Time now) {
+  const Target* target = choose(errand, seed);
+  if (target == nullptr) {
+    return Ordered::kNever;
+  }
+  if (is_busy(target->owner)) {
+    return Ordered::kLater;
+  }
+  const auto& [record, replaces, purpose] = errand;
+  leases_.send(target->owner, protocol::Repair{record, replaces, purpose == Purpose::kRepair,
+                                               most_pinned(*target, errand)});
+  orders_[record.value.key] = {{target->owner, purpose}, record.value.size, now + kRepairTimeout};
+  Load& load = loads_[target->owner];
+  load = {load.values + 1, load.bytes + record.value.size};
+  return Ordered::kNow;
+}
+
+void RepairTargets::on_changed(const Digest& key, Incarnation adopted_by) {
+  if (const std::optional<Role> role = end_order(key); role && role->first == adopted_by) {
+    doubts_.erase(*role);
+  }
+}
+
+void RepairTargets::on_failed(const Digest& key, Time now) {
+  if (const std::optional<Role> role = end_order(key)) {
+    doubts_.try_emplace(*role, Doubt{now}).first->second.last = now;
+  }
+}
+
+std::optional<RepairTargets::Role> RepairTargets::end_order(const Digest& key) {
+  const auto order = orders_.extract(key);
+  if (!order) {
+    return std::nullopt;
+  }
+  const Incarnation owner = order.mapped().role.first;
+  Load& load = loads_.at(owner);
+  load = {load.values - 1, load.bytes - order.mapped().bytes};
+  if (load.values == 0) {
+    loads_.erase(owner);
+  }
+  return order.mapped().role;
+}
+
+bool RepairTargets::is_busy(Incarnation owner) const {
+  const auto load = loads_.find(owner);
+  return load != loads_.end() &&
+         (load->second.values >= kMostValuesOrdered || load->second.bytes >= kEnoughBytesOrdered);
+}
+
+// By weight, among a few of those with the least drawback.
+const RepairTargets::Target* RepairTargets::choose(const Errand& errand, uint64_t seed) const {
+  using Candidate = std::pair<double, const Target*>;  // With the sum of the weights so far.
+  absl::InlinedVector<Candidate, kEnoughCandidates> candidates;
+  size_t least = SIZE_MAX;
+  for (const size_t index : scattered(targets_.size(), seed)) {
+    const Target& target = targets_[index];
+    if (!suits(target, errand)) {
+      continue;
+    }
+    const size_t its_drawback = drawback(target, errand);
+    if (its_drawback < least) {
+      least = its_drawback;
+      candidates.clear();
+    }
+    if (its_drawback == least && candidates.size() < kEnoughCandidates) {
+      const double before = candidates.empty() ? 0 : candidates.back().first;
+      candidates.emplace_back(before + weight_of(target, errand.purpose), &target);
+    }
+    if (least == 0 && candidates.size() == kEnoughCandidates) {
+      break;
+    }
+  }
+  if (candidates.empty()) {
+    return nullptr;
+  }
+  const double drawn = candidates.back().first * static_cast<uint16_t>(seed >> 16) / (1 << 16);
+  return std::ranges::lower_bound(candidates, drawn, {}, &Candidate::first)->second;
+}
+
+bool RepairTargets::suits(const Target& target, const Errand& errand) const {
+  const auto& [record, replaces, purpose] = errand;
+  const Roster::Entry* entry = roster_.find(target.owner);
+  if (entry == nullptr || !can_take_copies(*entry) ||
+      !roster_.can_replace(record.holders, replaces, target.owner)) {
+    return false;
+  }
+  if (purpose < Purpose::kRelief) {
+    return true;
+  }
+  const protocol::Fill to = leases_.fill_of(target.owner);
+  const protocol::Fill from = leases_.fill_of(replaces);
+  const size_t clashes = zones_.clashes(record.holders, replaces, target.zone);
+  const size_t clashes_now = zones_.clashes(record.holders, replaces, zones_.zone_of(replaces));
+  if (to.pinned + percent_of(record.value.size, target.pool_bytes) > most_pinned(target, errand) &&
+      record.pinned) {
+    return false;
+  }
+  if (purpose == Purpose::kRelief) {
+    return to.pinned + kGapWorthRelief <= from.pinned && clashes <= clashes_now;
+  }
+  // Or the first owners of a zone that comes back would evict one value for each that they took.
+  const bool can_afford_it =
+      to.room > kRoomOfAFullPool || to.saved <= from.saved + kRoomOfAFullPool;
+  return target.zone != protocol::ZoneId::kNone && clashes < clashes_now && can_afford_it;
+}
+
+// No target gets as crowded as the holder was, or so crowded that it is relieved: pins never go
+// round.
+Percent RepairTargets::most_pinned(const Target& target, const Errand& errand) const {
+  if (errand.purpose == Purpose::kRelief) {
+    return std::midpoint(leases_.fill_of(target.owner).pinned,
+                         leases_.fill_of(errand.replaces).pinned);
+  }
+  return errand.purpose == Purpose::kSpread && errand.record.pinned ? kCrowdedWithPins : kAll;
+}
+
+size_t RepairTargets::drawback(const Target& target, const Errand& errand) const {
+  const auto doubt = doubts_.find({target.owner, errand.purpose});
+  const bool is_failing =
+      doubt != doubts_.end() && doubt->second.last - doubt->second.first >= kFailingAfter;
+  return (is_failing ? protocol::kMaxReplicas : 0) +
+         zones_.clashes(errand.record.holders, errand.replaces, target.zone);
+}
+
+// Steep, so that a rolling restart refills the owners that it has emptied and spares the last ones.
+// But the emptiest does not simply win: every shard would pick it, on the same old news.
+double RepairTargets::weight_of(const Target& target, Purpose purpose) const {
+  double room = std::max(leases_.fill_of(target.owner).room, kRoomOfAFullPool);
+  if (doubts_.contains({target.owner, purpose})) {
+    room = is_busy(target.owner) ? 0 : kRoomOfADoubtedOwner;  // It is not worth waiting for.
+  }
+  return static_cast<double>(target.pool_bytes) * room * room * room * room;
+}
+
+}  // namespace poolkv::master

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "master/core/membership/fleet_state.h"
+#include "master/core/shard_leader/serving_leases.h"
+#include "master/core/shard_leader/zone_spread.h"
+
+namespace poolkv::master {
+
+// Why a holder is to be replaced, most urgent first. For the last two, that owner stays.
+enum class Purpose : uint8_t {
+  kRepair,  // It is away.
+  kDrain,
+  kRelief,  // It has far more pins than others.
+  kSpread,  // Another holder is in its zone.
+};
+
+inline constexpr Percent kCrowdedWithPins = 80;
+inline constexpr Percent kGapWorthRelief = 10;
+
+// The owners that could take a shard's copies, and the orders that each has yet to carry out.
+class RepairTargets {
+ public:
+  struct Errand {
+    const protocol::Record& record;
+    Incarnation replaces{};
+    Purpose purpose{};
+  };
+  enum class Ordered : uint8_t { kNow, kLater, kNever };  // Later, if the right target is busy.
+
+  RepairTargets(const Roster& roster, const ZoneSpread& zones, const FleetState& fleet,
+                ServingLeases& leases)
+      : roster_(roster), zones_(zones), fleet_(fleet), leases_(leases) {}
+
+  bool can_take_copies(const Roster::Entry& entry) const;
+  void list();
+  void expire(Time now);
+
+  // The same `seed` chooses the same target while little else changes. So a busy owner is waited
+  // for, and its share does not spill over to those that would have to evict.
+  Ordered order(const Errand& errand, uint64_t seed, Time now);
+  bool is_ordered(const Digest& key) const { return orders_.contains(key); }
+  size_t orders() const { return orders_.size(); }
+  void on_changed(const Digest& key, Incarnation adopted_by);
+  void on_failed(const Digest& key, Time now);
+
+ private:
+  using Role = std::pair<Incarnation, Purpose>;
+
+  struct Target {
+    Incarnation owner{};
+    protocol::ZoneId zone{};
+    uint64_t pool_bytes = 0;
+  };
+
+  struct Order {
+    Role role;
+    uint32_t bytes = 0;
+    Time expires;
+  };
+
+  struct Load {
+    size_t values = 0;
+    uint64_t bytes = 0;
+  };
+
+  // Its failures since its last success.
+  struct Doubt {
+    Time first;
+    Time last;
+  };
+
+  const Target* choose(const Errand& errand, uint64_t seed) const;
+  bool suits(const Target& target, const Errand& errand) const;
+  Percent most_pinned(const Target& target, const Errand& errand) const;
+  size_t drawback(const Target& target, const Errand& errand) const;
+  double weight_of(const Target& target, Purpose purpose) const;
+  bool is_busy(Incarnation owner) const;
+  std::optional<Role> end_order(const Digest& key);
+
+  const Roster& roster_;
+  const ZoneSpread& zones_;
+  const FleetState& fleet_;
+  ServingLeases& leases_;
+  std::vector<Target> targets_;
+  absl::btree_map<Digest, Order> orders_;
+  absl::btree_map<Incarnation, Load> loads_;
+  // Owners that have failed an order are seldom chosen for a while. Otherwise one that is empty,
+  // because it can fetch nothing, would draw every order. One that declines a drain or a relief
+  // may still be the best for a missing copy.
+  absl::btree_map<Role, Doubt> doubts_;
+};
+
+}  // namespace poolkv::master
