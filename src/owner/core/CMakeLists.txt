@@ -28,6 +28,9 @@ add_library(poolkv_owner_core STATIC
   read/quorum_reads.cc
   read/reader_cap.cc
   read/reads.cc
+  reclaim/claims.cc
+  reclaim/reclaimer.cc
+  reclaim/restart.cc
   repair/repairs.cc
   repair/disowns.cc
   repair/scrubber.cc

@@ -7,6 +7,8 @@
 #include "owner/core/copies/inheritance.h"
 #include "owner/core/read/reads.h"
 #include "owner/core/read/sender.h"
+#include "owner/core/reclaim/reclaimer.h"
+#include "owner/core/reclaim/restart.h"
 #include "owner/core/repair/repairs.h"
 #include "owner/core/write/deletes.h"
 #include "owner/core/write/puts.h"
@@ -48,16 +50,25 @@ class Owner {
   Time poll(Time now);
 
   // Asks the masters to move this owner's values away.
-  void leave() { departure_.begin(); }
+  void leave();
   // Whether it can now stop without losing a value. If so, it must.
   bool try_to_go(bool is_overdue, Time now);
   const Departure& departure() const { return departure_; }
+
+  // Whether the pool would outlive this process now.
+  void set_pool_kept(bool is_kept) { fleet_.set_pool_kept(is_kept); }
+  // Begins a stop that moves nothing. False if it must drain instead.
+  [[nodiscard]] bool announce_restart(Time now);
+  // It is so within two seconds of the announcement, with or without masters.
+  bool may_stop_for_restart(Time now) const { return restart_.may_stop(now); }
+  // How many of its predecessor's copies are yet to be decided.
+  size_t unreclaimed() const { return reclaimer_.unreclaimed(); }
 
   void set_least_hedge_delay(Duration delay) { links_.hedge_policy().set_least_delay(delay); }
   void set_scrub_rate(uint64_t bytes_per_second) { scrubber_.set_rate(bytes_per_second); }
   void set_worker_facts(uint32_t workers, uint32_t oldest_lease_pid, uint32_t oldest_lease_seconds);
   // Whether it has a serving lease on every shard, and each has at some time since had all its
-  // copies. So whatever its predecessor held has been made again, and the next owner may stop.
+  // copies. So whatever its predecessor held is reclaimed or repaired, and the next owner may stop.
   bool is_ready(Time now) const;
   const MasterLinks& links() const { return links_; }
   // Whether some worker's read waits for a master's answer.
@@ -94,6 +105,8 @@ class Owner {
   Scrubber scrubber_{context_, copies_, disowns_};
   Verifier verifier_{context_, fleet_, copies_, disowns_, scrubber_};
   Departure departure_{context_, fleet_, copies_, verifier_};
+  Reclaimer reclaimer_{context_, links_, fleet_, copies_, scrubber_, inheritance_.take_kept()};
+  Restart restart_{context_, fleet_};
   Fetcher fetcher_{context_, fleet_, copies_, allocations_};
   Sender sender_{context_, copies_, lookups_, disowns_};
   Lender lender_{context_, fleet_};

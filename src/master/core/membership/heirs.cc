@@ -26,13 +26,13 @@ KeptPool pool_of_successor(const protocol::Member& predecessor, PoolId pool) {
 }
 
 bool is_news(const PoolReport& report, const KeptPool& pool) {
-  return report.id != pool.id || (report.is_restarting && !pool.is_restarting) ||
+  return report.id != pool.id || report.is_restarting != pool.is_restarting ||
          (report.has_reclaimed && !pool.awaited.empty());
 }
 
 void take_report(const PoolReport& report, KeptPool& pool) {
   pool.id = report.id;
-  pool.is_restarting |= report.is_restarting;
+  pool.is_restarting = report.is_restarting;
   if (report.has_reclaimed) {
     pool.awaited.clear();
   }

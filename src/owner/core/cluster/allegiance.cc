@@ -40,6 +40,13 @@ bool Allegiance::choose(Time now) {
   return false;
 }
 
+bool Allegiance::resume(FleetId fleet) {
+  if (!has_chosen()) {
+    own_.fleet = fleet;
+  }
+  return has_chosen() && own_.fleet == fleet;
+}
+
 bool Allegiance::has_found_root() const {
   return std::ranges::any_of(links_, [&](const auto& entry) {
     const Link& link = entry.second;

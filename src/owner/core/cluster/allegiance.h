@@ -37,6 +37,8 @@ class Allegiance {
   // Chooses, once, the fleet that most of the configured masters name. Silence decides nothing,
   // however long it lasts. True if it just did.
   bool choose(Time now);
+  // An heir is of its predecessor's fleet, like an owner that was only paused. False if it is not.
+  bool resume(protocol::FleetId fleet);
   bool has_chosen() const { return own_.fleet != protocol::FleetId{}; }
   protocol::FleetId fleet() const { return own_.fleet; }
   // The latest that any master of the fleet has told.

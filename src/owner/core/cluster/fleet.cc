@@ -4,11 +4,21 @@
 #include <set>
 
 #include "base/format_mark.h"
+#include "base/sabotage.h"
 
 namespace poolkv::owner {
 
 using protocol::Member;
 using protocol::OwnerState;
+
+Fleet::Fleet(Context& context, MasterLinks& links)
+    : context_(context),
+      links_(links),
+      has_inherited_(links.allegiance().resume(context.table.fleet())) {
+  if (has_inherited_ && enforced(Safeguard::kKeepSightings)) {
+    links.remember(context.table.sightings());
+  }
+}
 
 void Fleet::send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse) {
   links_.send_to_root(protocol::Heartbeat{version_, report, std::move(reuse), stamp_});
@@ -24,6 +34,7 @@ void Fleet::on_update(const protocol::FleetUpdate& update) {
   if (*update.format > context_.format) {
     context_.format = *update.format;
     context_.host.on_format_raised(context_.format);
+    mark_table();
   }
   version_ = update.version;
   stamp_ = update.stamp;
@@ -51,12 +62,33 @@ void Fleet::on_affiliation(LinkId link, const protocol::Affiliation& affiliation
 }
 
 bool Fleet::heeds(LinkId link) const {
-  return !fenced_ && links_.allegiance().is_own(link);
+  return !fenced_ && (!has_resigned_ || leaving_) && links_.allegiance().is_own(link);
 }
 
 bool Fleet::is_leaving() const {
   const Member* self = find(context_.self);
   return leaving_ || (self != nullptr && self->leaving);
+}
+
+void Fleet::resign() {
+  has_resigned_ = true;
+  links_.resign();
+}
+
+protocol::PoolId Fleet::kept_pool() const {
+  const bool is_kept = is_pool_kept_ && context_.format >= Format::k11;
+  return protocol::PoolId{is_kept ? context_.table.id() : 0};
+}
+
+// Before the root hears of the pool, so that no heir ever has the bytes without the sightings.
+void Fleet::mark_table() {
+  std::vector<Sighting> sightings = links_.sightings();
+  // An unmarked table may have those of any fleet.
+  sightings.resize(std::max(sightings.size(), context_.table.sightings().size()));
+  for (size_t group = 0; const Sighting& seen : sightings) {
+    context_.table.set_sighting(static_cast<GroupId>(group++), seen);
+  }
+  context_.table.set_fleet(links_.allegiance().fleet());
 }
 
 const Member* Fleet::find(Incarnation owner) const {
@@ -176,7 +208,9 @@ void Fleet::check_own_place() {
     context_.self = latest;
     context_.host.on_registered(latest, context_.settings);
   } else {
-    links_.send_to_root(protocol::Register{context_.identity, latest});
+    // An heir is one even if its keeper has gone since.
+    const auto pool = has_inherited_ ? protocol::PoolId{context_.table.id()} : kept_pool();
+    links_.send_to_root(protocol::Register{context_.identity, latest, pool});
   }
 }
 

@@ -16,7 +16,7 @@ namespace poolkv::owner {
 // This owner's place in the fleet, and what it knows of the other owners.
 class Fleet {
  public:
-  Fleet(Context& context, MasterLinks& links) : context_(context), links_(links) {}
+  Fleet(Context& context, MasterLinks& links);
 
   void send_heartbeat(const protocol::OwnerReport& report, protocol::ReuseCounts reuse);
   // Asks for a heartbeat ahead of its time, since its answer names the owners that have joined.
@@ -32,6 +32,12 @@ class Fleet {
 
   void leave() { leaving_ = true; }
   bool is_leaving() const;
+  // It gives up its leases, and heeds no master any more, unless it is told to leave after all.
+  void resign();
+
+  void set_pool_kept(bool is_kept) { is_pool_kept_ = is_kept; }
+  // Zero unless a successor could reclaim it.
+  protocol::PoolId kept_pool() const;
 
   // Null if it is fenced, or not known yet.
   const protocol::Member* find(Incarnation owner) const;
@@ -68,6 +74,7 @@ class Fleet {
   void warm_links();
 
  private:
+  void mark_table();
   void take_member(const protocol::Member& member);
   void list_live_owners();
   void follow_masters();
@@ -82,6 +89,9 @@ class Fleet {
   bool wants_news_ = false;
   bool leaving_ = false;
   bool fenced_ = false;
+  bool has_resigned_ = false;
+  bool is_pool_kept_ = false;
+  bool has_inherited_ = false;
   std::vector<protocol::MasterInfo> masters_;
 
   absl::btree_map<Incarnation, protocol::Member> members_;

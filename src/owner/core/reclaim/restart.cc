@@ -1,0 +1,40 @@
+#include "owner/core/reclaim/restart.h"
+
+namespace poolkv::owner {
+
+namespace {
+
+constexpr Duration kTimeToCommit = 1500ms;  // Enough for an election. After it, this is a crash.
+// The other owners hear at their next heartbeats, and then finish the puts that they have begun.
+constexpr Duration kTimeToSpread = protocol::kRenewalInterval * 3 / 2;
+constexpr Duration kTimeToSend = 60ms;  // The longest that frames are held back, and a little.
+
+}  // namespace
+
+bool Restart::announce() {
+  if (is_announced()) {
+    return true;
+  }
+  if (fleet_.find(context_.self) == nullptr || fleet_.kept_pool() == protocol::PoolId{} ||
+      fleet_.is_leaving()) {
+    return false;
+  }
+  stage_ = Stage::kAnnounced;
+  until_ = context_.now + kTimeToCommit;
+  fleet_.want_news();
+  return true;
+}
+
+void Restart::step() {
+  if (stage_ == Stage::kAnnounced && !fleet_.is_present(context_.self)) {
+    stage_ = Stage::kCommitted;
+    until_ = context_.now + kTimeToSpread;
+  }
+  if (is_announced() && stage_ != Stage::kResigned && context_.now >= until_) {
+    stage_ = Stage::kResigned;
+    until_ = context_.now + kTimeToSend;
+    fleet_.resign();
+  }
+}
+
+}  // namespace poolkv::owner

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "owner/core/cluster/fleet.h"
+
+namespace poolkv::owner {
+
+// A stop that leaves the pool to a successor, and so moves nothing. To be killed at any step of it
+// is as safe: the steps only spare other hosts a wait, and the masters a repair.
+class Restart {
+ public:
+  Restart(const Context& context, Fleet& fleet) : context_(context), fleet_(fleet) {}
+
+  // False if no successor could reclaim anything. The owner must then drain.
+  [[nodiscard]] bool announce();
+  void call_off() { stage_ = Stage::kServing; }
+  bool is_announced() const { return stage_ != Stage::kServing; }
+  void step();
+  bool may_stop(Time now) const { return stage_ == Stage::kResigned && now >= until_; }
+
+ private:
+  enum class Stage : uint8_t { kServing, kAnnounced, kCommitted, kResigned };
+
+  const Context& context_;
+  Fleet& fleet_;
+  Stage stage_ = Stage::kServing;
+  Time until_;  // When the stage ends.
+};
+
+}  // namespace poolkv::owner
